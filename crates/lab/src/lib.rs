@@ -1,0 +1,1 @@
+//! Scenarios, simulator, process runner and promise checker.

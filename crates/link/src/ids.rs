@@ -1,0 +1,57 @@
+//! Fixed-size public names.
+
+use std::fmt;
+
+use aws_lc_rs::digest;
+use data_encoding::HEXLOWER;
+use serde::{Deserialize, Serialize};
+
+use crate::wire;
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident, $len:literal) => {
+        $(#[$doc])*
+        ///
+        /// Displays as hex. A precision shortens it: `{:.8}`.
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub [u8; $len]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&HEXLOWER.encode(&self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{self:.8}")
+            }
+        }
+    };
+}
+
+id!(
+    /// A device: its Ed25519 public key.
+    DeviceId, 32
+);
+id!(
+    /// One life of one device in one call: an X25519 public key, drawn afresh whenever the device
+    /// creates its state for that call. Two incarnations that know of each other share a link key.
+    Incarnation, 32
+);
+id!(
+    /// A call. It is random and never travels in the clear, so knowing it gets a knock answered.
+    CallId, 16
+);
+id!(
+    /// A SHA-256 hash.
+    Digest, 32
+);
+
+impl Digest {
+    /// The hash of `purpose`, a zero byte and the encoded `value`.
+    pub fn of<T: Serialize + ?Sized>(purpose: &str, value: &T) -> Self {
+        let hash = digest::digest(&digest::SHA256, &wire::encode_for(purpose, value));
+        Self(hash.as_ref().try_into().expect("SHA-256 has 32 bytes"))
+    }
+}

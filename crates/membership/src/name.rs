@@ -1,0 +1,66 @@
+//! Names that people choose.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+const MAX_BYTES: usize = 64;
+
+/// The name of a member or a call. It holds nothing that could steer a terminal or reorder the
+/// text around it, whether it was typed here or came from a peer.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Name(String);
+
+/// Why some text is not a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NameError {
+    /// Nothing but spaces.
+    #[error("a name cannot be empty")]
+    Empty,
+    /// Too long.
+    #[error("a name can be at most {MAX_BYTES} bytes long")]
+    TooLong,
+    /// A control character, a line break or a direction override.
+    #[error("a name cannot contain the control character {0:?}")]
+    Control(char),
+}
+
+impl Name {
+    /// The text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for Name {
+    type Err = NameError;
+
+    fn from_str(text: &str) -> Result<Self, NameError> {
+        let steers = |c: &char| {
+            c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+        };
+        let text = text.trim();
+        match text.chars().find(steers) {
+            Some(c) => Err(NameError::Control(c)),
+            None if text.is_empty() => Err(NameError::Empty),
+            None if text.len() > MAX_BYTES => Err(NameError::TooLong),
+            None => Ok(Self(text.to_owned())),
+        }
+    }
+}
+
+impl TryFrom<String> for Name {
+    type Error = NameError;
+
+    fn try_from(text: String) -> Result<Self, NameError> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}

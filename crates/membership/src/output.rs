@@ -1,0 +1,246 @@
+//! What membership tells the layers around it.
+
+use std::sync::Arc;
+
+use muster_keys::EpochSecret;
+use muster_link::{CallId, DeviceId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Certificate, Name, View, ViewNumber};
+
+/// What media needs to know of views and their keys.
+#[derive(Clone, Debug)]
+pub enum KeyEvent {
+    /// The key of a proposed view, which may yet lose. It is for receiving only, and only from
+    /// members of the newest certified view: their use of it shows that it won.
+    Staged(Arc<View>, EpochSecret),
+    /// The newest certified view. Numbers rise, but may skip, and it need not seat this peer.
+    Certified(Arc<View>),
+    /// The key of a certified view that seats this incarnation. Numbers rise.
+    Keyed(Arc<View>, EpochSecret),
+    /// This view and all before it are on disk, so frames may be sent under their keys.
+    Saved(ViewNumber),
+}
+
+/// News of one call, for a person or a script.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// A view that seats this incarnation is on disk.
+    View(Arc<View>),
+    /// This peer's place in the call changed.
+    Phase(Phase),
+    /// A join or leave of ours was refused or must wait. The peer goes on asking, unless
+    /// [`Event::Ended`] follows.
+    Refused(Refusal),
+    /// A question is put to the people, or its tally changed.
+    Poll(Poll),
+    /// Another member has regrouped this call. Regrouping now follows it.
+    RegroupOffered {
+        /// The successor.
+        successor: CallId,
+    },
+    /// This peer goes on in another call: it regrouped, or its ticket led there.
+    Moved {
+        /// The call to use from now on.
+        successor: CallId,
+    },
+    /// Whether the call's record can be written. A peer that cannot write does not vote.
+    Writable(bool),
+    /// The call is over for this peer, and its state is gone.
+    Ended(Ending),
+}
+
+/// This peer's place in a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// It asks for its first seat.
+    Joining,
+    /// It restarted, was dropped or lost the key, and asks for a new seat.
+    Returning,
+    /// It has a seat and the key, and reaches a quorum.
+    Live,
+    /// It has a seat and a key but reaches no quorum: it can talk, and nothing can change.
+    CutOff,
+    /// It has hung up, and waits for the others to record that.
+    Leaving,
+}
+
+/// Why a join or leave does not go ahead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Nobody answered.
+    #[error("nobody in the call answered")]
+    Unreachable,
+    /// Those who answered reach no quorum.
+    #[error("the call is cut off from its majority, so nobody can join or leave")]
+    CutOff,
+    /// No seat is free.
+    #[error("the call is full")]
+    Full,
+    /// The ticket is not open.
+    #[error("the ticket has been cancelled: ask a member for a new one")]
+    Cancelled,
+    /// The device was expelled.
+    #[error("this device has been expelled from the call")]
+    Barred,
+    /// The people said no.
+    #[error("the members voted not to admit this device")]
+    Denied,
+}
+
+/// Why a call ended for this peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    /// It hung up.
+    Left,
+    /// A certified view bars it.
+    Expelled,
+    /// It never got in.
+    Refused(Refusal),
+    /// It went on in another call, as [`Event::Moved`] said.
+    Moved,
+}
+
+/// Names one question put to the people.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PollId(pub u64);
+
+/// What the people are asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Motion {
+    /// Let the subject in.
+    Admit,
+    /// Remove and bar the subject.
+    Expel,
+}
+
+/// A question to the people, and how it stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Poll {
+    /// Its id.
+    pub id: PollId,
+    /// What is asked.
+    pub motion: Motion,
+    /// About whom.
+    pub subject: DeviceId,
+    /// The subject's name.
+    pub name: Name,
+    /// Members who said yes.
+    pub yes: usize,
+    /// Members who said no.
+    pub no: usize,
+    /// How many must say yes.
+    pub needed: usize,
+    /// This peer's answer.
+    pub mine: Option<bool>,
+    /// `Some(true)` once carried, and `Some(false)` once it has failed or lapsed.
+    pub outcome: Option<bool>,
+}
+
+/// A call as this peer sees it now.
+#[derive(Clone, Debug)]
+pub struct CallStatus {
+    /// The call's id.
+    pub call: CallId,
+    /// This peer's place in it.
+    pub phase: Phase,
+    /// The newest saved view that seats this incarnation, unless a later one has dropped it.
+    pub view: Option<Arc<View>>,
+    /// The members that this peer is in touch with, itself included.
+    pub in_touch: Vec<DeviceId>,
+    /// The open questions.
+    pub polls: Vec<Poll>,
+    /// A successor that regrouping would follow.
+    pub regroup_offer: Option<CallId>,
+    /// Why a join or leave waits.
+    pub refusal: Option<Refusal>,
+    /// Whether the call's record can be written.
+    pub writable: bool,
+}
+
+/// Why a person's command cannot be carried out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CommandError {
+    /// The peer is not in that call.
+    #[error("this peer is not in that call")]
+    NoSuchCall,
+    /// The peer has no seat yet, or has yet to be given the ticket's secret.
+    #[error("this peer is not on the air in that call yet")]
+    NotSeated,
+    /// No quorum is reachable.
+    #[error("the call is cut off from its majority, so nothing can change")]
+    CutOff,
+    /// The device is neither a member nor lately absent.
+    #[error("the call knows no such member")]
+    NoSuchMember,
+    /// The subject's own vote would be needed.
+    #[error("a call of two cannot expel a member: hang up instead")]
+    TooSmallToExpel,
+    /// The subject is this peer.
+    #[error("a member cannot expel itself: hang up instead")]
+    ExpelSelf,
+    /// That question is not open, or not to this peer.
+    #[error("no such vote is open")]
+    NoSuchPoll,
+    /// Regrouping is for a call without a quorum.
+    #[error("the call still has its majority, so there is nothing to regroup")]
+    HasQuorum,
+}
+
+/// A durable write to one call's record, which is a sequence of opaque entries.
+#[derive(Clone, Debug)]
+pub enum Write {
+    /// Adds one entry. A crash leaves it whole or absent.
+    Append(Vec<u8>),
+    /// Makes this the only entry. A crash leaves the old record or the new.
+    Replace(Vec<u8>),
+}
+
+/// A moment of the protocol, reported only to the lab.
+#[derive(Clone, Debug)]
+pub enum Trace {
+    /// This peer proposes a view. No datagram with the proposal has left yet.
+    Proposed(Arc<View>),
+    /// This peer's vote for a view is on disk.
+    VoteSaved(Arc<View>, crate::Ballot),
+    /// This peer has counted a quorum. No datagram with the certificate has left yet.
+    Chosen(Arc<View>),
+    /// This peer takes a view as committed, seated or not. View 1 has no certificate, and nor has a
+    /// view taken on trust or jumped to.
+    Installed(Arc<View>, Option<Certificate>),
+    /// This peer restarted with this view as the newest on its disk.
+    Restored(Arc<View>),
+    /// This peer holds a key of a view, certified or only proposed.
+    Secret(Arc<View>, EpochSecret),
+    /// A rare path ran.
+    Rare(&'static str),
+}
+
+/// A defence that the lab switches off, to show that its checks notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sabotage {
+    /// A proposer certifies on its own vote alone, and others believe it.
+    SkipVote,
+    /// Every view reuses the previous view's media key.
+    KeepOldKey,
+    /// A sender reuses frame counters.
+    ReuseCounter,
+    /// A write counts as saved as soon as it is issued.
+    ReportSaveEarly,
+}
+
+/// What the lab may see and break. The default sees and breaks nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Probe {
+    /// Whether to report traces, which include keys.
+    pub trace: bool,
+    /// The defence to switch off.
+    pub sabotage: Option<Sabotage>,
+}
+
+impl Probe {
+    /// Whether `defence` is switched off.
+    pub fn breaks(&self, defence: Sabotage) -> bool {
+        self.sabotage == Some(defence)
+    }
+}

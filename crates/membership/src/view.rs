@@ -1,0 +1,154 @@
+//! A view: one numbered member list, and the public facts that the next vote is judged by.
+
+use std::fmt;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use muster_link::{CallId, DeviceId, Digest, Incarnation};
+use serde::{Deserialize, Serialize};
+
+use crate::Name;
+
+/// A view's place in its call's sequence. The first is 1, and 0 means none yet.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ViewNumber(pub u32);
+
+impl ViewNumber {
+    /// The number after this one.
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+impl fmt::Display for ViewNumber {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// A position in one view's list of seats.
+pub type SeatIndex = u8;
+
+/// A view and its hash. It is encoded as its [`Content`] alone, so the two always agree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Content")]
+pub struct View {
+    content: Content,
+    #[serde(skip_serializing)]
+    hash: Digest,
+}
+
+/// What a view's hash covers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Content {
+    /// What never changes during the call.
+    pub charter: Arc<Charter>,
+    /// One more than the previous view's.
+    pub number: ViewNumber,
+    /// The previous view's hash; zeros in view 1.
+    pub previous: Digest,
+    /// The members, most senior first. A device has one seat at most.
+    pub seats: Vec<Arc<Seat>>,
+    /// Who owns ballot 0 of the next vote. Always seated.
+    pub leader: DeviceId,
+    /// Expelled devices. They never return.
+    pub barred: Arc<Vec<DeviceId>>,
+    /// Who was lately dropped or left, oldest first. None is seated or barred.
+    pub absent: Vec<Arc<Absentee>>,
+    /// The public halves of the open tickets, newest last.
+    pub tickets: Vec<DeviceId>,
+    /// The hash of the step that made this view: its changes, their evidence, and its keying.
+    pub step: Digest,
+}
+
+/// What is fixed when a call starts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    /// The call's id.
+    pub call: CallId,
+    /// What people call it.
+    pub name: Name,
+    /// Whether each newcomer needs a majority's yes as well as a ticket.
+    pub ask: bool,
+    /// The calls that this one regroups, each with its last known view, nearest first.
+    pub ancestors: Vec<(CallId, ViewNumber)>,
+}
+
+/// One member's place in a view.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// The member.
+    pub device: DeviceId,
+    /// The only incarnation that holds the key, and whose vote is sure.
+    pub incarnation: Incarnation,
+    /// What the member calls itself.
+    pub name: Name,
+    /// The view that gave this seat.
+    pub since: ViewNumber,
+}
+
+/// A former member that the view still remembers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absentee {
+    /// The former member.
+    pub device: DeviceId,
+    /// What it called itself.
+    pub name: Name,
+    /// The view that gave its last seat. Requests from before then are stale.
+    pub since: ViewNumber,
+    /// True if it was dropped, and so may return without a ticket; false if it hung up.
+    pub dropped: bool,
+}
+
+impl View {
+    /// The hash that votes sign and the next view names.
+    pub fn hash(&self) -> Digest {
+        self.hash
+    }
+
+    /// The call's id.
+    pub fn call(&self) -> CallId {
+        self.charter.call
+    }
+
+    /// The seat of `device`.
+    pub fn seat(&self, device: &DeviceId) -> Option<&Arc<Seat>> {
+        self.seats.iter().find(|seat| seat.device == *device)
+    }
+
+    /// The position of `device` in the list.
+    pub fn index(&self, device: &DeviceId) -> Option<SeatIndex> {
+        self.seats.iter().position(|seat| seat.device == *device).map(|at| at as SeatIndex)
+    }
+
+    /// What the view remembers of a former member.
+    pub fn absentee(&self, device: &DeviceId) -> Option<&Arc<Absentee>> {
+        self.absent.iter().find(|absentee| absentee.device == *device)
+    }
+
+    /// Whether `device` was dropped and has not returned.
+    pub fn dropped(&self, device: &DeviceId) -> bool {
+        self.absentee(device).is_some_and(|absentee| absentee.dropped)
+    }
+
+    /// The fewest members who are more than half.
+    pub fn majority(&self) -> usize {
+        self.seats.len() / 2 + 1
+    }
+}
+
+impl From<Content> for View {
+    fn from(content: Content) -> Self {
+        Self { hash: Digest::of("muster view", &content), content }
+    }
+}
+
+impl Deref for View {
+    type Target = Content;
+
+    fn deref(&self) -> &Content {
+        &self.content
+    }
+}
