@@ -1,1 +1,3 @@
 //! Scenarios, simulator, process runner and promise checker.
+
+pub mod cli;
