@@ -2,11 +2,26 @@
 //!
 //! An [`Epoch`] is an immutable value. Making or following a commit gives a new one and leaves the
 //! old as it was, so a caller can stage several successors and keep the one that the vote picks.
-#![allow(unused_variables)]
+//!
+//! The group uses cipher suite 1: X25519, AES-128-GCM, SHA-256 and Ed25519. Commits are public
+//! messages that carry their proposals, and have a path only where MLS demands one.
 
-use muster_link::{CallId, DeviceId, Identity, Incarnation, Random};
+mod credential;
+mod epoch;
+mod keyring;
+mod packages;
+mod suite;
+
+use mls_rs::error::MlsError;
+use mls_rs::mls_rs_codec::MlsDecode;
+use mls_rs::time::MlsTime;
+use mls_rs::{MlsMessage, ProtocolVersion};
+use muster_link::{DeviceId, Incarnation};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
+
+pub use epoch::Epoch;
+pub use keyring::Keyring;
 
 /// Who holds a leaf: the leaf's signature key, and its credential.
 pub type Holder = (DeviceId, Incarnation);
@@ -38,65 +53,26 @@ pub enum KeyError {
     /// The commit removes us.
     #[error("the commit removes this member")]
     Removed,
+    /// The bytes are not the kind of MLS value that belongs here.
+    #[error("malformed MLS message")]
+    Malformed,
+    /// The message is well formed, but breaks a rule of MLS or is meant for somebody else.
+    #[error("MLS refused: {0}")]
+    Refused(#[from] MlsError),
 }
 
-/// One incarnation's MLS client.
-pub struct Keyring {}
-
-impl Keyring {
-    /// All randomness comes from `random`, and no clock is read.
-    pub fn new(
-        identity: &Identity,
-        call: CallId,
-        incarnation: Incarnation,
-        random: Random,
-    ) -> Self {
-        todo!()
-    }
-    /// A fresh key package. The secrets of the last four are kept.
-    pub fn key_package(&mut self) -> Vec<u8> {
-        todo!()
-    }
-    /// Whether `key_package` is valid, belongs to `holder` in this call, and so can be added.
-    pub fn accepts(&self, key_package: &[u8], holder: Holder) -> bool {
-        todo!()
-    }
-    /// Founds a new group of ourselves and the owners of `adds`.
-    pub fn found(&mut self, adds: &[&[u8]]) -> Result<(Epoch, Keying), KeyError> {
-        todo!()
-    }
-    /// Enters a group by its Welcome. Success wipes the key package that it used, and older ones.
-    pub fn join(&mut self, keying: &Keying, tree: &[u8]) -> Result<Epoch, KeyError> {
-        todo!()
-    }
+/// MLS checks key packages against a clock. Ours stands still, so every member judges alike.
+fn frozen_time() -> MlsTime {
+    MlsTime::from(0)
 }
 
-/// The group in one epoch.
-pub struct Epoch {}
+/// The value that `bytes` encode, with nothing left over.
+fn decode<T: MlsDecode>(mut bytes: &[u8]) -> Result<T, KeyError> {
+    T::mls_decode(&mut bytes).ok().filter(|_| bytes.is_empty()).ok_or(KeyError::Malformed)
+}
 
-impl Epoch {
-    /// Commits: removes those of `removes` that hold a leaf, then adds. A device may be in both.
-    pub fn commit(
-        &self,
-        removes: &[DeviceId],
-        adds: &[&[u8]],
-    ) -> Result<(Epoch, Keying), KeyError> {
-        todo!()
-    }
-    /// Follows another member's commit.
-    pub fn follow(&self, keying: &Keying) -> Result<Epoch, KeyError> {
-        todo!()
-    }
-    /// Everybody who holds this epoch's key.
-    pub fn holders(&self) -> Vec<Holder> {
-        todo!()
-    }
-    /// The public tree, which a joiner needs beside its Welcome.
-    pub fn tree(&self) -> Vec<u8> {
-        todo!()
-    }
-    /// The exported secret.
-    pub fn secret(&self) -> EpochSecret {
-        todo!()
-    }
+/// A message of MLS 1.0. No signature covers the version in front, so it is checked here.
+fn decode_message(bytes: &[u8]) -> Result<MlsMessage, KeyError> {
+    let is_known = bytes.starts_with(&ProtocolVersion::MLS_10.to_be_bytes());
+    if is_known { decode(bytes) } else { Err(KeyError::Malformed) }
 }

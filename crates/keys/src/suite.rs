@@ -1,0 +1,202 @@
+//! Cipher suite 1 from AWS-LC, with every random byte drawn from our seeded generator.
+//!
+//! That makes runs repeatable, and spares each process the slow start of AWS-LC's own generator.
+
+use std::sync::{Arc, Mutex};
+
+use mls_rs::{CipherSuite, CipherSuiteProvider, CryptoProvider};
+use mls_rs_core::crypto::{
+    HpkeCiphertext, HpkePsk, HpkePublicKey, HpkeSecretKey, SignaturePublicKey, SignatureSecretKey,
+};
+use mls_rs_crypto_awslc::{
+    AwsLcAead, AwsLcCipherSuite, AwsLcCryptoError, AwsLcCryptoProvider, AwsLcHkdf, Ecdh,
+};
+use mls_rs_crypto_hpke::context::{ContextR, ContextS};
+use mls_rs_crypto_hpke::dhkem::DhKem;
+use mls_rs_crypto_hpke::hpke::Hpke;
+use mls_rs_crypto_traits::{DhType, KemId, SamplingMethod};
+use muster_link::Random;
+use zeroize::Zeroizing;
+
+/// The one cipher suite that Muster speaks.
+pub(crate) const CIPHER_SUITE: CipherSuite = CipherSuite::CURVE25519_AES128;
+
+type Result<T> = std::result::Result<T, AwsLcCryptoError>;
+type Secret = Zeroizing<Vec<u8>>;
+
+/// Clones share one generator, so two commits from copies of one group never draw the same bytes.
+#[derive(Clone)]
+pub(crate) struct Suite(Arc<Parts>);
+
+struct Parts {
+    /// For all that needs no randomness.
+    plain: AwsLcCipherSuite,
+    curve: SeededCurve,
+    hpke: Hpke<DhKem<SeededCurve, AwsLcHkdf>, AwsLcHkdf, AwsLcAead>,
+}
+
+impl Suite {
+    pub fn new(random: Random) -> Self {
+        let parts = || {
+            let random = Arc::new(Mutex::new(random));
+            let curve = SeededCurve { plain: Ecdh::new(CIPHER_SUITE)?, random };
+            let (id, kdf) = (KemId::new(CIPHER_SUITE)?, AwsLcHkdf::new(CIPHER_SUITE)?);
+            let kem = DhKem::new(curve.clone(), kdf, id as u16, id.n_secret());
+            let hpke = Hpke::new(kem, kdf, AwsLcAead::new(CIPHER_SUITE));
+            let plain = AwsLcCryptoProvider::new().cipher_suite_provider(CIPHER_SUITE)?;
+            Some(Parts { plain, curve, hpke })
+        };
+        Self(Arc::new(parts().expect("AWS-LC has cipher suite 1")))
+    }
+
+    /// Whether anything can be encrypted to `key`: not if it is a point of low order.
+    pub fn can_seal_to(&self, key: &HpkePublicKey) -> bool {
+        self.0.curve.dh(&vec![1; 32].into(), key).is_ok()
+    }
+}
+
+impl CryptoProvider for Suite {
+    type CipherSuiteProvider = Self;
+
+    fn supported_cipher_suites(&self) -> Vec<CipherSuite> {
+        vec![CIPHER_SUITE]
+    }
+
+    fn cipher_suite_provider(&self, suite: CipherSuite) -> Option<Self> {
+        (suite == CIPHER_SUITE).then(|| self.clone())
+    }
+}
+
+/// Writes trait methods that pass their arguments on to the unseeded implementation.
+macro_rules! forward {
+    ($to:ident: $(fn $name:ident($($arg:ident: $type:ty),*) -> $output:ty;)*) => {
+        $(fn $name(&self, $($arg: $type),*) -> $output {
+            self.$to().$name($($arg),*)
+        })*
+    };
+}
+
+impl Suite {
+    fn plain(&self) -> &AwsLcCipherSuite {
+        &self.0.plain
+    }
+}
+
+impl CipherSuiteProvider for Suite {
+    type Error = AwsLcCryptoError;
+    type HpkeContextS = ContextS<AwsLcHkdf, AwsLcAead>;
+    type HpkeContextR = ContextR<AwsLcHkdf, AwsLcAead>;
+
+    fn random_bytes(&self, out: &mut [u8]) -> Result<()> {
+        self.0.curve.fill(out);
+        Ok(())
+    }
+
+    fn kem_generate(&self) -> Result<(HpkeSecretKey, HpkePublicKey)> {
+        self.0.curve.generate()
+    }
+
+    fn hpke_seal(
+        &self,
+        to: &HpkePublicKey,
+        info: &[u8],
+        aad: Option<&[u8]>,
+        text: &[u8],
+    ) -> Result<HpkeCiphertext> {
+        Ok(self.0.hpke.seal(to, info, None, aad, text)?)
+    }
+
+    fn hpke_seal_psk(
+        &self,
+        to: &HpkePublicKey,
+        info: &[u8],
+        aad: Option<&[u8]>,
+        text: &[u8],
+        psk: HpkePsk<'_>,
+    ) -> Result<HpkeCiphertext> {
+        Ok(self.0.hpke.seal(to, info, Some(psk), aad, text)?)
+    }
+
+    fn hpke_setup_s(
+        &self,
+        to: &HpkePublicKey,
+        info: &[u8],
+    ) -> Result<(Vec<u8>, Self::HpkeContextS)> {
+        Ok(self.0.hpke.setup_sender(to, info, None)?)
+    }
+
+    /// A leaf signs with its device's identity, so MLS has no call to make signature keys.
+    fn signature_key_generate(&self) -> Result<(SignatureSecretKey, SignaturePublicKey)> {
+        Err(AwsLcCryptoError::CryptoError)
+    }
+
+    forward! { plain:
+        fn cipher_suite() -> CipherSuite;
+        fn hash(data: &[u8]) -> Result<Vec<u8>>;
+        fn mac(key: &[u8], data: &[u8]) -> Result<Vec<u8>>;
+        fn aead_seal(key: &[u8], data: &[u8], aad: Option<&[u8]>, nonce: &[u8]) -> Result<Vec<u8>>;
+        fn aead_open(key: &[u8], data: &[u8], aad: Option<&[u8]>, nonce: &[u8]) -> Result<Secret>;
+        fn aead_key_size() -> usize;
+        fn aead_nonce_size() -> usize;
+        fn kdf_extract(salt: &[u8], ikm: &[u8]) -> Result<Secret>;
+        fn kdf_expand(prk: &[u8], info: &[u8], len: usize) -> Result<Secret>;
+        fn kdf_extract_size() -> usize;
+        fn hpke_open(
+            sealed: &HpkeCiphertext, secret: &HpkeSecretKey, public: &HpkePublicKey, info: &[u8],
+            aad: Option<&[u8]>
+        ) -> Result<Secret>;
+        fn hpke_open_psk(
+            sealed: &HpkeCiphertext, secret: &HpkeSecretKey, public: &HpkePublicKey, info: &[u8],
+            aad: Option<&[u8]>, psk: HpkePsk<'_>
+        ) -> Result<Secret>;
+        fn hpke_setup_r(
+            kem_output: &[u8], secret: &HpkeSecretKey, public: &HpkePublicKey, info: &[u8]
+        ) -> Result<Self::HpkeContextR>;
+        fn kem_derive(ikm: &[u8]) -> Result<(HpkeSecretKey, HpkePublicKey)>;
+        fn kem_public_key_validate(key: &HpkePublicKey) -> Result<()>;
+        fn signature_key_derive_public(key: &SignatureSecretKey) -> Result<SignaturePublicKey>;
+        fn sign(key: &SignatureSecretKey, data: &[u8]) -> Result<Vec<u8>>;
+        fn verify(key: &SignaturePublicKey, signature: &[u8], data: &[u8]) -> Result<()>;
+    }
+}
+
+/// X25519 whose secret keys come from our generator.
+#[derive(Clone)]
+struct SeededCurve {
+    plain: Ecdh,
+    random: Arc<Mutex<Random>>,
+}
+
+impl SeededCurve {
+    fn fill(&self, out: &mut [u8]) {
+        let mut random = self.random.lock().expect("no holder of this lock panics");
+        random.fill(out);
+        // The old state could replay what it gave out, and with it the keys of erased epochs.
+        *random = random.fork();
+    }
+
+    fn plain(&self) -> &Ecdh {
+        &self.plain
+    }
+}
+
+impl DhType for SeededCurve {
+    type Error = AwsLcCryptoError;
+
+    fn generate(&self) -> Result<(HpkeSecretKey, HpkePublicKey)> {
+        let mut secret = vec![0; self.secret_key_size()];
+        self.fill(&mut secret);
+        let secret = secret.into();
+        let public = self.to_public(&secret)?;
+        Ok((secret, public))
+    }
+
+    forward! { plain:
+        fn dh(secret: &HpkeSecretKey, public: &HpkePublicKey) -> Result<Vec<u8>>;
+        fn to_public(secret: &HpkeSecretKey) -> Result<HpkePublicKey>;
+        fn bitmask_for_rejection_sampling() -> SamplingMethod;
+        fn secret_key_size() -> usize;
+        fn public_key_size() -> usize;
+        fn public_key_validate(key: &HpkePublicKey) -> Result<()>;
+    }
+}

@@ -1,0 +1,213 @@
+//! Who can and who cannot get each epoch's secret, and what broken input does.
+
+use muster_keys::{Epoch, Holder, KeyError, Keying, Keyring};
+use muster_link::{CallId, DeviceId, Identity, Incarnation, Random};
+
+const CALL: CallId = CallId([7; 16]);
+
+fn identity(device: u8) -> Identity {
+    Identity::from_seed(&[device; 32])
+}
+
+fn device(device: u8) -> DeviceId {
+    identity(device).device()
+}
+
+fn holder(name: u8, life: u8) -> Holder {
+    (device(name), Incarnation([life; 32]))
+}
+
+fn keyring(name: u8, life: u8) -> Keyring {
+    let mut seed = [name; 32];
+    seed[0] = life;
+    Keyring::new(&identity(name), CALL, holder(name, life).1, Random::from_seed(seed))
+}
+
+/// Devices `0..size` in a group that 0 has just founded.
+fn group(size: u8) -> (Vec<Keyring>, Vec<Epoch>) {
+    let mut rings: Vec<_> = (0..size).map(|name| keyring(name, 0)).collect();
+    let packages: Vec<_> = rings[1..].iter_mut().map(Keyring::key_package).collect();
+    let adds: Vec<_> = packages.iter().map(Vec::as_slice).collect();
+    let (first, keying) = rings[0].found(&adds).unwrap();
+    assert!(keying.commit.is_empty());
+    let tree = first.tree();
+    let others = rings[1..].iter_mut().map(|ring| ring.join(&keying, &tree).unwrap());
+    let epochs = [first].into_iter().chain(others).collect();
+    (rings, epochs)
+}
+
+fn secret(epoch: &Epoch) -> [u8; 32] {
+    *epoch.secret().0
+}
+
+#[test]
+fn the_types_cross_threads() {
+    fn sendable<T: Send>() {}
+    sendable::<(Keyring, Epoch, KeyError)>();
+}
+
+#[test]
+fn a_lone_founder_publishes_nothing() {
+    let (epoch, keying) = keyring(0, 0).found(&[]).unwrap();
+    assert_eq!(keying, Keying::default());
+    assert_eq!(epoch.holders(), [holder(0, 0)]);
+}
+
+#[test]
+fn a_removed_member_gets_no_later_secret() {
+    let (mut rings, old) = group(5);
+    let (next, keying) = old[0].commit(&[device(3), device(99)], &[]).unwrap();
+    assert!(keying.welcome.is_empty());
+    assert_eq!(secret(&old[1].follow(&keying).unwrap()), secret(&next));
+    assert!(matches!(old[3].follow(&keying), Err(KeyError::Removed)));
+    assert_ne!(secret(&old[3]), secret(&next));
+
+    let (later, keying) = next.commit(&[], &[&keyring(9, 0).key_package()]).unwrap();
+    assert!(old[3].follow(&keying).is_err());
+    assert!(rings[3].join(&keying, &later.tree()).is_err());
+}
+
+#[test]
+fn a_joiner_gets_no_earlier_secret() {
+    let (_, old) = group(3);
+    let mut joiner = keyring(8, 0);
+    let package = joiner.key_package();
+    let (before, earlier) = old[0].commit(&[], &[&keyring(9, 0).key_package()]).unwrap();
+    let (after, keying) = before.commit(&[], &[&package]).unwrap();
+    assert!(joiner.join(&earlier, &before.tree()).is_err());
+    let joined = joiner.join(&keying, &after.tree()).unwrap();
+    assert_eq!(secret(&joined), secret(&after));
+    assert_ne!(secret(&joined), secret(&before));
+    assert!(joined.follow(&earlier).is_err() && joined.follow(&keying).is_err());
+}
+
+#[test]
+fn one_commit_reseats_a_device_in_the_same_or_a_new_incarnation() {
+    for life in [0, 1] {
+        let (mut rings, old) = group(3);
+        let mut ring = if life == 0 { rings.remove(2) } else { keyring(2, life) };
+        let package = ring.key_package();
+        assert!(old[0].commit(&[], &[&package]).is_err(), "a device holds one leaf at most");
+        let (next, keying) = old[0].commit(&[device(2)], &[&package]).unwrap();
+        assert!(matches!(old[2].follow(&keying), Err(KeyError::Removed)));
+        for epoch in [old[1].follow(&keying).unwrap(), ring.join(&keying, &next.tree()).unwrap()] {
+            assert_eq!(secret(&epoch), secret(&next));
+            assert_eq!(epoch.holders(), [holder(0, 0), holder(1, 0), holder(2, life)]);
+        }
+    }
+}
+
+#[test]
+fn rival_commits_differ_and_either_can_be_followed() {
+    let (_, old) = group(3);
+    let before = secret(&old[0]);
+    let rivals = [(); 2].map(|()| old[0].commit(&[device(2)], &[]).unwrap());
+    assert_ne!(secret(&rivals[0].0), secret(&rivals[1].0));
+    for (next, keying) in &rivals {
+        assert_eq!(secret(&old[1].follow(keying).unwrap()), secret(next));
+    }
+    assert_eq!([secret(&old[0]), secret(&old[1])], [before; 2]);
+    assert!(old[0].commit(&[device(0)], &[]).is_err());
+}
+
+#[test]
+fn one_seed_gives_the_same_bytes() {
+    let run = || {
+        let package = keyring(9, 0).key_package();
+        let (next, keying) = group(6).1[2].commit(&[device(4)], &[&package]).unwrap();
+        (keying, next.tree(), secret(&next))
+    };
+    assert_eq!(run(), run());
+}
+
+#[test]
+fn only_a_successful_join_wipes_key_packages() {
+    let (_, old) = group(2);
+    let mut joiner = keyring(9, 0);
+    let offers = [(); 5].map(|()| old[0].commit(&[], &[&joiner.key_package()]).unwrap());
+    assert!(joiner.join(&offers[2].1, &old[0].tree()).is_err(), "the wrong tree");
+    let mut joins = |offer: usize| joiner.join(&offers[offer].1, &offers[offer].0.tree()).is_ok();
+    assert!(!joins(0), "only four are kept");
+    assert!(joins(2));
+    assert!(!joins(2) && !joins(1), "the used one and its elders are gone");
+    assert!(joins(3));
+}
+
+#[test]
+fn a_key_package_is_bound_to_its_device_incarnation_and_call() {
+    let (rings, old) = group(2);
+    let package = keyring(9, 1).key_package();
+    assert!(rings[0].accepts(&package, holder(9, 1)));
+    assert!(!rings[0].accepts(&package, holder(9, 2)));
+    assert!(!rings[0].accepts(&package, holder(8, 1)));
+
+    let random = Random::from_seed([0; 32]);
+    let foreign = Keyring::new(&identity(9), CallId([8; 16]), holder(9, 1).1, random).key_package();
+    assert!(!rings[0].accepts(&foreign, holder(9, 1)));
+    assert!(old[0].commit(&[], &[&foreign]).is_err());
+}
+
+#[test]
+fn everybody_agrees_through_random_churn() {
+    let mut random = Random::from_seed([1; 32]);
+    let mut members: Vec<_> = (0..).zip(group(6).1).map(|(name, e)| (holder(name, 0), e)).collect();
+    let mut secrets = std::collections::BTreeSet::new();
+    for name in 6..100 {
+        let (me, epoch) = members.swap_remove(random.below(members.len()));
+        let removes: Vec<_> =
+            members.iter().map(|m| m.0.0).filter(|_| random.below(12) == 0).collect();
+        let mut joiner = keyring(name, 0);
+        let (next, keying) = epoch.commit(&removes, &[&joiner.key_package()]).unwrap();
+        members.retain(|(holder, _)| !removes.contains(&holder.0));
+        members.iter_mut().for_each(|(_, epoch)| *epoch = epoch.follow(&keying).unwrap());
+        members.push((holder(name, 0), joiner.join(&keying, &next.tree()).unwrap()));
+        assert!(members.iter().all(|(_, epoch)| secret(epoch) == secret(&next)));
+        assert!(secrets.insert(secret(&next)));
+        let holders = next.holders();
+        members.push((me, next));
+        assert_eq!(holders.len(), members.len());
+        assert!(members.iter().all(|(holder, _)| holders.contains(holder)));
+    }
+}
+
+/// `bytes` with a bit flipped, or a piece overwritten, cut out, repeated or inserted.
+fn damage(bytes: &[u8], random: &mut Random) -> Vec<u8> {
+    let mut damaged = bytes.to_vec();
+    while damaged == bytes {
+        let start = random.below(bytes.len());
+        let end = bytes.len().min(start + (1 << random.below(9)));
+        match random.below(6) {
+            0 => damaged[start] ^= 1 << random.below(8),
+            1 => random.fill(&mut damaged[start..end]),
+            2 => damaged[start..end].fill([0, 1, 0xbf, 0xff][random.below(4)]),
+            3 => drop(damaged.drain(start..end)),
+            4 => drop(damaged.splice(start..start, bytes[start..end].iter().copied())),
+            _ => damaged.truncate(start),
+        }
+    }
+    damaged
+}
+
+#[test]
+fn damaged_input_is_refused() {
+    let mut random = Random::from_seed([2; 32]);
+    let (rings, old) = group(5);
+    let mut joiner = keyring(9, 0);
+    let package = joiner.key_package();
+    let (next, good) = old[0].commit(&[device(3)], &[&package]).unwrap();
+    let tree = next.tree();
+    for _ in 0..2000 {
+        let bad = damage(&package, &mut random);
+        assert!(!rings[0].accepts(&bad, holder(9, 0)));
+        assert!(old[0].commit(&[], &[&bad]).is_err());
+        let commit = damage(&good.commit, &mut random);
+        let bad = Keying { commit, welcome: damage(&good.welcome, &mut random) };
+        assert!(old[1].follow(&bad).is_err());
+        assert!(joiner.join(&bad, &tree).is_err());
+        assert!(joiner.join(&good, &damage(&tree, &mut random)).is_err());
+    }
+    for wrong_kind in [&package, &good.welcome, &tree, &Vec::new()] {
+        assert!(old[1].follow(&Keying { commit: wrong_kind.clone(), ..good.clone() }).is_err());
+    }
+    assert_eq!(secret(&joiner.join(&good, &tree).unwrap()), secret(&next));
+}
