@@ -1,7 +1,10 @@
 //! One Muster peer.
 
+mod host;
 mod peer;
+mod store;
 
+pub use host::*;
 pub use muster_keys::EpochSecret;
 pub use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Random, Time, Transmit};
 pub use muster_media::{Frame, MAX_FRAME, Sealed};
@@ -11,3 +14,4 @@ pub use muster_membership::{
     ViewNumber, Vote, Write,
 };
 pub use peer::{Action, Config, DamagedRecord, Peer};
+pub use store::{Disk, Folder, Record, Store, StoreError};

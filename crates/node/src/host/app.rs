@@ -1,0 +1,114 @@
+//! How an application takes part: on the driver's thread, or from any other.
+
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+
+use super::linux::Bell;
+use crate::{Action, CallId, Peer, Time};
+
+/// The application's part of the driver's thread. Audio waits while these methods run, so they
+/// must not block. A closure that takes a context and an action is an `App`.
+pub trait App: 'static {
+    /// Takes each action that is not for the socket or the disk: frames, events and traces. The
+    /// datagrams of the same wake have not left yet.
+    fn handle_action(&mut self, cx: &mut Context, action: Action);
+
+    /// When [`Self::handle_timeout`] is next due.
+    fn poll_timeout(&self) -> Option<Time> {
+        None
+    }
+
+    /// Runs the application's own timer.
+    fn handle_timeout(&mut self, _cx: &mut Context) {}
+
+    /// A descriptor to watch, such as a pipe of sound or commands.
+    fn input(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+
+    /// Reads from [`Self::input`], which has data or has closed.
+    fn handle_input(&mut self, _cx: &mut Context) {}
+
+    /// Learns how a write ended, just before the peer does.
+    fn handle_saved(&mut self, _cx: &mut Context, _call: CallId, _result: &io::Result<()>) {}
+}
+
+impl<F: FnMut(&mut Context, Action) + 'static> App for F {
+    fn handle_action(&mut self, cx: &mut Context, action: Action) {
+        self(cx, action);
+    }
+}
+
+/// The peer, lent to code on the driver's thread. The driver carries out whatever follows.
+pub struct Context<'a> {
+    /// The time to give to the peer's methods.
+    pub now: Time,
+    /// The peer.
+    pub peer: &'a mut Peer,
+    stopping: bool,
+}
+
+impl<'a> Context<'a> {
+    pub(super) fn new(now: Time, peer: &'a mut Peer) -> Self {
+        Self { now, peer, stopping: false }
+    }
+
+    /// Ends the driver after this wake, without hanging up: the calls stay saved.
+    pub fn stop(&mut self) {
+        self.stopping = true;
+    }
+
+    pub(super) fn stopping(&self) -> bool {
+        self.stopping
+    }
+}
+
+pub(super) type Task<A> = Box<dyn FnOnce(&mut A, &mut Context) + Send>;
+
+/// Reaches a running peer and its application from another thread.
+pub struct Handle<A> {
+    tasks: Sender<Task<A>>,
+    bell: Arc<Bell>,
+}
+
+/// The driver is no longer running.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the peer has stopped")]
+pub struct Stopped;
+
+impl<A> Handle<A> {
+    pub(super) fn new() -> io::Result<(Self, Receiver<Task<A>>)> {
+        let (tasks, receiver) = mpsc::channel();
+        Ok((Self { tasks, bell: Arc::new(Bell::new()?) }, receiver))
+    }
+
+    /// Runs `task` on the driver's thread, and waits for its result. Called on that thread itself,
+    /// it would wait for ever.
+    pub fn call<R: Send + 'static>(
+        &self,
+        task: impl FnOnce(&mut A, &mut Context) -> R + Send + 'static,
+    ) -> Result<R, Stopped> {
+        let (reply, result) = mpsc::sync_channel(1);
+        self.post(move |app, cx| drop(reply.send(task(app, cx))));
+        result.recv().map_err(|_| Stopped)
+    }
+
+    /// Queues `task` for the driver's thread. If the driver has stopped, it is dropped.
+    pub fn post(&self, task: impl FnOnce(&mut A, &mut Context) + Send + 'static) {
+        if self.tasks.send(Box::new(task)).is_ok() {
+            self.bell.ring();
+        }
+    }
+
+    pub(super) fn bell(&self) -> &Bell {
+        &self.bell
+    }
+}
+
+impl<A> Clone for Handle<A> {
+    fn clone(&self) -> Self {
+        Self { tasks: self.tasks.clone(), bell: self.bell.clone() }
+    }
+}

@@ -1,0 +1,123 @@
+//! The folder that makes a device what it is.
+
+use std::fs::{File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use data_encoding::HEXLOWER;
+use zeroize::Zeroizing;
+
+use crate::{Disk, Folder, Identity, fresh_random};
+
+const IDENTITY: &str = "identity";
+const IDENTITY_LABEL: &str = "muster-identity";
+const IDENTITY_VERSION: &str = "1";
+
+/// A device's identity, saved calls and settings. One process at most has a home open.
+pub struct Home {
+    folder: Folder,
+    identity: Identity,
+    /// The kernel releases it however the process ends.
+    _lock: File,
+}
+
+/// Why a home cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum HomeError {
+    /// Another process has it open.
+    #[error("the home {0} is in use by another muster process")]
+    InUse(PathBuf),
+    /// The identity is not what was written. It is left as it is.
+    #[error(
+        "the identity in {0} is damaged: restore the file from a copy, or use another home to \
+         become a new device"
+    )]
+    DamagedIdentity(PathBuf),
+    /// The identity is in another release's format. It is left as it is.
+    #[error("the identity in {0} was made by another version of Muster")]
+    Version(PathBuf),
+    /// The file system refused.
+    #[error("cannot use {0} as a home: {1}")]
+    Io(PathBuf, #[source] io::Error),
+}
+
+impl Home {
+    /// Locks the home at `path`. The folder and the identity are made on first use.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self, HomeError> {
+        let path = path.as_ref();
+        let failed = |error| HomeError::Io(path.to_owned(), error);
+        let mut folder = Folder::open(path).map_err(failed)?;
+        // Locking the folder itself leaves no lock file that somebody could tidy away.
+        let lock = File::open(path).map_err(failed)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => HomeError::InUse(path.to_owned()),
+            TryLockError::Error(error) => failed(error),
+        })?;
+        let identity = match folder.read(IDENTITY) {
+            Ok(bytes) => parse_identity(&Zeroizing::new(bytes), path.join(IDENTITY))?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                create_identity(&mut folder).map_err(failed)?
+            }
+            Err(error) => return Err(failed(error)),
+        };
+        Ok(Self { folder, identity, _lock: lock })
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
+    /// The device's key.
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// The folder of call records.
+    pub fn calls(&self) -> Result<Folder, HomeError> {
+        let path = self.path().join("calls");
+        Folder::open(&path).map_err(|error| HomeError::Io(path, error))
+    }
+
+    /// A setting that [`Self::remember`] saved, if it still makes sense.
+    pub fn recall<T: FromStr>(&mut self, setting: &str) -> Option<T> {
+        str::from_utf8(&self.folder.read(setting).ok()?).ok()?.trim().parse().ok()
+    }
+
+    /// Saves a setting, as a line of text in a file of that name.
+    pub fn remember(&mut self, setting: &str, value: impl ToString) -> io::Result<()> {
+        let line = value.to_string() + "\n";
+        if self.folder.read(setting).is_ok_and(|saved| saved == line.as_bytes()) {
+            return Ok(());
+        }
+        self.folder.replace(setting, line.as_bytes())
+    }
+}
+
+/// One line: a label, a version, the seed, and the public key, which doubles as a checksum.
+fn create_identity(folder: &mut Folder) -> io::Result<Identity> {
+    let identity = Identity::from_seed(&Zeroizing::new(fresh_random().bytes()));
+    let seed = Zeroizing::new(HEXLOWER.encode(identity.seed()));
+    let device = format!("{}\n", identity.device());
+    let line = Zeroizing::new([IDENTITY_LABEL, IDENTITY_VERSION, &seed, &device].join(" "));
+    folder.replace(IDENTITY, line.as_bytes())?;
+    Ok(identity)
+}
+
+fn parse_identity(bytes: &[u8], path: PathBuf) -> Result<Identity, HomeError> {
+    let text = str::from_utf8(bytes).unwrap_or_default().trim_start_matches('\u{feff}');
+    match text.split_whitespace().collect::<Vec<_>>()[..] {
+        [IDENTITY_LABEL, IDENTITY_VERSION, seed, device] => {
+            let seed = Zeroizing::new(HEXLOWER.decode(seed.as_bytes()).unwrap_or_default());
+            let identity = seed.as_slice().try_into().ok().map(Identity::from_seed);
+            identity
+                .filter(|identity| identity.device().to_string() == device)
+                .ok_or(HomeError::DamagedIdentity(path))
+        }
+        [IDENTITY_LABEL, version, ..] if version.parse::<u32>().is_ok_and(|v| v > 1) => {
+            Err(HomeError::Version(path))
+        }
+        _ => Err(HomeError::DamagedIdentity(path)),
+    }
+}

@@ -1,0 +1,157 @@
+//! A peer on a real home and port, running in the background.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::sync::mpsc;
+use std::thread::{self, JoinHandle};
+
+use crate::*;
+
+/// The setting that holds the port last used.
+const PORT: &str = "port";
+
+/// A running peer: what an application embeds.
+///
+/// It returns to the calls saved in its home. Frames and events go to the [`App`], and all that a
+/// [`Peer`] can do is open to [`Self::with`]. Dropping it stops the peer without hanging up.
+///
+/// ```no_run
+/// use muster_node::{Action, Context, Home, Node, Ticket};
+///
+/// # fn main() -> Result<(), Box<dyn std::error::Error>> {
+/// let ticket: Ticket = std::env::args().nth(1).unwrap_or_default().parse()?;
+/// let listen = |_: &mut Context, action| match action {
+///     Action::Play(_, speaker, frame) => println!("{speaker:.8}: {} bytes", frame.payload.len()),
+///     Action::Event(_, event) => println!("{event:?}"),
+///     _ => {}
+/// };
+/// let node = Node::start(Home::open("gateway")?, "Gateway".parse()?, None, listen)?;
+/// let call = node.with(move |peer, now| peer.join(now, &ticket))?;
+/// std::thread::sleep(std::time::Duration::from_secs(60));
+/// node.with(move |peer, now| peer.leave(now, call))??;
+/// # Ok(())
+/// # }
+/// ```
+pub struct Node<A> {
+    handle: Handle<A>,
+    thread: Option<JoinHandle<io::Result<()>>>,
+    address: SocketAddr,
+    lost: Vec<CallId>,
+    /// Held until the thread has ended, so that no other process shares the records.
+    home: Home,
+}
+
+/// Why a node cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The port cannot be opened.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, #[source] io::Error),
+    /// The home cannot be used.
+    #[error(transparent)]
+    Home(#[from] HomeError),
+    /// The saved calls cannot be loaded.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The system has run out of threads or descriptors.
+    #[error("cannot start the peer: {0}")]
+    System(#[from] io::Error),
+}
+
+impl<A: App + Send> Node<A> {
+    /// Starts a peer that others see as `name`.
+    ///
+    /// Without `listen` it uses every interface. With no port, or port 0, it takes the one that
+    /// this home had last, where its calls will look for it, or else any that is free.
+    pub fn start(
+        mut home: Home,
+        name: Name,
+        listen: Option<SocketAddr>,
+        app: A,
+    ) -> Result<Self, StartError> {
+        let last_port = home.recall(PORT);
+        let socket = match listen {
+            Some(address) => open_port(address, last_port)?,
+            None => open_port((Ipv6Addr::UNSPECIFIED, 0).into(), last_port)
+                .or_else(|_| open_port((Ipv4Addr::UNSPECIFIED, 0).into(), last_port))?,
+        };
+        let address = socket.local_addr()?;
+        let mut peer = Peer::new(Config {
+            identity: home.identity().clone(),
+            name,
+            random: fresh_random(),
+            addresses: addresses(address),
+            probe: Probe::default(),
+        });
+        let mut store = Store::new(home.calls()?);
+        let lost = store.restore(&mut peer, now())?;
+        // A full disk must not keep anybody from talking.
+        let _ = home.remember(PORT, address.port());
+
+        let (started, handle) = mpsc::sync_channel(1);
+        let thread = thread::Builder::new().name("muster-peer".into()).spawn(move || {
+            let driver = Driver::new(peer, Udp::new(socket), store, app)?;
+            let _ = started.send(driver.handle());
+            driver.run().map(drop)
+        })?;
+        match handle.recv() {
+            Ok(handle) => Ok(Self { handle, thread: Some(thread), address, lost, home }),
+            Err(_) => Err(finish(thread).expect_err("it sends a handle or fails").into()),
+        }
+    }
+}
+
+impl<A> Node<A> {
+    /// Runs `command` on the peer, with the current time.
+    pub fn with<R: Send + 'static>(
+        &self,
+        command: impl FnOnce(&mut Peer, Time) -> R + Send + 'static,
+    ) -> Result<R, Stopped> {
+        self.handle.call(|_, cx| command(cx.peer, cx.now))
+    }
+
+    /// The way in for other threads, and to the application's own state.
+    pub fn handle(&self) -> &Handle<A> {
+        &self.handle
+    }
+
+    /// The address that the peer is bound to.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The home that it runs on.
+    pub fn home(&self) -> &Home {
+        &self.home
+    }
+
+    /// The calls whose records were damaged. Returning to one takes a ticket.
+    pub fn lost_calls(&self) -> &[CallId] {
+        &self.lost
+    }
+
+    /// Waits until the application calls [`Context::stop`] and the last write is on disk.
+    pub fn wait(mut self) -> io::Result<()> {
+        self.thread.take().map_or(Ok(()), finish)
+    }
+}
+
+impl<A> Drop for Node<A> {
+    fn drop(&mut self) {
+        self.handle.post(|_, cx| cx.stop());
+        self.thread.take().map(finish);
+    }
+}
+
+fn finish(thread: JoinHandle<io::Result<()>>) -> io::Result<()> {
+    thread.join().map_err(|_| io::Error::other("the peer's thread panicked"))?
+}
+
+fn open_port(address: SocketAddr, last_port: Option<u16>) -> Result<UdpSocket, StartError> {
+    let mut again = address;
+    let reopened = last_port.filter(|_| address.port() == 0).and_then(|port| {
+        again.set_port(port);
+        bind(again).ok()
+    });
+    reopened.map_or_else(|| bind(address), Ok).map_err(|error| StartError::Listen(address, error))
+}

@@ -1,0 +1,63 @@
+//! The real socket, on loopback.
+
+use std::net::{SocketAddr, UdpSocket};
+
+use muster_node::{Socket, Time, Transmit, Udp, addresses, bind};
+
+fn open(address: &str) -> (Udp, SocketAddr) {
+    let udp = Udp::new(bind(address.parse().unwrap()).unwrap());
+    let address = udp.local_addr().unwrap();
+    (udp, address)
+}
+
+fn receive(udp: &mut Udp, count: usize) -> Vec<(SocketAddr, Vec<u8>)> {
+    let mut received = Vec::new();
+    for _ in 0..1_000 {
+        udp.receive(Time::default(), true, &mut |from, bytes| received.push((from, bytes.into())));
+        if received.len() >= count {
+            break;
+        }
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+    received
+}
+
+#[test]
+fn a_burst_arrives_whole_past_destinations_that_the_kernel_refuses() {
+    let ((mut sender, from), (mut receiver, to)) = (open("127.0.0.1:0"), open("127.0.0.1:0"));
+    let refused = SocketAddr::new(to.ip(), 0);
+    let destination = |n: u8| if n.is_multiple_of(7) { refused } else { to };
+    let payload = |n: u8| vec![n; 1 + usize::from(n)];
+    let mut batch = (0..100).map(|n| Transmit { to: destination(n), bytes: payload(n) }).collect();
+    sender.send(Time::default(), &mut batch);
+
+    let expected: Vec<_> =
+        (0..100).filter(|&n| destination(n) == to).map(|n| (from, payload(n))).collect();
+    assert!(batch.is_empty());
+    assert_eq!(receive(&mut receiver, expected.len()), expected);
+}
+
+#[test]
+fn an_ipv6_socket_knows_an_ipv4_peer_by_its_plain_address() {
+    let (mut dual, mapped) = open("[::ffff:127.0.0.1]:0");
+    let (mut plain, plain_address) = open("127.0.0.1:0");
+    let dual_address = SocketAddr::new(plain_address.ip(), mapped.port());
+    plain.send(Time::default(), &mut vec![Transmit { to: dual_address, bytes: vec![1] }]);
+    assert_eq!(receive(&mut dual, 1), [(plain_address, vec![1])]);
+    dual.send(Time::default(), &mut vec![Transmit { to: plain_address, bytes: vec![2] }]);
+    assert_eq!(receive(&mut plain, 1), [(dual_address, vec![2])]);
+}
+
+#[test]
+fn an_oversized_datagram_is_cut_short() {
+    let (mut udp, address) = open("127.0.0.1:0");
+    UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[7; 9_000], address).unwrap();
+    assert_eq!(receive(&mut udp, 1)[0].1.len(), 1_280);
+}
+
+#[test]
+fn tickets_never_name_the_unspecified_address() {
+    let found = addresses("0.0.0.0:7000".parse().unwrap());
+    assert!(!found.is_empty());
+    assert!(found.iter().all(|at| at.is_ipv4() && !at.ip().is_unspecified() && at.port() == 7000));
+}
