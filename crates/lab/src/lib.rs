@@ -1,3 +1,6 @@
 //! Scenarios, simulator, process runner and promise checker.
 
+pub mod check;
 pub mod cli;
+pub mod record;
+pub mod report;

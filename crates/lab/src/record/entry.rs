@@ -1,0 +1,122 @@
+//! The format of a peer's record: a stream of postcard-encoded entries.
+//!
+//! Nearly all entries are frames, so those take four to six bytes. They name a stream or lane that
+//! an earlier entry opened, and count from its last frame.
+
+use muster_node::{Ballot, CallId, DeviceId, Digest, Refusal};
+use serde::{Deserialize, Serialize};
+
+use super::{CallIndex, PeerIndex};
+
+/// Frames' delays are rounded up to this many microseconds.
+pub(crate) const DELAY_UNIT_US: u64 = 100;
+
+/// A call id, by its position among the record's [`Entry::Bind`]s.
+pub(crate) type Slot = usize;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Entry<'a> {
+    /// The first entry.
+    Born { peer: PeerIndex, at: u64 },
+    /// The clock moves on by this many microseconds. Frames carry their own time.
+    Clock(u64),
+    /// Opens the next slot.
+    Bind(CallId, CallIndex),
+    /// Opens the next stream: what this peer hears from one speaker.
+    Stream(CallIndex, DeviceId),
+    /// The stream's next frame was decrypted, this long after its capture.
+    Played { stream: usize, delay: i32 },
+    /// The stream's next frame is this far from the one after the last.
+    Skip { stream: usize, by: i32 },
+    /// The stream's last frame is not what its speaker said.
+    Garbled { stream: usize },
+    /// Opens the next lane: what this peer encrypts under one key.
+    Lane { slot: Slot, view: u32, key_id: u64, to_members: bool },
+    /// A frame was encrypted. Its sequence number and counter are given as steps from the last.
+    Sealed { lane: usize, sequence: i32, counter: i64, delay: i32 },
+    /// The lane's last frame, as sent.
+    Sample { lane: usize, sframe: &'a [u8] },
+    /// From this sequence number on, frames are due, or are not.
+    Talk { call: CallIndex, from: u32, talking: bool },
+    /// Sent since the last such entry, headers included.
+    Traffic { packets: u64, bytes: u64 },
+    /// The encoded content of a view.
+    View(Slot, &'a [u8]),
+    /// The encoded certificate of the view with this hash.
+    Certificate(Slot, Digest, &'a [u8]),
+    /// Anything else about one call.
+    Note(Slot, Note),
+    /// A rare path ran.
+    Rare(&'a str),
+}
+
+/// A view's number and hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ViewId {
+    pub number: u32,
+    pub hash: Digest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Note {
+    Proposed(ViewId),
+    Voted(ViewId, Ballot),
+    Chosen(ViewId),
+    /// With the fingerprint of its certificate, if it has one.
+    Installed(ViewId, Option<u64>),
+    Restored(ViewId),
+    Secret(ViewId, [u8; 32]),
+    /// The peer told its person that the view is on disk.
+    Saved(ViewId),
+    WriteIssued,
+    WriteDone {
+        synced: bool,
+    },
+    Forgot,
+    Refused(Refusal),
+    Moved(CallId),
+    Ended,
+    /// A frame that was sent has no SFrame header.
+    Unreadable,
+}
+
+/// The entries of a record, up to its end or its first damage.
+pub(crate) fn entries(mut bytes: &[u8]) -> impl Iterator<Item = Entry<'_>> {
+    std::iter::from_fn(move || {
+        let (entry, rest) = postcard::take_from_bytes(bytes).ok()?;
+        bytes = rest;
+        Some(entry)
+    })
+}
+
+/// Tells apart the different certificates of one view.
+pub(crate) fn fingerprint(encoded: &[u8]) -> u64 {
+    encoded.chunks(8).fold(0, |sum, chunk| {
+        let mut word = [0; 8];
+        word[..chunk.len()].copy_from_slice(chunk);
+        super::frames::mix(sum ^ u64::from_le_bytes(word))
+    })
+}
+
+/// An SFrame header (RFC 9605, section 4.3).
+#[derive(Debug, PartialEq)]
+pub(crate) struct Header {
+    pub key_id: u64,
+    pub counter: u64,
+    pub len: usize,
+}
+
+impl Header {
+    pub fn parse(sframe: &[u8]) -> Option<Self> {
+        let (config, mut rest) = sframe.split_first()?;
+        let mut field = |nibble: u8| {
+            if nibble < 8 {
+                return Some(u64::from(nibble));
+            }
+            let bytes = rest.split_off(..usize::from(nibble - 7))?;
+            Some(bytes.iter().fold(0, |value, byte| value << 8 | u64::from(*byte)))
+        };
+        let (key_id, counter) = (field(config >> 4)?, field(config & 15)?);
+        Some(Self { key_id, counter, len: sframe.len() - rest.len() })
+    }
+}

@@ -1,0 +1,305 @@
+//! Turns what one life of one peer does into entries.
+
+use std::collections::VecDeque;
+
+use muster_node::{
+    Action, CallId, Certificate, DeviceId, Digest, Event, Frame, Sealed, Time, Trace, View,
+};
+
+use super::entry::{DELAY_UNIT_US, Entry, Header, Note, Slot, ViewId, fingerprint};
+use super::{CallIndex, PeerIndex, Sink, capture_time, frames};
+
+/// Traffic is summed over this long, which is the most of it that a kill can hide.
+const TRAFFIC_US: u64 = 100_000;
+/// The first frame under each key is kept whole, and then one in this many.
+const SAMPLE_EVERY: u32 = 128;
+/// A view and its certificate are kept whole by those who made them, and by the members in this
+/// many senior seats. The others keep their hashes.
+const WITNESSES: u8 = 3;
+/// How many lanes, and how many views already written, are remembered for each call.
+const RECENT: usize = 8;
+
+/// Records one life of one peer. It holds nothing back, except the last 100 ms of traffic counts.
+///
+/// Call [`Self::bind`] when the peer starts, joins or restores a call, and then pass every action
+/// to [`Self::action`] before carrying it out.
+pub struct Recorder<S> {
+    out: Output<S>,
+    device: DeviceId,
+    calls: Vec<Call>,
+    streams: usize,
+    lanes: usize,
+    traffic: Traffic,
+}
+
+struct Output<S> {
+    sink: S,
+    clock: u64,
+    buffer: Vec<u8>,
+}
+
+struct Call {
+    id: CallId,
+    index: CallIndex,
+    frame_bytes: usize,
+    streams: Vec<Stream>,
+    lanes: VecDeque<Lane>,
+    written: VecDeque<Digest>,
+}
+
+struct Stream {
+    speaker: DeviceId,
+    id: usize,
+    next: u32,
+}
+
+struct Lane {
+    key: (u32, u64, bool),
+    id: usize,
+    sequence: u32,
+    counter: u64,
+    frames: u32,
+}
+
+#[derive(Default)]
+struct Traffic {
+    period: u64,
+    last: Time,
+    packets: u64,
+    bytes: u64,
+}
+
+impl<S: Sink> Recorder<S> {
+    /// Starts the record of a life that begins now.
+    pub fn new(sink: S, now: Time, peer: PeerIndex, device: DeviceId) -> Self {
+        let mut out = Output { sink, clock: now.as_micros(), buffer: Vec::new() };
+        out.put(&Entry::Born { peer, at: now.as_micros() });
+        Self { out, device, calls: Vec::new(), streams: 0, lanes: 0, traffic: Traffic::default() }
+    }
+
+    /// Says which of the scenario's calls `id` is. Successors are bound without being told.
+    pub fn bind(&mut self, id: CallId, index: CallIndex, frame_bytes: usize) {
+        if self.slot(id).is_none() {
+            self.out.put(&Entry::Bind(id, index));
+            let (streams, lanes, written) = Default::default();
+            self.calls.push(Call { id, index, frame_bytes, streams, lanes, written });
+        }
+    }
+
+    /// From frame `from` on this peer owes `call` every frame, or none, whether or not it finds the
+    /// time to send them.
+    pub fn talk(&mut self, call: CallIndex, from: u32, talking: bool) {
+        self.out.put(&Entry::Talk { call, from, talking });
+    }
+
+    /// The write of the last [`Action::Save`] is really synced, or has failed. Call this before
+    /// telling the peer.
+    pub fn write_done(&mut self, now: Time, call: CallId, synced: bool) {
+        if let Some(slot) = self.slot(call) {
+            self.note(now, slot, Note::WriteDone { synced });
+        }
+    }
+
+    /// Records an action. Those of a call that is not bound are left out.
+    pub fn action(&mut self, now: Time, action: &Action) {
+        let call = match action {
+            Action::Send(transmit) => {
+                let headers = if transmit.to.is_ipv4() { 28 } else { 48 };
+                return self.sent(now, transmit.bytes.len() + headers);
+            }
+            Action::Save(call, _)
+            | Action::Forget(call)
+            | Action::Play(call, ..)
+            | Action::Event(call, _)
+            | Action::Trace(call, _)
+            | Action::Sealed(call, _) => *call,
+        };
+        let Some(slot) = self.slot(call).or_else(|| self.bind_by_ancestors(action)) else { return };
+        match action {
+            Action::Send(_) => {}
+            Action::Save(..) => self.note(now, slot, Note::WriteIssued),
+            Action::Forget(_) => self.note(now, slot, Note::Forgot),
+            Action::Play(_, speaker, frame) => self.played(now, slot, speaker, frame),
+            Action::Event(_, event) => self.event(now, slot, event),
+            Action::Trace(_, trace) => self.trace(now, slot, trace),
+            Action::Sealed(_, sealed) => self.sealed(now, slot, sealed),
+        }
+    }
+
+    /// Writes the traffic counts that are held back. For the end of a life, if there is time.
+    pub fn flush(&mut self) {
+        let Traffic { last, packets, bytes, .. } = std::mem::take(&mut self.traffic);
+        if packets > 0 {
+            self.out.put_at(last, &Entry::Traffic { packets, bytes });
+        }
+    }
+
+    /// What has been written so far.
+    pub fn sink(&self) -> &S {
+        &self.out.sink
+    }
+
+    /// Ends the record.
+    pub fn finish(mut self) -> S {
+        self.flush();
+        self.out.sink
+    }
+
+    fn slot(&self, id: CallId) -> Option<Slot> {
+        self.calls.iter().rposition(|call| call.id == id)
+    }
+
+    fn bind_successor(&mut self, parent: Slot, successor: CallId) {
+        self.bind(successor, self.calls[parent].index, self.calls[parent].frame_bytes);
+    }
+
+    /// A successor's first view may be traced before the peer says that it has moved.
+    fn bind_by_ancestors(&mut self, action: &Action) -> Option<Slot> {
+        let Action::Trace(call, Trace::Installed(view, _) | Trace::Secret(view, _)) = action else {
+            return None;
+        };
+        let parent = view.charter.ancestors.iter().find_map(|(id, _)| self.slot(*id))?;
+        self.bind_successor(parent, *call);
+        self.slot(*call)
+    }
+
+    fn note(&mut self, now: Time, slot: Slot, note: Note) {
+        self.out.put_at(now, &Entry::Note(slot, note));
+    }
+
+    fn sent(&mut self, now: Time, bytes: usize) {
+        let period = now.as_micros() / TRAFFIC_US;
+        if period != self.traffic.period {
+            self.flush();
+        }
+        let Traffic { packets, bytes: before, .. } = self.traffic;
+        let bytes = before + bytes as u64;
+        self.traffic = Traffic { period, last: now, packets: packets + 1, bytes };
+    }
+
+    fn played(&mut self, now: Time, slot: Slot, speaker: &DeviceId, frame: &Frame) {
+        let call = &mut self.calls[slot];
+        let known = call.streams.binary_search_by(|stream| stream.speaker.cmp(speaker));
+        let at = known.unwrap_or_else(|at| {
+            self.out.put(&Entry::Stream(call.index, *speaker));
+            call.streams.insert(at, Stream { speaker: *speaker, id: self.streams, next: 0 });
+            self.streams += 1;
+            at
+        });
+        let Stream { id: stream, next, .. } = call.streams[at];
+        if frame.sequence != next {
+            self.out.put(&Entry::Skip { stream, by: frame.sequence.wrapping_sub(next) as i32 });
+        }
+        call.streams[at].next = frame.sequence.wrapping_add(1);
+        self.out.put(&Entry::Played { stream, delay: delay(now, speaker, frame.sequence) });
+        if !frames::is_intact(speaker, call.index, call.frame_bytes, frame) {
+            self.out.put(&Entry::Garbled { stream });
+        }
+    }
+
+    fn sealed(&mut self, now: Time, slot: Slot, sealed: &Sealed) {
+        let Some(Header { key_id, counter, .. }) = Header::parse(&sealed.sframe) else {
+            return self.note(now, slot, Note::Unreadable);
+        };
+        let (view, to_members) = (sealed.view.0, sealed.to_members);
+        let key = (view, key_id, to_members);
+        let lanes = &mut self.calls[slot].lanes;
+        let at = lanes.iter().position(|lane| lane.key == key).unwrap_or_else(|| {
+            self.out.put(&Entry::Lane { slot, view, key_id, to_members });
+            lanes.truncate(RECENT - 1);
+            lanes.push_front(Lane { key, id: self.lanes, sequence: 0, counter: 0, frames: 0 });
+            self.lanes += 1;
+            0
+        });
+        let lane = &mut lanes[at];
+        self.out.put(&Entry::Sealed {
+            lane: lane.id,
+            sequence: sealed.sequence.wrapping_sub(lane.sequence) as i32,
+            counter: counter.wrapping_sub(lane.counter) as i64,
+            delay: delay(now, &self.device, sealed.sequence),
+        });
+        if lane.frames.is_multiple_of(SAMPLE_EVERY) {
+            self.out.put(&Entry::Sample { lane: lane.id, sframe: &sealed.sframe });
+        }
+        (lane.sequence, lane.counter, lane.frames) = (sealed.sequence, counter, lane.frames + 1);
+    }
+
+    fn event(&mut self, now: Time, slot: Slot, event: &Event) {
+        match event {
+            Event::View(view) => self.note(now, slot, Note::Saved(id(view))),
+            Event::Refused(refusal) => self.note(now, slot, Note::Refused(*refusal)),
+            Event::Ended(_) => self.note(now, slot, Note::Ended),
+            Event::RegroupOffered { successor } => self.bind_successor(slot, *successor),
+            Event::Moved { successor } => {
+                self.bind_successor(slot, *successor);
+                self.note(now, slot, Note::Moved(*successor));
+            }
+            _ => {}
+        }
+    }
+
+    fn trace(&mut self, now: Time, slot: Slot, trace: &Trace) {
+        let note = match trace {
+            Trace::Proposed(view) => Note::Proposed(self.write_view(slot, view)),
+            Trace::VoteSaved(view, ballot) => Note::Voted(id(view), *ballot),
+            Trace::Chosen(view) => Note::Chosen(self.write_view(slot, view)),
+            Trace::Installed(view, None) => Note::Installed(self.write_view(slot, view), None),
+            Trace::Installed(view, Some(certificate)) => {
+                Note::Installed(id(view), Some(self.certified(slot, view, certificate)))
+            }
+            Trace::Restored(view) => Note::Restored(self.write_view(slot, view)),
+            Trace::Secret(view, secret) => Note::Secret(id(view), *secret.0),
+            Trace::Rare(path) => return self.out.put(&Entry::Rare(path)),
+        };
+        self.note(now, slot, note);
+    }
+
+    fn certified(&mut self, slot: Slot, view: &View, certificate: &Certificate) -> u64 {
+        let encoded = postcard::to_stdvec(certificate).expect("a certificate has a known length");
+        let witness = view.index(&self.device).is_some_and(|seat| seat < WITNESSES);
+        if witness || self.calls[slot].written.contains(&view.hash()) {
+            self.write_view(slot, view);
+            self.out.put(&Entry::Certificate(slot, view.hash(), &encoded));
+        }
+        fingerprint(&encoded)
+    }
+
+    fn write_view(&mut self, slot: Slot, view: &View) -> ViewId {
+        let written = &mut self.calls[slot].written;
+        if !written.contains(&view.hash()) {
+            written.truncate(RECENT - 1);
+            written.push_front(view.hash());
+            let encoded = postcard::to_stdvec(view).expect("a view has a known length");
+            self.out.put(&Entry::View(slot, &encoded));
+        }
+        id(view)
+    }
+}
+
+impl<S: Sink> Output<S> {
+    fn put(&mut self, entry: &Entry) {
+        self.buffer.clear();
+        let buffer = std::mem::take(&mut self.buffer);
+        self.buffer = postcard::to_extend(entry, buffer).expect("an entry has a known length");
+        self.sink.append(&self.buffer);
+    }
+
+    fn put_at(&mut self, now: Time, entry: &Entry) {
+        if now.as_micros() > self.clock {
+            self.put(&Entry::Clock(now.as_micros() - self.clock));
+            self.clock = now.as_micros();
+        }
+        self.put(entry);
+    }
+}
+
+fn id(view: &View) -> ViewId {
+    ViewId { number: view.number.0, hash: view.hash() }
+}
+
+/// Negative if the speaker's host has a clock that is ahead of ours.
+fn delay(now: Time, speaker: &DeviceId, sequence: u32) -> i32 {
+    let micros = now.as_micros() as i64 - capture_time(speaker, sequence).as_micros() as i64;
+    let units = (micros + DELAY_UNIT_US as i64 - 1).div_euclid(DELAY_UNIT_US as i64);
+    units.clamp(i32::MIN.into(), i32::MAX.into()) as i32
+}

@@ -1,0 +1,267 @@
+//! What the checker found: the fields of `report.json`, which `docs/report.md` explains.
+
+mod figure;
+mod summary;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+
+pub use figure::Figure;
+pub(crate) use figure::Samples;
+
+use crate::record::{Expect, PeerIndex};
+
+/// The verdict on one run. It displays as a summary for a person.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// Broken promises.
+    pub violations: Vec<Violation>,
+    /// The scenario's bounds that did not hold.
+    pub missed: Vec<Missed>,
+    /// Why the run could not be made as asked, or could not be checked.
+    pub failures: Vec<String>,
+    /// The timed figures, over all calls.
+    #[serde(flatten)]
+    pub timed: Timed,
+    /// Frames owed, over staying pairs.
+    pub frames_due: u64,
+    /// Those of them that were decrypted in time.
+    pub frames_played: u64,
+    /// Null if none was due.
+    pub played_percent: Option<f64>,
+    /// Views committed, those that formed the calls included.
+    pub views: u64,
+    /// Joins and leaves that a minority refused or made wait.
+    pub refused: u64,
+    /// Drops of a peer that had been running and reachable for the last second.
+    pub false_evictions: u64,
+    /// Processor time of all peers for each frame played. Null in a simulation.
+    pub cpu_us_per_frame: Option<f64>,
+    /// Packets sent for each frame played.
+    pub packets_per_frame: Option<f64>,
+    /// Bytes sent for each frame played, headers included.
+    pub bytes_per_frame: Option<f64>,
+    /// Memory of each peer at the end. Null in a simulation.
+    pub peer_pss_mb: Spread,
+    /// The mean rate at which each peer sent.
+    pub uplink_kbit: Spread,
+    /// The timed figures for each `[[call]]` and `[[calls]]` name.
+    pub by_call: BTreeMap<String, Timed>,
+    /// How late the lab ran its steps.
+    pub lab_lag_ms: Figure,
+    /// `on_air_ms` for each of `join`, `restart`, `resume` and `heal`.
+    pub on_air_by_kind: BTreeMap<String, Figure>,
+    /// How far into `on_air_ms` each stage was reached.
+    pub on_air_stages: Stages,
+    /// The largest samples of each timed figure.
+    pub slowest: BTreeMap<String, Vec<Slow>>,
+    /// What `false_evictions` counted.
+    pub evicted: Vec<String>,
+    /// How much was examined.
+    pub checked: Checked,
+    /// How often each rare path of the protocol ran.
+    pub rare: BTreeMap<String, u64>,
+}
+
+/// One of the things that must always hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    /// All peers agree on each view, and its certificate verifies.
+    OneView,
+    /// Only those whom a view seats can decrypt its frames.
+    Secrecy,
+    /// Saved means synced, no nonce is used twice, and no peer goes back a view.
+    Disk,
+    /// Nothing commits without a quorum, and nobody gets in who should not.
+    Minority,
+    /// Keys change within 2 s, with no gap over 500 ms.
+    Time,
+    /// What is played is what was said, once.
+    Integrity,
+    /// What is asked of a healthy call gets done.
+    Progress,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Violation {
+    /// Which.
+    pub promise: Promise,
+    /// The scenario's name for the call.
+    pub call: String,
+    /// The peers, views and times. Times are on the scenario's clock.
+    pub detail: String,
+}
+
+/// A bound that did not hold.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Missed {
+    /// The field's dotted path.
+    pub field: String,
+    /// `at_most` or `at_least`.
+    pub kind: String,
+    /// The bound.
+    pub bound: f64,
+    /// What was measured, if anything.
+    pub value: Option<f64>,
+}
+
+/// The figures that are times.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Timed {
+    /// From a join until the newcomer is on the air.
+    pub join_ms: Figure,
+    /// From a heal, resume or restart until the returner is on the air.
+    pub merge_ms: Figure,
+    /// Both of the above.
+    pub on_air_ms: Figure,
+    /// From a leave or expulsion until nobody sends under a key that the departed holds.
+    pub remove_ms: Figure,
+    /// The same, from a fault that ends in a drop.
+    pub drop_ms: Figure,
+    /// From a quorum's saved votes until everybody sends under the view's key.
+    pub rekey_ms: Figure,
+    /// Each pair's longest run of frames not played.
+    pub gap_ms: Figure,
+    /// From capture until decrypted.
+    pub frame_delay_ms: Figure,
+    /// Stretches without a quorum.
+    pub frozen_ms: Figure,
+}
+
+/// The way onto the air. Each figure counts from when the peer asked or came back.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stages {
+    /// The view that seats it was first proposed.
+    pub proposed: Figure,
+    /// A quorum's votes for that view were counted.
+    pub chosen: Figure,
+    /// The peer had the view on its disk.
+    pub saved: Figure,
+    /// It was on the air. Only waits that needed a new seat are counted here.
+    pub on_air: Figure,
+}
+
+/// One slow sample.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Slow {
+    /// Its value.
+    pub ms: f64,
+    /// The call.
+    pub call: String,
+    /// The peer concerned.
+    pub peer: Option<PeerIndex>,
+    /// When it began, on the scenario's clock.
+    pub at_s: f64,
+    /// What it waited for.
+    pub detail: String,
+}
+
+/// A quantity over peers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Spread {
+    /// The median.
+    pub p50: Option<f64>,
+    /// The largest.
+    pub max: Option<f64>,
+}
+
+/// How much each check had to go on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Checked {
+    /// Times that a peer took a view as committed.
+    pub installs: u64,
+    /// Different certificates whose signatures were verified.
+    pub certificates: u64,
+    /// Times that a peer reported a view saved.
+    pub saves: u64,
+    /// Encryptions whose key and nonce were compared with all others.
+    pub nonces: u64,
+    /// Frames whose content was compared with what was said.
+    pub payloads: u64,
+    /// Frames as sent that a seated member's secret opened, as it must.
+    pub frames_opened_by_members: u64,
+    /// Tries to decrypt a frame with a secret of a device that its view does not seat.
+    pub decrypt_attempts: u64,
+    /// Those of them with the secret of an expelled device, after its expulsion.
+    pub decrypt_attempts_by_expelled: u64,
+    /// Those that worked.
+    pub decrypted_by_outsiders: u64,
+    /// Joins, leaves, returns and drops that had to complete.
+    pub changes: u64,
+}
+
+impl Report {
+    /// 0 if all held, 1 after a violation, 2 if the run could not be made, and 3 if only a bound
+    /// was missed.
+    pub fn exit_status(&self) -> u8 {
+        match self {
+            _ if !self.violations.is_empty() => 1,
+            _ if !self.failures.is_empty() => 2,
+            _ if !self.missed.is_empty() => 3,
+            _ => 0,
+        }
+    }
+
+    /// Whether `promise` was broken.
+    pub fn broke(&self, promise: Promise) -> bool {
+        self.violations.iter().any(|violation| violation.promise == promise)
+    }
+
+    /// Writes `report.json` into `folder`.
+    pub fn write(&self, folder: &Path) -> io::Result<()> {
+        fs::write(folder.join("report.json"), serde_json::to_string_pretty(self)? + "\n")
+    }
+
+    /// Whether a bound may name `path`, in a scenario with these `[[call]]` and `[[calls]]` names.
+    pub fn has_field<'a>(path: &str, groups: impl IntoIterator<Item = &'a str>) -> bool {
+        let json = serde_json::json!(Self::empty(groups));
+        path.starts_with("rare.")
+            || lookup(&json, path).is_some_and(|v| v.is_number() || v.is_null())
+    }
+
+    /// A report with every field and no samples.
+    pub(crate) fn empty<'a>(groups: impl IntoIterator<Item = &'a str>) -> Self {
+        let kinds = ["join", "restart", "resume", "heal"];
+        Self {
+            by_call: groups.into_iter().map(|name| (name.into(), Timed::default())).collect(),
+            on_air_by_kind: kinds.map(|kind| (kind.into(), Figure::default())).into(),
+            ..Self::default()
+        }
+    }
+
+    /// Fills in `missed`. A field with no value misses every bound.
+    pub(crate) fn hold_to(&mut self, expect: &Expect) {
+        if *expect == Expect::default() {
+            return;
+        }
+        let json = serde_json::json!(self);
+        for (kind, bounds, sign) in
+            [("at_most", &expect.at_most, 1.0), ("at_least", &expect.at_least, -1.0)]
+        {
+            for (field, &bound) in bounds {
+                let value = lookup(&json, field).and_then(|value| value.as_f64());
+                if !value.is_some_and(|value| value * sign <= bound * sign) {
+                    self.missed.push(Missed {
+                        field: field.clone(),
+                        kind: kind.into(),
+                        bound,
+                        value,
+                    });
+                }
+            }
+        }
+    }
+}
+
+/// Follows a dotted path. A call's name may itself hold dots.
+fn lookup<'a>(json: &'a serde_json::Value, path: &str) -> Option<&'a serde_json::Value> {
+    json.get(path).or_else(|| {
+        let mut splits = path.match_indices('.').map(|(at, _)| (&path[..at], &path[at + 1..]));
+        splits.find_map(|(head, rest)| lookup(json.get(head)?, rest))
+    })
+}

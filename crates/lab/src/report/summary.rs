@@ -1,0 +1,163 @@
+//! The report, for a person.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{Figure, Promise, Report, Timed};
+
+/// Violations beyond this many are left to `report.json`.
+const SHOWN: usize = 12;
+
+impl Promise {
+    /// Every promise, in the order of the report.
+    pub const ALL: [Self; 7] = [
+        Self::OneView,
+        Self::Secrecy,
+        Self::Disk,
+        Self::Minority,
+        Self::Time,
+        Self::Integrity,
+        Self::Progress,
+    ];
+}
+
+impl Display for Promise {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.pad(serde_json::json!(self).as_str().unwrap_or_default())
+    }
+}
+
+impl Timed {
+    /// Each figure with its field's name.
+    pub fn figures(&self) -> [(&'static str, &Figure); 9] {
+        [
+            ("on_air_ms", &self.on_air_ms),
+            ("join_ms", &self.join_ms),
+            ("merge_ms", &self.merge_ms),
+            ("remove_ms", &self.remove_ms),
+            ("drop_ms", &self.drop_ms),
+            ("rekey_ms", &self.rekey_ms),
+            ("gap_ms", &self.gap_ms),
+            ("frame_delay_ms", &self.frame_delay_ms),
+            ("frozen_ms", &self.frozen_ms),
+        ]
+    }
+}
+
+impl Report {
+    /// One line on `promise`: whether it held, and on what evidence.
+    pub fn verdict(&self, promise: Promise) -> String {
+        let checked = &self.checked;
+        let evidence = match promise {
+            Promise::OneView => format!(
+                "{} views, installed {} times; {} certificates verified",
+                self.views, checked.installs, checked.certificates
+            ),
+            Promise::Secrecy => format!(
+                "{} of {} tries with outsiders' secrets opened a frame; members' secrets opened {}",
+                checked.decrypted_by_outsiders,
+                checked.decrypt_attempts,
+                checked.frames_opened_by_members
+            ),
+            Promise::Disk => format!(
+                "{} saves compared with their syncs, and {} nonces with each other",
+                checked.saves, checked.nonces
+            ),
+            Promise::Minority => {
+                format!("{} joins and leaves refused or made to wait", self.refused)
+            }
+            Promise::Time => format!(
+                "slowest rekey {} ms (limit 2000), longest gap {} ms (limit 500)",
+                number(self.timed.rekey_ms.max, 0),
+                number(self.timed.gap_ms.max, 0)
+            ),
+            Promise::Integrity => {
+                format!("{} frames compared with what was said", checked.payloads)
+            }
+            Promise::Progress => {
+                format!("{} joins, leaves, returns and drops followed", checked.changes)
+            }
+        };
+        let verdict = if self.broke(promise) { "BROKEN" } else { "held" };
+        format!("{promise:<10} {verdict:<6} {evidence}")
+    }
+
+    fn figures(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{:<16} {:>10} {:>9} {:>9} {:>9}", "", "count", "p50", "p99", "max")?;
+        let lag = ("lab_lag_ms", &self.lab_lag_ms);
+        for (name, figure) in self.timed.figures().into_iter().chain([lag]) {
+            let [p50, p99, max] = [figure.p50, figure.p99, figure.max].map(|ms| number(ms, 1));
+            writeln!(f, "{name:<16} {:>10} {p50:>9} {p99:>9} {max:>9}", figure.count)?;
+        }
+        writeln!(f)?;
+        let stages = &self.on_air_stages;
+        if stages.on_air.count > 0 {
+            let [proposed, chosen, saved, on_air] =
+                [stages.proposed, stages.chosen, stages.saved, stages.on_air]
+                    .map(|stage| number(stage.p50, 0));
+            writeln!(
+                f,
+                "Median ms to a new seat: proposed {proposed}, chosen {chosen}, saved {saved}, \
+                 on the air {on_air}"
+            )?;
+        }
+        writeln!(
+            f,
+            "Played {} of {} frames ({}%); {} false evictions",
+            self.frames_played,
+            self.frames_due,
+            number(self.played_percent, 2),
+            self.false_evictions
+        )?;
+        writeln!(
+            f,
+            "For each frame played: {} packets, {} bytes, {} µs of CPU",
+            number(self.packets_per_frame, 2),
+            number(self.bytes_per_frame, 0),
+            number(self.cpu_us_per_frame, 1)
+        )?;
+        writeln!(
+            f,
+            "For each peer (p50, max): {}, {} kbit/s sent; {}, {} MB",
+            number(self.uplink_kbit.p50, 0),
+            number(self.uplink_kbit.max, 0),
+            number(self.peer_pss_mb.p50, 1),
+            number(self.peer_pss_mb.max, 1)
+        )
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.figures(f)?;
+        writeln!(f)?;
+        for promise in Promise::ALL {
+            writeln!(f, "{}", self.verdict(promise))?;
+        }
+        writeln!(f)?;
+        for violation in self.violations.iter().take(SHOWN) {
+            let call = violation.call.escape_debug();
+            writeln!(f, "Violation of {} in {call}: {}", violation.promise, violation.detail)?;
+        }
+        if self.violations.len() > SHOWN {
+            writeln!(f, "... and {} more violations", self.violations.len() - SHOWN)?;
+        }
+        for failure in &self.failures {
+            writeln!(f, "Failed: {failure}")?;
+        }
+        for missed in &self.missed {
+            let (field, kind) = (missed.field.escape_debug(), missed.kind.replace('_', " "));
+            let value = missed.value.map_or("has no value".into(), |value| format!("is {value}"));
+            writeln!(f, "Missed: {field} {value}, and should be {kind} {}", missed.bound)?;
+        }
+        f.write_str(match self.exit_status() {
+            0 => "Every promise and bound held.",
+            1 => "A promise was broken.",
+            2 => "The run could not be made as asked.",
+            _ => "Every promise held, but a bound was missed.",
+        })
+    }
+}
+
+fn number(value: Option<f64>, decimals: usize) -> String {
+    value.map_or("-".into(), |value| format!("{value:.decimals$}"))
+}
