@@ -1,0 +1,355 @@
+//! The keys in hand, and who may hear and be heard under each.
+//!
+//! Two rules cover everybody. *Members* of the newest certified view use the newest saved key, or
+//! for a moment an older one. *Companions*, who were dropped together, use the last key that they
+//! shared until both are back.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_keys::{EpochSecret, Holder};
+use muster_link::{Incarnation, Links, Time, ms};
+use muster_membership::{KeyEvent, Seat, SeatIndex, View, ViewNumber};
+
+use crate::frame::{Frame, FrameKey, Header, Sealer};
+use crate::seats::Seats;
+
+/// How long after the first newer certificate a member may still send under a key.
+const SEND_OUTDATED: Duration = ms(1_500);
+/// How long after saving a newer key a member still serves those who lack it.
+const SEND_REPLACED: Duration = ms(1_000);
+/// How long after the first newer certificate a key is erased.
+const KEEP_OUTDATED: Duration = ms(3_000);
+/// How long a member that is back keeps the old key for its companions.
+const KEEP_FOR_COMPANIONS: Duration = ms(10_000);
+/// A member that is back sends nothing under the old key to a companion this silent: it is dead or
+/// still cut off, and those who have left since hold that key too.
+const COMPANION_SILENCE: Duration = ms(1_000);
+/// The most keys of proposed views that are kept.
+const MAX_STAGED: usize = 8;
+
+/// Every key that one incarnation holds in one call.
+pub struct Keychain {
+    me: Holder,
+    certified: Option<Arc<View>>,
+    /// The seats of `certified`.
+    members: BTreeMap<Incarnation, Arc<Seat>>,
+    saved: ViewNumber,
+    /// In order of view number. Only staged keys can share one.
+    keys: Vec<Key>,
+    exile: Option<Exile>,
+}
+
+struct Key {
+    view: Arc<View>,
+    frames: FrameKey,
+    /// Our seat, once the view is known to be certified and this to be its key. Staged until then.
+    seat: Option<SeatIndex>,
+    sealer: Option<Sealer>,
+    /// When a newer view was first known to be certified.
+    outdated_at: Option<Time>,
+    /// When a newer key became fit to send under.
+    replaced_at: Option<Time>,
+}
+
+/// We lost the seat in which we last spoke.
+#[derive(Clone, Copy)]
+struct Exile {
+    /// The view of our last key, which companions share.
+    view: ViewNumber,
+    /// When we were seated again.
+    ended_at: Option<Time>,
+}
+
+/// The listeners who get a frame under one view's key.
+pub struct Audience {
+    pub view: Arc<View>,
+    pub seats: Seats,
+}
+
+/// What came of trying to open a frame.
+pub enum Opening {
+    /// It is genuine, and this speaker may be heard.
+    Opened(Arc<Seat>, Frame),
+    /// We lack its key.
+    NoKey,
+    /// Only the certificate of its view can show that its sender is a member.
+    NoCertificate,
+    /// It will never be played.
+    Refused,
+}
+
+impl Keychain {
+    pub fn new(me: Holder) -> Self {
+        let (members, saved) = Default::default();
+        Self { me, certified: None, members, saved, keys: Vec::new(), exile: None }
+    }
+
+    pub fn handle(&mut self, now: Time, event: KeyEvent) {
+        match event {
+            KeyEvent::Staged(view, secret) => self.stage(view, &secret),
+            KeyEvent::Certified(view) => self.certify(now, view),
+            KeyEvent::Keyed(view, secret) => self.adopt(now, view, &secret),
+            KeyEvent::Saved(number) => self.saved = self.saved.max(number),
+        }
+        let current = self.current().map(|key| key.view.number);
+        for key in self.keys.iter_mut().filter(|key| Some(key.view.number) < current) {
+            key.replaced_at.get_or_insert(now);
+        }
+    }
+
+    fn stage(&mut self, view: Arc<View>, secret: &EpochSecret) {
+        let lost = view.number <= self.certified_number()
+            && self.certified.as_ref().is_some_and(|certified| certified.hash() != view.hash());
+        if lost || self.keys.iter().any(|key| key.view.hash() == view.hash()) {
+            return;
+        }
+        if self.keys.iter().filter(|key| key.is_staged()).count() >= MAX_STAGED
+            && let Some(oldest) = self.keys.iter().position(Key::is_staged)
+        {
+            self.keys.remove(oldest);
+        }
+        self.insert(Key::new(view, secret));
+    }
+
+    fn certify(&mut self, now: Time, view: Arc<View>) {
+        if view.number <= self.certified_number() {
+            return;
+        }
+        self.keys.retain(|key| key.view.number != view.number || key.view.hash() == view.hash());
+        for key in self.keys.iter_mut().filter(|key| key.view.number < view.number) {
+            key.outdated_at.get_or_insert(now);
+            if key.view.number.next() < view.number {
+                key.frames.shrink();
+            }
+        }
+        self.members = view.seats.iter().map(|seat| (seat.incarnation, seat.clone())).collect();
+        let last = self.current().map(|key| key.view.number);
+        // Certificates can skip, so a new seat may be the first news that the old one was lost.
+        self.exile = match (self.members.get(&self.me.1), self.exile) {
+            (Some(_), Some(exile)) => {
+                Some(Exile { ended_at: exile.ended_at.or(Some(now)), ..exile })
+            }
+            (Some(seat), None) => last
+                .filter(|&last| last < seat.since)
+                .map(|view| Exile { view, ended_at: Some(now) }),
+            (None, _) => {
+                last.filter(|_| view.dropped(&self.me.0)).map(|view| Exile { view, ended_at: None })
+            }
+        };
+        self.certified = Some(view);
+    }
+
+    fn adopt(&mut self, now: Time, view: Arc<View>, secret: &EpochSecret) {
+        self.certify(now, view.clone());
+        // Taking a key twice would reset its counters.
+        if Some(view.number) <= self.newest_key() {
+            return;
+        }
+        self.keys.retain(|key| key.view.number != view.number);
+        let seat = Seats::matching(&view, |seat| seat.incarnation == self.me.1).iter().next();
+        let outdated_at = (view.number < self.certified_number()).then_some(now);
+        self.insert(Key { seat, outdated_at, ..Key::new(view, secret) });
+    }
+
+    fn insert(&mut self, key: Key) {
+        let at = self.keys.partition_point(|other| other.view.number <= key.view.number);
+        self.keys.insert(at, key);
+    }
+
+    /// Erases the keys whose time is up.
+    pub fn expire(&mut self, now: Time) {
+        self.exile.take_if(|exile| exile.erase_at().is_some_and(|at| at <= now));
+        let exile = self.exile;
+        self.keys.retain(|key| key.erase_at(exile).is_none_or(|at| now < at));
+    }
+
+    /// When [`Self::expire`] next has work to do.
+    pub fn next_expiry(&self) -> Option<Time> {
+        self.keys.iter().filter_map(|key| key.erase_at(self.exile)).min()
+    }
+
+    /// The number of the newest certified view.
+    pub fn certified_number(&self) -> ViewNumber {
+        self.certified.as_ref().map_or_else(ViewNumber::default, |view| view.number)
+    }
+
+    /// The newest certified view whose key we hold.
+    pub fn newest_key(&self) -> Option<ViewNumber> {
+        self.keys.iter().rfind(|key| !key.is_staged()).map(|key| key.view.number)
+    }
+
+    /// Whether the newest certified view seats `peer`.
+    pub fn is_member(&self, peer: &Incarnation) -> bool {
+        self.members.contains_key(peer)
+    }
+
+    /// Whether any key in hand could open a frame of `peer`.
+    pub fn knows(&self, peer: &Incarnation) -> bool {
+        let seats = |key: &Key| key.view.seats.iter().any(|seat| seat.incarnation == *peer);
+        self.is_member(peer) || self.keys.iter().any(seats)
+    }
+
+    /// Opens a frame that came over the link from `from`.
+    pub fn open(&mut self, from: &Incarnation, header: Header, sframe: &[u8]) -> Opening {
+        let end = self.keys.partition_point(|key| key.view.number <= header.view);
+        for at in (0..end).rev() {
+            let key = &mut self.keys[at];
+            if key.view.number != header.view {
+                break;
+            }
+            let Some(speaker) = key.view.seats.get(usize::from(header.seat)) else { continue };
+            let Some(frame) = key.frames.open(sframe) else { continue };
+            let speaker = speaker.clone();
+            // Every holder of a key can seal in anyone's name, so only the link proves the sender.
+            let vouched = speaker.incarnation == *from || self.is_member(from);
+            return if vouched && self.may_hear(header.view, &speaker) {
+                Opening::Opened(speaker, frame)
+            } else if header.view > self.certified_number() {
+                Opening::NoCertificate
+            } else {
+                Opening::Refused
+            };
+        }
+        if Some(header.view) > self.newest_key() { Opening::NoKey } else { Opening::Refused }
+    }
+
+    fn may_hear(&self, view: ViewNumber, speaker: &Seat) -> bool {
+        let member = self.is_member(&speaker.incarnation);
+        speaker.incarnation != self.me.1
+            && match self.exile {
+                Some(exile) if exile.view == view && self.is_companion(view, speaker) => true,
+                _ => member && (self.is_member(&self.me.1) || view > self.certified_number()),
+            }
+    }
+
+    /// Who gets a frame spoken now, and under which key. `laggards` say which view they hold.
+    pub fn audiences(
+        &self,
+        now: Time,
+        links: &Links,
+        laggards: impl Iterator<Item = (Incarnation, ViewNumber)>,
+    ) -> Vec<Audience> {
+        let mut audiences = Vec::new();
+        let mut served = vec![self.me.1];
+        for (laggard, holds) in laggards {
+            if let Some((view, seat)) = self.older_key_for(now, &laggard, holds) {
+                Audience::add(&mut audiences, view, Seats::from_iter([seat]));
+                served.push(laggard);
+            }
+        }
+        let current = self.current().filter(|key| self.may_send_to_members(now, key));
+        let gets_current =
+            |seat: &Seat| current.is_some_and(|key| self.kept_seat(&seat.incarnation, key));
+        let waits = |seat: &Seat| !served.contains(&seat.incarnation);
+        if let Some(key) = current {
+            let seats = Seats::matching(&key.view, |seat| waits(seat) && gets_current(seat));
+            Audience::add(&mut audiences, &key.view, seats);
+        }
+        if let Some(exile) = self.exile
+            && let Some(key) = self.key(exile.view)
+        {
+            let alive = |seat: &Seat| {
+                let heard_at = links.health(&seat.incarnation).and_then(|link| link.heard_at);
+                exile.ended_at.is_none() || heard_at.is_some_and(|at| now - at < COMPANION_SILENCE)
+            };
+            let seats = Seats::matching(&key.view, |seat| {
+                waits(seat)
+                    && !gets_current(seat)
+                    && self.is_companion(exile.view, seat)
+                    && alive(seat)
+            });
+            Audience::add(&mut audiences, &key.view, seats);
+        }
+        audiences
+    }
+
+    /// The view that `laggard` holds and its seat there, if it may be served under that key.
+    pub fn older_key_for(
+        &self,
+        now: Time,
+        laggard: &Incarnation,
+        holds: ViewNumber,
+    ) -> Option<(&Arc<View>, SeatIndex)> {
+        let key = self.key(holds)?;
+        let index = key.view.seats.iter().position(|seat| seat.incarnation == *laggard)?;
+        let as_member = self.may_send_to_members(now, key) && self.kept_seat(laggard, key);
+        let as_companion = self.exile.is_some_and(|exile| exile.view == holds)
+            && self.is_companion(holds, &key.view.seats[index]);
+        (as_member || as_companion).then_some((&key.view, index as SeatIndex))
+    }
+
+    /// Our sealer in a view that [`Self::audiences`] or [`Self::older_key_for`] named.
+    pub fn sealer(&mut self, view: ViewNumber) -> Option<&mut Sealer> {
+        let key = self.keys.iter_mut().rfind(|key| key.view.number == view)?;
+        let seat = key.seat?;
+        Some(key.sealer.get_or_insert_with(|| key.frames.sealer(seat)))
+    }
+
+    /// The keys that are certified and saved, newest first.
+    fn saved_keys(&self) -> impl Iterator<Item = &Key> {
+        self.keys.iter().rev().filter(|key| !key.is_staged() && key.view.number <= self.saved)
+    }
+
+    fn current(&self) -> Option<&Key> {
+        self.saved_keys().next()
+    }
+
+    fn key(&self, view: ViewNumber) -> Option<&Key> {
+        self.saved_keys().find(|key| key.view.number == view)
+    }
+
+    fn may_send_to_members(&self, now: Time, key: &Key) -> bool {
+        self.kept_seat(&self.me.1, key)
+            && key.outdated_at.is_none_or(|at| now - at < SEND_OUTDATED)
+            && key.replaced_at.is_none_or(|at| now - at < SEND_REPLACED)
+    }
+
+    /// Whether `peer` has been a member ever since the view of `key`.
+    fn kept_seat(&self, peer: &Incarnation, key: &Key) -> bool {
+        self.members.get(peer).is_some_and(|seat| seat.since <= key.view.number)
+    }
+
+    /// Whether the holder of `seat` in `view` has been dropped since, and is away or back.
+    fn is_companion(&self, view: ViewNumber, seat: &Seat) -> bool {
+        match self.members.get(&seat.incarnation) {
+            Some(member) => member.since > view,
+            None => self.certified.as_ref().is_some_and(|newest| newest.dropped(&seat.device)),
+        }
+    }
+}
+
+impl Key {
+    fn new(view: Arc<View>, secret: &EpochSecret) -> Self {
+        let frames = FrameKey::new(&view, secret);
+        Self { view, frames, seat: None, sealer: None, outdated_at: None, replaced_at: None }
+    }
+
+    fn is_staged(&self) -> bool {
+        self.seat.is_none()
+    }
+
+    fn erase_at(&self, exile: Option<Exile>) -> Option<Time> {
+        match exile {
+            Some(exile) if exile.view == self.view.number => exile.erase_at(),
+            _ => self.outdated_at.map(|at| at + KEEP_OUTDATED),
+        }
+    }
+}
+
+impl Exile {
+    fn erase_at(&self) -> Option<Time> {
+        self.ended_at.map(|at| at + KEEP_FOR_COMPANIONS)
+    }
+}
+
+impl Audience {
+    fn add(audiences: &mut Vec<Self>, view: &Arc<View>, seats: Seats) {
+        match audiences.iter_mut().find(|audience| audience.view.number == view.number) {
+            Some(audience) => audience.seats = audience.seats.iter().chain(seats.iter()).collect(),
+            None if seats.is_empty() => {}
+            None => audiences.push(Self { view: view.clone(), seats }),
+        }
+    }
+}

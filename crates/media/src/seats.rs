@@ -1,0 +1,54 @@
+//! Sets of seats.
+
+use std::sync::Arc;
+
+use muster_membership::{Seat, SeatIndex, View};
+use serde::{Deserialize, Serialize};
+
+/// Some of the seats of one view, which has 128 at most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seats(u128);
+
+impl Seats {
+    /// The seats of `view` that pass `test`.
+    pub fn matching(view: &View, mut test: impl FnMut(&Seat) -> bool) -> Self {
+        let seats = (0..=SeatIndex::MAX).zip(&view.seats);
+        seats.filter(|(_, seat)| test(seat)).map(|(index, _)| index).collect()
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn contains(self, seat: SeatIndex) -> bool {
+        self.0 & bit(seat) != 0
+    }
+
+    pub fn insert(&mut self, seat: SeatIndex) {
+        self.0 |= bit(seat);
+    }
+
+    /// In rising order.
+    pub fn iter(mut self) -> impl Iterator<Item = SeatIndex> {
+        std::iter::from_fn(move || {
+            let seat = (!self.is_empty()).then(|| self.0.trailing_zeros() as SeatIndex)?;
+            self.0 &= self.0 - 1;
+            Some(seat)
+        })
+    }
+
+    /// Those that `view` has.
+    pub fn of(self, view: &View) -> impl Iterator<Item = (SeatIndex, &Arc<Seat>)> {
+        self.iter().filter_map(|index| Some((index, view.seats.get(usize::from(index))?)))
+    }
+}
+
+impl FromIterator<SeatIndex> for Seats {
+    fn from_iter<I: IntoIterator<Item = SeatIndex>>(seats: I) -> Self {
+        Self(seats.into_iter().fold(0, |set, seat| set | bit(seat)))
+    }
+}
+
+fn bit(seat: SeatIndex) -> u128 {
+    1_u128.checked_shl(seat.into()).unwrap_or(0)
+}
