@@ -1,14 +1,28 @@
 //! Identities, sealed datagrams and reliable messages. Nothing here does I/O or reads a clock.
 
+mod bucket;
+mod coding;
+mod datagram;
+mod frame;
 mod identity;
 mod ids;
+mod knocks;
+mod link;
 mod links;
+mod noise;
 mod random;
+mod seal;
+mod strays;
+mod table;
 mod time;
+mod uplink;
+mod window;
 pub mod wire;
 
+pub use datagram::is_media;
 pub use identity::{Identity, Signature};
 pub use ids::{CallId, DeviceId, Digest, Incarnation};
+pub use knocks::Knock;
 pub use links::*;
 pub use random::Random;
 pub use time::{Time, ms};

@@ -1,9 +1,22 @@
 //! All the links of one incarnation in one call.
-#![allow(unused_variables)]
 
+mod receive;
+mod relay;
+mod timers;
+mod transmit;
+
+use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
+use self::relay::Search;
+use crate::coding::Body;
+use crate::knocks::{Knock, Knocks};
+use crate::link::{Common, Link, Path};
+use crate::seal::{Seal, Secret};
+use crate::strays::Strays;
+use crate::table::{Slot, Table};
 use crate::{CallId, Digest, Incarnation, Random, Time};
 
 /// The longest payload of [`Links::send_media`], on any path.
@@ -21,7 +34,29 @@ pub const MAX_STATUS: usize = 24;
 ///
 /// After any `&mut` call, drain [`Self::poll_event`] and [`Self::poll_transmit`], and call
 /// [`Self::handle_timeout`] at [`Self::poll_timeout`].
-pub struct Links {}
+///
+/// A payload over its `MAX_` limit is not sent, as if the network had lost it.
+pub struct Links {
+    secret: Secret,
+    table: Table,
+    common: Common,
+    knocks: Knocks,
+    strays: Strays,
+    search: Search,
+    /// Sealed and addressed: media, what we relay, knocks and answers.
+    ready: VecDeque<Transmit>,
+    /// The links that owe signals, and those that owe bulk. Their datagrams are composed as they
+    /// leave, so that all that is owed by then shares them.
+    queues: [VecDeque<Slot>; 2],
+    /// Reused for the frames of each datagram that is opened.
+    buffer: Vec<u8>,
+    wake_at: Option<Time>,
+    swept_at: Time,
+    /// When all media will have stalled, unless more comes.
+    stall_at: Option<Time>,
+    paced_until: Option<Time>,
+    moved_at: Option<Time>,
+}
 
 /// What a link is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,19 +108,6 @@ pub enum LinkEvent {
     },
 }
 
-/// A first contact, which [`Links::answer`] may answer once.
-#[derive(Debug)]
-pub struct Knock {
-    /// Its source address, unproven.
-    pub from: SocketAddr,
-    /// The gate that it passed.
-    pub gate: CallId,
-    /// Unique to the knocker's handshake: signing it shows that an answer is fresh.
-    pub binding: Digest,
-    /// What it said. It may be a replay.
-    pub payload: Vec<u8>,
-}
-
 /// A UDP payload to send.
 #[derive(Debug)]
 pub struct Transmit {
@@ -97,94 +119,148 @@ pub struct Transmit {
 
 impl Links {
     /// Draws a new incarnation.
-    pub fn new(random: Random) -> Self {
-        todo!()
+    pub fn new(mut random: Random) -> Self {
+        let secret = Secret::new(&mut random);
+        Self {
+            secret,
+            table: Table::default(),
+            knocks: Knocks::new(random.fork()),
+            common: Common::new(random),
+            strays: Strays::default(),
+            search: Search::default(),
+            ready: VecDeque::new(),
+            queues: Default::default(),
+            buffer: Vec::new(),
+            wake_at: None,
+            swept_at: Time::default(),
+            stall_at: None,
+            paced_until: None,
+            moved_at: None,
+        }
     }
+
     /// Our own incarnation.
     pub fn incarnation(&self) -> Incarnation {
-        todo!()
+        self.secret.incarnation
     }
 
     /// Opens the link with no handshake, or updates its role. `hint` is used while no address is
-    /// proven, or the proven one is silent.
+    /// proven, or the proven one is silent. Our own incarnation, and one that is no usable key,
+    /// open nothing.
     pub fn open(&mut self, now: Time, peer: Incarnation, role: Role, hint: Option<SocketAddr>) {
-        todo!()
+        let Some(slot) = self.table.find(&peer).or_else(|| self.create(now, peer)) else { return };
+        let link = &mut self.table[slot];
+        link.set_role(now, role);
+        if let Some(hint) = hint {
+            link.set_hint(now, hint, &mut self.common);
+        }
+        self.settle(now, slot);
     }
+
     /// Forgets a link. Opening it again later is safe.
     pub fn close(&mut self, peer: &Incarnation) {
-        todo!()
+        self.table.remove(peer);
     }
+
     /// Every open link's peer, in a repeatable order.
     pub fn peers(&self) -> impl Iterator<Item = Incarnation> + '_ {
-        std::iter::empty()
+        self.table.peers()
     }
+
     /// `None` if the link is not open.
     pub fn health(&self, peer: &Incarnation) -> Option<Health> {
-        todo!()
+        Some(self.table[self.table.find(peer)?].health(&self.common))
     }
+
     /// Asks now for a reply, which refreshes both ends' health and status.
     pub fn probe(&mut self, now: Time, peer: &Incarnation) {
-        todo!()
+        if let Some(slot) = self.table.find(peer) {
+            self.table[slot].probe(now, &self.common);
+            self.settle(now, slot);
+        }
     }
+
     /// Sets what heartbeats, probes and their replies say about us.
     pub fn set_status(&mut self, status: &[u8]) {
-        todo!()
+        if status.len() <= MAX_STATUS {
+            status.clone_into(&mut self.common.status);
+        }
     }
 
     /// Delivers `message`, or gives up after a few seconds. Does nothing if the link is not open,
     /// or the same bytes are still on their way to that peer.
     pub fn send(&mut self, now: Time, to: &Incarnation, message: &[u8]) {
-        todo!()
+        self.broadcast(now, std::slice::from_ref(to), message);
     }
+
     /// Like [`Self::send`] to each, for a message that proves its own origin: it may be spread by
     /// other members, and then appears to come from one of them.
     pub fn broadcast(&mut self, now: Time, to: &[Incarnation], message: &[u8]) {
-        todo!()
+        if message.len() > MAX_MESSAGE {
+            return;
+        }
+        let body = Arc::new(Body::new(message));
+        for peer in to {
+            if let Some(slot) = self.table.find(peer) {
+                self.table[slot].send(now, &body, &self.common);
+                self.settle(now, slot);
+            }
+        }
     }
+
     /// Sends `payload` once, ahead of all messages.
     pub fn send_media(&mut self, now: Time, to: &Incarnation, payload: &[u8]) {
-        todo!()
+        let Some(slot) = self.table.find(to).filter(|_| payload.len() <= MAX_MEDIA) else { return };
+        let paths = &self.table[slot].paths;
+        let route = paths.route();
+        let moving_to = paths.moving_to(now).filter(|&path| Some(path) != route);
+        for path in route.into_iter().chain(moving_to) {
+            let sealed = self.table[slot].compose_media(now, path, payload, &mut self.common);
+            let transmit = sealed.and_then(|bytes| self.address(slot, path, bytes));
+            self.ready.extend(transmit);
+        }
+        if self.table[slot].has_errands() {
+            self.settle(now, slot);
+        }
     }
+
     /// The uplink's capacity in bits a second, once it has been seen to be a limit.
     pub fn uplink(&self) -> Option<u32> {
-        todo!()
+        self.common.uplink.capacity()
     }
 
     /// Sets the calls whose knocks pass.
     pub fn set_gates(&mut self, gates: &[CallId]) {
-        todo!()
-    }
-    /// Sends one knock. The caller repeats it, which is cheap while the payload stays the same.
-    pub fn knock(&mut self, now: Time, gate: CallId, to: SocketAddr, payload: &[u8]) {
-        todo!()
-    }
-    /// Answers a knock, once.
-    pub fn answer(&mut self, now: Time, knock: Knock, payload: &[u8]) {
-        todo!()
+        gates.clone_into(&mut self.knocks.gates);
     }
 
-    /// Takes a datagram if it is for these links. Otherwise returns false and leaves it unchanged.
-    pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) -> bool {
-        todo!()
+    /// Sends one knock. The caller repeats it, which is cheap while the payload stays the same.
+    pub fn knock(&mut self, now: Time, gate: CallId, to: SocketAddr, payload: &[u8]) {
+        if payload.len() <= MAX_KNOCK {
+            self.ready.push_back(self.knocks.knock(now, gate, to, payload));
+        }
     }
-    /// Briefly keeps a datagram that nobody took, in case its link is about to be opened.
-    pub fn handle_stray(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
-        todo!()
+
+    /// Answers a knock, once.
+    pub fn answer(&mut self, _now: Time, knock: Knock, payload: &[u8]) {
+        if payload.len() <= MAX_ANSWER {
+            self.ready.push_back(knock.answer(payload));
+        }
     }
-    /// Runs the timers that are due.
-    pub fn handle_timeout(&mut self, now: Time) {
-        todo!()
-    }
-    /// When the next timer is due.
-    pub fn poll_timeout(&self) -> Option<Time> {
-        todo!()
-    }
+
     /// The next arrival.
     pub fn poll_event(&mut self) -> Option<LinkEvent> {
-        todo!()
+        self.common.events.pop_front()
     }
-    /// The next datagram that may leave at `now`.
-    pub fn poll_transmit(&mut self, now: Time) -> Option<Transmit> {
-        todo!()
+
+    fn create(&mut self, now: Time, peer: Incarnation) -> Option<Slot> {
+        let (counter, floor) = self.table.marks(&peer);
+        let seal = Seal::new(&self.secret, &peer, counter)?;
+        let tag = seal.tag();
+        let slot = self.table.insert(Link::new(now, peer, seal, floor, &mut self.common));
+        for stray in self.strays.claim(now, tag) {
+            self.handle_sealed(stray.at, Path::Direct(stray.from), &stray.datagram);
+        }
+        Some(slot)
     }
 }

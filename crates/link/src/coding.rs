@@ -1,0 +1,135 @@
+//! Cuts a message into equal fragments and adds Reed-Solomon parity, so that any `count` of them
+//! rebuild it. A lost fragment then costs no round trip.
+
+use std::sync::OnceLock;
+
+use reed_solomon_erasure::galois_8::ReedSolomon;
+
+/// The longest fragment. It leaves room for a pulse and a challenge.
+const MAX_FRAGMENT: usize = 1_100;
+/// Parity fragments that a message has, though few are usually sent.
+const PARITY: usize = 6;
+/// Messages of more fragments have no parity: decoding is cubic, and nobody is waiting for audio.
+const MAX_CODED: usize = 32;
+/// The chance of needing a resend that parity aims for. All 59 listeners must get a proposal, so
+/// this makes about one view in a hundred wait.
+const ACCEPTED_RISK: f32 = 2e-4;
+/// Loss is assumed to be at least this: a link's short history can't tell it from none.
+const ASSUMED_LOSS: f32 = 0.01;
+
+/// How a message of some length is cut.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Shape {
+    pub length: usize,
+    /// Fragments that hold the message itself.
+    pub count: usize,
+    /// Bytes in each. The last is padded.
+    pub size: usize,
+    /// Fragments in all, with parity.
+    pub total: usize,
+}
+
+impl Shape {
+    pub fn of(length: usize) -> Self {
+        let count = length.div_ceil(MAX_FRAGMENT).max(1);
+        let total = if count <= MAX_CODED { count + PARITY } else { count };
+        Self { length, count, size: length.div_ceil(count), total }
+    }
+
+    /// How many fragments to add to `needed` so that enough very likely arrive.
+    pub fn spares(&self, needed: usize, loss: f32) -> usize {
+        let loss = loss.clamp(ASSUMED_LOSS, 0.5);
+        // `exactly` is the chance that the last needed fragment arrives after `spares` losses.
+        let mut exactly = (1.0 - loss).powi(needed as i32);
+        let (mut spares, mut enough) = (0, exactly);
+        while 1.0 - enough > ACCEPTED_RISK && spares < (self.total - self.count).min(needed + 2) {
+            exactly *= loss * (needed + spares) as f32 / (spares + 1) as f32;
+            enough += exactly;
+            spares += 1;
+        }
+        spares
+    }
+
+    /// The message, from `total` places of which `count` hold a fragment of `size` bytes.
+    pub fn rebuild(&self, mut fragments: Vec<Option<Vec<u8>>>) -> Vec<u8> {
+        if fragments[..self.count].contains(&None) {
+            self.code().reconstruct_data(&mut fragments).expect("enough equal fragments");
+        }
+        let mut message = Vec::with_capacity(self.count * self.size);
+        fragments[..self.count].iter().flatten().for_each(|bytes| message.extend(bytes));
+        message.truncate(self.length);
+        message
+    }
+
+    fn code(&self) -> ReedSolomon {
+        ReedSolomon::new(self.count, PARITY).expect("fewer than 256 fragments")
+    }
+}
+
+/// A message to send, shared by every link that carries it.
+pub(crate) struct Body {
+    pub shape: Shape,
+    padded: Vec<u8>,
+    parity: OnceLock<Vec<Vec<u8>>>,
+}
+
+impl Body {
+    pub fn new(message: &[u8]) -> Self {
+        let shape = Shape::of(message.len());
+        let mut padded = vec![0; shape.count * shape.size];
+        padded[..message.len()].copy_from_slice(message);
+        Self { shape, padded, parity: OnceLock::new() }
+    }
+
+    pub fn message(&self) -> &[u8] {
+        &self.padded[..self.shape.length]
+    }
+
+    /// The parity of a lone fragment is a copy of it.
+    pub fn fragment(&self, index: usize) -> &[u8] {
+        let Shape { count, size, .. } = self.shape;
+        match index.checked_sub(count) {
+            _ if count == 1 => &self.padded,
+            None => &self.padded[index * size..][..size],
+            Some(spare) => &self.parity.get_or_init(|| self.encode())[spare],
+        }
+    }
+
+    fn encode(&self) -> Vec<Vec<u8>> {
+        let data: Vec<_> = self.padded.chunks(self.shape.size).collect();
+        let mut parity = vec![vec![0; self.shape.size]; PARITY];
+        self.shape.code().encode_sep(&data, &mut parity).expect("equal fragments");
+        parity
+    }
+}
+
+/// A set of fragment indexes.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Indexes(pub [u8; 32]);
+
+impl Indexes {
+    pub fn contains(&self, index: usize) -> bool {
+        self.0[index / 8] & 1 << (index % 8) != 0
+    }
+
+    pub fn insert(&mut self, index: usize) {
+        self.0[index / 8] |= 1 << (index % 8);
+    }
+
+    pub fn remove(&mut self, index: usize) {
+        self.0[index / 8] &= !(1 << (index % 8));
+    }
+
+    pub fn first(&self) -> Option<usize> {
+        let byte = self.0.iter().position(|&byte| byte != 0)?;
+        Some(byte * 8 + self.0[byte].trailing_zeros() as usize)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|byte| byte.count_ones() as usize).sum()
+    }
+}

@@ -1,0 +1,34 @@
+//! What every datagram shows in the clear, and how long it may be.
+
+/// The longest UDP payload: 1,280 bytes less the IPv6 and UDP headers.
+pub(crate) const MAX_DATAGRAM: usize = 1_232;
+/// Kind, receiver tag, the longest counter and the AEAD tag.
+const SEAL_OVERHEAD: usize = 1 + 4 + 6 + 16;
+/// What passing through a relay adds: a second seal, and a frame that names the target.
+const RELAY_OVERHEAD: usize = SEAL_OVERHEAD + 1 + 8 + 2;
+/// The most frame bytes in a datagram that must still fit through a relay.
+pub(crate) const MAX_FRAMES: usize = MAX_DATAGRAM - RELAY_OVERHEAD - SEAL_OVERHEAD;
+/// What IPv4 and UDP add to a datagram.
+pub(crate) const IP_OVERHEAD: usize = 28;
+
+/// A datagram's first byte. Its high half is the version of the wire format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Media = 0x10,
+    Control = 0x11,
+    Knock = 0x12,
+    Answer = 0x13,
+}
+
+impl Kind {
+    pub fn of(datagram: &[u8]) -> Option<Self> {
+        let first = *datagram.first().filter(|_| datagram.len() <= MAX_DATAGRAM)?;
+        let kinds = [Self::Media, Self::Control, Self::Knock, Self::Answer];
+        kinds.into_iter().find(|&kind| kind as u8 == first)
+    }
+}
+
+/// Whether this datagram carries media, directly or through a relay. It takes no key to tell.
+pub fn is_media(datagram: &[u8]) -> bool {
+    Kind::of(datagram) == Some(Kind::Media)
+}

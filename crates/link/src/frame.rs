@@ -1,0 +1,99 @@
+//! What is inside a sealed datagram: frames, one after another.
+
+use serde::{Deserialize, Serialize};
+
+/// A challenge's random value.
+pub(crate) type Nonce = [u8; 4];
+/// The start of an incarnation: enough for a relay to tell its members apart.
+pub(crate) type Prefix = [u8; 8];
+
+/// One item of a sealed datagram. The order of the variants is part of the wire format.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Frame<'a> {
+    Media(#[serde(with = "serde_bytes")] &'a [u8]),
+    Pulse(#[serde(borrow)] Pulse<'a>),
+    /// Asks for an echo by the same path. `moved`: the sender knew us at another address.
+    Challenge {
+        nonce: Nonce,
+        moved: bool,
+    },
+    /// Comes first in its datagram, because it vouches for the rest.
+    Echo(Nonce),
+    Fragment(#[serde(borrow)] Fragment<'a>),
+    /// A bitmap of the fragments held, or nothing once the message is whole.
+    Ack {
+        id: u64,
+        #[serde(with = "serde_bytes")]
+        held: &'a [u8],
+    },
+    /// To a relay: a datagram sealed for one of its members.
+    Forward {
+        to: Prefix,
+        #[serde(with = "serde_bytes")]
+        datagram: &'a [u8],
+    },
+    /// From a relay: a datagram sealed for us.
+    Forwarded(#[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+/// A heartbeat, a probe or the reply to one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Pulse<'a> {
+    /// Whether a pulse is wanted back at once.
+    pub ask: bool,
+    /// The sender's clock.
+    pub stamp: Stamp,
+    pub report: Option<Report>,
+    #[serde(with = "serde_bytes")]
+    pub status: &'a [u8],
+}
+
+/// What a pulse's sender has seen of its receiver.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// That of the newest pulse received.
+    pub stamp: Stamp,
+    /// How long ago that pulse came.
+    pub held_ms: u16,
+    /// How long ago the last sign of life came, or `u16::MAX`.
+    pub silence_ms: u16,
+    /// Recent loss, in 255ths.
+    pub loss: u8,
+}
+
+/// Milliseconds on somebody's clock, wrapping.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Stamp(#[serde(with = "postcard::fixint::le")] pub u16);
+
+/// One piece of a reliable message, or of its parity.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Fragment<'a> {
+    pub id: u64,
+    /// Of the whole message.
+    pub length: u32,
+    pub index: u8,
+    #[serde(with = "serde_bytes")]
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    /// Appends this frame, unless that makes `frames` longer than `limit`.
+    pub fn append(&self, frames: &mut Vec<u8>, limit: usize) -> bool {
+        let before = frames.len();
+        postcard::to_io(self, &mut *frames).expect("a Vec takes every write");
+        let fits = frames.len() <= limit;
+        if !fits {
+            frames.truncate(before);
+        }
+        fits
+    }
+
+    /// The frames in `bytes`, up to the first that is malformed.
+    pub fn parse(mut bytes: &'a [u8]) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || {
+            let (frame, rest) = postcard::take_from_bytes(bytes).ok()?;
+            bytes = rest;
+            Some(frame)
+        })
+    }
+}

@@ -1,0 +1,174 @@
+//! First contact: one Noise message each way, gated by the call id.
+
+use std::collections::VecDeque;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use snow::HandshakeState;
+
+use crate::bucket::Bucket;
+use crate::datagram::Kind;
+use crate::noise::{self, Seed};
+use crate::{CallId, Digest, LinkEvent, MAX_ANSWER, Random, Time, Transmit, ms};
+
+/// An answer repeats the start of the knock's ephemeral key, to say which knock it answers.
+type Reference = [u8; 4];
+
+/// The length of the longest answer, and so of the shortest knock.
+const MIN_KNOCK: usize = 1 + size_of::<Reference>() + noise::OVERHEAD + MAX_ANSWER;
+/// A handshake is repeated for this long, and takes answers for twice as long. That bounds the
+/// age of any answer.
+const REUSE: Duration = ms(4_000);
+const MAX_ATTEMPTS: usize = 256;
+
+/// A first contact, which [`Links::answer`](crate::Links::answer) may answer once.
+#[derive(Debug)]
+pub struct Knock {
+    /// Its source address, unproven.
+    pub from: SocketAddr,
+    /// The gate that it passed.
+    pub gate: CallId,
+    /// Unique to the knocker's handshake: signing it shows that an answer is fresh.
+    pub binding: Digest,
+    /// What it said. It may be a replay.
+    pub payload: Vec<u8>,
+    reference: Reference,
+    state: Box<HandshakeState>,
+}
+
+impl Knock {
+    pub(crate) fn answer(mut self, payload: &[u8]) -> Transmit {
+        let mut bytes = [&[Kind::Answer as u8], &self.reference[..]].concat();
+        noise::write(&mut self.state, payload, &mut bytes);
+        Transmit { to: self.from, bytes }
+    }
+}
+
+/// The gates that we keep, and the knocks that we have sent.
+pub(crate) struct Knocks {
+    pub gates: Vec<CallId>,
+    attempts: VecDeque<Attempt>,
+    limits: Option<Box<Limits>>,
+    random: Random,
+}
+
+impl Knocks {
+    pub fn new(random: Random) -> Self {
+        Self { gates: Vec::new(), attempts: VecDeque::new(), limits: None, random }
+    }
+
+    pub fn knock(&mut self, now: Time, gate: CallId, to: SocketAddr, payload: &[u8]) -> Transmit {
+        self.expire(now);
+        let same = |attempt: &&Attempt| {
+            (attempt.to, attempt.gate) == (to, gate)
+                && attempt.payload == payload
+                && now - attempt.began_at < REUSE
+        };
+        if let Some(attempt) = self.attempts.iter().find(same) {
+            return Transmit { to, bytes: attempt.datagram.clone() };
+        }
+        let seed = Seed::new(self.random.bytes());
+        let (_, datagram) = begin(&gate, &seed, payload);
+        let bytes = datagram.clone();
+        if self.attempts.len() == MAX_ATTEMPTS {
+            self.attempts.pop_front();
+        }
+        let (payload, answers) = (payload.to_vec(), Bucket::default());
+        let attempt = Attempt { to, gate, payload, seed, datagram, began_at: now, answers };
+        self.attempts.push_back(attempt);
+        Transmit { to, bytes }
+    }
+
+    /// `None` if the knock passes none of our gates, and `Some(None)` if it is one too many.
+    pub fn handle_knock(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        datagram: &[u8],
+    ) -> Option<Option<LinkEvent>> {
+        let message = datagram.get(1..).filter(|_| datagram.len() >= MIN_KNOCK)?;
+        let seed = Seed::new(self.random.bytes());
+        let (gate, state, padded) = self.gates.iter().find_map(|gate| {
+            let mut state = noise::responder(gate, &seed);
+            noise::read(&mut state, message).map(|padded| (*gate, Box::new(state), padded))
+        })?;
+        let (payload, _padding): (&[u8], _) = postcard::take_from_bytes(&padded).ok()?;
+        let limits = self.limits.get_or_insert_with(|| Limits::new(self.random.bytes()));
+        let knock = Knock {
+            from,
+            gate,
+            binding: noise::binding(&state),
+            payload: payload.to_vec(),
+            reference: *message.first_chunk()?,
+            state,
+        };
+        Some(limits.admit(now, from).then_some(LinkEvent::Knock(knock)))
+    }
+
+    pub fn handle_answer(&mut self, now: Time, datagram: &[u8]) -> Option<LinkEvent> {
+        self.expire(now);
+        let (reference, message): (&Reference, _) = datagram.get(1..)?.split_first_chunk()?;
+        let mut attempts = self.attempts.iter_mut();
+        let attempt = attempts.find(|attempt| attempt.datagram[1..].starts_with(reference))?;
+        if !attempt.answers.take(now, 1) {
+            return None;
+        }
+        // Reading an answer ends a handshake, so each answer gets a new copy of it.
+        let (mut state, _) = begin(&attempt.gate, &attempt.seed, &attempt.payload);
+        let binding = noise::binding(&state);
+        let payload = noise::read(&mut state, message)?;
+        Some(LinkEvent::Answer { from: attempt.to, binding, payload })
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        while self.attempts.pop_front_if(|attempt| now - attempt.began_at > 2 * REUSE).is_some() {}
+    }
+}
+
+/// One handshake that we began.
+struct Attempt {
+    to: SocketAddr,
+    gate: CallId,
+    payload: Vec<u8>,
+    seed: Seed,
+    datagram: Vec<u8>,
+    began_at: Time,
+    /// Anybody who saw the knock can make us try a key agreement.
+    answers: Bucket<32, 200>,
+}
+
+fn begin(gate: &CallId, seed: &Seed, payload: &[u8]) -> (HandshakeState, Vec<u8>) {
+    let mut padded = crate::wire::encode(payload);
+    padded.resize(padded.len().max(MIN_KNOCK - 1 - noise::OVERHEAD), 0);
+    let (mut state, mut datagram) = (noise::initiator(gate, seed), vec![Kind::Knock as u8]);
+    noise::write(&mut state, &padded, &mut datagram);
+    (state, datagram)
+}
+
+/// Nested rate limits, so that neither one socket nor one host can use up the whole.
+struct Limits {
+    salt: [u8; 16],
+    sockets: [Bucket<32, 100>; 128],
+    hosts: [Bucket<256, 1_500>; 16],
+    all: Bucket<320, 2_000>,
+}
+
+impl Limits {
+    fn new(salt: [u8; 16]) -> Box<Self> {
+        let (sockets, hosts) = ([Bucket::default(); _], [Bucket::default(); _]);
+        Box::new(Self { salt, sockets, hosts, all: Bucket::default() })
+    }
+
+    fn admit(&mut self, now: Time, from: SocketAddr) -> bool {
+        let socket = self.hash(from) % self.sockets.len();
+        let host = self.hash(from.ip()) % self.hosts.len();
+        self.sockets[socket].take(now, 1) && self.hosts[host].take(now, 1) && self.all.take(now, 1)
+    }
+
+    fn hash(&self, source: impl Hash) -> usize {
+        let mut hasher = DefaultHasher::new();
+        (self.salt, source).hash(&mut hasher);
+        hasher.finish() as usize
+    }
+}

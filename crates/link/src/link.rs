@@ -1,0 +1,261 @@
+//! One link: its state, its timers, and what it owes the peer.
+
+mod compose;
+mod doubt;
+mod inbox;
+mod outbox;
+mod paths;
+mod receive;
+mod vitals;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::doubt::Doubt;
+use self::inbox::Inbox;
+use self::outbox::{Conditions, Outbox};
+pub(crate) use self::paths::Path;
+use self::paths::Paths;
+pub(crate) use self::receive::Arrival;
+use self::vitals::{RoundTrip, Vitals};
+use crate::coding::Body;
+use crate::frame::Nonce;
+use crate::seal::Seal;
+use crate::uplink::Uplink;
+use crate::window::Window;
+use crate::{Health, Incarnation, LinkEvent, Random, Role, Time, ms};
+
+const PROBE_SPACING: Duration = ms(15);
+/// Media that stops for this long may mean that we have moved, or that the path has broken.
+pub(crate) const STALL: Duration = ms(70);
+/// A heartbeat may ride on another datagram this long before its tick.
+const RIDE_AHEAD: Duration = ms(65);
+/// A member is probed once it has been out of touch for a timeout more than this...
+const OVERDUE: Duration = ms(900);
+/// ...or this, while we are talking to it.
+const OVERDUE_TALKING: Duration = ms(450);
+const MAX_ERRANDS: usize = 6;
+
+/// What all the links of a table have in common.
+pub(crate) struct Common {
+    pub random: Random,
+    pub status: Vec<u8>,
+    pub events: VecDeque<LinkEvent>,
+    pub uplink: Uplink,
+    /// Over all links: the first guess for a new one.
+    round_trip: Option<RoundTrip>,
+    /// Reused for the frames of each datagram that is composed.
+    frames: Vec<u8>,
+}
+
+impl Common {
+    pub fn new(random: Random) -> Self {
+        Self {
+            random,
+            status: Vec::new(),
+            events: VecDeque::new(),
+            uplink: Uplink::default(),
+            round_trip: None,
+            frames: Vec::new(),
+        }
+    }
+}
+
+pub(crate) struct Link {
+    pub peer: Incarnation,
+    pub seal: Seal,
+    pub paths: Paths,
+    /// Whether it waits in the table's queue of signals, and of bulk.
+    pub queued: [bool; 2],
+    role: Role,
+    opened_at: Time,
+    window: Window,
+    /// The counters that came by a trusted path start with the first echo's, and end before this.
+    trusted: Option<std::ops::Range<u64>>,
+    vitals: Vitals,
+    inbox: Inbox,
+    outbox: Outbox,
+    doubt: Option<Doubt>,
+    /// A pulse is owed along the route, and this says whether it asks for one back.
+    pulse: Option<bool>,
+    /// Datagrams owed along particular paths, each with the echo that it must carry.
+    errands: Vec<(Path, Option<Nonce>)>,
+    asked_at: Option<Time>,
+    heartbeat_at: Option<Time>,
+    media_sent_at: Option<Time>,
+    /// Cleared when the stream is found to have stalled.
+    media_heard_at: Option<Time>,
+}
+
+impl Link {
+    /// Nothing with a counter below `floor` will be accepted.
+    pub fn new(now: Time, peer: Incarnation, seal: Seal, floor: u64, common: &mut Common) -> Self {
+        Self {
+            peer,
+            outbox: Outbox::new(seal.counter()),
+            seal,
+            paths: Paths::new(&mut common.random),
+            queued: [false; 2],
+            role: Role::Guest,
+            opened_at: now,
+            window: Window::new(floor),
+            trusted: None,
+            vitals: Vitals::new(),
+            inbox: Inbox::new(),
+            doubt: None,
+            pulse: None,
+            errands: Vec::new(),
+            asked_at: None,
+            heartbeat_at: None,
+            media_sent_at: None,
+            media_heard_at: None,
+        }
+    }
+
+    /// Above every counter and message id that we have used, and every counter that the peer has.
+    pub fn marks(&self) -> (u64, u64) {
+        (self.seal.counter().max(self.outbox.next_id()), self.window.next())
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.role != Role::Guest
+    }
+
+    pub fn set_role(&mut self, now: Time, role: Role) {
+        if role != self.role {
+            self.role = role;
+            self.heartbeat_at = self.tick_after(now);
+        }
+    }
+
+    pub fn set_hint(&mut self, now: Time, hint: std::net::SocketAddr, common: &mut Common) {
+        let silent = self.vitals.heard_at.is_none_or(|at| now - at > STALL);
+        if self.paths.set_hint(hint, &mut common.random) && silent {
+            self.add_errand(Path::Direct(hint), None);
+            if self.trusted.is_none() {
+                self.doubt = None;
+            }
+            self.probe(now, common);
+        }
+    }
+
+    pub fn health(&self, common: &Common) -> Health {
+        Health {
+            opened_at: self.opened_at,
+            heard_at: self.vitals.heard_at,
+            in_touch_at: self.vitals.in_touch_at,
+            round_trip: self.round_trip(common).mean,
+            loss: self.vitals.loss(),
+            direct: self.paths.relay().is_none(),
+            address: self.paths.address(),
+        }
+    }
+
+    /// Whether this is a member that we reach directly, as far as we know.
+    pub fn can_relay(&self, now: Time) -> bool {
+        self.is_member() && self.paths.direct().is_some() && !self.is_failing(now)
+    }
+
+    pub fn is_failing(&self, now: Time) -> bool {
+        self.doubt.as_ref().is_some_and(|doubt| doubt.is_failing(now))
+    }
+
+    pub fn send(&mut self, now: Time, body: &Arc<Body>, common: &Common) {
+        self.outbox.push(now, body, self.conditions(common));
+    }
+
+    pub fn probe(&mut self, now: Time, common: &Common) {
+        if self.asked_at.is_some_and(|at| now - at < PROBE_SPACING) {
+            return;
+        }
+        let (round_trip, proven) = (self.round_trip(common), self.trusted.is_some());
+        self.doubt.get_or_insert_with(|| Doubt::new(now, round_trip, proven));
+        (self.asked_at, self.pulse) = (Some(now), Some(true));
+        self.try_alternatives(now);
+    }
+
+    /// Owes the peer a datagram along `path`, with a challenge if that is unproven.
+    pub fn add_errand(&mut self, path: Path, echo: Option<Nonce>) {
+        if let Some(errand) = self.errands.iter_mut().find(|errand| errand.0 == path) {
+            errand.1 = echo.or(errand.1);
+        } else if self.errands.len() < MAX_ERRANDS {
+            self.errands.push((path, echo));
+        }
+    }
+
+    pub fn has_errands(&self) -> bool {
+        !self.errands.is_empty()
+    }
+
+    /// Returns whether a relay should be tried.
+    pub fn handle_timeout(&mut self, now: Time, common: &Common) -> bool {
+        let conditions = self.conditions(common);
+        self.inbox.handle_timeout(now);
+        let waiting = self.outbox.handle_timeout(now, conditions);
+        let stalled = self.media_heard_at.take_if(|at| now - *at >= STALL).is_some();
+        let retry = self.doubt.as_mut().is_some_and(|doubt| doubt.poll_retry(now));
+        if waiting || stalled || retry || self.is_overdue(now, conditions.timeout) {
+            self.probe(now, common);
+        }
+        if self.heartbeat_at.is_some_and(|at| now >= at) {
+            self.beat(now);
+        }
+        self.is_member() && self.doubt.as_mut().is_some_and(|doubt| doubt.poll_search(now))
+    }
+
+    /// Stalls and overdue members have no timer here: the table looks for them as it passes.
+    pub fn timeout(&self, common: &Common) -> Option<Time> {
+        let doubt = self.doubt.as_ref().and_then(|doubt| doubt.timeout(self.is_member()));
+        let outbox = self.outbox.timeout(self.conditions(common));
+        [self.heartbeat_at, doubt, self.inbox.timeout(), outbox].into_iter().flatten().min()
+    }
+
+    fn is_overdue(&self, now: Time, timeout: Duration) -> bool {
+        let Role::Member(period) = self.role else { return false };
+        let talking = self.media_sent_at.is_some_and(|at| now - at < STALL);
+        let limit = if talking { OVERDUE_TALKING } else { OVERDUE.max(2 * period) } + timeout;
+        self.doubt.is_none() && self.vitals.in_touch_at.is_none_or(|at| now - at > limit)
+    }
+
+    /// Owes the heartbeat that is due, or nearly so.
+    fn beat(&mut self, now: Time) {
+        self.heartbeat_at = self.heartbeat_at.and_then(|at| self.tick_after(at.max(now)));
+        self.pulse = Some(self.pulse == Some(true) || self.doubt.is_some());
+        self.try_alternatives(now);
+    }
+
+    fn is_heartbeat_near(&self, now: Time) -> bool {
+        let Role::Member(period) = self.role else { return false };
+        self.heartbeat_at.is_some_and(|at| at - now <= RIDE_AHEAD.min(period / 3))
+    }
+
+    /// Ticks are multiples of the period, so that all heartbeats leave in one wake-up.
+    fn tick_after(&self, time: Time) -> Option<Time> {
+        let Role::Member(period) = self.role else { return None };
+        let period = period.max(PROBE_SPACING).as_micros() as u64;
+        Some(Time::from_micros((time.as_micros() / period + 1) * period))
+    }
+
+    fn try_alternatives(&mut self, now: Time) {
+        let failing = self.trusted.is_none() || self.is_failing(now);
+        for path in self.paths.alternatives(now, failing).collect::<Vec<_>>() {
+            self.add_errand(path, None);
+        }
+    }
+
+    fn round_trip(&self, common: &Common) -> RoundTrip {
+        self.vitals.round_trip.or(common.round_trip).unwrap_or(RoundTrip::DEFAULT)
+    }
+
+    fn conditions(&self, common: &Common) -> Conditions {
+        let round_trip = self.round_trip(common);
+        Conditions {
+            round_trip: round_trip.mean,
+            timeout: round_trip.timeout(),
+            loss: self.vitals.loss(),
+            thin: common.uplink.capacity().is_some(),
+            heard_at: self.vitals.heard_at,
+        }
+    }
+}

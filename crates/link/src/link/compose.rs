@@ -1,0 +1,114 @@
+//! Fills and seals the datagrams that one link sends.
+
+use super::{Common, Link, Path};
+use crate::Time;
+use crate::datagram::{Kind, MAX_DATAGRAM, MAX_FRAMES};
+use crate::frame::{Frame, Nonce};
+
+/// A round with no more fragments left than this is finished before another link gets a turn.
+const SHORT_ROUND: usize = 16;
+
+impl Link {
+    /// Seals `payload` for `path`, with whatever is owed there and fits.
+    pub fn compose_media(
+        &mut self,
+        now: Time,
+        path: Path,
+        payload: &[u8],
+        common: &mut Common,
+    ) -> Option<Vec<u8>> {
+        self.media_sent_at = Some(now);
+        if self.paths.room(now, path) < payload.len() {
+            return None;
+        }
+        let limit = MAX_FRAMES - payload.len() - 3;
+        let routed = self.paths.route() == Some(path);
+        let pulse = routed && (self.pulse.is_some() || self.is_heartbeat_near(now));
+        self.begin(path, None, common);
+        if pulse {
+            self.append_pulse(now, routed, limit, common);
+        }
+        Frame::Media(payload).append(&mut common.frames, MAX_FRAMES);
+        self.finish(now, path, Kind::Media, common)
+    }
+
+    /// Seals a frame that carries somebody else's datagram, if the peer is directly reachable.
+    pub fn compose_relayed(
+        &mut self,
+        frame: Frame,
+        kind: Kind,
+        common: &mut Common,
+    ) -> Option<crate::Transmit> {
+        let to = self.paths.direct()?;
+        common.frames.clear();
+        frame.append(&mut common.frames, MAX_DATAGRAM);
+        let bytes = self.seal.seal(kind, &common.frames);
+        (bytes.len() <= MAX_DATAGRAM).then_some(crate::Transmit { to, bytes })
+    }
+
+    /// Whether anything small is owed: signals are never paced.
+    pub fn has_signal(&self, now: Time) -> bool {
+        let routed =
+            self.paths.route().is_some() && (self.pulse.is_some() || self.inbox.has_acks());
+        routed || !self.errands.is_empty() || self.has_fragment(now, false)
+    }
+
+    /// Whether a fragment of a bulk message, or else of a small one, is due and may go.
+    pub fn has_fragment(&self, now: Time, bulk: bool) -> bool {
+        self.outbox.has_due(bulk)
+            && self.paths.route().is_some_and(|path| self.paths.room(now, path) >= MAX_FRAMES)
+    }
+
+    /// Seals an errand, or else what is owed along the route. Call only if [`Self::has_signal`].
+    pub fn compose_signal(&mut self, now: Time, common: &mut Common) -> Option<(Path, Vec<u8>)> {
+        let route = self.paths.route();
+        let (path, echo) = self.errands.pop().or(route.map(|path| (path, None)))?;
+        let routed = route == Some(path);
+        self.begin(path, echo, common);
+        self.append_pulse(now, routed, MAX_FRAMES, common);
+        if routed {
+            self.inbox.append_acks(&mut common.frames);
+            if self.has_fragment(now, false) {
+                self.outbox.append_small(now, &mut common.frames, MAX_FRAMES);
+            }
+        }
+        Some((path, self.finish(now, path, Kind::Control, common)?))
+    }
+
+    /// Seals one bulk fragment, and says whether this link should keep its turn.
+    pub fn compose_bulk(
+        &mut self,
+        now: Time,
+        common: &mut Common,
+    ) -> Option<(Path, Vec<u8>, bool)> {
+        let path = self.paths.route()?;
+        self.begin(path, None, common);
+        self.append_pulse(now, true, MAX_FRAMES, common);
+        let left = self.outbox.append_bulk(now, &mut common.frames, MAX_FRAMES);
+        let keep_turn = (1..=SHORT_ROUND).contains(&left);
+        Some((path, self.finish(now, path, Kind::Control, common)?, keep_turn))
+    }
+
+    fn begin(&mut self, path: Path, echo: Option<Nonce>, common: &mut Common) {
+        common.frames.clear();
+        for frame in [echo.map(Frame::Echo), self.paths.challenge(path)].iter().flatten() {
+            frame.append(&mut common.frames, MAX_FRAMES);
+        }
+    }
+
+    /// Only a pulse along the route settles the one that is owed.
+    fn append_pulse(&mut self, now: Time, routed: bool, limit: usize, common: &mut Common) {
+        if routed && self.is_heartbeat_near(now) {
+            self.beat(now);
+        }
+        let pulse = self.vitals.pulse(now, routed && self.pulse == Some(true), &common.status);
+        if Frame::Pulse(pulse).append(&mut common.frames, limit) && routed {
+            self.pulse = None;
+        }
+    }
+
+    fn finish(&mut self, now: Time, path: Path, kind: Kind, common: &Common) -> Option<Vec<u8>> {
+        let datagram = self.seal.seal(kind, &common.frames);
+        self.paths.spend(now, path, datagram.len()).then_some(datagram)
+    }
+}

@@ -1,0 +1,136 @@
+//! Puts one peer's reliable messages together again, and says what has arrived.
+
+use std::time::Duration;
+
+use crate::coding::{Indexes, Shape};
+use crate::datagram::MAX_FRAMES;
+use crate::frame::{Fragment, Frame};
+use crate::seal::COUNTER_LIMIT;
+use crate::window::Window;
+use crate::{MAX_MESSAGE, Time, ms};
+
+/// A pause this long after a fragment means that the missing ones were lost, not overtaken.
+const REORDERING: Duration = ms(15);
+/// Spare fragments that trail a whole message by less than this get no ack of their own.
+const ACK_SPACING: Duration = ms(20);
+/// An unfinished message is forgotten this long after its latest fragment.
+const PATIENCE: Duration = ms(10_000);
+const MAX_PARTIALS: usize = 32;
+const MAX_BYTES: usize = 2 * MAX_MESSAGE;
+const MAX_ACKS: usize = 64;
+
+pub(crate) struct Inbox {
+    delivered: Window,
+    /// Oldest first.
+    partials: Vec<Partial>,
+    /// Messages to say something about.
+    acks: Vec<u64>,
+    last_acked: Option<(u64, Time)>,
+}
+
+struct Partial {
+    id: u64,
+    shape: Shape,
+    fragments: Vec<Option<Vec<u8>>>,
+    held: Indexes,
+    grew_at: Time,
+    reported: bool,
+}
+
+impl Inbox {
+    pub fn new() -> Self {
+        Self { delivered: Window::new(0), partials: Vec::new(), acks: Vec::new(), last_acked: None }
+    }
+
+    /// Returns the message that this fragment completes.
+    pub fn handle_fragment(&mut self, now: Time, fragment: Fragment) -> Option<Vec<u8>> {
+        let Fragment { id, length, index, bytes } = fragment;
+        let (shape, index) = (Shape::of(length as usize), usize::from(index));
+        let valid = shape.length <= MAX_MESSAGE && index < shape.total && bytes.len() == shape.size;
+        if !valid || id >= COUNTER_LIMIT {
+            return None;
+        }
+        if self.delivered.has_seen(id) {
+            if !self.last_acked.is_some_and(|(last, at)| last == id && now - at < ACK_SPACING) {
+                self.ack_whole(now, id);
+            }
+            return None;
+        }
+        let message =
+            if shape.count == 1 { bytes.to_vec() } else { self.add(now, id, shape, index, bytes)? };
+        self.delivered.insert(id);
+        self.ack_whole(now, id);
+        Some(message)
+    }
+
+    pub fn has_acks(&self) -> bool {
+        !self.acks.is_empty()
+    }
+
+    /// Appends as many acks as fit.
+    pub fn append_acks(&mut self, frames: &mut Vec<u8>) {
+        self.acks.retain(|&id| {
+            let held = match self.partials.iter().find(|partial| partial.id == id) {
+                Some(partial) => &partial.held.0[..partial.shape.total.div_ceil(8)],
+                None if self.delivered.has_seen(id) => &[],
+                None => return false,
+            };
+            !Frame::Ack { id, held }.append(frames, MAX_FRAMES)
+        });
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.partials.retain(|partial| now < partial.grew_at + PATIENCE);
+        for partial in &mut self.partials {
+            if !partial.reported && now >= partial.grew_at + REORDERING {
+                partial.reported = true;
+                Self::ack(&mut self.acks, partial.id);
+            }
+        }
+    }
+
+    pub fn timeout(&self) -> Option<Time> {
+        let wait = |partial: &Partial| if partial.reported { PATIENCE } else { REORDERING };
+        self.partials.iter().map(|partial| partial.grew_at + wait(partial)).min()
+    }
+
+    fn add(
+        &mut self,
+        now: Time,
+        id: u64,
+        shape: Shape,
+        index: usize,
+        bytes: &[u8],
+    ) -> Option<Vec<u8>> {
+        let place = self.partials.iter().position(|partial| partial.id == id);
+        let place = place.unwrap_or_else(|| self.begin(now, id, shape));
+        let partial = Some(&mut self.partials[place]).filter(|partial| partial.shape == shape)?;
+        partial.fragments[index].get_or_insert_with(|| bytes.to_vec());
+        partial.held.insert(index);
+        (partial.grew_at, partial.reported) = (now, false);
+        let whole = partial.held.len() == shape.count;
+        whole.then(|| shape.rebuild(self.partials.remove(place).fragments))
+    }
+
+    fn begin(&mut self, now: Time, id: u64, shape: Shape) -> usize {
+        let (fragments, held) = (vec![None; shape.total], Indexes::default());
+        self.partials.push(Partial { id, shape, fragments, held, grew_at: now, reported: false });
+        while self.partials.len() > MAX_PARTIALS
+            || self.partials.iter().map(|partial| partial.shape.length).sum::<usize>() > MAX_BYTES
+        {
+            self.partials.remove(0);
+        }
+        self.partials.len() - 1
+    }
+
+    fn ack_whole(&mut self, now: Time, id: u64) {
+        self.last_acked = Some((id, now));
+        Self::ack(&mut self.acks, id);
+    }
+
+    fn ack(acks: &mut Vec<u64>, id: u64) {
+        if acks.len() < MAX_ACKS && !acks.contains(&id) {
+            acks.push(id);
+        }
+    }
+}

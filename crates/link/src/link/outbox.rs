@@ -1,0 +1,209 @@
+//! The reliable messages on their way to one peer.
+//!
+//! A message goes out in rounds. The first has spare fragments and is nearly always enough. Another
+//! follows when the peer reports holes, or says nothing for a round trip.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::coding::{Body, Indexes};
+use crate::frame::{Fragment, Frame};
+use crate::window::Window;
+use crate::{MAX_MESSAGE, Time, ms};
+
+/// A message is given up after this long without progress, or ten timeouts if that is longer.
+const LIFETIME: Duration = ms(3_000);
+/// Up to this length a message is not bulk: it goes first, and is not paced.
+const SMALL: usize = 400;
+/// When nothing is known of what was lost, a round sends at most this many fragments.
+const BLIND_ROUND: usize = 4;
+const MAX_MESSAGES: usize = 128;
+const MAX_BYTES: usize = 2 * MAX_MESSAGE;
+
+/// What the outbox needs to know of its link.
+#[derive(Clone, Copy)]
+pub(crate) struct Conditions {
+    pub round_trip: Duration,
+    /// How long a reply may take.
+    pub timeout: Duration,
+    pub loss: f32,
+    /// Whether the uplink is too thin to spend on parity.
+    pub thin: bool,
+    pub heard_at: Option<Time>,
+}
+
+pub(crate) struct Outbox {
+    /// Oldest first.
+    messages: Vec<Outgoing>,
+    next_id: u64,
+}
+
+struct Outgoing {
+    id: u64,
+    body: Arc<Body>,
+    /// What the peer last said it holds.
+    held: Indexes,
+    /// What this round has yet to send.
+    due: Indexes,
+    /// When the latest fragment left.
+    sent_at: Time,
+    /// When the peer was last found silent, and probed instead of being sent another round.
+    stalled_at: Option<Time>,
+    progress_at: Time,
+    blind_rounds: usize,
+}
+
+impl Outbox {
+    /// `next_id` must be above every id that the peer has had from us.
+    pub fn new(next_id: u64) -> Self {
+        Self { messages: Vec::new(), next_id }
+    }
+
+    pub fn next_id(&self) -> u64 {
+        self.next_id
+    }
+
+    pub fn push(&mut self, now: Time, body: &Arc<Body>, link: Conditions) {
+        if let Some(same) = self.messages.iter_mut().find(|m| m.body.message() == body.message()) {
+            same.progress_at = now;
+            return;
+        }
+        let mut message = Outgoing {
+            id: self.next_id,
+            body: body.clone(),
+            held: Indexes::default(),
+            due: Indexes::default(),
+            sent_at: now,
+            stalled_at: None,
+            progress_at: now,
+            blind_rounds: 0,
+        };
+        message.begin_round(link);
+        self.messages.push(message);
+        self.next_id += 1;
+        while self.messages.len() > MAX_MESSAGES
+            || self.next_id - self.messages[0].id > Window::REACH
+            || self.messages.iter().map(|m| m.body.shape.length).sum::<usize>() > MAX_BYTES
+        {
+            self.messages.remove(0);
+        }
+    }
+
+    /// Whether a fragment of a bulk message is due, or else of a small one.
+    pub fn has_due(&self, bulk: bool) -> bool {
+        self.messages.iter().any(|message| message.is_due(bulk))
+    }
+
+    /// Appends what fits: one fragment of each small message, so that copies are lost separately.
+    pub fn append_small(&mut self, now: Time, frames: &mut Vec<u8>, limit: usize) {
+        for message in self.messages.iter_mut().filter(|message| message.is_due(false)) {
+            message.append(now, frames, limit);
+        }
+    }
+
+    /// Appends one fragment of the shortest bulk message. Returns how many its round has left.
+    pub fn append_bulk(&mut self, now: Time, frames: &mut Vec<u8>, limit: usize) -> usize {
+        let due = self.messages.iter_mut().filter(|message| message.is_due(true));
+        due.min_by_key(|message| message.body.shape.count).map_or(0, |message| {
+            message.append(now, frames, limit);
+            message.due.len()
+        })
+    }
+
+    pub fn handle_ack(&mut self, now: Time, id: u64, held: &[u8], link: Conditions) {
+        let Some(place) = self.messages.iter().position(|message| message.id == id) else { return };
+        if held.is_empty() {
+            self.messages.remove(place);
+            return;
+        }
+        // The report replaces the last, because the peer may have had to drop what it held.
+        let (message, mut report) = (&mut self.messages[place], Indexes::default());
+        report.0.iter_mut().zip(held).for_each(|(ours, theirs)| *ours = *theirs);
+        if report.len() > message.held.len() {
+            (message.progress_at, message.blind_rounds) = (now, 0);
+        }
+        message.held = report;
+        if message.due.is_empty() && now - message.sent_at >= link.round_trip * 3 / 4 {
+            message.begin_round(link);
+        }
+    }
+
+    /// The peer was heard: what waited for that goes on at once.
+    pub fn resume(&mut self, link: Conditions) {
+        for message in self.messages.iter_mut().filter(|message| message.stalled_at.is_some()) {
+            message.begin_round(link);
+        }
+    }
+
+    /// Returns whether the peer should be probed.
+    pub fn handle_timeout(&mut self, now: Time, link: Conditions) -> bool {
+        self.messages.retain(|message| now < message.expiry(link));
+        let mut probe = false;
+        for message in self.messages.iter_mut().filter(|message| now >= message.timeout(link)) {
+            if message.blind_rounds > 0 && link.heard_at < Some(message.sent_at) {
+                (message.stalled_at, probe) = (Some(now), true);
+            } else {
+                message.begin_blind_round(link);
+            }
+        }
+        probe
+    }
+
+    pub fn timeout(&self, link: Conditions) -> Option<Time> {
+        self.messages.iter().map(|message| message.timeout(link)).min()
+    }
+}
+
+impl Outgoing {
+    fn is_due(&self, bulk: bool) -> bool {
+        (self.body.shape.length > SMALL) == bulk && !self.due.is_empty()
+    }
+
+    fn append(&mut self, now: Time, frames: &mut Vec<u8>, limit: usize) {
+        let Some(index) = self.due.first() else { return };
+        let (length, bytes) = (self.body.shape.length as u32, self.body.fragment(index));
+        let fragment = Fragment { id: self.id, length, index: index as u8, bytes };
+        if Frame::Fragment(fragment).append(frames, limit) {
+            self.due.remove(index);
+            self.sent_at = now;
+        }
+    }
+
+    /// Sends what the peer lacks, and spares.
+    fn begin_round(&mut self, link: Conditions) {
+        let shape = self.body.shape;
+        let needed = shape.count.saturating_sub(self.held.len()).max(1);
+        let spares = match link.thin {
+            false => shape.spares(needed, link.loss),
+            true => usize::from(shape.length <= SMALL),
+        };
+        self.schedule(0, needed + spares);
+    }
+
+    /// Most likely the ack was lost, so a few fragments are enough to draw another.
+    fn begin_blind_round(&mut self, link: Conditions) {
+        let shape = self.body.shape;
+        let fragments = if link.thin { 1 } else { BLIND_ROUND.min(shape.count + 1) };
+        self.schedule(self.blind_rounds * fragments % shape.count, fragments);
+        self.blind_rounds += 1;
+    }
+
+    fn schedule(&mut self, first: usize, fragments: usize) {
+        let indexes = (first..self.body.shape.total).chain(0..first);
+        let lacking = indexes.filter(|&index| !self.held.contains(index));
+        lacking.take(fragments).for_each(|index| self.due.insert(index));
+        if self.due.is_empty() {
+            self.due.insert(first);
+        }
+        self.stalled_at = None;
+    }
+
+    fn expiry(&self, link: Conditions) -> Time {
+        self.progress_at + LIFETIME.max(10 * link.timeout)
+    }
+
+    fn timeout(&self, link: Conditions) -> Time {
+        let resend_at = self.stalled_at.unwrap_or(self.sent_at) + link.timeout;
+        if self.due.is_empty() { resend_at.min(self.expiry(link)) } else { self.expiry(link) }
+    }
+}

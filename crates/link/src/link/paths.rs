@@ -1,0 +1,217 @@
+//! Where one peer is. A path is believed only once a challenge sent along it is echoed along it.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use crate::bucket::Bucket;
+use crate::frame::{Frame, Nonce};
+use crate::table::Slot;
+use crate::{Random, Time, ms};
+
+/// Payloads leave this much of the allowance for challenges and echoes.
+const RESERVE: usize = 400;
+/// A new source address gets copies of our media for this long after its latest datagram.
+const SOURCE_LIFETIME: Duration = ms(500);
+/// A direct path that fails again this soon after it came back is left alone for as long.
+const HOLD_DOWN: Duration = ms(4_000);
+
+/// A way to a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Path {
+    Direct(SocketAddr),
+    /// Through the member at the other end of this link.
+    Relay(Slot),
+}
+
+pub(crate) struct Paths {
+    proven: Option<Candidate>,
+    hint: Option<Candidate>,
+    source: Option<Source>,
+    relay: Option<Slot>,
+    /// The relay, until the table has taken note of it.
+    pub new_relay: Option<Slot>,
+    relay_nonce: Nonce,
+    returned_at: Option<Time>,
+    held_until: Time,
+    /// Bytes that unproven addresses may be sent, between them.
+    allowance: Bucket<4_400, 2_000>,
+}
+
+#[derive(Clone, Copy)]
+struct Candidate {
+    address: SocketAddr,
+    nonce: Nonce,
+}
+
+/// An unproven address from which authentic datagrams come. They may be copies.
+struct Source {
+    candidate: Candidate,
+    counter: u64,
+    seen_at: Time,
+}
+
+impl Paths {
+    pub fn new(random: &mut Random) -> Self {
+        Self {
+            proven: None,
+            hint: None,
+            source: None,
+            relay: None,
+            new_relay: None,
+            relay_nonce: random.bytes(),
+            returned_at: None,
+            held_until: Time::default(),
+            allowance: Bucket::default(),
+        }
+    }
+
+    /// Where payloads go.
+    pub fn route(&self) -> Option<Path> {
+        let direct = || Some(Path::Direct(self.candidates().next()?.address));
+        self.relay.map(Path::Relay).or_else(direct)
+    }
+
+    /// The proven address, or else the hint.
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.proven.or(self.hint).map(|candidate| candidate.address)
+    }
+
+    /// The proven address, if payloads go straight to it.
+    pub fn direct(&self) -> Option<SocketAddr> {
+        self.proven.filter(|_| self.relay.is_none()).map(|proven| proven.address)
+    }
+
+    pub fn relay(&self) -> Option<Slot> {
+        self.relay
+    }
+
+    /// Whether what comes by `path` is no mere copy, and what goes by it hits no bystander.
+    pub fn trusts(&self, path: Path) -> bool {
+        match path {
+            Path::Direct(address) => self.proven.is_some_and(|proven| proven.address == address),
+            Path::Relay(_) => true,
+        }
+    }
+
+    /// Returns whether the hint is news.
+    pub fn set_hint(&mut self, address: SocketAddr, random: &mut Random) -> bool {
+        let known = self.candidate(address);
+        self.hint = known.or_else(|| Some(Candidate { address, nonce: random.bytes() }));
+        known.is_none()
+    }
+
+    /// Notes a fresh datagram of `length` bytes from an unproven address.
+    pub fn saw(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        counter: u64,
+        length: usize,
+        random: &mut Random,
+    ) {
+        let known = self.candidate(from);
+        let candidate = known.unwrap_or_else(|| Candidate { address: from, nonce: random.bytes() });
+        self.source = Some(Source { candidate, counter, seen_at: now });
+        self.allowance.refund(now, length);
+    }
+
+    /// The proven address sent this counter, so a source that showed nothing newer was a copier.
+    pub fn confirm(&mut self, counter: u64) {
+        self.source.take_if(|source| source.counter <= counter);
+    }
+
+    /// Where the peer seems to have moved just now.
+    pub fn moving_to(&self, now: Time) -> Option<Path> {
+        let source = self.source.as_ref().filter(|source| now - source.seen_at < SOURCE_LIFETIME);
+        source.map(|source| Path::Direct(source.candidate.address))
+    }
+
+    /// The addresses to challenge besides the route: all if it is `failing`, else the way back
+    /// from a relay.
+    pub fn alternatives(&self, now: Time, failing: bool) -> impl Iterator<Item = Path> {
+        let wanted = failing || (self.relay.is_some() && now >= self.held_until);
+        let paths = self.candidates().map(|candidate| Path::Direct(candidate.address));
+        paths.filter(move |&path| wanted && Some(path) != self.route())
+    }
+
+    /// The challenge that a datagram along `path` should carry.
+    pub fn challenge(&self, path: Path) -> Option<Frame<'static>> {
+        let (nonce, moved) = match path {
+            Path::Direct(address) if self.direct() == Some(address) => return None,
+            Path::Relay(slot) if self.relay == Some(slot) => return None,
+            Path::Direct(address) => {
+                (self.candidate(address)?.nonce, self.proven.is_some() && !self.trusts(path))
+            }
+            Path::Relay(_) => (self.relay_nonce, false),
+        };
+        Some(Frame::Challenge { nonce, moved })
+    }
+
+    /// Returns whether the echo is right. If so, its path becomes the route, unless a better one
+    /// is in use and not `failing`.
+    pub fn handle_echo(
+        &mut self,
+        now: Time,
+        path: Path,
+        echo: Nonce,
+        failing: bool,
+        random: &mut Random,
+    ) -> bool {
+        if !matches!(self.challenge(path), Some(Frame::Challenge { nonce, .. }) if nonce == echo) {
+            return false;
+        }
+        match path {
+            Path::Direct(address) => {
+                self.proven = Some(Candidate { address, nonce: random.bytes() });
+                self.source = None;
+                self.hint.take_if(|hint| hint.address == address);
+                if (failing || now >= self.held_until) && self.relay.take().is_some() {
+                    self.returned_at = Some(now);
+                }
+            }
+            Path::Relay(slot) => {
+                self.relay_nonce = random.bytes();
+                if failing {
+                    self.use_relay(now, slot);
+                }
+            }
+        }
+        true
+    }
+
+    pub fn use_relay(&mut self, now: Time, slot: Slot) {
+        self.new_relay = Some(slot);
+        let was_direct = self.relay.replace(slot).is_none();
+        if was_direct && self.returned_at.is_some_and(|at| now - at < HOLD_DOWN) {
+            self.held_until = now + HOLD_DOWN;
+        }
+    }
+
+    pub fn forget_relay(&mut self, slot: Slot) {
+        self.relay.take_if(|relay| *relay == slot);
+    }
+
+    /// How many bytes of payload may go along `path`.
+    pub fn room(&self, now: Time, path: Path) -> usize {
+        if self.trusts(path) {
+            usize::MAX
+        } else {
+            self.allowance.level(now).saturating_sub(RESERVE)
+        }
+    }
+
+    /// Returns whether a datagram of `length` bytes may go along `path`, and counts it if so.
+    pub fn spend(&mut self, now: Time, path: Path, length: usize) -> bool {
+        self.trusts(path) || self.allowance.take(now, length)
+    }
+
+    /// Best first.
+    fn candidates(&self) -> impl Iterator<Item = Candidate> + use<> {
+        let source = self.source.as_ref().map(|source| source.candidate);
+        [self.proven, source, self.hint].into_iter().flatten()
+    }
+
+    fn candidate(&self, address: SocketAddr) -> Option<Candidate> {
+        self.candidates().find(|candidate| candidate.address == address)
+    }
+}

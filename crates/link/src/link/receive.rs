@@ -1,0 +1,169 @@
+//! What one link does with an authentic datagram.
+//!
+//! Two questions are kept apart. Is it *fresh*, never seen before? Then its payloads are delivered,
+//! wherever it came from. Is it *trusted*, new on a proven path? Only then is it a sign of life.
+//! So a copy that outruns its original neither counts as life nor stops the original from counting.
+
+use super::vitals::RoundTrip;
+use super::{Common, Link, Path};
+use crate::frame::{Frame, Nonce, Pulse};
+use crate::{LinkEvent, MAX_STATUS, Time};
+
+/// How a datagram came.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub now: Time,
+    pub path: Path,
+    pub counter: u64,
+    pub length: usize,
+}
+
+/// What a datagram means for the rest of the table.
+#[derive(Default)]
+pub(crate) struct Effects {
+    /// It has frames to relay or unwrap, and may be believed.
+    pub relayed: bool,
+    /// It carried media.
+    pub media: bool,
+    /// It carried anything else, or was the first after a silence: timers and queues may differ.
+    pub control: bool,
+    /// The peer sees us at a new address.
+    pub moved: bool,
+}
+
+impl Link {
+    pub fn receive(&mut self, arrival: Arrival, frames: &[u8], common: &mut Common) -> Effects {
+        let Arrival { now, path, counter, .. } = arrival;
+        let mut frames = Frame::parse(frames).peekable();
+        let fresh = !self.window.has_seen(counter);
+        if let Some(&Frame::Echo(nonce)) = frames.peek() {
+            self.handle_echo(arrival, nonce, common);
+        }
+        let trusted = self.paths.trusts(path)
+            && self
+                .trusted
+                .as_ref()
+                .is_some_and(|t| counter >= if fresh { t.start } else { t.end });
+        if !fresh && !trusted {
+            return Effects::default();
+        }
+        let mut effects =
+            Effects { control: !trusted || self.doubt.is_some(), ..Effects::default() };
+        if fresh {
+            self.note_fresh(arrival, common);
+        }
+        if trusted {
+            self.note_life(arrival, common);
+        }
+        for frame in frames {
+            effects.control |= !matches!(frame, Frame::Media(_));
+            match frame {
+                Frame::Pulse(pulse) => self.handle_pulse(arrival, trusted, &pulse, common),
+                Frame::Challenge { nonce, moved } => {
+                    effects.moved = moved && trusted;
+                    self.handle_challenge(arrival, trusted, nonce);
+                }
+                Frame::Echo(_) => {}
+                Frame::Forward { .. } | Frame::Forwarded(_) => effects.relayed = trusted,
+                _ if !fresh => {}
+                Frame::Media(payload) => {
+                    (self.media_heard_at, effects.media) = (Some(now), true);
+                    common.events.push_back(LinkEvent::Media(self.peer, payload.to_vec()));
+                }
+                Frame::Fragment(fragment) => {
+                    let message = self.inbox.handle_fragment(now, fragment);
+                    common.events.extend(message.map(|bytes| LinkEvent::Message(self.peer, bytes)));
+                }
+                Frame::Ack { id, held } => {
+                    self.outbox.handle_ack(now, id, held, self.conditions(common));
+                }
+            }
+        }
+        if trusted && self.doubt.is_some() {
+            self.review_doubt(now, common);
+        }
+        effects
+    }
+
+    fn note_fresh(&mut self, arrival: Arrival, common: &mut Common) {
+        let Arrival { now, path, counter, length } = arrival;
+        let advance = (counter + 1).saturating_sub(self.window.next());
+        self.vitals.count(if self.trusted.is_some() { advance } else { advance.min(1) });
+        self.window.insert(counter);
+        // A datagram older than one from the proven address is a straggler from before a move.
+        let newest = self.trusted.as_ref().is_none_or(|trusted| counter >= trusted.end);
+        if let Path::Direct(from) = path
+            && !self.paths.trusts(path)
+            && newest
+        {
+            self.paths.saw(now, from, counter, length, &mut common.random);
+            self.add_errand(path, None);
+        }
+    }
+
+    fn note_life(&mut self, arrival: Arrival, common: &Common) {
+        if let Some(trusted) = &mut self.trusted {
+            trusted.end = trusted.end.max(arrival.counter + 1);
+        }
+        if let Path::Direct(_) = arrival.path {
+            self.paths.confirm(arrival.counter);
+        }
+        self.vitals.heard_at = self.vitals.heard_at.max(Some(arrival.now));
+        // A message stalls only by raising a doubt.
+        if self.doubt.is_some() {
+            self.outbox.resume(self.conditions(common));
+        }
+    }
+
+    fn handle_echo(&mut self, arrival: Arrival, nonce: Nonce, common: &mut Common) {
+        let Arrival { now, path, counter, .. } = arrival;
+        let failing = self.trusted.is_none() || self.is_failing(now);
+        if self.paths.handle_echo(now, path, nonce, failing, &mut common.random) {
+            self.trusted.get_or_insert(counter..counter);
+            self.vitals.touch(now);
+            self.try_alternatives(now);
+        }
+    }
+
+    fn handle_challenge(&mut self, arrival: Arrival, trusted: bool, nonce: Nonce) {
+        // The peer has lost the direct path, perhaps only from us to it, which we could not see.
+        if let Path::Relay(slot) = arrival.path
+            && trusted
+        {
+            self.paths.use_relay(arrival.now, slot);
+            self.try_alternatives(arrival.now);
+        }
+        self.add_errand(arrival.path, Some(nonce));
+    }
+
+    fn handle_pulse(
+        &mut self,
+        arrival: Arrival,
+        trusted: bool,
+        pulse: &Pulse,
+        common: &mut Common,
+    ) {
+        if pulse.status.len() > MAX_STATUS {
+            return;
+        }
+        let status = self.vitals.handle_pulse(arrival.now, arrival.counter, pulse);
+        common.events.extend(status.map(|status| LinkEvent::Status(self.peer, status)));
+        if pulse.ask {
+            self.pulse.get_or_insert(false);
+        }
+        if let Some(report) = pulse.report.filter(|_| trusted) {
+            let sample = self.vitals.handle_report(arrival.now, &report);
+            RoundTrip::update(&mut common.round_trip, sample);
+        }
+    }
+
+    /// The peer is alive. If it has not shown that it hears us, now is the time to ask again.
+    fn review_doubt(&mut self, now: Time, common: &Common) {
+        let in_touch_at = self.vitals.in_touch_at;
+        self.doubt.take_if(|doubt| in_touch_at >= Some(doubt.since));
+        let timeout = self.round_trip(common).timeout();
+        if self.doubt.is_some() && self.asked_at.is_none_or(|at| now - at > timeout) {
+            self.probe(now, common);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! What pulses tell of one link: whether it works both ways, its round trip and its loss.
+
+use std::time::Duration;
+
+use crate::frame::{Pulse, Report, Stamp};
+use crate::{Time, ms};
+
+/// A stamp older than this is not reported, so that a wrapped one can't pass for new.
+const MAX_HELD: Duration = ms(20_000);
+/// The longest wait for a reply, however slow the link has been.
+const MAX_TIMEOUT: Duration = ms(1_500);
+/// Loss is judged over about this many datagrams.
+const LOSS_MEMORY: f32 = 200.0;
+
+pub(crate) struct Vitals {
+    pub heard_at: Option<Time>,
+    pub in_touch_at: Option<Time>,
+    /// `None` before the first sample.
+    pub round_trip: Option<RoundTrip>,
+    /// The newest pulse's counter, stamp and arrival.
+    newest: Option<(u64, Stamp, Time)>,
+    status: Option<Vec<u8>>,
+    expected: f32,
+    received: f32,
+    outward_loss: f32,
+}
+
+impl Vitals {
+    pub fn new() -> Self {
+        Self {
+            heard_at: None,
+            in_touch_at: None,
+            round_trip: None,
+            newest: None,
+            status: None,
+            expected: 0.0,
+            received: 0.0,
+            outward_loss: 0.0,
+        }
+    }
+
+    /// Counts a datagram that moved the highest counter on by `advance`.
+    pub fn count(&mut self, advance: u64) {
+        // A long gap is an outage or a reopened link, and says nothing of what comes next.
+        self.expected += if advance > 32 { 1.0 } else { advance as f32 };
+        self.received = (self.received + 1.0).min(self.expected);
+        if self.expected > LOSS_MEMORY {
+            (self.expected, self.received) = (self.expected / 2.0, self.received / 2.0);
+        }
+    }
+
+    /// That of the worse direction.
+    pub fn loss(&self) -> f32 {
+        self.inward_loss().max(self.outward_loss)
+    }
+
+    pub fn touch(&mut self, at: Time) {
+        self.in_touch_at = self.in_touch_at.max(Some(at));
+    }
+
+    pub fn pulse<'a>(&self, now: Time, ask: bool, status: &'a [u8]) -> Pulse<'a> {
+        let age_ms = |at: Time| u16::try_from((now - at).as_millis()).unwrap_or(u16::MAX);
+        let newest = self.newest.filter(|&(_, _, at)| now - at < MAX_HELD);
+        let report = newest.map(|(_, stamp, at)| Report {
+            stamp,
+            held_ms: age_ms(at),
+            silence_ms: self.heard_at.map_or(u16::MAX, age_ms),
+            loss: (self.inward_loss() * 255.0).round() as u8,
+        });
+        Pulse { ask, stamp: stamp(now), report, status }
+    }
+
+    /// Notes a pulse, and returns its status if that is news.
+    pub fn handle_pulse(&mut self, now: Time, counter: u64, pulse: &Pulse) -> Option<Vec<u8>> {
+        if self.newest.is_some_and(|(newest, ..)| counter <= newest) {
+            return None;
+        }
+        self.newest = Some((counter, pulse.stamp, now));
+        let news = self.status.as_deref() != Some(pulse.status);
+        news.then(|| self.status.insert(pulse.status.to_vec()).clone())
+    }
+
+    /// Believes a report, and returns the round trip that it shows.
+    pub fn handle_report(&mut self, now: Time, report: &Report) -> Duration {
+        let age = stamp(now).0.wrapping_sub(report.stamp.0);
+        let sample = ms(age.saturating_sub(report.held_ms).into());
+        // A report that lay in a queue, as when we were asleep, vouches only for back then.
+        let stale = sample.saturating_sub(self.round_trip.map_or(MAX_TIMEOUT, |r| 2 * r.timeout()));
+        if report.silence_ms < u16::MAX {
+            let silence = (ms(report.silence_ms.into()) + stale).as_micros() as u64;
+            self.touch(Time::from_micros(now.as_micros().saturating_sub(silence)));
+        }
+        self.outward_loss = f32::from(report.loss) / 255.0;
+        RoundTrip::update(&mut self.round_trip, sample);
+        sample
+    }
+
+    fn inward_loss(&self) -> f32 {
+        (self.expected - self.received) / self.expected.max(LOSS_MEMORY / 4.0)
+    }
+}
+
+fn stamp(now: Time) -> Stamp {
+    Stamp((now.as_micros() / 1_000) as u16)
+}
+
+/// A smoothed round trip and its deviation, as in TCP.
+#[derive(Clone, Copy)]
+pub(crate) struct RoundTrip {
+    pub mean: Duration,
+    deviation: Duration,
+}
+
+impl RoundTrip {
+    /// Assumed until some link has a sample.
+    pub const DEFAULT: Self = Self { mean: ms(100), deviation: ms(10) };
+
+    pub fn update(estimate: &mut Option<Self>, sample: Duration) {
+        let Some(Self { mean, deviation }) = estimate else {
+            let mean = sample.min(MAX_TIMEOUT);
+            *estimate = Some(Self { mean, deviation: mean / 8 });
+            return;
+        };
+        // One end's pause looks like one huge round trip. A real rise goes on, and gets through.
+        let sample = sample.min(2 * *mean + ms(50)).min(MAX_TIMEOUT);
+        *deviation = (*deviation * 3 + mean.abs_diff(sample)) / 4;
+        *mean = (*mean * 7 + sample) / 8;
+    }
+
+    /// How long a reply may take.
+    pub fn timeout(&self) -> Duration {
+        (self.mean + 3 * self.deviation + ms(20)).min(MAX_TIMEOUT)
+    }
+}

@@ -1,0 +1,74 @@
+//! Hands each datagram to the link, or the knock, that it belongs to.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::Links;
+use crate::datagram::Kind;
+use crate::link::{Arrival, Path, STALL};
+use crate::seal::Sealed;
+use crate::{Time, ms};
+
+/// One move draws a challenge from every peer, and one announcement is enough for them all.
+const MOVE_SPACING: Duration = ms(500);
+
+impl Links {
+    /// Takes a datagram if it is for these links. Otherwise returns false and leaves it unchanged.
+    pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) -> bool {
+        let event = match Kind::of(datagram) {
+            None => None,
+            Some(Kind::Knock) => self.knocks.handle_knock(now, from, datagram),
+            Some(Kind::Answer) => self.knocks.handle_answer(now, datagram).map(Some),
+            Some(Kind::Media | Kind::Control) => {
+                let taken = self.handle_sealed(now, Path::Direct(from), datagram);
+                self.sweep_in_passing(now);
+                return taken;
+            }
+        };
+        event.map(|event| self.common.events.extend(event)).is_some()
+    }
+
+    /// Briefly keeps a datagram that nobody took, in case its link is about to be opened.
+    pub fn handle_stray(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
+        self.strays.keep(now, from, datagram);
+    }
+
+    pub(super) fn handle_sealed(&mut self, now: Time, path: Path, datagram: &[u8]) -> bool {
+        let Some(sealed) = Sealed::parse(datagram) else { return false };
+        let mut buffer = std::mem::take(&mut self.buffer);
+        let opened = self
+            .table
+            .with_tag(sealed.tag)
+            .find_map(|slot| Some((slot, self.table[slot].seal.open(&sealed, &mut buffer)?.len())));
+        if let Some((slot, length)) = opened {
+            let arrival = Arrival { now, path, counter: sealed.counter, length: datagram.len() };
+            let frames = &buffer[..length];
+            let effects = self.table[slot].receive(arrival, frames, &mut self.common);
+            if effects.media {
+                self.stall_at = Some(now + STALL);
+            }
+            if effects.control {
+                self.note_relay(now, slot);
+                self.settle(now, slot);
+            }
+            if effects.relayed && matches!(path, Path::Direct(_)) {
+                self.handle_relayed(now, slot, frames);
+            }
+            if effects.moved {
+                self.announce_move(now);
+            }
+        }
+        self.buffer = buffer;
+        opened.is_some()
+    }
+
+    /// Everybody else still sends to our old address, until they hear from the new one.
+    fn announce_move(&mut self, now: Time) {
+        if self.moved_at.is_none_or(|at| now - at > MOVE_SPACING) {
+            self.moved_at = Some(now);
+            for peer in self.peers().collect::<Vec<_>>() {
+                self.probe(now, &peer);
+            }
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Carries datagrams between two members who can't reach each other, and finds who will do so.
+//!
+//! A search is just a challenge sent through some member. That member drops it unless it reaches
+//! the target, so looking for a dead peer costs one small datagram a try, and no replies.
+
+use super::Links;
+use crate::Time;
+use crate::bucket::Bucket;
+use crate::datagram::Kind;
+use crate::frame::Frame;
+use crate::link::Path;
+use crate::table::Slot;
+
+/// The search for relays, over all links.
+#[derive(Default)]
+pub(super) struct Search {
+    /// The relay that was found last. Whoever bridges one broken link likely bridges the rest.
+    favourite: Option<Slot>,
+    tries: Bucket<64, 60>,
+}
+
+impl Links {
+    /// Passes on, or unwraps, what the member in `from` sent for that purpose.
+    pub(super) fn handle_relayed(&mut self, now: Time, from: Slot, frames: &[u8]) {
+        if !self.table[from].is_member() {
+            return;
+        }
+        for frame in Frame::parse(frames) {
+            match frame {
+                Frame::Forward { to, datagram } => {
+                    let target =
+                        self.table.with_prefix(&to).find(|&s| self.table[s].can_relay(now));
+                    if let (Some(target), Some(kind)) = (target, Kind::of(datagram)) {
+                        let (link, frame) = (&mut self.table[target], Frame::Forwarded(datagram));
+                        self.ready.extend(link.compose_relayed(frame, kind, &mut self.common));
+                    }
+                }
+                Frame::Forwarded(datagram) => {
+                    self.handle_sealed(now, Path::Relay(from), datagram);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Challenges the peer in `slot` through the favourite, and through one member at random.
+    pub(super) fn search(&mut self, now: Time, slot: Slot) {
+        let usable = |&relay: &Slot| self.table.get(relay).is_some_and(|link| link.can_relay(now));
+        let relays: Vec<_> = (0..self.table.bound()).filter(usable).collect();
+        if relays.is_empty() || !self.search.tries.take(now, 1) {
+            return;
+        }
+        let drawn = relays[self.common.random.below(relays.len())];
+        for relay in self.search.favourite.filter(usable).into_iter().chain([drawn]) {
+            self.table[slot].add_errand(Path::Relay(relay), None);
+        }
+    }
+
+    /// If the link in `slot` has just found a new relay, every failing link tries it at once.
+    pub(super) fn note_relay(&mut self, now: Time, slot: Slot) {
+        let Some(relay) = self.table[slot].paths.new_relay.take() else { return };
+        if self.search.favourite.replace(relay) == Some(relay) {
+            return;
+        }
+        for other in 0..self.table.bound() {
+            if let Some(link) = self.table.get_mut(other)
+                && link.is_member()
+                && link.is_failing(now)
+                && self.search.tries.take(now, 1)
+            {
+                link.add_errand(Path::Relay(relay), None);
+                self.settle(now, other);
+            }
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Pair keys, and the sealed datagram: kind, receiver tag, counter, ciphertext.
+//!
+//! Two incarnations agree on their keys without a word, so reopening a link brings the same keys
+//! back. Only the counter keeps nonces apart: see [`Seal::new`].
+
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
+use aws_lc_rs::hkdf::{self, HKDF_SHA256, Prk, Salt};
+use zeroize::Zeroizing;
+
+use crate::datagram::Kind;
+use crate::{Incarnation, Random};
+
+/// Counters stay below this, so that they encode in six bytes: 139 years at 1,000 a second.
+pub(crate) const COUNTER_LIMIT: u64 = 1 << 42;
+
+/// Names one direction of one link, and means nothing to anybody else.
+pub(crate) type Tag = u32;
+
+/// The private half of an incarnation.
+pub(crate) struct Secret {
+    key: PrivateKey,
+    pub incarnation: Incarnation,
+}
+
+impl Secret {
+    pub fn new(random: &mut Random) -> Self {
+        let seed = Zeroizing::new(random.bytes::<32>());
+        let key = PrivateKey::from_private_key(&X25519, &*seed).expect("any 32 bytes are a key");
+        let public = key.compute_public_key().expect("every key has a public half");
+        Self { key, incarnation: Incarnation(public.as_ref().try_into().expect("32 bytes")) }
+    }
+}
+
+/// The keys of one link, with the counter of the one that sends.
+pub(crate) struct Seal {
+    outward: Direction,
+    inward: Direction,
+    counter: u64,
+}
+
+impl Seal {
+    /// `counter` must be above all that `secret` has ever used towards `peer`. Fails for our own
+    /// incarnation, and for a low-order point, whose shared secret everybody knows.
+    pub fn new(secret: &Secret, peer: &Incarnation, counter: u64) -> Option<Self> {
+        let own = &secret.incarnation;
+        if peer == own {
+            return None;
+        }
+        let extract = |shared: &[u8]| Ok(Salt::new(HKDF_SHA256, b"muster link 1").extract(shared));
+        let public = UnparsedPublicKey::new(&X25519, &peer.0);
+        let shared = agreement::agree(&secret.key, public, (), extract).ok()?;
+        let outward = Direction::derive(&shared, own, peer);
+        Some(Self { outward, inward: Direction::derive(&shared, peer, own), counter })
+    }
+
+    /// The tag on what the peer sends.
+    pub fn tag(&self) -> Tag {
+        self.inward.tag
+    }
+
+    /// The next counter to be used.
+    pub fn counter(&self) -> u64 {
+        self.counter
+    }
+
+    pub fn seal(&mut self, kind: Kind, frames: &[u8]) -> Vec<u8> {
+        let counter = self.counter;
+        self.counter += 1;
+        let mut datagram = Vec::with_capacity(frames.len() + 32);
+        let header = (kind as u8, self.outward.tag.to_le_bytes(), counter);
+        postcard::to_io(&header, &mut datagram).expect("a Vec takes every write");
+        let start = datagram.len();
+        datagram.extend_from_slice(frames);
+        let (header, body) = datagram.split_at_mut(start);
+        let key = &self.outward.key;
+        let tag = key.seal_in_place_separate_tag(nonce(counter), Aad::from(header), body);
+        datagram.extend_from_slice(tag.expect("a datagram is short").as_ref());
+        datagram
+    }
+
+    /// The frames of `sealed`, decrypted into `buffer`, if it is authentic.
+    pub fn open<'a>(&self, sealed: &Sealed, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+        buffer.clear();
+        buffer.extend_from_slice(sealed.body);
+        let header = Aad::from(sealed.header);
+        Some(self.inward.key.open_in_place(nonce(sealed.counter), header, buffer).ok()?)
+    }
+}
+
+/// A datagram that looks sealed.
+pub(crate) struct Sealed<'a> {
+    pub tag: Tag,
+    pub counter: u64,
+    header: &'a [u8],
+    body: &'a [u8],
+}
+
+impl<'a> Sealed<'a> {
+    pub fn parse(datagram: &'a [u8]) -> Option<Self> {
+        Kind::of(datagram).filter(|kind| matches!(kind, Kind::Media | Kind::Control))?;
+        let ((_, tag, counter), body): ((u8, [u8; 4], u64), _) =
+            postcard::take_from_bytes(datagram).ok()?;
+        let header = &datagram[..datagram.len() - body.len()];
+        (counter < COUNTER_LIMIT).then_some(Self {
+            tag: Tag::from_le_bytes(tag),
+            counter,
+            header,
+            body,
+        })
+    }
+}
+
+struct Direction {
+    key: LessSafeKey,
+    tag: Tag,
+}
+
+impl Direction {
+    fn derive(shared: &Prk, from: &Incarnation, to: &Incarnation) -> Self {
+        let mut bytes = Zeroizing::new([0; 32]);
+        let info = [&from.0[..], &to.0[..]];
+        let expanded = shared.expand(&info, HKDF_SHA256);
+        expanded.and_then(|okm: hkdf::Okm<_>| okm.fill(&mut *bytes)).expect("one hash block");
+        let key = UnboundKey::new(&AES_128_GCM, &bytes[..16]).expect("16-byte key");
+        let tag = Tag::from_le_bytes(bytes[16..20].try_into().expect("4 bytes"));
+        Self { key: LessSafeKey::new(key), tag }
+    }
+}
+
+fn nonce(counter: u64) -> Nonce {
+    let mut nonce = [0; 12];
+    nonce[4..].copy_from_slice(&counter.to_be_bytes());
+    Nonce::assume_unique_for_key(nonce)
+}

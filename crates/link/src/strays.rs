@@ -1,0 +1,61 @@
+//! Datagrams that came a moment before their link was opened.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use crate::seal::{Sealed, Tag};
+use crate::{Time, ms};
+
+const LIFETIME: Duration = ms(300);
+const MAX_BYTES: usize = 96 * 1024;
+
+/// A short queue that drops its oldest.
+#[derive(Default)]
+pub(crate) struct Strays {
+    queue: VecDeque<Stray>,
+    bytes: usize,
+}
+
+pub(crate) struct Stray {
+    tag: Tag,
+    pub at: Time,
+    pub from: SocketAddr,
+    pub datagram: Vec<u8>,
+}
+
+impl Strays {
+    pub fn keep(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
+        let Some(Sealed { tag, .. }) = Sealed::parse(datagram) else { return };
+        let stray = Stray { tag, at: now, from, datagram: datagram.to_vec() };
+        self.bytes += stray.size();
+        self.queue.push_back(stray);
+        self.expire(now);
+    }
+
+    /// Removes and returns those that bear `tag`, oldest first.
+    pub fn claim(&mut self, now: Time, tag: Tag) -> VecDeque<Stray> {
+        self.expire(now);
+        let (claimed, rest) = self.queue.drain(..).partition(|stray| stray.tag == tag);
+        self.queue = rest;
+        self.bytes = self.queue.iter().map(Stray::size).sum();
+        claimed
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        while let Some(stray) =
+            self.queue.pop_front_if(|stray| self.bytes > MAX_BYTES || now - stray.at > LIFETIME)
+        {
+            self.bytes -= stray.size();
+        }
+        if self.queue.is_empty() {
+            self.queue.shrink_to_fit();
+        }
+    }
+}
+
+impl Stray {
+    fn size(&self) -> usize {
+        size_of::<Self>() + self.datagram.len()
+    }
+}

@@ -1,0 +1,106 @@
+//! Finds a link by its peer or its tag, and remembers what must outlive it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Index, IndexMut};
+
+use crate::Incarnation;
+use crate::frame::Prefix;
+use crate::link::Link;
+use crate::seal::Tag;
+
+/// Closed links whose replay floor is kept.
+const MAX_CLOSED: usize = 256;
+
+/// A link's place in the table. It is reused after the link is closed.
+pub(crate) type Slot = usize;
+
+#[derive(Default)]
+pub(crate) struct Table {
+    slots: Vec<Option<Box<Link>>>,
+    by_peer: BTreeMap<Incarnation, Slot>,
+    /// Sorted. Tags are short, so two links may share one.
+    by_tag: Vec<(Tag, Slot)>,
+    /// Above every counter and message id that a closed link used.
+    high_water: u64,
+    closed: VecDeque<(Incarnation, u64)>,
+}
+
+impl Table {
+    /// Where a new link's own counters must start, and where its peer's are known to.
+    pub fn marks(&self, peer: &Incarnation) -> (u64, u64) {
+        let closed = self.closed.iter().rfind(|closed| closed.0 == *peer);
+        (self.high_water, closed.map_or(0, |closed| closed.1))
+    }
+
+    pub fn insert(&mut self, link: Link) -> Slot {
+        let slot = self.slots.iter().position(Option::is_none).unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() - 1
+        });
+        self.by_peer.insert(link.peer, slot);
+        self.by_tag.push((link.seal.tag(), slot));
+        self.by_tag.sort();
+        self.slots[slot] = Some(Box::new(link));
+        slot
+    }
+
+    pub fn remove(&mut self, peer: &Incarnation) {
+        let Some(slot) = self.by_peer.remove(peer) else { return };
+        let (sent, received) = self[slot].marks();
+        self.high_water = self.high_water.max(sent);
+        if self.closed.len() == MAX_CLOSED {
+            self.closed.pop_front();
+        }
+        self.closed.push_back((*peer, received));
+        self.by_tag.retain(|entry| entry.1 != slot);
+        self.slots[slot] = None;
+        self.slots.iter_mut().flatten().for_each(|link| link.paths.forget_relay(slot));
+    }
+
+    pub fn find(&self, peer: &Incarnation) -> Option<Slot> {
+        self.by_peer.get(peer).copied()
+    }
+
+    pub fn with_tag(&self, tag: Tag) -> impl Iterator<Item = Slot> {
+        let start = self.by_tag.partition_point(|entry| entry.0 < tag);
+        self.by_tag[start..].iter().take_while(move |entry| entry.0 == tag).map(|entry| entry.1)
+    }
+
+    pub fn with_prefix(&self, prefix: &Prefix) -> impl Iterator<Item = Slot> {
+        let mut lowest = Incarnation([0; 32]);
+        lowest.0[..prefix.len()].copy_from_slice(prefix);
+        let from_there = self.by_peer.range(lowest..);
+        from_there.take_while(|(peer, _)| peer.0.starts_with(prefix)).map(|(_, &slot)| slot)
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = Incarnation> {
+        self.by_peer.keys().copied()
+    }
+
+    /// Every slot is below this.
+    pub fn bound(&self) -> Slot {
+        self.slots.len()
+    }
+
+    pub fn get(&self, slot: Slot) -> Option<&Link> {
+        self.slots[slot].as_deref()
+    }
+
+    pub fn get_mut(&mut self, slot: Slot) -> Option<&mut Link> {
+        self.slots[slot].as_deref_mut()
+    }
+}
+
+impl Index<Slot> for Table {
+    type Output = Link;
+
+    fn index(&self, slot: Slot) -> &Link {
+        self.get(slot).expect("an open link")
+    }
+}
+
+impl IndexMut<Slot> for Table {
+    fn index_mut(&mut self, slot: Slot) -> &mut Link {
+        self.get_mut(slot).expect("an open link")
+    }
+}
