@@ -1,0 +1,323 @@
+//! The person at one peer, in either world: obeys the director, talks, votes and keeps the record.
+
+mod gate;
+mod voice;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use muster_node::{
+    Action, CallId, CommandError, DeviceId, Event, Motion, Peer, Poll, Time, Trace, View,
+};
+
+use self::gate::Gate;
+use self::voice::Voice;
+use crate::orders::{Briefing, News, Notice, Order, Part, Roster, Task, identity, peer_named};
+use crate::record::{CallIndex, PeerIndex, Recorder, Sink};
+use crate::scenario::Moment;
+
+/// Acts for one life of one [`Peer`], which its world owns and drives. The world:
+///
+/// 1. Makes the peer from [`Briefing::config`], restores its saved calls, and then makes the actor.
+/// 2. Shows [`Self::handle_action`] every action, in order, before carrying it out.
+/// 3. Drops each datagram that [`Self::lets_out`] or [`Self::lets_in`] refuses.
+/// 4. Passes on orders, finished writes and timeouts, and sends every [`Self::poll_notice`].
+pub struct Actor<S> {
+    peer: PeerIndex,
+    device: DeviceId,
+    recorder: Recorder<S>,
+    roles: Vec<Role>,
+    gate: Option<Gate>,
+    new_address: Option<SocketAddr>,
+    notices: VecDeque<Notice>,
+}
+
+/// The actor in one of the scenario's calls.
+struct Role {
+    part: Part,
+    /// The id that the call's name means to this peer now.
+    id: Option<CallId>,
+    voice: Voice,
+    armed: Vec<Moment>,
+    /// Those that it votes against expelling.
+    friends: Vec<DeviceId>,
+    hung_up: bool,
+}
+
+impl<S: Sink> Actor<S> {
+    /// Starts a life, and its record.
+    pub fn new(now: Time, briefing: &Briefing, peer: &Peer, sink: S) -> Self {
+        let device = identity(briefing.seed, briefing.peer).device();
+        let held: Vec<_> = peer.status(now).iter().map(|status| status.call).collect();
+        let mut actor = Self {
+            peer: briefing.peer,
+            device,
+            recorder: Recorder::new(sink, now, briefing.peer, device),
+            roles: Vec::new(),
+            gate: None,
+            new_address: None,
+            notices: [Notice::Ready(held.clone())].into(),
+        };
+        for (role, part) in briefing.parts.iter().enumerate() {
+            actor.attend(part.clone());
+            if let Some(&id) = part.ids.iter().rfind(|id| held.contains(id)) {
+                actor.adopt(now, peer, role, id);
+            }
+        }
+        actor
+    }
+
+    /// Carries out an order.
+    pub fn handle_order(&mut self, now: Time, peer: &mut Peer, order: Order) {
+        match order {
+            Order::Attend(part) => self.attend(part),
+            Order::Call(call, task) => {
+                if let Some(role) = self.roles.iter().position(|role| role.part.call == call) {
+                    self.perform(now, peer, role, task);
+                }
+            }
+            Order::Thaw => self.gate = None,
+        }
+    }
+
+    /// Records one of the peer's actions, and answers it as a person would.
+    pub fn handle_action(&mut self, now: Time, peer: &mut Peer, action: &Action) {
+        self.recorder.action(now, action);
+        let (Action::Play(id, ..) | Action::Event(id, _) | Action::Trace(id, _)) = action else {
+            return;
+        };
+        let Some(role) = self.role_of(*id, action) else { return };
+        match action {
+            Action::Play(_, speaker, frame) => {
+                if let Some(speaker) = self.roles[role].voice.hear(now, speaker, frame) {
+                    self.tell(role, News::Heard(speaker));
+                }
+            }
+            Action::Event(_, event) if self.roles[role].id == Some(*id) => {
+                self.handle_event(now, peer, role, *id, event);
+            }
+            Action::Trace(_, trace) => self.handle_trace(now, role, trace),
+            _ => {}
+        }
+    }
+
+    /// Learns that a write is really synced, or has failed. Call this before telling the peer.
+    pub fn handle_saved(&mut self, now: Time, call: CallId, saved: bool) {
+        self.recorder.write_done(now, call, saved);
+    }
+
+    /// Learns of a move. The peer is told only when it next makes a ticket, which is when a real
+    /// one would look up its own address.
+    pub fn handle_moved(&mut self, address: SocketAddr) {
+        self.new_address = Some(address);
+    }
+
+    /// Speaks the frames that are due.
+    pub fn handle_timeout(&mut self, now: Time, peer: &mut Peer) {
+        for role in &mut self.roles {
+            while let Some(frame) = role.voice.poll_frame(now, &self.device, &role.part) {
+                if let Some(id) = role.id {
+                    peer.speak(now, id, &frame);
+                }
+            }
+        }
+        self.notices.extend(self.gate.as_mut().and_then(|gate| gate.poll_notice(now)));
+    }
+
+    /// When [`Self::handle_timeout`] is next due.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let frames = self.roles.iter().filter_map(|role| role.voice.poll_timeout(&self.device));
+        frames.chain(self.gate.as_ref().and_then(Gate::poll_timeout)).min()
+    }
+
+    /// The next notice for the director.
+    pub fn poll_notice(&mut self) -> Option<Notice> {
+        self.notices.pop_front()
+    }
+
+    /// Whether a datagram may leave for `to`. Always, except around a moment that a step awaits.
+    pub fn lets_out(&self, to: PeerIndex) -> bool {
+        self.gate.as_ref().is_none_or(|gate| gate.lets_out(to))
+    }
+
+    /// Whether the peer may be given a datagram.
+    pub fn lets_in(&self) -> bool {
+        self.gate.is_none()
+    }
+
+    /// The record.
+    pub fn recorder(&mut self) -> &mut Recorder<S> {
+        &mut self.recorder
+    }
+
+    /// Ends the record.
+    pub fn finish(self) -> S {
+        self.recorder.finish()
+    }
+
+    fn attend(&mut self, part: Part) {
+        for &id in &part.ids {
+            self.recorder.bind(id, part.call, part.frame_bytes);
+        }
+        let (voice, armed, friends) = Default::default();
+        self.roles.push(Role { part, id: None, voice, armed, friends, hung_up: false });
+    }
+
+    fn perform(&mut self, now: Time, peer: &mut Peer, at: usize, task: Task) {
+        let role = &mut self.roles[at];
+        match (task, role.id) {
+            (Task::Found(name), _) => {
+                let id = peer.start_call(now, name, false);
+                self.adopt(now, peer, at, id);
+            }
+            (Task::Invite(guest), id) => {
+                if let Some(address) = self.new_address.take() {
+                    peer.set_addresses(vec![address]);
+                }
+                let ticket = id.and_then(|id| peer.invite(now, id).ok());
+                self.tell(at, News::Ticket(guest, ticket));
+            }
+            (Task::Join(ticket), before) => {
+                role.hung_up = false;
+                let id = peer.join(now, &ticket);
+                if let Some(superseded) = before.filter(|&before| before != id) {
+                    let _ = peer.leave(now, superseded);
+                }
+                self.adopt(now, peer, at, id);
+            }
+            (Task::Leave, Some(id)) => {
+                role.hung_up = true;
+                let _ = peer.leave(now, id);
+            }
+            (Task::Talk(talking), _) => {
+                let from = role.voice.set_talking(now, &self.device, talking);
+                self.recorder.talk(role.part.call, from, talking);
+            }
+            (Task::Listen(speakers), _) => role.voice.listen_for(now, speakers),
+            (Task::Stance(subject, yes), _) => {
+                role.friends.retain(|&friend| friend != subject);
+                role.friends.extend((!yes).then_some(subject));
+            }
+            (Task::Expel(subject), Some(id)) => {
+                // After any other error the director asks again.
+                if let Err(CommandError::TooSmallToExpel | CommandError::NoSuchMember) =
+                    peer.expel(now, id, subject)
+                {
+                    self.tell(at, News::Spared(subject));
+                }
+            }
+            (Task::Regroup, Some(id)) => self.regroup(now, peer, at, id),
+            (Task::Arm(moments), _) => role.armed = moments,
+            (Task::Leave | Task::Expel(_) | Task::Regroup, None) => {}
+        }
+    }
+
+    fn handle_event(&mut self, now: Time, peer: &mut Peer, at: usize, id: CallId, event: &Event) {
+        match event {
+            Event::View(view) => self.tell(at, News::Seated(view.number.0)),
+            Event::Phase(phase) => self.tell(at, News::Phase(id, *phase)),
+            Event::Refused(_) => self.tell(at, News::Refused),
+            Event::Poll(poll) => self.vote(now, peer, at, id, poll),
+            Event::RegroupOffered { .. } if self.roles[at].hung_up => {}
+            Event::RegroupOffered { .. } => self.regroup(now, peer, at, id),
+            Event::Moved { successor } => self.follow(now, peer, at, *successor),
+            Event::Ended(ending) => {
+                // The news may be older than an order to join again.
+                if !peer.status(now).iter().any(|status| status.call == id) {
+                    self.roles[at].id = None;
+                    self.tell(at, News::Ended(*ending));
+                }
+            }
+            Event::Writable(_) => {}
+        }
+    }
+
+    fn handle_trace(&mut self, now: Time, at: usize, trace: &Trace) {
+        let (view, moments): (_, &[_]) = match trace {
+            Trace::Proposed(view) => (view, &[Moment::Proposed]),
+            Trace::Chosen(view) => {
+                self.report_view(at, view);
+                (view, &[Moment::Chosen, Moment::Announced])
+            }
+            Trace::Installed(view, _) if view.leader == self.device => {
+                return self.report_view(at, view);
+            }
+            _ => return,
+        };
+        let role = &self.roles[at];
+        if let Some(&moment) = moments.iter().find(|moment| role.armed.contains(moment)) {
+            self.gate
+                .get_or_insert_with(|| Gate::new(now, self.peer, role.part.call, moment, view));
+        }
+    }
+
+    fn vote(&mut self, now: Time, peer: &mut Peer, at: usize, id: CallId, poll: &Poll) {
+        match poll.outcome {
+            None if poll.mine.is_none() => {
+                let yes = !self.roles[at].friends.contains(&poll.subject);
+                let _ = peer.vote(now, id, poll.id, yes);
+            }
+            Some(false) if poll.motion == Motion::Expel && poll.no > 0 => {
+                self.tell(at, News::Spared(poll.subject));
+            }
+            _ => {}
+        }
+    }
+
+    fn regroup(&mut self, now: Time, peer: &mut Peer, at: usize, id: CallId) {
+        if let Ok(successor) = peer.regroup(now, id) {
+            self.follow(now, peer, at, successor);
+        }
+    }
+
+    fn follow(&mut self, now: Time, peer: &Peer, at: usize, successor: CallId) {
+        self.tell(at, News::Moved(successor));
+        self.adopt(now, peer, at, successor);
+    }
+
+    /// Makes the call's name mean `id`.
+    fn adopt(&mut self, now: Time, peer: &Peer, at: usize, id: CallId) {
+        let role = &mut self.roles[at];
+        role.id = Some(id);
+        if !role.part.ids.contains(&id) {
+            role.part.ids.push(id);
+        }
+        self.recorder.bind(id, role.part.call, role.part.frame_bytes);
+        if let Some(status) = peer.status(now).into_iter().find(|status| status.call == id) {
+            self.tell(at, News::Phase(id, status.phase));
+            if let Some(view) = status.view {
+                self.tell(at, News::Seated(view.number.0));
+            }
+        }
+    }
+
+    /// A successor may show itself before the peer says that it has moved there.
+    fn role_of(&mut self, id: CallId, action: &Action) -> Option<usize> {
+        let find = |id| self.roles.iter().position(|role| role.part.ids.contains(id));
+        if let Some(role) = find(&id) {
+            return Some(role);
+        }
+        let Action::Trace(_, Trace::Installed(view, _) | Trace::Restored(view)) = action else {
+            return None;
+        };
+        let at = view.charter.ancestors.iter().find_map(|(parent, _)| find(parent))?;
+        let role = &mut self.roles[at];
+        role.part.ids.push(id);
+        self.recorder.bind(id, role.part.call, role.part.frame_bytes);
+        Some(at)
+    }
+
+    fn report_view(&mut self, at: usize, view: &View) {
+        let Some(leader) = view.seat(&view.leader).and_then(|seat| peer_named(&seat.name)) else {
+            return;
+        };
+        let seats = view.seats.iter().filter_map(|seat| peer_named(&seat.name)).collect();
+        let (id, number, barred) = (view.call(), view.number.0, view.barred.to_vec());
+        self.tell(at, News::Committed(Roster { id, number, seats, leader, barred }));
+    }
+
+    fn tell(&mut self, role: usize, news: News) {
+        let call: CallIndex = self.roles[role].part.call;
+        self.notices.push_back(Notice::Call(call, news));
+    }
+}

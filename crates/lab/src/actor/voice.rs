@@ -1,0 +1,56 @@
+//! A synthetic microphone, and an ear for the speakers that the director asks about.
+
+use muster_node::{DeviceId, Frame, Time};
+
+use crate::orders::{Part, Speaker};
+use crate::record::{self, PeerIndex};
+
+/// A late speaker still sends this many frames, as from a sound card's buffer. The rest are lost.
+const BUFFERED_FRAMES: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Voice {
+    /// The next frame to send.
+    next: u32,
+    /// The first frame that is not due.
+    end: u32,
+    awaited: Vec<(Speaker, Time)>,
+}
+
+impl Voice {
+    /// Gives the first frame that the change affects.
+    pub fn set_talking(&mut self, now: Time, me: &DeviceId, talking: bool) -> u32 {
+        let from = record::next_sequence(me, now).max(self.next);
+        if talking && self.next >= self.end {
+            self.next = from;
+        }
+        self.end = if talking { u32::MAX } else { from.min(self.end) };
+        from
+    }
+
+    pub fn poll_timeout(&self, me: &DeviceId) -> Option<Time> {
+        (self.next < self.end).then(|| record::capture_time(me, self.next))
+    }
+
+    pub fn poll_frame(&mut self, now: Time, me: &DeviceId, part: &Part) -> Option<Frame> {
+        self.poll_timeout(me).filter(|&due| due <= now)?;
+        let oldest = record::next_sequence(me, now).saturating_sub(BUFFERED_FRAMES);
+        let sequence = self.next.max(oldest);
+        self.next = sequence + 1;
+        (sequence < self.end).then(|| record::frame(me, part.call, sequence, part.frame_bytes))
+    }
+
+    pub fn listen_for(&mut self, now: Time, speakers: Vec<Speaker>) {
+        self.awaited.retain(|(old, _)| speakers.iter().all(|new| new.peer != old.peer));
+        self.awaited.extend(speakers.into_iter().map(|speaker| (speaker, now)));
+    }
+
+    /// Names the speaker, if this is the frame that was awaited from it.
+    pub fn hear(&mut self, now: Time, device: &DeviceId, frame: &Frame) -> Option<PeerIndex> {
+        let at = self.awaited.iter().position(|(speaker, _)| speaker.device == *device)?;
+        let (speaker, since) = self.awaited[at];
+        let captured = record::capture_time(device, frame.sequence);
+        let counts = captured >= since && now - captured < speaker.within;
+        counts.then(|| self.awaited.swap_remove(at).0.peer)
+    }
+}

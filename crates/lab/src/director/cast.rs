@@ -1,0 +1,224 @@
+//! What the director knows of every peer and call, and what follows from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use muster_node::{CallId, DeviceId, Phase, Ticket, Time};
+use rand::seq::SliceRandom;
+
+use super::invitations::Asking;
+use super::talk::{Turn, Wait};
+use crate::dice::Dice;
+use crate::network::Network;
+use crate::orders::{DiskSetting, Roster, identity};
+use crate::record::{CallIndex, PeerIndex};
+use crate::scenario::{Absence, Scenario};
+
+pub(super) struct Cast {
+    pub peers: Vec<Person>,
+    pub calls: Vec<Call>,
+    pub network: Network,
+}
+
+/// One peer, over all its lives.
+pub(super) struct Person {
+    pub device: DeviceId,
+    pub lives: u32,
+    pub process: Process,
+    pub paused: bool,
+    pub cut: bool,
+    pub out_of_reach: bool,
+    pub disk: DiskSetting,
+    pub has_snapshot: bool,
+    /// How, from which call and when churn took it away.
+    pub absence: Option<(Absence, CallIndex, Time)>,
+    /// Every call that it has ever been sent to.
+    pub calls: Vec<CallIndex>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Process {
+    Down,
+    Starting,
+    Up,
+}
+
+#[derive(Default)]
+pub(super) struct Call {
+    pub members: BTreeMap<PeerIndex, Member>,
+    /// Every id that it has had, oldest first.
+    pub ids: Vec<CallId>,
+    /// The id that its name means now.
+    pub id: Option<CallId>,
+    /// The newest committed view under each id.
+    pub rosters: BTreeMap<CallId, Roster>,
+    /// The last ticket that anybody made.
+    pub ticket: Option<Ticket>,
+    /// Its first members, the most talkative first.
+    pub ranking: Vec<PeerIndex>,
+    /// Nobody talks before this.
+    pub formed: bool,
+    pub turns: Vec<Turn>,
+    /// Those yet to be heard by all, once a roll call has begun.
+    pub roll: Option<Vec<PeerIndex>>,
+    /// Who is being expelled, and who votes against.
+    pub expulsions: BTreeMap<PeerIndex, BTreeSet<PeerIndex>>,
+}
+
+/// One peer in one call.
+#[derive(Default)]
+pub(super) struct Member {
+    /// The scenario has sent it here, and has not made it leave.
+    pub wanted: bool,
+    /// Its invitation is counterfeit.
+    pub intruder: bool,
+    pub barred: bool,
+    /// A `leave` step hit it while it could not act.
+    pub owes_leave: bool,
+    /// It has been told to regroup, and has not yet done so.
+    pub regrouping: bool,
+    pub asking: Option<Asking>,
+    /// The id that it was last in. This outlives a restart.
+    pub id: Option<CallId>,
+    pub phase: Option<Phase>,
+    /// Its newest saved view.
+    pub view: u32,
+    /// It has had a seat in this life, since it last joined. So its vote is sure.
+    pub seated: bool,
+    pub talking: bool,
+    pub talks_until: Time,
+    pub wait: Option<Wait>,
+}
+
+impl Cast {
+    pub fn new(scenario: &Scenario, dice: &mut Dice) -> Self {
+        let person = |peer| Person {
+            device: identity(scenario.seed, peer).device(),
+            lives: 0,
+            process: Process::Down,
+            paused: false,
+            cut: false,
+            out_of_reach: false,
+            disk: DiskSetting::default(),
+            has_snapshot: false,
+            absence: None,
+            calls: Vec::new(),
+        };
+        let calls = scenario.calls.iter().map(|call| {
+            let mut ranking = call.members.clone();
+            ranking.shuffle(dice);
+            Call { ranking, ..Call::default() }
+        });
+        Self {
+            peers: (0..scenario.peers).map(person).collect(),
+            calls: calls.collect(),
+            network: Network::new(scenario.network),
+        }
+    }
+
+    /// `peer` must have been sent to `call`.
+    pub fn member(&mut self, call: CallIndex, peer: PeerIndex) -> &mut Member {
+        self.calls[call].members.get_mut(&peer).expect("the peer has been sent to the call")
+    }
+
+    /// The peers of `call` that are present and pass `test`.
+    pub fn present(&self, call: CallIndex, test: impl Fn(&Member) -> bool) -> Vec<PeerIndex> {
+        let members = self.calls[call].members.iter();
+        let fit = members.filter(|&(&peer, member)| self.peers[peer].is_present() && test(member));
+        fit.map(|(&peer, _)| peer).collect()
+    }
+
+    /// Whether `peer` is present, and passes `test` in `call`.
+    pub fn is(&self, call: CallIndex, peer: PeerIndex, test: impl Fn(&Member) -> bool) -> bool {
+        self.peers[peer].is_present() && self.calls[call].members.get(&peer).is_some_and(test)
+    }
+
+    pub fn leader(&self, call: CallIndex) -> Option<PeerIndex> {
+        let leader = self.calls[call].roster()?.leader;
+        self.is(call, leader, Member::listens).then_some(leader)
+    }
+
+    /// Directly, or through one other member.
+    pub fn reaches(&self, call: CallIndex, a: PeerIndex, b: PeerIndex) -> bool {
+        let direct = |a, b| self.network.connects(a, b);
+        let relays = |&relay: &PeerIndex| {
+            direct(a, relay) && direct(relay, b) && self.is(call, relay, Member::listens)
+        };
+        direct(a, b) || self.calls[call].members.keys().any(relays)
+    }
+
+    /// Whether `peer` reaches a majority of the newest view that is able to vote.
+    pub fn reaches_majority(&self, call: CallIndex, peer: PeerIndex) -> bool {
+        let seats = self.calls[call].seats();
+        let votes =
+            |&&voter: &&PeerIndex| self.peers[voter].can_vote() && self.reaches(call, peer, voter);
+        2 * seats.iter().filter(votes).count() > seats.len()
+    }
+
+    /// Whether `seats` without `gone` are sure to be a quorum of them all.
+    pub fn has_quorum(
+        &self,
+        call: CallIndex,
+        seats: &[PeerIndex],
+        gone: Option<PeerIndex>,
+    ) -> bool {
+        let able = |&peer: &PeerIndex| Some(peer) != gone && self.peers[peer].can_vote();
+        let able: Vec<_> = seats.iter().copied().filter(able).collect();
+        able.iter().any(|&centre| {
+            let group = able.iter().filter(|&&peer| self.network.connects(centre, peer));
+            let sure = group.clone().filter(|&&peer| self.is(call, peer, |member| member.seated));
+            2 * group.count() > seats.len() && 2 * sure.count() >= seats.len()
+        })
+    }
+}
+
+impl Person {
+    pub fn is_up(&self) -> bool {
+        self.process == Process::Up
+    }
+
+    pub fn is_starting(&self) -> bool {
+        self.process == Process::Starting && !self.paused
+    }
+
+    pub fn can_act(&self) -> bool {
+        self.is_up() && !self.paused
+    }
+
+    pub fn is_present(&self) -> bool {
+        self.can_act() && !self.cut && !self.out_of_reach
+    }
+
+    pub fn can_vote(&self) -> bool {
+        self.is_present() && !self.disk.full
+    }
+}
+
+impl Call {
+    pub fn roster(&self) -> Option<&Roster> {
+        self.rosters.get(&self.id?)
+    }
+
+    pub fn seats(&self) -> &[PeerIndex] {
+        self.roster().map_or(&[], |roster| &roster.seats)
+    }
+}
+
+impl Member {
+    /// It should be in the call.
+    pub fn belongs(&self) -> bool {
+        self.wanted && !self.intruder && !self.barred
+    }
+
+    /// It should be hearing the others.
+    pub fn listens(&self) -> bool {
+        self.belongs() && self.seated
+    }
+
+    pub fn has_key(&self) -> bool {
+        self.listens() && matches!(self.phase, Some(Phase::Live | Phase::CutOff))
+    }
+
+    pub fn is_on_air(&self) -> bool {
+        self.has_key() && self.wait.is_none()
+    }
+}

@@ -1,0 +1,360 @@
+//! What each kind of step does, whether the file or churn asked for it.
+
+use std::time::Duration;
+
+use muster_node::{Phase, Time};
+use rand::seq::IndexedRandom;
+
+use super::cast::{Member, Process};
+use super::{Command, Cue, Director};
+use crate::network::{Change, Patch};
+use crate::orders::{Briefing, Order, Part, Task};
+use crate::record::{CallIndex, Deed, DiskState, Link, PeerIndex};
+use crate::scenario::{self, Peers};
+
+/// How soon a motion to expel that has come to nothing is put again.
+const MOTION_AGAIN: Duration = Duration::from_secs(1);
+const PRESS_AGAIN: Duration = Duration::from_millis(100);
+/// How long a peer may take to notice that its quorum is gone.
+const PRESS_FOR: Duration = Duration::from_secs(5);
+
+impl Director {
+    /// Does to one peer what a step says. A deed that makes no difference is logged as such.
+    pub(super) fn apply(
+        &mut self,
+        deed: &scenario::Deed,
+        call: Option<CallIndex>,
+        peer: PeerIndex,
+    ) {
+        use scenario::Deed::*;
+        self.cancel_return(deed, call, peer);
+        let call = || call.expect("a step that needs a call has one");
+        match deed {
+            Join { via, invalid } => self.join(call(), peer, *via, *invalid),
+            Leave => self.leave(call(), peer),
+            Expel { vote_no } => self.expel(call(), peer, vote_no),
+            Regroup => self.regroup(call(), peer),
+            Kill => self.kill(peer, false),
+            PowerLoss => self.kill(peer, true),
+            Snapshot => {
+                self.cast.peers[peer].has_snapshot = true;
+                self.note(Deed::Other);
+                self.command(Command::Snapshot(peer));
+            }
+            Restart(disk) => self.restart(peer, *disk),
+            Pause => self.pause(peer),
+            Resume => self.resume(peer),
+            Network(patch) => self.tune(Peers::from_iter([peer]), *patch),
+            Move => {
+                self.note(Deed::Move(peer));
+                self.command(Command::Move(peer));
+            }
+            Disk { sync, full } => self.set_disk(peer, *sync, *full),
+            Clock(offset) => {
+                self.note(Deed::Other);
+                self.command(Command::Clock(peer, *offset));
+            }
+            Split { .. } | Heal => unreachable!("a split or a heal hits no one peer"),
+        }
+    }
+
+    pub(super) fn found(&mut self, call: CallIndex) {
+        let plan = &self.scenario.calls[call];
+        let (founder, name) = (plan.members[0], plan.name.parse().expect("names are checked"));
+        self.attend(call, founder).wanted = true;
+        self.note(Deed::Found(founder, call));
+        self.order(call, founder, Task::Found(name));
+    }
+
+    pub(super) fn join(
+        &mut self,
+        call: CallIndex,
+        peer: PeerIndex,
+        via: Option<PeerIndex>,
+        invalid: bool,
+    ) {
+        let member = self.attend(call, peer);
+        if member.wanted && !member.intruder || std::mem::take(&mut member.owes_leave) {
+            member.wanted = true;
+            return self.note(Deed::Other);
+        }
+        (member.wanted, member.intruder, member.seated) = (true, invalid, false);
+        member.asking.insert(Default::default()).via = via;
+        self.note(if invalid { Deed::Intrude(peer, call) } else { Deed::Join(peer, call) });
+        self.begin_wait(call, peer);
+        self.review_talk(call);
+        self.start_asking(call, peer);
+    }
+
+    pub(super) fn leave(&mut self, call: CallIndex, peer: PeerIndex) {
+        let member = self.attend(call, peer);
+        if !std::mem::take(&mut member.wanted) {
+            return self.note(Deed::Other);
+        }
+        member.owes_leave = true;
+        self.hang_up_if_able(call, peer);
+        self.review_talk(call);
+    }
+
+    fn hang_up_if_able(&mut self, call: CallIndex, peer: PeerIndex) {
+        let can_act = self.cast.peers[peer].can_act();
+        let member = self.cast.member(call, peer);
+        if can_act && std::mem::take(&mut member.owes_leave) {
+            (member.asking, member.phase) = (None, member.phase.and(Some(Phase::Leaving)));
+            self.note(Deed::Leave(peer, call));
+            self.order(call, peer, Task::Leave);
+        }
+    }
+
+    fn expel(&mut self, call: CallIndex, subject: PeerIndex, vote_no: &Peers) {
+        if self.attend(call, subject).barred {
+            return self.note(Deed::Other);
+        }
+        self.note(Deed::Expel(subject, call, vote_no.iter().collect()));
+        let state = &mut self.cast.calls[call];
+        state.expulsions.insert(subject, vote_no.iter().collect());
+        for voter in state.members.keys().copied().collect::<Vec<_>>() {
+            self.brief_voter(call, voter);
+        }
+        self.propose_expulsion(call, subject);
+    }
+
+    pub(super) fn propose_expulsion(&mut self, call: CallIndex, subject: PeerIndex) {
+        let expulsions = &self.cast.calls[call].expulsions;
+        let Some(against) = expulsions.get(&subject) else { return };
+        let mut able = self.cast.present(call, Member::has_key);
+        able.retain(|peer| *peer != subject && !against.contains(peer));
+        let mut best = able.clone();
+        best.retain(|peer| {
+            !expulsions.contains_key(peer) && self.cast.reaches_majority(call, *peer)
+        });
+        if let Some(&proposer) = best.choose(&mut self.dice).or(able.first()) {
+            self.order(call, proposer, Task::Expel(self.cast.peers[subject].device));
+        }
+        self.cue(self.now + MOTION_AGAIN, Cue::Expel(call, subject));
+    }
+
+    fn regroup(&mut self, call: CallIndex, peer: PeerIndex) {
+        self.attend(call, peer).regrouping = true;
+        self.note(Deed::Regroup(peer, call));
+        let has_quorum = self.cast.reaches_majority(call, peer);
+        self.press_regroup(call, peer, if has_quorum { self.now } else { self.now + PRESS_FOR });
+    }
+
+    pub(super) fn press_regroup(&mut self, call: CallIndex, peer: PeerIndex, until: Time) {
+        if self.cast.is(call, peer, |member| member.regrouping && member.belongs()) {
+            self.order(call, peer, Task::Regroup);
+            if self.now < until {
+                self.cue(self.now + PRESS_AGAIN, Cue::Regroup(call, peer, until));
+            }
+        }
+    }
+
+    pub(super) fn kill(&mut self, peer: PeerIndex, power_loss: bool) {
+        let was_running = self.cast.peers[peer].process != Process::Down;
+        self.note(if was_running { Deed::Kill(peer) } else { Deed::Other });
+        if power_loss {
+            self.command(Command::PowerLoss(peer));
+        } else if was_running {
+            self.command(Command::Kill(peer));
+        }
+        self.died(peer);
+    }
+
+    fn died(&mut self, peer: PeerIndex) {
+        let person = &mut self.cast.peers[peer];
+        (person.process, person.paused) = (Process::Down, false);
+        for call in person.calls.clone() {
+            let member = self.cast.member(call, peer);
+            (member.phase, member.seated, member.view) = (None, false, 0);
+        }
+        self.went_away(peer);
+    }
+
+    pub(super) fn restart(&mut self, peer: PeerIndex, disk: DiskState) {
+        if disk == DiskState::Old && !self.cast.peers[peer].has_snapshot {
+            let why = format!("peer {peer} was to restart with an old disk, but has no snapshot");
+            return self.log.failures.push(why);
+        }
+        self.note(Deed::Restart(peer, disk));
+        if self.cast.peers[peer].process != Process::Down {
+            self.command(Command::Kill(peer));
+            self.died(peer);
+        }
+        self.start(peer, disk);
+    }
+
+    pub(super) fn start(&mut self, peer: PeerIndex, disk: DiskState) {
+        let person = &self.cast.peers[peer];
+        let briefing = Briefing {
+            seed: self.scenario.seed,
+            peer,
+            life: person.lives,
+            sabotage: self.sabotage,
+            disk: person.disk,
+            parts: person.calls.iter().map(|&call| self.part(call)).collect(),
+        };
+        let person = &mut self.cast.peers[peer];
+        (person.process, person.lives) = (Process::Starting, person.lives + 1);
+        self.command(Command::Start(briefing, disk));
+    }
+
+    pub(super) fn pause(&mut self, peer: PeerIndex) {
+        let person = &mut self.cast.peers[peer];
+        if person.process == Process::Down || std::mem::replace(&mut person.paused, true) {
+            return self.note(Deed::Other);
+        }
+        self.note(Deed::Pause(peer));
+        self.command(Command::Pause(peer));
+        self.went_away(peer);
+    }
+
+    pub(super) fn resume(&mut self, peer: PeerIndex) {
+        if !std::mem::take(&mut self.cast.peers[peer].paused) {
+            return self.note(Deed::Other);
+        }
+        self.note(Deed::Resume(peer));
+        self.command(Command::Resume(peer));
+        self.came_back(peer);
+    }
+
+    pub(super) fn set_cut(&mut self, peer: PeerIndex, cut: bool) {
+        self.cast.peers[peer].cut = cut;
+        self.note(if cut { Deed::Cut(peer) } else { Deed::Mend(peer) });
+        self.change_network(if cut { Change::Cut(peer) } else { Change::Mend(peer) });
+        if cut { self.went_away(peer) } else { self.came_back(peer) }
+    }
+
+    /// With no sides, it heals.
+    pub(super) fn split(&mut self, sides: &[Peers], one_way: bool) {
+        let listed: Vec<_> = sides.iter().map(|side| side.iter().collect()).collect();
+        self.note(if sides.is_empty() {
+            Deed::Heal
+        } else {
+            Deed::Split { sides: listed, one_way }
+        });
+        self.rewire(Change::Split { sides: sides.to_vec(), one_way });
+    }
+
+    pub(super) fn tune(&mut self, peers: Peers, patch: Patch) {
+        self.rewire(Change::Tune(peers.clone(), patch));
+        self.note_links(&peers);
+    }
+
+    /// Changes the network, and treats those whom that brings back to their calls as returners.
+    fn rewire(&mut self, change: Change) {
+        let calls = 0..self.cast.calls.len();
+        let stranded: Vec<_> = calls.clone().map(|call| self.stranded(call)).collect();
+        self.change_network(change);
+        for (call, stranded) in calls.zip(stranded) {
+            for (peer, lost) in stranded {
+                if lost.iter().any(|&other| self.cast.reaches(call, peer, other)) {
+                    self.begin_wait(call, peer);
+                    self.ask_if_unanswered(call, peer);
+                }
+            }
+            self.review_talk(call);
+        }
+    }
+
+    /// The members without a quorum, each with those that it cannot reach.
+    fn stranded(&self, call: CallIndex) -> Vec<(PeerIndex, Vec<PeerIndex>)> {
+        let members = self.cast.present(call, Member::belongs);
+        let mut stranded = Vec::new();
+        for &peer in &members {
+            let mut lost = members.clone();
+            lost.retain(|&other| !self.cast.reaches(call, peer, other));
+            if !lost.is_empty() && !self.cast.reaches_majority(call, peer) {
+                stranded.push((peer, lost));
+            }
+        }
+        stranded
+    }
+
+    fn change_network(&mut self, change: Change) {
+        self.cast.network.apply(&change);
+        self.command(Command::Network(change));
+    }
+
+    /// Logs these peers' ends of their links, in one entry for each run of like ones.
+    pub(super) fn note_links(&mut self, peers: &Peers) {
+        let ends: Vec<_> =
+            peers.iter().map(|peer| (peer, self.cast.network.conditions(peer))).collect();
+        for alike in ends.chunk_by(|a, b| a.1 == b.1) {
+            let conditions = alike[0].1;
+            let link = Link {
+                delay_ms: millis(conditions.delay),
+                jitter_ms: millis(conditions.jitter),
+                loss_percent: 100.0 * conditions.loss,
+                corrupt_percent: 100.0 * conditions.corrupt,
+                uplink_kbit: conditions.uplink_kbit,
+                mtu: conditions.mtu as u32,
+            };
+            self.note(Deed::Network(alike.iter().map(|&(peer, _)| peer).collect(), link));
+        }
+    }
+
+    fn set_disk(&mut self, peer: PeerIndex, sync: Option<Duration>, full: Option<bool>) {
+        let disk = &mut self.cast.peers[peer].disk;
+        let was_full = disk.full;
+        (disk.sync, disk.full) = (sync.unwrap_or(disk.sync), full.unwrap_or(disk.full));
+        let disk = *disk;
+        self.note(Deed::Disk { peer, sync_ms: millis(disk.sync), full: disk.full });
+        self.command(Command::Disk(peer, disk));
+        if was_full && !disk.full {
+            self.came_back(peer);
+        }
+    }
+
+    pub(super) fn went_away(&mut self, peer: PeerIndex) {
+        for call in self.cast.peers[peer].calls.clone() {
+            self.review_talk(call);
+        }
+    }
+
+    pub(super) fn came_back(&mut self, peer: PeerIndex) {
+        for call in self.cast.peers[peer].calls.clone() {
+            self.hang_up_if_able(call, peer);
+            self.begin_wait(call, peer);
+            self.review_talk(call);
+        }
+    }
+
+    /// The peer's part in the call, which is new if it has never been sent there.
+    fn attend(&mut self, call: CallIndex, peer: PeerIndex) -> &mut Member {
+        if !self.cast.peers[peer].calls.contains(&call) {
+            self.cast.peers[peer].calls.push(call);
+            self.cast.calls[call].members.insert(peer, Member::default());
+            if self.cast.peers[peer].process != Process::Down {
+                self.command(Command::Order(peer, Order::Attend(self.part(call))));
+            }
+            self.brief(call, peer);
+        }
+        self.cast.member(call, peer)
+    }
+
+    /// Tells an actor that is new to a call what the others have already been told.
+    pub(super) fn brief(&mut self, call: CallIndex, peer: PeerIndex) {
+        self.brief_voter(call, peer);
+        let moments = self.script.moments(call);
+        if !moments.is_empty() {
+            self.order(call, peer, Task::Arm(moments));
+        }
+    }
+
+    fn brief_voter(&mut self, call: CallIndex, voter: PeerIndex) {
+        for (subject, against) in self.cast.calls[call].expulsions.clone() {
+            let stance = Task::Stance(self.cast.peers[subject].device, !against.contains(&voter));
+            self.order(call, voter, stance);
+        }
+    }
+
+    fn part(&self, call: CallIndex) -> Part {
+        let frame_bytes = self.scenario.calls[call].media.frame_bytes;
+        Part { call, frame_bytes, ids: self.cast.calls[call].ids.clone() }
+    }
+}
+
+pub(super) fn millis(span: Duration) -> f64 {
+    span.as_micros() as f64 / 1e3
+}

@@ -1,0 +1,130 @@
+//! Getting tickets to those who ask to join.
+
+use std::time::Duration;
+
+use muster_node::{Phase, Random, Ticket, Time};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::cast::Member;
+use super::{Cue, Director};
+use crate::orders::Task;
+use crate::record::{CallIndex, PeerIndex};
+
+/// How soon to look again for a member who can invite.
+const SEARCH_AGAIN: Duration = Duration::from_millis(100);
+/// How often a peer that has been refused gets a fresh ticket.
+const ASK_AGAIN: Duration = Duration::from_millis(500);
+
+/// A peer's attempt to get in.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Asking {
+    pub via: Option<PeerIndex>,
+    /// It has been given a ticket.
+    pub handed: bool,
+    refused: bool,
+    /// When to fetch another.
+    due: Option<Time>,
+}
+
+impl Director {
+    /// Fetches a first ticket for this life of the peer.
+    pub(super) fn start_asking(&mut self, call: CallIndex, peer: PeerIndex) {
+        let asking = self.cast.member(call, peer).asking.get_or_insert_default();
+        *asking = Asking { via: asking.via, ..Asking::default() };
+        self.ask(call, peer);
+    }
+
+    /// For a peer that has dropped out of a call in which the scenario wants it.
+    pub(super) fn ask_again(&mut self, call: CallIndex, peer: PeerIndex) {
+        let member = self.cast.member(call, peer);
+        if member.wanted {
+            member.asking.get_or_insert_default();
+            self.refused(call, peer);
+        }
+    }
+
+    pub(super) fn refused(&mut self, call: CallIndex, peer: PeerIndex) {
+        if let Some(asking) = &mut self.cast.member(call, peer).asking
+            && !std::mem::replace(&mut asking.refused, true)
+        {
+            self.ask(call, peer);
+        }
+    }
+
+    /// Spares a peer that had nobody to ask the wait for its next try.
+    pub(super) fn ask_if_unanswered(&mut self, call: CallIndex, peer: PeerIndex) {
+        if self.cast.member(call, peer).asking.is_some_and(|asking| asking.due.is_some()) {
+            self.ask(call, peer);
+        }
+    }
+
+    pub(super) fn ask_if_due(&mut self, call: CallIndex, peer: PeerIndex) {
+        if self.cast.member(call, peer).asking.is_some_and(|asking| asking.due == Some(self.due)) {
+            self.ask(call, peer);
+        }
+    }
+
+    pub(super) fn hand_over(&mut self, call: CallIndex, guest: PeerIndex, ticket: Option<Ticket>) {
+        // When no member has its key back, a person would use the ticket that they already have.
+        let keyless = self.cast.present(call, Member::has_key).is_empty();
+        let state = &mut self.cast.calls[call];
+        let Some(ticket) = ticket.or_else(|| state.ticket.clone().filter(|_| keyless)) else {
+            return self.ask_after(call, guest, SEARCH_AGAIN);
+        };
+        state.ticket = Some(ticket.clone());
+        let is_up = self.cast.peers[guest].is_up();
+        let member = self.cast.member(call, guest);
+        let Some(asking) = member.asking.as_mut().filter(|_| is_up) else { return };
+        asking.handed = true;
+        asking.due = asking.due.filter(|_| asking.refused);
+        let ticket = match member.intruder {
+            true => ticket.counterfeit(&mut Random::from_seed(self.dice.random())),
+            false => ticket,
+        };
+        self.order(call, guest, Task::Join(ticket));
+    }
+
+    fn ask(&mut self, call: CallIndex, peer: PeerIndex) {
+        let Some(asking) = self.cast.member(call, peer).asking else { return };
+        if !self.cast.peers[peer].is_up() {
+            return;
+        }
+        let host =
+            if self.cast.peers[peer].paused { None } else { self.host(call, peer, asking.via) };
+        self.ask_after(call, peer, if host.is_some() { ASK_AGAIN } else { SEARCH_AGAIN });
+        if let Some(host) = host {
+            self.order(call, host, Task::Invite(peer));
+        }
+    }
+
+    fn ask_after(&mut self, call: CallIndex, peer: PeerIndex, delay: Duration) {
+        let due = self.now + delay;
+        if let Some(asking) = &mut self.cast.member(call, peer).asking {
+            asking.due = Some(due);
+            self.cue(due, Cue::Ask(call, peer));
+        }
+    }
+
+    /// Who invites `guest`: `via` while that is a running member, or else one within reach.
+    fn host(
+        &mut self,
+        call: CallIndex,
+        guest: PeerIndex,
+        via: Option<PeerIndex>,
+    ) -> Option<PeerIndex> {
+        if via.is_some_and(|via| self.cast.is(call, via, Member::has_key)) {
+            return via;
+        }
+        let id = self.cast.calls[call].id;
+        let best_first: [&dyn Fn(&Member) -> bool; 3] =
+            [&|member| member.has_key() && member.id == id, &Member::has_key, &|member| {
+                !member.barred && matches!(member.phase, Some(Phase::Returning | Phase::Leaving))
+            }];
+        best_first.into_iter().find_map(|test| {
+            let mut hosts = self.cast.present(call, test);
+            hosts.retain(|&host| host != guest && self.cast.network.connects(guest, host));
+            hosts.choose(&mut self.dice).copied()
+        })
+    }
+}

@@ -1,0 +1,115 @@
+//! What the director makes of its actors' notices.
+
+use std::collections::btree_map::Entry;
+
+use muster_node::{CallId, Ending, Phase, Time};
+
+use super::Director;
+use super::cast::Process;
+use crate::orders::{News, Notice, Roster, Task};
+use crate::record::{CallIndex, PeerIndex};
+
+impl Director {
+    /// Takes a notice. Those of one peer must come in order, over all its lives.
+    pub fn handle_notice(&mut self, now: Time, peer: PeerIndex, notice: Notice) {
+        (self.now, self.due) = (now, now);
+        let process = self.cast.peers[peer].process;
+        match notice {
+            Notice::Ready(held) if process == Process::Starting => self.ready(peer, &held),
+            // A view stays committed though its proposer has died since.
+            Notice::Call(call, News::Committed(roster)) => self.committed(call, roster),
+            Notice::Call(call, news) if process == Process::Up => self.news(call, peer, news),
+            _ => {}
+        }
+        self.run_waiting_steps();
+    }
+
+    fn ready(&mut self, peer: PeerIndex, held: &[CallId]) {
+        self.cast.peers[peer].process = Process::Up;
+        self.progress = self.now;
+        for call in self.cast.peers[peer].calls.clone() {
+            self.brief(call, peer);
+            let member = self.cast.member(call, peer);
+            let has_record = member.id.is_some_and(|id| held.contains(&id));
+            if !member.wanted {
+                self.order(call, peer, Task::Leave);
+            } else if !has_record || member.asking.is_some() {
+                self.start_asking(call, peer);
+            }
+        }
+        self.came_back(peer);
+    }
+
+    fn news(&mut self, call: CallIndex, peer: PeerIndex, news: News) {
+        match news {
+            News::Phase(id, phase) => self.phase(call, peer, id, phase),
+            News::Seated(view) => self.cast.member(call, peer).view = view,
+            News::Committed(roster) => self.committed(call, roster),
+            News::Moved(successor) => {
+                self.learn_id(call, successor);
+                self.cast.calls[call].id = Some(successor);
+                let member = self.cast.member(call, peer);
+                (member.view, member.regrouping) = (0, false);
+            }
+            News::Refused => self.refused(call, peer),
+            News::Ended(ending) => {
+                let member = self.cast.member(call, peer);
+                (member.phase, member.seated) = (None, false);
+                member.barred |= ending == Ending::Expelled;
+                self.ask_again(call, peer);
+                self.review_talk(call);
+            }
+            News::Ticket(guest, ticket) => self.hand_over(call, guest, ticket),
+            News::Heard(speaker) => self.heard(call, peer, speaker),
+            News::Spared(device) => {
+                let peers = &self.cast.peers;
+                self.cast.calls[call].expulsions.retain(|&peer, _| peers[peer].device != device);
+            }
+            News::Moment(moment) => self.fire(call, peer, moment),
+        }
+    }
+
+    fn phase(&mut self, call: CallIndex, peer: PeerIndex, id: CallId, phase: Phase) {
+        self.learn_id(call, id);
+        let member = self.cast.member(call, peer);
+        let rejoins = member.asking.is_some_and(|asking| asking.handed);
+        if member.phase == Some(Phase::Leaving) && !rejoins && phase != Phase::Leaving {
+            // It has yet to hear that it must hang up.
+            return;
+        }
+        (member.id, member.phase) = (Some(id), Some(phase));
+        match phase {
+            Phase::Live | Phase::CutOff => (member.seated, member.asking) = (true, None),
+            Phase::Returning if member.wait.is_none() => self.begin_wait(call, peer),
+            Phase::Leaving if member.asking.is_none() => self.ask_again(call, peer),
+            _ => {}
+        }
+        self.review_talk(call);
+    }
+
+    fn committed(&mut self, call: CallIndex, roster: Roster) {
+        self.learn_id(call, roster.id);
+        let state = &mut self.cast.calls[call];
+        let mut newly_barred = false;
+        for (peer, member) in state.members.iter_mut().filter(|(_, member)| !member.barred) {
+            member.barred = roster.barred.contains(&self.cast.peers[*peer].device);
+            newly_barred |= member.barred;
+        }
+        match state.rosters.entry(roster.id) {
+            Entry::Occupied(known) if known.get().number >= roster.number => {}
+            entry => _ = entry.insert_entry(roster),
+        }
+        if newly_barred {
+            state.expulsions.retain(|peer, _| !state.members[peer].barred);
+            self.review_talk(call);
+        }
+    }
+
+    fn learn_id(&mut self, call: CallIndex, id: CallId) {
+        let call = &mut self.cast.calls[call];
+        call.id.get_or_insert(id);
+        if !call.ids.contains(&id) {
+            call.ids.push(id);
+        }
+    }
+}

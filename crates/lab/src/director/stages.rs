@@ -1,0 +1,215 @@
+//! The course of a run: calls form, the scenario plays, and what is under way is waited for.
+
+use std::time::Duration;
+
+use muster_node::{Phase, Time};
+use serde::{Deserialize, Serialize};
+
+use super::cast::Member;
+use super::{Command, Cue, Director};
+use crate::record::CallIndex;
+use crate::scenario::Talk;
+
+const REVIEW_EVERY: Duration = Duration::from_millis(20);
+/// Calls are founded, and their members sent in, this far apart.
+const CALL_SPACING: Duration = Duration::from_millis(2);
+const JOIN_SPACING: Duration = Duration::from_millis(10);
+/// The `progress` promise allows the longer of these.
+const PROGRESS: Duration = Duration::from_secs(10);
+const PROGRESS_ROUND_TRIPS: u32 = 50;
+/// So that the checker sees that limit passed, and not merely reached.
+const OVERTIME: Duration = Duration::from_secs(3);
+/// Starting and forming are not being judged, and may share few cores with thousands of others.
+const FORMING_ALLOWANCE: u32 = 3;
+
+/// How far a run has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    /// The peers start.
+    Starting,
+    /// The calls form, and each member is heard by every other.
+    Forming,
+    /// The scenario's clock runs.
+    Playing,
+    /// Its duration is over, and what is under way is given time to complete.
+    Settling,
+    /// The log is complete.
+    Finished,
+}
+
+impl Director {
+    /// Ends the scenario's duration now.
+    pub fn end(&mut self, now: Time) {
+        if self.stage == Stage::Playing {
+            (self.now, self.log.ended) = (now, now);
+            self.enter(Stage::Settling);
+            self.cue(now, Cue::Review);
+        }
+    }
+
+    pub(super) fn finish(&mut self) {
+        for step in self.script.unfired().filter(|step| !step.optional) {
+            self.log.failures.push(format!("the step at line {} never fired", step.line));
+        }
+        if self.stage < Stage::Playing {
+            (self.log.started, self.log.ended) = (self.now, self.now);
+        }
+        self.log.finished = self.now;
+        self.agenda.clear();
+        self.enter(Stage::Finished);
+    }
+
+    pub(super) fn review_stage(&mut self) {
+        let stage = self.stage;
+        match stage {
+            Stage::Starting if self.cast.peers.iter().all(|peer| peer.is_up()) => self.form(),
+            Stage::Forming if self.every_call(Self::has_formed) => {
+                return self.play();
+            }
+            Stage::Settling if self.has_steps_to_come() => self.progress = self.now,
+            Stage::Settling if self.every_call(Self::has_settled) => {
+                // Frames on their way must arrive, or they would count as lost.
+                let late = self.scenario.calls.iter().map(|call| call.media.late).max();
+                let linger = late.unwrap_or_default() + self.longest_round_trip();
+                return self.cue(self.now + linger, Cue::Finish);
+            }
+            _ => {}
+        }
+        let stalled = self.now - self.progress;
+        if stalled < PROGRESS || stalled < self.time_allowed() {
+            return self.cue(self.now + REVIEW_EVERY, Cue::Review);
+        }
+        if self.stage != Stage::Settling {
+            self.log.failures.push(self.why_unformed());
+        }
+        self.finish();
+    }
+
+    /// Asks every call, since asking moves its roll call on.
+    fn every_call(&mut self, is_done: fn(&mut Self, CallIndex) -> bool) -> bool {
+        (0..self.cast.calls.len()).filter(|&call| !is_done(self, call)).count() == 0
+    }
+
+    fn enter(&mut self, stage: Stage) {
+        (self.stage, self.progress) = (stage, self.now);
+        self.command(Command::Stage(stage));
+    }
+
+    fn form(&mut self) {
+        self.enter(Stage::Forming);
+        for (call, plan) in self.scenario.clone().calls.iter().enumerate() {
+            let founded = self.now + CALL_SPACING * call as u32;
+            self.cue(founded, Cue::Found(call));
+            for (place, &peer) in plan.members.iter().enumerate().skip(1) {
+                self.cue(founded + JOIN_SPACING * place as u32, Cue::Gather(call, peer));
+            }
+        }
+    }
+
+    fn play(&mut self) {
+        self.log.started = self.now;
+        self.enter(Stage::Playing);
+        self.cast.calls.iter_mut().for_each(|call| call.roll = None);
+        for step in 0..self.scenario.steps.len() {
+            self.cue(self.now + self.scenario.steps[step].at, Cue::Step(step));
+        }
+        self.start_churn();
+        self.cue(self.now + self.scenario.duration, Cue::End);
+    }
+
+    fn has_formed(&mut self, call: CallIndex) -> bool {
+        let state = &self.cast.calls[call];
+        if !state.formed {
+            if state.seats().len() < self.scenario.calls[call].members.len() || !self.agrees(call) {
+                return false;
+            }
+            self.cast.calls[call].formed = true;
+            self.review_talk(call);
+        }
+        self.call_roll(call)
+    }
+
+    fn has_steps_to_come(&self) -> bool {
+        self.cast.peers.iter().any(|peer| peer.absence.is_some() || peer.is_starting())
+            || self.agenda.values().any(|cue| matches!(cue, Cue::Share(..) | Cue::Regroup(..)))
+    }
+
+    /// Nothing is asked of a call without a majority.
+    fn has_settled(&mut self, call: CallIndex) -> bool {
+        let is_frozen = !self.cast.calls[call].seats().iter().any(|&seat| {
+            self.cast.peers[seat].is_present() && self.cast.reaches_majority(call, seat)
+        });
+        is_frozen || self.agrees(call) && self.call_roll(call)
+    }
+
+    /// Whether the newest view seats just those that it should, and they all have it.
+    fn agrees(&self, call: CallIndex) -> bool {
+        let state = &self.cast.calls[call];
+        let Some(roster) = state.roster() else { return false };
+        let as_it_should_be = |(&peer, member): (&_, &Member)| {
+            if !self.cast.is(call, peer, Member::belongs) || !self.cast.reaches_majority(call, peer)
+            {
+                return !roster.seats.contains(&peer);
+            }
+            let current = (Some(roster.id), roster.number, Some(Phase::Live));
+            self.cast.peers[peer].disk.full || (member.id, member.view, member.phase) == current
+        };
+        state.expulsions.is_empty() && state.members.iter().all(as_it_should_be)
+    }
+
+    /// Has every member talk until all the others have heard it, and says whether that is done.
+    /// Where members take turns they go a few at a time, since their links may not carry more.
+    fn call_roll(&mut self, call: CallIndex) -> bool {
+        let takes_part = |member: &Member| member.listens() && member.phase == Some(Phase::Live);
+        let everybody = self.cast.present(call, takes_part);
+        let speaking =
+            self.cast.present(call, |member| takes_part(member) && member.wait.is_some());
+        let media = self.scenario.calls[call].media;
+        let at_once = if media.talk == Talk::All { usize::MAX } else { media.talkers.max(3) };
+        let roll = self.cast.calls[call].roll.get_or_insert(everybody);
+        let next =
+            roll.split_off(roll.len().saturating_sub(at_once.saturating_sub(speaking.len())));
+        for &peer in &next {
+            self.progress = self.now;
+            self.begin_wait(call, peer);
+        }
+        if !next.is_empty() {
+            self.review_talk(call);
+        }
+        next.is_empty() && speaking.is_empty()
+    }
+
+    fn longest_round_trip(&self) -> Duration {
+        let ends = (0..self.scenario.peers).map(|peer| self.cast.network.conditions(peer));
+        let (delays, jitters): (Vec<_>, Vec<_>) = ends.map(|end| (end.delay, end.jitter)).unzip();
+        let longest = |spans: Vec<Duration>| spans.into_iter().max().unwrap_or_default();
+        2 * (longest(delays) + longest(jitters))
+    }
+
+    fn time_allowed(&self) -> Duration {
+        let promised = PROGRESS.max(PROGRESS_ROUND_TRIPS * self.longest_round_trip());
+        if self.stage == Stage::Settling {
+            promised + OVERTIME
+        } else {
+            FORMING_ALLOWANCE * promised
+        }
+    }
+
+    fn why_unformed(&self) -> String {
+        if let Some(peer) = self.cast.peers.iter().position(|peer| !peer.is_up()) {
+            return format!("peer {peer} did not start");
+        }
+        let mut calls = self.scenario.calls.iter().zip(&self.cast.calls);
+        let stuck = calls.find_map(|(plan, call)| {
+            let behind = |member: &Member| !member.is_on_air() || !call.formed;
+            let (peer, _) = call
+                .members
+                .iter()
+                .filter(|(_, member)| behind(member))
+                .min_by_key(|(_, member)| member.view)?;
+            let lack = if call.formed { "is not heard by all" } else { "lacks a view of all" };
+            Some(format!("call {:?} did not form: peer {peer} {lack}", plan.name))
+        });
+        stuck.unwrap_or_else(|| "the calls did not form".into())
+    }
+}

@@ -1,0 +1,124 @@
+//! When a step runs, and whom it hits.
+
+use std::collections::VecDeque;
+
+use muster_node::Time;
+
+use super::{Command, Cue, Director};
+use crate::orders::{Order, Task};
+use crate::record::{CallIndex, PeerIndex};
+use crate::scenario::{Deed, Moment, Step, Who};
+
+/// The steps whose time has come, but which have not run.
+#[derive(Default)]
+pub(super) struct Script {
+    /// Those that wait for a leader, or for a step before them. In the file's order.
+    waiting: VecDeque<Step>,
+    /// Those that wait for a moment of the protocol.
+    armed: Vec<Step>,
+    /// What `"last"` means.
+    last: Vec<PeerIndex>,
+}
+
+impl Director {
+    /// Runs a step that the scenario does not have, as though its time had come.
+    pub fn perform(&mut self, now: Time, step: Step) {
+        (self.now, self.due) = (now, now);
+        self.begin_step(step);
+        self.run_waiting_steps();
+    }
+
+    pub(super) fn begin_step(&mut self, step: Step) {
+        match (step.when, step.call) {
+            (Some(_), Some(call)) => {
+                self.script.armed.push(step);
+                self.rearm(call);
+            }
+            _ => self.script.waiting.push_back(step),
+        }
+    }
+
+    pub(super) fn run_waiting_steps(&mut self) {
+        let mut at = 0;
+        while let Some(step) = self.script.waiting.get(at) {
+            let mut earlier = self.script.waiting.range(..at);
+            let follows = earlier.any(|earlier| {
+                earlier.at == step.at || step.who == Who::Last && earlier.deed.sets_last()
+            });
+            let leader = step.call.and_then(|call| self.cast.leader(call));
+            match self.targets(step, leader).filter(|_| !follows) {
+                Some(peers) => {
+                    let step = self.script.waiting.remove(at).expect("it was just there");
+                    self.run_step(&step, peers);
+                    at = 0;
+                }
+                None => at += 1,
+            }
+        }
+    }
+
+    /// Runs the steps that were armed for the moment at which `proposer` now stands.
+    pub(super) fn fire(&mut self, call: CallIndex, proposer: PeerIndex, moment: Moment) {
+        let awaits = |step: &mut Step| step.call == Some(call) && step.when == Some(moment);
+        for step in self.script.armed.extract_if(.., awaits).collect::<Vec<_>>() {
+            match self.targets(&step, Some(proposer)) {
+                Some(peers) => self.run_step(&step, peers),
+                None => self.script.armed.push(step),
+            }
+        }
+        self.rearm(call);
+        if self.cast.peers[proposer].is_up() {
+            self.command(Command::Order(proposer, Order::Thaw));
+        }
+    }
+
+    fn rearm(&mut self, call: CallIndex) {
+        let moments = self.script.moments(call);
+        for peer in self.cast.calls[call].members.keys().copied().collect::<Vec<_>>() {
+            self.order(call, peer, Task::Arm(moments.clone()));
+        }
+    }
+
+    fn targets(&self, step: &Step, leader: Option<PeerIndex>) -> Option<Vec<PeerIndex>> {
+        match &step.who {
+            Who::Peers(peers) => Some(peers.iter().collect()),
+            Who::Leader => Some(vec![leader?]),
+            Who::Last => (!self.script.last.is_empty()).then(|| self.script.last.clone()),
+        }
+    }
+
+    fn run_step(&mut self, step: &Step, peers: Vec<PeerIndex>) {
+        if step.deed.sets_last() {
+            self.script.last.clone_from(&peers);
+        }
+        match &step.deed {
+            Deed::Split { sides, one_way } => self.split(sides, *one_way),
+            Deed::Heal => self.split(&[], false),
+            Deed::Network(patch) if step.over.is_zero() => {
+                self.tune(peers.into_iter().collect(), *patch)
+            }
+            deed => {
+                for (place, &peer) in peers.iter().enumerate() {
+                    let delay = step.over * place as u32 / peers.len() as u32;
+                    if delay.is_zero() {
+                        self.apply(deed, step.call, peer);
+                    } else {
+                        self.cue(self.due + delay, Cue::Share(deed.clone(), step.call, peer));
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Script {
+    /// The moments that steps are armed for in `call`.
+    pub fn moments(&self, call: CallIndex) -> Vec<Moment> {
+        let armed = self.armed.iter().filter(|step| step.call == Some(call));
+        armed.filter_map(|step| step.when).collect()
+    }
+
+    pub fn unfired(&self) -> impl Iterator<Item = &Step> {
+        self.armed.iter().chain(&self.waiting)
+    }
+}

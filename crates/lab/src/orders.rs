@@ -1,0 +1,172 @@
+//! What passes between the director and the actor in each peer.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use muster_node::{
+    CallId, Config, DeviceId, Ending, Identity, Name, Phase, Probe, Random, Sabotage, Ticket,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::dice;
+use crate::record::{CallIndex, PeerIndex};
+use crate::scenario::Moment;
+
+const NAME_PREFIX: &str = "peer-";
+
+/// All that one life of one peer starts with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Briefing {
+    /// The run's seed.
+    pub seed: u64,
+    /// Who it is.
+    pub peer: PeerIndex,
+    /// How many lives it has had before.
+    pub life: u32,
+    /// The defence to switch off.
+    pub sabotage: Option<Sabotage>,
+    /// How its disk behaves.
+    pub disk: DiskSetting,
+    /// The calls that its disk may hold.
+    pub parts: Vec<Part>,
+}
+
+/// How a peer's disk behaves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSetting {
+    /// How long each sync takes. Zero is the disk's own speed.
+    pub sync: Duration,
+    /// Whether writes fail.
+    pub full: bool,
+}
+
+/// What an actor must know of a call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    /// The call.
+    pub call: CallIndex,
+    /// The size of its frames.
+    pub frame_bytes: usize,
+    /// Its ids so far, oldest first. Each regroup adds one.
+    pub ids: Vec<CallId>,
+}
+
+/// From the director to one actor.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Comes before any other order about a call that the briefing lacks.
+    Attend(Part),
+    /// An order about one call.
+    Call(CallIndex, Task),
+    /// The step that [`News::Moment`] announced has been applied.
+    Thaw,
+}
+
+/// What an actor is told to do in one call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Task {
+    /// Start it.
+    Found(Name),
+    /// Make a ticket for this guest.
+    Invite(PeerIndex),
+    /// Ask to join.
+    Join(Ticket),
+    /// Hang up.
+    Leave,
+    /// Start or stop talking.
+    Talk(bool),
+    /// Report the next frame that each of these speakers gets through in time.
+    Listen(Vec<Speaker>),
+    /// From now on, vote this way on expelling the device. The default is yes.
+    Stance(DeviceId, bool),
+    /// Propose to expel the device.
+    Expel(DeviceId),
+    /// Regroup.
+    Regroup,
+    /// Stop at the next of these moments, and at no other.
+    Arm(Vec<Moment>),
+}
+
+/// Somebody to listen for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Speaker {
+    /// Its number.
+    pub peer: PeerIndex,
+    /// Its device.
+    pub device: DeviceId,
+    /// A frame is in time if it is decrypted this soon after its capture.
+    pub within: Duration,
+}
+
+/// From one actor to the director.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    /// The first notice of each life, with the calls that its disk held.
+    Ready(Vec<CallId>),
+    /// News of one call.
+    Call(CallIndex, News),
+}
+
+/// What happened to a peer in one call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum News {
+    /// Its place changed.
+    Phase(CallId, Phase),
+    /// It saved the view with this number, which seats it.
+    Seated(u32),
+    /// A view is committed. Only its proposer and its leader say so.
+    Committed(Roster),
+    /// It goes on in this successor.
+    Moved(CallId),
+    /// Its request was refused.
+    Refused,
+    /// The call is over for it.
+    Ended(Ending),
+    /// The answer to [`Task::Invite`].
+    Ticket(PeerIndex, Option<Ticket>),
+    /// An answer to [`Task::Listen`].
+    Heard(PeerIndex),
+    /// The device will not be expelled.
+    Spared(DeviceId),
+    /// It has reached this moment, and sends and hears nothing until [`Order::Thaw`].
+    Moment(Moment),
+}
+
+/// What the director needs of a view.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Roster {
+    /// The call's id.
+    pub id: CallId,
+    /// The view's number.
+    pub number: u32,
+    /// Its members.
+    pub seats: Vec<PeerIndex>,
+    /// Its leader.
+    pub leader: PeerIndex,
+    /// Who has been expelled.
+    pub barred: Vec<DeviceId>,
+}
+
+impl Briefing {
+    /// The configuration of this life's peer.
+    pub fn config(&self, address: SocketAddr) -> Config {
+        let life = (self.peer as u64) << 32 | u64::from(self.life);
+        Config {
+            identity: identity(self.seed, self.peer),
+            name: format!("{NAME_PREFIX}{}", self.peer).parse().expect("short and plain"),
+            random: Random::from_seed(dice::bytes(self.seed, "life", life)),
+            addresses: vec![address],
+            probe: Probe { trace: true, sabotage: self.sabotage },
+        }
+    }
+}
+
+/// A peer's key, which the run's seed decides.
+pub fn identity(seed: u64, peer: PeerIndex) -> Identity {
+    Identity::from_seed(&dice::bytes(seed, "identity", peer as u64))
+}
+
+/// The peer that goes by this name.
+pub fn peer_named(name: &Name) -> Option<PeerIndex> {
+    name.as_str().strip_prefix(NAME_PREFIX)?.parse().ok()
+}

@@ -1,0 +1,246 @@
+//! A scenario: who is in which call, what the network does, and what goes wrong when.
+//!
+//! `docs/scenarios.md` describes the file.
+
+mod calls;
+mod fields;
+mod parse;
+mod peers;
+mod steps;
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+pub use fields::ScenarioError;
+pub use peers::Peers;
+
+use crate::network::{Conditions, Patch};
+use crate::record::{CallIndex, DiskState, Expect, PeerIndex};
+
+/// A scenario that has passed every check, with its `[[calls]]` dealt.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scenario {
+    /// Decides every random choice of the lab.
+    pub seed: u64,
+    /// Counted from when every call has formed and is audible.
+    pub duration: Duration,
+    /// How many peers there are.
+    pub peers: usize,
+    /// Every link, until a step changes it.
+    pub network: Conditions,
+    /// The `[[call]]` tables, then the calls of each `[[calls]]` table.
+    pub calls: Vec<Call>,
+    /// In order of time, and then of the file.
+    pub steps: Vec<Step>,
+    /// The sources of random steps.
+    pub churn: Vec<Churn>,
+    /// Bounds on the report.
+    pub expect: Expect,
+}
+
+/// One call at the start of the run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    /// Such as `ops` or `team-3`.
+    pub name: String,
+    /// The name of its table, such as `ops` or `team`.
+    pub group: String,
+    /// The first starts the call. Never empty.
+    pub members: Vec<PeerIndex>,
+    /// What is said in it.
+    pub media: Media,
+}
+
+/// The synthetic audio of a call.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Media {
+    /// The size of each frame.
+    pub frame_bytes: usize,
+    /// Who talks.
+    pub talk: Talk,
+    /// With turns, how many talk at once.
+    pub talkers: usize,
+    /// With turns, the mean length of one.
+    pub spurt: Duration,
+    /// A frame is played if decrypted within this, plus twice its link's delay and jitter.
+    pub late: Duration,
+}
+
+/// Who talks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Talk {
+    /// Every member, always.
+    All,
+    /// A few at a time.
+    Turns,
+}
+
+/// Something that the lab does at a set time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    /// Where the file has it.
+    pub line: usize,
+    /// When it runs, or is armed.
+    pub at: Duration,
+    /// What happens.
+    pub deed: Deed,
+    /// Present if the deed, `who` or `when` needs it.
+    pub call: Option<CallIndex>,
+    /// To whom it happens. Nobody, for a split or a heal.
+    pub who: Who,
+    /// The peers are spread evenly over this time.
+    pub over: Duration,
+    /// The moment of the protocol that it waits for.
+    pub when: Option<Moment>,
+    /// Whether the run is good even if it never fires. Only the fault search makes such steps.
+    pub optional: bool,
+}
+
+/// What a step does.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Deed {
+    /// Asks to join until it is in.
+    Join {
+        /// Who invites; by default a random member within reach.
+        via: Option<PeerIndex>,
+        /// Whether the invitation is counterfeit.
+        invalid: bool,
+    },
+    /// Hangs up.
+    Leave,
+    /// Is put to the people.
+    Expel {
+        /// Who votes against.
+        vote_no: Peers,
+    },
+    /// Regroups the call.
+    Regroup,
+    /// SIGKILL.
+    Kill,
+    /// SIGKILL, and what was not synced is lost or torn.
+    PowerLoss,
+    /// Keeps a copy of the disk.
+    Snapshot,
+    /// Starts again with this disk.
+    Restart(DiskState),
+    /// SIGSTOP.
+    Pause,
+    /// SIGCONT.
+    Resume,
+    /// Replaces the last split.
+    Split {
+        /// Two or more, with no peer in common.
+        sides: Vec<Peers>,
+        /// Whether only what the first side sends to the second is lost.
+        one_way: bool,
+    },
+    /// Ends the split.
+    Heal,
+    /// Changes the peer's links.
+    Network(Patch),
+    /// Gives it a new address.
+    Move,
+    /// Changes its disk.
+    Disk {
+        /// How long each sync takes.
+        sync: Option<Duration>,
+        /// Whether writes fail.
+        full: Option<bool>,
+    },
+    /// Sets its wall clock off by this many seconds.
+    Clock(f64),
+}
+
+/// Whom a step hits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Who {
+    /// These peers.
+    Peers(Peers),
+    /// Whoever leads the step's call.
+    Leader,
+    /// Those that the latest kill, pause, power loss or snapshot step hit.
+    Last,
+}
+
+/// A moment of a ballot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Moment {
+    /// Some members have been sent the proposal.
+    Proposed,
+    /// A quorum has voted, and no other member has been told.
+    Chosen,
+    /// Some members have been told, and others have not.
+    Announced,
+}
+
+/// A source of random steps.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Churn {
+    /// When it starts.
+    pub from: Duration,
+    /// When it takes its last peer away.
+    pub to: Duration,
+    /// Steps a second, over all its calls.
+    pub per_second: f64,
+    /// Its calls, the largest first.
+    pub calls: Vec<CallIndex>,
+    /// The Zipf exponent over `calls`.
+    pub skew: f64,
+    /// What it does, each with a positive weight.
+    pub weights: Vec<(Absence, f64)>,
+    /// How long a peer stays away.
+    pub away: RangeInclusive<Duration>,
+    /// Whether it passes over leaders.
+    pub spare_leader: bool,
+    /// Whether it may leave a call without a quorum.
+    pub allow_minority: bool,
+}
+
+/// How churn takes a peer away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Absence {
+    /// It hangs up one call, and later joins again.
+    Leave,
+    /// It is killed, and later restarts.
+    Kill,
+    /// It loses power, and later restarts.
+    PowerLoss,
+    /// It is paused, and later resumes.
+    Pause,
+    /// It is isolated, and later healed.
+    Cut,
+}
+
+impl Scenario {
+    /// Reads a file. `seed` overrides the file's own.
+    pub fn load(path: &Path, seed: Option<u64>) -> Result<Self, ScenarioError> {
+        Self::parse(&fields::read_text(path)?, seed)
+    }
+
+    /// Reads a file's text. `seed` overrides the text's own.
+    pub fn parse(text: &str, seed: Option<u64>) -> Result<Self, ScenarioError> {
+        parse::scenario(text.trim_start_matches('\u{feff}'), seed)
+    }
+}
+
+impl Default for Media {
+    fn default() -> Self {
+        Self {
+            frame_bytes: 80,
+            talk: Talk::All,
+            talkers: 2,
+            spurt: Duration::from_secs(3),
+            late: Duration::from_millis(150),
+        }
+    }
+}
+
+impl Deed {
+    /// Whether its peers become what `"last"` means.
+    pub fn sets_last(&self) -> bool {
+        matches!(self, Self::Kill | Self::PowerLoss | Self::Pause | Self::Snapshot)
+    }
+}
