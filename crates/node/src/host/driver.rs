@@ -35,6 +35,10 @@ pub trait Socket: AsFd {
     fn poll_timeout(&self) -> Option<Time> {
         None
     }
+    /// Where others can reach the socket, if that has changed. Called in every wake.
+    fn poll_addresses(&mut self, _now: Time) -> Option<Vec<SocketAddr>> {
+        None
+    }
 }
 
 impl<S: Socket, A: App> Driver<S, A> {
@@ -78,6 +82,9 @@ impl<S: Socket, A: App> Driver<S, A> {
         let now = now();
         let is_due = |timer: Option<Time>| timer.is_some_and(|due| due <= now);
         let mut cx = Context::new(now, &mut self.peer);
+        if let Some(addresses) = self.socket.poll_addresses(now) {
+            cx.peer.set_addresses(addresses);
+        }
         if ready.socket || is_due(self.socket.poll_timeout()) {
             let mut each = |from, datagram: &mut [u8]| cx.peer.handle_datagram(now, from, datagram);
             self.socket.receive(now, ready.socket, &mut each);

@@ -25,6 +25,8 @@ const BATCH: usize = 32;
 const MAX_BATCHES: usize = 16;
 /// Asked for in each direction; the kernel may grant less. Memory is used only while data waits.
 const SOCKET_BUFFER: usize = 4 << 20;
+/// How often a socket on every interface looks for a change of network.
+const SURVEY: Duration = Duration::from_secs(2);
 /// Interfaces that lead only to this host's own containers and virtual machines.
 const HOST_ONLY: [&str; 5] = ["docker", "virbr", "br-", "veth", "lxdbr"];
 
@@ -81,6 +83,8 @@ pub struct Udp {
     /// Allocated as zeros, so the slots that no burst has reached take no memory.
     buffer: Vec<u8>,
     destinations: Vec<Option<SockaddrStorage>>,
+    addresses: Vec<SocketAddr>,
+    next_survey: Time,
 }
 
 impl Udp {
@@ -92,6 +96,8 @@ impl Udp {
             outgoing: MultiHeaders::preallocate(BATCH, None),
             buffer: vec![0; BATCH * MAX_DATAGRAM],
             destinations: Vec::new(),
+            addresses: Vec::new(),
+            next_survey: Time::default(),
         }
     }
 
@@ -155,6 +161,15 @@ impl Socket for Udp {
             done += self.send_batch(&batch[done..]);
         }
         batch.clear();
+    }
+
+    fn poll_addresses(&mut self, now: Time) -> Option<Vec<SocketAddr>> {
+        if now < self.next_survey {
+            return None;
+        }
+        self.next_survey = now + SURVEY;
+        let found = addresses(self.local_addr().ok()?);
+        (found != std::mem::replace(&mut self.addresses, found.clone())).then_some(found)
     }
 }
 
