@@ -1,3 +1,32 @@
 //! The `muster` command.
 
-fn main() {}
+mod args;
+mod control;
+mod failure;
+mod output;
+mod report;
+mod roster;
+mod serve;
+mod session;
+mod wording;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::args::{Cli, Command};
+use crate::output::Output;
+
+fn main() -> ExitCode {
+    let command = match Cli::parse().command {
+        Command::Lab(lab) => return lab.run(),
+        Command::Demo => return muster_lab::cli::demo(),
+        Command::Peer(command) => command,
+    };
+    let mut output = Output::new(command.common().json);
+    let result = command.plan().and_then(|plan| match plan.start {
+        Some(start) => serve::serve(&plan.home, start, plan.request, output.clone()),
+        None => control::ask(&plan.home, &plan.request, &mut output),
+    });
+    result.map_or_else(|failure| output.fail(failure), |()| ExitCode::SUCCESS)
+}

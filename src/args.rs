@@ -1,0 +1,206 @@
+//! What a person types.
+
+use std::io::{self, Read};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+
+use clap::{Args, Parser, Subcommand, ValueEnum};
+use muster_lab::cli::LabCommand;
+use muster_node::{Name, Ticket};
+
+use crate::failure::{Failure, Reason};
+use crate::session::{Audio, Order, Request};
+
+/// The most text that is searched for a ticket on standard input.
+const MAX_MESSAGE: u64 = 64 * 1024;
+
+/// Encrypted group calls with no server.
+#[derive(Parser)]
+#[command(version)]
+pub struct Cli {
+    #[command(subcommand)]
+    pub command: Command,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    #[command(flatten)]
+    Peer(PeerCommand),
+    /// Tell the whole story with real processes, on this machine
+    Demo,
+    /// Play scenarios and check the promises
+    #[command(subcommand)]
+    Lab(LabCommand),
+}
+
+#[derive(Subcommand)]
+pub enum PeerCommand {
+    /// Start a call and print its ticket, or go back into a saved call
+    Call {
+        /// Put each newcomer to the members' vote
+        #[arg(long)]
+        ask: bool,
+        /// Hang up the saved calls instead of going back into them
+        #[arg(long, conflicts_with = "add")]
+        new: bool,
+        /// What to name the call
+        #[arg(long = "call", value_name = "NAME")]
+        title: Option<Name>,
+        #[command(flatten)]
+        start: Start,
+    },
+    /// Join a call with a ticket, or go back into the saved calls
+    Join {
+        /// The ticket, or a message that holds it; - reads standard input
+        ticket: Vec<String>,
+        #[command(flatten)]
+        start: Start,
+    },
+    /// Show who is in the call and who is being heard
+    Status(Target),
+    /// Print a ticket
+    Invite {
+        /// First cancel every earlier ticket
+        #[arg(long)]
+        cancel: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Ask the members to remove somebody for good
+    Expel {
+        /// A name or the start of a device id, as status shows them
+        #[arg(required = true)]
+        name: Vec<String>,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// List the open questions, or answer one
+    Vote {
+        #[arg(ignore_case = true)]
+        answer: Option<Answer>,
+        /// Whom the question is about, if several are open
+        name: Vec<String>,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Hang up
+    Leave(Target),
+    /// Carry on in a new call, when the majority is gone for good
+    Regroup(Target),
+    /// Follow what happens, until the peer stops
+    Events(Common),
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum Answer {
+    Yes,
+    No,
+}
+
+#[derive(Args)]
+pub struct Common {
+    /// The folder of this device's identity and saved calls [default: ~/.local/share/muster]
+    #[arg(long, value_name = "DIR", env = "MUSTER_HOME")]
+    home: Option<PathBuf>,
+    /// Print one JSON event a line
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// How to start a peer.
+#[derive(Args)]
+pub struct Start {
+    /// What others see [default: the name used last, or else the login name]
+    #[arg(long)]
+    pub name: Option<Name>,
+    /// The address and UDP port; port 0 picks one [default: every interface, the port used last]
+    #[arg(long, value_name = "ADDR", value_parser = parse_address)]
+    pub listen: Option<SocketAddr>,
+    /// What to send
+    #[arg(long, value_enum, default_value_t)]
+    pub audio: Audio,
+    /// Add the call to the peer that is already running
+    #[arg(long, conflicts_with_all = ["name", "listen", "audio"])]
+    add: bool,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// A call of the running peer.
+#[derive(Args)]
+pub struct Target {
+    /// Which call, by name or the start of its id, if the peer is in several
+    #[arg(long, value_name = "NAME")]
+    call: Option<String>,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// What a command comes to.
+pub struct Plan {
+    pub home: PathBuf,
+    pub request: Request,
+    /// None if the request is for a peer that is already running.
+    pub start: Option<Start>,
+}
+
+impl PeerCommand {
+    pub fn common(&self) -> &Common {
+        match self {
+            Self::Call { start, .. } | Self::Join { start, .. } => &start.common,
+            Self::Status(target)
+            | Self::Leave(target)
+            | Self::Regroup(target)
+            | Self::Invite { target, .. }
+            | Self::Expel { target, .. }
+            | Self::Vote { target, .. } => &target.common,
+            Self::Events(common) => common,
+        }
+    }
+
+    pub fn plan(self) -> Result<Plan, Failure> {
+        let usual = || Some(dirs::data_local_dir()?.join("muster"));
+        let home = self.common().home.clone().or_else(usual);
+        let home = home.ok_or(Reason::BadHome.because("there is no usual home: give --home"))?;
+        let order = |target: Target, order| (Request::Order { call: target.call, order }, None);
+        let (request, start) = match self {
+            Self::Call { ask, new, title, start } => {
+                (Request::Call { title, ask, new }, Some(start))
+            }
+            Self::Join { ticket, start } => (Request::Join(read_ticket(&ticket)?), Some(start)),
+            Self::Events(_) => (Request::Events, None),
+            Self::Status(target) => (Request::Status { call: target.call }, None),
+            Self::Invite { cancel: false, target } => order(target, Order::Invite),
+            Self::Invite { cancel: true, target } => order(target, Order::CancelTickets),
+            Self::Expel { name, target } => order(target, Order::Expel(name.join(" "))),
+            Self::Vote { answer: None, target, .. } => order(target, Order::ListPolls),
+            Self::Vote { answer: Some(answer), name, target } => {
+                let about = (!name.is_empty()).then(|| name.join(" "));
+                order(target, Order::Vote { yes: answer == Answer::Yes, about })
+            }
+            Self::Leave(target) => order(target, Order::Leave),
+            Self::Regroup(target) => order(target, Order::Regroup),
+        };
+        Ok(Plan { home, request, start: start.filter(|start| !start.add) })
+    }
+}
+
+fn read_ticket(words: &[String]) -> Result<Option<Ticket>, Failure> {
+    let text = match words {
+        [] => return Ok(None),
+        [dash] if dash == "-" => {
+            let mut bytes = Vec::new();
+            io::stdin().take(MAX_MESSAGE).read_to_end(&mut bytes)?;
+            String::from_utf8_lossy(&bytes).into_owned()
+        }
+        words => words.join(" "),
+    };
+    text.parse().map(Some).map_err(|error| Reason::DamagedTicket.because(error))
+}
+
+fn parse_address(text: &str) -> Result<SocketAddr, &'static str> {
+    let any_port = text.parse::<IpAddr>().ok().map(|ip| SocketAddr::new(ip, 0));
+    any_port
+        .or_else(|| text.to_socket_addrs().ok()?.next())
+        .ok_or("expected an address and a port, such as 0.0.0.0:7400 or [::1]:0")
+}

@@ -1,0 +1,125 @@
+//! The socket through which commands reach the running peer.
+//!
+//! A client sends one request as a line of JSON. The peer answers with an empty line, so that the
+//! client knows it is awake, then one report a line, and another empty line when it has finished.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::path::{Path, PathBuf};
+use std::sync::Weak;
+use std::thread;
+use std::time::Duration;
+
+use muster_node::{Folder, Handle, Home, Stopped};
+
+use crate::failure::{Failure, Reason};
+use crate::output::Output;
+use crate::report::Report;
+use crate::session::{Request, Session, Sink};
+
+/// Only the owner can enter this folder, whatever the mode of the home around it.
+const FOLDER: &str = "run";
+const SOCKET: &str = "control";
+const MAX_REQUEST: u64 = 64 * 1024;
+/// How long either end waits for the other's first line.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Has the peer that runs on `home` carry out `request`, and prints its reports.
+pub fn ask(home: &Path, request: &Request, output: &mut Output) -> Result<(), Failure> {
+    let trouble = |error: io::Error| {
+        let home = home.display();
+        Reason::NoPeer.because(match error.kind() {
+            ErrorKind::NotFound | ErrorKind::ConnectionRefused => {
+                format!("no peer is running on {home}: `muster call` or `muster join` starts one")
+            }
+            ErrorKind::WouldBlock => format!("the peer on {home} does not answer"),
+            _ => format!("cannot reach the peer on {home}: {error}"),
+        })
+    };
+    let mut lines = send(home, request).map_err(trouble)?.lines();
+    loop {
+        let line = lines.next().and_then(Result::ok).ok_or(Stopped)?;
+        if line.is_empty() {
+            return Ok(());
+        }
+        match serde_json::from_str(&line).map_err(|_| other_version())? {
+            Report::Error(failure) => return Err(failure),
+            report => match output.print(&report) {
+                Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
+                result => result?,
+            },
+        }
+    }
+}
+
+fn send(home: &Path, request: &Request) -> io::Result<BufReader<UnixStream>> {
+    let mut stream = at_socket(home, UnixStream::connect)?;
+    stream.write_all((serde_json::to_string(request)? + "\n").as_bytes())?;
+    stream.set_read_timeout(Some(PATIENCE))?;
+    let mut replies = BufReader::new(stream);
+    replies.skip_until(b'\n')?;
+    replies.get_ref().set_read_timeout(None)?;
+    Ok(replies)
+}
+
+/// Opens the socket. Holding the home shows that any socket already there is a dead peer's.
+pub fn listen(home: &Home) -> io::Result<UnixListener> {
+    Folder::open(home.path().join(FOLDER))?;
+    close(home);
+    at_socket(home.path(), UnixListener::bind)
+}
+
+/// Removes the socket, if there is one.
+pub fn close(home: &Home) {
+    let _ = fs::remove_file(home.path().join(FOLDER).join(SOCKET));
+}
+
+/// Serves each client on a thread of its own, which holds `busy` until it has finished.
+pub fn accept<T: Send + Sync + 'static>(
+    listener: UnixListener,
+    session: Handle<Session>,
+    busy: Weak<T>,
+) {
+    for stream in listener.incoming() {
+        let Ok(stream) = stream else {
+            // Out of descriptors, most likely: trying again at once would only spin.
+            thread::sleep(Duration::from_millis(100));
+            continue;
+        };
+        let (session, busy) = (session.clone(), busy.upgrade());
+        // Without a thread the stream closes, and the client says so.
+        let _ = thread::Builder::new().spawn(move || (answer(stream, &session), busy).0);
+    }
+}
+
+fn answer(mut stream: UnixStream, session: &Handle<Session>) -> io::Result<()> {
+    stream.set_read_timeout(Some(PATIENCE))?;
+    let mut line = String::new();
+    BufReader::new((&stream).take(MAX_REQUEST)).read_line(&mut line)?;
+    // This fails if the client has given up, and its command must then not be carried out.
+    stream.write_all(b"\n")?;
+    let (sink, reports) = Sink::new();
+    let outcome = serde_json::from_str(&line)
+        .map_err(|_| other_version())
+        .and_then(move |request| session.call(|session, cx| session.serve(cx, request, sink))?);
+    for report in reports.iter().chain(outcome.err().map(|failure| Report::Error(failure).into())) {
+        stream.write_all((serde_json::to_string(&*report)? + "\n").as_bytes())?;
+    }
+    stream.write_all(b"\n")
+}
+
+fn other_version() -> Failure {
+    Reason::Other.because("the running peer is another version of Muster")
+}
+
+/// A socket's path holds 107 bytes at most, so a deep folder is named through its descriptor.
+fn at_socket<T>(home: &Path, open: impl Fn(PathBuf) -> io::Result<T>) -> io::Result<T> {
+    let folder = home.join(FOLDER);
+    if SocketAddr::from_pathname(folder.join(SOCKET)).is_ok() {
+        return open(folder.join(SOCKET));
+    }
+    let folder = File::open(folder)?;
+    open(format!("/proc/self/fd/{}/{SOCKET}", folder.as_raw_fd()).into())
+}

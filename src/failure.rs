@@ -1,0 +1,102 @@
+//! Why a command fails, and the exit status that tells a script.
+
+use std::io;
+
+use muster_node::{CommandError, HomeError, Refusal, StartError, Stopped};
+use serde::{Deserialize, Serialize};
+
+/// A reason for scripts, and a message for people.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Failure {
+    pub reason: Reason,
+    pub message: String,
+}
+
+/// Each value is an exit status. Status 2 is for a command line that cannot be parsed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    Other = 1,
+    /// The command makes no sense for the call as it stands.
+    NotPossible = 3,
+    DamagedTicket = 10,
+    Cancelled = 11,
+    Unreachable = 12,
+    CutOff = 13,
+    Full = 14,
+    Barred = 15,
+    Denied = 16,
+    PortInUse = 20,
+    HomeInUse = 21,
+    NoPeer = 22,
+    BadHome = 23,
+    BadAddress = 24,
+}
+
+impl Reason {
+    pub fn because(self, message: impl ToString) -> Failure {
+        Failure { reason: self, message: message.to_string() }
+    }
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        let reason = match refusal {
+            Refusal::Unreachable => Reason::Unreachable,
+            Refusal::CutOff => Reason::CutOff,
+            Refusal::Full => Reason::Full,
+            Refusal::Cancelled => Reason::Cancelled,
+            Refusal::Barred => Reason::Barred,
+            Refusal::Denied => Reason::Denied,
+        };
+        reason.because(refusal)
+    }
+}
+
+impl From<CommandError> for Failure {
+    fn from(error: CommandError) -> Self {
+        match error {
+            CommandError::CutOff => Reason::CutOff.because(error),
+            _ => Reason::NotPossible.because(error),
+        }
+    }
+}
+
+impl From<HomeError> for Failure {
+    fn from(error: HomeError) -> Self {
+        match error {
+            HomeError::InUse(_) => Reason::HomeInUse.because(format!(
+                "{error}: use --add to put that peer in another call, or --home for a second device"
+            )),
+            _ => Reason::BadHome.because(error),
+        }
+    }
+}
+
+impl From<StartError> for Failure {
+    fn from(error: StartError) -> Self {
+        match error {
+            StartError::Listen(address, cause) if cause.kind() == io::ErrorKind::AddrInUse => {
+                Reason::PortInUse.because(format!(
+                    "cannot listen on {address}: the port is in use (port 0 picks a free one)"
+                ))
+            }
+            StartError::Listen(..) => Reason::BadAddress.because(error),
+            StartError::Home(error) => error.into(),
+            StartError::Store(_) => Reason::BadHome.because(error),
+            StartError::System(_) => Reason::Other.because(error),
+        }
+    }
+}
+
+impl From<Stopped> for Failure {
+    fn from(stopped: Stopped) -> Self {
+        Reason::NoPeer.because(stopped)
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Reason::Other.because(error)
+    }
+}

@@ -1,0 +1,38 @@
+//! Standard output, as JSON or in words.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use crate::failure::Failure;
+use crate::report::Report;
+use crate::wording::Narrator;
+
+/// Prints each report whole, and at once.
+#[derive(Clone)]
+pub struct Output {
+    /// None for JSON.
+    narrator: Option<Narrator>,
+}
+
+impl Output {
+    pub fn new(json: bool) -> Self {
+        Self { narrator: (!json).then(Narrator::default) }
+    }
+
+    pub fn print(&mut self, report: &Report) -> io::Result<()> {
+        let text = match &mut self.narrator {
+            Some(narrator) => narrator.tell(report),
+            None => Some(serde_json::to_string(report)?),
+        };
+        // Standard output is flushed at each line's end.
+        text.map_or(Ok(()), |text| io::stdout().write_all((text + "\n").as_bytes()))
+    }
+
+    /// Says why the command failed, wherever that can still be said.
+    pub fn fail(&mut self, failure: Failure) -> ExitCode {
+        let status = ExitCode::from(failure.reason as u8);
+        let _ = writeln!(io::stderr(), "muster: {}", failure.message);
+        let _ = self.print(&Report::Error(failure));
+        status
+    }
+}

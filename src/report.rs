@@ -1,0 +1,197 @@
+//! All that a peer tells people and scripts. With `--json`, each report is one line.
+//!
+//! Ids are hex. A `call` field holds the call's id.
+
+use muster_node::{CallId, Motion, Phase, Poll};
+use serde::{Deserialize, Serialize};
+
+use crate::failure::Failure;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Report {
+    /// The peer is running.
+    Started {
+        name: String,
+        device: String,
+        listen: String,
+    },
+    Ticket {
+        ticket: String,
+        call: String,
+    },
+    /// A view that seats this peer is on disk.
+    View(Members),
+    Phase {
+        phase: Standing,
+        call: String,
+    },
+    /// A join or a leave must wait.
+    Refused {
+        #[serde(flatten)]
+        why: Failure,
+        call: String,
+    },
+    Poll(Question),
+    /// The reply to `vote`.
+    Polls {
+        polls: Vec<Question>,
+    },
+    RegroupOffered {
+        successor: String,
+        call: String,
+    },
+    Moved {
+        successor: String,
+        call: String,
+    },
+    Writable {
+        writable: bool,
+        call: String,
+    },
+    /// Who was heard in the last second.
+    Hearing {
+        speakers: Vec<Speaker>,
+        call: String,
+    },
+    Ended {
+        how: Parting,
+        call: String,
+    },
+    /// A saved call was damaged, and has been set aside.
+    RecordLost {
+        call: String,
+    },
+    /// Nobody answered in a saved call, so a new one is started beside it.
+    NoAnswer {
+        call: String,
+    },
+    /// The reply to `status`.
+    Status {
+        name: String,
+        device: String,
+        listen: String,
+        calls: Vec<CallState>,
+    },
+    /// The reader fell behind, and this many reports were left out.
+    Missed {
+        count: u64,
+    },
+    /// The command has failed.
+    Error(Failure),
+}
+
+/// A view. Every field is the same on every peer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Members {
+    pub number: u32,
+    /// Distinct names, most senior first.
+    pub members: Vec<String>,
+    /// The members' ids, in the same order.
+    pub devices: Vec<String>,
+    pub leader: String,
+    pub call: String,
+    pub call_name: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    Joining,
+    Returning,
+    Live,
+    CutOff,
+    Leaving,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Parting {
+    /// It hung up, and the others have recorded that.
+    Left,
+    /// It hung up, and did not wait any longer for the others.
+    LeftUnrecorded,
+    Expelled,
+    /// It never got in.
+    Refused,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Question {
+    pub motion: Proposal,
+    pub name: String,
+    pub device: String,
+    pub yes: usize,
+    pub no: usize,
+    pub needed: usize,
+    pub mine: Option<bool>,
+    /// None while the question is open.
+    pub carried: Option<bool>,
+    pub call: String,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Proposal {
+    Admit,
+    Expel,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Speaker {
+    pub name: String,
+    pub device: String,
+    /// Frames played since this peer began to hear the speaker.
+    pub frames: u64,
+    /// Frames played in the last whole second.
+    pub recent: u32,
+    /// The longest wait that one of those frames ended.
+    pub gap_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CallState {
+    /// Number 0 and no members while this peer has no seat.
+    #[serde(flatten)]
+    pub view: Members,
+    pub phase: Standing,
+    pub in_touch: Vec<String>,
+    /// Those lately dropped, who may return.
+    pub dropped: Vec<String>,
+    pub speakers: Vec<Speaker>,
+    pub polls: Vec<Question>,
+    pub regroup_offer: Option<String>,
+    pub refusal: Option<Failure>,
+    pub writable: bool,
+}
+
+impl From<Phase> for Standing {
+    fn from(phase: Phase) -> Self {
+        match phase {
+            Phase::Joining => Self::Joining,
+            Phase::Returning => Self::Returning,
+            Phase::Live => Self::Live,
+            Phase::CutOff => Self::CutOff,
+            Phase::Leaving => Self::Leaving,
+        }
+    }
+}
+
+impl Question {
+    pub fn new(call: CallId, poll: &Poll) -> Self {
+        Self {
+            motion: match poll.motion {
+                Motion::Admit => Proposal::Admit,
+                Motion::Expel => Proposal::Expel,
+            },
+            name: poll.name.to_string(),
+            device: poll.subject.to_string(),
+            yes: poll.yes,
+            no: poll.no,
+            needed: poll.needed,
+            mine: poll.mine,
+            carried: poll.outcome,
+            call: call.to_string(),
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Telling people and calls apart by name, when names are whatever their owners chose.
+
+use std::fmt::Display;
+
+use muster_node::{DeviceId, View};
+
+use crate::failure::{Failure, Reason};
+use crate::report::Members;
+
+/// The fewest digits that count as the start of an id.
+const MIN_ID: usize = 4;
+
+/// A name with the start of an id, which nobody else has.
+pub fn tag(name: impl Display, id: impl Display) -> String {
+    format!("{name}#{id:.8}")
+}
+
+/// What to call a member or former member. It depends on the view alone, so all peers agree.
+pub fn label(view: &View, device: &DeviceId) -> String {
+    let Some(seat) = view.seat(device) else {
+        return tag(view.absentee(device).map_or("", |absentee| absentee.name.as_str()), device);
+    };
+    let name = seat.name.as_str();
+    let namesakes = view.seats.iter().filter(|seat| seat.name.as_str().eq_ignore_ascii_case(name));
+    // A name that imitates a tag gets a tag of its own.
+    if namesakes.count() > 1 || name.contains('#') { tag(name, device) } else { name.to_owned() }
+}
+
+pub fn members(view: &View) -> Members {
+    Members {
+        number: view.number.0,
+        members: view.seats.iter().map(|seat| label(view, &seat.device)).collect(),
+        devices: view.seats.iter().map(|seat| seat.device.to_string()).collect(),
+        leader: label(view, &view.leader),
+        call: view.call().to_string(),
+        call_name: view.charter.name.to_string(),
+    }
+}
+
+/// The one candidate that `query` means: by tag, by name in any letter case, or by the start of
+/// its id. It never guesses between two.
+pub fn find<Id: Display + Copy>(
+    kind: &str,
+    query: &str,
+    candidates: &[(&str, Id)],
+) -> Result<Id, Failure> {
+    let wanted = query.trim().to_lowercase();
+    let tags = |among: &[&(&str, Id)]| -> String {
+        among.iter().map(|(name, id)| tag(name, id)).collect::<Vec<_>>().join(", ")
+    };
+    let all: Vec<_> = candidates.iter().collect();
+    let mut matches = all.clone();
+    matches.retain(|(name, id)| tag(name, id).to_lowercase() == wanted);
+    if matches.is_empty() {
+        matches.extend(all.iter().filter(|(name, id)| {
+            name.to_lowercase() == wanted
+                || wanted.len() >= MIN_ID && id.to_string().starts_with(&wanted)
+        }));
+    }
+    let problem = match matches[..] {
+        [&(_, id)] => return Ok(id),
+        [] if all.is_empty() => format!("there is no {kind}"),
+        [] => format!("no {kind} is named {query:?}: choose from {}", tags(&all)),
+        _ => format!("{query:?} fits more than one {kind}: choose from {}", tags(&matches)),
+    };
+    Err(Reason::NotPossible.because(problem))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEOPLE: [(&str, &str); 4] = [
+        ("Ann", "a1a1a1a1ff"),
+        ("ann", "b2b2b2b2ff"),
+        ("Åsa Berg", "c3c3c3c3ff"),
+        ("Ann#a1a1a1a1", "d4d4d4d4ff"),
+    ];
+
+    fn member(query: &str) -> Result<&'static str, String> {
+        find("member", query, &PEOPLE).map_err(|failure| failure.message)
+    }
+
+    #[test]
+    fn a_name_is_found_as_people_type_it() {
+        assert_eq!(member(" åsa berg "), Ok("c3c3c3c3ff"));
+        assert_eq!(member("B2B2"), Ok("b2b2b2b2ff"));
+        assert!(member("b2").unwrap_err().starts_with("no member is named"));
+    }
+
+    #[test]
+    fn namesakes_are_never_guessed_between() {
+        assert!(member("Ann").unwrap_err().ends_with("Ann#a1a1a1a1, ann#b2b2b2b2"));
+    }
+
+    #[test]
+    fn a_name_that_imitates_a_tag_does_not_capture_it() {
+        assert_eq!(member("Ann#a1a1a1a1"), Ok("a1a1a1a1ff"));
+        assert_eq!(member("Ann#a1a1a1a1#d4d4d4d4"), Ok("d4d4d4d4ff"));
+    }
+}

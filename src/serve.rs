@@ -1,0 +1,86 @@
+//! The life of a `call` or `join` process: start, signals, exit.
+
+use std::convert::Infallible;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{process, thread};
+
+use muster_node::{Handle, Home, Name, Node};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use crate::args::Start;
+use crate::control;
+use crate::failure::{Failure, Reason};
+use crate::output::Output;
+use crate::session::{HANG_UP, Request, Session, Sink};
+
+/// The setting that holds the name last used.
+const NAME: &str = "name";
+/// How long an exit waits for the last lines to be read, or the last write to reach the disk.
+const LINGER: Duration = Duration::from_millis(250);
+
+/// Runs a peer until it is in no call.
+pub fn serve(
+    home: &Path,
+    start: Start,
+    request: Request,
+    mut output: Output,
+) -> Result<(), Failure> {
+    let signals = Signals::new([SIGINT, SIGTERM])?;
+    let mut home = Home::open(home)?;
+    let listener = control::listen(&home).map_err(|error| {
+        Reason::BadHome.because(format!("cannot open a socket in {:?}: {error}", home.path()))
+    })?;
+    let name = start.name.or_else(|| home.recall(NAME)).unwrap_or_else(login_name);
+    // A full disk must not keep anybody from talking.
+    let _ = home.remember(NAME, &name);
+
+    let (finished, farewell) = mpsc::channel();
+    let session = Session::new(name.clone(), home.identity().device(), start.audio, finished);
+    let node = Node::start(home, name, start.listen, session)?;
+
+    // Each thread that writes to a reader holds `busy`, and `idle` disconnects when none is left.
+    let (busy, idle) = mpsc::channel::<Infallible>();
+    let busy = Arc::new(busy);
+    let (sink, reports) = Sink::new();
+    let printing = busy.clone();
+    thread::spawn(move || {
+        // The call goes on if standard output is closed.
+        reports.iter().for_each(|report| drop(output.print(&report)));
+        drop(printing);
+    });
+    let (address, lost) = (node.address(), node.lost_calls().to_vec());
+    node.handle().call(move |session, cx| session.begin(cx, address, &lost, request, sink))?;
+    let (session, serving) = (node.handle().clone(), Arc::downgrade(&busy));
+    thread::spawn(move || control::accept(listener, session, serving));
+    let session = node.handle().clone();
+    thread::spawn(move || hang_up_on_signal(signals, session));
+
+    let farewell = farewell.recv();
+    control::close(node.home());
+    node.wait()?;
+    // The home is free before any client hears that its command has finished.
+    let failure = farewell.ok().and_then(|farewell| farewell.failure);
+    drop(busy);
+    let _ = idle.recv_timeout(LINGER);
+    failure.map_or(Ok(()), Err)
+}
+
+fn hang_up_on_signal(mut signals: Signals, session: Handle<Session>) {
+    let mut signals = signals.forever();
+    signals.next();
+    session.post(Session::hang_up_all);
+    thread::spawn(|| {
+        // Only a stalled disk keeps the process this long.
+        thread::sleep(HANG_UP + LINGER);
+        process::exit(0);
+    });
+    process::exit(128 + signals.next().unwrap_or(SIGINT));
+}
+
+fn login_name() -> Name {
+    let login = std::env::var("USER").ok().and_then(|user| user.parse().ok());
+    login.unwrap_or_else(|| "Unnamed".parse().expect("a plain word is a name"))
+}

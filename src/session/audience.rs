@@ -1,0 +1,150 @@
+//! Those who read the reports. None of them can hold up audio.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
+
+use muster_node::{CallId, Time};
+
+use crate::failure::{Failure, Reason};
+use crate::report::{Parting, Report};
+
+/// Reports that may wait for one slow reader.
+const BACKLOG: usize = 1_024;
+
+/// The readers who follow everything, and the commands that wait for one thing.
+#[derive(Default)]
+pub struct Audience {
+    followers: Vec<Sink>,
+    waiters: Vec<Waiter>,
+    /// Waiters that have had their answer, and are let go once it is known whether the peer stays.
+    answered: Vec<Sink>,
+}
+
+/// A command that has not finished.
+pub struct Waiter {
+    pub call: CallId,
+    pub until: Until,
+    pub sink: Sink,
+}
+
+/// What finishes a command.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Until {
+    Seated,
+    /// A new ticket, by this time.
+    Ticket(Time),
+    /// A question's outcome, by this time.
+    Poll(Time),
+    Ended,
+}
+
+/// The way to one reader. Dropping it tells the reader that nothing more will come.
+pub struct Sink {
+    reports: SyncSender<Arc<Report>>,
+    missed: u64,
+}
+
+impl Audience {
+    pub fn follow(&mut self, sink: Sink) {
+        self.followers.push(sink);
+    }
+
+    pub fn wait(&mut self, waiter: Waiter) {
+        self.waiters.push(waiter);
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.waiters.is_empty()
+    }
+
+    /// Tells the followers.
+    pub fn announce(&mut self, report: impl Into<Arc<Report>>) {
+        let report = report.into();
+        self.followers.retain_mut(|sink| sink.send(report.clone()));
+    }
+
+    /// Tells the followers, and the commands that wait for this news of `call`.
+    pub fn tell(&mut self, call: CallId, report: Report) {
+        let report = Arc::new(report);
+        self.announce(report.clone());
+        let finished = self.waiters.extract_if(.., |waiter| {
+            let finishes = match (waiter.until, &*report) {
+                _ if waiter.call != call => return false,
+                (_, Report::Refused { .. }) => false,
+                (Until::Poll(_), Report::Poll(poll)) if poll.carried.is_some() => true,
+                (Until::Seated, Report::View(_))
+                | (Until::Ticket(_), Report::Ticket { .. })
+                | (Until::Ended, Report::Ended { .. }) => true,
+                _ => return false,
+            };
+            waiter.sink.send(report.clone());
+            finishes
+        });
+        self.answered.extend(finished.map(|waiter| waiter.sink));
+    }
+
+    /// Says that a call is over. Whoever waited for anything else has waited in vain.
+    pub fn end(&mut self, call: CallId, how: Parting, failure: Option<&Failure>) {
+        self.tell(call, Report::Ended { how, call: call.to_string() });
+        let hung_up = Reason::NotPossible.because("this peer has hung up");
+        self.fail(|waiter| waiter.call == call, failure.unwrap_or(&hung_up));
+    }
+
+    /// Has those who waited on `call` wait on its successor.
+    pub fn redirect(&mut self, call: CallId, successor: CallId) {
+        self.waiters.iter_mut().filter(|w| w.call == call).for_each(|w| w.call = successor);
+    }
+
+    /// Lets go of the commands that have finished or run out of time.
+    pub fn release(&mut self, now: Time) {
+        let overdue = |waiter: &Waiter| matches!(waiter.until, Until::Ticket(due) | Until::Poll(due) if due <= now);
+        self.fail(overdue, &Reason::CutOff.because("the members have not agreed to it yet"));
+        self.answered.clear();
+    }
+
+    fn fail(&mut self, which: impl Fn(&Waiter) -> bool, failure: &Failure) {
+        for mut waiter in self.waiters.extract_if(.., |waiter| which(waiter)) {
+            waiter.sink.send(Report::Error(failure.clone()));
+            self.answered.push(waiter.sink);
+        }
+    }
+}
+
+impl Sink {
+    pub fn new() -> (Self, Receiver<Arc<Report>>) {
+        let (reports, receiver) = mpsc::sync_channel(BACKLOG);
+        (Self { reports, missed: 0 }, receiver)
+    }
+
+    /// Returns whether the reader is still there. One that is too far behind misses the report, and
+    /// is told so later.
+    pub fn send(&mut self, report: impl Into<Arc<Report>>) -> bool {
+        let count = self.missed;
+        if count > 0 && self.reports.try_send(Report::Missed { count }.into()).is_ok() {
+            self.missed = 0;
+        }
+        match self.reports.try_send(report.into()) {
+            Ok(()) => {}
+            Err(TrySendError::Full(_)) => self.missed += 1,
+            Err(TrySendError::Disconnected(_)) => return false,
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stalled_reader_blocks_nobody_and_learns_what_it_missed() {
+        let report = || Report::Polls { polls: Vec::new() };
+        let (mut sink, reader) = Sink::new();
+        assert!((0..BACKLOG + 5).all(|_| sink.send(report())));
+        assert_eq!(reader.try_iter().count(), BACKLOG);
+        sink.send(report());
+        assert!(matches!(*reader.recv().unwrap(), Report::Missed { count: 5 }));
+        drop(reader);
+        assert!(!sink.send(report()));
+    }
+}

@@ -1,0 +1,105 @@
+//! What a session keeps track of in one call.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_node::{CallId, CallStatus, Phase, Refusal, Time, View};
+
+use super::hearing::Hearing;
+use crate::failure::Failure;
+use crate::report::{CallState, Members, Question};
+use crate::roster::{self, label};
+
+/// How long a hang-up waits for the others to record it. With the exit, it is under 3 s.
+pub const HANG_UP: Duration = Duration::from_millis(2_700);
+/// How long a newcomer knocks unanswered. With the exit, it is under 10 s.
+const UNANSWERED: Duration = Duration::from_secs(8);
+/// How long a newcomer waits for a cut-off call to find its majority again.
+const CUT_OFF: Duration = Duration::from_secs(30);
+
+pub struct Call {
+    pub stage: Stage,
+    /// The last view that seated this peer.
+    pub view: Option<Arc<View>>,
+    pub hearing: Hearing,
+    /// Whether a ticket is to be printed as soon as there is one.
+    pub owes_ticket: bool,
+    /// The call that it has moved to, and that its last frames count towards.
+    pub successor: Option<CallId>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stage {
+    /// It was saved, and the person asked for another. The peer goes back into it if it can, but
+    /// does not stay running for it.
+    Spare,
+    /// The peer is in it, or stays until it is back in.
+    Wanted,
+    /// The peer asks for its first seat, and has been kept waiting since this time.
+    Joining(Time),
+    /// The peer hung up at this time.
+    Leaving(Time),
+    /// Nothing more is said of it, though the peer may yet have to tell the others.
+    Over,
+}
+
+impl Call {
+    pub fn new(stage: Stage) -> Self {
+        Self { stage, view: None, hearing: Hearing::default(), owes_ticket: false, successor: None }
+    }
+
+    /// Whether the person has not hung up.
+    pub fn is_open(&self) -> bool {
+        matches!(self.stage, Stage::Spare | Stage::Wanted | Stage::Joining(_))
+    }
+
+    pub fn title(&self) -> &str {
+        self.view.as_ref().map_or("", |view| view.charter.name.as_str())
+    }
+
+    pub fn install(&mut self, view: Arc<View>) {
+        self.owes_ticket |= self.view.as_ref().is_none_or(|old| old.tickets != view.tickets);
+        self.view = Some(view);
+        if self.is_open() {
+            self.stage = Stage::Wanted;
+        }
+    }
+
+    /// The refusal that a newcomer has by now put up with for long enough.
+    pub fn lost_patience(&self, now: Time, status: &CallStatus) -> Option<Refusal> {
+        let Stage::Joining(since) = self.stage else { return None };
+        let patience = match status.refusal? {
+            _ if status.phase != Phase::Joining => return None,
+            Refusal::Unreachable => UNANSWERED,
+            Refusal::CutOff => CUT_OFF,
+            _ => Duration::ZERO,
+        };
+        status.refusal.filter(|_| now - since >= patience)
+    }
+
+    pub fn state(&self, status: &CallStatus) -> CallState {
+        let view = status.view.as_deref();
+        let unseated = || Members {
+            call: status.call.to_string(),
+            call_name: self.title().to_owned(),
+            ..Members::default()
+        };
+        let names = |view: &View, devices: &mut dyn Iterator<Item = &_>| -> Vec<String> {
+            devices.map(|device| label(view, device)).collect()
+        };
+        let dropped = |view: &View| {
+            names(view, &mut view.absent.iter().filter(|one| one.dropped).map(|one| &one.device))
+        };
+        CallState {
+            view: view.map_or_else(unseated, roster::members),
+            phase: status.phase.into(),
+            in_touch: view.map(|view| names(view, &mut status.in_touch.iter())).unwrap_or_default(),
+            dropped: view.map(dropped).unwrap_or_default(),
+            speakers: self.view.iter().flat_map(|view| self.hearing.speakers(view)).collect(),
+            polls: status.polls.iter().map(|poll| Question::new(status.call, poll)).collect(),
+            regroup_offer: status.regroup_offer.map(|call| call.to_string()),
+            refusal: status.refusal.map(Failure::from),
+            writable: status.writable,
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Who is being heard: counted from the frames that are really played.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use muster_node::{DeviceId, Time, View};
+
+use crate::report::Speaker;
+use crate::roster::label;
+
+/// The speakers of one call.
+#[derive(Default)]
+pub struct Hearing(BTreeMap<DeviceId, Count>);
+
+struct Count {
+    frames: u64,
+    last_frame: Time,
+    this_second: Second,
+    last_second: Second,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Second {
+    frames: u32,
+    gap: Duration,
+}
+
+impl Hearing {
+    pub fn play(&mut self, now: Time, speaker: DeviceId) {
+        let count = self.0.entry(speaker).or_insert_with(|| Count {
+            frames: 0,
+            last_frame: now,
+            this_second: Second::default(),
+            last_second: Second::default(),
+        });
+        count.frames += 1;
+        count.this_second.frames += 1;
+        count.this_second.gap = count.this_second.gap.max(now - count.last_frame);
+        count.last_frame = now;
+    }
+
+    /// Starts the next second, and forgets those who are both gone and silent.
+    pub fn turn(&mut self, view: &View) {
+        self.0.retain(|device, count| {
+            count.last_second = std::mem::take(&mut count.this_second);
+            count.last_second.frames > 0 || view.seat(device).is_some()
+        });
+    }
+
+    pub fn speakers(&self, view: &View) -> Vec<Speaker> {
+        let speaker = |(device, count): (&DeviceId, &Count)| Speaker {
+            name: label(view, device),
+            device: device.to_string(),
+            frames: count.frames,
+            recent: count.last_second.frames,
+            gap_ms: count.last_second.gap.as_millis() as u64,
+        };
+        let mut speakers: Vec<_> = self.0.iter().map(speaker).collect();
+        speakers.sort_by(|a, b| a.name.cmp(&b.name));
+        speakers
+    }
+}

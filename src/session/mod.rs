@@ -1,0 +1,341 @@
+//! The application that `call` and `join` run on the peer's thread. It turns events into reports,
+//! carries out requests, and decides when to give up and when to exit.
+
+mod audience;
+mod call;
+mod hearing;
+mod requests;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::mpsc::Sender;
+use std::time::Duration;
+
+use muster_node::{
+    Action, App, CallId, CallStatus, Context, DeviceId, Ending, Event, Frame, Metronome, Name,
+    Phase, Refusal, Time,
+};
+
+use self::audience::Audience;
+pub use self::audience::Sink;
+pub use self::call::HANG_UP;
+use self::call::{Call, Stage};
+pub use self::requests::{Order, Request};
+use crate::failure::{Failure, Reason};
+use crate::report::{Parting, Question, Report};
+use crate::roster;
+
+const SYNTHETIC_FRAME: usize = 80;
+const SECOND: Duration = Duration::from_secs(1);
+/// How often deadlines are looked at while there are any.
+const BRISK: Duration = Duration::from_millis(50);
+/// How long `call` waits for a sign of life in a saved call before it starts a new one.
+const RESUME: Duration = Duration::from_secs(3);
+
+pub struct Session {
+    name: Name,
+    device: DeviceId,
+    listen: String,
+    calls: BTreeMap<CallId, Call>,
+    audience: Audience,
+    /// Only with synthetic audio.
+    metronome: Option<Metronome>,
+    /// None until [`Self::begin`].
+    next_review: Option<Time>,
+    next_second: Time,
+    /// What came from the saved calls before there was anybody to tell.
+    early: Vec<(CallId, Event)>,
+    /// The call to start at this time, unless somebody answers in a saved one.
+    fallback: Option<(Time, Option<Name>, bool)>,
+    /// How the call that ended last went wrong.
+    failure: Option<Failure>,
+    finished: Sender<Farewell>,
+}
+
+/// What a peer sends.
+#[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
+pub enum Audio {
+    /// Nothing: only listen
+    #[default]
+    None,
+    /// An 80-byte frame every 20 ms, in every call
+    Synthetic,
+}
+
+/// The end of a session. Its readers are let go when this is dropped.
+pub struct Farewell {
+    pub failure: Option<Failure>,
+    _audience: Audience,
+}
+
+impl Session {
+    pub fn new(name: Name, device: DeviceId, audio: Audio, finished: Sender<Farewell>) -> Self {
+        let now = muster_node::now();
+        Self {
+            name,
+            device,
+            listen: String::new(),
+            calls: BTreeMap::new(),
+            audience: Audience::default(),
+            metronome: (audio == Audio::Synthetic).then(|| Metronome::new(now)),
+            next_review: None,
+            next_second: now + SECOND,
+            early: Vec::new(),
+            fallback: None,
+            failure: None,
+            finished,
+        }
+    }
+
+    /// Takes over the saved calls, and carries out the request that the process was started for.
+    pub fn begin(
+        &mut self,
+        cx: &mut Context,
+        listen: SocketAddr,
+        lost: &[CallId],
+        request: Request,
+        stdout: Sink,
+    ) {
+        self.listen = listen.to_string();
+        self.next_review = Some(cx.now);
+        self.audience.follow(stdout);
+        self.audience.announce(Report::Started {
+            name: self.name.to_string(),
+            device: self.device.to_string(),
+            listen: self.listen.clone(),
+        });
+        for call in lost {
+            self.audience.announce(Report::RecordLost { call: call.to_string() });
+        }
+        for saved in cx.peer.status(cx.now) {
+            let stage = if saved.phase == Phase::Leaving { Stage::Over } else { Stage::Spare };
+            self.calls.insert(saved.call, Call::new(stage));
+        }
+        let resumes = match request {
+            Request::Call { title, ask, new: false } if self.calls.values().any(Call::is_open) => {
+                self.fallback = Some((cx.now + RESUME, title, ask));
+                true
+            }
+            Request::Call { title, ask, .. } => {
+                for (id, call) in &mut self.calls {
+                    call.stage = Stage::Over;
+                    let _ = cx.peer.leave(cx.now, *id);
+                }
+                self.start_call(cx, title, ask);
+                false
+            }
+            Request::Join(Some(ticket)) => {
+                self.join(cx, &ticket);
+                false
+            }
+            _ => true,
+        };
+        if resumes {
+            self.restage(Stage::Spare, Stage::Wanted);
+        }
+        if !self.calls.values().any(Call::is_open) {
+            self.failure = Some(Reason::NotPossible.because("no call is saved: give a ticket"));
+        }
+        for (call, event) in std::mem::take(&mut self.early) {
+            self.handle_event(cx, call, event);
+        }
+    }
+
+    /// Hangs up every call, after which the session ends.
+    pub fn hang_up_all(&mut self, cx: &mut Context) {
+        self.fallback = None;
+        for call in self.calls.keys().copied().collect::<Vec<_>>() {
+            self.hang_up(cx, call);
+        }
+    }
+
+    fn hang_up(&mut self, cx: &mut Context, id: CallId) {
+        self.next_review = Some(cx.now);
+        if let Some(call) = self.calls.get_mut(&id).filter(|call| call.is_open()) {
+            // Nobody is known to be there to record it, in a spare call.
+            let spare = call.stage == Stage::Spare;
+            call.stage = if spare { Stage::Over } else { Stage::Leaving(cx.now) };
+            // It fails only if the call has just ended anyway.
+            let _ = cx.peer.leave(cx.now, id);
+        }
+    }
+
+    fn restage(&mut self, from: Stage, to: Stage) {
+        self.calls.values_mut().filter(|call| call.stage == from).for_each(|call| call.stage = to);
+    }
+
+    fn handle_event(&mut self, cx: &mut Context, id: CallId, event: Event) {
+        self.next_review = Some(cx.now);
+        let entry = self.calls.entry(id).or_insert_with(|| Call::new(Stage::Wanted));
+        let call = id.to_string();
+        let report = match event {
+            Event::Ended(ending) => {
+                match ending {
+                    Ending::Left => self.end(id, Parting::Left, None),
+                    Ending::Expelled => self.end(id, Parting::Expelled, Some(Refusal::Barred)),
+                    Ending::Refused(refusal) => self.end(id, Parting::Refused, Some(refusal)),
+                    Ending::Moved => {}
+                }
+                self.calls.remove(&id);
+                return;
+            }
+            Event::Moved { successor } => return self.move_on(cx, id, successor),
+            _ if entry.stage == Stage::Over => return,
+            Event::View(view) => {
+                entry.install(view.clone());
+                Report::View(roster::members(&view))
+            }
+            Event::Phase(phase) => Report::Phase { phase: phase.into(), call },
+            Event::Refused(refusal @ (Refusal::Unreachable | Refusal::CutOff)) => {
+                Report::Refused { why: refusal.into(), call }
+            }
+            // The others end the attempt, and are reported as its failure.
+            Event::Refused(_) if matches!(entry.stage, Stage::Joining(_)) => return,
+            Event::Refused(refusal) => Report::Refused { why: refusal.into(), call },
+            Event::Poll(poll) => Report::Poll(Question::new(id, &poll)),
+            Event::RegroupOffered { successor } => {
+                Report::RegroupOffered { successor: successor.to_string(), call }
+            }
+            Event::Writable(writable) => Report::Writable { writable, call },
+        };
+        self.audience.tell(id, report);
+    }
+
+    fn move_on(&mut self, cx: &mut Context, id: CallId, successor: CallId) {
+        let moved_on = Call { successor: Some(successor), ..Call::new(Stage::Over) };
+        let old = self.calls.insert(id, moved_on).expect("each event has its call");
+        let new = self.calls.entry(successor).or_insert_with(|| Call::new(old.stage));
+        if !old.is_open() {
+            new.stage = old.stage;
+            let _ = cx.peer.leave(cx.now, successor);
+        }
+        new.hearing = old.hearing;
+        self.audience.redirect(id, successor);
+        self.audience.announce(moved(id, successor));
+    }
+
+    fn end(&mut self, id: CallId, how: Parting, refusal: Option<Refusal>) {
+        let Some(call) = self.calls.get_mut(&id).filter(|call| call.stage != Stage::Over) else {
+            return;
+        };
+        let failure = refusal.map(Failure::from);
+        self.audience.end(id, how, failure.as_ref());
+        if std::mem::replace(&mut call.stage, Stage::Over) != Stage::Spare {
+            self.failure = failure;
+        }
+    }
+
+    /// Acts on every deadline, and ends the session if nothing is left to stay for.
+    fn review(&mut self, cx: &mut Context) {
+        let statuses = cx.peer.status(cx.now);
+        for status in &statuses {
+            self.review_call(cx, status);
+        }
+        self.review_fallback(cx, &statuses);
+        if self.next_second <= cx.now {
+            self.next_second = cx.now + SECOND;
+            self.report_hearing();
+        }
+        if self.calls.values().all(|call| matches!(call.stage, Stage::Spare | Stage::Over)) {
+            self.hang_up_all(cx);
+            let _audience = std::mem::take(&mut self.audience);
+            let _ = self.finished.send(Farewell { failure: self.failure.take(), _audience });
+            return cx.stop();
+        }
+        self.audience.release(cx.now);
+        let pending = |call: &Call| {
+            call.owes_ticket || matches!(call.stage, Stage::Joining(_) | Stage::Leaving(_))
+        };
+        let brisk = self.calls.values().any(pending) || self.audience.is_waiting();
+        let next = if brisk || self.fallback.is_some() { cx.now + BRISK } else { self.next_second };
+        self.next_review = Some(next.min(self.next_second));
+    }
+
+    fn review_call(&mut self, cx: &mut Context, status: &CallStatus) {
+        let id = status.call;
+        let Some(call) = self.calls.get_mut(&id) else { return };
+        call.owes_ticket &= call.is_open();
+        if call.owes_ticket
+            && let Ok(report) = requests::ticket(cx, id)
+        {
+            call.owes_ticket = false;
+            self.audience.tell(id, report);
+        }
+        if let Some(refusal) = call.lost_patience(cx.now, status) {
+            self.hang_up(cx, id);
+            self.end(id, Parting::Refused, Some(refusal));
+        } else if matches!(call.stage, Stage::Leaving(since) if cx.now - since >= HANG_UP) {
+            self.end(id, Parting::LeftUnrecorded, None);
+        }
+    }
+
+    fn review_fallback(&mut self, cx: &mut Context, statuses: &[CallStatus]) {
+        let open = |status: &&CallStatus| self.calls.get(&status.call).is_some_and(Call::is_open);
+        let saved: Vec<_> = statuses.iter().filter(open).collect();
+        let answered = |status: &&CallStatus| {
+            status.view.is_some() || status.in_touch.len() > 1 || {
+                status.refusal.is_some_and(|refusal| refusal != Refusal::Unreachable)
+            }
+        };
+        if saved.iter().any(answered) {
+            self.fallback = None;
+        }
+        let due = self.fallback.take_if(|(due, ..)| *due <= cx.now || saved.is_empty());
+        let Some((_, title, ask)) = due else { return };
+        for status in saved {
+            self.audience.announce(Report::NoAnswer { call: status.call.to_string() });
+        }
+        self.restage(Stage::Wanted, Stage::Spare);
+        self.start_call(cx, title, ask);
+    }
+
+    fn report_hearing(&mut self) {
+        for (id, call) in self.calls.iter_mut().filter(|(_, call)| call.is_open()) {
+            let Some(view) = &call.view else { continue };
+            call.hearing.turn(view);
+            let speakers = call.hearing.speakers(view);
+            self.audience.announce(Report::Hearing { speakers, call: id.to_string() });
+        }
+    }
+
+    fn speak(&mut self, cx: &mut Context) {
+        while let Some(sequence) = self.metronome.as_mut().and_then(|beat| beat.tick(cx.now)) {
+            let frame = Frame { sequence, payload: vec![sequence as u8; SYNTHETIC_FRAME] };
+            for (id, _) in self.calls.iter().filter(|(_, call)| call.is_open()) {
+                cx.peer.speak(cx.now, *id, &frame);
+            }
+        }
+    }
+}
+
+impl App for Session {
+    fn handle_action(&mut self, cx: &mut Context, action: Action) {
+        match action {
+            Action::Play(id, speaker, _) => {
+                let id = self.calls.get(&id).and_then(|call| call.successor).unwrap_or(id);
+                if let Some(call) = self.calls.get_mut(&id) {
+                    call.hearing.play(cx.now, speaker);
+                }
+            }
+            Action::Event(id, event) if self.next_review.is_none() => self.early.push((id, event)),
+            Action::Event(id, event) => self.handle_event(cx, id, event),
+            _ => {}
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        let review = self.next_review?;
+        Some(self.metronome.as_ref().map_or(review, |beat| beat.due().min(review)))
+    }
+
+    fn handle_timeout(&mut self, cx: &mut Context) {
+        self.speak(cx);
+        if self.next_review.is_some_and(|due| due <= cx.now) {
+            self.review(cx);
+        }
+    }
+}
+
+fn moved(call: CallId, successor: CallId) -> Report {
+    Report::Moved { successor: successor.to_string(), call: call.to_string() }
+}

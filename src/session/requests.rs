@@ -1,0 +1,219 @@
+//! What the commands ask of a running peer.
+
+use std::time::Duration;
+
+use muster_node::{CallId, CallStatus, CommandError, Context, Name, PollId, Ticket};
+use serde::{Deserialize, Serialize};
+
+use super::audience::{Until, Waiter};
+use super::call::{Call, Stage};
+use super::{Session, Sink, moved};
+use crate::failure::{Failure, Reason};
+use crate::report::{Question, Report};
+use crate::roster::{self, find, tag};
+
+/// How long a command waits for a new ticket or a vote's outcome.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    Call { title: Option<Name>, ask: bool, new: bool },
+    Join(Option<Ticket>),
+    Events,
+    Status { call: Option<String> },
+    Order { call: Option<String>, order: Order },
+}
+
+/// A request that concerns exactly one call.
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    Invite,
+    CancelTickets,
+    Expel(String),
+    ListPolls,
+    Vote { yes: bool, about: Option<String> },
+    Leave,
+    Regroup,
+}
+
+enum Reply {
+    Now(Report),
+    Later(CallId, Until),
+}
+
+impl Session {
+    /// Carries out a client's request. Its reports go to `sink`, now or later.
+    pub fn serve(
+        &mut self,
+        cx: &mut Context,
+        request: Request,
+        mut sink: Sink,
+    ) -> Result<(), Failure> {
+        self.next_review = Some(cx.now);
+        let reply = match request {
+            Request::Call { title, ask, .. } => {
+                Reply::Later(self.start_call(cx, title, ask), Until::Ticket(cx.now + PATIENCE))
+            }
+            Request::Join(ticket) => {
+                let ticket = ticket.ok_or(Reason::NotPossible.because("--add needs a ticket"))?;
+                let call = self.join(cx, &ticket);
+                match self.open_calls(cx).into_iter().find(|status| status.call == call) {
+                    Some(CallStatus { view: Some(view), .. }) => {
+                        Reply::Now(Report::View(roster::members(&view)))
+                    }
+                    _ => Reply::Later(call, Until::Seated),
+                }
+            }
+            Request::Events => {
+                for view in self.open_calls(cx).into_iter().filter_map(|status| status.view) {
+                    sink.send(Report::View(roster::members(&view)));
+                }
+                self.audience.follow(sink);
+                return Ok(());
+            }
+            Request::Status { call } => Reply::Now(self.status(cx, call)?),
+            Request::Order { call, order } => {
+                let status = self.pick(cx, call)?;
+                self.obey(cx, &status, order)?
+            }
+        };
+        match reply {
+            Reply::Now(report) => drop(sink.send(report)),
+            Reply::Later(call, until) => self.audience.wait(Waiter { call, until, sink }),
+        }
+        Ok(())
+    }
+
+    pub(super) fn start_call(
+        &mut self,
+        cx: &mut Context,
+        title: Option<Name>,
+        ask: bool,
+    ) -> CallId {
+        let usual = || format!("{}'s call", self.name).parse().unwrap_or(self.name.clone());
+        let call = cx.peer.start_call(cx.now, title.unwrap_or_else(usual), ask);
+        self.calls.insert(call, Call::new(Stage::Wanted));
+        call
+    }
+
+    pub(super) fn join(&mut self, cx: &mut Context, ticket: &Ticket) -> CallId {
+        let id = cx.peer.join(cx.now, ticket);
+        let call = self.calls.entry(id).or_insert_with(|| Call::new(Stage::Over));
+        match call.stage {
+            Stage::Wanted | Stage::Spare => call.stage = Stage::Wanted,
+            _ => *call = Call::new(Stage::Joining(cx.now)),
+        }
+        id
+    }
+
+    fn obey(
+        &mut self,
+        cx: &mut Context,
+        status: &CallStatus,
+        order: Order,
+    ) -> Result<Reply, Failure> {
+        let (now, call) = (cx.now, status.call);
+        Ok(match order {
+            Order::Invite => Reply::Now(ticket(cx, call)?),
+            Order::CancelTickets => {
+                cx.peer.cancel_tickets(now, call)?;
+                // The ticket still owed, if any, is one of those being cancelled.
+                self.calls.entry(call).and_modify(|call| call.owes_ticket = false);
+                Reply::Later(call, Until::Ticket(now + PATIENCE))
+            }
+            Order::Expel(name) => {
+                let view = status.view.as_ref().ok_or(CommandError::NotSeated)?;
+                let seated = view.seats.iter().map(|seat| (seat.name.as_str(), seat.device));
+                let absent = view.absent.iter().map(|one| (one.name.as_str(), one.device));
+                let device = find("member", &name, &seated.chain(absent).collect::<Vec<_>>())?;
+                let poll = cx.peer.expel(now, call, device)?;
+                self.tally(cx, call, poll)
+            }
+            Order::ListPolls => {
+                let polls = status.polls.iter().map(|poll| Question::new(call, poll)).collect();
+                Reply::Now(Report::Polls { polls })
+            }
+            Order::Vote { yes, about } => {
+                let poll = pick_poll(status, about)?;
+                cx.peer.vote(now, call, poll, yes)?;
+                self.tally(cx, call, poll)
+            }
+            Order::Leave => {
+                self.fallback = None;
+                self.calls.entry(call).and_modify(|call| call.stage = Stage::Wanted);
+                self.hang_up(cx, call);
+                Reply::Later(call, Until::Ended)
+            }
+            Order::Regroup => {
+                self.fallback = None;
+                Reply::Now(moved(call, cx.peer.regroup(now, call)?))
+            }
+        })
+    }
+
+    /// How a question stands that this peer has just answered.
+    fn tally(&self, cx: &mut Context, call: CallId, poll: PollId) -> Reply {
+        let calls = self.open_calls(cx);
+        let mut polls = calls.iter().filter(|status| status.call == call).flat_map(|s| &s.polls);
+        match polls.find(|open| open.id == poll) {
+            Some(poll) => Reply::Now(Report::Poll(Question::new(call, poll))),
+            // The answer has closed it, and the event that says how is on its way.
+            None => Reply::Later(call, Until::Poll(cx.now + PATIENCE)),
+        }
+    }
+
+    fn status(&self, cx: &mut Context, name: Option<String>) -> Result<Report, Failure> {
+        let calls = if name.is_some() { vec![self.pick(cx, name)?] } else { self.open_calls(cx) };
+        Ok(Report::Status {
+            name: self.name.to_string(),
+            device: self.device.to_string(),
+            listen: self.listen.clone(),
+            calls: calls.iter().map(|status| self.calls[&status.call].state(status)).collect(),
+        })
+    }
+
+    fn open_calls(&self, cx: &mut Context) -> Vec<CallStatus> {
+        let mut calls = cx.peer.status(cx.now);
+        calls.retain(|status| self.calls.get(&status.call).is_some_and(Call::is_open));
+        calls
+    }
+
+    /// The call that `--call` names, or else the only one.
+    fn pick(&self, cx: &mut Context, name: Option<String>) -> Result<CallStatus, Failure> {
+        let mut calls = self.open_calls(cx);
+        let title = |status: &CallStatus| (self.calls[&status.call].title(), status.call);
+        match name {
+            Some(name) => {
+                let id = find("call", &name, &calls.iter().map(title).collect::<Vec<_>>())?;
+                calls.retain(|status| status.call == id);
+            }
+            None => calls.retain(|status| self.calls[&status.call].stage != Stage::Spare),
+        }
+        if calls.len() > 1 {
+            let tags: Vec<_> = calls.iter().map(title).map(|(name, id)| tag(name, id)).collect();
+            let problem = format!("this peer is in several calls: give --call and one of {tags:?}");
+            return Err(Reason::NotPossible.because(problem));
+        }
+        calls.pop().ok_or(Reason::NotPossible.because("this peer is in no call"))
+    }
+}
+
+pub(super) fn ticket(cx: &mut Context, call: CallId) -> Result<Report, CommandError> {
+    let ticket = cx.peer.invite(cx.now, call)?.to_string();
+    Ok(Report::Ticket { ticket, call: call.to_string() })
+}
+
+fn pick_poll(status: &CallStatus, about: Option<String>) -> Result<PollId, Failure> {
+    let subjects: Vec<_> = status.polls.iter().map(|p| (p.name.as_str(), p.subject)).collect();
+    let subject = match (about, &subjects[..]) {
+        (_, []) => return Err(Reason::NotPossible.because("no vote is open")),
+        (Some(name), _) => find("subject of a vote", &name, &subjects)?,
+        (None, [(_, only)]) => *only,
+        (None, _) => {
+            let problem = "several votes are open: add whom you mean, as `muster vote` lists them";
+            return Err(Reason::NotPossible.because(problem));
+        }
+    };
+    let poll = status.polls.iter().find(|poll| poll.subject == subject);
+    Ok(poll.ok_or(CommandError::NoSuchPoll)?.id)
+}

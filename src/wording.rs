@@ -1,0 +1,186 @@
+//! Reports in plain words.
+
+use std::collections::BTreeMap;
+
+use crate::report::{CallState, Members, Parting, Proposal, Question, Report, Speaker, Standing};
+use crate::roster::tag;
+
+/// A longer list of names is cut short.
+const MAX_NAMES: usize = 8;
+const OFFER: &str =
+    "Another member has regrouped. `muster regroup` follows them into the new call.";
+const UNWRITABLE: &str =
+    "Cannot write to the home folder: is the disk full? This device takes no part in votes.";
+
+/// Remembers what it has said, so that it tells only what is new.
+#[derive(Clone, Default)]
+pub struct Narrator {
+    calls: BTreeMap<String, Told>,
+}
+
+#[derive(Clone, Default)]
+struct Told {
+    view: Members,
+    heard: Vec<String>,
+}
+
+impl Narrator {
+    /// What to print for `report`, if anything.
+    pub fn tell(&mut self, report: &Report) -> Option<String> {
+        let (call, text) = match report {
+            Report::Started { name, device, listen } => {
+                return Some(format!("{} Ctrl-C hangs up.", introduce(name, device, listen)));
+            }
+            Report::Status { name, device, listen, calls } => {
+                let calls: String =
+                    calls.iter().map(|call| format!("\n\n{}", state(call))).collect();
+                return Some(introduce(name, device, listen) + &calls);
+            }
+            Report::Polls { polls } if polls.is_empty() => return Some("No vote is open.".into()),
+            Report::Polls { polls } => {
+                return Some(polls.iter().map(question).collect::<Vec<_>>().join("\n"));
+            }
+            Report::Missed { count } => return Some(format!("({count} lines were left out.)")),
+            Report::Error(_) => return None,
+            Report::Ticket { ticket, call } => {
+                (call, format!("To let somebody in, send them this:\n  muster join {ticket}"))
+            }
+            Report::View(view) => (&view.call, self.told(&view.call).view(view)?),
+            Report::Hearing { speakers, call } => (call, self.told(call).hearing(speakers)?),
+            Report::Phase { phase, call } => (call, standing(*phase).into()),
+            Report::Refused { why, call } => (call, format!("Waiting: {}.", why.message)),
+            Report::Poll(poll) => (&poll.call, question(poll)),
+            Report::RegroupOffered { call, .. } => (call, OFFER.into()),
+            Report::Moved { call, .. } => (call, "Carrying on in a new, regrouped call.".into()),
+            Report::Writable { writable: true, call } => (call, "The disk works again.".into()),
+            Report::Writable { writable: false, call } => (call, UNWRITABLE.into()),
+            Report::Ended { how, call } => (call, parting(*how)?.into()),
+            Report::RecordLost { call } => {
+                (call, "A saved call was damaged. To go back into it, ask for a ticket.".into())
+            }
+            Report::NoAnswer { call } => {
+                (call, "Nobody answers in the saved call, so here is a new one.".into())
+            }
+        };
+        let several = self.calls.values().filter(|told| told.view.number > 0).count() > 1;
+        let title = self.calls.get(call).filter(|told| several && told.view.number > 0);
+        let title = title.map(|told| format!("[{}] ", told.view.call_name)).unwrap_or_default();
+        if matches!(report, Report::Ended { .. } | Report::Moved { .. }) {
+            self.calls.remove(call);
+        }
+        Some(title + &text)
+    }
+
+    fn told(&mut self, call: &str) -> &mut Told {
+        self.calls.entry(call.to_owned()).or_default()
+    }
+}
+
+impl Told {
+    fn view(&mut self, new: &Members) -> Option<String> {
+        let old = std::mem::replace(&mut self.view, new.clone());
+        let count = new.members.len();
+        if old.number == 0 {
+            return Some(format!("In \"{}\": {}.", new.call_name, list(&new.members)));
+        }
+        let only_in = |one: &Members, other: &Members| -> Vec<String> {
+            let seats = one.members.iter().zip(&one.devices);
+            seats.filter(|(_, id)| !other.devices.contains(id)).map(|s| s.0.clone()).collect()
+        };
+        let changes: String = [("Joined", only_in(new, &old)), ("Gone", only_in(&old, new))]
+            .iter()
+            .filter(|(_, names)| !names.is_empty())
+            .map(|(change, names)| format!("{change}: {}. ", list(names)))
+            .collect();
+        (!changes.is_empty()).then(|| format!("{changes}{count} in the call."))
+    }
+
+    fn hearing(&mut self, speakers: &[Speaker]) -> Option<String> {
+        let heard = heard(speakers);
+        (heard != self.heard).then(|| {
+            self.heard = heard;
+            format!("Hearing {}.", list(&self.heard))
+        })
+    }
+}
+
+fn introduce(name: &str, device: &str, listen: &str) -> String {
+    format!("You are {}, on {listen}.", tag(name, device))
+}
+
+fn standing(phase: Standing) -> &'static str {
+    match phase {
+        Standing::Joining => "Asking to join.",
+        Standing::Returning => "Going back into the call.",
+        Standing::Live => "On the air.",
+        Standing::CutOff => {
+            "Cut off from the majority. You can talk; nobody can join or be removed. If the others \
+             are gone for good, `muster regroup` starts afresh."
+        }
+        Standing::Leaving => "Hanging up.",
+    }
+}
+
+fn parting(how: Parting) -> Option<&'static str> {
+    match how {
+        Parting::Left => Some("Hung up."),
+        Parting::LeftUnrecorded => Some("Hung up. The others have not recorded it yet."),
+        Parting::Expelled => Some("The members have expelled this device."),
+        Parting::Refused => None,
+    }
+}
+
+fn question(poll: &Question) -> String {
+    let subject = tag(&poll.name, &poll.device);
+    let verb = match poll.motion {
+        Proposal::Admit => "admit",
+        Proposal::Expel => "expel",
+    };
+    let Question { yes, no, needed, .. } = poll;
+    let tally = format!("Vote to {verb} {subject}: {yes} yes, {no} no, {needed} needed.");
+    match (poll.carried, poll.mine) {
+        (Some(true), _) => format!("The vote to {verb} {subject} is carried."),
+        (Some(false), _) => format!("The vote to {verb} {subject} has failed."),
+        (None, Some(mine)) => format!("{tally} You said {}.", if mine { "yes" } else { "no" }),
+        // The id, unlike the name, is safe to paste into a shell.
+        (None, None) => format!("{tally} To answer: muster vote yes|no {:.8}", poll.device),
+    }
+}
+
+fn state(call: &CallState) -> String {
+    let view = &call.view;
+    let mut lines = vec![format!("{}: {}", tag(&view.call_name, &view.call), standing(call.phase))];
+    if view.number > 0 {
+        let (reached, count) = (call.in_touch.len(), view.members.len());
+        lines.push(format!("View {}. In touch with {reached} of {count}.", view.number));
+    }
+    let heard = heard(&call.speakers);
+    let width = view.members.iter().map(|name| name.chars().count()).max().unwrap_or(0);
+    for (name, device) in view.members.iter().zip(&view.devices) {
+        let notes = [
+            (*name == view.leader, "  leader"),
+            (heard.contains(name), "  heard"),
+            (!call.in_touch.contains(name), "  out of touch"),
+        ];
+        let notes: String = notes.iter().filter(|note| note.0).map(|note| note.1).collect();
+        lines.push(format!("  {name:width$}  {device:.8}{notes}"));
+    }
+    lines.extend((!call.dropped.is_empty()).then(|| format!("Dropped: {}.", list(&call.dropped))));
+    lines.extend(call.refusal.iter().map(|why| format!("Waiting: {}.", why.message)));
+    lines.extend(call.polls.iter().map(question));
+    lines.extend(call.regroup_offer.iter().map(|_| OFFER.to_owned()));
+    lines.extend((!call.writable).then(|| UNWRITABLE.to_owned()));
+    lines.join("\n")
+}
+
+fn heard(speakers: &[Speaker]) -> Vec<String> {
+    speakers.iter().filter(|speaker| speaker.recent > 0).map(|s| s.name.clone()).collect()
+}
+
+fn list(names: &[String]) -> String {
+    match names.len() {
+        0 => "nobody".into(),
+        1..=MAX_NAMES => names.join(", "),
+        count => format!("{} and {} more", names[..MAX_NAMES].join(", "), count - MAX_NAMES),
+    }
+}
