@@ -1,0 +1,294 @@
+//! A call whose views and keys the test hands out, and a record of who heard whom.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use muster_keys::EpochSecret;
+use muster_link::{CallId, DeviceId, Digest, LinkEvent, Links, Random, Role, Time, ms};
+use muster_media::{Frame, Media, MediaEvent, Sealed};
+use muster_membership::{Absentee, Charter, Content, KeyEvent, Probe, Seat, View, ViewNumber};
+
+use crate::network::{Network, address};
+
+/// Links are never closed here, so media alone must keep the wrong people out.
+pub struct Call {
+    pub peers: Vec<Peer>,
+    pub network: Network,
+    pub now: Time,
+    /// The newest view that was made, whether anybody has been told or not.
+    pub view: Keyed,
+    random: Random,
+}
+
+pub struct Peer {
+    pub links: Links,
+    pub media: Media,
+    pub running: bool,
+    pub talking: bool,
+    pub sealed: Vec<(Time, Sealed)>,
+    pub behind: usize,
+    /// When each frame of each speaker was played.
+    played: BTreeMap<(usize, u32), Time>,
+}
+
+/// A view and its secret.
+#[derive(Clone)]
+pub struct Keyed(pub Arc<View>, pub EpochSecret);
+
+#[derive(Clone, Copy)]
+pub enum Change {
+    Join(usize),
+    Drop(usize),
+    Leave(usize),
+    Expel(usize),
+}
+
+pub fn device(peer: usize) -> DeviceId {
+    DeviceId([peer as u8; 32])
+}
+
+pub fn frame(speaker: usize, sequence: u32) -> Frame {
+    Frame { sequence, payload: [[speaker as u8; 4], sequence.to_be_bytes()].concat().repeat(10) }
+}
+
+impl Call {
+    /// The first `members` of `peers` have been in a call for a second. Everybody talks.
+    pub fn new(members: usize, peers: usize) -> Self {
+        let mut call = Self::silent(members, peers);
+        call.talk(0..peers);
+        call.run(200);
+        call
+    }
+
+    /// Like [`Self::new`], but nobody has talked yet.
+    pub fn silent(members: usize, peers: usize) -> Self {
+        let mut random = Random::from_seed([7; 32]);
+        let network = Network::new(peers, random.fork());
+        let mut peers: Vec<_> = (0..peers).map(|at| Peer::new(at, random.fork())).collect();
+        let incarnations: Vec<_> = peers.iter().map(|peer| peer.links.incarnation()).collect();
+        for (at, peer) in peers.iter_mut().enumerate() {
+            for (other, &incarnation) in incarnations.iter().enumerate().filter(|(o, _)| *o != at) {
+                let role = Role::Member(ms(300));
+                peer.links.open(Time::default(), incarnation, role, Some(address(other)));
+            }
+        }
+        let view = Keyed(Arc::new(nothing().into()), EpochSecret(random.bytes().into()));
+        let mut call = Self { peers, network, now: Time::default(), view, random };
+        call.commit((0..members).map(Change::Join));
+        call.run(1_000);
+        call
+    }
+
+    /// These peers talk from now on, and no others.
+    pub fn talk(&mut self, talkers: impl IntoIterator<Item = usize>) {
+        self.peers.iter_mut().for_each(|peer| peer.talking = false);
+        talkers.into_iter().for_each(|at| self.peers[at].talking = true);
+    }
+
+    /// A possible next view.
+    pub fn propose(&mut self, changes: impl IntoIterator<Item = Change>) -> Keyed {
+        let mut next = Content::clone(&self.view.0);
+        (next.number, next.previous) = (next.number.next(), self.view.0.hash());
+        next.step = Digest(self.random.bytes());
+        for change in changes {
+            let (Change::Join(at) | Change::Drop(at) | Change::Leave(at) | Change::Expel(at)) =
+                change;
+            let (device, name, since) = (device(at), "peer".parse().unwrap(), next.number);
+            next.seats.retain(|seat| seat.device != device);
+            next.absent.retain(|absentee| absentee.device != device);
+            let (incarnation, dropped) =
+                (self.peers[at].links.incarnation(), matches!(change, Change::Drop(_)));
+            match change {
+                Change::Join(_) => {
+                    next.seats.push(Seat { device, incarnation, name, since }.into())
+                }
+                Change::Expel(_) => Arc::make_mut(&mut next.barred).push(device),
+                _ => next.absent.push(Absentee { device, name, since, dropped }.into()),
+            }
+        }
+        next.leader = next.seats[0].device;
+        Keyed(Arc::new(next.into()), EpochSecret(self.random.bytes().into()))
+    }
+
+    /// Makes the next view, and tells nobody.
+    pub fn decide(&mut self, changes: impl IntoIterator<Item = Change>) -> Keyed {
+        self.view = self.propose(changes);
+        self.view.clone()
+    }
+
+    /// Makes the next view, and its members install it.
+    pub fn commit(&mut self, changes: impl IntoIterator<Item = Change>) -> Keyed {
+        let view = self.decide(changes);
+        self.install(view.0.seats.iter().map(|seat| seat.device.0[0].into()), &view);
+        view
+    }
+
+    /// Gives `peers` the certificate, and to those whom it seats the key and a finished save.
+    pub fn install(&mut self, peers: impl IntoIterator<Item = usize>, Keyed(view, key): &Keyed) {
+        for at in peers {
+            self.tell(at, KeyEvent::Certified(view.clone()));
+            if view.seat(&device(at)).is_some() {
+                self.tell(at, KeyEvent::Keyed(view.clone(), key.clone()));
+            }
+            self.tell(at, KeyEvent::Saved(view.number));
+        }
+    }
+
+    pub fn stage(&mut self, peers: impl IntoIterator<Item = usize>, Keyed(view, key): &Keyed) {
+        for at in peers {
+            self.tell(at, KeyEvent::Staged(view.clone(), key.clone()));
+        }
+    }
+
+    pub fn tell(&mut self, at: usize, event: KeyEvent) {
+        let peer = &mut self.peers[at];
+        peer.media.handle_key(self.now, &mut peer.links, event);
+    }
+
+    /// Hands `to` a media packet as if the link from `from` had delivered it.
+    pub fn deliver(&mut self, from: usize, to: usize, packet: &[u8]) {
+        let from = self.peers[from].links.incarnation();
+        let peer = &mut self.peers[to];
+        peer.media.handle_packet(self.now, &mut peer.links, from, packet);
+    }
+
+    /// Lets time pass. Returns the sequence numbers that every talker spoke meanwhile.
+    pub fn run(&mut self, millis: u32) -> Range<u32> {
+        let start = self.millis();
+        for _ in 0..millis {
+            while let Some(mut datagram) = self.network.arrival(self.now) {
+                let peer = &mut self.peers[datagram.to];
+                if peer.running {
+                    peer.links.handle_datagram(
+                        self.now,
+                        address(datagram.from),
+                        &mut datagram.bytes,
+                    );
+                }
+            }
+            let millis = self.millis();
+            for (at, peer) in self.peers.iter_mut().enumerate().filter(|(_, peer)| peer.running) {
+                let due = peer.talking && millis % 20 == phase(at);
+                peer.wake(self.now, due.then(|| frame(at, millis / 20)));
+                while let Some(transmit) = peer.links.poll_transmit(self.now) {
+                    self.network.send(self.now, at, transmit);
+                }
+            }
+            self.now = self.now + ms(1);
+        }
+        start.div_ceil(20)..self.millis() / 20
+    }
+
+    /// Like [`Self::run`], and then waits for the frames under way.
+    pub fn listen(&mut self, millis: u32) -> Range<u32> {
+        let frames = self.run(millis);
+        self.run(240);
+        frames
+    }
+
+    /// For each of `frames`, how many ms it took until `listener` played it.
+    pub fn delays(&self, speaker: usize, listener: usize, frames: &Range<u32>) -> Vec<Option<u32>> {
+        let delay = |sequence| {
+            let at = self.peers[listener].played.get(&(speaker, sequence))?;
+            Some((at.as_micros() / 1_000) as u32 - sequence * 20 - phase(speaker))
+        };
+        frames.clone().map(delay).collect()
+    }
+
+    /// How many of `frames` were played, however late.
+    pub fn heard(&self, speaker: usize, listener: usize, frames: &Range<u32>) -> usize {
+        self.delays(speaker, listener, frames).iter().flatten().count()
+    }
+
+    /// The longest run of `frames` that a talker in `group` spoke and another did not play in time.
+    pub fn gap_ms(&self, group: impl IntoIterator<Item = usize>, frames: &Range<u32>) -> usize {
+        let group: Vec<_> = group.into_iter().collect();
+        let mut longest = 0;
+        for &speaker in group.iter().filter(|&&at| self.peers[at].talking) {
+            for &listener in group.iter().filter(|&&at| at != speaker) {
+                let delays = self.delays(speaker, listener, frames);
+                let gaps = delays.split(|delay| delay.is_some_and(|delay| delay <= 220));
+                longest = gaps.map(<[_]>::len).fold(longest, usize::max);
+            }
+        }
+        longest * 20
+    }
+
+    /// When `speaker` last sealed a frame under the key of `view`.
+    pub fn last_sealed(&self, speaker: usize, view: ViewNumber) -> Option<Time> {
+        let mut sealed = self.peers[speaker].sealed.iter();
+        sealed.rfind(|(_, sealed)| sealed.view == view).map(|(at, _)| *at)
+    }
+
+    fn millis(&self) -> u32 {
+        (self.now.as_micros() / 1_000) as u32
+    }
+}
+
+impl Peer {
+    fn new(at: usize, random: Random) -> Self {
+        let links = Links::new(random);
+        let probe = Probe { trace: true, sabotage: None };
+        let media = Media::new(device(at), links.incarnation(), probe);
+        let (sealed, played) = Default::default();
+        Self { links, media, running: true, talking: false, sealed, behind: 0, played }
+    }
+
+    fn wake(&mut self, now: Time, spoken: Option<Frame>) {
+        while let Some(event) = self.links.poll_event() {
+            if let LinkEvent::Media(from, packet) = event {
+                self.media.handle_packet(now, &mut self.links, from, &packet);
+            }
+        }
+        if let Some(frame) = spoken {
+            self.media.speak(now, &mut self.links, &frame);
+        }
+        if self.media.poll_timeout().is_some_and(|due| due <= now) {
+            self.media.handle_timeout(now, &mut self.links);
+            assert!(self.media.poll_timeout().is_none_or(|due| due > now), "a timer is stuck");
+        }
+        if self.links.poll_timeout().is_some_and(|due| due <= now) {
+            self.links.handle_timeout(now);
+        }
+        while let Some(event) = self.media.poll_event() {
+            match event {
+                MediaEvent::Play(speaker, played) => {
+                    let speaker = speaker.0[0].into();
+                    assert_eq!(played, frame(speaker, played.sequence), "not what was said");
+                    let before = self.played.insert((speaker, played.sequence), now);
+                    assert_eq!(before, None, "played twice");
+                }
+                MediaEvent::Behind(..) => self.behind += 1,
+                MediaEvent::Sealed(new) => {
+                    let same = |(_, old): &(_, Sealed)| {
+                        (old.view, old.sequence) == (new.view, new.sequence)
+                    };
+                    assert!(!self.sealed.iter().rev().take(200).any(same), "a counter repeats");
+                    self.sealed.push((now, new));
+                }
+            }
+        }
+    }
+}
+
+/// Speakers are not in step.
+fn phase(peer: usize) -> u32 {
+    peer as u32 * 7 % 20
+}
+
+/// What comes before view 1.
+fn nothing() -> Content {
+    let name = "call".parse().unwrap();
+    Content {
+        charter: Charter { call: CallId([1; 16]), name, ask: false, ancestors: Vec::new() }.into(),
+        number: ViewNumber(0),
+        previous: Digest([0; 32]),
+        seats: Vec::new(),
+        leader: device(0),
+        barred: Arc::default(),
+        absent: Vec::new(),
+        tickets: Vec::new(),
+        step: Digest([0; 32]),
+    }
+}

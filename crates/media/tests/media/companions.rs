@@ -1,0 +1,82 @@
+//! Members who were dropped together keep hearing each other until all are back.
+
+use muster_link::{Time, ms};
+
+use crate::call::Call;
+use crate::call::Change::*;
+
+/// Peers 4 to 6 of seven were dropped, and have not been told.
+fn split() -> Call {
+    let mut call = Call::new(7, 7);
+    call.commit((4..7).map(Drop));
+    call.run(4_000);
+    call
+}
+
+#[test]
+fn a_minority_never_loses_itself_while_it_returns_over_several_views() {
+    let mut call = split();
+    let start = call.run(100).start;
+    call.install(4..7, &call.view.clone());
+    for returner in 4..7 {
+        call.run(3_400);
+        let view = call.commit([Join(returner)]);
+        call.run(100);
+        call.install(returner + 1..7, &view);
+    }
+    let together = call.listen(500);
+    assert_eq!(call.gap_ms(4..7, &(start..together.end)), 0);
+    assert_eq!(call.gap_ms(0..7, &together), 0);
+}
+
+#[test]
+fn a_new_seat_may_be_the_first_news_of_the_drop() {
+    let mut call = split();
+    call.commit([Join(4)]);
+    let frames = call.listen(4_000);
+    assert_eq!(call.gap_ms(4..7, &frames), 0);
+}
+
+#[test]
+fn a_minority_shuts_out_the_expelled_and_the_departed_at_once() {
+    let mut call = split();
+    let view = call.commit([Expel(5), Leave(6)]);
+    call.install([4], &view);
+    let frames = call.listen(500);
+    for other in [0, 5, 6] {
+        assert_eq!((call.heard(4, other, &frames), call.heard(other, 4, &frames)), (0, 0));
+    }
+}
+
+#[test]
+fn a_member_that_is_back_gives_up_the_old_key_after_ten_seconds() {
+    let mut call = split();
+    let (old, back_at) = (call.peers[4].sealed[0].1.view, call.now);
+    call.commit([Join(4)]);
+    call.run(10_100);
+    let frames = call.listen(500);
+    assert!(call.last_sealed(4, old).unwrap() < back_at + ms(10_000));
+    assert_eq!((call.heard(4, 5, &frames), call.heard(5, 4, &frames)), (0, 0));
+}
+
+#[test]
+fn a_member_that_is_back_does_not_use_the_old_key_for_the_dead() {
+    let mut call = split();
+    (5..7).for_each(|dead| call.peers[dead].running = false);
+    call.run(2_000);
+    let (old, back_at) = (call.peers[4].sealed[0].1.view, call.now);
+    call.commit([Join(4)]);
+    call.run(500);
+    assert!(call.last_sealed(4, old).unwrap() < back_at);
+}
+
+#[test]
+fn a_key_that_nothing_replaces_lasts_for_a_day() {
+    let mut call = Call::new(2, 2);
+    call.commit([]);
+    call.run(4_000);
+    call.now = Time::from_micros(24 * 3_600 * 1_000_000);
+    call.run(1_000);
+    let frames = call.listen(200);
+    assert_eq!(call.gap_ms(0..2, &frames), 0);
+}

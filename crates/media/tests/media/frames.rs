@@ -1,0 +1,78 @@
+//! Single frames: what opens them, and what is played.
+
+use muster_link::{Random, wire};
+use muster_media::{Frame, FrameKey, MAX_FRAME};
+
+use crate::call::Change::*;
+use crate::call::{Call, Keyed, frame};
+
+/// A packet with one frame, sealed in the name of `seat`.
+pub fn packet(Keyed(view, secret): &Keyed, seat: u8, frame: &Frame) -> Vec<u8> {
+    wire::encode(&(0_u8, FrameKey::new(view, secret).sealer(seat).seal(frame).unwrap()))
+}
+
+#[test]
+fn a_frame_opens_only_with_its_own_view_and_secret() {
+    let mut call = Call::silent(3, 3);
+    let (Keyed(view, secret), Keyed(rival, rival_secret)) = (call.propose([]), call.propose([]));
+    let sealed = FrameKey::new(&view, &secret).sealer(1).seal(&frame(1, 900)).unwrap();
+    assert_eq!(sealed.len(), 80 + 21);
+    assert_eq!(FrameKey::new(&view, &secret).open(&sealed), Some(frame(1, 900)));
+    assert_eq!(FrameKey::new(&rival, &secret).open(&sealed), None);
+    assert_eq!(FrameKey::new(&view, &rival_secret).open(&sealed), None);
+    for bit in 0..sealed.len() * 8 {
+        let mut damaged = sealed.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!(FrameKey::new(&view, &secret).open(&damaged), None);
+    }
+}
+
+#[test]
+fn a_sealer_refuses_spent_counters_and_long_frames() {
+    let Keyed(view, secret) = Call::silent(2, 2).view;
+    let mut sealer = FrameKey::new(&view, &secret).sealer(0);
+    let mut seals = |sequence, bytes| sealer.seal(&Frame { sequence, payload: vec![0; bytes] });
+    assert!(seals(1_000, MAX_FRAME).is_some() && seals(999, 0).is_some());
+    assert_eq!([seals(1_000, 1), seals(999, 1), seals(5, 1)], [None, None, None]);
+    assert_eq!(seals(1_001, MAX_FRAME + 1), None);
+}
+
+#[test]
+fn a_frame_plays_once_under_any_key() {
+    let mut call = Call::silent(2, 2);
+    let (old, new) = (call.view.clone(), call.commit([]));
+    for view in [&old, &new, &old] {
+        call.deliver(1, 0, &packet(view, 1, &frame(1, 0)));
+    }
+    call.run(1);
+    assert_eq!(call.heard(1, 0, &(0..1)), 1);
+}
+
+#[test]
+fn a_removed_member_cannot_speak_in_any_name_nor_mute_anybody() {
+    let mut call = Call::new(3, 3);
+    let old = call.view.clone();
+    call.commit([Expel(2)]);
+    let next = call.run(20).end;
+    for (seat, sequence) in [(1, next + 1), (1, u32::MAX), (2, next + 1)] {
+        call.deliver(2, 0, &packet(&old, seat, &Frame { sequence, payload: b"forged".into() }));
+    }
+    let frames = call.listen(500);
+    assert_eq!(call.gap_ms(0..2, &frames), 0);
+    assert_eq!((call.heard(2, 0, &frames), call.heard(0, 2, &frames)), (0, 0));
+}
+
+#[test]
+fn junk_from_a_member_changes_nothing() {
+    let (mut call, mut random) = (Call::new(3, 3), Random::from_seed([3; 32]));
+    let genuine = packet(&call.view, 2, &frame(2, 0));
+    for _ in 0..5_000 {
+        let mut junk = genuine.clone();
+        junk[0] = random.below(6) as u8;
+        let noise = 1..2 + random.below(8);
+        random.fill(&mut junk[noise]);
+        call.deliver(2, 0, &junk[..random.below(junk.len() + 1)]);
+    }
+    let frames = call.listen(500);
+    assert_eq!(call.gap_ms(0..3, &frames), 0);
+}

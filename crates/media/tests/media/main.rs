@@ -1,0 +1,7 @@
+//! Media over real links on a seeded virtual network. The tests play the part of membership.
+
+mod call;
+mod companions;
+mod frames;
+mod key_switch;
+mod network;
