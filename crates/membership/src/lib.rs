@@ -1,14 +1,33 @@
 //! Views, ballots and liveness of one call. Nothing here does I/O or reads a clock.
-#![allow(dead_code)]
+//!
+//! The members of view N decide view N+1 by single-decree Paxos, and each view is one MLS epoch.
+//! [`Membership`] is the state machine; `docs/protocol.md` tells the story.
 
+mod acceptor;
+mod agenda;
 mod certificate;
+mod evidence;
+mod group_key;
+mod history;
+mod limits;
+mod membership;
+mod message;
 mod name;
 mod output;
+mod polls;
+mod presence;
+mod proposal;
 mod quorum;
+mod record;
+mod step;
 mod ticket;
+mod ticket_book;
+mod tuning;
 mod view;
 
 pub use certificate::{Ballot, Certificate, Vote};
+pub use limits::MAX_MEMBERS;
+pub use membership::{Membership, Regrouping, Who};
 pub use name::{Name, NameError};
 pub use output::*;
 pub use quorum::{Standing, Voice, is_quorum};

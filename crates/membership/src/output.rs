@@ -6,7 +6,24 @@ use muster_keys::EpochSecret;
 use muster_link::{CallId, DeviceId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Certificate, Name, View, ViewNumber};
+use crate::{Certificate, Name, Ticket, View, ViewNumber};
+
+/// One result of [`crate::Membership::poll_output`].
+#[derive(Debug)]
+pub enum Output {
+    /// For the person.
+    Event(Event),
+    /// For media.
+    Key(KeyEvent),
+    /// For the disk. [`crate::Membership::handle_saved`] must follow.
+    Write(Write),
+    /// For the lab.
+    Trace(Trace),
+    /// The call that a newcomer asked for was regrouped, and this leads to its successor.
+    Redirect(Ticket),
+    /// This call has met a relative that goes before it, and this leads there.
+    Merge(Ticket),
+}
 
 /// What media needs to know of views and their keys.
 #[derive(Clone, Debug)]

@@ -1,7 +1,7 @@
 //! Tickets: all that a newcomer needs, short enough for a text message.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 
 use data_encoding::BASE32_NOPAD;
@@ -29,8 +29,9 @@ pub struct Ticket {
 /// A member that a ticket names. A newcomer believes nobody else about who is in the call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Contact {
-    pub fingerprint: [u8; 7],
-    pub address: SocketAddr,
+    fingerprint: [u8; 7],
+    ip: IpAddr,
+    port: [u8; 2],
 }
 
 /// The private half of an open ticket.
@@ -77,7 +78,7 @@ impl Ticket {
 
     /// Where it leads.
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> + '_ {
-        self.contacts.iter().map(|contact| contact.address)
+        self.contacts.iter().map(|contact| SocketAddr::new(contact.ip, u16::from_be_bytes(contact.port)))
     }
 
     /// A ticket that leads to the same members, but that the call never opened.
@@ -138,7 +139,7 @@ impl FromStr for Ticket {
 
 impl Contact {
     pub fn new(device: &DeviceId, address: SocketAddr) -> Self {
-        Self { fingerprint: *device.0.first_chunk().expect("a device id is longer"), address }
+        Self { fingerprint: *device.0.first_chunk().expect("a device id is longer"), ip: address.ip(), port: address.port().to_be_bytes() }
     }
 }
 

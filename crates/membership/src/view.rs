@@ -8,6 +8,7 @@ use muster_link::{CallId, DeviceId, Digest, Incarnation};
 use serde::{Deserialize, Serialize};
 
 use crate::Name;
+use crate::limits::{MAX_BARRED, MAX_MEMBERS};
 
 /// A view's place in its call's sequence. The first is 1, and 0 means none yet.
 #[derive(
@@ -118,6 +119,11 @@ impl View {
         self.seats.iter().find(|seat| seat.device == *device)
     }
 
+    /// The seat of this very incarnation of a device.
+    pub fn seat_of(&self, (device, incarnation): (DeviceId, Incarnation)) -> Option<&Arc<Seat>> {
+        self.seat(&device).filter(|seat| seat.incarnation == incarnation)
+    }
+
     /// The position of `device` in the list.
     pub fn index(&self, device: &DeviceId) -> Option<SeatIndex> {
         self.seats.iter().position(|seat| seat.device == *device).map(|at| at as SeatIndex)
@@ -136,6 +142,16 @@ impl View {
     /// The fewest members who are more than half.
     pub fn majority(&self) -> usize {
         self.seats.len() / 2 + 1
+    }
+
+    /// Whether a view that was not built here, step by step, has the shape that steps keep.
+    pub(crate) fn is_sound(&self) -> bool {
+        let own_index = |(at, seat): (usize, &Arc<Seat>)| self.index(&seat.device) == Some(at as SeatIndex);
+        (1..u32::MAX / 2).contains(&self.number.0)
+            && self.seats.len() <= MAX_MEMBERS
+            && self.barred.len() <= MAX_BARRED
+            && self.seats.iter().enumerate().all(own_index)
+            && self.seat(&self.leader).is_some()
     }
 }
 

@@ -1,0 +1,61 @@
+//! What one member has promised and voted for, while the next view is undecided.
+
+use std::sync::Arc;
+
+use muster_link::{DeviceId, Digest};
+use serde::{Deserialize, Serialize};
+
+use crate::Ballot;
+use crate::step::Step;
+
+/// The acceptor of single-decree Paxos. It must be on disk before its answer is sent.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Acceptor {
+    promised: Option<Ballot>,
+    /// Its ballot is never above `promised`.
+    accepted: Option<Accepted>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Accepted {
+    pub ballot: Ballot,
+    pub view: Digest,
+    pub step: Arc<Step>,
+}
+
+impl Acceptor {
+    pub fn promised(&self) -> Option<Ballot> {
+        self.promised
+    }
+
+    pub fn accepted(&self) -> Option<&Accepted> {
+        self.accepted.as_ref()
+    }
+
+    /// Those whom our last vote would expel. That vote may have won, so their word is not taken.
+    pub fn doubted(&self) -> Vec<DeviceId> {
+        self.accepted.iter().flat_map(|accepted| accepted.step.expelled()).collect()
+    }
+
+    /// The higher ballot that rules this one out, if any.
+    pub fn outbids(&self, ballot: Ballot) -> Option<Ballot> {
+        self.promised.filter(|promised| *promised > ballot)
+    }
+
+    /// Promises `ballot`, unless it is outbid.
+    pub fn promise(&mut self, ballot: Ballot) -> bool {
+        self.promised = self.promised.max(Some(ballot));
+        self.promised == Some(ballot)
+    }
+
+    /// Votes, unless the ballot is outbid or we have voted for another view in its round 0 or in it.
+    pub fn accept(&mut self, vote: Accepted) -> bool {
+        let same_ballot = |old: &Accepted| old.ballot == vote.ballot || (old.ballot.round, vote.ballot.round) == (0, 0);
+        let conflicts = self.accepted.as_ref().is_some_and(|old| same_ballot(old) && old.view != vote.view);
+        let accepts = !conflicts && self.promise(vote.ballot);
+        if accepts {
+            self.accepted = Some(vote);
+        }
+        accepts
+    }
+}

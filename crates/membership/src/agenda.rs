@@ -1,0 +1,234 @@
+//! What waits to go into a view, and how much of it one view can safely take.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use muster_keys::Holder;
+use muster_link::{DeviceId, Incarnation, Time};
+
+use crate::evidence::{Act, Admission, Mandate, Question};
+use crate::limits::{MAX_BARRED, MAX_MEMBERS, MAX_WISHES};
+use crate::message::{Application, Wish};
+use crate::presence::Reach;
+use crate::step::Change;
+use crate::tuning::{REPEAT_EVERY, WISH_LIFE};
+use crate::{Motion, View};
+
+/// Checked wishes: the newest of each kind from each device.
+#[derive(Default)]
+pub(crate) struct Agenda(BTreeMap<(DeviceId, Kind), Pending>);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Leave,
+    CancelTickets,
+    Seat,
+}
+
+struct Pending {
+    wish: Wish,
+    came_at: Time,
+    renewed_at: Time,
+    /// We had it first-hand, so we pass it on.
+    sponsored: bool,
+    passed: Option<(Incarnation, Time)>,
+}
+
+/// The changes of one view, as they are gathered.
+///
+/// A majority of the new list must be old members who are being heard. Otherwise newcomers who
+/// vanish, or a leave just after a death, would leave a view that can never vote again.
+pub(crate) struct Draft<'a> {
+    view: &'a View,
+    seats: &'a [Reach],
+    me: Holder,
+    /// We commit in the present group, and so cannot replace our own leaf.
+    keyed: bool,
+    /// Those heard since then count as alive, if there is one to spare.
+    lately: Time,
+    pub changes: Vec<Change>,
+    pub entrants: Vec<Application>,
+    pub removed: Vec<DeviceId>,
+    newcomers: usize,
+    /// Something was left out until more members have been heard, or the silent dropped.
+    pub held_back: bool,
+}
+
+impl Agenda {
+    pub fn holds(&self, wish: &Wish) -> bool {
+        self.0.get(&key(wish)).is_some_and(|pending| same(&pending.wish, wish))
+    }
+
+    /// Adds or renews a wish. False if there is no room.
+    pub fn add(&mut self, now: Time, wish: Wish, sponsored: bool) -> bool {
+        let room = self.0.len() < MAX_WISHES;
+        match self.0.get_mut(&key(&wish)) {
+            Some(pending) if same(&pending.wish, &wish) => {
+                pending.renewed_at = now;
+                pending.sponsored |= sponsored;
+            }
+            None if !room => return false,
+            _ => {
+                let pending = Pending { wish, came_at: now, renewed_at: now, sponsored, passed: None };
+                self.0.insert(key(&pending.wish), pending);
+            }
+        }
+        true
+    }
+
+    /// Forgets what `view` has done or made impossible, and what nobody has repeated.
+    pub fn prune(&mut self, now: Time, view: &View, round_trip: Duration) {
+        self.0.retain(|_, pending| now - pending.renewed_at < WISH_LIFE + round_trip && pending.wish.applies(view));
+    }
+
+    /// The wishes that are due to be sent to `proposer`: those that we sponsor, or `all`.
+    pub fn pass_on(&mut self, now: Time, proposer: Incarnation, all: bool) -> Vec<Wish> {
+        let due = self.0.values_mut().filter(|pending| {
+            (all || pending.sponsored) && pending.passed.is_none_or(|(to, at)| to != proposer || now - at >= REPEAT_EVERY)
+        });
+        due.map(|pending| {
+            pending.passed = Some((proposer, now));
+            pending.wish.clone()
+        })
+        .collect()
+    }
+
+    pub fn applications(&self) -> impl Iterator<Item = &Application> {
+        self.0.values().filter_map(|pending| match &pending.wish {
+            Wish::Seat(application, _) => Some(application),
+            Wish::Notice(_) => None,
+        })
+    }
+
+    pub fn refuse(&mut self, application: &Application) {
+        self.0.remove(&(application.request.claim.device, Kind::Seat));
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Adds to `draft` all that it can take: removals first, then seats in order of arrival.
+    /// `answers` tells whether an incarnation's link works.
+    pub fn fill(&self, draft: &mut Draft, mandates: Vec<Mandate>, answers: impl Fn(&Incarnation) -> bool) {
+        let (expulsions, admissions): (Vec<_>, Vec<_>) = mandates.into_iter().partition(|yes| yes.question.motion == Motion::Expel);
+        for mandate in expulsions.into_iter().take(MAX_BARRED - draft.view.barred.len()) {
+            draft.remove(Change::Expel(mandate), draft.lately);
+        }
+        let mut waiting: Vec<_> = self.0.iter().collect();
+        waiting.sort_by_key(|((_, kind), pending)| (*kind, pending.came_at));
+        for (_, Pending { wish, came_at, .. }) in waiting {
+            match wish {
+                Wish::Notice(notice) => draft.remove(Change::Notice(notice.clone()), *came_at),
+                Wish::Seat(application, _) => {
+                    let claim = &application.request.claim;
+                    let mandate = admissions.iter().find(|yes| yes.question == Question::admit(claim));
+                    // One member and one joiner is the only list that needs a newcomer's vote.
+                    if draft.view.seats.len() > 1 || answers(&claim.incarnation) {
+                        draft.seat(application, mandate, *came_at);
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Wish {
+    pub fn applies(&self, view: &View) -> bool {
+        match self {
+            Wish::Seat(application, _) => application.request.judge(view).is_ok(),
+            Wish::Notice(notice) => notice.applies(view),
+        }
+    }
+}
+
+fn key(wish: &Wish) -> (DeviceId, Kind) {
+    match wish {
+        Wish::Seat(application, _) => (application.request.claim.device, Kind::Seat),
+        Wish::Notice(notice) if matches!(notice.act, Act::Leave(_)) => (notice.device, Kind::Leave),
+        Wish::Notice(notice) => (notice.device, Kind::CancelTickets),
+    }
+}
+
+/// Sponsors may differ on the address.
+fn same(one: &Wish, other: &Wish) -> bool {
+    match (one, other) {
+        (Wish::Seat(one, _), Wish::Seat(other, _)) => one == other,
+        _ => one == other,
+    }
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(view: &'a View, seats: &'a [Reach], me: Holder, keyed: bool, lately: Time) -> Self {
+        let (changes, entrants, removed) = Default::default();
+        Self { view, seats, me, keyed, lately, changes, entrants, removed, newcomers: 0, held_back: false }
+    }
+
+    /// Adds a change that seats nobody, asked for at `asked_at`. A proposer cannot commit its own
+    /// removal: it hands over instead.
+    pub fn remove(&mut self, change: Change, asked_at: Time) {
+        let subjects = change.subjects(self.view);
+        if subjects.iter().any(|subject| *subject == self.me.0 || self.changes_seat_of(subject)) {
+            return;
+        }
+        let before = self.removed.len();
+        self.removed.extend(&subjects);
+        let loses_a_voter = self.seats.iter().any(|seat| seat.in_touch && subjects.contains(&seat.device));
+        if loses_a_voter && !self.can_vote_again(asked_at) {
+            self.removed.truncate(before);
+            self.held_back = true;
+        } else {
+            self.changes.push(change);
+        }
+    }
+
+    fn seat(&mut self, application: &Application, mandate: Option<&Mandate>, asked_at: Time) {
+        let claim = &application.request.claim;
+        let Ok(admission) = application.request.judge(self.view) else { return };
+        let must_ask = admission == Admission::Newcomer && self.view.charter.ask;
+        let seated = self.view.seats.iter().map(|seat| (seat.device, seat.incarnation));
+        let entering = self.entrants.iter().map(|other| (other.request.claim.device, other.request.claim.incarnation));
+        let clashes = seated.chain(entering).any(|(device, other)| device != claim.device && other == claim.incarnation);
+        let barred_to_us = claim.device == self.me.0 && (self.keyed || claim.incarnation != self.me.1);
+        if clashes || barred_to_us || self.changes_seat_of(&claim.device) || (must_ask && mandate.is_none()) {
+            return;
+        }
+        if admission != Admission::Reseat {
+            if self.size() >= MAX_MEMBERS {
+                return;
+            }
+            self.newcomers += 1;
+            if !(self.size() == 2 && self.seats.len() == 1 || self.can_vote_again(asked_at)) {
+                self.newcomers -= 1;
+                self.held_back = true;
+                return;
+            }
+        }
+        self.changes.push(Change::Seat(application.request.clone(), mandate.filter(|_| must_ask).cloned()));
+        self.entrants.push(application.clone());
+    }
+
+    pub fn changes_seat_of(&self, device: &DeviceId) -> bool {
+        self.removed.contains(device) || self.entrants.iter().any(|entrant| entrant.request.claim.device == *device)
+    }
+
+    fn staying(&self) -> impl Iterator<Item = &Reach> {
+        self.seats.iter().filter(|seat| !self.removed.contains(&seat.device))
+    }
+
+    fn size(&self) -> usize {
+        self.staying().count() + self.newcomers
+    }
+
+    fn can_vote_again(&self, asked_at: Time) -> bool {
+        let majority = self.size() / 2 + 1;
+        let heard_since = |since| self.staying().filter(|seat| seat.in_touch && seat.heard_at >= Some(since)).count();
+        // The vote itself hears from a majority of the old list.
+        let will_be_heard = self.view.majority().saturating_sub(self.seats.len() - self.staying().count());
+        will_be_heard >= majority || heard_since(self.lately) > majority || heard_since(asked_at.max(self.lately)) >= majority
+    }
+}

@@ -1,0 +1,245 @@
+//! Signed statements: the opinions that a view's changes rest on.
+//!
+//! Each names its call and the seat or view that it is about, so a replay changes nothing. Judging
+//! one needs only the view, never a clock, a secret or a local opinion.
+
+use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::SILENCE_VIEWS;
+use crate::{Motion, Name, PollId, SeatIndex, View, ViewNumber};
+
+/// A device asks for a seat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Request {
+    pub claim: Claim,
+    signature: Signature,
+    /// A ticket's public half, and its signature on the claim.
+    ticket: Option<(DeviceId, Signature)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub device: DeviceId,
+    pub incarnation: Incarnation,
+    pub name: Name,
+    /// A view that the device has heard of. Any later seat or leave of the device voids the claim.
+    pub basis: ViewNumber,
+    pub key_package: Digest,
+    /// It wants a new seat even if this incarnation has one, because it lacks the key.
+    pub rekey: bool,
+}
+
+/// What a valid request would do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    /// Replace the device's seat.
+    Reseat,
+    /// Bring back a dropped member.
+    Return,
+    /// Admit a ticket's holder.
+    Newcomer,
+}
+
+/// Why a request can do nothing in some view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Objection {
+    Barred,
+    /// It already has what it asks for.
+    Seated,
+    /// Its basis is newer than the view.
+    Early,
+    /// The device has had a seat, or left, since its basis.
+    Stale,
+    NoTicket,
+}
+
+impl Request {
+    pub fn new(call: CallId, claim: Claim, identity: &Identity, ticket: Option<&Identity>) -> Self {
+        let sign = |key: &Identity| key.sign("muster request", &(call, &claim));
+        let ticket = ticket.map(|key| (key.device(), sign(key)));
+        Self { signature: sign(identity), ticket, claim }
+    }
+
+    /// Checks all but the signatures, which cost more.
+    pub fn judge(&self, view: &View) -> Result<Admission, Objection> {
+        let Claim { device, incarnation, basis, rekey, .. } = self.claim;
+        let seat = view.seat(&device);
+        let since = seat.map(|seat| seat.since).or(view.absentee(&device).map(|gone| gone.since));
+        if view.barred.contains(&device) {
+            Err(Objection::Barred)
+        } else if basis > view.number {
+            Err(Objection::Early)
+        } else if seat.is_some_and(|seat| seat.incarnation == incarnation && !(rekey && basis >= seat.since)) {
+            Err(Objection::Seated)
+        } else if since.is_some_and(|since| basis < since) {
+            Err(Objection::Stale)
+        } else if seat.is_some() {
+            Ok(Admission::Reseat)
+        } else if view.dropped(&device) {
+            Ok(Admission::Return)
+        } else if self.has_ticket(view) {
+            Ok(Admission::Newcomer)
+        } else {
+            Err(Objection::NoTicket)
+        }
+    }
+
+    pub fn has_ticket(&self, view: &View) -> bool {
+        self.ticket.is_some_and(|(key, _)| view.tickets.contains(&key))
+    }
+
+    pub fn is_signed(&self, call: CallId) -> bool {
+        let mut signers = self.ticket.into_iter().chain([(self.claim.device, self.signature)]);
+        signers.all(|(key, signature)| key.signed("muster request", &(call, &self.claim), &signature))
+    }
+}
+
+pub(crate) fn key_package_digest(key_package: &[u8]) -> Digest {
+    Digest::of("muster key package", serde_bytes::Bytes::new(key_package))
+}
+
+/// What one member may decide alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Act {
+    /// Give up the seat that this view gave.
+    Leave(ViewNumber),
+    /// Cancel this ticket and all that are open with it.
+    CancelTickets(DeviceId),
+}
+
+/// An act, signed by the member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    pub device: DeviceId,
+    pub act: Act,
+    signature: Signature,
+}
+
+impl Notice {
+    pub fn new(call: CallId, act: Act, identity: &Identity) -> Self {
+        Self { device: identity.device(), act, signature: identity.sign("muster notice", &(call, act)) }
+    }
+
+    pub fn applies(&self, view: &View) -> bool {
+        view.seat(&self.device).is_some_and(|seat| match self.act {
+            Act::Leave(since) => seat.since == since,
+            Act::CancelTickets(ticket) => view.tickets.contains(&ticket),
+        })
+    }
+
+    pub fn is_signed(&self, call: CallId) -> bool {
+        self.device.signed("muster notice", &(call, self.act), &self.signature)
+    }
+}
+
+/// The leader asks: which of these can you not reach?
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Query {
+    pub nonce: u64,
+    /// The query is about the seats of this view, and outlives it by a few.
+    pub basis: ViewNumber,
+    pub suspects: Vec<DeviceId>,
+}
+
+/// One member's answer to a query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    /// Bit `i` is set if suspect `i` is silent.
+    silent: u128,
+    signature: Signature,
+}
+
+/// A query and its answers, in order of seat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Silence {
+    pub query: Query,
+    pub witnesses: Vec<(SeatIndex, Testimony)>,
+}
+
+impl Query {
+    pub fn testify(&self, call: CallId, identity: &Identity, is_silent: impl Fn(&DeviceId) -> bool) -> Testimony {
+        let bits = self.suspects.iter().zip(0..u128::BITS).filter(|(suspect, _)| is_silent(suspect));
+        let silent = bits.fold(0, |silent, (_, bit)| silent | 1 << bit);
+        Testimony { silent, signature: identity.sign("muster silence", &(call, self, silent)) }
+    }
+
+    pub fn is_answered(&self, call: CallId, witness: &DeviceId, testimony: &Testimony) -> bool {
+        witness.signed("muster silence", &(call, self, testimony.silent), &testimony.signature)
+    }
+}
+
+impl Silence {
+    /// The seated suspects whom a majority of `view` found silent.
+    pub fn dropped(&self, view: &View) -> Vec<DeviceId> {
+        let Query { basis, suspects, .. } = &self.query;
+        let fresh = view.number.0.checked_sub(basis.0).is_some_and(|age| age <= SILENCE_VIEWS);
+        let dropped = suspects.iter().zip(0..u128::BITS).filter(|(suspect, bit)| {
+            let agree = self.witnesses.iter().filter(|(_, said)| said.silent >> bit & 1 == 1);
+            let seated = view.seat(suspect).is_some_and(|seat| seat.since <= *basis);
+            fresh && seated && agree.count() >= view.majority()
+        });
+        dropped.map(|(suspect, _)| *suspect).collect()
+    }
+
+    pub fn is_signed(&self, view: &View) -> bool {
+        let witnesses = self.witnesses.iter().map(|(seat, testimony)| (*seat, testimony));
+        each_signed(view, witnesses, |device, said| self.query.is_answered(view.call(), device, said))
+    }
+}
+
+/// A question to the people. It names no view, so answers add up while views change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Question {
+    pub id: PollId,
+    pub motion: Motion,
+    pub subject: DeviceId,
+    pub name: Name,
+    /// The expulsion was voted in a call that is merging into this one, so nobody is asked again.
+    pub inherited: bool,
+}
+
+/// A question and a majority's yes, in order of seat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mandate {
+    pub question: Question,
+    pub yeses: Vec<(SeatIndex, Signature)>,
+}
+
+impl Question {
+    /// Every member that is knocked at derives the same question, and it admits one incarnation.
+    pub fn admit(claim: &Claim) -> Self {
+        let hash = Digest::of("muster admit", &(claim.device, claim.incarnation));
+        let id = PollId(u64::from_le_bytes(*hash.0.first_chunk().expect("a digest is longer")));
+        Self { id, motion: Motion::Admit, subject: claim.device, name: claim.name.clone(), inherited: false }
+    }
+
+    pub fn answer(&self, call: CallId, yes: bool, identity: &Identity) -> Signature {
+        identity.sign("muster opinion", &(call, self, yes))
+    }
+
+    pub fn is_answered(&self, call: CallId, member: &DeviceId, yes: bool, signature: &Signature) -> bool {
+        *member != self.subject && member.signed("muster opinion", &(call, self, yes), signature)
+    }
+}
+
+impl Mandate {
+    pub fn is_signed(&self, view: &View) -> bool {
+        let yeses = self.yeses.iter().map(|(seat, signature)| (*seat, signature));
+        self.yeses.len() >= view.majority()
+            && each_signed(view, yeses, |device, yes| self.question.is_answered(view.call(), device, true, yes))
+    }
+}
+
+/// Whether the seats exist and strictly rise, so that none counts twice, and each signed its item.
+pub(crate) fn each_signed<T>(
+    view: &View,
+    items: impl IntoIterator<Item = (SeatIndex, T)>,
+    signed: impl Fn(&DeviceId, T) -> bool,
+) -> bool {
+    let mut last = None;
+    items.into_iter().all(|(index, item)| {
+        last.replace(index) < Some(index)
+            && view.seats.get(usize::from(index)).is_some_and(|seat| signed(&seat.device, item))
+    })
+}

@@ -1,0 +1,479 @@
+//! One incarnation's part in one call: the state, and the order in which it is worked on.
+//!
+//! Handlers only note what arrived and answer it. All initiative comes from [`Membership::advance`],
+//! which looks at the state as it is now and does whatever is due. So there is no lost wake-up to
+//! recover from: a message that goes missing leaves something due.
+
+mod catching_up;
+mod commands;
+mod door;
+mod dropping;
+mod election;
+mod installing;
+mod leading;
+mod leaving;
+mod regrouping;
+mod seeking;
+mod voting;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use muster_keys::{Holder, Keyring};
+use muster_link::{CallId, Identity, Incarnation, LinkEvent, Links, Random, Time, ms, wire};
+
+use self::catching_up::CatchUp;
+use self::dropping::Inquiry;
+use self::leaving::Intent;
+pub use self::regrouping::Regrouping;
+use self::seeking::Seeker;
+use self::voting::Round;
+use crate::acceptor::Acceptor;
+use crate::agenda::Agenda;
+use crate::evidence::Notice;
+use crate::group_key::GroupKey;
+use crate::history::History;
+use crate::message::{Flag, Message, Status};
+use crate::polls::Polls;
+use crate::presence::Presence;
+use crate::record::{Held, Item, Notes, Record, Restored};
+use crate::ticket_book::TicketBook;
+use crate::tuning::{BUSY_TICK, REPEAT_EVERY};
+use crate::{Ending, Event, KeyEvent, Name, Output, Phase, Probe, Refusal, Sabotage, Ticket, Trace, View, ViewNumber};
+
+/// The membership of one call, as one incarnation takes part in it.
+///
+/// It owns the call's [`Links`]. The owner feeds those, passes their events to
+/// [`Self::handle_link`], and drains [`Self::poll_output`] before it sends their datagrams.
+pub struct Membership {
+    call: CallId,
+    who: Who,
+    me: Holder,
+    random: Random,
+    links: Links,
+
+    /// `None` until a newcomer has fetched its first view.
+    history: Option<History>,
+    acceptor: Acceptor,
+    notes: Notes,
+    /// `None` until a view lists this device: a newcomer who never gets in leaves nothing on disk.
+    record: Option<Record>,
+    /// The newest saved view.
+    saved: Option<Arc<View>>,
+    key: GroupKey,
+    tickets: TicketBook,
+
+    presence: Presence,
+    agenda: Agenda,
+    polls: Polls,
+    round: Round,
+    inquiry: Option<Inquiry>,
+    catch_up: CatchUp,
+    seeker: Seeker,
+    intent: Intent,
+    /// What we have signed and wish for, until a view makes it void.
+    notices: Vec<Notice>,
+    /// The last view of a seat that we lost, and when we were last without a new one.
+    former_side: Option<(Arc<View>, Time)>,
+    /// What regrouping would follow.
+    offer: Option<Ticket>,
+    /// The person has gone on to a successor. Only audio still passes here.
+    retired: bool,
+
+    status: Status,
+    phase: Option<Phase>,
+    refusal: Option<Refusal>,
+    ended: bool,
+    /// Messages to ourselves, and early ones whose time has come.
+    inbox: VecDeque<(Incarnation, Message)>,
+    outputs: VecDeque<Output>,
+    /// Something has happened that [`Self::advance`] has not seen.
+    stirred: bool,
+    wake_at: Time,
+    tidied_at: Time,
+}
+
+/// The device, as all its calls know it.
+#[derive(Clone)]
+pub struct Who {
+    /// Its key.
+    pub identity: Identity,
+    /// What others see.
+    pub name: Name,
+    /// The default, except in the lab.
+    pub probe: Probe,
+}
+
+impl Membership {
+    /// Asks to join the call of `ticket`.
+    pub fn join(now: Time, who: Who, random: Random, ticket: &Ticket) -> Self {
+        let mut joining = Self::new(now, who, random, ticket.call());
+        // It may have been in this call before, and voted.
+        joining.notes.blank = true;
+        joining.rejoin(now, ticket);
+        joining
+    }
+
+    /// Returns to a call from its record, as a new incarnation. `None` if the record is damaged.
+    pub fn restore(now: Time, who: Who, random: Random, call: CallId, entries: &[Vec<u8>]) -> Option<Self> {
+        let Restored { history, acceptor, notes } = Restored::read(entries)?;
+        let view = Some(history.view().clone()).filter(|view| view.call() == call)?;
+        let mut restored = Self::new(now, who, random, call);
+        restored.intent = if notes.leaving { Intent::leaving(now) } else { Intent::In };
+        (restored.history, restored.acceptor, restored.notes) = (Some(history), acceptor, notes);
+        (restored.record, restored.saved) = (Some(Record::default()), Some(view.clone()));
+        restored.open_gates(&view);
+        restored.survey(now);
+        restored.trace(Trace::Restored(view));
+        Some(restored)
+    }
+
+    fn new(now: Time, who: Who, mut random: Random, call: CallId) -> Self {
+        let links = Links::new(random.fork());
+        let me = (who.identity.device(), links.incarnation());
+        Self {
+            key: GroupKey::new(me, Keyring::new(&who.identity, call, me.1, random.fork())),
+            call,
+            who,
+            me,
+            random,
+            links,
+            history: None,
+            acceptor: Acceptor::default(),
+            notes: Notes::default(),
+            record: None,
+            saved: None,
+            tickets: TicketBook::default(),
+            presence: Presence::default(),
+            agenda: Agenda::default(),
+            polls: Polls::default(),
+            round: Round::new(now),
+            inquiry: None,
+            catch_up: CatchUp::default(),
+            seeker: Seeker::default(),
+            intent: Intent::In,
+            notices: Vec::new(),
+            former_side: None,
+            offer: None,
+            retired: false,
+            status: Status::default(),
+            phase: None,
+            refusal: None,
+            ended: false,
+            inbox: VecDeque::new(),
+            outputs: VecDeque::new(),
+            stirred: true,
+            wake_at: now,
+            tidied_at: now,
+        }
+    }
+
+    /// The call's id.
+    pub fn call(&self) -> CallId {
+        self.call
+    }
+
+    /// The newest view known to be committed. It need not be saved, or seat this peer.
+    pub fn view(&self) -> Option<&Arc<View>> {
+        self.history.as_ref().map(History::view)
+    }
+
+    /// The call's links.
+    pub fn links(&mut self) -> &mut Links {
+        &mut self.links
+    }
+
+    /// Takes any event of the links but media.
+    pub fn handle_link(&mut self, now: Time, event: LinkEvent) {
+        if self.ended {
+            return;
+        }
+        self.notice_sleep(now);
+        match event {
+            LinkEvent::Status(from, status) => return self.handle_status(from, &status),
+            LinkEvent::Message(from, message) => self.inbox.extend(wire::decode(&message).map(|message| (from, message))),
+            LinkEvent::Knock(knock) => self.handle_knock(now, knock),
+            LinkEvent::Answer { from, binding, payload } => self.handle_answer(now, from, binding, &payload),
+            LinkEvent::Media(..) => return,
+        }
+        self.stirred = true;
+    }
+
+    /// Takes the result of an [`Output::Write`].
+    pub fn handle_saved(&mut self, now: Time, saved: bool) {
+        let Some(record) = &mut self.record else { return };
+        let changed = record.is_writable() != saved;
+        let released = record.handle_saved(now, saved);
+        if changed {
+            self.emit(Event::Writable(saved));
+        }
+        self.release(now, released);
+    }
+
+    /// When the next timer of the membership or its links is due.
+    pub fn poll_timeout(&self) -> Time {
+        self.links.poll_timeout().map_or(self.wake_at, |links| links.min(self.wake_at))
+    }
+
+    /// Does what is due, and gives the next result.
+    pub fn poll_output(&mut self, now: Time) -> Option<Output> {
+        while self.outputs.is_empty() && !self.ended && (self.stirred || now >= self.wake_at) {
+            self.advance(now);
+        }
+        self.outputs.pop_front()
+    }
+
+    fn advance(&mut self, now: Time) {
+        self.notice_sleep(now);
+        self.stirred = false;
+        self.survey(now);
+        while let Some((from, message)) = self.inbox.pop_front() {
+            self.handle_message(now, from, message);
+        }
+        if self.retired {
+            self.wake_at = now + REPEAT_EVERY;
+            return;
+        }
+        self.follow_keys(now);
+        self.wake_at = self.presence.probe_overdue(now, &mut self.links);
+        self.seek(now);
+        self.fetch(now);
+        self.pursue_leave(now);
+        if let Some(view) = self.view().cloned().filter(|_| !self.ended) {
+            self.tidy(now, &view);
+            self.update_polls(now, &view);
+            if view.seat(&self.me.0).is_some() {
+                self.take_part(now, &view);
+            }
+        }
+        if !self.ended {
+            self.write(now);
+            self.report(now);
+        }
+    }
+
+    /// The work of a listed member.
+    fn take_part(&mut self, now: Time, view: &Arc<View>) {
+        self.renew_own_wishes(now, view);
+        self.agenda.prune(now, view, self.presence.round_trip());
+        let election = self.elect(now, view);
+        self.answer_prepare(now, view, &election);
+        self.pass_wishes(now, &election);
+        self.inquire(now, view);
+        self.lead(now, view, &election);
+        self.want_ticket(now, view);
+        self.scout(now, view);
+        if self.presence.is_quorate() && (!self.agenda.is_empty() || self.round.is_unsettled()) {
+            self.wake_by(now + BUSY_TICK);
+        }
+    }
+
+    fn handle_message(&mut self, now: Time, from: Incarnation, message: Message) {
+        let sender = self.presence.contact(&from).map(|contact| contact.device);
+        let sender = sender.or((from == self.me.1).then_some(self.me.0));
+        let Some(sender) = sender.filter(|_| !self.retired && !self.ended).map(|device| (device, from)) else { return };
+        match (message, self.view().cloned()) {
+            (Message::Paxos(number, paxos), _) => self.handle_paxos(now, sender, number, paxos),
+            (Message::Chain(chain, addresses), _) => self.handle_chain(now, sender, chain, addresses),
+            (Message::Keys(number, keying, tree), _) if number > self.key.keyed() => self.key.shelve(now, number, keying, tree),
+            (Message::Fetch { have, keyed }, Some(view)) => self.handle_fetch(now, &view, sender, have, keyed),
+            (Message::Wish(wish), Some(view)) => _ = self.take_wish(now, &view, wish, false),
+            (Message::Ticket(secret), Some(view)) => self.tickets.learn_if_open(secret, &view),
+            (message, Some(view)) if view.seat(&sender.0).is_some() => self.handle_from_member(now, &view, sender, message),
+            _ => {}
+        }
+    }
+
+    fn handle_from_member(&mut self, now: Time, view: &View, sender: Holder, message: Message) {
+        match message {
+            Message::Query(query) => self.testify(now, sender.1, &query),
+            Message::Testimony(nonce, testimony) => self.handle_testimony(sender.0, nonce, testimony),
+            Message::Poll(question, answer) => self.handle_poll(now, sender.0, &question, answer),
+            Message::WantTicket => self.give_ticket(now, view, sender),
+            Message::Regrouped(ticket) => self.handle_offer(ticket),
+            Message::Merge(ticket) if !view.charter.ancestors.is_empty() => self.outputs.push_back(Output::Merge(ticket)),
+            _ => {}
+        }
+    }
+
+    fn handle_status(&mut self, from: Incarnation, status: &[u8]) {
+        let number = self.number();
+        let (Some(status), Some(contact)) = (wire::decode::<Status>(status), self.presence.contact_mut(&from)) else { return };
+        // In a busy call every heartbeat differs from the last, and nearly all say nothing new.
+        self.stirred |= status.view > number || status.fitness() != contact.status.fitness() || !self.intent.is_in();
+        self.stirred |= !self.presence.is_quorate();
+        if let Some(contact) = self.presence.contact_mut(&from) {
+            (contact.status, contact.view) = (status, status.view);
+        }
+    }
+
+    /// A process that was stopped reads stale packets as if they were fresh, so it asks around.
+    fn notice_sleep(&mut self, now: Time) {
+        if now - self.wake_at > REPEAT_EVERY {
+            self.wake_at = now;
+            self.presence.handle_sleep();
+            self.seeker.handle_sleep(now);
+        }
+    }
+
+    fn survey(&mut self, now: Time) {
+        let status = self.own_status(now);
+        if let Some(history) = &self.history {
+            let addresses = &mut self.notes.addresses;
+            if self.presence.survey(now, &self.links, history.view(), (self.me, status), addresses) {
+                self.save_notes();
+            }
+        }
+    }
+
+    fn tidy(&mut self, now: Time, view: &View) {
+        if now - self.tidied_at >= ms(100) {
+            self.tidied_at = now;
+            self.key.expire(now);
+            self.arrange_links(now, view);
+        }
+    }
+
+    fn write(&mut self, now: Time) {
+        let (Some(record), Some(history)) = (&mut self.record, &self.history) else { return };
+        let write = record.poll_write(now, || Restored::items(history, &self.acceptor, &self.notes));
+        let released = self.who.probe.breaks(Sabotage::ReportSaveEarly).then(|| record.release_early());
+        if !record.is_idle() {
+            self.wake_by(now + ms(100));
+        }
+        self.outputs.extend(write.map(Output::Write));
+        if let Some(released) = released.filter(|released| !released.is_empty()) {
+            self.release(now, released);
+        }
+    }
+
+    fn release(&mut self, now: Time, released: VecDeque<Held>) {
+        self.stirred = true;
+        for held in released {
+            match held {
+                Held::Send(to, message) => self.send(now, to, message),
+                Held::Voted(view, ballot) => self.trace(Trace::VoteSaved(view, ballot)),
+                Held::Saved(view) => {
+                    self.outputs.push_back(Output::Key(KeyEvent::Saved(view.number)));
+                    if view.seat_of(self.me).is_some() {
+                        self.emit(Event::View(view.clone()));
+                    }
+                    self.saved = Some(view);
+                }
+            }
+        }
+    }
+
+    /// Tells the other members and our own person how we stand.
+    fn report(&mut self, now: Time) {
+        let status = self.own_status(now);
+        if status != self.status {
+            self.links.set_status(&wire::encode(&status));
+            // Who is fit to lead must not wait for a heartbeat, where it can change the answer.
+            let matters = self.view().is_some_and(|view| view.leader == self.me.0 || view.seat_of(self.me).is_none());
+            if matters && status.fitness() != self.status.fitness() {
+                self.presence.seats().iter().for_each(|seat| self.links.probe(now, &seat.voice));
+            }
+            self.status = status;
+        }
+        let phase = self.current_phase();
+        if self.phase.replace(phase) != Some(phase) {
+            self.emit(Event::Phase(phase));
+        }
+        if phase == Phase::Live {
+            (self.refusal, self.offer) = (None, None);
+        }
+    }
+
+    fn own_status(&self, now: Time) -> Status {
+        let flags = [
+            (Flag::Unsaved, self.saved.as_ref().is_none_or(|saved| saved.number < self.number())),
+            (Flag::Keyless, !self.has_key()),
+            (Flag::NoQuorum, !self.presence.is_quorate()),
+            (Flag::Leaving, !self.intent.is_in()),
+            (Flag::DiskTrouble, self.record.as_ref().is_some_and(|record| record.is_troubled(now))),
+            (Flag::Blank, self.notes.blank),
+            (Flag::NoTicket, self.view().is_none_or(|view| self.tickets.open(view).is_none())),
+        ];
+        Status::new(self.number(), flags)
+    }
+
+    fn current_phase(&self) -> Phase {
+        let seat_is_saved = self.saved.as_ref().is_some_and(|saved| saved.seat_of(self.me).is_some());
+        match self.intent {
+            Intent::Leaving { .. } => Phase::Leaving,
+            Intent::In if seat_is_saved && self.has_key() && self.presence.is_quorate() => Phase::Live,
+            Intent::In if seat_is_saved && self.has_key() => Phase::CutOff,
+            _ if matches!(self.phase, Some(Phase::Joining | Phase::Leaving)) || self.saved.is_none() => Phase::Joining,
+            _ => Phase::Returning,
+        }
+    }
+
+    /// Whether we have a seat, and a key from which we expect to reach the newest.
+    fn has_key(&self) -> bool {
+        let seat = self.view().and_then(|view| view.seat_of(self.me));
+        seat.is_some_and(|seat| self.key.keyed() >= seat.since) && !self.catch_up.key_lost
+    }
+
+    fn number(&self) -> ViewNumber {
+        self.view().map(|view| view.number).unwrap_or_default()
+    }
+
+    fn address_of(&self, peer: &Incarnation) -> Option<SocketAddr> {
+        self.links.health(peer)?.address
+    }
+
+    fn send(&mut self, now: Time, to: Incarnation, message: Message) {
+        if to == self.me.1 {
+            self.inbox.push_back((to, message));
+            self.stirred = true;
+        } else {
+            self.links.send(now, &to, &wire::encode(&message));
+        }
+    }
+
+    /// Sends to every other member.
+    fn send_to_members(&mut self, now: Time, message: &Message) {
+        let message = wire::encode(message);
+        self.presence.seats().iter().for_each(|seat| self.links.send(now, &seat.voice, &message));
+    }
+
+    /// Writes `item`, and lets `held` happen only once it is on disk.
+    fn save(&mut self, item: Item, held: impl IntoIterator<Item = Held>) {
+        if let Some(record) = &mut self.record {
+            record.push(item);
+            held.into_iter().for_each(|held| record.hold(held));
+        }
+    }
+
+    fn save_notes(&mut self) {
+        self.save(Item::Notes(self.notes.clone()), None);
+    }
+
+    fn wake_by(&mut self, at: Time) {
+        self.wake_at = self.wake_at.min(at);
+    }
+
+    fn refuse(&mut self, refusal: Refusal) {
+        if self.refusal.replace(refusal) != Some(refusal) {
+            self.emit(Event::Refused(refusal));
+        }
+    }
+
+    fn end(&mut self, ending: Ending) {
+        if !std::mem::replace(&mut self.ended, true) {
+            self.emit(Event::Ended(ending));
+        }
+    }
+
+    fn emit(&mut self, event: Event) {
+        self.outputs.push_back(Output::Event(event));
+    }
+
+    fn trace(&mut self, trace: Trace) {
+        if self.who.probe.trace {
+            self.outputs.push_back(Output::Trace(trace));
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Catching up along the chain of certificates, and serving those who do.
+//!
+//! The laggard asks, one source at a time, so nobody gets the same views from 59 members at once.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_keys::Holder;
+use muster_link::{Incarnation, Time, ms};
+
+use super::Membership;
+use crate::history::{Certified, Chain, is_endorsed};
+use crate::limits::MAX_EARLY;
+use crate::message::{Addresses, Flag, Message};
+use crate::tuning::{BUSY_TICK, TRUST_AFTER};
+use crate::{Trace, View, ViewNumber};
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    /// Messages that need a view that we lack, with its number.
+    early: VecDeque<(ViewNumber, Incarnation, Message)>,
+    /// When to ask next, and how often we have asked in vain. `None` while we lack nothing.
+    next_fetch: Option<(Time, u32)>,
+    /// Since when the only chains on offer have been ones that we cannot verify.
+    unverified_since: Option<Time>,
+    pub key_wanted_since: Option<Time>,
+    /// Only a new seat can give us the key.
+    pub key_lost: bool,
+    pub newly_seated: bool,
+}
+
+impl CatchUp {
+    pub fn handle_new_seat(&mut self, seated: bool) {
+        (self.key_wanted_since, self.key_lost, self.newly_seated) = (None, false, seated);
+    }
+
+    /// Gives back the messages that waited for view `number` or an earlier one.
+    pub fn handle_view(&mut self, number: ViewNumber) -> Vec<(Incarnation, Message)> {
+        self.unverified_since = None;
+        self.next_fetch = self.next_fetch.map(|(at, _)| (at, 0));
+        let (ready, early) = self.early.drain(..).partition(|(needs, ..)| *needs <= number);
+        self.early = early;
+        Vec::from_iter(ready.into_iter().map(|(_, from, message): (_, _, _)| (from, message)))
+    }
+}
+
+impl Membership {
+    /// Notes a sign that `peer` has view `number`.
+    pub fn handle_sign(&mut self, peer: Incarnation, number: ViewNumber) {
+        if let Some(contact) = self.presence.contact_mut(&peer) {
+            contact.view = contact.view.max(number);
+            self.stirred = true;
+        }
+    }
+
+    /// Keeps a message until we have view `needs`.
+    pub(super) fn park(&mut self, from: Incarnation, needs: ViewNumber, message: Message) {
+        self.handle_sign(from, needs);
+        if self.catch_up.early.len() >= MAX_EARLY {
+            self.catch_up.early.pop_back();
+        }
+        self.catch_up.early.push_back((needs, from, message));
+    }
+
+    /// Asks for the views and keyings that we know we lack.
+    pub(super) fn fetch(&mut self, now: Time) {
+        let (have, trip) = (self.number(), self.presence.round_trip());
+        let lacks_key = self.catch_up.key_wanted_since.is_some() && !self.catch_up.key_lost;
+        let useful = self.presence.contacts().filter(|(_, contact)| {
+            contact.view > have || (lacks_key && contact.view == have && !contact.status.is(Flag::Keyless))
+        });
+        let mut sources: Vec<_> = useful
+            .filter_map(|(peer, contact)| {
+                let health = self.links.health(peer)?;
+                let silence = now - health.heard_at.unwrap_or(health.opened_at).max(contact.met_at);
+                (silence < self.presence.patience()).then_some((silence, *peer, contact.view))
+            })
+            .collect();
+        let Some(newest) = sources.iter().map(|(.., view)| *view).max() else {
+            self.catch_up.next_fetch = None;
+            return;
+        };
+        // The very next view is usually on its way already.
+        let expected = self.presence.is_quorate() && newest <= have.next();
+        let grace = if expected { trip / 2 + BUSY_TICK } else { Duration::ZERO };
+        let (due, tries) = *self.catch_up.next_fetch.get_or_insert((now + grace, 0));
+        if now < due {
+            return self.wake_by(due);
+        }
+        sources.sort_unstable();
+        let (_, source, _) = sources[tries as usize % sources.len()];
+        let trip = self.links.health(&source).map_or(trip, |health| health.round_trip);
+        let due = now + (ms(60) + trip * 3 / 2) * (2 + tries.min(8)) / 2;
+        self.catch_up.next_fetch = Some((due, tries + 1));
+        self.wake_by(due);
+        self.send(now, source, Message::Fetch { have, keyed: self.key.keyed() });
+    }
+
+    pub(super) fn handle_fetch(&mut self, now: Time, view: &View, asker: Holder, have: ViewNumber, keyed: ViewNumber) {
+        let Some(history) = &self.history else { return };
+        let admitted = self.presence.contact(&asker.1).is_some_and(|contact| now < contact.admitted_until);
+        let until = match admitted && !view.barred.contains(&asker.0) {
+            true => Some(view.number),
+            false => history.departure(&asker.0),
+        };
+        let mut messages = Vec::new();
+        let first_key = view.seat_of(asker).map(|seat| (keyed.next().max(seat.since), seat.since));
+        for number in first_key.map_or(0..0, |(first, _)| first.0..view.number.0 + 1).map(ViewNumber) {
+            let Some(shelved) = history.get(number).and_then(|(_, step)| self.key.shelved(&step.keying)) else { break };
+            let tree = shelved.tree.clone().filter(|_| first_key.is_some_and(|(_, since)| since == number));
+            messages.push(Message::Keys(number, shelved.keying.clone(), tree));
+        }
+        // Commits are of use only with their views. Without them the asker may as well jump.
+        let needed = first_key.filter(|(first, since)| !messages.is_empty() || first == since).map_or(ViewNumber(u32::MAX), |(first, _)| first);
+        if let Some(chain) = until.and_then(|until| history.plan(have, needed, until)) {
+            let hints = if chain.last() == view.number { self.hints(view, |_| true) } else { Vec::new() };
+            self.send(now, asker.1, Message::Chain(chain, hints));
+        }
+        messages.into_iter().for_each(|keys| self.send(now, asker.1, keys));
+    }
+
+    pub(super) fn handle_chain(&mut self, now: Time, sender: Holder, chain: Chain, hints: Addresses) {
+        let (have, last) = (self.number(), chain.last());
+        self.handle_sign(sender.1, last);
+        let known = self.view().filter(|_| have >= chain.after).cloned();
+        let Some(start) = known.clone().or(chain.base.clone()) else {
+            return self.park(sender.1, chain.after, Message::Chain(chain, hints));
+        };
+        if known.is_none() && !(start.is_sound() && start.call() == self.call && start.number == chain.after) {
+            return;
+        }
+        let mut views: Vec<(Arc<View>, Arc<Certified>)> = Vec::new();
+        let mut endorsers = BTreeSet::new();
+        for certified in chain.steps.into_iter().skip((start.number.0 - chain.after.0) as usize) {
+            let view = views.last().map_or(&start, |(view, _)| view);
+            let next = certified.step.apply(view).filter(|next| self.believes(&certified.certificate, view, next));
+            let Some(next) = next else { break };
+            endorsers.extend(certified.certificate.voters(view));
+            views.push((Arc::new(next), certified));
+        }
+        if known.is_none() {
+            if !self.may_jump(now, sender, &start, &endorsers) {
+                return;
+            }
+            self.rebase(now, start);
+        } else if views.len() > 1 {
+            self.trace(Trace::Rare("catch-up"));
+        }
+        for (next, certified) in views {
+            if !self.ended {
+                self.install(now, next, certified);
+            }
+        }
+        if self.number() > have {
+            self.settle(now, &if self.number() == last { hints } else { Vec::new() });
+        } else if let Some(view) = self.view().filter(|view| view.number == last && view.seat(&sender.0).is_some()).cloned() {
+            self.note_addresses(&view, &hints);
+        }
+    }
+
+    /// Whether to believe in `base`, which does not follow from our own view step by step.
+    ///
+    /// A majority of our own view that voted on top of it is proof. A newcomer has no view, and
+    /// trusts the members that its ticket names. Someone too far behind for either must trust a
+    /// member of its own view, but only as a last resort: that member may since have been expelled.
+    fn may_jump(&mut self, now: Time, sender: Holder, base: &View, endorsers: &BTreeSet<muster_link::DeviceId>) -> bool {
+        let named = self.seeker.ticket_names(&sender.0);
+        let Some(view) = self.view().filter(|_| !(named && self.record.is_none())).cloned() else { return named };
+        if base.charter != view.charter || !base.barred.starts_with(&view.barred) {
+            return false;
+        }
+        if is_endorsed(&view, endorsers) {
+            self.trace(Trace::Rare("jump"));
+            return true;
+        }
+        let contradicted = self.presence.has_quorum(|seat| seat.status.view <= view.number);
+        if contradicted || !(named || view.seat(&sender.0).is_some()) {
+            return false;
+        }
+        let trusts = now - *self.catch_up.unverified_since.get_or_insert(now) >= TRUST_AFTER;
+        if trusts {
+            self.trace(Trace::Rare("view taken on trust"));
+        }
+        trusts
+    }
+}

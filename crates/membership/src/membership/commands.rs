@@ -1,0 +1,144 @@
+//! What a person does in a call: invite, expel and answer questions.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use muster_keys::Holder;
+use muster_link::{DeviceId, Signature, Time};
+
+use super::Membership;
+use crate::evidence::{Act, Notice, Question};
+use crate::message::{Flag, Message};
+use crate::ticket::{Contact, TicketSecret};
+use crate::{CallStatus, CommandError, Event, Motion, Name, PollId, Ticket, View};
+
+impl Membership {
+    /// The call as this peer sees it.
+    pub fn status(&self) -> CallStatus {
+        let seated = self.view().is_some_and(|view| view.seat_of(self.me).is_some());
+        CallStatus {
+            call: self.call,
+            phase: self.current_phase(),
+            view: self.saved.clone().filter(|saved| seated && saved.seat_of(self.me).is_some()),
+            in_touch: self.presence.seats().iter().filter(|seat| seat.in_touch).map(|seat| seat.device).collect(),
+            polls: self.polls.list(),
+            regroup_offer: self.offer.as_ref().map(Ticket::call),
+            refusal: self.refusal,
+            writable: self.record.as_ref().is_none_or(|record| record.is_writable()),
+        }
+    }
+
+    /// A ticket that leads to the leader, to us at `addresses`, and to other members if they fit.
+    pub fn invite(&self, addresses: &[SocketAddr]) -> Result<Ticket, CommandError> {
+        let view = self.seated_view()?;
+        let secret = self.tickets.open(&view).ok_or(CommandError::NotSeated)?;
+        Ok(self.ticket(&view, secret.clone(), addresses))
+    }
+
+    pub(super) fn ticket(&self, view: &View, secret: TicketSecret, addresses: &[SocketAddr]) -> Ticket {
+        let mut ours = addresses.iter().map(|address| Contact::new(&self.me.0, *address));
+        let mut others: Vec<_> = self.presence.seats().iter().filter(|seat| seat.in_touch && !seat.status.is(Flag::Leaving)).collect();
+        others.sort_by_key(|seat| seat.device != view.leader);
+        let mut others = others.into_iter().filter_map(|seat| Some(Contact::new(&seat.device, self.address_of(&seat.voice)?)));
+        let first = [others.next(), ours.next(), others.next()];
+        Ticket::new(self.call, secret, view.number, first.into_iter().flatten().chain(ours).chain(others))
+    }
+
+    /// Asks for a view that cancels every open ticket.
+    pub fn cancel_tickets(&mut self) -> Result<(), CommandError> {
+        let view = self.changeable_view()?;
+        let act = Act::CancelTickets(*view.tickets.last().ok_or(CommandError::NotSeated)?);
+        self.notices.retain(|notice| notice.act != act);
+        self.notices.push(Notice::new(self.call, act, &self.who.identity));
+        self.stirred = true;
+        Ok(())
+    }
+
+    /// Asks the people to expel `subject`, and says yes.
+    pub fn expel(&mut self, now: Time, subject: DeviceId) -> Result<PollId, CommandError> {
+        let view = self.changeable_view()?;
+        let seat = view.seat(&subject).map(|seat| &seat.name);
+        let name = seat.or(view.absentee(&subject).map(|gone| &gone.name)).ok_or(CommandError::NoSuchMember)?;
+        if subject == self.me.0 {
+            return Err(CommandError::ExpelSelf);
+        } else if seat.is_some() && view.seats.len() == 2 {
+            return Err(CommandError::TooSmallToExpel);
+        }
+        Ok(self.move_to_expel(now, subject, name.clone(), false))
+    }
+
+    pub(super) fn move_to_expel(&mut self, now: Time, subject: DeviceId, name: Name, inherited: bool) -> PollId {
+        let id = self.polls.expelling(&subject).unwrap_or_else(|| {
+            let id = PollId(u64::from_le_bytes(self.random.bytes()));
+            self.polls.open(now, &Question { id, motion: Motion::Expel, subject, name, inherited });
+            id
+        });
+        // An error only says that we have answered this question before.
+        _ = self.answer_poll(id, true);
+        id
+    }
+
+    /// Answers a question. An answer cannot be changed.
+    pub fn answer_poll(&mut self, id: PollId, yes: bool) -> Result<(), CommandError> {
+        let question = self.polls.unanswered(id, &self.me.0).ok_or(CommandError::NoSuchPoll)?;
+        let signature = question.answer(self.call, yes, &self.who.identity);
+        self.polls.answer(id, self.me.0, (yes, signature));
+        self.stirred = true;
+        Ok(())
+    }
+
+    pub(super) fn handle_poll(&mut self, now: Time, member: DeviceId, question: &Question, answer: Option<(bool, Signature)>) {
+        if !self.polls.open(now, question) {
+            return;
+        }
+        let counts = |(yes, signature): &(bool, Signature)| {
+            self.polls.unanswered(question.id, &member).is_some() && question.is_answered(self.call, &member, *yes, signature)
+        };
+        match answer {
+            Some(answer) if counts(&answer) => self.polls.answer(question.id, member, answer),
+            Some(_) => {}
+            None => _ = self.polls.renew(now, question.id),
+        }
+        if question.inherited && question.motion == Motion::Expel {
+            _ = self.answer_poll(question.id, true);
+        }
+    }
+
+    pub(super) fn update_polls(&mut self, now: Time, view: &View) {
+        let (changed, repeats) = self.polls.update(now, view, &self.me.0);
+        changed.into_iter().for_each(|poll| self.emit(Event::Poll(poll)));
+        for (question, answer) in repeats {
+            self.send_to_members(now, &Message::Poll(question, answer));
+        }
+    }
+
+    /// Asks for the secret of an open ticket, so that we can invite too.
+    pub(super) fn want_ticket(&mut self, now: Time, view: &View) {
+        if self.tickets.open(view).is_some() || view.seat_of(self.me).is_none() {
+            return;
+        }
+        let Some(tries) = self.tickets.ask(now, self.presence.round_trip()) else { return };
+        let others = self.presence.seats().iter().filter(|seat| seat.in_touch && seat.device != self.me.0);
+        let mut holders: Vec<_> = others.filter(|seat| !seat.status.is(Flag::NoTicket)).collect();
+        holders.sort_by_key(|seat| seat.device != view.leader);
+        if let Some(holder) = holders.get(tries % holders.len().max(1)).map(|seat| seat.voice) {
+            self.send(now, holder, Message::WantTicket);
+        }
+    }
+
+    pub(super) fn give_ticket(&mut self, now: Time, view: &View, asker: Holder) {
+        if let Some(secret) = self.tickets.open(view).filter(|_| view.seat_of(asker).is_some()) {
+            self.send(now, asker.1, Message::Ticket(secret.clone()));
+        }
+    }
+
+    fn seated_view(&self) -> Result<Arc<View>, CommandError> {
+        let seated = |view: &&Arc<View>| view.seat_of(self.me).is_some() && self.intent.is_in();
+        self.view().filter(seated).cloned().ok_or(CommandError::NotSeated)
+    }
+
+    fn changeable_view(&self) -> Result<Arc<View>, CommandError> {
+        let view = self.seated_view()?;
+        self.presence.is_quorate().then_some(view).ok_or(CommandError::CutOff)
+    }
+}

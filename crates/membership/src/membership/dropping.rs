@@ -1,0 +1,74 @@
+//! Dropping the silent. The proposer suspects, and a majority's fresh answers decide.
+
+use std::collections::BTreeMap;
+
+use muster_link::{DeviceId, Incarnation, Time, ms};
+
+use super::Membership;
+use crate::evidence::{Query, Silence, Testimony};
+use crate::message::Message;
+use crate::presence::Reach;
+use crate::tuning::{DROP_AFTER, DROP_TOGETHER};
+use crate::{Trace, View};
+
+/// A query of ours that is still fresh, and the answers so far.
+pub(super) struct Inquiry {
+    query: Query,
+    asked_at: Time,
+    answers: BTreeMap<DeviceId, Testimony>,
+}
+
+impl Membership {
+    pub(super) fn inquire(&mut self, now: Time, view: &View) {
+        let trip = self.presence.round_trip();
+        let still_silent = |device: &DeviceId| view.index(device).is_some_and(|seat| !self.presence.reach(seat).in_touch);
+        self.inquiry.take_if(|inquiry| now - inquiry.asked_at > ms(400) + 3 * trip || !inquiry.query.suspects.iter().all(still_silent));
+        if self.inquiry.is_some() || !self.round.campaign.is_ours() {
+            return;
+        }
+        // A drop is quickly undone, so where the silent hold up a join or a leave they go sooner.
+        let patience = self.presence.patience();
+        let (first, rest) = match self.round.held_back {
+            true => (patience, patience),
+            false => (DROP_AFTER.max(patience + 2 * trip), DROP_TOGETHER.max(patience)),
+        };
+        let silent_for = |seat: &Reach| self.presence.silent_for(now, seat);
+        let longest = self.presence.seats().iter().map(silent_for).max().unwrap_or_default();
+        if longest < first {
+            return self.wake_by(now + (first - longest));
+        }
+        let suspects = self.presence.seats().iter().filter(|seat| silent_for(seat) >= rest).map(|seat| seat.device);
+        let query = Query { suspects: suspects.collect(), nonce: u64::from_le_bytes(self.random.bytes()), basis: view.number };
+        if longest < DROP_AFTER {
+            self.trace(Trace::Rare("hurried drop"));
+        }
+        self.send_to_members(now, &Message::Query(query.clone()));
+        self.send(now, self.me.1, Message::Query(query.clone()));
+        self.inquiry = Some(Inquiry { query, asked_at: now, answers: BTreeMap::new() });
+    }
+
+    pub(super) fn testify(&mut self, now: Time, asker: Incarnation, query: &Query) {
+        let silent = |seat: &&Reach| self.presence.silent_for(now, seat) >= self.presence.patience();
+        let is_silent = |suspect: &DeviceId| self.presence.seats().iter().filter(silent).any(|seat| seat.device == *suspect);
+        let testimony = query.testify(self.call, &self.who.identity, is_silent);
+        self.send(now, asker, Message::Testimony(query.nonce, testimony));
+    }
+
+    pub(super) fn handle_testimony(&mut self, witness: DeviceId, nonce: u64, testimony: Testimony) {
+        let inquiry = self.inquiry.as_mut().filter(|inquiry| inquiry.query.nonce == nonce);
+        if let Some(inquiry) = inquiry.filter(|inquiry| inquiry.query.is_answered(self.call, &witness, &testimony)) {
+            inquiry.answers.insert(witness, testimony);
+        }
+    }
+
+    /// The least evidence that drops all whom the answers so far can drop.
+    pub(super) fn finding(&self, view: &View) -> Option<Silence> {
+        let Inquiry { query, answers, .. } = self.inquiry.as_ref()?;
+        let witnesses = view.seats.iter().zip(0..).filter_map(|(seat, index)| Some((index, *answers.get(&seat.device)?)));
+        let whole = Silence { query: query.clone(), witnesses: witnesses.collect() };
+        let dropped = Some(whole.dropped(view)).filter(|dropped| !dropped.is_empty())?;
+        let mut least = whole.clone();
+        least.witnesses.truncate(view.majority());
+        Some(if least.dropped(view) == dropped { least } else { whole })
+    }
+}

@@ -1,0 +1,108 @@
+//! Who should propose.
+//!
+//! Safety never depends on the answer, so a takeover is cheap and suspicion can be quick. Every
+//! member ranks the others by what their heartbeats say. The leader keeps its place while nobody is
+//! fitter, and among equals the senior goes first.
+
+use std::time::Duration;
+
+use muster_link::{DeviceId, Time, ms};
+
+use super::Membership;
+use crate::message::{Flag, Message, Paxos};
+use crate::presence::Reach;
+use crate::tuning::{BUSY_TICK, REPEAT_EVERY, heartbeat};
+use crate::{Motion, SeatIndex, Standing, View};
+
+/// How the leadership looks from here.
+pub(super) struct Election {
+    /// The members who could propose, best first. We are always among them.
+    pub candidates: Vec<SeatIndex>,
+    /// The view's leader cannot use round 0, or should not.
+    pub contested: bool,
+    /// From when we may start a ballot of our own, if at all.
+    pub our_turn: Option<Time>,
+}
+
+/// What stands in the way of leading, worst first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Handicap {
+    no_quorum: bool,
+    pub keyless: bool,
+    departing: bool,
+    disk_trouble: bool,
+}
+
+impl Handicap {
+    pub fn of(seat: &Reach, expelled: &[DeviceId]) -> Self {
+        Self {
+            no_quorum: seat.status.is(Flag::NoQuorum),
+            keyless: seat.status.is(Flag::Keyless) || seat.standing != Standing::Sure,
+            departing: seat.status.is(Flag::Leaving) || expelled.contains(&seat.device),
+            disk_trouble: seat.status.is(Flag::DiskTrouble),
+        }
+    }
+}
+
+impl Membership {
+    pub(super) fn elect(&mut self, now: Time, view: &View) -> Election {
+        let (me, leader) = (view.index(&self.me.0).expect("listed"), view.index(&view.leader).expect("listed"));
+        let trip = self.presence.round_trip();
+        let suspected = me != leader && (self.is_silent(now, leader) | self.is_stuck(now, view, leader));
+        let expelled = self.being_expelled(view);
+        let present = |seat: &SeatIndex| self.presence.reach(*seat).in_touch && !(suspected && *seat == leader);
+        let mut candidates: Vec<_> = (0..view.seats.len() as SeatIndex).filter(present).collect();
+        candidates.sort_by_key(|seat| (Handicap::of(self.presence.reach(*seat), &expelled), *seat != leader));
+
+        let sure = |seat| self.presence.reach(seat).standing == Standing::Sure;
+        let contested = candidates[0] != leader || !sure(leader);
+        let since = self.round.contested_since.unwrap_or(now);
+        self.round.contested_since = (contested && self.presence.is_quorate()).then_some(since);
+        let rank = candidates.iter().position(|seat| *seat == me).expect("in touch with ourselves") as u32;
+        // A leader that is still there hands over or acts by itself, which is quicker than a duel.
+        let courtesy = me != leader && !suspected && (sure(leader) || !sure(me));
+        let wait = rank * (ms(200) + 2 * trip) + u32::from(courtesy) * (ms(60) + trip);
+        let our_turn = match self.round.contested_since {
+            Some(since) => Some(since + wait),
+            None => (me == leader && self.presence.is_quorate()).then_some(now),
+        };
+        Election { candidates, contested, our_turn }
+    }
+
+    pub(super) fn being_expelled(&self, view: &View) -> Vec<DeviceId> {
+        let questions = self.polls.mandates(view).into_iter().map(|mandate| mandate.question);
+        questions.filter(|question| question.motion == Motion::Expel).map(|question| question.subject).collect()
+    }
+
+    /// Probes a leader whose heartbeat is late, and gives it a round trip and several tries.
+    fn is_silent(&mut self, now: Time, leader: SeatIndex) -> bool {
+        let Reach { voice, silence, heard_at, loss, in_touch, .. } = *self.presence.reach(leader);
+        let silence = silence.min(now - self.round.began_at).max(heard_at.map_or(Duration::ZERO, |at| now - at));
+        let late = heartbeat(self.presence.seats().len(), true) + BUSY_TICK * 2;
+        self.wake_by(now + if in_touch { late.saturating_sub(silence).max(BUSY_TICK) } else { REPEAT_EVERY });
+        if in_touch && silence >= late {
+            self.links.probe(now, &voice);
+        }
+        !in_touch || silence >= late + self.presence.round_trip() + ms(100) + ms(1_000).mul_f32(loss.min(0.3))
+    }
+
+    /// A ballot that we answered may have been chosen, so it must not be left open. The leader is
+    /// told first, and suspected if that does not help.
+    fn is_stuck(&mut self, now: Time, view: &View, leader: SeatIndex) -> bool {
+        let Some(promised) = self.acceptor.promised() else { return false };
+        let waited = now - *self.round.answered_at.get_or_insert(now);
+        let patience = self.ballot_patience();
+        if waited > patience && now - self.round.complained_at > REPEAT_EVERY {
+            self.round.complained_at = now;
+            let leader = self.presence.reach(leader).voice;
+            self.send(now, leader, Message::Paxos(view.number, Paxos::Busy(promised)));
+        }
+        waited > 3 * patience
+    }
+
+    /// How long somebody else's ballot is given. It grows with each round, so that slow disks and
+    /// thin links end a duel too.
+    pub(super) fn ballot_patience(&self) -> Duration {
+        (ms(250) + 3 * self.presence.round_trip()) * (2 + self.round.highest.min(12)) / 2
+    }
+}

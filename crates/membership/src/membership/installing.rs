@@ -1,0 +1,158 @@
+//! What happens when a view becomes known as committed, and how its key follows.
+
+use std::sync::Arc;
+
+use muster_keys::EpochSecret;
+use muster_link::{Time, ms};
+
+use super::Membership;
+use super::voting::Round;
+use crate::acceptor::Acceptor;
+use crate::group_key::Progress;
+use crate::history::{Certified, History};
+use crate::message::Addresses;
+use crate::record::{Held, Item, Record};
+use crate::tuning::{BUSY_TICK, FORMER_SIDE_LIFE};
+use crate::{Ending, KeyEvent, Output, Sabotage, Trace, View};
+
+impl Membership {
+    /// Installs the view after the newest, which `certified` has been checked to certify.
+    pub(super) fn install(&mut self, now: Time, next: Arc<View>, certified: Arc<Certified>) {
+        let history = self.history.as_mut().expect("a step follows a view");
+        let previous = history.view().clone();
+        history.push(next.clone(), certified.clone());
+        self.trace(Trace::Installed(next, Some(certified.certificate.clone())));
+        self.enter(now, Some(previous), Item::Step(certified));
+    }
+
+    /// Starts the chain again at a view that is believed without its certificate.
+    pub(super) fn rebase(&mut self, now: Time, base: Arc<View>) {
+        let previous = self.history.replace(History::new(base.clone())).map(|old| old.view().clone());
+        self.open_gates(&base);
+        self.trace(Trace::Installed(base.clone(), None));
+        self.enter(now, previous, Item::Base(base));
+    }
+
+    fn enter(&mut self, now: Time, previous: Option<Arc<View>>, item: Item) {
+        let view = self.view().expect("just installed").clone();
+        let seat = view.seat_of(self.me);
+        let old_seat = previous.as_ref().and_then(|previous| previous.seat_of(self.me));
+        if seat != old_seat {
+            self.catch_up.handle_new_seat(seat.is_some());
+            self.seeker.start_over();
+            if old_seat.is_some() {
+                self.former_side = previous.clone().map(|previous| (previous, now));
+            }
+        }
+        if view.seat(&self.me.0).is_some() {
+            self.record.get_or_insert_with(Record::default);
+        }
+        self.acceptor = Acceptor::default();
+        self.save(item, Some(Held::Saved(view.clone())));
+        if seat.is_some() && std::mem::take(&mut self.notes.blank) {
+            self.save_notes();
+        }
+        self.round = Round::after(now, &view, self.me);
+        self.tickets.handle_view(&view);
+        self.outputs.push_back(Output::Key(KeyEvent::Certified(view.clone())));
+        if let Some(secret) = self.key.handle_view(&view) {
+            self.emit_key(KeyEvent::Keyed, view.clone(), secret);
+        }
+        if view.barred.contains(&self.me.0) {
+            self.end(Ending::Expelled);
+        }
+    }
+
+    /// Follows one or more installs: links to the new seats, and messages that were early.
+    pub(super) fn settle(&mut self, now: Time, hints: &Addresses) {
+        let Some(view) = self.view().cloned() else { return };
+        self.note_addresses(&view, hints);
+        self.notes.addresses.retain(|device, _| view.seat(device).is_some() || view.dropped(device));
+        if view.seat_of(self.me).is_some() {
+            let fresh = std::mem::take(&mut self.catch_up.newly_seated);
+            self.presence.seat(now, &mut self.links, &view, fresh, &self.notes.addresses);
+        } else if let Some(leader) = view.seat(&view.leader) {
+            // The leader is who will send us our seat.
+            let address = self.notes.addresses.get(&leader.device).copied();
+            self.presence.meet(now, &mut self.links, (leader.device, leader.incarnation), address);
+        }
+        self.arrange_links(now, &view);
+        self.survey(now);
+        self.inbox.extend(self.catch_up.handle_view(view.number));
+        self.stirred = true;
+    }
+
+    /// Takes hints of where the seats of `view` are, for all but those whom we hear ourselves.
+    pub(super) fn note_addresses(&mut self, view: &View, hints: &Addresses) {
+        let mut changed = false;
+        for (index, address) in hints {
+            let Some(seat) = view.seats.get(usize::from(*index)) else { continue };
+            let heard = self.presence.seats().iter().any(|reach| reach.in_touch && reach.voice == seat.incarnation);
+            if !heard && seat.device != self.me.0 {
+                changed |= self.notes.addresses.insert(seat.device, *address) != Some(*address);
+            }
+        }
+        if changed {
+            self.save_notes();
+        }
+    }
+
+    /// Where we know the seats of `view` to be, for those that pass `wanted`.
+    pub(super) fn hints(&self, view: &View, wanted: impl Fn(&crate::Seat) -> bool) -> Addresses {
+        let seats = view.seats.iter().zip(0..).filter(|(seat, _)| wanted(seat));
+        let address = |seat: &crate::Seat| self.address_of(&seat.incarnation).or(self.notes.addresses.get(&seat.device).copied());
+        seats.filter_map(|(seat, index)| Some((index, address(seat)?))).collect()
+    }
+
+    pub(super) fn arrange_links(&mut self, now: Time, view: &View) {
+        if let Some((_, unseated_at)) = self.former_side.as_mut().filter(|_| view.dropped(&self.me.0)) {
+            *unseated_at = now;
+        }
+        self.former_side.take_if(|(_, unseated_at)| now - *unseated_at > FORMER_SIDE_LIFE);
+        let side = self.former_side.as_ref().map(|(side, _)| side);
+        self.presence.arrange(now, &mut self.links, view, self.me, |holder| {
+            side.is_some_and(|side| side.seat_of(holder).is_some() && (view.dropped(&holder.0) || view.seat_of(holder).is_some()))
+        });
+    }
+
+    pub(super) fn open_gates(&mut self, view: &View) {
+        let ancestors = view.charter.ancestors.iter().map(|(call, _)| *call);
+        self.links.set_gates(&[self.call].into_iter().chain(ancestors).collect::<Vec<_>>());
+    }
+
+    /// Follows the commits up to the newest view, or concludes that only a new seat will help.
+    pub(super) fn follow_keys(&mut self, now: Time) {
+        while let Some(history) = &self.history {
+            let lost = match self.key.advance(history) {
+                Progress::Keyed(view, secret) => {
+                    self.catch_up.key_wanted_since = None;
+                    self.emit_key(KeyEvent::Keyed, view, secret);
+                    continue;
+                }
+                Progress::Done => {
+                    self.catch_up.key_wanted_since = None;
+                    false
+                }
+                Progress::Waiting => {
+                    let since = *self.catch_up.key_wanted_since.get_or_insert(now);
+                    self.wake_by(now + BUSY_TICK);
+                    self.catch_up.key_lost || now - since > ms(1_000) + 4 * self.presence.round_trip()
+                }
+                Progress::Lost => true,
+            };
+            if lost && !self.catch_up.key_lost {
+                self.trace(Trace::Rare("key lost"));
+            }
+            self.catch_up.key_lost = lost;
+            return;
+        }
+    }
+
+    pub(super) fn emit_key(&mut self, event: fn(Arc<View>, EpochSecret) -> KeyEvent, view: Arc<View>, mut secret: EpochSecret) {
+        if self.who.probe.breaks(Sabotage::KeepOldKey) {
+            secret.0.fill(0);
+        }
+        self.trace(Trace::Secret(view.clone(), secret.clone()));
+        self.outputs.push_back(Output::Key(event(view, secret)));
+    }
+}

@@ -1,0 +1,88 @@
+//! Turning all that waits into one step, with its MLS commit.
+
+use std::sync::Arc;
+
+use muster_keys::Holder;
+use muster_link::{DeviceId, Time};
+
+use super::super::Membership;
+use super::super::election::Handicap;
+use super::Campaign;
+use crate::agenda::Draft;
+use crate::message::Flag;
+use crate::proposal::Warrant;
+use crate::step::{Change, Step, keying_digest};
+use crate::tuning::{PROBE_EVERY, heartbeat};
+use crate::{KeyEvent, Trace, View};
+
+impl Membership {
+    /// Proposes a view if there is anything to change, or a new leader to name.
+    pub(super) fn propose_changes(&mut self, now: Time, view: &Arc<View>) {
+        let Campaign::Ready(attempt, warrant) = &self.round.campaign else { return };
+        let founds = self.key.keyed() < view.number;
+        let key_is_coming = founds && view.seat_of(self.me).is_some() && !self.catch_up.key_lost;
+        if key_is_coming || (view.seats.len() == 1 && !self.intent.is_in()) {
+            return;
+        }
+        let draft = self.draft(now, view);
+        let someone_can_invite = self.presence.seats().iter().any(|seat| seat.in_touch && !seat.status.is(Flag::NoTicket));
+        let needs_ticket = draft.changes.iter().any(Change::cancels_tickets) || (!someone_can_invite && self.tickets.open(view).is_none());
+        let idle = draft.changes.is_empty() && !needs_ticket && !founds && matches!(warrant, Warrant::Leader);
+        let leader = self.next_leader(view, &draft);
+        let seated = view.seats.iter().filter(|seat| !draft.changes_seat_of(&seat.device));
+        let stay: Vec<Holder> = seated.map(|seat| (seat.device, seat.incarnation)).chain([self.me]).collect();
+        let Draft { changes, entrants, held_back, .. } = draft;
+        let (attempt, warrant) = (attempt.clone(), warrant.clone());
+        self.round.held_back = held_back;
+        if held_back {
+            self.presence.seats().iter().for_each(|seat| self.links.probe(now, &seat.voice));
+        }
+        if idle {
+            return;
+        }
+
+        let Some((epoch, keying)) = self.key.commit(view, &stay, &entrants) else {
+            // Key packages that are each valid can still clash. Their owners will ask again.
+            match entrants.last() {
+                Some(entrant) => self.agenda.refuse(entrant),
+                None => self.key.forget(),
+            }
+            return;
+        };
+        if founds {
+            self.trace(Trace::Rare("new group"));
+        }
+        let ticket = needs_ticket.then(|| self.tickets.propose(&mut self.random));
+        let step = Arc::new(Step { changes, leader, ticket, keying: keying_digest(&keying) });
+        let next = Arc::new(step.apply(view).expect("a draft takes only changes that fit"));
+        if let Some(secret) = self.key.stage(now, &next, epoch, Arc::new(keying)) {
+            self.emit_key(KeyEvent::Staged, next.clone(), secret);
+        }
+        self.propose(now, attempt, warrant, step, next);
+    }
+
+    fn draft<'a>(&'a self, now: Time, view: &'a View) -> Draft<'a> {
+        let lately = heartbeat(view.seats.len(), false) + PROBE_EVERY + self.presence.round_trip();
+        let lately = Time::from_micros(now.as_micros().saturating_sub(lately.as_micros() as u64));
+        let mut draft = Draft::new(view, self.presence.seats(), self.me, self.key.keyed() == view.number, lately);
+        if let Some(silence) = self.finding(view) {
+            draft.remove(Change::Drop(silence), now);
+        }
+        let answers = |peer: &_| self.links.health(peer).is_some_and(|health| health.heard_at >= Some(lately));
+        self.agenda.fill(&mut draft, self.polls.mandates(view), answers);
+        draft
+    }
+
+    /// Ourselves, unless somebody who stays is fitter.
+    fn next_leader(&self, view: &View, draft: &Draft) -> DeviceId {
+        let expelled = self.being_expelled(view);
+        let staying = self.presence.seats().iter().filter(|seat| seat.in_touch && !draft.removed.contains(&seat.device));
+        let fittest = staying.min_by_key(|seat| {
+            let other = seat.device != self.me.0;
+            let mut handicap = Handicap::of(seat, &expelled);
+            handicap.keyless &= other && !draft.changes_seat_of(&seat.device);
+            (handicap, other)
+        });
+        fittest.expect("a proposer stays").device
+    }
+}

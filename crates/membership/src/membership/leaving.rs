@@ -1,0 +1,111 @@
+//! Hanging up. It is silent at once, but the vote stays until the call can do without it.
+
+use muster_link::{Time, ms};
+
+use super::Membership;
+use crate::evidence::{Act, Notice};
+use crate::message::Flag;
+use crate::tuning::{LEAVE_FOR, LINGER_FOR, PROBE_EVERY, WISH_LIFE};
+use crate::{Ending, Refusal, View};
+
+/// What the person wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Intent {
+    In,
+    Leaving { since: Time },
+    /// They hung up and asked to join again. The signed leave is out of our hands, so we stay silent
+    /// until it is recorded, and then ask for a new seat.
+    Rejoining,
+}
+
+impl Intent {
+    pub fn leaving(now: Time) -> Self {
+        Intent::Leaving { since: now }
+    }
+
+    pub fn is_in(self) -> bool {
+        self == Intent::In
+    }
+}
+
+impl Membership {
+    /// Hangs up.
+    pub fn leave(&mut self, now: Time) {
+        if !matches!(self.intent, Intent::Leaving { .. }) {
+            self.set_intent(Intent::leaving(now));
+        }
+    }
+
+    /// Whether the person wants to be heard and to hear.
+    pub fn is_off_hook(&self) -> bool {
+        self.intent.is_in()
+    }
+
+    pub(super) fn set_intent(&mut self, intent: Intent) {
+        (self.intent, self.refusal, self.stirred) = (intent, None, true);
+        self.notes.leaving = matches!(intent, Intent::Leaving { .. });
+        self.save_notes();
+    }
+
+    pub(super) fn pursue_leave(&mut self, now: Time) {
+        let view = self.view().cloned();
+        let seat = view.as_ref().and_then(|view| view.seat(&self.me.0).filter(|_| view.seats.len() > 1));
+        match (self.intent, seat) {
+            (Intent::In, _) => {
+                // An old disk did not know that we had left.
+                let gone = view.is_some_and(|view| view.seat(&self.me.0).is_none() && !view.dropped(&self.me.0));
+                if gone && self.seeker.ticket().is_none() && self.tickets.newest().is_none() {
+                    self.end(Ending::Left);
+                }
+            }
+            (Intent::Leaving { since }, _) if now - since > LEAVE_FOR => self.end(Ending::Left),
+            (_, Some(seat)) => {
+                let act = Act::Leave(seat.since);
+                if !self.notices.iter().any(|notice| notice.act == act) {
+                    self.notices.push(Notice::new(self.call, act, &self.who.identity));
+                }
+                if !self.presence.is_quorate() {
+                    self.refuse(Refusal::CutOff);
+                }
+            }
+            (Intent::Rejoining, None) => {
+                self.notices.clear();
+                self.set_intent(Intent::In);
+            }
+            (Intent::Leaving { .. }, None) => {
+                self.wake_by(now + PROBE_EVERY);
+                // A request that is still on its way may seat us yet, and we would be a ghost.
+                let may_be_seated = self.seeker.asked_at.is_some_and(|at| now - at < WISH_LIFE);
+                let never_seated = self.saved.is_none() || view.as_ref().is_none_or(|view| view.dropped(&self.me.0));
+                if !(may_be_seated && never_seated) && view.is_none_or(|view| self.is_dispensable(now, &view)) {
+                    self.end(Ending::Left);
+                }
+            }
+        }
+    }
+
+    /// Whether the call can go on without the certificate that we hold.
+    fn is_dispensable(&mut self, now: Time, view: &View) -> bool {
+        let waited = now - self.round.began_at;
+        if view.seat(&self.me.0).is_some() {
+            // We are the last. Those who left just before us are waiting to hear that we know.
+            return !self.round.campaign.is_under_way() && (view.number.0 == 1 || waited > ms(150) + 2 * self.presence.round_trip());
+        }
+        let mut informed = 0;
+        for seat in self.presence.seats() {
+            let (has, unsaved) = (seat.status.view, seat.status.is(Flag::Unsaved));
+            if has > view.number {
+                return true;
+            } else if has == view.number && !unsaved {
+                informed += 1;
+            } else if now - self.round.complained_at >= PROBE_EVERY || waited.is_zero() {
+                self.links.probe(now, &seat.voice);
+            }
+        }
+        if now - self.round.complained_at >= PROBE_EVERY {
+            self.round.complained_at = now;
+        }
+        let was_voter = view.absentee(&self.me.0).is_some_and(|gone| !gone.dropped && gone.since == view.number);
+        informed >= view.majority() || !was_voter || waited > LINGER_FOR
+    }
+}

@@ -1,0 +1,234 @@
+//! Knocking: how a newcomer, a restarted peer, a dropped one and a cut-off one all get back in.
+//!
+//! Every knock carries a signed request and a key package, so the first packet that gets through
+//! starts the vote. A cut-off member asks even before it knows that it was dropped. If it was not,
+//! the request changes nothing.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use muster_link::{DeviceId, Digest, Time, ms, wire};
+use serde_bytes::ByteBuf;
+
+use super::Membership;
+use super::leaving::Intent;
+use crate::evidence::{Claim, Request, key_package_digest};
+use crate::message::{Answer, Application, Verdict};
+use crate::tuning::{REPEAT_EVERY, UNREACHABLE_AFTER, knock_every};
+use crate::{Ending, Refusal, Ticket, View, ViewNumber};
+
+#[derive(Default)]
+pub(super) struct Seeker {
+    /// The ticket that the person gave.
+    ticket: Option<Ticket>,
+    application: Option<Application>,
+    /// The newest view that a member has told us to base our request on.
+    basis: ViewNumber,
+    bout: Option<Bout>,
+    /// We slept, and knock until then although nothing seems wrong.
+    doubt_until: Time,
+    /// When a request for a seat last left.
+    pub asked_at: Option<Time>,
+    pub scouting: (Time, usize),
+}
+
+/// One stretch of knocking.
+#[derive(Default)]
+struct Bout {
+    began_at: Time,
+    next_at: Time,
+    turn: usize,
+    /// Who has answered, and when to knock there again.
+    answered: BTreeMap<SocketAddr, Time>,
+    answered_at: Option<Time>,
+    /// Until when a member with a quorum is looking after us, so that others need not be asked.
+    sponsored_until: Time,
+}
+
+impl Seeker {
+    pub fn application(&self) -> Option<&Application> {
+        self.application.as_ref()
+    }
+
+    pub fn ticket(&self) -> Option<&Ticket> {
+        self.ticket.as_ref()
+    }
+
+    pub fn ticket_names(&self, device: &DeviceId) -> bool {
+        self.ticket.as_ref().is_some_and(|ticket| ticket.names(device))
+    }
+
+    /// Knocks afresh, with no regard to who has answered so far.
+    pub fn start_over(&mut self) {
+        self.bout = None;
+    }
+
+    /// Whether a member with a quorum has just taken our request.
+    pub fn is_sponsored(&self, now: Time) -> bool {
+        self.bout.as_ref().is_some_and(|bout| now < bout.sponsored_until)
+    }
+
+    /// Notes an answer from another call.
+    pub fn handle_heard(&mut self, now: Time, from: SocketAddr) {
+        if let Some(bout) = &mut self.bout {
+            bout.answered_at = Some(now);
+            bout.answered.insert(from, now + REPEAT_EVERY);
+        }
+    }
+
+    pub fn handle_sleep(&mut self, now: Time) {
+        self.doubt_until = now + REPEAT_EVERY;
+        self.start_over();
+    }
+}
+
+impl Membership {
+    /// Asks for a seat with `ticket`, also after hanging up.
+    pub fn rejoin(&mut self, now: Time, ticket: &Ticket) {
+        self.notice_sleep(now);
+        if self.seeker.ticket.as_ref().is_none_or(|old| old.secret != ticket.secret) {
+            self.seeker.application = None;
+        }
+        self.tickets.learn(ticket.secret.clone());
+        self.seeker.basis = self.seeker.basis.max(ticket.issued);
+        if self.seeker.ticket.replace(ticket.clone()).is_none_or(|old| old.contacts != ticket.contacts) {
+            self.seeker.start_over();
+        }
+        if matches!(self.intent, Intent::Leaving { .. }) {
+            self.set_intent(Intent::Rejoining);
+        }
+        self.stirred = true;
+    }
+
+    pub(super) fn seek(&mut self, now: Time) {
+        let view = self.view().cloned();
+        let seated = view.as_ref().is_some_and(|view| view.seat_of(self.me).is_some());
+        let settled = self.presence.is_quorate() && now >= self.seeker.doubt_until;
+        let listed = view.as_ref().is_none_or(|view| view.seat(&self.me.0).is_some());
+        if seated && settled {
+            self.seeker.bout = None;
+            (self.seeker.ticket, self.seeker.basis) = (self.seeker.ticket.take().filter(|_| !self.intent.is_in()), ViewNumber::default());
+            match self.catch_up.key_lost {
+                true => self.renew_application(view.as_deref()),
+                false => self.seeker.application = None,
+            }
+        } else if self.intent.is_in() || listed {
+            self.renew_application(view.as_deref());
+            self.knock(now, view.as_deref(), seated);
+        }
+    }
+
+    /// Signs a new request, unless the one that we have still says what we want.
+    fn renew_application(&mut self, view: Option<&View>) {
+        let (wants_seat, rekey) = (self.intent.is_in(), self.catch_up.key_lost);
+        let seat = view.and_then(|view| view.seat(&self.me.0).map(|seat| seat.since).or(view.absentee(&self.me.0).map(|gone| gone.since)));
+        let serves = |application: &Application| {
+            let claim = &application.request.claim;
+            application.key_package.is_empty() != wants_seat && claim.rekey == rekey && Some(claim.basis) >= seat
+        };
+        if self.seeker.application.as_ref().is_some_and(serves) {
+            return;
+        }
+        let key_package = if wants_seat { self.key.keyring.key_package() } else { Vec::new() };
+        let claim = Claim {
+            device: self.me.0,
+            incarnation: self.me.1,
+            name: self.who.name.clone(),
+            basis: self.number().max(self.seeker.basis),
+            key_package: key_package_digest(&key_package),
+            rekey,
+        };
+        let request = Request::new(self.call, claim, &self.who.identity, self.tickets.newest());
+        self.seeker.application = Some(Application { request: Arc::new(request), key_package: Arc::new(ByteBuf::from(key_package)) });
+        self.seeker.start_over();
+    }
+
+    /// Knocks first at all who are likely to lead. After that, each turn is one knock: at one of
+    /// them, or at one of everybody else whose address we know.
+    fn knock(&mut self, now: Time, view: Option<&View>, seated: bool) {
+        let bout = self.seeker.bout.get_or_insert(Bout { began_at: now, next_at: now, ..Bout::default() });
+        if now < bout.next_at {
+            self.wake_at = self.wake_at.min(bout.next_at);
+            return;
+        }
+        let linked = |device: &DeviceId| seated && !self.presence.is_quorate() && self.presence.seats().iter().any(|seat| seat.device == *device && seat.in_touch);
+        let due = |address: &SocketAddr| bout.answered.get(address).is_none_or(|again| now >= *again);
+        let known = self.notes.addresses.iter().filter(|(device, _)| !linked(device));
+        let (leader, others): (Vec<_>, Vec<_>) = known.partition(|(device, _)| view.is_some_and(|view| view.leader == **device));
+        let mut favoured: Vec<_> = leader.into_iter().map(|(_, address)| *address).collect();
+        favoured.extend(self.seeker.ticket.iter().flat_map(Ticket::addresses).filter(|address| !favoured.contains(address)).collect::<Vec<_>>());
+        let sponsored = now < bout.sponsored_until;
+        let mut others: Vec<_> = others.into_iter().map(|(_, address)| *address).collect();
+        others.retain(|address| due(address) && (!sponsored || bout.answered.contains_key(address)));
+        favoured.retain(due);
+
+        // Peers that knock together start at different members.
+        let offset = usize::from(self.me.1.0[0]);
+        let pick = |from: &[SocketAddr], turn: usize| from.get(turn % from.len().max(1)).copied();
+        let targets: Vec<_> = match bout.turn {
+            0 => favoured.iter().copied().chain(pick(&others, offset)).collect(),
+            turn if turn % 2 == 1 => pick(&favoured, turn / 2).or(pick(&others, offset + others.len() / 2 + turn / 2)).into_iter().collect(),
+            turn => pick(&others, offset + turn / 2).into_iter().collect(),
+        };
+        bout.turn += 1;
+        bout.next_at = now + knock_every(now - bout.began_at);
+        self.wake_at = self.wake_at.min(bout.next_at);
+        let unheard = now - bout.answered_at.unwrap_or(bout.began_at) > UNREACHABLE_AFTER;
+        let payload = wire::encode(&self.seeker.application);
+        targets.into_iter().for_each(|to| self.links.knock(now, self.call, to, &payload));
+        if self.intent.is_in() {
+            self.seeker.asked_at = Some(now);
+            if unheard && !seated {
+                self.refuse(Refusal::Unreachable);
+            }
+        }
+    }
+
+    pub(super) fn handle_answer(&mut self, now: Time, from: SocketAddr, binding: Digest, payload: &[u8]) {
+        let Some(answer) = Answer::open(binding, payload).filter(|answer| answer.device != self.me.0) else { return };
+        let view = self.view().cloned();
+        let familiar = view.as_ref().is_some_and(|view| view.seat(&answer.device).is_some() || view.dropped(&answer.device));
+        let trusted = familiar || self.seeker.ticket_names(&answer.device);
+        if answer.call != self.call {
+            if trusted {
+                self.handle_relative(now, from, &answer);
+            }
+            return;
+        }
+        if answer.verdict == Verdict::Proceed && trusted || view.is_some() && (trusted || answer.view > self.number()) {
+            if self.presence.meet(now, &mut self.links, (answer.device, answer.incarnation), Some(from)) {
+                self.handle_sign(answer.incarnation, answer.view);
+                self.links.probe(now, &answer.incarnation);
+            }
+            view.iter().for_each(|view| self.arrange_links(now, view));
+        }
+        let Some(bout) = self.seeker.bout.as_mut().filter(|_| trusted) else { return };
+        let proceeds = answer.verdict == Verdict::Proceed;
+        bout.answered_at = Some(now);
+        bout.answered.insert(from, now + if proceeds { REPEAT_EVERY } else { ms(100) });
+        if answer.quorate && matches!(answer.verdict, Verdict::Proceed | Verdict::Wait) {
+            bout.sponsored_until = now + if proceeds { 2 * REPEAT_EVERY } else { ms(0) };
+            self.refusal = self.refusal.filter(|_| !self.intent.is_in());
+        }
+        let sponsored = now < bout.sponsored_until;
+        match answer.verdict {
+            Verdict::Stale if self.seeker.application().is_some_and(|ours| ours.request.claim.basis < answer.view) => {
+                (self.seeker.basis, self.seeker.application) = (answer.view, None);
+            }
+            Verdict::Refused(refusal) if self.intent.is_in() && !sponsored => self.handle_refusal(view.as_deref(), refusal, answer.quorate),
+            _ => {}
+        }
+    }
+
+    /// One member's word ends a newcomer's attempt. A member needs a certificate to be put out.
+    fn handle_refusal(&mut self, view: Option<&View>, refusal: Refusal, quorate: bool) {
+        let belongs = view.is_some_and(|view| view.seat(&self.me.0).is_some() || view.dropped(&self.me.0));
+        // A cut-off member may not know of the newest ticket.
+        let refusal = if quorate || refusal == Refusal::Barred { refusal } else { Refusal::CutOff };
+        self.refuse(refusal);
+        if !belongs && matches!(refusal, Refusal::Barred | Refusal::Cancelled | Refusal::Denied) {
+            self.end(Ending::Refused(refusal));
+        }
+    }
+}

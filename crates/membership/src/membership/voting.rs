@@ -1,0 +1,231 @@
+//! A member's side of the vote: promising, voting, and learning the result.
+
+use std::sync::Arc;
+
+use muster_keys::Holder;
+use muster_link::{Digest, Time};
+
+use super::Membership;
+use super::election::Election;
+use super::leading::Campaign;
+use crate::acceptor::Accepted;
+use crate::history::Certified;
+use crate::message::{Message, Paxos};
+use crate::proposal::{Attempt, Promise, Proposal};
+use crate::record::{Held, Item};
+use crate::step::{Step, keying_digest};
+use crate::{Certificate, KeyEvent, Sabotage, SeatIndex, Standing, Trace, View, ViewNumber, Vote};
+
+/// How many different proposals for one view are remembered.
+const MAX_PROPOSALS: usize = 8;
+
+/// All that is known of the vote on the next view and need not survive a restart.
+pub(super) struct Round {
+    pub began_at: Time,
+    pub campaign: Campaign,
+    /// The highest round that we have heard of.
+    pub highest: u32,
+    /// Since when the leader has been unfit, while we had a quorum.
+    pub contested_since: Option<Time>,
+    /// When we last promised or voted.
+    pub answered_at: Option<Time>,
+    /// When we last told the leader that the vote is stuck.
+    pub complained_at: Time,
+    /// A change waits until more members have been heard, or the silent dropped.
+    pub held_back: bool,
+    /// The leader handed us round 0. It can be used once, however often that message arrives.
+    pub inherited: bool,
+    /// The highest first phase that we have yet to agree to.
+    prepare: Option<Attempt>,
+    proposals: Vec<(Arc<View>, Arc<Step>)>,
+    /// A certificate that overtook its proposal.
+    certificate: Option<(Digest, Certificate)>,
+}
+
+impl Round {
+    pub fn new(now: Time) -> Self {
+        Self {
+            began_at: now,
+            campaign: Campaign::Idle { until: now },
+            highest: 0,
+            contested_since: None,
+            answered_at: None,
+            complained_at: now,
+            held_back: false,
+            inherited: false,
+            prepare: None,
+            proposals: Vec::new(),
+            certificate: None,
+        }
+    }
+
+    /// The round that `view` opens. Only the leader's seated incarnation may use round 0, because
+    /// only it knows that it has not used it already.
+    pub fn after(now: Time, view: &View, me: Holder) -> Self {
+        let seat = view.index(&me.0).filter(|_| view.leader == me.0 && view.seat_of(me).is_some());
+        let round = Self::new(now);
+        match seat {
+            Some(seat) => Self { campaign: Campaign::by_right(seat, me.1), ..round },
+            None => round,
+        }
+    }
+
+    pub fn is_unsettled(&self) -> bool {
+        self.contested_since.is_some() || self.answered_at.is_some() || self.campaign.is_under_way()
+    }
+}
+
+impl Membership {
+    pub(super) fn handle_paxos(&mut self, now: Time, sender: Holder, number: ViewNumber, paxos: Paxos) {
+        let view = match self.view() {
+            Some(view) if view.number == number => view.clone(),
+            Some(view) if view.number > number => return self.handle_late(now, sender, number, paxos),
+            _ => return self.park(sender.1, number, Message::Paxos(number, paxos)),
+        };
+        match (paxos, view.index(&sender.0)) {
+            (Paxos::Propose(proposal), _) => self.handle_proposal(now, &view, &proposal),
+            (Paxos::Certified(hash, certificate), _) => {
+                self.handle_sign(sender.1, number.next());
+                self.round.certificate = Some((hash, certificate));
+                self.try_certificate(now, &view);
+            }
+            (Paxos::Prepare(attempt), Some(seat)) if attempt.ballot.proposer == seat && attempt.proposer == sender.1 => {
+                self.round.highest = self.round.highest.max(attempt.ballot.round);
+                if self.round.prepare.as_ref().is_none_or(|held| held.ballot.proposer == seat || held.ballot < attempt.ballot) {
+                    self.round.prepare = Some(attempt);
+                }
+            }
+            (Paxos::Promise(ballot, promise, accepted), Some(seat)) if promise.seat == seat => {
+                self.count_promise(now, &view, ballot, promise, accepted);
+            }
+            (Paxos::Vote(ballot, vote), Some(seat)) if vote.seat == seat => self.count_vote(now, &view, ballot, vote),
+            (Paxos::Busy(ballot), Some(_)) => self.handle_busy(now, ballot),
+            (Paxos::Handover(signature), Some(_)) => self.inherit(&view, signature),
+            _ => {}
+        }
+    }
+
+    /// The sender is behind, or its proposal was overtaken by the certificate.
+    fn handle_late(&mut self, now: Time, sender: Holder, number: ViewNumber, paxos: Paxos) {
+        match paxos {
+            Paxos::Propose(proposal) if self.key.keyed() <= number => self.shelve_keying(now, number, &proposal),
+            Paxos::Propose(_) | Paxos::Prepare(_) | Paxos::Busy(_) => self.links.probe(now, &sender.1),
+            _ => {}
+        }
+    }
+
+    /// Promises only if we agree that a takeover is called for. So the first phase is also the
+    /// question whether the others agree, and one member with a bad link disturbs nobody.
+    pub(super) fn answer_prepare(&mut self, now: Time, view: &View, election: &Election) {
+        let agrees = |attempt: &mut Attempt| election.contested || view.index(&view.leader) == Some(attempt.ballot.proposer);
+        let joined_in = self.acceptor.promised().is_some_and(|ballot| ballot.round > 0);
+        if let Some(attempt) = self.round.prepare.take_if(|attempt| joined_in || agrees(attempt)) {
+            self.promise(now, view, &attempt);
+        }
+    }
+
+    pub(super) fn promise(&mut self, now: Time, view: &View, attempt: &Attempt) {
+        let Some(voter) = self.voter(now, view, attempt) else { return };
+        if attempt.ballot.round == 0 || !self.acceptor.promise(attempt.ballot) {
+            return;
+        }
+        let accepted = self.acceptor.accepted();
+        let report = accepted.map(|accepted| (accepted.ballot, accepted.view));
+        let promise = Promise::new(view, attempt.ballot, voter, report, &self.who.identity);
+        let keying = |step: &Step| self.key.shelved(&step.keying).map(|shelved| shelved.keying.clone());
+        let value = accepted.map(|accepted| (accepted.step.clone(), keying(&accepted.step)));
+        self.answer(now, view, attempt, Paxos::Promise(attempt.ballot, promise, value), None);
+    }
+
+    fn handle_proposal(&mut self, now: Time, view: &Arc<View>, proposal: &Proposal) {
+        let Some(next) = proposal.next_view(view).map(Arc::new) else { return };
+        let Proposal { attempt, step, .. } = proposal;
+        let ours = attempt.proposer == self.me.1;
+        if !ours && !(proposal.is_warranted(view, &next, &[]) && step.is_signed(view)) {
+            return;
+        }
+        self.round.highest = self.round.highest.max(attempt.ballot.round);
+        if !self.round.proposals.iter().any(|(known, _)| known.hash() == next.hash()) {
+            self.round.proposals.truncate(MAX_PROPOSALS - 1);
+            self.round.proposals.insert(0, (next.clone(), step.clone()));
+        }
+        self.vote(now, view, proposal, &next);
+
+        // By the time of the certificate, links to the newcomers are proven and the key is ready.
+        self.note_addresses(&next, &proposal.addresses);
+        for claim in step.requests().map(|request| &request.claim) {
+            let address = self.notes.addresses.get(&claim.device).copied();
+            self.presence.meet(now, &mut self.links, (claim.device, claim.incarnation), address);
+        }
+        self.shelve_keying(now, view.number, proposal);
+        self.stage(now, &next, step);
+        self.try_certificate(now, view);
+    }
+
+    fn vote(&mut self, now: Time, view: &View, proposal: &Proposal, next: &Arc<View>) {
+        let Proposal { attempt, step, .. } = proposal;
+        let Some((seat, standing)) = self.voter(now, view, attempt) else { return };
+        let doubted = self.acceptor.doubted();
+        let convinced = doubted.is_empty() || proposal.is_warranted(view, next, &doubted);
+        if convinced && self.acceptor.accept(Accepted { ballot: attempt.ballot, view: next.hash(), step: step.clone() }) {
+            let vote = Vote::new(next, attempt.ballot, seat, standing, &self.who.identity);
+            let voted = Held::Voted(next.clone(), attempt.ballot);
+            self.answer(now, view, attempt, Paxos::Vote(attempt.ballot, vote), Some(voted));
+        }
+    }
+
+    /// Our seat and standing, if we may answer `attempt`. Tells its proposer if it is outbid.
+    fn voter(&mut self, now: Time, view: &View, attempt: &Attempt) -> Option<(SeatIndex, Standing)> {
+        let seat = view.index(&self.me.0).filter(|_| self.record.as_ref().is_some_and(|record| record.is_writable()))?;
+        if let Some(higher) = self.acceptor.outbids(attempt.ballot) {
+            self.send(now, attempt.proposer, Message::Paxos(view.number, Paxos::Busy(higher)));
+            return None;
+        }
+        match view.seat_of(self.me) {
+            Some(_) => Some((seat, Standing::Sure)),
+            None if attempt.ballot.round == 0 || !attempt.roll.contains(&self.me.1) => None,
+            None if self.notes.blank => Some((seat, Standing::Blank)),
+            None => Some((seat, Standing::Restarted)),
+        }
+    }
+
+    /// Save, then speak.
+    fn answer(&mut self, now: Time, view: &View, attempt: &Attempt, answer: Paxos, also: Option<Held>) {
+        self.round.answered_at = Some(now);
+        let answer = Held::Send(attempt.proposer, Message::Paxos(view.number, answer));
+        self.save(Item::Acceptor(self.acceptor.clone()), also.into_iter().chain([answer]));
+    }
+
+    fn shelve_keying(&mut self, now: Time, number: ViewNumber, proposal: &Proposal) {
+        if let Some(keying) = proposal.keying.clone().filter(|keying| keying_digest(keying) == proposal.step.keying) {
+            self.key.shelve(now, number.next(), keying, None);
+        }
+    }
+
+    /// Gets the key of a proposed view ready, and its tree for the entrants who may ask for it.
+    pub(super) fn stage(&mut self, now: Time, next: &Arc<View>, step: &Step) {
+        let Some(keying) = self.key.shelved(&step.keying).map(|shelved| shelved.keying.clone()) else { return };
+        if let Some(epoch) = self.key.follow(next, &keying) {
+            if let Some(secret) = self.key.stage(now, next, epoch, keying) {
+                self.emit_key(KeyEvent::Staged, next.clone(), secret);
+            }
+        }
+    }
+
+    fn try_certificate(&mut self, now: Time, view: &View) {
+        let Some((hash, _)) = &self.round.certificate else { return };
+        let Some((next, step)) = self.round.proposals.iter().find(|(next, _)| next.hash() == *hash).cloned() else { return };
+        let (_, certificate) = self.round.certificate.take().expect("just seen");
+        if self.believes(&certificate, view, &next) {
+            self.install(now, next, Arc::new(Certified { step, certificate }));
+            self.settle(now, &Vec::new());
+        }
+    }
+
+    pub(super) fn believes(&mut self, certificate: &Certificate, view: &View, next: &View) -> bool {
+        if certificate.votes.iter().filter(|vote| vote.standing == Standing::Sure).count() * 2 < view.seats.len() {
+            self.trace(Trace::Rare("all-members quorum"));
+        }
+        certificate.certifies(view, next) || self.who.probe.breaks(Sabotage::SkipVote)
+    }
+}

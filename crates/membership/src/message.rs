@@ -1,0 +1,153 @@
+//! All that members say to each other about membership. Every message is idempotent.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use muster_keys::Keying;
+use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Signature, wire};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::evidence::{Notice, Query, Question, Request, Testimony};
+use crate::history::Chain;
+use crate::proposal::{Attempt, Promise, Proposal};
+use crate::step::Step;
+use crate::ticket::TicketSecret;
+use crate::{Ballot, Certificate, Refusal, SeatIndex, Ticket, ViewNumber, Vote};
+
+/// Hints of where seats are. Addresses are no part of a view, so a member can move without one.
+pub(crate) type Addresses = Vec<(SeatIndex, SocketAddr)>;
+
+/// A message on a link.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// Part of the vote that the members of this view hold on the next.
+    Paxos(ViewNumber, Paxos),
+    /// To whoever proposes: please put this in a view.
+    Wish(Wish),
+    Query(Query),
+    Testimony(u64, Testimony),
+    /// A question to the people, and the sender's answer if it has one.
+    Poll(Question, Option<(bool, Signature)>),
+    /// The sender has view `have` and the key of view `keyed`, and asks for what follows.
+    Fetch { have: ViewNumber, keyed: ViewNumber },
+    /// Committed views. The addresses are of seats in the last.
+    Chain(Chain, Addresses),
+    /// A view's keying, with the tree for a peer that it welcomes.
+    Keys(ViewNumber, Arc<Keying>, Option<Arc<ByteBuf>>),
+    WantTicket,
+    Ticket(TicketSecret),
+    /// The sender has regrouped, and this leads to the successor.
+    Regrouped(Ticket),
+    /// This call has met a stronger one of the same descent, and this leads there.
+    Merge(Ticket),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Paxos {
+    Prepare(Attempt),
+    /// With the step that the promise reports, and its keying if the sender has it.
+    Promise(Ballot, Promise, Option<(Arc<Step>, Option<Arc<Keying>>)>),
+    Propose(Arc<Proposal>),
+    Vote(Ballot, Vote),
+    /// The proposal of the view with this hash has won.
+    Certified(Digest, Certificate),
+    /// The sender has promised this ballot.
+    Busy(Ballot),
+    /// The leader gives the receiver round 0.
+    Handover(Signature),
+}
+
+/// A change that one device asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Wish {
+    /// With the address at which its sponsor heard it.
+    Seat(Application, Option<SocketAddr>),
+    Notice(Notice),
+}
+
+/// The payload of a knock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Application {
+    pub request: Arc<Request>,
+    /// Empty if the sender wants only a link, and no seat.
+    pub key_package: Arc<ByteBuf>,
+}
+
+/// The answer to a knock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    /// The answerer's call: the one knocked at, or its successor.
+    pub call: CallId,
+    pub device: DeviceId,
+    pub incarnation: Incarnation,
+    pub view: ViewNumber,
+    pub quorate: bool,
+    pub verdict: Verdict,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    /// The request is passed on, or needs no passing on. The knocker may fetch views.
+    Proceed,
+    /// The people are being asked, or the answerer is behind.
+    Wait,
+    /// The request must be signed again, on the answer's view.
+    Stale,
+    Refused(Refusal),
+    /// The answerer's call descends from the one knocked at: it parted after this view, and is
+    /// this many regroups from its oldest ancestor.
+    Regrouped { parted_at: ViewNumber, depth: u8 },
+}
+
+impl Answer {
+    pub fn seal(&self, binding: Digest, identity: &Identity) -> Vec<u8> {
+        wire::encode(&(self, identity.sign("muster answer", &(binding, self))))
+    }
+
+    pub fn open(binding: Digest, payload: &[u8]) -> Option<Self> {
+        let (answer, signature): (Self, Signature) = wire::decode(payload)?;
+        answer.device.signed("muster answer", &(binding, answer), &signature).then_some(answer)
+    }
+}
+
+/// What every heartbeat says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Status {
+    pub view: ViewNumber,
+    /// The default, all clear, is a member with nothing wrong.
+    flags: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Flag {
+    Unsaved,
+    Keyless,
+    NoQuorum,
+    Leaving,
+    /// Its disk is full or slow.
+    DiskTrouble,
+    Blank,
+    NoTicket,
+}
+
+impl Status {
+    pub fn new(view: ViewNumber, flags: impl IntoIterator<Item = (Flag, bool)>) -> Self {
+        let mut status = Self { view, flags: 0 };
+        flags.into_iter().for_each(|(flag, set)| status.set(flag, set));
+        status
+    }
+
+    pub fn set(&mut self, flag: Flag, set: bool) {
+        self.flags = self.flags & !(1 << flag as u8) | u8::from(set) << flag as u8;
+    }
+
+    /// The flags that bear on who should lead.
+    pub fn fitness(&self) -> [bool; 4] {
+        [Flag::Keyless, Flag::NoQuorum, Flag::Leaving, Flag::DiskTrouble].map(|flag| self.is(flag))
+    }
+
+    pub fn is(&self, flag: Flag) -> bool {
+        self.flags >> flag as u8 & 1 == 1
+    }
+}

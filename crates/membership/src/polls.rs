@@ -1,0 +1,166 @@
+//! Questions to the people: who is admitted, and who is expelled.
+//!
+//! Every member sends its signed answer to every other, so whoever proposes next holds the tally.
+
+use std::collections::BTreeMap;
+
+use muster_link::{DeviceId, Signature, Time};
+
+use crate::evidence::{Mandate, Question};
+use crate::limits::MAX_POLLS;
+use crate::tuning::{GUEST_LIFE, POLL_LIFE, POLL_REPEAT};
+use crate::{Motion, Poll, PollId, SeatIndex, View};
+
+#[derive(Default)]
+pub(crate) struct Polls(BTreeMap<PollId, Tally>);
+
+struct Tally {
+    question: Question,
+    answers: BTreeMap<DeviceId, (bool, Signature)>,
+    opened_at: Time,
+    /// When it was last asked by a member who hears the would-be joiner.
+    asked_at: Time,
+    /// A closed poll is remembered for a while, so that a late answer does not open it again.
+    closed: Option<(Time, bool)>,
+    repeated_at: Option<Time>,
+    reported: Option<Poll>,
+}
+
+/// Our answer to a question, if we have one, due to be sent to everybody.
+pub(crate) type Repeat = (Question, Option<(bool, Signature)>);
+
+impl Polls {
+    /// Opens `question` unless it is known. False if it clashes or there is no room.
+    pub fn open(&mut self, now: Time, question: &Question) -> bool {
+        if self.0.len() >= MAX_POLLS && !self.0.contains_key(&question.id) {
+            let closed = self.0.iter().find(|(_, tally)| tally.closed.is_some()).map(|(id, _)| *id);
+            let Some(closed) = closed else { return false };
+            self.0.remove(&closed);
+        }
+        let tally = self.0.entry(question.id).or_insert_with(|| Tally {
+            question: question.clone(),
+            answers: BTreeMap::new(),
+            opened_at: now,
+            asked_at: now,
+            closed: None,
+            repeated_at: None,
+            reported: None,
+        });
+        tally.question == *question
+    }
+
+    /// Notes that the subject of an admission still waits. True if the others are due to be told.
+    pub fn renew(&mut self, now: Time, id: PollId) -> bool {
+        let Some(tally) = self.0.get_mut(&id) else { return false };
+        let due = tally.opened_at == now || now - tally.asked_at >= POLL_REPEAT;
+        if due {
+            tally.asked_at = now;
+        }
+        due
+    }
+
+    /// Counts a member's first answer.
+    pub fn answer(&mut self, id: PollId, member: DeviceId, answer: (bool, Signature)) {
+        if let Some(tally) = self.0.get_mut(&id) {
+            tally.answers.entry(member).or_insert(answer);
+        }
+    }
+
+    /// The question, if it is open and `member` may still answer it.
+    pub fn unanswered(&self, id: PollId, member: &DeviceId) -> Option<&Question> {
+        let tally = self.0.get(&id).filter(|tally| tally.closed.is_none())?;
+        (tally.question.subject != *member && !tally.answers.contains_key(member)).then_some(&tally.question)
+    }
+
+    /// An open question about expelling `subject`.
+    pub fn expelling(&self, subject: &DeviceId) -> Option<PollId> {
+        let mut open = self.open_tallies().map(|tally| &tally.question);
+        open.find(|asked| asked.motion == Motion::Expel && asked.subject == *subject).map(|asked| asked.id)
+    }
+
+    pub fn has_failed(&self, id: PollId) -> bool {
+        self.0.get(&id).is_some_and(|tally| matches!(tally.closed, Some((_, false))))
+    }
+
+    /// The open questions to which a majority of `view` says yes.
+    pub fn mandates(&self, view: &View) -> Vec<Mandate> {
+        let mandate = |tally: &Tally| {
+            let yeses: Vec<_> = tally.said(view, true).take(view.majority()).collect();
+            (yeses.len() == view.majority()).then(|| Mandate { question: tally.question.clone(), yeses })
+        };
+        self.open_tallies().filter_map(mandate).collect()
+    }
+
+    /// Closes what is settled. Returns the polls that changed, and the answers of `me` to send.
+    pub fn update(&mut self, now: Time, view: &View, me: &DeviceId) -> (Vec<Poll>, Vec<Repeat>) {
+        self.0.retain(|_, tally| match tally.closed {
+            Some((at, true)) => now - at < 2 * GUEST_LIFE,
+            Some((at, false)) => now - at < POLL_LIFE,
+            None => true,
+        });
+        let (mut changed, mut repeats) = (Vec::new(), Vec::new());
+        for tally in self.0.values_mut() {
+            if tally.closed.is_none() {
+                tally.closed = tally.outcome(now, view).map(|carried| (now, carried));
+                let poll = tally.report(view, me);
+                if tally.reported.replace(poll.clone()).as_ref() != Some(&poll) {
+                    changed.push(poll);
+                }
+            }
+            // The last no must reach the others too.
+            let matters = tally.closed.is_none_or(|(at, carried)| !carried && now - at < GUEST_LIFE);
+            let due = matters && tally.repeated_at.is_none_or(|at| now - at >= POLL_REPEAT);
+            if let Some(answer) = tally.answers.get(me).filter(|_| due) {
+                tally.repeated_at = Some(now);
+                repeats.push((tally.question.clone(), Some(*answer)));
+            }
+        }
+        (changed, repeats)
+    }
+
+    /// The open polls.
+    pub fn list(&self) -> Vec<Poll> {
+        self.open_tallies().filter_map(|tally| tally.reported.clone()).collect()
+    }
+
+    fn open_tallies(&self) -> impl Iterator<Item = &Tally> {
+        self.0.values().filter(|tally| tally.closed.is_none())
+    }
+}
+
+impl Tally {
+    /// The members of `view` who gave this answer. Those who have gone no longer count.
+    fn said(&self, view: &View, answer: bool) -> impl Iterator<Item = (SeatIndex, Signature)> {
+        view.seats.iter().zip(0..).filter_map(move |(seat, index)| {
+            let (yes, signature) = self.answers.get(&seat.device)?;
+            (*yes == answer).then_some((index, *signature))
+        })
+    }
+
+    fn outcome(&self, now: Time, view: &View) -> Option<bool> {
+        let Question { motion, subject, .. } = &self.question;
+        let seated = view.seat(subject).is_some();
+        let (done, lapsed) = match motion {
+            Motion::Admit => (seated, now - self.asked_at > 2 * GUEST_LIFE),
+            Motion::Expel => (view.barred.contains(subject), false),
+        };
+        let undecided = view.seats.len() - usize::from(seated) - self.said(view, false).count();
+        let failed = lapsed || undecided < view.majority() || now - self.opened_at > POLL_LIFE;
+        (done || failed).then_some(done)
+    }
+
+    fn report(&self, view: &View, me: &DeviceId) -> Poll {
+        let Question { id, motion, subject, name, .. } = self.question.clone();
+        Poll {
+            id,
+            motion,
+            subject,
+            name,
+            yes: self.said(view, true).count(),
+            no: self.said(view, false).count(),
+            needed: view.majority(),
+            mine: self.answers.get(me).map(|(yes, _)| *yes),
+            outcome: self.closed.map(|(_, carried)| carried),
+        }
+    }
+}

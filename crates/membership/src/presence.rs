@@ -1,0 +1,239 @@
+//! Who is at the other end of each link, and whom this peer can reach.
+//!
+//! Reaching someone means that the link works both ways, so a member who is heard by all but hears
+//! nobody counts as silent. Silence is counted only while we reach a quorum: after an outage that
+//! hid everybody from everybody, all clocks start again.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use muster_keys::Holder;
+use muster_link::{DeviceId, Incarnation, Links, Role, Time, ms};
+
+use crate::limits::{MAX_GUESTS, MAX_MEMBERS};
+use crate::message::{Flag, Status};
+use crate::tuning::{GUEST_LIFE, PROBE_EVERY, PROBE_FOR, heartbeat};
+use crate::{SeatIndex, Standing, View, ViewNumber, Voice, is_quorum};
+
+#[derive(Default)]
+pub(crate) struct Presence {
+    /// One for each open link.
+    contacts: BTreeMap<Incarnation, Contact>,
+    /// The last survey: one for each seat of the newest view.
+    seats: Vec<Reach>,
+    quorate_since: Option<Time>,
+    round_trip: Duration,
+    probed_at: Time,
+}
+
+pub(crate) struct Contact {
+    /// Vouched for by a view, or by the device's signature.
+    pub device: DeviceId,
+    pub status: Status,
+    /// The newest view that it has shown a sign of.
+    pub view: ViewNumber,
+    /// When it last knocked, answered or was introduced.
+    pub met_at: Time,
+    /// Until when it may fetch views without being listed.
+    pub admitted_until: Time,
+    /// When it and we last came to be seated together. Nobody is expected to be heard before.
+    seated_at: Option<Time>,
+    used_at: Time,
+    role: Role,
+}
+
+/// How one seat is reached.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Reach {
+    pub device: DeviceId,
+    /// The incarnation that speaks for the device now: the seated one, unless it has restarted.
+    pub voice: Incarnation,
+    pub standing: Standing,
+    pub status: Status,
+    pub heard_at: Option<Time>,
+    /// How long the link has not worked both ways.
+    pub silence: Duration,
+    pub in_touch: bool,
+    pub loss: f32,
+}
+
+impl Presence {
+    /// Opens a link to an incarnation of a device, or keeps it open. False if there is no room.
+    pub fn meet(&mut self, now: Time, links: &mut Links, (device, peer): Holder, hint: Option<SocketAddr>) -> bool {
+        let full = self.contacts.len() >= MAX_MEMBERS + MAX_GUESTS && !self.contacts.contains_key(&peer);
+        if full || peer == links.incarnation() {
+            return false;
+        }
+        let contact = self.contacts.entry(peer).or_insert(Contact::new(now, device));
+        // Anybody can claim another's incarnation, but cannot take its link from it.
+        if contact.device != device {
+            return false;
+        }
+        (contact.met_at, contact.used_at) = (now, now);
+        links.open(now, peer, contact.role, hint);
+        true
+    }
+
+    /// Opens the links that a new view calls for. `fresh` says that our own seat is new.
+    pub fn seat(&mut self, now: Time, links: &mut Links, view: &View, fresh: bool, addresses: &BTreeMap<DeviceId, SocketAddr>) {
+        let me = links.incarnation();
+        for seat in view.seats.iter().filter(|seat| seat.incarnation != me) {
+            let contact = self.contacts.entry(seat.incarnation).or_insert(Contact::new(now, seat.device));
+            contact.device = seat.device;
+            if fresh || contact.seated_at.is_none() || seat.since == view.number {
+                contact.seated_at = Some(now);
+                contact.role = Role::Member(heartbeat(view.seats.len(), false));
+                links.open(now, seat.incarnation, contact.role, addresses.get(&seat.device).copied());
+            }
+        }
+    }
+
+    /// Gives each link its role, and closes those that have no more use. `former_side` tells the
+    /// dropped with whom we still share a key.
+    pub fn arrange(&mut self, now: Time, links: &mut Links, view: &View, me: Holder, former_side: impl Fn(Holder) -> bool) {
+        let pace = Role::Member(heartbeat(view.seats.len(), view.leader == me.0));
+        let listed = view.seat(&me.0).is_some();
+        self.contacts.retain(|peer, contact| {
+            let seat = view.seat(&contact.device);
+            let seated = seat.is_some_and(|seat| seat.incarnation == *peer);
+            let companion = former_side((contact.device, *peer));
+            let heard_at = || links.health(peer).and_then(|health| health.heard_at).unwrap_or_default();
+            if seated || companion {
+                contact.used_at = now;
+            } else if seat.is_some() {
+                contact.used_at = contact.used_at.max(heard_at());
+            }
+            if !seated {
+                contact.seated_at = None;
+            }
+            let member = companion || (listed && seat.is_some() && (seated || now - heard_at() < PROBE_FOR));
+            let role = if member { pace } else { Role::Guest };
+            let keep = now - contact.used_at < GUEST_LIFE;
+            if !keep {
+                links.close(peer);
+            } else if std::mem::replace(&mut contact.role, role) != role {
+                links.open(now, *peer, role, None);
+            }
+            keep
+        });
+    }
+
+    /// Looks at every link, and notes the proven addresses of seats. True if one of those is new.
+    pub fn survey(&mut self, now: Time, links: &Links, view: &View, (me, status): (Holder, Status), addresses: &mut BTreeMap<DeviceId, SocketAddr>) -> bool {
+        let mut moved = false;
+        let beat = heartbeat(view.seats.len(), false);
+        let reach = |device, voice, status, heard_at, silence| Reach {
+            device, voice, standing: Standing::Sure, status, heard_at, silence, in_touch: false, loss: 0.0,
+        };
+        self.seats.clear();
+        self.seats.extend(view.seats.iter().map(|seat| match seat.device == me.0 {
+            true => reach(me.0, me.1, status, Some(now), Duration::ZERO),
+            false => reach(seat.device, seat.incarnation, Status::default(), None, Duration::MAX),
+        }));
+        let mut trips = Vec::with_capacity(self.contacts.len());
+        for (peer, contact) in &self.contacts {
+            let Some(health) = links.health(peer) else { continue };
+            trips.extend(health.heard_at.map(|_| health.round_trip));
+            let Some(seat) = self.seats.iter_mut().find(|seat| seat.device == contact.device && seat.device != me.0) else { continue };
+            if health.heard_at < seat.heard_at || (health.heard_at.is_none() && seat.voice != *peer) {
+                continue;
+            }
+            // Word that we were heard is up to a heartbeat older than the packet that brings it.
+            let both_ways = health.heard_at.min(health.in_touch_at.map(|at| at + beat + health.round_trip));
+            let silence = both_ways.max(contact.seated_at).map_or(Duration::MAX, |at| now - at);
+            *seat = Reach { loss: health.loss, ..reach(seat.device, *peer, contact.status, health.heard_at, silence) };
+            if let Some(address) = health.address.filter(|_| health.heard_at.is_some() && silence < beat) {
+                moved |= addresses.insert(seat.device, address) != Some(address);
+            }
+        }
+        trips.sort_unstable();
+        self.round_trip = trips.get(trips.len() / 2).copied().unwrap_or(self.round_trip);
+        let patience = self.patience();
+        for (reach, seat) in self.seats.iter_mut().zip(&view.seats) {
+            reach.in_touch = reach.silence < patience;
+            if reach.voice != seat.incarnation {
+                reach.standing = if reach.status.is(Flag::Blank) { Standing::Blank } else { Standing::Restarted };
+            }
+        }
+        let quorate = view.seat(&me.0).is_some() && self.has_quorum(|_| true);
+        self.quorate_since = quorate.then(|| self.quorate_since.unwrap_or(now));
+        if let Some(own) = self.seats.iter_mut().find(|seat| seat.device == me.0) {
+            own.status.set(Flag::NoQuorum, !quorate);
+        }
+        moved
+    }
+
+    /// Probes the members whose heartbeat is overdue, and returns when to look again.
+    pub fn probe_overdue(&mut self, now: Time, links: &mut Links) -> Time {
+        let overdue = heartbeat(self.seats.len(), false) + PROBE_EVERY;
+        let due = now - self.probed_at >= PROBE_EVERY;
+        let regained = self.quorate_since.is_some_and(|since| now - since < PROBE_FOR);
+        let mut next = overdue;
+        for seat in self.seats.iter().filter(|seat| regained || seat.silence < PROBE_FOR) {
+            next = next.min(overdue.saturating_sub(seat.silence));
+            if due && seat.silence >= overdue {
+                links.probe(now, &seat.voice);
+                self.probed_at = now;
+            }
+        }
+        now + next.max(PROBE_EVERY)
+    }
+
+    /// Whether the members in touch that pass `counts` are a quorum.
+    pub fn has_quorum(&self, counts: impl Fn(&Reach) -> bool) -> bool {
+        let present = self.seats.iter().filter(|seat| seat.in_touch && counts(seat));
+        is_quorum(self.seats.len(), present.map(|seat| Voice { standing: seat.standing, doubted: false }))
+    }
+
+    pub fn is_quorate(&self) -> bool {
+        self.quorate_since.is_some()
+    }
+
+    /// Forgets since when we have had a quorum, because this peer itself was not running.
+    pub fn handle_sleep(&mut self) {
+        self.quorate_since = None;
+    }
+
+    /// For how long `seat` has been silent while a quorum was not.
+    pub fn silent_for(&self, now: Time, seat: &Reach) -> Duration {
+        seat.silence.min(now - self.quorate_since.unwrap_or(now))
+    }
+
+    /// The silence after which a member is out of touch: a heartbeat and several probes.
+    pub fn patience(&self) -> Duration {
+        heartbeat(self.seats.len(), false) + ms(300) + 2 * self.round_trip
+    }
+
+    /// The median over all links.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    pub fn seats(&self) -> &[Reach] {
+        &self.seats
+    }
+
+    pub fn reach(&self, seat: SeatIndex) -> &Reach {
+        &self.seats[usize::from(seat)]
+    }
+
+    pub fn contact(&self, peer: &Incarnation) -> Option<&Contact> {
+        self.contacts.get(peer)
+    }
+
+    pub fn contact_mut(&mut self, peer: &Incarnation) -> Option<&mut Contact> {
+        self.contacts.get_mut(peer)
+    }
+
+    pub fn contacts(&self) -> impl Iterator<Item = (&Incarnation, &Contact)> {
+        self.contacts.iter()
+    }
+}
+
+impl Contact {
+    fn new(now: Time, device: DeviceId) -> Self {
+        let (status, view, admitted_until) = Default::default();
+        Self { device, status, view, admitted_until, met_at: now, seated_at: None, used_at: now, role: Role::Guest }
+    }
+}

@@ -1,0 +1,140 @@
+//! A proposal, and the warrant that gives its proposer the right to make it.
+//!
+//! Plain Paxos trusts a proposer to have run the first phase. Here the proposer may be a member
+//! whose expulsion is chosen but not yet announced, so voters check the first phase themselves.
+
+use std::sync::Arc;
+
+use muster_keys::Keying;
+use muster_link::{DeviceId, Digest, Identity, Incarnation, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::evidence::each_signed;
+use crate::message::Addresses;
+use crate::step::Step;
+use crate::{Ballot, SeatIndex, Standing, View, Voice, is_quorum};
+
+/// The second phase's request. It proves its own origin, so any member may pass it on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    pub attempt: Attempt,
+    pub warrant: Warrant,
+    pub step: Arc<Step>,
+    /// Missing only if the step was adopted from members who had restarted.
+    pub keying: Option<Arc<Keying>>,
+    /// Where the new seats are.
+    pub addresses: Addresses,
+    /// Over the attempt and the proposed view's hash.
+    pub signature: Signature,
+}
+
+/// A ballot, and who takes part in it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub ballot: Ballot,
+    /// Where promises and votes go.
+    pub proposer: Incarnation,
+    /// The restarted incarnations that may answer. A ballot that names one is younger than it, and
+    /// so younger than anything that the restart made it forget.
+    pub roll: Vec<Incarnation>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Warrant {
+    /// Round 0, by the leader that the view names.
+    Leader,
+    /// Round 0, which the leader gave away unused.
+    Handover(Signature),
+    /// A later round: a quorum's promises in order of seat, and those whose reports were ignored
+    /// because some accepted step expels them.
+    Promises(Vec<Promise>, Vec<DeviceId>),
+}
+
+/// A member will vote in no lower ballot, and reports its last vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Promise {
+    pub seat: SeatIndex,
+    pub standing: Standing,
+    /// The ballot, and the hash of the view voted for.
+    pub accepted: Option<(Ballot, Digest)>,
+    signature: Signature,
+}
+
+/// What a first phase lets its proposer do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Licence {
+    Anything,
+    /// This view may have been chosen, so it must be finished.
+    Only(Digest),
+}
+
+impl Proposal {
+    pub fn sign(attempt: &Attempt, next: &View, identity: &Identity) -> Signature {
+        identity.sign("muster proposal", &(attempt, next.hash()))
+    }
+
+    /// The proposed view, if the step fits `view` and a member of it signed the proposal.
+    pub fn next_view(&self, view: &View) -> Option<View> {
+        let proposer = view.seats.get(usize::from(self.attempt.ballot.proposer))?.device;
+        let next = self.step.apply(view)?;
+        proposer.signed("muster proposal", &(&self.attempt, next.hash()), &self.signature).then_some(next)
+    }
+
+    /// Whether the warrant covers `next`, for a voter whose own last vote expels `doubted`.
+    pub fn is_warranted(&self, view: &View, next: &View, doubted: &[DeviceId]) -> bool {
+        let ballot = self.attempt.ballot;
+        match &self.warrant {
+            Warrant::Leader => ballot == Ballot::zero(ballot.proposer) && view.index(&view.leader) == Some(ballot.proposer),
+            Warrant::Handover(signature) => {
+                ballot == Ballot::zero(ballot.proposer) && is_handed_over(view, ballot.proposer, signature)
+            }
+            Warrant::Promises(promises, ignored) => {
+                let each = promises.iter().map(|promise| (promise.seat, promise));
+                ballot.round > 0
+                    && each_signed(view, each, |device, promise| promise.is_signed(device, view, ballot))
+                    && licence(view, promises, &[ignored, doubted].concat())
+                        .is_some_and(|licence| licence == Licence::Anything || licence == Licence::Only(next.hash()))
+            }
+        }
+    }
+}
+
+impl Ballot {
+    pub(crate) fn zero(proposer: SeatIndex) -> Self {
+        Self { round: 0, proposer, nonce: 0 }
+    }
+}
+
+pub(crate) fn hand_over(view: &View, heir: SeatIndex, leader: &Identity) -> Signature {
+    leader.sign("muster handover", &(view.hash(), heir))
+}
+
+pub(crate) fn is_handed_over(view: &View, heir: SeatIndex, signature: &Signature) -> bool {
+    view.leader.signed("muster handover", &(view.hash(), heir), signature)
+}
+
+impl Promise {
+    pub fn new(
+        view: &View,
+        ballot: Ballot,
+        (seat, standing): (SeatIndex, Standing),
+        accepted: Option<(Ballot, Digest)>,
+        identity: &Identity,
+    ) -> Self {
+        let signature = identity.sign("muster promise", &(view.hash(), ballot, standing, accepted));
+        Self { seat, standing, accepted, signature }
+    }
+
+    pub fn is_signed(&self, device: &DeviceId, view: &View, ballot: Ballot) -> bool {
+        device.signed("muster promise", &(view.hash(), ballot, self.standing, self.accepted), &self.signature)
+    }
+}
+
+/// What signed promises from distinct seats allow, or `None` if they are no quorum.
+pub(crate) fn licence(view: &View, promises: &[Promise], doubted: &[DeviceId]) -> Option<Licence> {
+    let is_doubted = |promise: &Promise| doubted.contains(&view.seats[usize::from(promise.seat)].device);
+    let voices = promises.iter().map(|promise| Voice { standing: promise.standing, doubted: is_doubted(promise) });
+    let reports = promises.iter().filter(|promise| !is_doubted(promise)).filter_map(|promise| promise.accepted);
+    let licence = reports.max().map_or(Licence::Anything, |(_, hash)| Licence::Only(hash));
+    is_quorum(view.seats.len(), voices).then_some(licence)
+}

@@ -1,0 +1,172 @@
+//! What a peer keeps on disk for one call, and what must wait until it is there.
+//!
+//! No secret is among it. So no restart can reuse a key and nonce, however old the disk.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use muster_link::{DeviceId, Incarnation, Time, wire};
+use serde::{Deserialize, Serialize};
+
+use crate::acceptor::Acceptor;
+use crate::history::{Certified, History};
+use crate::limits::{HISTORY_VIEWS, RECORD_BYTES};
+use crate::message::Message;
+use crate::tuning::{SLOW_WRITE, WRITE_RETRY};
+use crate::{Ballot, View, Write};
+
+/// The writes of one call: one is under way, and all that comes meanwhile goes into the next.
+#[derive(Default)]
+pub(crate) struct Record {
+    queued: Batch,
+    writing: Option<(Time, VecDeque<Held>)>,
+    /// Bytes appended since the last rewrite; `None` if the next write must be one.
+    appended: Option<usize>,
+    failed_at: Option<Time>,
+}
+
+#[derive(Default)]
+struct Batch {
+    items: Vec<Item>,
+    held: VecDeque<Held>,
+}
+
+/// One write is a list of these. Replaying them in order gives the saved state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Item {
+    /// The chain starts again here.
+    Base(Arc<View>),
+    Step(Arc<Certified>),
+    /// For the vote on the view after the newest.
+    Acceptor(Acceptor),
+    Notes(Notes),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Notes {
+    /// This device once lost its record of the call, and has had no seat since.
+    pub blank: bool,
+    /// The person hung up.
+    pub leaving: bool,
+    pub addresses: BTreeMap<DeviceId, SocketAddr>,
+}
+
+/// What may happen only after a write.
+pub(crate) enum Held {
+    Send(Incarnation, Message),
+    Voted(Arc<View>, Ballot),
+    Saved(Arc<View>),
+}
+
+/// The state that a record holds.
+pub(crate) struct Restored {
+    pub history: History,
+    pub acceptor: Acceptor,
+    pub notes: Notes,
+}
+
+impl Record {
+    pub fn push(&mut self, item: Item) {
+        // While the disk fails the next write is a rewrite, which needs no list of changes.
+        if self.queued.items.len() >= HISTORY_VIEWS {
+            self.queued.items.clear();
+            self.appended = None;
+        }
+        self.queued.items.push(item);
+    }
+
+    /// Holds `held` until all that has been pushed is on disk.
+    pub fn hold(&mut self, held: Held) {
+        if self.queued.held.len() >= HISTORY_VIEWS {
+            self.queued.held.pop_front();
+        }
+        self.queued.held.push_back(held);
+    }
+
+    /// The next write. `whole` gives the entire state, for a rewrite.
+    pub fn poll_write(&mut self, now: Time, whole: impl FnOnce() -> Vec<Item>) -> Option<Write> {
+        let due = match self.failed_at {
+            Some(failed_at) => now - failed_at >= WRITE_RETRY,
+            None => !self.queued.items.is_empty() || !self.queued.held.is_empty(),
+        };
+        if self.writing.is_some() || !due {
+            return None;
+        }
+        let Batch { items, held } = std::mem::take(&mut self.queued);
+        self.writing = Some((now, held));
+        match self.appended.filter(|appended| *appended < RECORD_BYTES) {
+            Some(appended) => {
+                let entry = wire::encode(&items);
+                self.appended = Some(appended + entry.len());
+                Some(Write::Append(entry))
+            }
+            None => {
+                self.appended = Some(0);
+                Some(Write::Replace(wire::encode(&whole())))
+            }
+        }
+    }
+
+    /// Ends the write under way, and gives back what it releases.
+    pub fn handle_saved(&mut self, now: Time, saved: bool) -> VecDeque<Held> {
+        let (_, mut held) = self.writing.take().unwrap_or_default();
+        self.failed_at = (!saved).then_some(now);
+        if !saved {
+            self.appended = None;
+            held.append(&mut self.queued.held);
+            held.drain(..).for_each(|held| self.hold(held));
+        }
+        held
+    }
+
+    /// What the write under way holds back, for the lab's sabotage.
+    pub fn release_early(&mut self) -> VecDeque<Held> {
+        self.writing.as_mut().map(|(_, held)| std::mem::take(held)).unwrap_or_default()
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.failed_at.is_none()
+    }
+
+    pub fn is_troubled(&self, now: Time) -> bool {
+        !self.is_writable() || self.writing.as_ref().is_some_and(|(since, _)| now - *since > SLOW_WRITE)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.is_writable() && self.writing.is_none()
+    }
+}
+
+impl Restored {
+    /// Replays a record, or finds that it makes no sense.
+    pub fn read(entries: &[Vec<u8>]) -> Option<Self> {
+        let mut history: Option<History> = None;
+        let (mut acceptor, mut notes) = (Acceptor::default(), None);
+        for entry in entries {
+            for item in wire::decode::<Vec<Item>>(entry)? {
+                match item {
+                    Item::Base(view) => {
+                        history = Some(History::new(view.is_sound().then_some(view)?));
+                        acceptor = Acceptor::default();
+                    }
+                    Item::Step(certified) => {
+                        let history = history.as_mut()?;
+                        history.push(Arc::new(certified.step.apply(history.view())?), certified);
+                        acceptor = Acceptor::default();
+                    }
+                    Item::Acceptor(saved) => acceptor = saved,
+                    Item::Notes(saved) => notes = Some(saved),
+                }
+            }
+        }
+        Some(Self { history: history?, acceptor, notes: notes? })
+    }
+
+    /// The items from which [`Self::read`] gives this state back.
+    pub fn items(history: &History, acceptor: &Acceptor, notes: &Notes) -> Vec<Item> {
+        let chain = history.whole();
+        let views = chain.base.into_iter().map(Item::Base).chain(chain.steps.into_iter().map(Item::Step));
+        views.chain([Item::Acceptor(acceptor.clone()), Item::Notes(notes.clone())]).collect()
+    }
+}

@@ -1,0 +1,169 @@
+//! A step: the changes that turn one view into the next.
+//!
+//! Validity depends only on the view and the step. If it depended on anything local, a step that
+//! half the call accepted and half refused could block the call for ever.
+
+use std::sync::Arc;
+
+use muster_keys::Keying;
+use muster_link::{DeviceId, Digest};
+use serde::{Deserialize, Serialize};
+
+use crate::evidence::{Act, Admission, Mandate, Notice, Question, Request, Silence};
+use crate::limits::{MAX_BARRED, MAX_DROPPED, MAX_LEFT, MAX_MEMBERS, MAX_TICKETS};
+use crate::{Absentee, Content, Motion, Seat, View};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Step {
+    pub changes: Vec<Change>,
+    pub leader: DeviceId,
+    /// The public half of a ticket to open.
+    pub ticket: Option<DeviceId>,
+    /// The keying travels beside the step, so that chains and disks can do without it.
+    pub keying: Digest,
+}
+
+/// One change, with its evidence.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Change {
+    /// The mandate is for a newcomer to a call that asks its people.
+    Seat(Arc<Request>, Option<Mandate>),
+    Notice(Notice),
+    Drop(Silence),
+    Expel(Mandate),
+}
+
+impl Step {
+    /// The next view, unless the step does not fit `view`. Signatures are not checked: a
+    /// certificate vouches for them, and voters call [`Self::is_signed`].
+    pub fn apply(&self, view: &View) -> Option<View> {
+        let mut next = Content {
+            number: view.number.next(),
+            previous: view.hash(),
+            leader: self.leader,
+            step: Digest::of("muster step", self),
+            ..Content::clone(view)
+        };
+        let mut subjects: Vec<_> = self.changes.iter().flat_map(|change| change.subjects(view)).collect();
+        subjects.sort_unstable();
+        if subjects.windows(2).any(|pair| pair[0] == pair[1]) {
+            return None;
+        }
+        for change in &self.changes {
+            change.apply(view, &mut next)?;
+        }
+        next.tickets.extend(self.ticket);
+        next.tickets.drain(..next.tickets.len().saturating_sub(MAX_TICKETS));
+        forget_oldest(&mut next.absent, true, MAX_DROPPED);
+        forget_oldest(&mut next.absent, false, MAX_LEFT);
+        let whole = next.seats.iter().any(|seat| seat.device == next.leader) && !next.tickets.is_empty();
+        let bounded = next.seats.len() <= MAX_MEMBERS && next.barred.len() <= MAX_BARRED;
+        (whole && bounded).then(|| next.into())
+    }
+
+    /// Whether every change carries the signatures that it needs in `view`.
+    pub fn is_signed(&self, view: &View) -> bool {
+        self.changes.iter().all(|change| match change {
+            Change::Seat(request, mandate) => {
+                request.is_signed(view.call()) && mandate.as_ref().is_none_or(|yes| yes.is_signed(view))
+            }
+            Change::Notice(notice) => notice.is_signed(view.call()),
+            Change::Drop(silence) => silence.is_signed(view),
+            Change::Expel(mandate) => mandate.is_signed(view),
+        })
+    }
+
+    pub fn requests(&self) -> impl Iterator<Item = &Request> {
+        self.changes.iter().filter_map(|change| match change {
+            Change::Seat(request, _) => Some(&**request),
+            _ => None,
+        })
+    }
+
+    pub fn expelled(&self) -> impl Iterator<Item = DeviceId> {
+        self.changes.iter().filter_map(|change| match change {
+            Change::Expel(mandate) => Some(mandate.question.subject),
+            _ => None,
+        })
+    }
+}
+
+pub(crate) fn keying_digest(keying: &Keying) -> Digest {
+    Digest::of("muster keying", keying)
+}
+
+impl Change {
+    /// The devices whose seats it gives or takes. A step changes each device once at most.
+    pub fn subjects(&self, view: &View) -> Vec<DeviceId> {
+        match self {
+            Change::Seat(request, _) => vec![request.claim.device],
+            Change::Notice(Notice { device, act: Act::Leave(_), .. }) => vec![*device],
+            Change::Notice(_) => vec![],
+            Change::Drop(silence) => silence.dropped(view),
+            Change::Expel(mandate) => vec![mandate.question.subject],
+        }
+    }
+
+    pub fn cancels_tickets(&self) -> bool {
+        matches!(self, Change::Expel(_) | Change::Notice(Notice { act: Act::CancelTickets(_), .. }))
+    }
+
+    fn apply(&self, view: &View, next: &mut Content) -> Option<()> {
+        match self {
+            Change::Seat(request, mandate) => {
+                let claim = &request.claim;
+                let must_ask = request.judge(view).ok()? == Admission::Newcomer && view.charter.ask;
+                let asked = mandate.as_ref().is_some_and(|yes| yes.question == Question::admit(claim));
+                // Two seats with one incarnation would share a link.
+                let mut others = next.seats.iter().filter(|seat| seat.device != claim.device);
+                if must_ask != asked || others.any(|seat| seat.incarnation == claim.incarnation) {
+                    return None;
+                }
+                let seat = Arc::new(Seat {
+                    device: claim.device,
+                    incarnation: claim.incarnation,
+                    name: claim.name.clone(),
+                    since: next.number,
+                });
+                next.absent.retain(|gone| gone.device != claim.device);
+                match next.seats.iter_mut().find(|old| old.device == claim.device) {
+                    Some(old) => *old = seat,
+                    None => next.seats.push(seat),
+                }
+            }
+            Change::Notice(notice) if notice.applies(view) => {
+                self.subjects(view).iter().for_each(|leaver| unseat(next, leaver, false));
+            }
+            Change::Drop(silence) => silence.dropped(view).iter().for_each(|silent| unseat(next, silent, true)),
+            Change::Expel(Mandate { question: Question { motion: Motion::Expel, subject, .. }, .. })
+                if !view.barred.contains(subject) =>
+            {
+                next.seats.retain(|seat| seat.device != *subject);
+                next.absent.retain(|gone| gone.device != *subject);
+                Arc::make_mut(&mut next.barred).push(*subject);
+            }
+            Change::Notice(_) | Change::Expel(_) => return None,
+        }
+        if self.cancels_tickets() {
+            next.tickets.clear();
+        }
+        Some(())
+    }
+}
+
+fn unseat(next: &mut Content, device: &DeviceId, dropped: bool) {
+    let Some(at) = next.seats.iter().position(|seat| seat.device == *device) else { return };
+    let seat = next.seats.remove(at);
+    // A cut-off member asks to return before it knows of its drop; a leaver knows of its leave.
+    let since = if dropped { seat.since } else { next.number };
+    next.absent.push(Arc::new(Absentee { device: *device, name: seat.name.clone(), since, dropped }));
+}
+
+pub(crate) fn forget_oldest(absent: &mut Vec<Arc<Absentee>>, dropped: bool, keep: usize) {
+    let mut excess = absent.iter().filter(|gone| gone.dropped == dropped).count().saturating_sub(keep);
+    absent.retain(|gone| {
+        let forget = gone.dropped == dropped && excess > 0;
+        excess -= usize::from(forget);
+        !forget
+    });
+}

@@ -1,0 +1,66 @@
+//! The ticket secrets that one peer holds. Views list only their public halves.
+
+use std::time::Duration;
+
+use muster_link::{DeviceId, Identity, Random, Time};
+
+use crate::View;
+use crate::limits::MAX_TICKETS;
+use crate::ticket::TicketSecret;
+use crate::tuning::PROBE_EVERY;
+
+#[derive(Default)]
+pub(crate) struct TicketBook {
+    /// In the order in which they were learned.
+    held: Vec<(TicketSecret, Identity)>,
+    /// Those of our proposals for the next view.
+    proposed: Vec<TicketSecret>,
+    /// When to ask a member for a secret, and how often we have.
+    asking: (Time, usize),
+}
+
+impl TicketBook {
+    pub fn learn(&mut self, secret: TicketSecret) {
+        self.held.retain(|(held, _)| *held != secret);
+        self.held.drain(..self.held.len().saturating_sub(MAX_TICKETS));
+        self.held.push((secret.clone(), secret.key()));
+        self.asking = Default::default();
+    }
+
+    pub fn learn_if_open(&mut self, secret: TicketSecret, view: &View) {
+        if view.tickets.contains(&secret.key().device()) {
+            self.learn(secret);
+        }
+    }
+
+    /// Draws a ticket for a proposal, and gives its public half.
+    pub fn propose(&mut self, random: &mut Random) -> DeviceId {
+        let secret = TicketSecret::new(random);
+        let public = secret.key().device();
+        self.proposed.push(secret);
+        public
+    }
+
+    pub fn handle_view(&mut self, view: &View) {
+        std::mem::take(&mut self.proposed).into_iter().for_each(|secret| self.learn_if_open(secret, view));
+    }
+
+    /// The secret of a ticket that `view` has open.
+    pub fn open(&self, view: &View) -> Option<&TicketSecret> {
+        self.held.iter().rfind(|(_, key)| view.tickets.contains(&key.device())).map(|(secret, _)| secret)
+    }
+
+    /// The key that is most likely to be open in a view that we have not seen.
+    pub fn newest(&self) -> Option<&Identity> {
+        self.held.last().map(|(_, key)| key)
+    }
+
+    /// If it is time to ask for a secret again, how often we have before.
+    pub fn ask(&mut self, now: Time, round_trip: Duration) -> Option<usize> {
+        let (due, tries) = self.asking;
+        (now >= due).then(|| {
+            self.asking = (now + round_trip + PROBE_EVERY, tries + 1);
+            tries
+        })
+    }
+}

@@ -1,0 +1,62 @@
+//! Timers. None affects safety: a wrong one costs time or packets.
+
+use std::time::Duration;
+
+use muster_link::ms;
+
+/// How often the timers run while anything is unsettled.
+pub const BUSY_TICK: Duration = ms(20);
+/// How often a silent member is probed.
+pub const PROBE_EVERY: Duration = ms(60);
+/// After this much silence, heartbeats and knocks take over from probes.
+pub const PROBE_FOR: Duration = ms(3_000);
+/// The silence after which the leader asks whether to drop a member.
+pub const DROP_AFTER: Duration = ms(2_000);
+/// Those who have been silent this long go in the same view.
+pub const DROP_TOGETHER: Duration = ms(1_400);
+/// How long a link to a peer without a seat outlives its last use.
+pub const GUEST_LIFE: Duration = ms(5_000);
+/// How long a returner keeps its links to those who were dropped with it.
+pub const FORMER_SIDE_LIFE: Duration = ms(12_000);
+/// How long a request waits without being repeated.
+pub const WISH_LIFE: Duration = ms(1_500);
+/// How often requests, unanswered ballots and answered knocks are repeated.
+pub const REPEAT_EVERY: Duration = ms(300);
+/// How long commits and trees are kept for laggards.
+pub const KEYING_LIFE: Duration = ms(5_000);
+/// A write that takes this long makes its peer unfit to lead.
+pub const SLOW_WRITE: Duration = ms(600);
+/// How soon a failed write is tried again.
+pub const WRITE_RETRY: Duration = ms(200);
+/// How long a newcomer knocks before it reports that nobody answers.
+pub const UNREACHABLE_AFTER: Duration = ms(6_000);
+/// How long a peer looks for a chain that it can verify before it takes a view on trust.
+pub const TRUST_AFTER: Duration = ms(1_500);
+/// How long a leaver whose leave is certified waits for a majority to have that view.
+pub const LINGER_FOR: Duration = ms(30_000);
+/// How long a leaver whose leave is not certified keeps its vote.
+pub const LEAVE_FOR: Duration = ms(2 * 3_600_000);
+/// How long the people have to answer a question.
+pub const POLL_LIFE: Duration = ms(300_000);
+/// How often a member repeats its answer, for those who missed it or came later.
+pub const POLL_REPEAT: Duration = ms(1_500);
+
+/// The time between heartbeats, which keeps a silent call within 20 kbit/s up to 8 members and
+/// 100 kbit/s at 60. The leader's are faster, because its death must be noticed soonest.
+pub fn heartbeat(members: usize, leads: bool) -> Duration {
+    let members = members as u64;
+    ms(match (members, leads) {
+        (..=8, _) => (30 * members.saturating_sub(1)).max(100),
+        (_, true) => (members * 3 / 2).max(100),
+        (_, false) => (members * 6).clamp(210, 400),
+    })
+}
+
+/// The time between knocks of a peer that has been knocking for `so_far`.
+pub fn knock_every(so_far: Duration) -> Duration {
+    match so_far.as_secs() {
+        ..15 => ms(20),
+        15..60 => ms(100),
+        _ => ms(250),
+    }
+}
