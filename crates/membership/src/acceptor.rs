@@ -50,8 +50,11 @@ impl Acceptor {
 
     /// Votes, unless the ballot is outbid or we have voted for another view in its round 0 or in it.
     pub fn accept(&mut self, vote: Accepted) -> bool {
-        let same_ballot = |old: &Accepted| old.ballot == vote.ballot || (old.ballot.round, vote.ballot.round) == (0, 0);
-        let conflicts = self.accepted.as_ref().is_some_and(|old| same_ballot(old) && old.view != vote.view);
+        let same_ballot = |old: &Accepted| {
+            old.ballot == vote.ballot || (old.ballot.round, vote.ballot.round) == (0, 0)
+        };
+        let conflicts =
+            self.accepted.as_ref().is_some_and(|old| same_ballot(old) && old.view != vote.view);
         let accepts = !conflicts && self.promise(vote.ballot);
         if accepts {
             self.accepted = Some(vote);

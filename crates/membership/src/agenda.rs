@@ -69,7 +69,8 @@ impl Agenda {
             }
             None if !room => return false,
             _ => {
-                let pending = Pending { wish, came_at: now, renewed_at: now, sponsored, passed: None };
+                let pending =
+                    Pending { wish, came_at: now, renewed_at: now, sponsored, passed: None };
                 self.0.insert(key(&pending.wish), pending);
             }
         }
@@ -78,13 +79,16 @@ impl Agenda {
 
     /// Forgets what `view` has done or made impossible, and what nobody has repeated.
     pub fn prune(&mut self, now: Time, view: &View, round_trip: Duration) {
-        self.0.retain(|_, pending| now - pending.renewed_at < WISH_LIFE + round_trip && pending.wish.applies(view));
+        self.0.retain(|_, pending| {
+            now - pending.renewed_at < WISH_LIFE + round_trip && pending.wish.applies(view)
+        });
     }
 
     /// The wishes that are due to be sent to `proposer`: those that we sponsor, or `all`.
     pub fn pass_on(&mut self, now: Time, proposer: Incarnation, all: bool) -> Vec<Wish> {
         let due = self.0.values_mut().filter(|pending| {
-            (all || pending.sponsored) && pending.passed.is_none_or(|(to, at)| to != proposer || now - at >= REPEAT_EVERY)
+            (all || pending.sponsored)
+                && pending.passed.is_none_or(|(to, at)| to != proposer || now - at >= REPEAT_EVERY)
         });
         due.map(|pending| {
             pending.passed = Some((proposer, now));
@@ -114,8 +118,14 @@ impl Agenda {
 
     /// Adds to `draft` all that it can take: removals first, then seats in order of arrival.
     /// `answers` tells whether an incarnation's link works.
-    pub fn fill(&self, draft: &mut Draft, mandates: Vec<Mandate>, answers: impl Fn(&Incarnation) -> bool) {
-        let (expulsions, admissions): (Vec<_>, Vec<_>) = mandates.into_iter().partition(|yes| yes.question.motion == Motion::Expel);
+    pub fn fill(
+        &self,
+        draft: &mut Draft,
+        mandates: Vec<Mandate>,
+        answers: impl Fn(&Incarnation) -> bool,
+    ) {
+        let (expulsions, admissions): (Vec<_>, Vec<_>) =
+            mandates.into_iter().partition(|yes| yes.question.motion == Motion::Expel);
         for mandate in expulsions.into_iter().take(MAX_BARRED - draft.view.barred.len()) {
             draft.remove(Change::Expel(mandate), draft.lately);
         }
@@ -126,7 +136,8 @@ impl Agenda {
                 Wish::Notice(notice) => draft.remove(Change::Notice(notice.clone()), *came_at),
                 Wish::Seat(application, _) => {
                     let claim = &application.request.claim;
-                    let mandate = admissions.iter().find(|yes| yes.question == Question::admit(claim));
+                    let mandate =
+                        admissions.iter().find(|yes| yes.question == Question::admit(claim));
                     // One member and one joiner is the only list that needs a newcomer's vote.
                     if draft.view.seats.len() > 1 || answers(&claim.incarnation) {
                         draft.seat(application, mandate, *came_at);
@@ -165,7 +176,18 @@ fn same(one: &Wish, other: &Wish) -> bool {
 impl<'a> Draft<'a> {
     pub fn new(view: &'a View, seats: &'a [Reach], me: Holder, keyed: bool, lately: Time) -> Self {
         let (changes, entrants, removed) = Default::default();
-        Self { view, seats, me, keyed, lately, changes, entrants, removed, newcomers: 0, held_back: false }
+        Self {
+            view,
+            seats,
+            me,
+            keyed,
+            lately,
+            changes,
+            entrants,
+            removed,
+            newcomers: 0,
+            held_back: false,
+        }
     }
 
     /// Adds a change that seats nobody, asked for at `asked_at`. A proposer cannot commit its own
@@ -177,7 +199,8 @@ impl<'a> Draft<'a> {
         }
         let before = self.removed.len();
         self.removed.extend(&subjects);
-        let loses_a_voter = self.seats.iter().any(|seat| seat.in_touch && subjects.contains(&seat.device));
+        let loses_a_voter =
+            self.seats.iter().any(|seat| seat.in_touch && subjects.contains(&seat.device));
         if loses_a_voter && !self.can_vote_again(asked_at) {
             self.removed.truncate(before);
             self.held_back = true;
@@ -191,10 +214,20 @@ impl<'a> Draft<'a> {
         let Ok(admission) = application.request.judge(self.view) else { return };
         let must_ask = admission == Admission::Newcomer && self.view.charter.ask;
         let seated = self.view.seats.iter().map(|seat| (seat.device, seat.incarnation));
-        let entering = self.entrants.iter().map(|other| (other.request.claim.device, other.request.claim.incarnation));
-        let clashes = seated.chain(entering).any(|(device, other)| device != claim.device && other == claim.incarnation);
-        let barred_to_us = claim.device == self.me.0 && (self.keyed || claim.incarnation != self.me.1);
-        if clashes || barred_to_us || self.changes_seat_of(&claim.device) || (must_ask && mandate.is_none()) {
+        let entering = self
+            .entrants
+            .iter()
+            .map(|other| (other.request.claim.device, other.request.claim.incarnation));
+        let clashes = seated
+            .chain(entering)
+            .any(|(device, other)| device != claim.device && other == claim.incarnation);
+        let barred_to_us =
+            claim.device == self.me.0 && (self.keyed || claim.incarnation != self.me.1);
+        if clashes
+            || barred_to_us
+            || self.changes_seat_of(&claim.device)
+            || (must_ask && mandate.is_none())
+        {
             return;
         }
         if admission != Admission::Reseat {
@@ -208,12 +241,14 @@ impl<'a> Draft<'a> {
                 return;
             }
         }
-        self.changes.push(Change::Seat(application.request.clone(), mandate.filter(|_| must_ask).cloned()));
+        self.changes
+            .push(Change::Seat(application.request.clone(), mandate.filter(|_| must_ask).cloned()));
         self.entrants.push(application.clone());
     }
 
     pub fn changes_seat_of(&self, device: &DeviceId) -> bool {
-        self.removed.contains(device) || self.entrants.iter().any(|entrant| entrant.request.claim.device == *device)
+        self.removed.contains(device)
+            || self.entrants.iter().any(|entrant| entrant.request.claim.device == *device)
     }
 
     fn staying(&self) -> impl Iterator<Item = &Reach> {
@@ -226,9 +261,14 @@ impl<'a> Draft<'a> {
 
     fn can_vote_again(&self, asked_at: Time) -> bool {
         let majority = self.size() / 2 + 1;
-        let heard_since = |since| self.staying().filter(|seat| seat.in_touch && seat.heard_at >= Some(since)).count();
+        let heard_since = |since| {
+            self.staying().filter(|seat| seat.in_touch && seat.heard_at >= Some(since)).count()
+        };
         // The vote itself hears from a majority of the old list.
-        let will_be_heard = self.view.majority().saturating_sub(self.seats.len() - self.staying().count());
-        will_be_heard >= majority || heard_since(self.lately) > majority || heard_since(asked_at.max(self.lately)) >= majority
+        let will_be_heard =
+            self.view.majority().saturating_sub(self.seats.len() - self.staying().count());
+        will_be_heard >= majority
+            || heard_since(self.lately) > majority
+            || heard_since(asked_at.max(self.lately)) >= majority
     }
 }

@@ -43,13 +43,24 @@ pub struct Certificate {
 }
 
 impl Vote {
-    pub(crate) fn new(next: &View, ballot: Ballot, seat: SeatIndex, standing: Standing, identity: &Identity) -> Self {
-        let signature = identity.sign("muster vote", &(next.previous, next.hash(), ballot, standing));
+    pub(crate) fn new(
+        next: &View,
+        ballot: Ballot,
+        seat: SeatIndex,
+        standing: Standing,
+        identity: &Identity,
+    ) -> Self {
+        let signature =
+            identity.sign("muster vote", &(next.previous, next.hash(), ballot, standing));
         Self { seat, standing, signature }
     }
 
     pub(crate) fn is_signed(&self, voter: &DeviceId, next: &View, ballot: Ballot) -> bool {
-        voter.signed("muster vote", &(next.previous, next.hash(), ballot, self.standing), &self.signature)
+        voter.signed(
+            "muster vote",
+            &(next.previous, next.hash(), ballot, self.standing),
+            &self.signature,
+        )
     }
 }
 
@@ -65,7 +76,10 @@ impl Certificate {
     /// Counts votes that are known to be signed, each by a different seat.
     pub(crate) fn is_quorum(&self, view: &View, next: &View) -> bool {
         let voices = self.votes.iter().zip(self.voters(view));
-        let voice = |(vote, voter): (&Vote, DeviceId)| Voice { standing: vote.standing, doubted: next.barred.contains(&voter) };
+        let voice = |(vote, voter): (&Vote, DeviceId)| Voice {
+            standing: vote.standing,
+            doubted: next.barred.contains(&voter),
+        };
         is_quorum(view.seats.len(), voices.map(voice))
     }
 

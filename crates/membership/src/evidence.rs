@@ -70,7 +70,9 @@ impl Request {
             Err(Objection::Barred)
         } else if basis > view.number {
             Err(Objection::Early)
-        } else if seat.is_some_and(|seat| seat.incarnation == incarnation && !(rekey && basis >= seat.since)) {
+        } else if seat
+            .is_some_and(|seat| seat.incarnation == incarnation && !(rekey && basis >= seat.since))
+        {
             Err(Objection::Seated)
         } else if since.is_some_and(|since| basis < since) {
             Err(Objection::Stale)
@@ -91,7 +93,8 @@ impl Request {
 
     pub fn is_signed(&self, call: CallId) -> bool {
         let mut signers = self.ticket.into_iter().chain([(self.claim.device, self.signature)]);
-        signers.all(|(key, signature)| key.signed("muster request", &(call, &self.claim), &signature))
+        signers
+            .all(|(key, signature)| key.signed("muster request", &(call, &self.claim), &signature))
     }
 }
 
@@ -118,7 +121,11 @@ pub(crate) struct Notice {
 
 impl Notice {
     pub fn new(call: CallId, act: Act, identity: &Identity) -> Self {
-        Self { device: identity.device(), act, signature: identity.sign("muster notice", &(call, act)) }
+        Self {
+            device: identity.device(),
+            act,
+            signature: identity.sign("muster notice", &(call, act)),
+        }
     }
 
     pub fn applies(&self, view: &View) -> bool {
@@ -158,8 +165,14 @@ pub(crate) struct Silence {
 }
 
 impl Query {
-    pub fn testify(&self, call: CallId, identity: &Identity, is_silent: impl Fn(&DeviceId) -> bool) -> Testimony {
-        let bits = self.suspects.iter().zip(0..u128::BITS).filter(|(suspect, _)| is_silent(suspect));
+    pub fn testify(
+        &self,
+        call: CallId,
+        identity: &Identity,
+        is_silent: impl Fn(&DeviceId) -> bool,
+    ) -> Testimony {
+        let bits =
+            self.suspects.iter().zip(0..u128::BITS).filter(|(suspect, _)| is_silent(suspect));
         let silent = bits.fold(0, |silent, (_, bit)| silent | 1 << bit);
         Testimony { silent, signature: identity.sign("muster silence", &(call, self, silent)) }
     }
@@ -184,7 +197,9 @@ impl Silence {
 
     pub fn is_signed(&self, view: &View) -> bool {
         let witnesses = self.witnesses.iter().map(|(seat, testimony)| (*seat, testimony));
-        each_signed(view, witnesses, |device, said| self.query.is_answered(view.call(), device, said))
+        each_signed(view, witnesses, |device, said| {
+            self.query.is_answered(view.call(), device, said)
+        })
     }
 }
 
@@ -211,14 +226,26 @@ impl Question {
     pub fn admit(claim: &Claim) -> Self {
         let hash = Digest::of("muster admit", &(claim.device, claim.incarnation));
         let id = PollId(u64::from_le_bytes(*hash.0.first_chunk().expect("a digest is longer")));
-        Self { id, motion: Motion::Admit, subject: claim.device, name: claim.name.clone(), inherited: false }
+        Self {
+            id,
+            motion: Motion::Admit,
+            subject: claim.device,
+            name: claim.name.clone(),
+            inherited: false,
+        }
     }
 
     pub fn answer(&self, call: CallId, yes: bool, identity: &Identity) -> Signature {
         identity.sign("muster opinion", &(call, self, yes))
     }
 
-    pub fn is_answered(&self, call: CallId, member: &DeviceId, yes: bool, signature: &Signature) -> bool {
+    pub fn is_answered(
+        &self,
+        call: CallId,
+        member: &DeviceId,
+        yes: bool,
+        signature: &Signature,
+    ) -> bool {
         *member != self.subject && member.signed("muster opinion", &(call, self, yes), signature)
     }
 }
@@ -227,7 +254,9 @@ impl Mandate {
     pub fn is_signed(&self, view: &View) -> bool {
         let yeses = self.yeses.iter().map(|(seat, signature)| (*seat, signature));
         self.yeses.len() >= view.majority()
-            && each_signed(view, yeses, |device, yes| self.question.is_answered(view.call(), device, true, yes))
+            && each_signed(view, yeses, |device, yes| {
+                self.question.is_answered(view.call(), device, true, yes)
+            })
     }
 }
 

@@ -63,7 +63,12 @@ impl GroupKey {
 
     /// Makes the epoch after `view`, for those who `stay` and the `entrants`. Without the key of
     /// `view` it founds a new group, and those who stay must then ask for new seats.
-    pub fn commit(&mut self, view: &View, stay: &[Holder], entrants: &[Application]) -> Option<(Epoch, Keying)> {
+    pub fn commit(
+        &mut self,
+        view: &View,
+        stay: &[Holder],
+        entrants: &[Application],
+    ) -> Option<(Epoch, Keying)> {
         let others = entrants.iter().filter(|entrant| entrant.request.claim.device != self.me.0);
         let adds: Vec<&[u8]> = others.map(|entrant| entrant.key_package.as_slice()).collect();
         match self.epoch_of(view.number) {
@@ -83,7 +88,13 @@ impl GroupKey {
     }
 
     /// Keeps `epoch` in case `next` wins, with the tree that its entrants need, and gives its secret.
-    pub fn stage(&mut self, now: Time, next: &View, epoch: Epoch, keying: Arc<Keying>) -> Option<EpochSecret> {
+    pub fn stage(
+        &mut self,
+        now: Time,
+        next: &View,
+        epoch: Epoch,
+        keying: Arc<Keying>,
+    ) -> Option<EpochSecret> {
         let tree = (!keying.welcome.is_empty()).then(|| Arc::new(ByteBuf::from(epoch.tree())));
         self.shelve(now, next.number, keying, tree);
         let secret = fits(&epoch, next).then(|| epoch.secret())?;
@@ -112,7 +123,9 @@ impl GroupKey {
 
     /// Takes one step toward the newest view's key.
     pub fn advance(&mut self, history: &History) -> Progress {
-        let Some(since) = history.view().seat_of(self.me).map(|seat| seat.since) else { return Progress::Done };
+        let Some(since) = history.view().seat_of(self.me).map(|seat| seat.since) else {
+            return Progress::Done;
+        };
         let number = self.keyed().next().max(since);
         if number > history.view().number {
             return Progress::Done;
@@ -137,7 +150,13 @@ impl GroupKey {
     }
 
     /// Keeps a keying, which need not be certified: it is found again by its digest.
-    pub fn shelve(&mut self, now: Time, number: ViewNumber, keying: Arc<Keying>, tree: Option<Arc<ByteBuf>>) {
+    pub fn shelve(
+        &mut self,
+        now: Time,
+        number: ViewNumber,
+        keying: Arc<Keying>,
+        tree: Option<Arc<ByteBuf>>,
+    ) {
         let digest = keying_digest(&keying);
         match self.shelf.iter_mut().find(|shelved| shelved.digest == digest) {
             Some(shelved) => shelved.tree = tree.or(shelved.tree.take()),
@@ -177,6 +196,9 @@ fn fits(epoch: &Epoch, view: &View) -> bool {
 
 impl Shelved {
     fn bytes(&self) -> usize {
-        size_of::<Self>() + self.keying.commit.len() + self.keying.welcome.len() + self.tree.as_ref().map_or(0, |tree| tree.len())
+        size_of::<Self>()
+            + self.keying.commit.len()
+            + self.keying.welcome.len()
+            + self.tree.as_ref().map_or(0, |tree| tree.len())
     }
 }

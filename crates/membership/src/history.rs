@@ -66,7 +66,9 @@ impl History {
         let bytes = wire::encode(&made_by).len();
         self.entries.push_back(Entry { view, made_by: Some(made_by), bytes });
         self.bytes += bytes;
-        while self.entries.len() > HISTORY_VIEWS || (self.bytes > HISTORY_BYTES && self.entries.len() > BLIND_STEPS) {
+        while self.entries.len() > HISTORY_VIEWS
+            || (self.bytes > HISTORY_BYTES && self.entries.len() > BLIND_STEPS)
+        {
             self.bytes -= self.entries.pop_front().expect("never empty").bytes;
         }
     }
@@ -80,7 +82,8 @@ impl History {
     /// The view after the last one in which `device` was seated or dropped: all that it may see
     /// once it has left or been expelled.
     pub fn departure(&self, device: &DeviceId) -> Option<ViewNumber> {
-        let belongs = |entry: &&Entry| entry.view.seat(device).is_some() || entry.view.dropped(device);
+        let belongs =
+            |entry: &&Entry| entry.view.seat(device).is_some() || entry.view.dropped(device);
         Some(self.entries.iter().rfind(belongs)?.view.number.next().min(self.view().number))
     }
 
@@ -108,7 +111,8 @@ impl History {
             if convinced && self.entries[start].view.number < needed {
                 break;
             }
-            let certificate = &self.entries[start].made_by.as_ref().expect("not the oldest").certificate;
+            let certificate =
+                &self.entries[start].made_by.as_ref().expect("not the oldest").certificate;
             start -= 1;
             endorsers.extend(certificate.voters(&self.entries[start].view));
         }
@@ -116,7 +120,13 @@ impl History {
         let fits = |start: usize| {
             let mut bytes = 0;
             let steps = self.entries.range(start + 1..=end);
-            steps.take_while(|entry| { let room = bytes < BATCH_BYTES; bytes += entry.bytes; room }).count()
+            steps
+                .take_while(|entry| {
+                    let room = bytes < BATCH_BYTES;
+                    bytes += entry.bytes;
+                    room
+                })
+                .count()
         };
         let start = known.filter(|_| start + fits(start) < end).unwrap_or(start);
         Some(self.chain(start, start + fits(start), Some(start) != known))

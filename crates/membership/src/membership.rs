@@ -40,7 +40,10 @@ use crate::presence::Presence;
 use crate::record::{Held, Item, Notes, Record, Restored};
 use crate::ticket_book::TicketBook;
 use crate::tuning::{BUSY_TICK, REPEAT_EVERY};
-use crate::{Ending, Event, KeyEvent, Name, Output, Phase, Probe, Refusal, Sabotage, Ticket, Trace, View, ViewNumber};
+use crate::{
+    Ending, Event, KeyEvent, Name, Output, Phase, Probe, Refusal, Sabotage, Ticket, Trace, View,
+    ViewNumber,
+};
 
 /// The membership of one call, as one incarnation takes part in it.
 ///
@@ -116,7 +119,13 @@ impl Membership {
     }
 
     /// Returns to a call from its record, as a new incarnation. `None` if the record is damaged.
-    pub fn restore(now: Time, who: Who, random: Random, call: CallId, entries: &[Vec<u8>]) -> Option<Self> {
+    pub fn restore(
+        now: Time,
+        who: Who,
+        random: Random,
+        call: CallId,
+        entries: &[Vec<u8>],
+    ) -> Option<Self> {
         let Restored { history, acceptor, notes } = Restored::read(entries)?;
         let view = Some(history.view().clone()).filter(|view| view.call() == call)?;
         let mut restored = Self::new(now, who, random, call);
@@ -192,9 +201,13 @@ impl Membership {
         self.notice_sleep(now);
         match event {
             LinkEvent::Status(from, status) => return self.handle_status(from, &status),
-            LinkEvent::Message(from, message) => self.inbox.extend(wire::decode(&message).map(|message| (from, message))),
+            LinkEvent::Message(from, message) => {
+                self.inbox.extend(wire::decode(&message).map(|message| (from, message)))
+            }
             LinkEvent::Knock(knock) => self.handle_knock(now, knock),
-            LinkEvent::Answer { from, binding, payload } => self.handle_answer(now, from, binding, &payload),
+            LinkEvent::Answer { from, binding, payload } => {
+                self.handle_answer(now, from, binding, &payload)
+            }
             LinkEvent::Media(..) => return,
         }
         self.stirred = true;
@@ -272,15 +285,27 @@ impl Membership {
     fn handle_message(&mut self, now: Time, from: Incarnation, message: Message) {
         let sender = self.presence.contact(&from).map(|contact| contact.device);
         let sender = sender.or((from == self.me.1).then_some(self.me.0));
-        let Some(sender) = sender.filter(|_| !self.retired && !self.ended).map(|device| (device, from)) else { return };
+        let Some(sender) =
+            sender.filter(|_| !self.retired && !self.ended).map(|device| (device, from))
+        else {
+            return;
+        };
         match (message, self.view().cloned()) {
             (Message::Paxos(number, paxos), _) => self.handle_paxos(now, sender, number, paxos),
-            (Message::Chain(chain, addresses), _) => self.handle_chain(now, sender, chain, addresses),
-            (Message::Keys(number, keying, tree), _) if number > self.key.keyed() => self.key.shelve(now, number, keying, tree),
-            (Message::Fetch { have, keyed }, Some(view)) => self.handle_fetch(now, &view, sender, have, keyed),
+            (Message::Chain(chain, addresses), _) => {
+                self.handle_chain(now, sender, chain, addresses)
+            }
+            (Message::Keys(number, keying, tree), _) if number > self.key.keyed() => {
+                self.key.shelve(now, number, keying, tree)
+            }
+            (Message::Fetch { have, keyed }, Some(view)) => {
+                self.handle_fetch(now, &view, sender, have, keyed)
+            }
             (Message::Wish(wish), Some(view)) => _ = self.take_wish(now, &view, wish, false),
             (Message::Ticket(secret), Some(view)) => self.tickets.learn_if_open(secret, &view),
-            (message, Some(view)) if view.seat(&sender.0).is_some() => self.handle_from_member(now, &view, sender, message),
+            (message, Some(view)) if view.seat(&sender.0).is_some() => {
+                self.handle_from_member(now, &view, sender, message)
+            }
             _ => {}
         }
     }
@@ -288,20 +313,30 @@ impl Membership {
     fn handle_from_member(&mut self, now: Time, view: &View, sender: Holder, message: Message) {
         match message {
             Message::Query(query) => self.testify(now, sender.1, &query),
-            Message::Testimony(nonce, testimony) => self.handle_testimony(sender.0, nonce, testimony),
+            Message::Testimony(nonce, testimony) => {
+                self.handle_testimony(sender.0, nonce, testimony)
+            }
             Message::Poll(question, answer) => self.handle_poll(now, sender.0, &question, answer),
             Message::WantTicket => self.give_ticket(now, view, sender),
             Message::Regrouped(ticket) => self.handle_offer(ticket),
-            Message::Merge(ticket) if !view.charter.ancestors.is_empty() => self.outputs.push_back(Output::Merge(ticket)),
+            Message::Merge(ticket) if !view.charter.ancestors.is_empty() => {
+                self.outputs.push_back(Output::Merge(ticket))
+            }
             _ => {}
         }
     }
 
     fn handle_status(&mut self, from: Incarnation, status: &[u8]) {
         let number = self.number();
-        let (Some(status), Some(contact)) = (wire::decode::<Status>(status), self.presence.contact_mut(&from)) else { return };
+        let (Some(status), Some(contact)) =
+            (wire::decode::<Status>(status), self.presence.contact_mut(&from))
+        else {
+            return;
+        };
         // In a busy call every heartbeat differs from the last, and nearly all say nothing new.
-        self.stirred |= status.view > number || status.fitness() != contact.status.fitness() || !self.intent.is_in();
+        self.stirred |= status.view > number
+            || status.fitness() != contact.status.fitness()
+            || !self.intent.is_in();
         self.stirred |= !self.presence.is_quorate();
         if let Some(contact) = self.presence.contact_mut(&from) {
             (contact.status, contact.view) = (status, status.view);
@@ -321,7 +356,8 @@ impl Membership {
         let status = self.own_status(now);
         if let Some(history) = &self.history {
             let addresses = &mut self.notes.addresses;
-            if self.presence.survey(now, &self.links, history.view(), (self.me, status), addresses) {
+            if self.presence.survey(now, &self.links, history.view(), (self.me, status), addresses)
+            {
                 self.save_notes();
             }
         }
@@ -337,8 +373,10 @@ impl Membership {
 
     fn write(&mut self, now: Time) {
         let (Some(record), Some(history)) = (&mut self.record, &self.history) else { return };
-        let write = record.poll_write(now, || Restored::items(history, &self.acceptor, &self.notes));
-        let released = self.who.probe.breaks(Sabotage::ReportSaveEarly).then(|| record.release_early());
+        let write =
+            record.poll_write(now, || Restored::items(history, &self.acceptor, &self.notes));
+        let released =
+            self.who.probe.breaks(Sabotage::ReportSaveEarly).then(|| record.release_early());
         if !record.is_idle() {
             self.wake_by(now + ms(100));
         }
@@ -371,7 +409,9 @@ impl Membership {
         if status != self.status {
             self.links.set_status(&wire::encode(&status));
             // Who is fit to lead must not wait for a heartbeat, where it can change the answer.
-            let matters = self.view().is_some_and(|view| view.leader == self.me.0 || view.seat_of(self.me).is_none());
+            let matters = self
+                .view()
+                .is_some_and(|view| view.leader == self.me.0 || view.seat_of(self.me).is_none());
             if matters && status.fitness() != self.status.fitness() {
                 self.presence.seats().iter().for_each(|seat| self.links.probe(now, &seat.voice));
             }
@@ -400,12 +440,19 @@ impl Membership {
     }
 
     fn current_phase(&self) -> Phase {
-        let seat_is_saved = self.saved.as_ref().is_some_and(|saved| saved.seat_of(self.me).is_some());
+        let seat_is_saved =
+            self.saved.as_ref().is_some_and(|saved| saved.seat_of(self.me).is_some());
         match self.intent {
             Intent::Leaving { .. } => Phase::Leaving,
-            Intent::In if seat_is_saved && self.has_key() && self.presence.is_quorate() => Phase::Live,
+            Intent::In if seat_is_saved && self.has_key() && self.presence.is_quorate() => {
+                Phase::Live
+            }
             Intent::In if seat_is_saved && self.has_key() => Phase::CutOff,
-            _ if matches!(self.phase, Some(Phase::Joining | Phase::Leaving)) || self.saved.is_none() => Phase::Joining,
+            _ if matches!(self.phase, Some(Phase::Joining | Phase::Leaving))
+                || self.saved.is_none() =>
+            {
+                Phase::Joining
+            }
             _ => Phase::Returning,
         }
     }

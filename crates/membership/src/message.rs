@@ -30,7 +30,10 @@ pub(crate) enum Message {
     /// A question to the people, and the sender's answer if it has one.
     Poll(Question, Option<(bool, Signature)>),
     /// The sender has view `have` and the key of view `keyed`, and asks for what follows.
-    Fetch { have: ViewNumber, keyed: ViewNumber },
+    Fetch {
+        have: ViewNumber,
+        keyed: ViewNumber,
+    },
     /// Committed views. The addresses are of seats in the last.
     Chain(Chain, Addresses),
     /// A view's keying, with the tree for a peer that it welcomes.
@@ -97,7 +100,10 @@ pub(crate) enum Verdict {
     Refused(Refusal),
     /// The answerer's call descends from the one knocked at: it parted after this view, and is
     /// this many regroups from its oldest ancestor.
-    Regrouped { parted_at: ViewNumber, depth: u8 },
+    Regrouped {
+        parted_at: ViewNumber,
+        depth: u8,
+    },
 }
 
 impl Answer {

@@ -69,13 +69,15 @@ impl Polls {
     /// The question, if it is open and `member` may still answer it.
     pub fn unanswered(&self, id: PollId, member: &DeviceId) -> Option<&Question> {
         let tally = self.0.get(&id).filter(|tally| tally.closed.is_none())?;
-        (tally.question.subject != *member && !tally.answers.contains_key(member)).then_some(&tally.question)
+        (tally.question.subject != *member && !tally.answers.contains_key(member))
+            .then_some(&tally.question)
     }
 
     /// An open question about expelling `subject`.
     pub fn expelling(&self, subject: &DeviceId) -> Option<PollId> {
         let mut open = self.open_tallies().map(|tally| &tally.question);
-        open.find(|asked| asked.motion == Motion::Expel && asked.subject == *subject).map(|asked| asked.id)
+        open.find(|asked| asked.motion == Motion::Expel && asked.subject == *subject)
+            .map(|asked| asked.id)
     }
 
     pub fn has_failed(&self, id: PollId) -> bool {
@@ -86,7 +88,8 @@ impl Polls {
     pub fn mandates(&self, view: &View) -> Vec<Mandate> {
         let mandate = |tally: &Tally| {
             let yeses: Vec<_> = tally.said(view, true).take(view.majority()).collect();
-            (yeses.len() == view.majority()).then(|| Mandate { question: tally.question.clone(), yeses })
+            (yeses.len() == view.majority())
+                .then(|| Mandate { question: tally.question.clone(), yeses })
         };
         self.open_tallies().filter_map(mandate).collect()
     }
@@ -108,7 +111,8 @@ impl Polls {
                 }
             }
             // The last no must reach the others too.
-            let matters = tally.closed.is_none_or(|(at, carried)| !carried && now - at < GUEST_LIFE);
+            let matters =
+                tally.closed.is_none_or(|(at, carried)| !carried && now - at < GUEST_LIFE);
             let due = matters && tally.repeated_at.is_none_or(|at| now - at >= POLL_REPEAT);
             if let Some(answer) = tally.answers.get(me).filter(|_| due) {
                 tally.repeated_at = Some(now);

@@ -60,8 +60,15 @@ pub(crate) struct Reach {
 
 impl Presence {
     /// Opens a link to an incarnation of a device, or keeps it open. False if there is no room.
-    pub fn meet(&mut self, now: Time, links: &mut Links, (device, peer): Holder, hint: Option<SocketAddr>) -> bool {
-        let full = self.contacts.len() >= MAX_MEMBERS + MAX_GUESTS && !self.contacts.contains_key(&peer);
+    pub fn meet(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        (device, peer): Holder,
+        hint: Option<SocketAddr>,
+    ) -> bool {
+        let full =
+            self.contacts.len() >= MAX_MEMBERS + MAX_GUESTS && !self.contacts.contains_key(&peer);
         if full || peer == links.incarnation() {
             return false;
         }
@@ -76,29 +83,50 @@ impl Presence {
     }
 
     /// Opens the links that a new view calls for. `fresh` says that our own seat is new.
-    pub fn seat(&mut self, now: Time, links: &mut Links, view: &View, fresh: bool, addresses: &BTreeMap<DeviceId, SocketAddr>) {
+    pub fn seat(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        view: &View,
+        fresh: bool,
+        addresses: &BTreeMap<DeviceId, SocketAddr>,
+    ) {
         let me = links.incarnation();
         for seat in view.seats.iter().filter(|seat| seat.incarnation != me) {
-            let contact = self.contacts.entry(seat.incarnation).or_insert(Contact::new(now, seat.device));
+            let contact =
+                self.contacts.entry(seat.incarnation).or_insert(Contact::new(now, seat.device));
             contact.device = seat.device;
             if fresh || contact.seated_at.is_none() || seat.since == view.number {
                 contact.seated_at = Some(now);
                 contact.role = Role::Member(heartbeat(view.seats.len(), false));
-                links.open(now, seat.incarnation, contact.role, addresses.get(&seat.device).copied());
+                links.open(
+                    now,
+                    seat.incarnation,
+                    contact.role,
+                    addresses.get(&seat.device).copied(),
+                );
             }
         }
     }
 
     /// Gives each link its role, and closes those that have no more use. `former_side` tells the
     /// dropped with whom we still share a key.
-    pub fn arrange(&mut self, now: Time, links: &mut Links, view: &View, me: Holder, former_side: impl Fn(Holder) -> bool) {
+    pub fn arrange(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        view: &View,
+        me: Holder,
+        former_side: impl Fn(Holder) -> bool,
+    ) {
         let pace = Role::Member(heartbeat(view.seats.len(), view.leader == me.0));
         let listed = view.seat(&me.0).is_some();
         self.contacts.retain(|peer, contact| {
             let seat = view.seat(&contact.device);
             let seated = seat.is_some_and(|seat| seat.incarnation == *peer);
             let companion = former_side((contact.device, *peer));
-            let heard_at = || links.health(peer).and_then(|health| health.heard_at).unwrap_or_default();
+            let heard_at =
+                || links.health(peer).and_then(|health| health.heard_at).unwrap_or_default();
             if seated || companion {
                 contact.used_at = now;
             } else if seat.is_some() {
@@ -107,7 +135,8 @@ impl Presence {
             if !seated {
                 contact.seated_at = None;
             }
-            let member = companion || (listed && seat.is_some() && (seated || now - heard_at() < PROBE_FOR));
+            let member =
+                companion || (listed && seat.is_some() && (seated || now - heard_at() < PROBE_FOR));
             let role = if member { pace } else { Role::Guest };
             let keep = now - contact.used_at < GUEST_LIFE;
             if !keep {
@@ -120,11 +149,25 @@ impl Presence {
     }
 
     /// Looks at every link, and notes the proven addresses of seats. True if one of those is new.
-    pub fn survey(&mut self, now: Time, links: &Links, view: &View, (me, status): (Holder, Status), addresses: &mut BTreeMap<DeviceId, SocketAddr>) -> bool {
+    pub fn survey(
+        &mut self,
+        now: Time,
+        links: &Links,
+        view: &View,
+        (me, status): (Holder, Status),
+        addresses: &mut BTreeMap<DeviceId, SocketAddr>,
+    ) -> bool {
         let mut moved = false;
         let beat = heartbeat(view.seats.len(), false);
         let reach = |device, voice, status, heard_at, silence| Reach {
-            device, voice, standing: Standing::Sure, status, heard_at, silence, in_touch: false, loss: 0.0,
+            device,
+            voice,
+            standing: Standing::Sure,
+            status,
+            heard_at,
+            silence,
+            in_touch: false,
+            loss: 0.0,
         };
         self.seats.clear();
         self.seats.extend(view.seats.iter().map(|seat| match seat.device == me.0 {
@@ -135,15 +178,28 @@ impl Presence {
         for (peer, contact) in &self.contacts {
             let Some(health) = links.health(peer) else { continue };
             trips.extend(health.heard_at.map(|_| health.round_trip));
-            let Some(seat) = self.seats.iter_mut().find(|seat| seat.device == contact.device && seat.device != me.0) else { continue };
-            if health.heard_at < seat.heard_at || (health.heard_at.is_none() && seat.voice != *peer) {
+            let Some(seat) = self
+                .seats
+                .iter_mut()
+                .find(|seat| seat.device == contact.device && seat.device != me.0)
+            else {
+                continue;
+            };
+            if health.heard_at < seat.heard_at || (health.heard_at.is_none() && seat.voice != *peer)
+            {
                 continue;
             }
             // Word that we were heard is up to a heartbeat older than the packet that brings it.
-            let both_ways = health.heard_at.min(health.in_touch_at.map(|at| at + beat + health.round_trip));
+            let both_ways =
+                health.heard_at.min(health.in_touch_at.map(|at| at + beat + health.round_trip));
             let silence = both_ways.max(contact.seated_at).map_or(Duration::MAX, |at| now - at);
-            *seat = Reach { loss: health.loss, ..reach(seat.device, *peer, contact.status, health.heard_at, silence) };
-            if let Some(address) = health.address.filter(|_| health.heard_at.is_some() && silence < beat) {
+            *seat = Reach {
+                loss: health.loss,
+                ..reach(seat.device, *peer, contact.status, health.heard_at, silence)
+            };
+            if let Some(address) =
+                health.address.filter(|_| health.heard_at.is_some() && silence < beat)
+            {
                 moved |= addresses.insert(seat.device, address) != Some(address);
             }
         }
@@ -153,7 +209,11 @@ impl Presence {
         for (reach, seat) in self.seats.iter_mut().zip(&view.seats) {
             reach.in_touch = reach.silence < patience;
             if reach.voice != seat.incarnation {
-                reach.standing = if reach.status.is(Flag::Blank) { Standing::Blank } else { Standing::Restarted };
+                reach.standing = if reach.status.is(Flag::Blank) {
+                    Standing::Blank
+                } else {
+                    Standing::Restarted
+                };
             }
         }
         let quorate = view.seat(&me.0).is_some() && self.has_quorum(|_| true);
@@ -183,7 +243,10 @@ impl Presence {
     /// Whether the members in touch that pass `counts` are a quorum.
     pub fn has_quorum(&self, counts: impl Fn(&Reach) -> bool) -> bool {
         let present = self.seats.iter().filter(|seat| seat.in_touch && counts(seat));
-        is_quorum(self.seats.len(), present.map(|seat| Voice { standing: seat.standing, doubted: false }))
+        is_quorum(
+            self.seats.len(),
+            present.map(|seat| Voice { standing: seat.standing, doubted: false }),
+        )
     }
 
     pub fn is_quorate(&self) -> bool {
@@ -234,6 +297,15 @@ impl Presence {
 impl Contact {
     fn new(now: Time, device: DeviceId) -> Self {
         let (status, view, admitted_until) = Default::default();
-        Self { device, status, view, admitted_until, met_at: now, seated_at: None, used_at: now, role: Role::Guest }
+        Self {
+            device,
+            status,
+            view,
+            admitted_until,
+            met_at: now,
+            seated_at: None,
+            used_at: now,
+            role: Role::Guest,
+        }
     }
 }

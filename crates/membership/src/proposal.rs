@@ -77,23 +77,34 @@ impl Proposal {
     pub fn next_view(&self, view: &View) -> Option<View> {
         let proposer = view.seats.get(usize::from(self.attempt.ballot.proposer))?.device;
         let next = self.step.apply(view)?;
-        proposer.signed("muster proposal", &(&self.attempt, next.hash()), &self.signature).then_some(next)
+        proposer
+            .signed("muster proposal", &(&self.attempt, next.hash()), &self.signature)
+            .then_some(next)
     }
 
     /// Whether the warrant covers `next`, for a voter whose own last vote expels `doubted`.
     pub fn is_warranted(&self, view: &View, next: &View, doubted: &[DeviceId]) -> bool {
         let ballot = self.attempt.ballot;
         match &self.warrant {
-            Warrant::Leader => ballot == Ballot::zero(ballot.proposer) && view.index(&view.leader) == Some(ballot.proposer),
+            Warrant::Leader => {
+                ballot == Ballot::zero(ballot.proposer)
+                    && view.index(&view.leader) == Some(ballot.proposer)
+            }
             Warrant::Handover(signature) => {
-                ballot == Ballot::zero(ballot.proposer) && is_handed_over(view, ballot.proposer, signature)
+                ballot == Ballot::zero(ballot.proposer)
+                    && is_handed_over(view, ballot.proposer, signature)
             }
             Warrant::Promises(promises, ignored) => {
                 let each = promises.iter().map(|promise| (promise.seat, promise));
                 ballot.round > 0
-                    && each_signed(view, each, |device, promise| promise.is_signed(device, view, ballot))
-                    && licence(view, promises, &[ignored, doubted].concat())
-                        .is_some_and(|licence| licence == Licence::Anything || licence == Licence::Only(next.hash()))
+                    && each_signed(view, each, |device, promise| {
+                        promise.is_signed(device, view, ballot)
+                    })
+                    && licence(view, promises, &[ignored, doubted].concat()).is_some_and(
+                        |licence| {
+                            licence == Licence::Anything || licence == Licence::Only(next.hash())
+                        },
+                    )
             }
         }
     }
@@ -126,15 +137,25 @@ impl Promise {
     }
 
     pub fn is_signed(&self, device: &DeviceId, view: &View, ballot: Ballot) -> bool {
-        device.signed("muster promise", &(view.hash(), ballot, self.standing, self.accepted), &self.signature)
+        device.signed(
+            "muster promise",
+            &(view.hash(), ballot, self.standing, self.accepted),
+            &self.signature,
+        )
     }
 }
 
 /// What signed promises from distinct seats allow, or `None` if they are no quorum.
 pub(crate) fn licence(view: &View, promises: &[Promise], doubted: &[DeviceId]) -> Option<Licence> {
-    let is_doubted = |promise: &Promise| doubted.contains(&view.seats[usize::from(promise.seat)].device);
-    let voices = promises.iter().map(|promise| Voice { standing: promise.standing, doubted: is_doubted(promise) });
-    let reports = promises.iter().filter(|promise| !is_doubted(promise)).filter_map(|promise| promise.accepted);
+    let is_doubted =
+        |promise: &Promise| doubted.contains(&view.seats[usize::from(promise.seat)].device);
+    let voices = promises
+        .iter()
+        .map(|promise| Voice { standing: promise.standing, doubted: is_doubted(promise) });
+    let reports = promises
+        .iter()
+        .filter(|promise| !is_doubted(promise))
+        .filter_map(|promise| promise.accepted);
     let licence = reports.max().map_or(Licence::Anything, |(_, hash)| Licence::Only(hash));
     is_quorum(view.seats.len(), voices).then_some(licence)
 }

@@ -130,7 +130,8 @@ impl Record {
     }
 
     pub fn is_troubled(&self, now: Time) -> bool {
-        !self.is_writable() || self.writing.as_ref().is_some_and(|(since, _)| now - *since > SLOW_WRITE)
+        !self.is_writable()
+            || self.writing.as_ref().is_some_and(|(since, _)| now - *since > SLOW_WRITE)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -166,7 +167,8 @@ impl Restored {
     /// The items from which [`Self::read`] gives this state back.
     pub fn items(history: &History, acceptor: &Acceptor, notes: &Notes) -> Vec<Item> {
         let chain = history.whole();
-        let views = chain.base.into_iter().map(Item::Base).chain(chain.steps.into_iter().map(Item::Step));
+        let views =
+            chain.base.into_iter().map(Item::Base).chain(chain.steps.into_iter().map(Item::Step));
         views.chain([Item::Acceptor(acceptor.clone()), Item::Notes(notes.clone())]).collect()
     }
 }

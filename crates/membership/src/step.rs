@@ -44,7 +44,8 @@ impl Step {
             step: Digest::of("muster step", self),
             ..Content::clone(view)
         };
-        let mut subjects: Vec<_> = self.changes.iter().flat_map(|change| change.subjects(view)).collect();
+        let mut subjects: Vec<_> =
+            self.changes.iter().flat_map(|change| change.subjects(view)).collect();
         subjects.sort_unstable();
         if subjects.windows(2).any(|pair| pair[0] == pair[1]) {
             return None;
@@ -56,7 +57,8 @@ impl Step {
         next.tickets.drain(..next.tickets.len().saturating_sub(MAX_TICKETS));
         forget_oldest(&mut next.absent, true, MAX_DROPPED);
         forget_oldest(&mut next.absent, false, MAX_LEFT);
-        let whole = next.seats.iter().any(|seat| seat.device == next.leader) && !next.tickets.is_empty();
+        let whole =
+            next.seats.iter().any(|seat| seat.device == next.leader) && !next.tickets.is_empty();
         let bounded = next.seats.len() <= MAX_MEMBERS && next.barred.len() <= MAX_BARRED;
         (whole && bounded).then(|| next.into())
     }
@@ -65,7 +67,8 @@ impl Step {
     pub fn is_signed(&self, view: &View) -> bool {
         self.changes.iter().all(|change| match change {
             Change::Seat(request, mandate) => {
-                request.is_signed(view.call()) && mandate.as_ref().is_none_or(|yes| yes.is_signed(view))
+                request.is_signed(view.call())
+                    && mandate.as_ref().is_none_or(|yes| yes.is_signed(view))
             }
             Change::Notice(notice) => notice.is_signed(view.call()),
             Change::Drop(silence) => silence.is_signed(view),
@@ -113,7 +116,8 @@ impl Change {
             Change::Seat(request, mandate) => {
                 let claim = &request.claim;
                 let must_ask = request.judge(view).ok()? == Admission::Newcomer && view.charter.ask;
-                let asked = mandate.as_ref().is_some_and(|yes| yes.question == Question::admit(claim));
+                let asked =
+                    mandate.as_ref().is_some_and(|yes| yes.question == Question::admit(claim));
                 // Two seats with one incarnation would share a link.
                 let mut others = next.seats.iter().filter(|seat| seat.device != claim.device);
                 if must_ask != asked || others.any(|seat| seat.incarnation == claim.incarnation) {
@@ -134,10 +138,13 @@ impl Change {
             Change::Notice(notice) if notice.applies(view) => {
                 self.subjects(view).iter().for_each(|leaver| unseat(next, leaver, false));
             }
-            Change::Drop(silence) => silence.dropped(view).iter().for_each(|silent| unseat(next, silent, true)),
-            Change::Expel(Mandate { question: Question { motion: Motion::Expel, subject, .. }, .. })
-                if !view.barred.contains(subject) =>
-            {
+            Change::Drop(silence) => {
+                silence.dropped(view).iter().for_each(|silent| unseat(next, silent, true))
+            }
+            Change::Expel(Mandate {
+                question: Question { motion: Motion::Expel, subject, .. },
+                ..
+            }) if !view.barred.contains(subject) => {
                 next.seats.retain(|seat| seat.device != *subject);
                 next.absent.retain(|gone| gone.device != *subject);
                 Arc::make_mut(&mut next.barred).push(*subject);
@@ -156,11 +163,17 @@ fn unseat(next: &mut Content, device: &DeviceId, dropped: bool) {
     let seat = next.seats.remove(at);
     // A cut-off member asks to return before it knows of its drop; a leaver knows of its leave.
     let since = if dropped { seat.since } else { next.number };
-    next.absent.push(Arc::new(Absentee { device: *device, name: seat.name.clone(), since, dropped }));
+    next.absent.push(Arc::new(Absentee {
+        device: *device,
+        name: seat.name.clone(),
+        since,
+        dropped,
+    }));
 }
 
 pub(crate) fn forget_oldest(absent: &mut Vec<Arc<Absentee>>, dropped: bool, keep: usize) {
-    let mut excess = absent.iter().filter(|gone| gone.dropped == dropped).count().saturating_sub(keep);
+    let mut excess =
+        absent.iter().filter(|gone| gone.dropped == dropped).count().saturating_sub(keep);
     absent.retain(|gone| {
         let forget = gone.dropped == dropped && excess > 0;
         excess -= usize::from(forget);

@@ -78,7 +78,9 @@ impl Ticket {
 
     /// Where it leads.
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> + '_ {
-        self.contacts.iter().map(|contact| SocketAddr::new(contact.ip, u16::from_be_bytes(contact.port)))
+        self.contacts
+            .iter()
+            .map(|contact| SocketAddr::new(contact.ip, u16::from_be_bytes(contact.port)))
     }
 
     /// A ticket that leads to the same members, but that the call never opened.
@@ -139,7 +141,11 @@ impl FromStr for Ticket {
 
 impl Contact {
     pub fn new(device: &DeviceId, address: SocketAddr) -> Self {
-        Self { fingerprint: *device.0.first_chunk().expect("a device id is longer"), ip: address.ip(), port: address.port().to_be_bytes() }
+        Self {
+            fingerprint: *device.0.first_chunk().expect("a device id is longer"),
+            ip: address.ip(),
+            port: address.port().to_be_bytes(),
+        }
     }
 }
 

@@ -42,12 +42,17 @@ impl TicketBook {
     }
 
     pub fn handle_view(&mut self, view: &View) {
-        std::mem::take(&mut self.proposed).into_iter().for_each(|secret| self.learn_if_open(secret, view));
+        std::mem::take(&mut self.proposed)
+            .into_iter()
+            .for_each(|secret| self.learn_if_open(secret, view));
     }
 
     /// The secret of a ticket that `view` has open.
     pub fn open(&self, view: &View) -> Option<&TicketSecret> {
-        self.held.iter().rfind(|(_, key)| view.tickets.contains(&key.device())).map(|(secret, _)| secret)
+        self.held
+            .iter()
+            .rfind(|(_, key)| view.tickets.contains(&key.device()))
+            .map(|(secret, _)| secret)
     }
 
     /// The key that is most likely to be open in a view that we have not seen.

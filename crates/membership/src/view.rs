@@ -146,7 +146,8 @@ impl View {
 
     /// Whether a view that was not built here, step by step, has the shape that steps keep.
     pub(crate) fn is_sound(&self) -> bool {
-        let own_index = |(at, seat): (usize, &Arc<Seat>)| self.index(&seat.device) == Some(at as SeatIndex);
+        let own_index =
+            |(at, seat): (usize, &Arc<Seat>)| self.index(&seat.device) == Some(at as SeatIndex);
         (1..u32::MAX / 2).contains(&self.number.0)
             && self.seats.len() <= MAX_MEMBERS
             && self.barred.len() <= MAX_BARRED

@@ -1,9 +1,18 @@
 //! The whole protocol as one state machine.
-#![allow(unused_variables)]
 
+mod call;
+mod succession;
+
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use crate::*;
+use muster_link::{CallId, DeviceId, Identity, Random, Time, Transmit};
+use muster_media::{Frame, Sealed};
+use muster_membership::{
+    CallStatus, CommandError, Event, Membership, Name, PollId, Probe, Ticket, Trace, Who, Write,
+};
+
+use self::call::Call;
 
 /// One device in all its calls: events in, actions out. It has no socket, disk, clock or thread.
 ///
@@ -15,7 +24,16 @@ use crate::*;
 /// 4. Sleep until [`Self::poll_timeout`], or until something else happens.
 ///
 /// `now` never goes back, and goes on counting while the process is stopped or the host sleeps.
-pub struct Peer {}
+pub struct Peer {
+    who: Who,
+    random: Random,
+    addresses: Vec<SocketAddr>,
+    calls: Vec<Call>,
+    actions: VecDeque<Action>,
+    /// Writes still under way for calls that have ended. Their results must not be credited to a
+    /// later life in the same call.
+    orphaned_writes: Vec<CallId>,
+}
 
 /// What a peer starts with.
 pub struct Config {
@@ -57,9 +75,18 @@ pub struct DamagedRecord;
 
 impl Peer {
     /// A peer in no call.
-    pub fn new(config: Config) -> Self {
-        todo!()
+    pub fn new(Config { identity, name, random, addresses, probe }: Config) -> Self {
+        let (calls, actions, orphaned_writes) = Default::default();
+        Self {
+            who: Who { identity, name, probe },
+            random,
+            addresses,
+            calls,
+            actions,
+            orphaned_writes,
+        }
     }
+
     /// Returns to a call from the entries of its record.
     pub fn restore(
         &mut self,
@@ -67,29 +94,51 @@ impl Peer {
         call: CallId,
         entries: &[Vec<u8>],
     ) -> Result<(), DamagedRecord> {
-        todo!()
+        let restored =
+            Membership::restore(now, self.who.clone(), self.random.fork(), call, entries)
+                .ok_or(DamagedRecord)?;
+        let is_orphan = restored.is_orphan();
+        self.add(restored);
+        if is_orphan {
+            self.regroup(now, call).expect("a lone member that restarted has no quorum");
+        }
+        Ok(())
     }
+
     /// Starts a call. With `ask`, each newcomer needs a majority's yes.
     pub fn start_call(&mut self, now: Time, name: Name, ask: bool) -> CallId {
-        todo!()
+        let started = Membership::start(now, self.who.clone(), self.random.fork(), name, ask);
+        self.add(started)
     }
+
     /// Asks to join, until it is in, is refused for good or hangs up. For a call that the peer
     /// already has, the ticket replaces the one that it asks with.
     pub fn join(&mut self, now: Time, ticket: &Ticket) -> CallId {
-        todo!()
+        let call = self.successor_of(ticket.call()).unwrap_or(ticket.call());
+        if call == ticket.call() {
+            self.enter(now, ticket);
+        }
+        call
     }
+
     /// Hangs up. [`Event::Ended`] follows once the others have recorded it.
     pub fn leave(&mut self, now: Time, call: CallId) -> Result<(), CommandError> {
-        todo!()
+        self.membership(call)?.leave(now);
+        self.leave_relatives(now, call);
+        Ok(())
     }
+
     /// A ticket for the call.
-    pub fn invite(&self, now: Time, call: CallId) -> Result<Ticket, CommandError> {
-        todo!()
+    pub fn invite(&self, _now: Time, call: CallId) -> Result<Ticket, CommandError> {
+        let call = self.calls.iter().find(|held| held.id() == call && held.is_shown());
+        call.ok_or(CommandError::NoSuchCall)?.membership.invite(&self.addresses)
     }
+
     /// Asks for a view that cancels every ticket given out so far.
-    pub fn cancel_tickets(&mut self, now: Time, call: CallId) -> Result<(), CommandError> {
-        todo!()
+    pub fn cancel_tickets(&mut self, _now: Time, call: CallId) -> Result<(), CommandError> {
+        self.membership(call)?.cancel_tickets()
     }
+
     /// Asks the people to expel a member or a lately absent device, and says yes.
     pub fn expel(
         &mut self,
@@ -97,53 +146,124 @@ impl Peer {
         call: CallId,
         device: DeviceId,
     ) -> Result<PollId, CommandError> {
-        todo!()
+        self.membership(call)?.expel(now, device)
     }
+
     /// Answers a question.
     pub fn vote(
         &mut self,
-        now: Time,
+        _now: Time,
         call: CallId,
         poll: PollId,
         yes: bool,
     ) -> Result<(), CommandError> {
-        todo!()
+        self.membership(call)?.answer_poll(poll, yes)
     }
-    /// Leaves a call without a quorum for its successor: the one on offer, or else a new one.
-    pub fn regroup(&mut self, now: Time, call: CallId) -> Result<CallId, CommandError> {
-        todo!()
-    }
+
     /// Sends a frame, if the peer is on the air in that call.
     pub fn speak(&mut self, now: Time, call: CallId, frame: &Frame) {
-        todo!()
+        self.calls
+            .iter_mut()
+            .filter(|held| held.heard_as() == Some(call))
+            .for_each(|held| held.speak(now, frame));
     }
+
     /// Every call that the peer is in, or is entering or leaving.
-    pub fn status(&self, now: Time) -> Vec<CallStatus> {
-        todo!()
+    pub fn status(&self, _now: Time) -> Vec<CallStatus> {
+        self.calls
+            .iter()
+            .filter(|call| call.is_shown())
+            .map(|call| call.membership.status())
+            .collect()
     }
+
     /// Changes [`Config::addresses`].
     pub fn set_addresses(&mut self, addresses: Vec<SocketAddr>) {
-        todo!()
+        self.addresses = addresses;
     }
 
     /// Takes a UDP payload, and may overwrite it.
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) {
-        todo!()
+        if !self
+            .calls
+            .iter_mut()
+            .any(|call| call.membership.links().handle_datagram(now, from, datagram))
+        {
+            self.calls
+                .iter_mut()
+                .for_each(|call| call.membership.links().handle_stray(now, from, datagram));
+        }
     }
+
     /// Takes the result of an [`Action::Save`]. After a failure the next write is a replacement.
     pub fn handle_saved(&mut self, now: Time, call: CallId, saved: bool) {
-        todo!()
+        if let Some(at) = self.orphaned_writes.iter().position(|orphan| *orphan == call) {
+            self.orphaned_writes.remove(at);
+        } else if let Some(at) = self.position(call) {
+            self.calls[at].handle_saved(now, saved);
+        }
     }
+
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Time) {
-        todo!()
+        self.calls.iter_mut().for_each(|call| call.handle_timeout(now));
     }
+
     /// When the next timer is due.
     pub fn poll_timeout(&self) -> Option<Time> {
-        todo!()
+        self.calls.iter().map(Call::poll_timeout).min()
     }
+
     /// The next thing to do.
     pub fn poll_action(&mut self, now: Time) -> Option<Action> {
-        todo!()
+        while self.actions.is_empty() {
+            self.calls.iter_mut().for_each(|call| call.pump(now, &mut self.actions));
+            if !self.follow_succession(now) & !self.remove_ended() {
+                break;
+            }
+        }
+        self.actions.pop_front()
+    }
+
+    fn add(&mut self, membership: Membership) -> CallId {
+        let call = membership.call();
+        self.calls.push(Call::new(membership, &self.who));
+        call
+    }
+
+    /// Joins the call of `ticket`, or asks again with it, and gives the call's position.
+    fn enter(&mut self, now: Time, ticket: &Ticket) -> usize {
+        if let Some(at) = self.position(ticket.call()).filter(|at| self.calls[*at].is_retired()) {
+            self.calls[at].close(&mut self.actions);
+        }
+        self.remove_ended();
+        match self.position(ticket.call()) {
+            Some(at) => {
+                self.calls[at].membership.rejoin(now, ticket);
+                at
+            }
+            None => {
+                let joining = Membership::join(now, self.who.clone(), self.random.fork(), ticket);
+                self.add(joining);
+                self.calls.len() - 1
+            }
+        }
+    }
+
+    /// Erases the calls that are over, keys and all. True if there was one.
+    fn remove_ended(&mut self) -> bool {
+        let before = self.calls.len();
+        let ended = self.calls.extract_if(.., |call| call.is_over());
+        self.orphaned_writes.extend(ended.filter(Call::is_writing).map(|call| call.id()));
+        self.calls.len() < before
+    }
+
+    fn position(&self, call: CallId) -> Option<usize> {
+        self.calls.iter().position(|held| held.id() == call)
+    }
+
+    fn membership(&mut self, call: CallId) -> Result<&mut Membership, CommandError> {
+        let call = self.calls.iter_mut().find(|held| held.id() == call && held.is_shown());
+        Ok(&mut call.ok_or(CommandError::NoSuchCall)?.membership)
     }
 }

@@ -68,7 +68,8 @@ impl Membership {
         let (have, trip) = (self.number(), self.presence.round_trip());
         let lacks_key = self.catch_up.key_wanted_since.is_some() && !self.catch_up.key_lost;
         let useful = self.presence.contacts().filter(|(_, contact)| {
-            contact.view > have || (lacks_key && contact.view == have && !contact.status.is(Flag::Keyless))
+            contact.view > have
+                || (lacks_key && contact.view == have && !contact.status.is(Flag::Keyless))
         });
         let mut sources: Vec<_> = useful
             .filter_map(|(peer, contact)| {
@@ -97,44 +98,75 @@ impl Membership {
         self.send(now, source, Message::Fetch { have, keyed: self.key.keyed() });
     }
 
-    pub(super) fn handle_fetch(&mut self, now: Time, view: &View, asker: Holder, have: ViewNumber, keyed: ViewNumber) {
+    pub(super) fn handle_fetch(
+        &mut self,
+        now: Time,
+        view: &View,
+        asker: Holder,
+        have: ViewNumber,
+        keyed: ViewNumber,
+    ) {
         let Some(history) = &self.history else { return };
-        let admitted = self.presence.contact(&asker.1).is_some_and(|contact| now < contact.admitted_until);
+        let admitted =
+            self.presence.contact(&asker.1).is_some_and(|contact| now < contact.admitted_until);
         let until = match admitted && !view.barred.contains(&asker.0) {
             true => Some(view.number),
             false => history.departure(&asker.0),
         };
         let mut messages = Vec::new();
         let first_key = view.seat_of(asker).map(|seat| (keyed.next().max(seat.since), seat.since));
-        for number in first_key.map_or(0..0, |(first, _)| first.0..view.number.0 + 1).map(ViewNumber) {
-            let Some(shelved) = history.get(number).and_then(|(_, step)| self.key.shelved(&step.keying)) else { break };
-            let tree = shelved.tree.clone().filter(|_| first_key.is_some_and(|(_, since)| since == number));
+        for number in
+            first_key.map_or(0..0, |(first, _)| first.0..view.number.0 + 1).map(ViewNumber)
+        {
+            let Some(shelved) =
+                history.get(number).and_then(|(_, step)| self.key.shelved(&step.keying))
+            else {
+                break;
+            };
+            let tree = shelved
+                .tree
+                .clone()
+                .filter(|_| first_key.is_some_and(|(_, since)| since == number));
             messages.push(Message::Keys(number, shelved.keying.clone(), tree));
         }
         // Commits are of use only with their views. Without them the asker may as well jump.
-        let needed = first_key.filter(|(first, since)| !messages.is_empty() || first == since).map_or(ViewNumber(u32::MAX), |(first, _)| first);
+        let needed = first_key
+            .filter(|(first, since)| !messages.is_empty() || first == since)
+            .map_or(ViewNumber(u32::MAX), |(first, _)| first);
         if let Some(chain) = until.and_then(|until| history.plan(have, needed, until)) {
-            let hints = if chain.last() == view.number { self.hints(view, |_| true) } else { Vec::new() };
+            let hints =
+                if chain.last() == view.number { self.hints(view, |_| true) } else { Vec::new() };
             self.send(now, asker.1, Message::Chain(chain, hints));
         }
         messages.into_iter().for_each(|keys| self.send(now, asker.1, keys));
     }
 
-    pub(super) fn handle_chain(&mut self, now: Time, sender: Holder, chain: Chain, hints: Addresses) {
+    pub(super) fn handle_chain(
+        &mut self,
+        now: Time,
+        sender: Holder,
+        chain: Chain,
+        hints: Addresses,
+    ) {
         let (have, last) = (self.number(), chain.last());
         self.handle_sign(sender.1, last);
         let known = self.view().filter(|_| have >= chain.after).cloned();
         let Some(start) = known.clone().or(chain.base.clone()) else {
             return self.park(sender.1, chain.after, Message::Chain(chain, hints));
         };
-        if known.is_none() && !(start.is_sound() && start.call() == self.call && start.number == chain.after) {
+        if known.is_none()
+            && !(start.is_sound() && start.call() == self.call && start.number == chain.after)
+        {
             return;
         }
         let mut views: Vec<(Arc<View>, Arc<Certified>)> = Vec::new();
         let mut endorsers = BTreeSet::new();
         for certified in chain.steps.into_iter().skip((start.number.0 - chain.after.0) as usize) {
             let view = views.last().map_or(&start, |(view, _)| view);
-            let next = certified.step.apply(view).filter(|next| self.believes(&certified.certificate, view, next));
+            let next = certified
+                .step
+                .apply(view)
+                .filter(|next| self.believes(&certified.certificate, view, next));
             let Some(next) = next else { break };
             endorsers.extend(certified.certificate.voters(view));
             views.push((Arc::new(next), certified));
@@ -154,7 +186,11 @@ impl Membership {
         }
         if self.number() > have {
             self.settle(now, &if self.number() == last { hints } else { Vec::new() });
-        } else if let Some(view) = self.view().filter(|view| view.number == last && view.seat(&sender.0).is_some()).cloned() {
+        } else if let Some(view) = self
+            .view()
+            .filter(|view| view.number == last && view.seat(&sender.0).is_some())
+            .cloned()
+        {
             self.note_addresses(&view, &hints);
         }
     }
@@ -164,9 +200,17 @@ impl Membership {
     /// A majority of our own view that voted on top of it is proof. A newcomer has no view, and
     /// trusts the members that its ticket names. Someone too far behind for either must trust a
     /// member of its own view, but only as a last resort: that member may since have been expelled.
-    fn may_jump(&mut self, now: Time, sender: Holder, base: &View, endorsers: &BTreeSet<muster_link::DeviceId>) -> bool {
+    fn may_jump(
+        &mut self,
+        now: Time,
+        sender: Holder,
+        base: &View,
+        endorsers: &BTreeSet<muster_link::DeviceId>,
+    ) -> bool {
         let named = self.seeker.ticket_names(&sender.0);
-        let Some(view) = self.view().filter(|_| !(named && self.record.is_none())).cloned() else { return named };
+        let Some(view) = self.view().filter(|_| !(named && self.record.is_none())).cloned() else {
+            return named;
+        };
         if base.charter != view.charter || !base.barred.starts_with(&view.barred) {
             return false;
         }

@@ -20,7 +20,13 @@ impl Membership {
             call: self.call,
             phase: self.current_phase(),
             view: self.saved.clone().filter(|saved| seated && saved.seat_of(self.me).is_some()),
-            in_touch: self.presence.seats().iter().filter(|seat| seat.in_touch).map(|seat| seat.device).collect(),
+            in_touch: self
+                .presence
+                .seats()
+                .iter()
+                .filter(|seat| seat.in_touch)
+                .map(|seat| seat.device)
+                .collect(),
             polls: self.polls.list(),
             regroup_offer: self.offer.as_ref().map(Ticket::call),
             refusal: self.refusal,
@@ -35,13 +41,30 @@ impl Membership {
         Ok(self.ticket(&view, secret.clone(), addresses))
     }
 
-    pub(super) fn ticket(&self, view: &View, secret: TicketSecret, addresses: &[SocketAddr]) -> Ticket {
+    pub(super) fn ticket(
+        &self,
+        view: &View,
+        secret: TicketSecret,
+        addresses: &[SocketAddr],
+    ) -> Ticket {
         let mut ours = addresses.iter().map(|address| Contact::new(&self.me.0, *address));
-        let mut others: Vec<_> = self.presence.seats().iter().filter(|seat| seat.in_touch && !seat.status.is(Flag::Leaving)).collect();
+        let mut others: Vec<_> = self
+            .presence
+            .seats()
+            .iter()
+            .filter(|seat| seat.in_touch && !seat.status.is(Flag::Leaving))
+            .collect();
         others.sort_by_key(|seat| seat.device != view.leader);
-        let mut others = others.into_iter().filter_map(|seat| Some(Contact::new(&seat.device, self.address_of(&seat.voice)?)));
+        let mut others = others
+            .into_iter()
+            .filter_map(|seat| Some(Contact::new(&seat.device, self.address_of(&seat.voice)?)));
         let first = [others.next(), ours.next(), others.next()];
-        Ticket::new(self.call, secret, view.number, first.into_iter().flatten().chain(ours).chain(others))
+        Ticket::new(
+            self.call,
+            secret,
+            view.number,
+            first.into_iter().flatten().chain(ours).chain(others),
+        )
     }
 
     /// Asks for a view that cancels every open ticket.
@@ -58,7 +81,9 @@ impl Membership {
     pub fn expel(&mut self, now: Time, subject: DeviceId) -> Result<PollId, CommandError> {
         let view = self.changeable_view()?;
         let seat = view.seat(&subject).map(|seat| &seat.name);
-        let name = seat.or(view.absentee(&subject).map(|gone| &gone.name)).ok_or(CommandError::NoSuchMember)?;
+        let name = seat
+            .or(view.absentee(&subject).map(|gone| &gone.name))
+            .ok_or(CommandError::NoSuchMember)?;
         if subject == self.me.0 {
             return Err(CommandError::ExpelSelf);
         } else if seat.is_some() && view.seats.len() == 2 {
@@ -67,7 +92,13 @@ impl Membership {
         Ok(self.move_to_expel(now, subject, name.clone(), false))
     }
 
-    pub(super) fn move_to_expel(&mut self, now: Time, subject: DeviceId, name: Name, inherited: bool) -> PollId {
+    pub(super) fn move_to_expel(
+        &mut self,
+        now: Time,
+        subject: DeviceId,
+        name: Name,
+        inherited: bool,
+    ) -> PollId {
         let id = self.polls.expelling(&subject).unwrap_or_else(|| {
             let id = PollId(u64::from_le_bytes(self.random.bytes()));
             self.polls.open(now, &Question { id, motion: Motion::Expel, subject, name, inherited });
@@ -87,12 +118,19 @@ impl Membership {
         Ok(())
     }
 
-    pub(super) fn handle_poll(&mut self, now: Time, member: DeviceId, question: &Question, answer: Option<(bool, Signature)>) {
+    pub(super) fn handle_poll(
+        &mut self,
+        now: Time,
+        member: DeviceId,
+        question: &Question,
+        answer: Option<(bool, Signature)>,
+    ) {
         if !self.polls.open(now, question) {
             return;
         }
         let counts = |(yes, signature): &(bool, Signature)| {
-            self.polls.unanswered(question.id, &member).is_some() && question.is_answered(self.call, &member, *yes, signature)
+            self.polls.unanswered(question.id, &member).is_some()
+                && question.is_answered(self.call, &member, *yes, signature)
         };
         match answer {
             Some(answer) if counts(&answer) => self.polls.answer(question.id, member, answer),
@@ -118,7 +156,8 @@ impl Membership {
             return;
         }
         let Some(tries) = self.tickets.ask(now, self.presence.round_trip()) else { return };
-        let others = self.presence.seats().iter().filter(|seat| seat.in_touch && seat.device != self.me.0);
+        let others =
+            self.presence.seats().iter().filter(|seat| seat.in_touch && seat.device != self.me.0);
         let mut holders: Vec<_> = others.filter(|seat| !seat.status.is(Flag::NoTicket)).collect();
         holders.sort_by_key(|seat| seat.device != view.leader);
         if let Some(holder) = holders.get(tries % holders.len().max(1)).map(|seat| seat.voice) {

@@ -14,24 +14,42 @@ use crate::{Refusal, View};
 
 impl Membership {
     pub(super) fn handle_knock(&mut self, now: Time, knock: Knock) {
-        let (Some(view), Some(application)) = (self.view().cloned(), wire::decode(&knock.payload)) else { return };
+        let (Some(view), Some(application)) = (self.view().cloned(), wire::decode(&knock.payload))
+        else {
+            return;
+        };
         self.survey(now);
         let ancestors = &view.charter.ancestors;
         let verdict = match (ancestors.iter().find(|(call, _)| *call == knock.gate), application) {
-            (Some((_, parted_at)), _) => Some(Verdict::Regrouped { parted_at: *parted_at, depth: ancestors.len() as u8 }),
+            (Some((_, parted_at)), _) => {
+                Some(Verdict::Regrouped { parted_at: *parted_at, depth: ancestors.len() as u8 })
+            }
             (None, Some(application)) => self.consider(now, &view, application, knock.from),
             (None, None) => Some(Verdict::Wait),
         };
         if let Some(verdict) = verdict {
             let (device, incarnation) = self.me;
-            let answer = Answer { call: self.call, device, incarnation, view: view.number, quorate: self.presence.is_quorate(), verdict };
+            let answer = Answer {
+                call: self.call,
+                device,
+                incarnation,
+                view: view.number,
+                quorate: self.presence.is_quorate(),
+                verdict,
+            };
             let answer = answer.seal(knock.binding, &self.who.identity);
             self.links.answer(now, knock, &answer);
         }
     }
 
     /// `None` for a forgery, which gets no answer.
-    fn consider(&mut self, now: Time, view: &View, application: Application, from: SocketAddr) -> Option<Verdict> {
+    fn consider(
+        &mut self,
+        now: Time,
+        view: &View,
+        application: Application,
+        from: SocketAddr,
+    ) -> Option<Verdict> {
         let request = application.request.clone();
         let claim = &request.claim;
         let judged = request.judge(view);
@@ -43,17 +61,21 @@ impl Membership {
             Err(Objection::NoTicket) => Verdict::Refused(Refusal::Cancelled),
         };
         // A stranger costs no signature check, unless it may have news that a cut-off peer needs.
-        let known = view.seat(&claim.device).is_some() || view.absentee(&claim.device).is_some() || view.barred.contains(&claim.device);
+        let known = view.seat(&claim.device).is_some()
+            || view.absentee(&claim.device).is_some()
+            || view.barred.contains(&claim.device);
         let has_news = claim.basis > view.number && !self.presence.is_quorate();
         if !(known || request.has_ticket(view) || has_news) {
             return Some(verdict);
         }
         let wants_seat = !application.key_package.is_empty();
         let wish = Wish::Seat(application, Some(from));
-        if claim.device == self.me.0 || !(self.agenda.holds(&wish) || request.is_signed(self.call)) {
+        if claim.device == self.me.0 || !(self.agenda.holds(&wish) || request.is_signed(self.call))
+        {
             return None;
         }
-        if !self.presence.meet(now, &mut self.links, (claim.device, claim.incarnation), Some(from)) {
+        if !self.presence.meet(now, &mut self.links, (claim.device, claim.incarnation), Some(from))
+        {
             return Some(Verdict::Wait);
         }
         self.handle_sign(claim.incarnation, claim.basis);
@@ -64,8 +86,12 @@ impl Membership {
         let asks = admission == Admission::Newcomer && view.charter.ask;
         Some(match admission {
             _ if view.seat(&self.me.0).is_none() => Verdict::Wait,
-            Admission::Return | Admission::Newcomer if !self.presence.is_quorate() => Verdict::Refused(Refusal::CutOff),
-            Admission::Return | Admission::Newcomer if view.seats.len() >= MAX_MEMBERS => Verdict::Refused(Refusal::Full),
+            Admission::Return | Admission::Newcomer if !self.presence.is_quorate() => {
+                Verdict::Refused(Refusal::CutOff)
+            }
+            Admission::Return | Admission::Newcomer if view.seats.len() >= MAX_MEMBERS => {
+                Verdict::Refused(Refusal::Full)
+            }
             _ if asks && self.polls.has_failed(question.id) => Verdict::Refused(Refusal::Denied),
             _ if !self.take_wish(now, view, wish, true) => Verdict::Wait,
             _ if self.is_admitted(view, &request) => Verdict::Proceed,
@@ -79,13 +105,21 @@ impl Membership {
     }
 
     /// Checks a wish and puts it on the agenda. False if it is void or there is no room.
-    pub(super) fn take_wish(&mut self, now: Time, view: &View, wish: Wish, sponsored: bool) -> bool {
+    pub(super) fn take_wish(
+        &mut self,
+        now: Time,
+        view: &View,
+        wish: Wish,
+        sponsored: bool,
+    ) -> bool {
         if !(wish.applies(view) && (self.agenda.holds(&wish) || self.is_genuine(&wish))) {
             return false;
         }
         if let Wish::Seat(Application { request, .. }, address) = &wish {
             let applicant: Holder = (request.claim.device, request.claim.incarnation);
-            if applicant != self.me && !self.presence.meet(now, &mut self.links, applicant, *address) {
+            if applicant != self.me
+                && !self.presence.meet(now, &mut self.links, applicant, *address)
+            {
                 return false;
             }
             let admitted = self.is_admitted(view, request);
@@ -110,16 +144,31 @@ impl Membership {
 
     /// Whether only the vote stands between this request and a seat, so that it may see the list.
     pub(super) fn is_admitted(&self, view: &View, request: &Request) -> bool {
-        let asked = || self.polls.mandates(view).iter().any(|yes| yes.question == Question::admit(&request.claim));
-        request.judge(view).is_ok_and(|admission| admission != Admission::Newcomer || !view.charter.ask || asked())
+        let asked = || {
+            self.polls
+                .mandates(view)
+                .iter()
+                .any(|yes| yes.question == Question::admit(&request.claim))
+        };
+        request
+            .judge(view)
+            .is_ok_and(|admission| admission != Admission::Newcomer || !view.charter.ask || asked())
     }
 
     /// Keeps what we ourselves ask for on the agenda.
     pub(super) fn renew_own_wishes(&mut self, now: Time, view: &View) {
         self.notices.retain(|notice| notice.applies(view));
-        let application = self.seeker.application().filter(|application| !application.key_package.is_empty());
+        let application =
+            self.seeker.application().filter(|application| !application.key_package.is_empty());
         let seat = application.map(|application| Wish::Seat(application.clone(), None));
-        for wish in self.notices.iter().cloned().map(Wish::Notice).chain(seat).filter(|wish| wish.applies(view)) {
+        for wish in self
+            .notices
+            .iter()
+            .cloned()
+            .map(Wish::Notice)
+            .chain(seat)
+            .filter(|wish| wish.applies(view))
+        {
             self.agenda.add(now, wish, true);
         }
     }

@@ -21,8 +21,13 @@ pub(super) struct Inquiry {
 impl Membership {
     pub(super) fn inquire(&mut self, now: Time, view: &View) {
         let trip = self.presence.round_trip();
-        let still_silent = |device: &DeviceId| view.index(device).is_some_and(|seat| !self.presence.reach(seat).in_touch);
-        self.inquiry.take_if(|inquiry| now - inquiry.asked_at > ms(400) + 3 * trip || !inquiry.query.suspects.iter().all(still_silent));
+        let still_silent = |device: &DeviceId| {
+            view.index(device).is_some_and(|seat| !self.presence.reach(seat).in_touch)
+        };
+        self.inquiry.take_if(|inquiry| {
+            now - inquiry.asked_at > ms(400) + 3 * trip
+                || !inquiry.query.suspects.iter().all(still_silent)
+        });
         if self.inquiry.is_some() || !self.round.campaign.is_ours() {
             return;
         }
@@ -37,8 +42,17 @@ impl Membership {
         if longest < first {
             return self.wake_by(now + (first - longest));
         }
-        let suspects = self.presence.seats().iter().filter(|seat| silent_for(seat) >= rest).map(|seat| seat.device);
-        let query = Query { suspects: suspects.collect(), nonce: u64::from_le_bytes(self.random.bytes()), basis: view.number };
+        let suspects = self
+            .presence
+            .seats()
+            .iter()
+            .filter(|seat| silent_for(seat) >= rest)
+            .map(|seat| seat.device);
+        let query = Query {
+            suspects: suspects.collect(),
+            nonce: u64::from_le_bytes(self.random.bytes()),
+            basis: view.number,
+        };
         if longest < DROP_AFTER {
             self.trace(Trace::Rare("hurried drop"));
         }
@@ -48,15 +62,20 @@ impl Membership {
     }
 
     pub(super) fn testify(&mut self, now: Time, asker: Incarnation, query: &Query) {
-        let silent = |seat: &&Reach| self.presence.silent_for(now, seat) >= self.presence.patience();
-        let is_silent = |suspect: &DeviceId| self.presence.seats().iter().filter(silent).any(|seat| seat.device == *suspect);
+        let silent =
+            |seat: &&Reach| self.presence.silent_for(now, seat) >= self.presence.patience();
+        let is_silent = |suspect: &DeviceId| {
+            self.presence.seats().iter().filter(silent).any(|seat| seat.device == *suspect)
+        };
         let testimony = query.testify(self.call, &self.who.identity, is_silent);
         self.send(now, asker, Message::Testimony(query.nonce, testimony));
     }
 
     pub(super) fn handle_testimony(&mut self, witness: DeviceId, nonce: u64, testimony: Testimony) {
         let inquiry = self.inquiry.as_mut().filter(|inquiry| inquiry.query.nonce == nonce);
-        if let Some(inquiry) = inquiry.filter(|inquiry| inquiry.query.is_answered(self.call, &witness, &testimony)) {
+        if let Some(inquiry) =
+            inquiry.filter(|inquiry| inquiry.query.is_answered(self.call, &witness, &testimony))
+        {
             inquiry.answers.insert(witness, testimony);
         }
     }
@@ -64,7 +83,11 @@ impl Membership {
     /// The least evidence that drops all whom the answers so far can drop.
     pub(super) fn finding(&self, view: &View) -> Option<Silence> {
         let Inquiry { query, answers, .. } = self.inquiry.as_ref()?;
-        let witnesses = view.seats.iter().zip(0..).filter_map(|(seat, index)| Some((index, *answers.get(&seat.device)?)));
+        let witnesses = view
+            .seats
+            .iter()
+            .zip(0..)
+            .filter_map(|(seat, index)| Some((index, *answers.get(&seat.device)?)));
         let whole = Silence { query: query.clone(), witnesses: witnesses.collect() };
         let dropped = Some(whole.dropped(view)).filter(|dropped| !dropped.is_empty())?;
         let mut least = whole.clone();

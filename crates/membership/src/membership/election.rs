@@ -46,19 +46,26 @@ impl Handicap {
 
 impl Membership {
     pub(super) fn elect(&mut self, now: Time, view: &View) -> Election {
-        let (me, leader) = (view.index(&self.me.0).expect("listed"), view.index(&view.leader).expect("listed"));
+        let (me, leader) =
+            (view.index(&self.me.0).expect("listed"), view.index(&view.leader).expect("listed"));
         let trip = self.presence.round_trip();
-        let suspected = me != leader && (self.is_silent(now, leader) | self.is_stuck(now, view, leader));
+        let suspected =
+            me != leader && (self.is_silent(now, leader) | self.is_stuck(now, view, leader));
         let expelled = self.being_expelled(view);
-        let present = |seat: &SeatIndex| self.presence.reach(*seat).in_touch && !(suspected && *seat == leader);
+        let present = |seat: &SeatIndex| {
+            self.presence.reach(*seat).in_touch && !(suspected && *seat == leader)
+        };
         let mut candidates: Vec<_> = (0..view.seats.len() as SeatIndex).filter(present).collect();
-        candidates.sort_by_key(|seat| (Handicap::of(self.presence.reach(*seat), &expelled), *seat != leader));
+        candidates.sort_by_key(|seat| {
+            (Handicap::of(self.presence.reach(*seat), &expelled), *seat != leader)
+        });
 
         let sure = |seat| self.presence.reach(seat).standing == Standing::Sure;
         let contested = candidates[0] != leader || !sure(leader);
         let since = self.round.contested_since.unwrap_or(now);
         self.round.contested_since = (contested && self.presence.is_quorate()).then_some(since);
-        let rank = candidates.iter().position(|seat| *seat == me).expect("in touch with ourselves") as u32;
+        let rank =
+            candidates.iter().position(|seat| *seat == me).expect("in touch with ourselves") as u32;
         // A leader that is still there hands over or acts by itself, which is quicker than a duel.
         let courtesy = me != leader && !suspected && (sure(leader) || !sure(me));
         let wait = rank * (ms(200) + 2 * trip) + u32::from(courtesy) * (ms(60) + trip);
@@ -71,19 +78,28 @@ impl Membership {
 
     pub(super) fn being_expelled(&self, view: &View) -> Vec<DeviceId> {
         let questions = self.polls.mandates(view).into_iter().map(|mandate| mandate.question);
-        questions.filter(|question| question.motion == Motion::Expel).map(|question| question.subject).collect()
+        questions
+            .filter(|question| question.motion == Motion::Expel)
+            .map(|question| question.subject)
+            .collect()
     }
 
     /// Probes a leader whose heartbeat is late, and gives it a round trip and several tries.
     fn is_silent(&mut self, now: Time, leader: SeatIndex) -> bool {
         let Reach { voice, silence, heard_at, loss, in_touch, .. } = *self.presence.reach(leader);
-        let silence = silence.min(now - self.round.began_at).max(heard_at.map_or(Duration::ZERO, |at| now - at));
+        let silence = silence
+            .min(now - self.round.began_at)
+            .max(heard_at.map_or(Duration::ZERO, |at| now - at));
         let late = heartbeat(self.presence.seats().len(), true) + BUSY_TICK * 2;
-        self.wake_by(now + if in_touch { late.saturating_sub(silence).max(BUSY_TICK) } else { REPEAT_EVERY });
+        self.wake_by(
+            now + if in_touch { late.saturating_sub(silence).max(BUSY_TICK) } else { REPEAT_EVERY },
+        );
         if in_touch && silence >= late {
             self.links.probe(now, &voice);
         }
-        !in_touch || silence >= late + self.presence.round_trip() + ms(100) + ms(1_000).mul_f32(loss.min(0.3))
+        !in_touch
+            || silence
+                >= late + self.presence.round_trip() + ms(100) + ms(1_000).mul_f32(loss.min(0.3))
     }
 
     /// A ballot that we answered may have been chosen, so it must not be left open. The leader is

@@ -27,7 +27,8 @@ impl Membership {
 
     /// Starts the chain again at a view that is believed without its certificate.
     pub(super) fn rebase(&mut self, now: Time, base: Arc<View>) {
-        let previous = self.history.replace(History::new(base.clone())).map(|old| old.view().clone());
+        let previous =
+            self.history.replace(History::new(base.clone())).map(|old| old.view().clone());
         self.open_gates(&base);
         self.trace(Trace::Installed(base.clone(), None));
         self.enter(now, previous, Item::Base(base));
@@ -67,7 +68,9 @@ impl Membership {
     pub(super) fn settle(&mut self, now: Time, hints: &Addresses) {
         let Some(view) = self.view().cloned() else { return };
         self.note_addresses(&view, hints);
-        self.notes.addresses.retain(|device, _| view.seat(device).is_some() || view.dropped(device));
+        self.notes
+            .addresses
+            .retain(|device, _| view.seat(device).is_some() || view.dropped(device));
         if view.seat_of(self.me).is_some() {
             let fresh = std::mem::take(&mut self.catch_up.newly_seated);
             self.presence.seat(now, &mut self.links, &view, fresh, &self.notes.addresses);
@@ -87,7 +90,11 @@ impl Membership {
         let mut changed = false;
         for (index, address) in hints {
             let Some(seat) = view.seats.get(usize::from(*index)) else { continue };
-            let heard = self.presence.seats().iter().any(|reach| reach.in_touch && reach.voice == seat.incarnation);
+            let heard = self
+                .presence
+                .seats()
+                .iter()
+                .any(|reach| reach.in_touch && reach.voice == seat.incarnation);
             if !heard && seat.device != self.me.0 {
                 changed |= self.notes.addresses.insert(seat.device, *address) != Some(*address);
             }
@@ -100,18 +107,25 @@ impl Membership {
     /// Where we know the seats of `view` to be, for those that pass `wanted`.
     pub(super) fn hints(&self, view: &View, wanted: impl Fn(&crate::Seat) -> bool) -> Addresses {
         let seats = view.seats.iter().zip(0..).filter(|(seat, _)| wanted(seat));
-        let address = |seat: &crate::Seat| self.address_of(&seat.incarnation).or(self.notes.addresses.get(&seat.device).copied());
+        let address = |seat: &crate::Seat| {
+            self.address_of(&seat.incarnation).or(self.notes.addresses.get(&seat.device).copied())
+        };
         seats.filter_map(|(seat, index)| Some((index, address(seat)?))).collect()
     }
 
     pub(super) fn arrange_links(&mut self, now: Time, view: &View) {
-        if let Some((_, unseated_at)) = self.former_side.as_mut().filter(|_| view.dropped(&self.me.0)) {
+        if let Some((_, unseated_at)) =
+            self.former_side.as_mut().filter(|_| view.dropped(&self.me.0))
+        {
             *unseated_at = now;
         }
         self.former_side.take_if(|(_, unseated_at)| now - *unseated_at > FORMER_SIDE_LIFE);
         let side = self.former_side.as_ref().map(|(side, _)| side);
         self.presence.arrange(now, &mut self.links, view, self.me, |holder| {
-            side.is_some_and(|side| side.seat_of(holder).is_some() && (view.dropped(&holder.0) || view.seat_of(holder).is_some()))
+            side.is_some_and(|side| {
+                side.seat_of(holder).is_some()
+                    && (view.dropped(&holder.0) || view.seat_of(holder).is_some())
+            })
         });
     }
 
@@ -136,7 +150,8 @@ impl Membership {
                 Progress::Waiting => {
                     let since = *self.catch_up.key_wanted_since.get_or_insert(now);
                     self.wake_by(now + BUSY_TICK);
-                    self.catch_up.key_lost || now - since > ms(1_000) + 4 * self.presence.round_trip()
+                    self.catch_up.key_lost
+                        || now - since > ms(1_000) + 4 * self.presence.round_trip()
                 }
                 Progress::Lost => true,
             };
@@ -148,7 +163,12 @@ impl Membership {
         }
     }
 
-    pub(super) fn emit_key(&mut self, event: fn(Arc<View>, EpochSecret) -> KeyEvent, view: Arc<View>, mut secret: EpochSecret) {
+    pub(super) fn emit_key(
+        &mut self,
+        event: fn(Arc<View>, EpochSecret) -> KeyEvent,
+        view: Arc<View>,
+        mut secret: EpochSecret,
+    ) {
         if self.who.probe.breaks(Sabotage::KeepOldKey) {
             secret.0.fill(0);
         }

@@ -13,15 +13,21 @@ use super::election::Election;
 use crate::history::{Certified, Chain};
 use crate::message::{Flag, Message, Paxos};
 use crate::presence::Reach;
-use crate::proposal::{Attempt, Licence, Promise, Proposal, Warrant, hand_over, is_handed_over, licence};
+use crate::proposal::{
+    Attempt, Licence, Promise, Proposal, Warrant, hand_over, is_handed_over, licence,
+};
 use crate::step::{Step, keying_digest};
 use crate::tuning::REPEAT_EVERY;
-use crate::{Ballot, Certificate, Sabotage, SeatIndex, Standing, Trace, View, Voice, Vote, is_quorum};
+use crate::{
+    Ballot, Certificate, Sabotage, SeatIndex, Standing, Trace, View, Voice, Vote, is_quorum,
+};
 
 /// How far our own ballot has come.
 pub(super) enum Campaign {
     /// We have no ballot, and start none before this time.
-    Idle { until: Time },
+    Idle {
+        until: Time,
+    },
     Preparing(Effort, Canvass),
     /// We may propose whatever we like, once.
     Ready(Attempt, Warrant),
@@ -91,16 +97,35 @@ impl Membership {
         match &self.round.campaign {
             Campaign::Idle { until } | Campaign::HandedOver(_, until) => {
                 let own_ballot = |ballot: Ballot| view.index(&self.me.0) == Some(ballot.proposer);
-                let answered_at = self.round.answered_at.filter(|_| !self.acceptor.promised().is_some_and(own_ballot));
+                let answered_at = self
+                    .round
+                    .answered_at
+                    .filter(|_| !self.acceptor.promised().is_some_and(own_ballot));
                 // A ballot of somebody whom we still hear is given time to finish.
-                let rival = self.acceptor.promised().filter(|ballot| election.candidates.contains(&ballot.proposer));
-                let yields = rival.is_some() && answered_at.is_some_and(|at| now - at < self.ballot_patience());
-                let needless = !self.intent.is_in() && view.leader == self.me.0 && self.agenda.len() <= 1 && self.round.highest == 0 && !self.has_key();
-                if now >= *until && election.our_turn.is_some_and(|turn| now >= turn) && !yields && !needless {
+                let rival = self
+                    .acceptor
+                    .promised()
+                    .filter(|ballot| election.candidates.contains(&ballot.proposer));
+                let yields = rival.is_some()
+                    && answered_at.is_some_and(|at| now - at < self.ballot_patience());
+                let needless = !self.intent.is_in()
+                    && view.leader == self.me.0
+                    && self.agenda.len() <= 1
+                    && self.round.highest == 0
+                    && !self.has_key();
+                if now >= *until
+                    && election.our_turn.is_some_and(|turn| now >= turn)
+                    && !yields
+                    && !needless
+                {
                     self.prepare(now, view);
                 }
             }
-            Campaign::Ready(_, Warrant::Leader) if election.contested && self.has_heir(election) => self.hand_over(now, view, election.candidates[0]),
+            Campaign::Ready(_, Warrant::Leader)
+                if election.contested && self.has_heir(election) =>
+            {
+                self.hand_over(now, view, election.candidates[0])
+            }
             Campaign::Ready(..) if self.presence.is_quorate() => self.propose_changes(now, view),
             Campaign::Ready(..) => {}
             Campaign::Preparing(..) | Campaign::Proposing(..) => self.repeat(now, view),
@@ -117,19 +142,27 @@ impl Membership {
         let (attempt, effort) = match &self.round.campaign {
             Campaign::Idle { .. } | Campaign::HandedOver(..) => return false,
             Campaign::Ready(attempt, _) => (attempt, None),
-            Campaign::Preparing(effort, _) | Campaign::Proposing(effort, _) => (&effort.attempt, Some(effort)),
+            Campaign::Preparing(effort, _) | Campaign::Proposing(effort, _) => {
+                (&effort.attempt, Some(effort))
+            }
         };
         let patience = self.ballot_patience();
-        let overlooks = self.presence.seats().iter().any(|seat| seat.in_touch && !attempt.includes(seat));
+        let overlooks =
+            self.presence.seats().iter().any(|seat| seat.in_touch && !attempt.includes(seat));
         let slow = effort.is_some_and(|effort| now - effort.began_at > patience);
-        let short = self.presence.is_quorate() && overlooks && (slow || !self.presence.has_quorum(|seat| attempt.includes(seat)));
+        let short = self.presence.is_quorate()
+            && overlooks
+            && (slow || !self.presence.has_quorum(|seat| attempt.includes(seat)));
         let outbid = match effort {
             Some(effort) => effort.outbid_at.is_some_and(|at| now - at > patience / 2),
             None => self.acceptor.promised().is_some_and(|promised| promised > attempt.ballot),
         };
         // A voter may doubt a promise that the warrant rests on. A new first phase hears why.
-        let refused = attempt.ballot.round > 0 && effort.is_some_and(|effort| now - effort.began_at > 4 * patience);
-        let needless = matches!(self.round.campaign, Campaign::Preparing(..)) && view.leader != self.me.0 && !election.contested;
+        let refused = attempt.ballot.round > 0
+            && effort.is_some_and(|effort| now - effort.began_at > 4 * patience);
+        let needless = matches!(self.round.campaign, Campaign::Preparing(..))
+            && view.leader != self.me.0
+            && !election.contested;
         short || outbid || refused || needless
     }
 
@@ -137,9 +170,17 @@ impl Membership {
         let promised = self.acceptor.promised().map_or(0, |ballot| ballot.round);
         self.round.highest = self.round.highest.max(promised).saturating_add(1);
         let proposer = view.index(&self.me.0).expect("listed");
-        let ballot = Ballot { round: self.round.highest, proposer, nonce: u64::from_le_bytes(self.random.bytes()) };
+        let ballot = Ballot {
+            round: self.round.highest,
+            proposer,
+            nonce: u64::from_le_bytes(self.random.bytes()),
+        };
         let restarted = self.presence.seats().iter().filter(|seat| seat.standing != Standing::Sure);
-        let attempt = Attempt { ballot, proposer: self.me.1, roll: restarted.map(|seat| seat.voice).collect() };
+        let attempt = Attempt {
+            ballot,
+            proposer: self.me.1,
+            roll: restarted.map(|seat| seat.voice).collect(),
+        };
         self.trace(Trace::Rare("first phase"));
         self.send_to_members(now, &Message::Paxos(view.number, Paxos::Prepare(attempt.clone())));
         self.round.campaign = Campaign::Preparing(Effort::new(now, attempt), Canvass::default());
@@ -165,7 +206,12 @@ impl Membership {
         }
         effort.sent_at = now;
         let message = Message::Paxos(view.number, paxos);
-        let missing = self.presence.seats().iter().zip(0..).filter(|(seat, index)| seat.in_touch && !answered.contains(index));
+        let missing = self
+            .presence
+            .seats()
+            .iter()
+            .zip(0..)
+            .filter(|(seat, index)| seat.in_touch && !answered.contains(index));
         for voice in missing.map(|(seat, _)| seat.voice).collect::<Vec<_>>() {
             self.send(now, voice, message.clone());
         }
@@ -174,10 +220,14 @@ impl Membership {
     pub(super) fn handle_busy(&mut self, now: Time, promised: Ballot) {
         self.round.highest = self.round.highest.max(promised.round);
         match &mut self.round.campaign {
-            Campaign::Preparing(effort, _) | Campaign::Proposing(effort, _) if promised > effort.attempt.ballot => {
+            Campaign::Preparing(effort, _) | Campaign::Proposing(effort, _)
+                if promised > effort.attempt.ballot =>
+            {
                 effort.outbid_at.get_or_insert(now);
             }
-            Campaign::Ready(attempt, _) if promised > attempt.ballot => self.round.campaign = Campaign::Idle { until: now },
+            Campaign::Ready(attempt, _) if promised > attempt.ballot => {
+                self.round.campaign = Campaign::Idle { until: now }
+            }
             _ => {}
         }
     }
@@ -190,24 +240,38 @@ impl Membership {
         for wish in self.agenda.pass_on(now, voice, true) {
             self.send(now, voice, Message::Wish(wish));
         }
-        self.send(now, voice, Message::Paxos(view.number, Paxos::Handover(hand_over(view, heir, &self.who.identity))));
+        self.send(
+            now,
+            voice,
+            Message::Paxos(view.number, Paxos::Handover(hand_over(view, heir, &self.who.identity))),
+        );
     }
 
     pub(super) fn inherit(&mut self, view: &View, signature: Signature) {
-        let unused = matches!(self.round.campaign, Campaign::Idle { .. }) && self.round.highest == 0 && !self.round.inherited;
+        let unused = matches!(self.round.campaign, Campaign::Idle { .. })
+            && self.round.highest == 0
+            && !self.round.inherited;
         let seat = view.index(&self.me.0).filter(|_| unused && view.seat_of(self.me).is_some());
         if let Some(seat) = seat.filter(|seat| is_handed_over(view, *seat, &signature)) {
             self.round.inherited = true;
-            self.round.campaign = Campaign::Ready(Attempt::zero(seat, self.me.1), Warrant::Handover(signature));
+            self.round.campaign =
+                Campaign::Ready(Attempt::zero(seat, self.me.1), Warrant::Handover(signature));
         }
     }
 
     /// Sends the wishes that we sponsor to whoever is likely to compose the next view.
     pub(super) fn pass_wishes(&mut self, now: Time, election: &Election) {
-        let rival = self.acceptor.promised().filter(|ballot| ballot.round > 0 && election.candidates.contains(&ballot.proposer));
+        let rival = self
+            .acceptor
+            .promised()
+            .filter(|ballot| ballot.round > 0 && election.candidates.contains(&ballot.proposer));
         let proposer = match self.round.campaign {
             Campaign::HandedOver(heir, _) => heir,
-            _ => self.presence.reach(rival.map_or(election.candidates[0], |ballot| ballot.proposer)).voice,
+            _ => {
+                self.presence
+                    .reach(rival.map_or(election.candidates[0], |ballot| ballot.proposer))
+                    .voice
+            }
         };
         if proposer != self.me.1 {
             for wish in self.agenda.pass_on(now, proposer, false) {
@@ -216,14 +280,25 @@ impl Membership {
         }
     }
 
-    pub(super) fn count_promise(&mut self, now: Time, view: &View, ballot: Ballot, promise: Promise, accepted: Option<(Arc<Step>, Option<Arc<Keying>>)>) {
+    pub(super) fn count_promise(
+        &mut self,
+        now: Time,
+        view: &View,
+        ballot: Ballot,
+        promise: Promise,
+        accepted: Option<(Arc<Step>, Option<Arc<Keying>>)>,
+    ) {
         let Campaign::Preparing(effort, canvass) = &mut self.round.campaign else { return };
-        if ballot != effort.attempt.ballot || !promise.is_signed(&view.seats[usize::from(promise.seat)].device, view, ballot) {
+        if ballot != effort.attempt.ballot
+            || !promise.is_signed(&view.seats[usize::from(promise.seat)].device, view, ballot)
+        {
             return;
         }
         if let Some((_, hash)) = promise.accepted {
             let Some((step, keying)) = accepted else { return };
-            let is_valid = |step: &Step| step.apply(view).is_some_and(|next| next.hash() == hash) && step.is_signed(view);
+            let is_valid = |step: &Step| {
+                step.apply(view).is_some_and(|next| next.hash() == hash) && step.is_signed(view)
+            };
             if !canvass.reported.contains_key(&hash) && !is_valid(&step) {
                 return;
             }
@@ -240,10 +315,13 @@ impl Membership {
         let Campaign::Preparing(effort, canvass) = &mut self.round.campaign else { return };
         let attempt = effort.attempt.clone();
         let promises: Vec<_> = canvass.promises.values().copied().collect();
-        let mut doubted: Vec<DeviceId> = canvass.reported.values().flat_map(|step| step.expelled()).collect();
+        let mut doubted: Vec<DeviceId> =
+            canvass.reported.values().flat_map(|step| step.expelled()).collect();
         doubted.extend(self.acceptor.doubted());
         match licence(view, &promises, &doubted) {
-            Some(Licence::Anything) => self.round.campaign = Campaign::Ready(attempt, Warrant::Promises(promises, doubted)),
+            Some(Licence::Anything) => {
+                self.round.campaign = Campaign::Ready(attempt, Warrant::Promises(promises, doubted))
+            }
             Some(Licence::Only(hash)) => {
                 let step = canvass.reported[&hash].clone();
                 let next = Arc::new(step.apply(view).expect("checked when it was reported"));
@@ -253,18 +331,36 @@ impl Membership {
             }
             // Our own promise comes last: a takeover that nobody agrees to must not cost our vote.
             None => {
-                let standings = promises.iter().map(|promise| promise.standing).chain([self.presence.reach(attempt.ballot.proposer).standing]);
-                let enough = is_quorum(view.seats.len(), standings.map(|standing| Voice { standing, doubted: false }));
-                if (enough || view.leader == self.me.0) && !std::mem::replace(&mut canvass.asked_ourselves, true) {
+                let standings = promises
+                    .iter()
+                    .map(|promise| promise.standing)
+                    .chain([self.presence.reach(attempt.ballot.proposer).standing]);
+                let enough = is_quorum(
+                    view.seats.len(),
+                    standings.map(|standing| Voice { standing, doubted: false }),
+                );
+                if (enough || view.leader == self.me.0)
+                    && !std::mem::replace(&mut canvass.asked_ourselves, true)
+                {
                     self.promise(now, view, &attempt);
                 }
             }
         }
     }
 
-    fn propose(&mut self, now: Time, attempt: Attempt, warrant: Warrant, step: Arc<Step>, next: Arc<View>) {
+    fn propose(
+        &mut self,
+        now: Time,
+        attempt: Attempt,
+        warrant: Warrant,
+        step: Arc<Step>,
+        next: Arc<View>,
+    ) {
         self.trace(Trace::Proposed(next.clone()));
-        let shelved = self.key.shelved(&step.keying).map(|shelved| (shelved.keying.clone(), shelved.tree.clone()));
+        let shelved = self
+            .key
+            .shelved(&step.keying)
+            .map(|shelved| (shelved.keying.clone(), shelved.tree.clone()));
         let proposal = Arc::new(Proposal {
             signature: Proposal::sign(&attempt, &next, &self.who.identity),
             attempt: attempt.clone(),
@@ -279,21 +375,33 @@ impl Membership {
         // The Welcome and the tree are large, so they travel while the members vote.
         if let Some((keying, tree @ Some(_))) = shelved {
             let keys = Message::Keys(next.number, keying, tree);
-            step.requests().for_each(|request| self.send(now, request.claim.incarnation, keys.clone()));
+            step.requests()
+                .for_each(|request| self.send(now, request.claim.incarnation, keys.clone()));
         }
         let certificate = Certificate { ballot: attempt.ballot, votes: Vec::new() };
-        self.round.campaign = Campaign::Proposing(Effort::new(now, attempt), Count { proposal, next, certificate });
+        self.round.campaign =
+            Campaign::Proposing(Effort::new(now, attempt), Count { proposal, next, certificate });
     }
 
     pub(super) fn count_vote(&mut self, now: Time, view: &View, ballot: Ballot, vote: Vote) {
-        let Campaign::Proposing(_, Count { proposal, next, certificate }) = &mut self.round.campaign else { return };
-        let Err(at) = certificate.votes.binary_search_by_key(&vote.seat, |counted| counted.seat) else { return };
-        if ballot != certificate.ballot || !vote.is_signed(&view.seats[usize::from(vote.seat)].device, next, ballot) {
+        let Campaign::Proposing(_, Count { proposal, next, certificate }) =
+            &mut self.round.campaign
+        else {
+            return;
+        };
+        let Err(at) = certificate.votes.binary_search_by_key(&vote.seat, |counted| counted.seat)
+        else {
+            return;
+        };
+        if ballot != certificate.ballot
+            || !vote.is_signed(&view.seats[usize::from(vote.seat)].device, next, ballot)
+        {
             return;
         }
         certificate.votes.insert(at, vote);
         if certificate.is_quorum(view, next) || self.who.probe.breaks(Sabotage::SkipVote) {
-            let certified = Certified { step: proposal.step.clone(), certificate: certificate.clone() };
+            let certified =
+                Certified { step: proposal.step.clone(), certificate: certificate.clone() };
             let next = next.clone();
             self.announce(now, view, next, Arc::new(certified));
         }
@@ -301,14 +409,27 @@ impl Membership {
 
     fn announce(&mut self, now: Time, view: &View, next: Arc<View>, certified: Arc<Certified>) {
         self.trace(Trace::Chosen(next.clone()));
-        self.broadcast(now, &Message::Paxos(view.number, Paxos::Certified(next.hash(), certified.certificate.clone())));
+        self.broadcast(
+            now,
+            &Message::Paxos(
+                view.number,
+                Paxos::Certified(next.hash(), certified.certificate.clone()),
+            ),
+        );
         // Those who wait for a seat follow the chain, so that nothing is missing when theirs comes.
         let waiting = self.agenda.applications().map(|application| &*application.request);
-        let mut followers: Vec<_> = waiting.filter(|request| self.is_admitted(view, request)).chain(certified.step.requests()).map(|request| request.claim.incarnation).collect();
+        let mut followers: Vec<_> = waiting
+            .filter(|request| self.is_admitted(view, request))
+            .chain(certified.step.requests())
+            .map(|request| request.claim.incarnation)
+            .collect();
         followers.sort_unstable();
         followers.dedup();
         let chain = Chain { after: view.number, base: None, steps: vec![certified.clone()] };
-        let chain = wire::encode(&Message::Chain(chain, self.hints(&next, |seat| seat.since == next.number)));
+        let chain = wire::encode(&Message::Chain(
+            chain,
+            self.hints(&next, |seat| seat.since == next.number),
+        ));
         followers.iter().for_each(|follower| self.links.send(now, follower, &chain));
         self.install(now, next, certified);
         self.settle(now, &Vec::new());
@@ -316,7 +437,8 @@ impl Membership {
 
     /// Sends the other members something that proves its own origin.
     fn broadcast(&mut self, now: Time, message: &Message) {
-        let others = self.presence.seats().iter().map(|seat| seat.voice).filter(|voice| *voice != self.me.1);
+        let others =
+            self.presence.seats().iter().map(|seat| seat.voice).filter(|voice| *voice != self.me.1);
         self.links.broadcast(now, &others.collect::<Vec<_>>(), &wire::encode(message));
     }
 }

@@ -12,7 +12,9 @@ use crate::{Ending, Refusal, View};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Intent {
     In,
-    Leaving { since: Time },
+    Leaving {
+        since: Time,
+    },
     /// They hung up and asked to join again. The signed leave is out of our hands, so we stay silent
     /// until it is recorded, and then ask for a new seat.
     Rejoining,
@@ -49,11 +51,14 @@ impl Membership {
 
     pub(super) fn pursue_leave(&mut self, now: Time) {
         let view = self.view().cloned();
-        let seat = view.as_ref().and_then(|view| view.seat(&self.me.0).filter(|_| view.seats.len() > 1));
+        let seat =
+            view.as_ref().and_then(|view| view.seat(&self.me.0).filter(|_| view.seats.len() > 1));
         match (self.intent, seat) {
             (Intent::In, _) => {
                 // An old disk did not know that we had left.
-                let gone = view.is_some_and(|view| view.seat(&self.me.0).is_none() && !view.dropped(&self.me.0));
+                let gone = view.is_some_and(|view| {
+                    view.seat(&self.me.0).is_none() && !view.dropped(&self.me.0)
+                });
                 if gone && self.seeker.ticket().is_none() && self.tickets.newest().is_none() {
                     self.end(Ending::Left);
                 }
@@ -76,8 +81,11 @@ impl Membership {
                 self.wake_by(now + PROBE_EVERY);
                 // A request that is still on its way may seat us yet, and we would be a ghost.
                 let may_be_seated = self.seeker.asked_at.is_some_and(|at| now - at < WISH_LIFE);
-                let never_seated = self.saved.is_none() || view.as_ref().is_none_or(|view| view.dropped(&self.me.0));
-                if !(may_be_seated && never_seated) && view.is_none_or(|view| self.is_dispensable(now, &view)) {
+                let never_seated = self.saved.is_none()
+                    || view.as_ref().is_none_or(|view| view.dropped(&self.me.0));
+                if !(may_be_seated && never_seated)
+                    && view.is_none_or(|view| self.is_dispensable(now, &view))
+                {
                     self.end(Ending::Left);
                 }
             }
@@ -89,7 +97,8 @@ impl Membership {
         let waited = now - self.round.began_at;
         if view.seat(&self.me.0).is_some() {
             // We are the last. Those who left just before us are waiting to hear that we know.
-            return !self.round.campaign.is_under_way() && (view.number.0 == 1 || waited > ms(150) + 2 * self.presence.round_trip());
+            return !self.round.campaign.is_under_way()
+                && (view.number.0 == 1 || waited > ms(150) + 2 * self.presence.round_trip());
         }
         let mut informed = 0;
         for seat in self.presence.seats() {
@@ -105,7 +114,9 @@ impl Membership {
         if now - self.round.complained_at >= PROBE_EVERY {
             self.round.complained_at = now;
         }
-        let was_voter = view.absentee(&self.me.0).is_some_and(|gone| !gone.dropped && gone.since == view.number);
+        let was_voter = view
+            .absentee(&self.me.0)
+            .is_some_and(|gone| !gone.dropped && gone.since == view.number);
         informed >= view.majority() || !was_voter || waited > LINGER_FOR
     }
 }

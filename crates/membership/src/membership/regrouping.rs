@@ -16,7 +16,10 @@ use crate::limits::{MAX_ANCESTORS, MAX_DROPPED};
 use crate::message::{Answer, Application, Message, Verdict};
 use crate::step::forget_oldest;
 use crate::ticket::{Contact, TicketSecret};
-use crate::{Absentee, Charter, CommandError, Content, Event, KeyEvent, Name, Output, Seat, Ticket, Trace, View, ViewNumber};
+use crate::{
+    Absentee, Charter, CommandError, Content, Event, KeyEvent, Name, Output, Seat, Ticket, Trace,
+    View, ViewNumber,
+};
 
 /// Where a person who regroups goes.
 pub enum Regrouping {
@@ -32,7 +35,13 @@ impl Membership {
         Self::found(now, who, random, (name, ask), None)
     }
 
-    fn found(now: Time, who: Who, mut random: Random, (name, ask): (Name, bool), parent: Option<&Self>) -> Self {
+    fn found(
+        now: Time,
+        who: Who,
+        mut random: Random,
+        (name, ask): (Name, bool),
+        parent: Option<&Self>,
+    ) -> Self {
         let call = CallId(random.bytes());
         let mut founder = Self::new(now, who, random, call);
         let (device, incarnation) = founder.me;
@@ -40,10 +49,24 @@ impl Membership {
         let mut charter = Charter { call, name, ask, ancestors: Vec::new() };
         let (mut barred, mut absent, mut tickets) = (Arc::default(), Vec::new(), Vec::new());
         if let Some((parent, old)) = parent.and_then(|parent| Some((parent, parent.view()?))) {
-            charter.ancestors = [(old.call(), old.number)].into_iter().chain(old.charter.ancestors.iter().copied()).take(MAX_ANCESTORS).collect();
-            let dropped = old.absent.iter().filter(|gone| gone.dropped).map(|gone| (gone.device, &gone.name));
-            let missing = dropped.chain(old.seats.iter().map(|seat| (seat.device, &seat.name))).filter(|(other, _)| *other != device);
-            absent.extend(missing.map(|(device, name)| Arc::new(Absentee { device, name: name.clone(), since: ViewNumber::default(), dropped: true })));
+            charter.ancestors = [(old.call(), old.number)]
+                .into_iter()
+                .chain(old.charter.ancestors.iter().copied())
+                .take(MAX_ANCESTORS)
+                .collect();
+            let dropped =
+                old.absent.iter().filter(|gone| gone.dropped).map(|gone| (gone.device, &gone.name));
+            let missing = dropped
+                .chain(old.seats.iter().map(|seat| (seat.device, &seat.name)))
+                .filter(|(other, _)| *other != device);
+            absent.extend(missing.map(|(device, name)| {
+                Arc::new(Absentee {
+                    device,
+                    name: name.clone(),
+                    since: ViewNumber::default(),
+                    dropped: true,
+                })
+            }));
             forget_oldest(&mut absent, true, MAX_DROPPED);
             (barred, tickets) = (old.barred.clone(), old.tickets.clone());
             founder.notes.addresses = parent.notes.addresses.clone();
@@ -53,15 +76,22 @@ impl Membership {
             charter: Arc::new(charter),
             number,
             previous: Digest([0; 32]),
-            seats: vec![Arc::new(Seat { device, incarnation, name: founder.who.name.clone(), since: number })],
+            seats: vec![Arc::new(Seat {
+                device,
+                incarnation,
+                name: founder.who.name.clone(),
+                since: number,
+            })],
             leader: device,
             barred,
             absent,
             tickets,
             step: Digest([0; 32]),
         }));
-        let (epoch, keying) = founder.key.keyring.found(&[]).expect("a group of one needs nobody's key package");
-        let secret = founder.key.stage(now, &view, epoch, Arc::new(keying)).expect("the founder is seated");
+        let (epoch, keying) =
+            founder.key.keyring.found(&[]).expect("a group of one needs nobody's key package");
+        let secret =
+            founder.key.stage(now, &view, epoch, Arc::new(keying)).expect("the founder is seated");
         founder.emit_key(KeyEvent::Staged, view.clone(), secret);
         founder.rebase(now, view);
         founder.settle(now, &Vec::new());
@@ -70,14 +100,24 @@ impl Membership {
 
     /// Whether this peer restarted as the only member. Nobody can check its disk, so it regroups.
     pub fn is_orphan(&self) -> bool {
-        let lone = |view: &Arc<View>| view.seats.len() == 1 && view.leader == self.me.0 && view.seat_of(self.me).is_none();
+        let lone = |view: &Arc<View>| {
+            view.seats.len() == 1 && view.leader == self.me.0 && view.seat_of(self.me).is_none()
+        };
         self.intent.is_in() && self.view().is_some_and(lone)
     }
 
     /// Gives the successor, and tells those whom we can reach of a new one at `addresses`.
-    pub fn regroup(&mut self, now: Time, addresses: &[SocketAddr]) -> Result<Regrouping, CommandError> {
+    pub fn regroup(
+        &mut self,
+        now: Time,
+        addresses: &[SocketAddr],
+    ) -> Result<Regrouping, CommandError> {
         self.survey(now);
-        let view = self.view().filter(|_| self.record.is_some() && self.intent.is_in()).ok_or(CommandError::NotSeated)?.clone();
+        let view = self
+            .view()
+            .filter(|_| self.record.is_some() && self.intent.is_in())
+            .ok_or(CommandError::NotSeated)?
+            .clone();
         if self.presence.is_quorate() || self.seeker.is_sponsored(now) {
             return Err(CommandError::HasQuorum);
         }
@@ -104,12 +144,19 @@ impl Membership {
 
     /// Has this call expel those of `barred` that it does not bar yet. True once it bars them all.
     pub fn inherit_bars(&mut self, now: Time, barred: &[DeviceId]) -> bool {
-        let Some(view) = self.view().filter(|view| view.seat_of(self.me).is_some()).cloned() else { return false };
+        let Some(view) = self.view().filter(|view| view.seat_of(self.me).is_some()).cloned() else {
+            return false;
+        };
         let mut missing = barred.iter().filter(|device| !view.barred.contains(device)).peekable();
         let united = missing.peek().is_none();
-        for device in missing.filter(|device| self.polls.expelling(device).is_none()).copied().collect::<Vec<_>>() {
+        for device in missing
+            .filter(|device| self.polls.expelling(device).is_none())
+            .copied()
+            .collect::<Vec<_>>()
+        {
             let name = view.seat(&device).map(|seat| seat.name.clone());
-            let name = name.unwrap_or_else(|| format!("{device:.8}").parse().expect("hex is a name"));
+            let name =
+                name.unwrap_or_else(|| format!("{device:.8}").parse().expect("hex is a name"));
             self.move_to_expel(now, device, name, true);
         }
         united
@@ -117,7 +164,9 @@ impl Membership {
 
     pub(super) fn handle_offer(&mut self, ticket: Ticket) {
         let successor = ticket.call();
-        if !self.presence.is_quorate() && self.offer.replace(ticket).is_none_or(|old| old.call() != successor) {
+        if !self.presence.is_quorate()
+            && self.offer.replace(ticket).is_none_or(|old| old.call() != successor)
+        {
             self.emit(Event::RegroupOffered { successor });
         }
     }
@@ -128,9 +177,12 @@ impl Membership {
         let (due, turn) = self.seeker.scouting;
         if now >= due {
             let missing = view.absent.iter().filter(|gone| gone.since == ViewNumber::default());
-            let addresses: Vec<_> = missing.filter_map(|gone| self.notes.addresses.get(&gone.device)).collect();
+            let addresses: Vec<_> =
+                missing.filter_map(|gone| self.notes.addresses.get(&gone.device)).collect();
             self.seeker.scouting = (now + ms(400), turn + 1);
-            if let Some(address) = addresses.get((turn + usize::from(self.me.1.0[0])) % addresses.len().max(1)) {
+            if let Some(address) =
+                addresses.get((turn + usize::from(self.me.1.0[0])) % addresses.len().max(1))
+            {
                 self.links.knock(now, *root, **address, &wire::encode(&None::<Application>));
             }
         }
@@ -141,7 +193,8 @@ impl Membership {
         self.seeker.handle_heard(now, from);
         let secret = self.seeker.ticket().map(|ticket| ticket.secret.clone());
         let secret = secret.unwrap_or_else(|| TicketSecret::new(&mut self.random));
-        let ticket = Ticket::new(answer.call, secret, answer.view, [Contact::new(&answer.device, from)]);
+        let ticket =
+            Ticket::new(answer.call, secret, answer.view, [Contact::new(&answer.device, from)]);
         let Some(view) = self.view().filter(|_| self.record.is_some()).cloned() else {
             if self.intent.is_in() {
                 self.outputs.push_back(Output::Redirect(ticket));
@@ -150,11 +203,15 @@ impl Membership {
         };
         // The original goes before all successors; then the later parting, the nearer, the lower id.
         let theirs = match answer.verdict {
-            Verdict::Regrouped { parted_at, depth } => (Reverse(parted_at), usize::from(depth), answer.call),
+            Verdict::Regrouped { parted_at, depth } => {
+                (Reverse(parted_at), usize::from(depth), answer.call)
+            }
             _ => (Reverse(ViewNumber(u32::MAX)), 0, answer.call),
         };
         let ancestors = &view.charter.ancestors;
-        let wins = ancestors.last().is_some_and(|(_, parted_at)| theirs < (Reverse(*parted_at), ancestors.len(), self.call));
+        let wins = ancestors.last().is_some_and(|(_, parted_at)| {
+            theirs < (Reverse(*parted_at), ancestors.len(), self.call)
+        });
         if self.presence.is_quorate() {
             if wins && answer.quorate && self.intent.is_in() {
                 self.outputs.push_back(Output::Merge(ticket));

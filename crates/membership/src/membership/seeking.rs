@@ -92,7 +92,12 @@ impl Membership {
         }
         self.tickets.learn(ticket.secret.clone());
         self.seeker.basis = self.seeker.basis.max(ticket.issued);
-        if self.seeker.ticket.replace(ticket.clone()).is_none_or(|old| old.contacts != ticket.contacts) {
+        if self
+            .seeker
+            .ticket
+            .replace(ticket.clone())
+            .is_none_or(|old| old.contacts != ticket.contacts)
+        {
             self.seeker.start_over();
         }
         if matches!(self.intent, Intent::Leaving { .. }) {
@@ -108,7 +113,8 @@ impl Membership {
         let listed = view.as_ref().is_none_or(|view| view.seat(&self.me.0).is_some());
         if seated && settled {
             self.seeker.bout = None;
-            (self.seeker.ticket, self.seeker.basis) = (self.seeker.ticket.take().filter(|_| !self.intent.is_in()), ViewNumber::default());
+            (self.seeker.ticket, self.seeker.basis) =
+                (self.seeker.ticket.take().filter(|_| !self.intent.is_in()), ViewNumber::default());
             match self.catch_up.key_lost {
                 true => self.renew_application(view.as_deref()),
                 false => self.seeker.application = None,
@@ -122,10 +128,16 @@ impl Membership {
     /// Signs a new request, unless the one that we have still says what we want.
     fn renew_application(&mut self, view: Option<&View>) {
         let (wants_seat, rekey) = (self.intent.is_in(), self.catch_up.key_lost);
-        let seat = view.and_then(|view| view.seat(&self.me.0).map(|seat| seat.since).or(view.absentee(&self.me.0).map(|gone| gone.since)));
+        let seat = view.and_then(|view| {
+            view.seat(&self.me.0)
+                .map(|seat| seat.since)
+                .or(view.absentee(&self.me.0).map(|gone| gone.since))
+        });
         let serves = |application: &Application| {
             let claim = &application.request.claim;
-            application.key_package.is_empty() != wants_seat && claim.rekey == rekey && Some(claim.basis) >= seat
+            application.key_package.is_empty() != wants_seat
+                && claim.rekey == rekey
+                && Some(claim.basis) >= seat
         };
         if self.seeker.application.as_ref().is_some_and(serves) {
             return;
@@ -140,27 +152,45 @@ impl Membership {
             rekey,
         };
         let request = Request::new(self.call, claim, &self.who.identity, self.tickets.newest());
-        self.seeker.application = Some(Application { request: Arc::new(request), key_package: Arc::new(ByteBuf::from(key_package)) });
+        self.seeker.application = Some(Application {
+            request: Arc::new(request),
+            key_package: Arc::new(ByteBuf::from(key_package)),
+        });
         self.seeker.start_over();
     }
 
     /// Knocks first at all who are likely to lead. After that, each turn is one knock: at one of
     /// them, or at one of everybody else whose address we know.
     fn knock(&mut self, now: Time, view: Option<&View>, seated: bool) {
-        let bout = self.seeker.bout.get_or_insert(Bout { began_at: now, next_at: now, ..Bout::default() });
+        let bout =
+            self.seeker.bout.get_or_insert(Bout { began_at: now, next_at: now, ..Bout::default() });
         if now < bout.next_at {
             self.wake_at = self.wake_at.min(bout.next_at);
             return;
         }
-        let linked = |device: &DeviceId| seated && !self.presence.is_quorate() && self.presence.seats().iter().any(|seat| seat.device == *device && seat.in_touch);
-        let due = |address: &SocketAddr| bout.answered.get(address).is_none_or(|again| now >= *again);
+        let linked = |device: &DeviceId| {
+            seated
+                && !self.presence.is_quorate()
+                && self.presence.seats().iter().any(|seat| seat.device == *device && seat.in_touch)
+        };
+        let due =
+            |address: &SocketAddr| bout.answered.get(address).is_none_or(|again| now >= *again);
         let known = self.notes.addresses.iter().filter(|(device, _)| !linked(device));
-        let (leader, others): (Vec<_>, Vec<_>) = known.partition(|(device, _)| view.is_some_and(|view| view.leader == **device));
+        let (leader, others): (Vec<_>, Vec<_>) =
+            known.partition(|(device, _)| view.is_some_and(|view| view.leader == **device));
         let mut favoured: Vec<_> = leader.into_iter().map(|(_, address)| *address).collect();
-        favoured.extend(self.seeker.ticket.iter().flat_map(Ticket::addresses).filter(|address| !favoured.contains(address)).collect::<Vec<_>>());
+        favoured.extend(
+            self.seeker
+                .ticket
+                .iter()
+                .flat_map(Ticket::addresses)
+                .filter(|address| !favoured.contains(address))
+                .collect::<Vec<_>>(),
+        );
         let sponsored = now < bout.sponsored_until;
         let mut others: Vec<_> = others.into_iter().map(|(_, address)| *address).collect();
-        others.retain(|address| due(address) && (!sponsored || bout.answered.contains_key(address)));
+        others
+            .retain(|address| due(address) && (!sponsored || bout.answered.contains_key(address)));
         favoured.retain(due);
 
         // Peers that knock together start at different members.
@@ -168,7 +198,10 @@ impl Membership {
         let pick = |from: &[SocketAddr], turn: usize| from.get(turn % from.len().max(1)).copied();
         let targets: Vec<_> = match bout.turn {
             0 => favoured.iter().copied().chain(pick(&others, offset)).collect(),
-            turn if turn % 2 == 1 => pick(&favoured, turn / 2).or(pick(&others, offset + others.len() / 2 + turn / 2)).into_iter().collect(),
+            turn if turn % 2 == 1 => pick(&favoured, turn / 2)
+                .or(pick(&others, offset + others.len() / 2 + turn / 2))
+                .into_iter()
+                .collect(),
             turn => pick(&others, offset + turn / 2).into_iter().collect(),
         };
         bout.turn += 1;
@@ -185,10 +218,22 @@ impl Membership {
         }
     }
 
-    pub(super) fn handle_answer(&mut self, now: Time, from: SocketAddr, binding: Digest, payload: &[u8]) {
-        let Some(answer) = Answer::open(binding, payload).filter(|answer| answer.device != self.me.0) else { return };
+    pub(super) fn handle_answer(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        binding: Digest,
+        payload: &[u8],
+    ) {
+        let Some(answer) =
+            Answer::open(binding, payload).filter(|answer| answer.device != self.me.0)
+        else {
+            return;
+        };
         let view = self.view().cloned();
-        let familiar = view.as_ref().is_some_and(|view| view.seat(&answer.device).is_some() || view.dropped(&answer.device));
+        let familiar = view.as_ref().is_some_and(|view| {
+            view.seat(&answer.device).is_some() || view.dropped(&answer.device)
+        });
         let trusted = familiar || self.seeker.ticket_names(&answer.device);
         if answer.call != self.call {
             if trusted {
@@ -196,8 +241,15 @@ impl Membership {
             }
             return;
         }
-        if answer.verdict == Verdict::Proceed && trusted || view.is_some() && (trusted || answer.view > self.number()) {
-            if self.presence.meet(now, &mut self.links, (answer.device, answer.incarnation), Some(from)) {
+        if answer.verdict == Verdict::Proceed && trusted
+            || view.is_some() && (trusted || answer.view > self.number())
+        {
+            if self.presence.meet(
+                now,
+                &mut self.links,
+                (answer.device, answer.incarnation),
+                Some(from),
+            ) {
                 self.handle_sign(answer.incarnation, answer.view);
                 self.links.probe(now, &answer.incarnation);
             }
@@ -213,17 +265,25 @@ impl Membership {
         }
         let sponsored = now < bout.sponsored_until;
         match answer.verdict {
-            Verdict::Stale if self.seeker.application().is_some_and(|ours| ours.request.claim.basis < answer.view) => {
+            Verdict::Stale
+                if self
+                    .seeker
+                    .application()
+                    .is_some_and(|ours| ours.request.claim.basis < answer.view) =>
+            {
                 (self.seeker.basis, self.seeker.application) = (answer.view, None);
             }
-            Verdict::Refused(refusal) if self.intent.is_in() && !sponsored => self.handle_refusal(view.as_deref(), refusal, answer.quorate),
+            Verdict::Refused(refusal) if self.intent.is_in() && !sponsored => {
+                self.handle_refusal(view.as_deref(), refusal, answer.quorate)
+            }
             _ => {}
         }
     }
 
     /// One member's word ends a newcomer's attempt. A member needs a certificate to be put out.
     fn handle_refusal(&mut self, view: Option<&View>, refusal: Refusal, quorate: bool) {
-        let belongs = view.is_some_and(|view| view.seat(&self.me.0).is_some() || view.dropped(&self.me.0));
+        let belongs =
+            view.is_some_and(|view| view.seat(&self.me.0).is_some() || view.dropped(&self.me.0));
         // A cut-off member may not know of the newest ticket.
         let refusal = if quorate || refusal == Refusal::Barred { refusal } else { Refusal::CutOff };
         self.refuse(refusal);

@@ -76,10 +76,18 @@ impl Round {
 }
 
 impl Membership {
-    pub(super) fn handle_paxos(&mut self, now: Time, sender: Holder, number: ViewNumber, paxos: Paxos) {
+    pub(super) fn handle_paxos(
+        &mut self,
+        now: Time,
+        sender: Holder,
+        number: ViewNumber,
+        paxos: Paxos,
+    ) {
         let view = match self.view() {
             Some(view) if view.number == number => view.clone(),
-            Some(view) if view.number > number => return self.handle_late(now, sender, number, paxos),
+            Some(view) if view.number > number => {
+                return self.handle_late(now, sender, number, paxos);
+            }
             _ => return self.park(sender.1, number, Message::Paxos(number, paxos)),
         };
         match (paxos, view.index(&sender.0)) {
@@ -89,16 +97,25 @@ impl Membership {
                 self.round.certificate = Some((hash, certificate));
                 self.try_certificate(now, &view);
             }
-            (Paxos::Prepare(attempt), Some(seat)) if attempt.ballot.proposer == seat && attempt.proposer == sender.1 => {
+            (Paxos::Prepare(attempt), Some(seat))
+                if attempt.ballot.proposer == seat && attempt.proposer == sender.1 =>
+            {
                 self.round.highest = self.round.highest.max(attempt.ballot.round);
-                if self.round.prepare.as_ref().is_none_or(|held| held.ballot.proposer == seat || held.ballot < attempt.ballot) {
+                if self
+                    .round
+                    .prepare
+                    .as_ref()
+                    .is_none_or(|held| held.ballot.proposer == seat || held.ballot < attempt.ballot)
+                {
                     self.round.prepare = Some(attempt);
                 }
             }
             (Paxos::Promise(ballot, promise, accepted), Some(seat)) if promise.seat == seat => {
                 self.count_promise(now, &view, ballot, promise, accepted);
             }
-            (Paxos::Vote(ballot, vote), Some(seat)) if vote.seat == seat => self.count_vote(now, &view, ballot, vote),
+            (Paxos::Vote(ballot, vote), Some(seat)) if vote.seat == seat => {
+                self.count_vote(now, &view, ballot, vote)
+            }
             (Paxos::Busy(ballot), Some(_)) => self.handle_busy(now, ballot),
             (Paxos::Handover(signature), Some(_)) => self.inherit(&view, signature),
             _ => {}
@@ -108,8 +125,12 @@ impl Membership {
     /// The sender is behind, or its proposal was overtaken by the certificate.
     fn handle_late(&mut self, now: Time, sender: Holder, number: ViewNumber, paxos: Paxos) {
         match paxos {
-            Paxos::Propose(proposal) if self.key.keyed() <= number => self.shelve_keying(now, number, &proposal),
-            Paxos::Propose(_) | Paxos::Prepare(_) | Paxos::Busy(_) => self.links.probe(now, &sender.1),
+            Paxos::Propose(proposal) if self.key.keyed() <= number => {
+                self.shelve_keying(now, number, &proposal)
+            }
+            Paxos::Propose(_) | Paxos::Prepare(_) | Paxos::Busy(_) => {
+                self.links.probe(now, &sender.1)
+            }
             _ => {}
         }
     }
@@ -117,7 +138,9 @@ impl Membership {
     /// Promises only if we agree that a takeover is called for. So the first phase is also the
     /// question whether the others agree, and one member with a bad link disturbs nobody.
     pub(super) fn answer_prepare(&mut self, now: Time, view: &View, election: &Election) {
-        let agrees = |attempt: &mut Attempt| election.contested || view.index(&view.leader) == Some(attempt.ballot.proposer);
+        let agrees = |attempt: &mut Attempt| {
+            election.contested || view.index(&view.leader) == Some(attempt.ballot.proposer)
+        };
         let joined_in = self.acceptor.promised().is_some_and(|ballot| ballot.round > 0);
         if let Some(attempt) = self.round.prepare.take_if(|attempt| joined_in || agrees(attempt)) {
             self.promise(now, view, &attempt);
@@ -132,7 +155,8 @@ impl Membership {
         let accepted = self.acceptor.accepted();
         let report = accepted.map(|accepted| (accepted.ballot, accepted.view));
         let promise = Promise::new(view, attempt.ballot, voter, report, &self.who.identity);
-        let keying = |step: &Step| self.key.shelved(&step.keying).map(|shelved| shelved.keying.clone());
+        let keying =
+            |step: &Step| self.key.shelved(&step.keying).map(|shelved| shelved.keying.clone());
         let value = accepted.map(|accepted| (accepted.step.clone(), keying(&accepted.step)));
         self.answer(now, view, attempt, Paxos::Promise(attempt.ballot, promise, value), None);
     }
@@ -167,7 +191,13 @@ impl Membership {
         let Some((seat, standing)) = self.voter(now, view, attempt) else { return };
         let doubted = self.acceptor.doubted();
         let convinced = doubted.is_empty() || proposal.is_warranted(view, next, &doubted);
-        if convinced && self.acceptor.accept(Accepted { ballot: attempt.ballot, view: next.hash(), step: step.clone() }) {
+        if convinced
+            && self.acceptor.accept(Accepted {
+                ballot: attempt.ballot,
+                view: next.hash(),
+                step: step.clone(),
+            })
+        {
             let vote = Vote::new(next, attempt.ballot, seat, standing, &self.who.identity);
             let voted = Held::Voted(next.clone(), attempt.ballot);
             self.answer(now, view, attempt, Paxos::Vote(attempt.ballot, vote), Some(voted));
@@ -175,8 +205,15 @@ impl Membership {
     }
 
     /// Our seat and standing, if we may answer `attempt`. Tells its proposer if it is outbid.
-    fn voter(&mut self, now: Time, view: &View, attempt: &Attempt) -> Option<(SeatIndex, Standing)> {
-        let seat = view.index(&self.me.0).filter(|_| self.record.as_ref().is_some_and(|record| record.is_writable()))?;
+    fn voter(
+        &mut self,
+        now: Time,
+        view: &View,
+        attempt: &Attempt,
+    ) -> Option<(SeatIndex, Standing)> {
+        let seat = view
+            .index(&self.me.0)
+            .filter(|_| self.record.as_ref().is_some_and(|record| record.is_writable()))?;
         if let Some(higher) = self.acceptor.outbids(attempt.ballot) {
             self.send(now, attempt.proposer, Message::Paxos(view.number, Paxos::Busy(higher)));
             return None;
@@ -190,21 +227,33 @@ impl Membership {
     }
 
     /// Save, then speak.
-    fn answer(&mut self, now: Time, view: &View, attempt: &Attempt, answer: Paxos, also: Option<Held>) {
+    fn answer(
+        &mut self,
+        now: Time,
+        view: &View,
+        attempt: &Attempt,
+        answer: Paxos,
+        also: Option<Held>,
+    ) {
         self.round.answered_at = Some(now);
         let answer = Held::Send(attempt.proposer, Message::Paxos(view.number, answer));
         self.save(Item::Acceptor(self.acceptor.clone()), also.into_iter().chain([answer]));
     }
 
     fn shelve_keying(&mut self, now: Time, number: ViewNumber, proposal: &Proposal) {
-        if let Some(keying) = proposal.keying.clone().filter(|keying| keying_digest(keying) == proposal.step.keying) {
+        if let Some(keying) =
+            proposal.keying.clone().filter(|keying| keying_digest(keying) == proposal.step.keying)
+        {
             self.key.shelve(now, number.next(), keying, None);
         }
     }
 
     /// Gets the key of a proposed view ready, and its tree for the entrants who may ask for it.
     pub(super) fn stage(&mut self, now: Time, next: &Arc<View>, step: &Step) {
-        let Some(keying) = self.key.shelved(&step.keying).map(|shelved| shelved.keying.clone()) else { return };
+        let Some(keying) = self.key.shelved(&step.keying).map(|shelved| shelved.keying.clone())
+        else {
+            return;
+        };
         if let Some(epoch) = self.key.follow(next, &keying) {
             if let Some(secret) = self.key.stage(now, next, epoch, keying) {
                 self.emit_key(KeyEvent::Staged, next.clone(), secret);
@@ -214,7 +263,11 @@ impl Membership {
 
     fn try_certificate(&mut self, now: Time, view: &View) {
         let Some((hash, _)) = &self.round.certificate else { return };
-        let Some((next, step)) = self.round.proposals.iter().find(|(next, _)| next.hash() == *hash).cloned() else { return };
+        let Some((next, step)) =
+            self.round.proposals.iter().find(|(next, _)| next.hash() == *hash).cloned()
+        else {
+            return;
+        };
         let (_, certificate) = self.round.certificate.take().expect("just seen");
         if self.believes(&certificate, view, &next) {
             self.install(now, next, Arc::new(Certified { step, certificate }));
@@ -223,7 +276,9 @@ impl Membership {
     }
 
     pub(super) fn believes(&mut self, certificate: &Certificate, view: &View, next: &View) -> bool {
-        if certificate.votes.iter().filter(|vote| vote.standing == Standing::Sure).count() * 2 < view.seats.len() {
+        if certificate.votes.iter().filter(|vote| vote.standing == Standing::Sure).count() * 2
+            < view.seats.len()
+        {
             self.trace(Trace::Rare("all-members quorum"));
         }
         certificate.certifies(view, next) || self.who.probe.breaks(Sabotage::SkipVote)

@@ -25,12 +25,21 @@ impl Membership {
             return;
         }
         let draft = self.draft(now, view);
-        let someone_can_invite = self.presence.seats().iter().any(|seat| seat.in_touch && !seat.status.is(Flag::NoTicket));
-        let needs_ticket = draft.changes.iter().any(Change::cancels_tickets) || (!someone_can_invite && self.tickets.open(view).is_none());
-        let idle = draft.changes.is_empty() && !needs_ticket && !founds && matches!(warrant, Warrant::Leader);
+        let someone_can_invite = self
+            .presence
+            .seats()
+            .iter()
+            .any(|seat| seat.in_touch && !seat.status.is(Flag::NoTicket));
+        let needs_ticket = draft.changes.iter().any(Change::cancels_tickets)
+            || (!someone_can_invite && self.tickets.open(view).is_none());
+        let idle = draft.changes.is_empty()
+            && !needs_ticket
+            && !founds
+            && matches!(warrant, Warrant::Leader);
         let leader = self.next_leader(view, &draft);
         let seated = view.seats.iter().filter(|seat| !draft.changes_seat_of(&seat.device));
-        let stay: Vec<Holder> = seated.map(|seat| (seat.device, seat.incarnation)).chain([self.me]).collect();
+        let stay: Vec<Holder> =
+            seated.map(|seat| (seat.device, seat.incarnation)).chain([self.me]).collect();
         let Draft { changes, entrants, held_back, .. } = draft;
         let (attempt, warrant) = (attempt.clone(), warrant.clone());
         self.round.held_back = held_back;
@@ -64,11 +73,19 @@ impl Membership {
     fn draft<'a>(&'a self, now: Time, view: &'a View) -> Draft<'a> {
         let lately = heartbeat(view.seats.len(), false) + PROBE_EVERY + self.presence.round_trip();
         let lately = Time::from_micros(now.as_micros().saturating_sub(lately.as_micros() as u64));
-        let mut draft = Draft::new(view, self.presence.seats(), self.me, self.key.keyed() == view.number, lately);
+        let mut draft = Draft::new(
+            view,
+            self.presence.seats(),
+            self.me,
+            self.key.keyed() == view.number,
+            lately,
+        );
         if let Some(silence) = self.finding(view) {
             draft.remove(Change::Drop(silence), now);
         }
-        let answers = |peer: &_| self.links.health(peer).is_some_and(|health| health.heard_at >= Some(lately));
+        let answers = |peer: &_| {
+            self.links.health(peer).is_some_and(|health| health.heard_at >= Some(lately))
+        };
         self.agenda.fill(&mut draft, self.polls.mandates(view), answers);
         draft
     }
@@ -76,7 +93,11 @@ impl Membership {
     /// Ourselves, unless somebody who stays is fitter.
     fn next_leader(&self, view: &View, draft: &Draft) -> DeviceId {
         let expelled = self.being_expelled(view);
-        let staying = self.presence.seats().iter().filter(|seat| seat.in_touch && !draft.removed.contains(&seat.device));
+        let staying = self
+            .presence
+            .seats()
+            .iter()
+            .filter(|seat| seat.in_touch && !draft.removed.contains(&seat.device));
         let fittest = staying.min_by_key(|seat| {
             let other = seat.device != self.me.0;
             let mut handicap = Handicap::of(seat, &expelled);

@@ -1,0 +1,125 @@
+//! One call: its links, its membership and its media, and the traffic between the three.
+
+use std::collections::VecDeque;
+
+use muster_link::{CallId, LinkEvent, Time};
+use muster_media::{Frame, Media, MediaEvent};
+use muster_membership::{Ending, Event, Membership, Output, Who};
+
+use super::Action;
+use super::succession::{Lead, Part};
+
+pub(super) struct Call {
+    pub membership: Membership,
+    pub media: Media,
+    pub part: Part,
+    /// Where membership has said that this call goes on.
+    pub lead: Option<Lead>,
+    writing: bool,
+    over: bool,
+}
+
+impl Call {
+    pub fn new(mut membership: Membership, who: &Who) -> Self {
+        let media = Media::new(who.identity.device(), membership.links().incarnation(), who.probe);
+        Self { membership, media, part: Part::default(), lead: None, writing: false, over: false }
+    }
+
+    pub fn id(&self) -> CallId {
+        self.membership.call()
+    }
+
+    pub fn speak(&mut self, now: Time, frame: &Frame) {
+        if self.membership.is_off_hook() {
+            self.media.speak(now, self.membership.links(), frame);
+        }
+    }
+
+    pub fn handle_saved(&mut self, now: Time, saved: bool) {
+        self.writing = false;
+        self.membership.handle_saved(now, saved);
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.media.handle_timeout(now, self.membership.links());
+        self.membership.links().handle_timeout(now);
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        let membership = self.membership.poll_timeout();
+        self.media.poll_timeout().map_or(membership, |media| media.min(membership))
+    }
+
+    /// Lets the three layers work until all are idle. Datagrams come last, so that a trace always
+    /// precedes what it announces.
+    pub fn pump(&mut self, now: Time, actions: &mut VecDeque<Action>) {
+        while !self.over {
+            if let Some(event) = self.membership.links().poll_event() {
+                match event {
+                    LinkEvent::Media(from, packet) => {
+                        self.media.handle_packet(now, self.membership.links(), from, &packet)
+                    }
+                    event => self.membership.handle_link(now, event),
+                }
+            } else if let Some(event) = self.media.poll_event() {
+                self.handle_media(event, actions);
+            } else if let Some(output) = self.membership.poll_output(now) {
+                self.handle_output(now, output, actions);
+            } else {
+                break;
+            }
+        }
+        actions.extend(
+            std::iter::from_fn(|| self.membership.links().poll_transmit(now)).map(Action::Send),
+        );
+    }
+
+    fn handle_media(&mut self, event: MediaEvent, actions: &mut VecDeque<Action>) {
+        match event {
+            MediaEvent::Play(speaker, frame) => {
+                let call = self.heard_as().filter(|_| self.membership.is_off_hook());
+                actions.extend(call.map(|call| Action::Play(call, speaker, frame)));
+            }
+            MediaEvent::Behind(peer, view) => self.membership.handle_sign(peer, view),
+            MediaEvent::Sealed(sealed) => actions.push_back(Action::Sealed(self.id(), sealed)),
+        }
+    }
+
+    fn handle_output(&mut self, now: Time, output: Output, actions: &mut VecDeque<Action>) {
+        match output {
+            Output::Key(event) => self.media.handle_key(now, self.membership.links(), event),
+            Output::Write(write) => {
+                self.writing = true;
+                actions.push_back(Action::Save(self.id(), write));
+            }
+            Output::Trace(trace) => actions.push_back(Action::Trace(self.id(), trace)),
+            Output::Event(Event::Ended(ending)) => self.end(ending, actions),
+            Output::Event(event) => {
+                actions.extend(self.is_shown().then(|| Action::Event(self.id(), event)))
+            }
+            Output::Redirect(ticket) => self.lead = Some(Lead::Redirect(ticket)),
+            Output::Merge(ticket) => self.lead = Some(Lead::Merge(ticket)),
+        }
+    }
+
+    /// Ends a call that the person has moved on from.
+    pub fn close(&mut self, actions: &mut VecDeque<Action>) {
+        self.end(Ending::Moved, actions);
+    }
+
+    fn end(&mut self, ending: Ending, actions: &mut VecDeque<Action>) {
+        self.over = true;
+        actions.push_back(Action::Forget(self.id()));
+        if !matches!(self.part, Part::Trial) {
+            actions.push_back(Action::Event(self.id(), Event::Ended(ending)));
+        }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.over
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.writing
+    }
+}

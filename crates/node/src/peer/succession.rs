@@ -1,0 +1,202 @@
+//! Moving from one call to a relative of it, without a gap in the audio.
+//!
+//! For a few seconds the peer is in both. Each listener gets a frame through just one of them: the
+//! new call once it is seated there, and the old one until then.
+
+use std::time::Duration;
+
+use muster_link::{CallId, Time, ms};
+use muster_membership::{CommandError, Event, Phase, Regrouping, Ticket};
+
+use super::call::Call;
+use super::{Action, Peer};
+
+/// How long the old call's audio goes on once the new call is live.
+const OVERLAP: Duration = ms(3_000);
+/// How long the peer tries to get into the new call while it keeps the old one.
+const PATIENCE: Duration = ms(15_000);
+
+/// A call's part in a move.
+pub(super) enum Part {
+    /// The person's call. It starts no merge before this time.
+    Own { merge_after: Time },
+    /// The person's call, while the peer tries to get into the relative that goes before it.
+    Merging { into: CallId, until: Time },
+    /// That relative. It is neither shown nor heard until it bars all whom our own call bars.
+    Trial,
+    /// The person has moved on.
+    Retired { successor: CallId, until: Time },
+}
+
+/// Word of where a call goes on.
+pub(super) enum Lead {
+    Redirect(Ticket),
+    Merge(Ticket),
+}
+
+impl Default for Part {
+    fn default() -> Self {
+        Part::Own { merge_after: Time::default() }
+    }
+}
+
+impl Call {
+    pub fn is_shown(&self) -> bool {
+        matches!(self.part, Part::Own { .. } | Part::Merging { .. })
+    }
+
+    pub fn is_retired(&self) -> bool {
+        matches!(self.part, Part::Retired { .. })
+    }
+
+    /// The call whose audio this one carries, as the application knows it.
+    pub fn heard_as(&self) -> Option<CallId> {
+        match self.part {
+            Part::Own { .. } | Part::Merging { .. } => Some(self.id()),
+            Part::Trial => None,
+            Part::Retired { successor, .. } => Some(successor),
+        }
+    }
+}
+
+impl Peer {
+    /// Leaves a call without a quorum for its successor: the one on offer, or else a new one.
+    pub fn regroup(&mut self, now: Time, call: CallId) -> Result<CallId, CommandError> {
+        let addresses = self.addresses.clone();
+        let successor = match self.membership(call)?.regroup(now, &addresses)? {
+            Regrouping::Found(successor) => self.add(*successor),
+            Regrouping::Follow(ticket) => {
+                let at = self.enter(now, &ticket);
+                self.calls[at].part = Part::default();
+                ticket.call()
+            }
+        };
+        self.retire(now, call, successor, None);
+        Ok(successor)
+    }
+
+    /// Our own call that regroups `ancestor`.
+    pub(super) fn successor_of(&self, ancestor: CallId) -> Option<CallId> {
+        let descends = |call: &&Call| {
+            call.membership
+                .view()
+                .is_some_and(|view| view.charter.ancestors.iter().any(|(id, _)| *id == ancestor))
+        };
+        self.calls
+            .iter()
+            .filter(|call| call.is_shown() && call.membership.is_off_hook())
+            .find(descends)
+            .map(Call::id)
+    }
+
+    /// Hanging up ends a move that is under way, too.
+    pub(super) fn leave_relatives(&mut self, now: Time, call: CallId) {
+        for held in &mut self.calls {
+            match &mut held.part {
+                Part::Retired { successor, .. } if *successor == call => {
+                    held.close(&mut self.actions)
+                }
+                Part::Merging { until, .. } if held.membership.call() == call => *until = now,
+                _ => {}
+            }
+        }
+    }
+
+    /// Takes each move a step further. True if that may have given a call more to do.
+    pub(super) fn follow_succession(&mut self, now: Time) -> bool {
+        let moving = |call: &&Call| {
+            !call.is_over() && (call.lead.is_some() || !matches!(call.part, Part::Own { .. }))
+        };
+        let moving: Vec<_> = self.calls.iter().filter(moving).map(Call::id).collect();
+        moving.into_iter().fold(false, |stirred, call| self.step(now, call) | stirred)
+    }
+
+    fn step(&mut self, now: Time, call: CallId) -> bool {
+        let Some(at) = self.position(call) else { return false };
+        match (self.calls[at].lead.take(), &self.calls[at].part) {
+            (Some(Lead::Redirect(ticket)), Part::Own { .. }) => {
+                self.actions
+                    .push_back(Action::Event(call, Event::Moved { successor: ticket.call() }));
+                self.calls[at].close(&mut self.actions);
+                self.enter(now, &ticket);
+            }
+            (Some(Lead::Merge(ticket)), Part::Own { merge_after }) if now >= *merge_after => {
+                self.calls[at].part = Part::Merging { into: ticket.call(), until: now + PATIENCE };
+                let trial = self.enter(now, &ticket);
+                self.calls[trial].part = Part::Trial;
+            }
+            (Some(Lead::Merge(ticket)), Part::Merging { into, .. }) if *into == ticket.call() => {
+                let trial = self.enter(now, &ticket);
+                self.calls[trial].part = Part::Trial;
+            }
+            (_, &Part::Merging { into, until }) => return self.pursue_merge(now, at, into, until),
+            (_, &Part::Retired { successor, until }) => {
+                return self.wind_down(now, at, successor, until);
+            }
+            (_, Part::Trial) => {
+                let wanted = self
+                    .calls
+                    .iter()
+                    .any(|own| matches!(own.part, Part::Merging { into, .. } if into == call));
+                let abandoned = !wanted && self.calls[at].membership.is_off_hook();
+                if abandoned {
+                    self.calls[at].membership.leave(now);
+                }
+                return abandoned;
+            }
+            (_, Part::Own { .. }) => return false,
+        }
+        true
+    }
+
+    fn pursue_merge(&mut self, now: Time, at: usize, into: CallId, until: Time) -> bool {
+        let Some(trial) = self.position(into).filter(|_| now < until) else {
+            self.calls[at].part = Part::Own { merge_after: now + OVERLAP };
+            return true;
+        };
+        let barred =
+            self.calls[at].membership.view().map(|view| view.barred.clone()).unwrap_or_default();
+        let membership = &mut self.calls[trial].membership;
+        let status = membership.status();
+        let united = status.phase == Phase::Live && membership.inherit_bars(now, &barred);
+        let (Ok(ticket), Some(view), true) =
+            (membership.invite(&self.addresses), status.view, united)
+        else {
+            return false;
+        };
+        self.calls[trial].part = Part::default();
+        self.retire(now, self.calls[at].id(), into, Some(ticket));
+        self.actions.extend(
+            [Event::View(view), Event::Phase(status.phase)].map(|event| Action::Event(into, event)),
+        );
+        true
+    }
+
+    fn retire(&mut self, now: Time, call: CallId, successor: CallId, merge: Option<Ticket>) {
+        let at = self.position(call).expect("a call that the peer is in");
+        self.calls[at].membership.retire(now, merge);
+        self.calls[at].part = Part::Retired { successor, until: now + PATIENCE };
+        self.actions.push_back(Action::Event(call, Event::Moved { successor }));
+    }
+
+    fn wind_down(&mut self, now: Time, at: usize, successor: CallId, until: Time) -> bool {
+        let Some(next) =
+            self.position(successor).filter(|next| now < until && self.calls[*next].is_shown())
+        else {
+            self.calls[at].close(&mut self.actions);
+            return true;
+        };
+        if let Some(view) = self.calls[next].membership.status().view {
+            let seated = view.seats.iter().map(|seat| seat.device);
+            self.calls[at]
+                .media
+                .exclude(&seated.chain(view.barred.iter().copied()).collect::<Vec<_>>());
+            if until > now + OVERLAP {
+                self.calls[at].part = Part::Retired { successor, until: now + OVERLAP };
+                // The successor's record has taken its place.
+                self.actions.push_back(Action::Forget(self.calls[at].id()));
+            }
+        }
+        false
+    }
+}
