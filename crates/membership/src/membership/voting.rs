@@ -254,10 +254,10 @@ impl Membership {
         else {
             return;
         };
-        if let Some(epoch) = self.key.follow(next, &keying) {
-            if let Some(secret) = self.key.stage(now, next, epoch, keying) {
-                self.emit_key(KeyEvent::Staged, next.clone(), secret);
-            }
+        if let Some(epoch) = self.key.follow(next, &keying)
+            && let Some(secret) = self.key.stage(now, next, epoch, keying)
+        {
+            self.emit_key(KeyEvent::Staged, next.clone(), secret);
         }
     }
 
