@@ -1,14 +1,76 @@
-//! The checker: records in, report out. It shares no logic with the protocol.
+//! The checker: records in, report out. It shares no logic with the protocol, and has its own
+//! quorum rule, certificate check and SFrame. `docs/report.md` states what it computes.
+//!
+//! Calls share nothing, so each is judged alone. Its records give the [`chain`] of committed views.
+//! The chain and the director's log give the [`world`]: who ran, reached whom and had a quorum, at
+//! every moment. From those follow who was on the [`air`] when, and from that every figure.
 
-use crate::record::{Log, Record};
-use crate::report::{Report, Samples};
+mod admission;
+mod air;
+mod audio;
+mod certificate;
+mod chain;
+mod changes;
+mod disk;
+mod findings;
+mod script;
+mod secrecy;
+mod sframe;
+mod spans;
+mod tally;
+#[cfg(test)]
+mod tests;
+mod witness;
+mod world;
+
+use rayon::prelude::*;
+
+use self::air::Air;
+use self::chain::Chain;
+use self::findings::Findings;
+use self::script::Script;
+use self::witness::{Cast, Life};
+use self::world::World;
+use crate::record::{CallIndex, Log, Record};
+use crate::report::Report;
+
+/// A time on the director's clock, or a length of time.
+type Micros = i64;
+
+const MS: Micros = 1_000;
+const SECOND: Micros = 1_000_000;
+/// Later than any run, with room for sums.
+const NEVER: Micros = Micros::MAX / 4;
 
 /// Judges a run by the director's log and the record of every life of every peer, in any order.
-pub fn check(log: &Log, _records: &[Record]) -> Report {
-    let mut report = Report::empty(log.calls.iter().map(|call| call.group.as_str()));
-    let lag = log.steps.iter().map(|step| (step.at - step.due).as_micros() as u64);
-    report.lab_lag_ms = lag.collect::<Samples>().figure();
-    report.failures.push("the promises are not checked yet".into());
-    report.hold_to(&log.expect);
-    report
+pub fn check(log: &Log, records: &[Record]) -> Report {
+    let script = Script::new(log);
+    let lives = Life::by_peer(&script, records);
+    let calls = (0..log.calls.len()).into_par_iter();
+    let findings = calls.map(|call| check_call(&script, &lives, call)).collect();
+    tally::report(&script, &lives, findings)
+}
+
+/// One call, with all that has been worked out about it.
+struct Case<'a> {
+    script: &'a Script<'a>,
+    cast: &'a Cast<'a>,
+    chain: &'a Chain,
+    world: &'a World,
+}
+
+fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex) -> Findings {
+    let mut findings = Findings::default();
+    let cast = &Cast::read(script, lives, call);
+    let chain = &Chain::new(script, cast, &mut findings);
+    let world = &World::new(script, cast, chain);
+    let case = &Case { script, cast, chain, world };
+    let air = &Air::new(case, &mut findings);
+    certificate::check(case, &mut findings);
+    admission::check(case, &mut findings);
+    disk::check(case, &mut findings);
+    secrecy::check(case, &mut findings);
+    audio::check(case, air, &mut findings);
+    changes::check(case, air, &mut findings);
+    findings
 }

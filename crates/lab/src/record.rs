@@ -10,6 +10,7 @@ mod log;
 mod recorder;
 
 pub use file::RecordFile;
+pub(crate) use frames::is_intact;
 pub use frames::{FRAME_US, capture_time, frame, next_sequence};
 pub use log::{Applied, CallPlan, Deed, DiskState, Expect, Link, Log};
 pub use recorder::Recorder;

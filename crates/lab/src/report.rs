@@ -4,6 +4,7 @@ mod figure;
 mod summary;
 
 use std::collections::BTreeMap;
+use std::ops::AddAssign;
 use std::path::Path;
 use std::{fs, io};
 
@@ -32,7 +33,7 @@ pub struct Report {
     pub frames_played: u64,
     /// Null if none was due.
     pub played_percent: Option<f64>,
-    /// Views committed, those that formed the calls included.
+    /// Views committed since the calls formed.
     pub views: u64,
     /// Joins and leaves that a minority refused or made wait.
     pub refused: u64,
@@ -56,6 +57,8 @@ pub struct Report {
     pub on_air_by_kind: BTreeMap<String, Figure>,
     /// How far into `on_air_ms` each stage was reached.
     pub on_air_stages: Stages,
+    /// Waits that a leave or the end of the run cut short, and so are not in `on_air_ms`.
+    pub unfinished_ms: Figure,
     /// The largest samples of each timed figure.
     pub slowest: BTreeMap<String, Vec<Slow>>,
     /// What `false_evictions` counted.
@@ -173,6 +176,8 @@ pub struct Spread {
 /// How much each check had to go on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Checked {
+    /// Views committed, those that formed the calls included.
+    pub views: u64,
     /// Times that a peer took a view as committed.
     pub installs: u64,
     /// Different certificates whose signatures were verified.
@@ -255,6 +260,22 @@ impl Report {
                 }
             }
         }
+    }
+}
+
+impl AddAssign<&Checked> for Checked {
+    fn add_assign(&mut self, other: &Checked) {
+        self.views += other.views;
+        self.installs += other.installs;
+        self.certificates += other.certificates;
+        self.saves += other.saves;
+        self.nonces += other.nonces;
+        self.payloads += other.payloads;
+        self.frames_opened_by_members += other.frames_opened_by_members;
+        self.decrypt_attempts += other.decrypt_attempts;
+        self.decrypt_attempts_by_expelled += other.decrypt_attempts_by_expelled;
+        self.decrypted_by_outsiders += other.decrypted_by_outsiders;
+        self.changes += other.changes;
     }
 }
 

@@ -23,7 +23,9 @@ pub(crate) struct Samples(BTreeMap<u64, u64>);
 
 impl Samples {
     pub fn add(&mut self, micros: u64, times: u64) {
-        *self.0.entry(micros).or_default() += times;
+        if times > 0 {
+            *self.0.entry(micros).or_default() += times;
+        }
     }
 
     pub fn figure(&self) -> Figure {

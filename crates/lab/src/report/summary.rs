@@ -50,7 +50,7 @@ impl Report {
         let evidence = match promise {
             Promise::OneView => format!(
                 "{} views, installed {} times; {} certificates verified",
-                self.views, checked.installs, checked.certificates
+                checked.views, checked.installs, checked.certificates
             ),
             Promise::Secrecy => format!(
                 "{} of {} tries with outsiders' secrets opened a frame; members' secrets opened {}",

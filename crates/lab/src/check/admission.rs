@@ -1,0 +1,94 @@
+//! The promise about minorities: what may commit, and who may get in.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use muster_node::{CallId, DeviceId};
+
+use super::chain::Commit;
+use super::findings::Findings;
+use super::witness::Who;
+use super::world::Epoch;
+use super::{Case, MS, Micros};
+use crate::record::Deed;
+use crate::report::Promise;
+
+/// Real peers do not all feel a step in the same instant.
+const STEP_SLACK: Micros = 100 * MS;
+
+pub fn check(case: &Case, findings: &mut Findings) {
+    let Case { script, cast, chain, .. } = case;
+    let mut bars: BTreeMap<CallId, BTreeSet<DeviceId>> = BTreeMap::new();
+    for commit in &chain.commits {
+        let mut complain = |what: String| {
+            let (number, at) = (commit.id.number, script.clock(commit.at));
+            findings
+                .violate(Promise::Minority, format!("view {number}, committed at {at}, {what}"));
+        };
+        let bars = bars.entry(commit.call).or_insert_with(|| inherited_bars(case, commit));
+        bars.extend(commit.view.barred.iter());
+        let before = chain.before(commit);
+        for seat in &commit.view.seats {
+            let Some(who) = cast.who(&seat.device) else {
+                complain(format!("seats device {:.8}, which nobody invited", seat.device));
+                continue;
+            };
+            let is_new = before.is_none_or(|before| !before.seats.contains_key(&who));
+            if bars.contains(&seat.device) {
+                complain(format!("seats peer {}, which is barred", cast[who].peer));
+            } else if is_new && !is_invited(case, who, commit.at) {
+                complain(format!("seats peer {}, which nobody invited", cast[who].peer));
+            }
+        }
+        let Some(before) = before else { continue };
+        let (reached, members) = (reached(case, before, commit), before.view.seats.len());
+        if 2 * reached <= members {
+            let peer = cast[commit.by].peer;
+            complain(format!(
+                "was chosen by peer {peer}, which reached {reached} of {members} members"
+            ));
+        }
+        let barred = commit.view.barred.iter().filter(|device| chain.barred[device] == commit.at);
+        for who in barred.filter_map(|device| cast.who(device)) {
+            if !was_voted_out(case, before, who, commit.at) {
+                complain(format!("bars peer {}, though no majority voted to", cast[who].peer));
+            }
+        }
+    }
+}
+
+/// A successor keeps the bars of the views that it was regrouped from.
+fn inherited_bars(case: &Case, first: &Commit) -> BTreeSet<DeviceId> {
+    let ancestors = first.view.charter.ancestors.iter();
+    let parents = ancestors.filter_map(|(call, number)| case.chain.get(*call, number.0));
+    parents.flat_map(|parent| parent.view.barred.iter().copied()).collect()
+}
+
+fn is_invited(case: &Case, who: Who, by: Micros) -> bool {
+    case.cast[who].part.deeds.iter().any(|(at, deed)| {
+        let asks =
+            matches!(deed, Deed::Found(_, call) | Deed::Join(_, call) if *call == case.cast.call);
+        asks && *at <= by + STEP_SLACK
+    })
+}
+
+/// How many voters the chooser had a path to, at any time while the view was being decided. Votes
+/// wait in a paused peer's socket, so a pause breaks no path.
+fn reached(case: &Case, before: &Commit, commit: &Commit) -> usize {
+    let epochs = case.world.during(commit.proposed - STEP_SLACK..commit.at + STEP_SLACK);
+    let linked = |epoch: &Epoch, who: Who| {
+        let cut = [who, commit.by].iter().any(|&end| epoch.peers[end].is_isolated());
+        !epoch.peers[who].dead && !cut && !epoch.parts(who, commit.by)
+    };
+    let voters = before.seats.keys();
+    voters.filter(|&&who| who == commit.by || epochs.iter().any(|epoch| linked(epoch, who))).count()
+}
+
+fn was_voted_out(case: &Case, before: &Commit, subject: Who, by: Micros) -> bool {
+    let mut steps = case.cast[subject].part.deeds.iter().filter(|(at, _)| *at <= by + STEP_SLACK);
+    steps.any(|(_, deed)| {
+        let Deed::Expel(_, call, against) = deed else { return false };
+        let agrees = |&&who: &&Who| who != subject && !against.contains(&case.cast[who].peer);
+        let yes = before.seats.keys().filter(agrees).count();
+        *call == case.cast.call && 2 * yes > before.view.seats.len()
+    })
+}

@@ -1,0 +1,340 @@
+//! Who was on the air when, and how long each took to get there.
+
+use std::ops::Range;
+
+use muster_node::CallId;
+
+use super::chain::Commit;
+use super::findings::{Field, Findings, Sample};
+use super::spans::Spans;
+use super::witness::Who;
+use super::world::Epoch;
+use super::{Case, MS, Micros, NEVER};
+use crate::record::Deed;
+use crate::record::entry::Note;
+use crate::report::Promise;
+
+pub struct Air {
+    /// When each peer stayed. A split does not end this: it parts pairs.
+    pub stays: Vec<Spans>,
+    /// When each peer was on its way onto the air.
+    waits: Vec<Spans>,
+    /// The stretches in which a split might part a pair.
+    splits: Spans,
+}
+
+/// One try at getting on the air.
+struct Wait {
+    who: Who,
+    kind: Kind,
+    from: Micros,
+    /// When the scenario next takes the peer away, or a heal starts another try.
+    until: Micros,
+    /// When the scenario next takes the peer away.
+    present_until: Micros,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Join,
+    Restart,
+    Resume,
+    Heal,
+    /// Its disk has room again. This must complete, but is no sample.
+    Space,
+}
+
+/// The end of a wait.
+struct Arrival {
+    at: Micros,
+    /// The last thing that it waited for: this speaker heard by this listener.
+    last: Option<(Who, Who)>,
+}
+
+impl Air {
+    /// Also takes the samples of `join_ms` and `merge_ms`, and checks that the waits complete.
+    pub fn new(case: &Case, findings: &mut Findings) -> Self {
+        let nobody = vec![Spans::default(); case.cast.len()];
+        let split = |epoch: &Epoch| !epoch.bridged && epoch.peers.iter().any(|p| p.zone.is_some());
+        let splits = case.world.when(0..NEVER, split);
+        let mut air = Self { stays: nobody.clone(), waits: nobody, splits };
+        // A try that a fault cuts short goes on in the next: it is one sample, from its first start.
+        let mut open: Vec<Option<(Kind, Micros)>> = vec![None; case.cast.len()];
+        // Whom a wait must hear depends only on waits that began before it.
+        for wait in waits(case) {
+            let who = wait.who;
+            if let Some((_, began)) = open[who].take_if(|_| wait.kind == Kind::Join) {
+                give_up(case, who, began, findings);
+            }
+            open[who].take_if(|(kind, _)| *kind == Kind::Space);
+            let (kind, began) = *open[who].get_or_insert((wait.kind, wait.from));
+            let arrival = air.arrival(case, &wait);
+            let end = arrival.as_ref().map_or(wait.until, |arrival| arrival.at);
+            air.waits[who].push(wait.from..end);
+            air.demand(case, &wait, end, findings);
+            if let Some(arrival) = arrival {
+                air.stays[who].push(arrival.at..vouched_until(case, who, wait.present_until));
+                sample(case, who, kind, began, &arrival, findings);
+                open[who] = None;
+            }
+        }
+        for (who, open) in open.into_iter().enumerate() {
+            open.inspect(|(_, began)| give_up(case, who, *began, findings));
+        }
+        air
+    }
+
+    /// When the two stayed as a pair.
+    pub fn pair(&self, case: &Case, a: Who, b: Who) -> Spans {
+        let mut parted = Spans::default();
+        for split in self.splits.iter() {
+            for span in case.world.when(split, |epoch| epoch.parts(a, b)).iter() {
+                let back = |who: Who| self.waits[who].around(span.end).map_or(0, |wait| wait.end);
+                parted.push(span.start..span.end.max(back(a)).max(back(b)));
+            }
+        }
+        self.stays[a].intersect(&self.stays[b]).without(&parted)
+    }
+
+    /// What the waiter still needs of each member who stayed when it began, and until when.
+    fn needs(&self, case: &Case, wait: &Wait) -> Vec<(Who, Arrival, Micros)> {
+        let (cast, me) = (case.cast, wait.who);
+        let need = |other: Who| {
+            let stay = self.stays[other].around(wait.from)?;
+            let talk = cast[other].talk.around(wait.from).map_or(wait.from, |talk| talk.end);
+            let hears = cast.first_heard(other, me, wait.from).min(talk);
+            let heard = cast.first_heard(me, other, wait.from);
+            let last = if hears > heard { (other, me) } else { (me, other) };
+            Some((other, Arrival { at: hears.max(heard).min(stay.end), last: Some(last) }, heard))
+        };
+        (0..cast.len()).filter(|&other| other != me).filter_map(need).collect()
+    }
+
+    fn arrival(&self, case: &Case, wait: &Wait) -> Option<Arrival> {
+        let needs = self.needs(case, wait);
+        case.world.during(wait.from..wait.until).iter().find_map(|epoch| {
+            let mut arrival = Arrival { at: epoch.span.start.max(wait.from), last: None };
+            let mut first_heard = NEVER;
+            for (_, need, heard) in needs.iter().filter(|(other, ..)| epoch.reach(wait.who, *other))
+            {
+                first_heard = first_heard.min(*heard);
+                if need.at >= arrival.at {
+                    arrival = Arrival { ..*need };
+                }
+            }
+            // With nobody to hear it, a peer is on the air once it has a seat in a healthy call.
+            if first_heard > arrival.at && arrival.at < epoch.span.end {
+                let seated = epoch.peers[wait.who].served.then(|| seated_at(case, wait, epoch));
+                let at = first_heard.min(seated.unwrap_or(NEVER)).max(arrival.at);
+                arrival = Arrival { at, last: None };
+            }
+            (arrival.at < epoch.span.end).then_some(arrival)
+        })
+    }
+
+    /// The promise of progress, for one try.
+    fn demand(&self, case: &Case, wait: &Wait, end: Micros, findings: &mut Findings) {
+        let (world, me) = (case.world, &case.cast[wait.who]);
+        findings.checked.changes += 1;
+        let mut waited = world.when(wait.from..end, |epoch| epoch.peers[wait.who].served);
+        // Nobody can hear a peer that has its seat and is not asked to talk.
+        let seated = world
+            .during(wait.from..end)
+            .iter()
+            .map(|epoch| seated_at(case, wait, epoch).max(epoch.span.start)..epoch.span.end);
+        waited = waited.without(&seated.collect::<Spans>().without(&me.talk));
+        let what = || {
+            let (kind, at) = (wait.kind.name(), case.script.clock(wait.from));
+            let epoch = world.at(end - 1);
+            let missing = self.needs(case, wait).into_iter();
+            let missing = missing.filter(|(other, ..)| epoch.reach(wait.who, *other));
+            let last = missing.map(|(_, need, _)| need).max_by_key(|need| need.at);
+            let lacks = match last.and_then(|need| need.last) {
+                Some(pair) if seated_at(case, wait, epoch) < NEVER => hearing(case, pair),
+                _ => "a seat".into(),
+            };
+            format!("peer {}'s {kind} at {at} waited for {lacks}", me.peer)
+        };
+        case.demand(&waited, what, findings);
+    }
+}
+
+impl Case<'_> {
+    /// Holds something that took `waited` to the promise of progress.
+    pub fn demand(&self, waited: &Spans, what: impl Fn() -> String, findings: &mut Findings) {
+        if let Some((length, limit)) = self.world.overdue(waited) {
+            let (length, limit) = (length / MS, limit / MS);
+            let detail = format!("{} for {length} ms in a healthy call (limit {limit})", what());
+            findings.violate(Promise::Progress, detail);
+        } else if self.world.cut_short(waited) {
+            findings.fail(format!("the run stopped while {}", what()));
+        }
+    }
+
+    /// The id of the call in which the peer last saved a view, or to which it last moved.
+    fn home(&self, who: Who, time: Micros) -> Option<CallId> {
+        self.cast[who].notes_until(time).iter().rev().find_map(|noted| match noted.note {
+            Note::Moved(successor) => Some(successor),
+            Note::Saved(_) => Some(noted.call),
+            _ => None,
+        })
+    }
+
+    /// The views that the peer reported saved from `time` on.
+    fn saved_from(&self, who: Who, time: Micros) -> impl Iterator<Item = (Micros, &Commit)> {
+        self.cast[who].notes_from(time).iter().filter_map(|noted| match noted.note {
+            Note::Saved(id) => Some((noted.at, self.chain.get(noted.call, id.number)?)),
+            _ => None,
+        })
+    }
+}
+
+impl Kind {
+    fn name(self) -> &'static str {
+        match self {
+            Kind::Join => "join",
+            Kind::Restart => "restart",
+            Kind::Resume => "resume",
+            Kind::Heal => "heal",
+            Kind::Space => "return from a full disk",
+        }
+    }
+}
+
+/// Every try of every peer, in order of time.
+fn waits(case: &Case) -> Vec<Wait> {
+    let mut waits: Vec<Wait> = Vec::new();
+    let nothing = Epoch { peers: vec![Default::default(); case.cast.len()], ..Epoch::default() };
+    let mut current: Vec<Vec<usize>> = vec![Vec::new(); case.cast.len()];
+    let epochs = &case.world.epochs;
+    for (before, epoch) in [&nothing].into_iter().chain(epochs).zip(epochs) {
+        let from = epoch.span.start;
+        for (who, (was, is)) in before.peers.iter().zip(&epoch.peers).enumerate() {
+            let goes_on =
+                was.is_present() && is.is_present() && (was.life, was.joins) == (is.life, is.joins);
+            let kind = match () {
+                () if !was.is_present() && !is.is_present() => continue,
+                () if goes_on && !is_healed(case, before, epoch, who) => continue,
+                () if goes_on => Kind::Heal,
+                () if current[who].is_empty() && !has_waited(&waits, case, who, is.joins) => {
+                    Kind::Join
+                }
+                () if was.joins != is.joins => Kind::Join,
+                () if was.life != is.life => Kind::Restart,
+                () if was.paused => Kind::Resume,
+                () if was.is_isolated() => Kind::Heal,
+                () => Kind::Space,
+            };
+            current[who].last().inspect(|&&last| waits[last].until = from);
+            if !goes_on {
+                current[who].drain(..).for_each(|wait| waits[wait].present_until = from);
+            }
+            if is.is_present() {
+                current[who].push(waits.len());
+                waits.push(Wait { who, kind, from, until: NEVER, present_until: NEVER });
+            }
+        }
+    }
+    waits
+}
+
+/// Whether the peer has had a try since it was last asked to join.
+fn has_waited(waits: &[Wait], case: &Case, who: Who, joins: u32) -> bool {
+    let last = waits.iter().rfind(|wait| wait.who == who);
+    last.is_some_and(|wait| case.world.at(wait.from).peers[who].joins == joins)
+}
+
+/// Whether the peer meets again a member that it was parted from, and is the one that returns: it
+/// had no quorum, or each had its own after a regroup.
+fn is_healed(case: &Case, before: &Epoch, epoch: &Epoch, who: Who) -> bool {
+    let meets = |&other: &Who| {
+        before.parts(who, other) && !epoch.parts(who, other) && epoch.peers[other].is_present()
+    };
+    let apart = |other| {
+        let home = |who| case.home(who, epoch.span.start);
+        home(who).zip(home(other)).is_some_and(|(mine, theirs)| mine != theirs)
+    };
+    let parted = !before.bridged && before.peers[who].zone.is_some();
+    parted
+        && (0..case.cast.len())
+            .filter(meets)
+            .any(|other| !before.peers[who].connected || apart(other))
+}
+
+/// When the waiter saved a view with the seat that it has in `epoch`.
+fn seated_at(case: &Case, wait: &Wait, epoch: &Epoch) -> Micros {
+    let (who, state) = (wait.who, &epoch.peers[wait.who]);
+    let current = |view: &Commit| {
+        let last = case.chain.last(view.call, epoch.span.start);
+        let seat = last.and_then(|last| last.seats.get(&who));
+        seat.is_some_and(|seat| seat.since <= view.id.number && seat.life == state.life as usize)
+    };
+    let new_seat = matches!(wait.kind, Kind::Join | Kind::Restart);
+    let earlier = case.cast[who].notes_until(wait.from).iter();
+    let earlier =
+        earlier.filter(|noted| !new_seat && matches!(noted.note, Note::Saved(_))).next_back();
+    let mut saves = case.saved_from(who, earlier.map_or(wait.from, |noted| noted.at));
+    let save = saves.find(|(at, view)| *at >= epoch.span.end || current(view));
+    save.map_or(NEVER, |(at, _)| if at < epoch.span.end { at } else { NEVER })
+}
+
+/// A machine that really loses power loses the end of its record, and cannot vouch for that time.
+fn vouched_until(case: &Case, who: Who, until: Micros) -> Micros {
+    let witness = &case.cast[who];
+    let mut later = witness.part.deeds.iter().filter(|(at, _)| *at >= until);
+    let life = witness.part.life_at(until - 1);
+    let lost = |(at, deed): &(Micros, &Deed)| {
+        matches!(deed, Deed::Blackout(_)) && witness.part.life_at(*at - 1) == life
+    };
+    match later.any(lost) {
+        true => until.min(witness.recorded_until.get(&life).copied().unwrap_or(0)),
+        false => until.min(case.script.finished + 1),
+    }
+}
+
+fn counted(case: &Case, who: Who, window: Range<Micros>) -> Micros {
+    case.world.time(window, |epoch| epoch.peers[who].served)
+}
+
+fn hearing(case: &Case, (speaker, listener): (Who, Who)) -> String {
+    format!("peer {} to hear peer {}", case.cast[listener].peer, case.cast[speaker].peer)
+}
+
+fn sample(case: &Case, who: Who, kind: Kind, at: Micros, end: &Arrival, findings: &mut Findings) {
+    let micros = counted(case, who, at..end.at);
+    // A wait that lay wholly in time that is left out measures nothing, and its 0 would flatter.
+    let unmeasured = micros == 0 && !case.world.at(end.at).peers[who].served;
+    if at < case.script.started || kind == Kind::Space || unmeasured {
+        return;
+    }
+    let mut detail = kind.name().to_string();
+    let saves = case.saved_from(who, at).take_while(|(saved, _)| *saved <= end.at);
+    let seats = saves.filter_map(|(saved, view)| {
+        let seating = case.chain.get(view.call, view.seats.get(&who)?.since)?;
+        (seating.at >= at).then_some((saved, seating))
+    });
+    if let Some((saved, view)) = seats.min_by_key(|(saved, view)| (-view.at, *saved)) {
+        let stages = [view.proposed, view.at, saved, end.at].map(|t| counted(case, who, at..t));
+        let [proposed, chosen, saved, _] = stages.map(|micros| micros / MS);
+        let number = view.id.number;
+        detail += &format!("; view {number} proposed {proposed}, chosen {chosen}, saved {saved}");
+        findings.stages.push(stages);
+    }
+    if let Some(pair) = end.last {
+        detail += &format!("; waited last for {}", hearing(case, pair));
+    }
+    let field = if kind == Kind::Join { Field::Join } else { Field::Merge };
+    findings.by_kind.entry(kind.name()).or_default().push(micros);
+    findings.samples.push(Sample { field, micros, peer: Some(case.cast[who].peer), at, detail });
+}
+
+/// A wait that never ended is no sample, but must not vanish from the report.
+fn give_up(case: &Case, who: Who, at: Micros, findings: &mut Findings) {
+    let joins = case.world.at(at).peers[who].joins;
+    let micros = case.world.time(at..NEVER, |epoch| {
+        let state = &epoch.peers[who];
+        state.served && state.wanted && state.joins == joins
+    });
+    let (peer, detail) = (Some(case.cast[who].peer), "never got on the air".into());
+    findings.samples.push(Sample { field: Field::Unfinished, micros, peer, at, detail });
+}

@@ -1,0 +1,217 @@
+//! Follows every frame that a staying speaker owed a staying listener.
+
+use std::ops::Range;
+
+use super::air::Air;
+use super::findings::{Field, Findings, Sample};
+use super::spans::{Spans, overlap};
+use super::witness::Who;
+use super::{Case, MS, Micros};
+use crate::record::FRAME_US;
+use crate::record::entry::DELAY_UNIT_US;
+use crate::report::Promise;
+
+const FRAME: Micros = FRAME_US as Micros;
+const LONGEST_GAP: Micros = 500 * MS;
+/// A pair is deaf at the end if it misses this many last frames: more than one burst of loss can
+/// take, or on a rough link more than chance would.
+const DEAF_FRAMES: u32 = 12;
+const DEAF_FRAMES_IF_ROUGH: u32 = 100;
+
+/// One speaker's frames at one listener.
+struct Pair<'a> {
+    case: &'a Case<'a>,
+    speaker: Who,
+    listener: Who,
+    /// Whether any frame was due within the scenario's duration.
+    measured: bool,
+    /// The frames now being missed, and the longest such run.
+    run: Run,
+    longest: Run,
+    /// The same, counting only frames that the promise of time covers.
+    smooth_run: Run,
+    longest_smooth: Run,
+}
+
+/// Due frames in a row that were not played. The speaker's pauses do not end it.
+#[derive(Clone, Copy, Default)]
+struct Run {
+    from: Micros,
+    until: Micros,
+    frames: u32,
+}
+
+pub fn check(case: &Case, air: &Air, findings: &mut Findings) {
+    for a in 0..case.cast.len() {
+        check_integrity(case, a, findings);
+        for b in 0..a {
+            let stays = air.pair(case, a, b);
+            for (speaker, listener) in [(a, b), (b, a)] {
+                let [run, longest, smooth_run, longest_smooth] = Default::default();
+                Pair {
+                    case,
+                    speaker,
+                    listener,
+                    measured: false,
+                    run,
+                    longest,
+                    smooth_run,
+                    longest_smooth,
+                }
+                .follow(&stays, findings);
+            }
+        }
+    }
+}
+
+fn check_integrity(case: &Case, listener: Who, findings: &mut Findings) {
+    let me = &case.cast[listener];
+    let mut complain = |speaker: Option<Who>, sequence: u32, flaw: &str| {
+        let of = speaker.map_or("a stranger".into(), |speaker| {
+            let at = case.script.clock(case.cast[speaker].captured(sequence));
+            format!("peer {}, from {at},", case.cast[speaker].peer)
+        });
+        let detail = format!("peer {} played frame {sequence} of {of} {flaw}", me.peer);
+        findings.violate(Promise::Integrity, detail);
+    };
+    for &(speaker, sequence) in &me.garbled {
+        complain(speaker, sequence, "which is not what a member said");
+    }
+    for (speaker, plays) in me.heard.iter().enumerate() {
+        if let Some(twice) = plays.windows(2).find(|two| two[0].sequence == two[1].sequence) {
+            complain(Some(speaker), twice[0].sequence, "twice");
+        }
+    }
+    findings.checked.payloads += me.heard.iter().map(|plays| plays.len() as u64).sum::<u64>();
+}
+
+impl Pair<'_> {
+    fn follow(mut self, stays: &Spans, findings: &mut Findings) {
+        let Case { script, cast, .. } = self.case;
+        for stay in stays.iter() {
+            // A frame is due only if the pair stays for as long as it may take.
+            let deadline = cast.deadline(self.speaker, self.listener, stay.end - 1);
+            let window = stay.start.max(script.started)..stay.end - deadline;
+            for talk in cast[self.speaker].talk.within(window.clone()) {
+                self.listen(overlap(&talk, &window), findings);
+            }
+            if stay.end > script.finished {
+                self.check_end(findings);
+            }
+            self.end_run(findings);
+        }
+        let (at, micros) = (self.longest.from, self.longest.length());
+        if self.measured || micros > 0 {
+            let detail = if micros > 0 { self.describe(&self.longest) } else { String::new() };
+            let peer = Some(cast[self.listener].peer);
+            findings.samples.push(Sample { field: Field::Gap, micros, peer, at, detail });
+        }
+        if self.longest_smooth.length() > LONGEST_GAP {
+            findings.violate(Promise::Time, self.describe(&self.longest_smooth));
+        }
+    }
+
+    fn listen(&mut self, window: Range<Micros>, findings: &mut Findings) {
+        let Case { script, cast, .. } = self.case;
+        let speaker = &cast[self.speaker];
+        let sequences = speaker.next_sequence(window.start)..speaker.next_sequence(window.end);
+        let mut plays =
+            cast.plays_from(self.speaker, self.listener, sequences.start).iter().peekable();
+        let mut changes =
+            [self.speaker, self.listener].into_iter().flat_map(|who| cast[who].part.changes());
+        let steady = !changes.any(|at| window.contains(&at));
+        let first_deadline = cast.deadline(self.speaker, self.listener, window.start);
+        for sequence in sequences {
+            let captured = speaker.captured(sequence);
+            let deadline = match steady {
+                true => first_deadline,
+                false => cast.deadline(self.speaker, self.listener, captured),
+            };
+            while plays.next_if(|play| play.sequence < sequence).is_some() {}
+            let delay = plays.next_if(|play| play.sequence == sequence).map(|play| play.delay());
+            let delay = delay.filter(|delay| *delay <= deadline);
+            match delay {
+                Some(_) => self.end_run(findings),
+                None => self.miss(captured..captured + deadline),
+            }
+            if captured < script.ended {
+                self.measured = true;
+                findings.frames_due += 1;
+                delay.inspect(|delay| count_played(*delay, findings));
+            }
+        }
+    }
+
+    fn miss(&mut self, flight: Range<Micros>) {
+        self.run.extend(flight.start, &mut self.longest);
+        match self.is_rough(flight.clone()) {
+            true => self.smooth_run = Run::default(),
+            false => self.smooth_run.extend(flight.start, &mut self.longest_smooth),
+        }
+    }
+
+    /// However poor the links, no pair in a healthy call may stay deaf beyond the promise of progress.
+    fn end_run(&mut self, findings: &mut Findings) {
+        if self.run.length() > LONGEST_GAP {
+            let (world, run) = (self.case.world, self.run);
+            let served = world.when(run.from..run.until, |epoch| self.both_served(epoch));
+            if world.overdue(&served.intersect(&self.case.cast[self.speaker].talk)).is_some() {
+                findings.violate(Promise::Progress, self.describe(&run));
+            }
+        }
+        (self.run, self.smooth_run) = Default::default();
+    }
+
+    fn check_end(&self, findings: &mut Findings) {
+        let (world, run) = (self.case.world, &self.run);
+        let window = run.from..self.case.script.finished + 1;
+        let enough = if self.is_rough(window.clone()) { DEAF_FRAMES_IF_ROUGH } else { DEAF_FRAMES };
+        if run.frames >= enough {
+            let served = world.when(window.clone(), |epoch| self.both_served(epoch));
+            if served.length() == window.end - window.start && world.cut_short(&served) {
+                findings.violate(Promise::Progress, format!("{}, to the end", self.describe(run)));
+            }
+        }
+    }
+
+    fn both_served(&self, epoch: &super::world::Epoch) -> bool {
+        epoch.peers[self.speaker].served && epoch.peers[self.listener].served
+    }
+
+    fn is_rough(&self, window: Range<Micros>) -> bool {
+        [self.speaker, self.listener]
+            .iter()
+            .any(|&who| self.case.cast[who].rough.touches(window.clone()))
+    }
+
+    fn describe(&self, run: &Run) -> String {
+        let Case { script, cast, .. } = self.case;
+        let (listener, speaker) = (cast[self.listener].peer, cast[self.speaker].peer);
+        let (ms, from, until) =
+            (run.length() / MS, script.clock(run.from), script.clock(run.until));
+        format!("peer {listener} missed {ms} ms of peer {speaker}, from {from} to {until}")
+    }
+}
+
+impl Run {
+    fn length(&self) -> Micros {
+        Micros::from(self.frames) * FRAME
+    }
+
+    fn extend(&mut self, captured: Micros, longest: &mut Run) {
+        let from = if self.frames == 0 { captured } else { self.from };
+        *self = Run { from, until: captured + FRAME, frames: self.frames + 1 };
+        if self.frames > longest.frames {
+            *longest = *self;
+        }
+    }
+}
+
+fn count_played(delay: Micros, findings: &mut Findings) {
+    let units = delay.max(0) as usize / DELAY_UNIT_US as usize;
+    if findings.delays.len() <= units {
+        findings.delays.resize(units + 1, 0);
+    }
+    findings.delays[units] += 1;
+    findings.frames_played += 1;
+}

@@ -1,0 +1,100 @@
+//! The quorum rule and the check of certificates, written afresh from their specification.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
+use muster_node::{Certificate, Digest, Standing};
+
+use super::Case;
+use super::chain::Commit;
+use super::findings::Findings;
+use crate::record::entry::{Note, fingerprint};
+use crate::report::Promise;
+
+/// Votes counted so far.
+#[derive(Default)]
+pub struct Count {
+    voters: usize,
+    blank: usize,
+    /// Those who count toward a majority, and how many of them are sure.
+    counted: usize,
+    sure: usize,
+}
+
+impl Count {
+    pub fn add(&mut self, standing: Standing, expelled: bool) {
+        self.voters += 1;
+        self.blank += usize::from(standing == Standing::Blank);
+        if !expelled {
+            self.counted += 1;
+            self.sure += usize::from(standing == Standing::Sure);
+        }
+    }
+
+    /// A majority of which at least half the members are sure; or everybody, unless most are blank.
+    pub fn is_quorum(&self, members: usize) -> bool {
+        let is_majority = |count: usize| 2 * count > members;
+        let everybody = self.voters == members && !is_majority(self.blank);
+        is_majority(self.counted) && (2 * self.sure >= members || everybody)
+    }
+}
+
+/// Verifies every different certificate of every view.
+pub fn check(case: &Case, findings: &mut Findings) {
+    let mut kept: BTreeMap<Digest, BTreeMap<u64, &[u8]>> = BTreeMap::new();
+    for (hash, encoded) in &case.cast.certificates {
+        kept.entry(*hash).or_default().insert(fingerprint(encoded), encoded);
+    }
+    let mut installed: BTreeMap<Digest, BTreeSet<u64>> = BTreeMap::new();
+    for noted in case.cast.iter().flat_map(|witness| &witness.notes) {
+        if let Note::Installed(id, certificate) = noted.note {
+            installed.entry(id.hash).or_default().extend(certificate);
+        }
+    }
+    for commit in &case.chain.commits {
+        let Some(before) = case.chain.before(commit) else { continue };
+        let view = || {
+            let (peer, at) = (case.cast[commit.by].peer, case.script.clock(commit.at));
+            format!("view {}, which peer {peer} took at {at},", commit.id.number)
+        };
+        let kept = kept.remove(&commit.id.hash).unwrap_or_default();
+        for encoded in kept.values() {
+            findings.checked.certificates += 1;
+            if let Err(flaw) = verify(before, commit, encoded) {
+                findings.violate(Promise::OneView, format!("{} has a certificate {flaw}", view()));
+            }
+        }
+        // A peer may die between counting the votes and installing the view.
+        let Some(used) = installed.get(&commit.id.hash) else { continue };
+        if used.is_empty() {
+            findings.violate(Promise::OneView, format!("{} has no certificate", view()));
+        } else if kept.is_empty() {
+            findings.fail(format!("{} cannot be checked: no record has its certificate", view()));
+        }
+    }
+}
+
+fn verify(before: &Commit, commit: &Commit, encoded: &[u8]) -> Result<(), String> {
+    let Certificate { ballot, votes } =
+        postcard::from_bytes(encoded).map_err(|_| "that cannot be read")?;
+    let (mut count, mut voted) = (Count::default(), BTreeSet::new());
+    for vote in &votes {
+        let seat =
+            before.view.seats.get(usize::from(vote.seat)).filter(|_| voted.insert(vote.seat));
+        let seat = seat.ok_or(format!("with a vote too many from seat {}", vote.seat))?;
+        let claim = (before.id.hash, commit.id.hash, ballot, vote.standing);
+        let signed = postcard::to_extend(&claim, b"muster vote\0".to_vec()).expect("fixed size");
+        UnparsedPublicKey::new(&ED25519, &seat.device.0)
+            .verify(&signed, &vote.signature.0)
+            .map_err(|_| format!("with a bad signature from seat {}", vote.seat))?;
+        count.add(vote.standing, commit.view.barred.contains(&seat.device));
+    }
+    let members = before.view.seats.len();
+    let Count { voters, blank, sure, .. } = count;
+    match count.is_quorum(members) {
+        true => Ok(()),
+        false => {
+            Err(format!("of {voters} votes ({sure} sure, {blank} blank), no quorum of {members}"))
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! The committed views of one call, pieced together from what all its peers saw.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use aws_lc_rs::digest::{SHA256, digest};
+use muster_node::{Ballot, CallId, DeviceId, Digest, Incarnation, View};
+
+use super::findings::Findings;
+use super::script::Script;
+use super::witness::{Cast, Noted, Who};
+use super::{Micros, NEVER};
+use crate::record::entry::{Note, ViewId};
+use crate::report::Promise;
+
+/// The views of a call and of its successors, each of which numbers its own.
+pub struct Chain {
+    /// In order of commit.
+    pub commits: Vec<Commit>,
+    /// When each device was first barred.
+    pub barred: BTreeMap<DeviceId, Micros>,
+    numbered: BTreeMap<(CallId, u32), usize>,
+}
+
+/// A view that some peer took as committed.
+pub struct Commit {
+    pub call: CallId,
+    pub id: ViewId,
+    pub view: View,
+    /// When it was first proposed.
+    pub proposed: Micros,
+    /// When a peer first knew that it had won, and which.
+    pub at: Micros,
+    pub by: Who,
+    /// The saved votes for it, in order of time.
+    pub votes: Vec<(Micros, Who, Ballot)>,
+    /// The seats of the call's peers.
+    pub seats: BTreeMap<Who, Seat>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Seat {
+    pub since: u32,
+    /// The life whose incarnation is seated.
+    pub life: usize,
+}
+
+impl Chain {
+    /// Also checks that the peers agree, and that each view follows from the one before.
+    pub fn new(script: &Script, cast: &Cast, findings: &mut Findings) -> Self {
+        let mut notes: Vec<(Who, &Noted)> = Vec::new();
+        for (who, witness) in cast.iter().enumerate() {
+            notes.extend(witness.notes.iter().map(|noted| (who, noted)));
+        }
+        notes.sort_by_key(|(_, noted)| noted.at);
+        let mut chain =
+            Self { commits: Vec::new(), barred: BTreeMap::new(), numbered: BTreeMap::new() };
+        chain.agree(script, cast, &notes, findings);
+        chain.add_ballots(&notes);
+        chain.add_seats(cast, &notes);
+        for commit in &chain.commits {
+            findings.checked.views += 1;
+            findings.views += u64::from(commit.at >= script.started);
+            let follows = |before: &Commit| before.id.hash == commit.view.previous;
+            if commit.id.number != 1 && !chain.before(commit).is_some_and(follows) {
+                let (peer, at) = (cast[commit.by].peer, script.clock(commit.at));
+                let detail = format!(
+                    "view {}, which peer {peer} took at {at}, follows from no committed view",
+                    commit.id.number
+                );
+                findings.violate(Promise::OneView, detail);
+            }
+            for device in commit.view.barred.iter() {
+                chain.barred.entry(*device).or_insert(commit.at);
+            }
+        }
+        chain
+    }
+
+    pub fn get(&self, call: CallId, number: u32) -> Option<&Commit> {
+        self.numbered.get(&(call, number)).map(|&at| &self.commits[at])
+    }
+
+    /// The view whose members decided `commit`.
+    pub fn before(&self, commit: &Commit) -> Option<&Commit> {
+        self.get(commit.call, commit.id.number.checked_sub(1)?)
+    }
+
+    /// The newest view of `call` that was committed by `time`.
+    pub fn last(&self, call: CallId, time: Micros) -> Option<&Commit> {
+        let past = &self.commits[..self.commits.partition_point(|commit| commit.at <= time)];
+        past.iter().rfind(|commit| commit.call == call)
+    }
+
+    fn position(&self, call: CallId, id: ViewId) -> Option<usize> {
+        self.numbered.get(&(call, id.number)).copied().filter(|&at| self.commits[at].id == id)
+    }
+
+    fn agree(
+        &mut self,
+        script: &Script,
+        cast: &Cast,
+        notes: &[(Who, &Noted)],
+        findings: &mut Findings,
+    ) {
+        let mut contents = BTreeMap::new();
+        for encoded in &cast.views {
+            let hash = digest(&SHA256, &[b"muster view\0", *encoded].concat());
+            contents.insert(Digest(hash.as_ref().try_into().expect("32 bytes")), *encoded);
+        }
+        let mut seen = BTreeSet::new();
+        for &(by, &Noted { at, call, note, .. }) in notes {
+            findings.checked.installs += u64::from(matches!(note, Note::Installed(..)));
+            let Some(id) = note.committed().filter(|id| seen.insert((call, *id))) else { continue };
+            let took = || {
+                let (peer, at) = (cast[by].peer, script.clock(at));
+                format!("peer {peer} took {:.8} as view {} at {at}", id.hash, id.number)
+            };
+            let view = contents.get(&id.hash).and_then(|bytes| postcard::from_bytes(bytes).ok());
+            let named = |view: &View| view.number.0 == id.number && view.charter.call == call;
+            if let Some(first) = self.get(call, id.number) {
+                let (peer, at) = (cast[first.by].peer, script.clock(first.at));
+                let detail =
+                    format!("{}, but peer {peer} took {:.8} at {at}", took(), first.id.hash);
+                findings.violate(Promise::OneView, detail);
+            } else if let Some(view) = view.filter(named) {
+                self.numbered.insert((call, id.number), self.commits.len());
+                let (votes, seats) = Default::default();
+                self.commits.push(Commit { call, id, view, proposed: NEVER, at, by, votes, seats });
+            } else {
+                let detail = format!("{}, but nobody made such a view", took());
+                findings.violate(Promise::OneView, detail);
+            }
+        }
+    }
+
+    fn add_ballots(&mut self, notes: &[(Who, &Noted)]) {
+        for &(who, &Noted { at, call, note, .. }) in notes {
+            let (Note::Proposed(id) | Note::Voted(id, _) | Note::Chosen(id)) = note else {
+                continue;
+            };
+            let Some(position) = self.position(call, id) else { continue };
+            let commit = &mut self.commits[position];
+            commit.proposed = commit.proposed.min(at);
+            if let Note::Voted(_, ballot) = note {
+                commit.votes.push((at, who, ballot));
+            }
+        }
+        self.commits.iter_mut().for_each(|commit| commit.proposed = commit.proposed.min(commit.at));
+    }
+
+    /// Only the seated incarnation saves a view or gets its key, which shows what life it is. One
+    /// that never got so far is the life that ran when it was proposed, unless that one is another.
+    fn add_seats(&mut self, cast: &Cast, notes: &[(Who, &Noted)]) {
+        let mut lives: BTreeMap<Incarnation, usize> = BTreeMap::new();
+        let mut claims = BTreeSet::new();
+        for &(who, &Noted { life, call, note, .. }) in notes {
+            if let Note::Saved(id) | Note::Secret(id, _) = note
+                && let Some(at) = self.position(call, id)
+                && let Some(seat) = self.commits[at].view.seat(&cast[who].device)
+            {
+                lives.entry(seat.incarnation).or_insert(life);
+                claims.insert((who, life, call));
+            }
+        }
+        for commit in &mut self.commits {
+            for seat in &commit.view.seats {
+                let Some(who) = cast.who(&seat.device) else { continue };
+                let life = *lives.entry(seat.incarnation).or_insert_with(|| {
+                    let life = cast[who].part.life_at(commit.proposed);
+                    life.saturating_sub(claims.contains(&(who, life, commit.call)).into())
+                });
+                commit.seats.insert(who, Seat { since: seat.since.0, life });
+            }
+        }
+    }
+}
+
+impl Note {
+    /// The view that the note takes as committed.
+    pub(super) fn committed(&self) -> Option<ViewId> {
+        match *self {
+            Note::Chosen(id) | Note::Installed(id, _) | Note::Restored(id) | Note::Saved(id) => {
+                Some(id)
+            }
+            _ => None,
+        }
+    }
+}

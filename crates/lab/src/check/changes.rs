@@ -1,0 +1,358 @@
+//! Times each change of membership until the keys have followed it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use muster_node::{CallId, Refusal};
+
+use super::air::Air;
+use super::certificate::Count;
+use super::chain::Commit;
+use super::findings::{Field, Findings, Sample};
+use super::witness::{Who, Witness};
+use super::world::{Epoch, expelled_at, standing};
+use super::{Case, MS, Micros, NEVER, SECOND};
+use crate::record::Deed;
+use crate::record::entry::Note;
+use crate::report::Promise;
+
+const LONGEST_REKEY: Micros = 2 * SECOND;
+/// At the end of a run, a view this recent may still be on its way.
+const SETTLING_ROUND_TRIPS: Micros = 10;
+
+struct Changes<'a> {
+    case: &'a Case<'a>,
+    air: &'a Air,
+    keys: Vec<Keys>,
+}
+
+/// When one peer took up and put down the keys of each call id.
+#[derive(Default)]
+struct Keys {
+    /// When it saved each view.
+    saved: BTreeMap<(CallId, u32), Micros>,
+    /// Its last frame under that view's key or an older one: to anybody, and to its members.
+    last_use: BTreeMap<(CallId, u32), [Micros; 2]>,
+}
+
+pub fn check(case: &Case, air: &Air, findings: &mut Findings) {
+    let changes = Changes { case, air, keys: case.cast.iter().map(Keys::new).collect() };
+    for commit in &case.chain.commits {
+        if let Some(before) = case.chain.before(commit) {
+            changes.rekey(before, commit, findings);
+            let removed = before.seats.keys().filter(|who| !commit.seats.contains_key(who));
+            removed.for_each(|&who| changes.drop(who, commit, findings));
+        }
+    }
+    for who in 0..case.cast.len() {
+        changes.steps(who, findings);
+        changes.demand_drop(who, findings);
+        changes.check_end(who, findings);
+    }
+    let frozen = case.world.when(case.script.started..NEVER, |epoch| epoch.open && !epoch.healthy);
+    for span in frozen.iter() {
+        let (micros, at, detail) = (span.end - span.start, span.start, String::new());
+        findings.samples.push(Sample { field: Field::Frozen, micros, peer: None, at, detail });
+    }
+}
+
+impl Changes<'_> {
+    fn rekey(&self, before: &Commit, view: &Commit, findings: &mut Findings) {
+        let Case { script, cast, world, .. } = self.case;
+        let at = self.voted_at(before, view);
+        if at < script.started {
+            return;
+        }
+        let members = self.switches(view, at, true, |who| view.seats.contains_key(&who));
+        let end = self.settled(view.at, &members);
+        let waited = |who: Who, window| world.time(window, |epoch| epoch.peers[who].served);
+        let times = members.iter().map(|&(who, done)| (waited(who, at..done.min(end)), who));
+        let number = view.id.number;
+        if let Some((micros, who)) = times.max() {
+            let (peer, detail) = (Some(cast[who].peer), format!("view {number}"));
+            findings.samples.push(Sample { field: Field::Rekey, micros, peer, at, detail });
+        }
+        for (who, done) in members.into_iter().filter(|(_, done)| done - at > LONGEST_REKEY) {
+            let window = self.covered_from(before, view, at)..done.min(end);
+            let longest = self.between_faults(window).map(|stretch| {
+                let served = world.when(stretch.clone(), |epoch| epoch.peers[who].served);
+                (served.without(&cast[who].rough).length(), stretch.start)
+            });
+            if let Some((micros, from)) =
+                longest.max().filter(|(micros, _)| *micros > LONGEST_REKEY)
+            {
+                let (peer, ms, from) = (cast[who].peer, micros / MS, script.clock(from));
+                let detail = format!(
+                    "peer {peer} did not change to view {number}'s key for {ms} ms from {from}"
+                );
+                findings.violate(Promise::Time, detail);
+            }
+        }
+    }
+
+    /// When a quorum first had its votes for `view` on disk, in one ballot.
+    fn voted_at(&self, before: &Commit, view: &Commit) -> Micros {
+        let mut ballots: BTreeMap<_, (Count, Vec<Who>)> = BTreeMap::new();
+        for &(at, who, ballot) in &view.votes {
+            let (witness, (count, voters)) =
+                (&self.case.cast[who], ballots.entry(ballot).or_default());
+            if before.seats.contains_key(&who) && !voters.contains(&who) {
+                voters.push(who);
+                let standing = standing(witness, before, who, witness.part.life_at(at));
+                count.add(standing, view.view.barred.contains(&witness.device));
+            }
+            if count.is_quorum(before.view.seats.len()) {
+                return at.min(view.at);
+            }
+        }
+        view.at
+    }
+
+    /// Where some voter's conditions are rough, the promise starts once a peer whose are not knows.
+    fn covered_from(&self, before: &Commit, view: &Commit, voted: Micros) -> Micros {
+        let cast = self.case.cast;
+        let learns = |witness: &Witness| {
+            let knows = |note: Note| note.committed().is_some_and(|id| id.number >= view.id.number);
+            let mut notes = witness.notes_from(voted).iter();
+            let at = notes.find(|noted| noted.call == view.call && knows(noted.note))?.at;
+            witness.rough.around(at).is_none().then_some(at)
+        };
+        let known = cast.iter().filter_map(learns).min().unwrap_or(NEVER);
+        let rough = before.seats.keys().any(|&who| cast[who].rough.touches(voted..known + 1));
+        if rough { known } else { voted }
+    }
+
+    fn between_faults(&self, window: Range<Micros>) -> impl Iterator<Item = Range<Micros>> {
+        let Range { start, end } = window;
+        let faults =
+            self.case.world.faults.iter().copied().filter(move |at| (start..end).contains(at));
+        let starts = [start].into_iter().chain(faults.clone());
+        starts.zip(faults.chain([end])).map(|(start, end)| start..end)
+    }
+
+    /// When each peer that stayed at `from` was done with the keys before `view`, or ceased to stay.
+    /// A silent member is done once it has saved the view, as its next frame would show.
+    fn switches(
+        &self,
+        view: &Commit,
+        from: Micros,
+        to_members: bool,
+        counts: impl Fn(Who) -> bool,
+    ) -> Vec<(Who, Micros)> {
+        let switch = |who: Who| {
+            let stay = self.air.stays[who].around(from)?;
+            let done = self.keys[who].switched(view.call, view.id.number, to_members);
+            Some((who, done.min(stay.end).min(self.moved_at(who, view.call, from, done))))
+        };
+        (0..self.keys.len()).filter(|&who| counts(who)).filter_map(switch).collect()
+    }
+
+    /// A peer that never saves the view may have gone on in a successor, with keys of its own.
+    fn moved_at(&self, who: Who, call: CallId, from: Micros, done: Micros) -> Micros {
+        if done < NEVER {
+            return NEVER;
+        }
+        let witness = &self.case.cast[who];
+        let saves = |noted: &&super::witness::Noted| matches!(noted.note, Note::Saved(_));
+        let current = witness.notes_until(from).iter().rfind(saves);
+        let mut saves = current.into_iter().chain(witness.notes_from(from).iter().filter(saves));
+        saves.find(|noted| noted.call != call).map_or(NEVER, |noted| noted.at)
+    }
+
+    /// The first healthy moment from `from` at which all members who reach a quorum are done.
+    fn settled(&self, from: Micros, members: &[(Who, Micros)]) -> Micros {
+        let epochs = self.case.world.during(from..NEVER).iter().filter(|epoch| epoch.healthy);
+        let mut ends = epochs.filter_map(|epoch| {
+            let served = members.iter().filter(|(who, _)| epoch.peers[*who].served);
+            let done = served.map(|(_, done)| *done).fold(epoch.span.start.max(from), Micros::max);
+            (done < epoch.span.end).then_some(done)
+        });
+        ends.next().unwrap_or(self.case.script.finished + 1)
+    }
+
+    /// Samples the time from `at` until no staying member uses a key from before `view`.
+    fn shut_out(&self, field: Field, who: Who, at: Micros, view: &Commit) -> Sample {
+        let Case { cast, world, .. } = self.case;
+        let from = at.max(view.at);
+        let members = self.switches(view, from, false, |other| other != who);
+        let end = self.settled(from, &members);
+        let leaves = field == Field::Remove && !view.view.barred.contains(&cast[who].device);
+        let voting =
+            |epoch: &Epoch| if leaves { epoch.peers[who].connected } else { epoch.healthy };
+        let switching = members.iter().map(|&(member, done)| {
+            (world.time(from..done.min(end), |epoch| epoch.peers[member].served), cast[member].peer)
+        });
+        let (switching, last) =
+            switching.max().map_or((0, None), |(time, peer)| (time, Some(peer)));
+        let voting = world.time(at..from, voting);
+        let mut detail = format!("view {} chosen after {}", view.id.number, voting / MS);
+        detail.extend(last.map(|peer| format!("; peer {peer} changed keys last")));
+        Sample { field, micros: voting + switching, peer: Some(cast[who].peer), at, detail }
+    }
+
+    /// `view` omits a member of the view before it.
+    fn drop(&self, who: Who, view: &Commit, findings: &mut Findings) {
+        let Case { script, cast, world, .. } = self.case;
+        let state = world.at(view.at - 1).peers[who];
+        if !view.view.dropped(&cast[who].device) && !state.wanted {
+            return;
+        }
+        let fine =
+            |epoch: &Epoch| epoch.peers[who].reachable && epoch.peers[who].life == state.life;
+        let last_second = world.during(view.at - SECOND..view.at);
+        if last_second.iter().all(fine) {
+            if last_second.iter().all(|epoch| epoch.peers[who].wanted) {
+                let (peer, number, at) = (cast[who].peer, view.id.number, script.clock(view.at));
+                findings.evicted.push(format!("view {number} dropped peer {peer} at {at}"));
+            }
+            return;
+        }
+        let past = world.during(0..view.at).iter().rev();
+        let away = |epoch: &&Epoch| !epoch.peers[who].reachable;
+        let recent = past.clone().take_while(|epoch| epoch.span.end > view.at - SECOND);
+        let Some(back) = recent.clone().position(|epoch| away(&epoch)) else { return };
+        let at = past.skip(back).take_while(away).last().map_or(0, |epoch| epoch.span.start);
+        if at >= script.started {
+            findings.samples.push(self.shut_out(Field::Drop, who, at, view));
+        }
+    }
+
+    /// The joins, leaves and expulsions of one peer.
+    fn steps(&self, who: Who, findings: &mut Findings) {
+        let Case { script, cast, chain, .. } = self.case;
+        let asks = |(at, deed): &(Micros, &Deed)| match **deed {
+            Deed::Join(_, call) if call == cast.call => Some((*at, false)),
+            Deed::Leave(_, call) if call == cast.call => Some((*at, true)),
+            _ => None,
+        };
+        let steps: Vec<_> = cast[who].part.deeds.iter().filter_map(asks).collect();
+        let ends = steps.iter().skip(1).map(|(at, _)| *at).chain([NEVER]);
+        for (&(at, leaves), end) in
+            steps.iter().zip(ends).filter(|((at, _), _)| *at >= script.started)
+        {
+            findings.refused += u64::from(self.was_refused(who, at..end, leaves));
+            if leaves {
+                self.leave(who, at..end, findings);
+            }
+        }
+        let at = expelled_at(cast, chain, who);
+        let bar =
+            chain.commits.iter().find(|commit| commit.view.barred.contains(&cast[who].device));
+        findings.samples.extend(bar.map(|view| self.shut_out(Field::Remove, who, at, view)));
+    }
+
+    /// Whether the peer was told, before it was through, that its side has no quorum, or did in
+    /// fact reach members but no quorum.
+    fn was_refused(&self, who: Who, step: Range<Micros>, leaves: bool) -> bool {
+        let notes = self.case.cast[who].notes_from(step.start).iter();
+        let through =
+            |note| matches!(note, Note::Ended) || (!leaves && matches!(note, Note::Saved(_)));
+        let mut notes = notes.take_while(|noted| noted.at < step.end && !through(noted.note));
+        let epoch = self.case.world.at(step.start);
+        let company = |other: Who| {
+            other != who
+                && epoch.reach(who, other)
+                && self.air.stays[other].around(step.start).is_some()
+        };
+        notes.any(|noted| noted.note == Note::Refused(Refusal::CutOff))
+            || (!epoch.peers[who].connected && (0..epoch.peers.len()).any(company))
+    }
+
+    /// `away` lasts until the peer asks to join again.
+    fn leave(&self, who: Who, away: Range<Micros>, findings: &mut Findings) {
+        let Case { script, cast, chain, world } = self.case;
+        findings.checked.changes += 1;
+        let pending = |epoch: &Epoch| {
+            let state = &epoch.peers[who];
+            state.seated && state.served && epoch.peers.iter().any(|other| other.wanted)
+        };
+        let what = || {
+            let (peer, at) = (cast[who].peer, script.clock(away.start));
+            format!("peer {peer}'s leave at {at} waited to be recorded")
+        };
+        self.case.demand(&world.when(away.clone(), pending), what, findings);
+
+        // On a minority side the clock starts at the heal, though the majority dropped it long ago.
+        let heard = world.during(away.clone()).iter().find(|epoch| epoch.peers[who].connected);
+        let Some(at) = heard.map(|epoch| epoch.span.start.max(away.start)) else { return };
+        let past = &chain.commits[..chain.commits.partition_point(|commit| commit.at <= at)];
+        let Some(seated) = past.iter().rfind(|commit| commit.seats.contains_key(&who)) else {
+            return;
+        };
+        let since = seated.seats[&who].since;
+        let mut later = (seated.id.number + 1..).map_while(|number| chain.get(seated.call, number));
+        let out = later.find(|view| view.seats.get(&who).is_none_or(|seat| seat.since != since));
+        let left_long_ago = |view: &Commit| view.at < at && at == away.start;
+        if let Some(view) = out.filter(|view| !left_long_ago(view)) {
+            findings.samples.push(self.shut_out(Field::Remove, who, at, view));
+        }
+    }
+
+    fn demand_drop(&self, who: Who, findings: &mut Findings) {
+        let Case { script, cast, world, .. } = self.case;
+        for away in world.when(0..NEVER, |epoch| !epoch.peers[who].reachable).iter() {
+            let listed = world.when(away.clone(), |epoch| epoch.peers[who].seated);
+            findings.checked.changes += u64::from(listed.length() > 0);
+            let what = || {
+                let (peer, at) = (cast[who].peer, script.clock(away.start));
+                format!("peer {peer}, out of reach since {at}, waited to be dropped")
+            };
+            let anybody =
+                world.when(away.clone(), |epoch| epoch.peers.iter().any(|p| p.wanted && p.served));
+            self.case.demand(&listed.intersect(&anybody), what, findings);
+        }
+    }
+
+    /// The run must end with all staying members in one view.
+    fn check_end(&self, who: Who, findings: &mut Findings) {
+        let Case { script, cast, chain, world } = self.case;
+        let end = script.finished;
+        let since = end - LONGEST_REKEY - SETTLING_ROUND_TRIPS * world.round_trip(end..end);
+        let served = world.when(since..end + 1, |epoch| epoch.peers[who].served);
+        let settled = served.intersect(&self.air.stays[who]);
+        let saved = cast[who].notes.iter().rev().find_map(|noted| match noted.note {
+            Note::Saved(id) => Some((noted.call, id.number)),
+            _ => None,
+        });
+        if let Some((call, number)) = saved
+            && let Some(last) = chain.last(call, since).filter(|last| last.id.number > number)
+            && settled.length() > end - since
+            && world.cut_short(&settled)
+        {
+            let (peer, last, at) = (cast[who].peer, last.id.number, script.clock(last.at));
+            let detail =
+                format!("peer {peer} ended in view {number}, but {last} was committed at {at}");
+            findings.violate(Promise::Progress, detail);
+        }
+    }
+}
+
+impl Keys {
+    fn new(witness: &Witness) -> Self {
+        let mut keys = Self::default();
+        for noted in &witness.notes {
+            if let Note::Saved(id) = noted.note {
+                keys.saved.entry((noted.call, id.number)).or_insert(noted.at);
+            }
+        }
+        for lane in &witness.lanes {
+            let [any, members] = keys.last_use.entry((lane.call, lane.view)).or_default();
+            *any = lane.used.end.max(*any);
+            *members = if lane.to_members { lane.used.end.max(*members) } else { *members };
+        }
+        let mut older: BTreeMap<CallId, [Micros; 2]> = BTreeMap::new();
+        for ((call, _), last) in &mut keys.last_use {
+            let older = older.entry(*call).or_default();
+            *older = [older[0].max(last[0]), older[1].max(last[1])];
+            *last = *older;
+        }
+        keys
+    }
+
+    fn switched(&self, call: CallId, number: u32, to_members: bool) -> Micros {
+        let saved = self.saved.range((call, number)..=(call, u32::MAX)).next();
+        let used = self.last_use.range((call, 0)..(call, number)).next_back();
+        let used = used.map_or(0, |(_, last)| last[usize::from(to_members)]);
+        saved.map_or(NEVER, |(_, at)| used.max(*at))
+    }
+}

@@ -1,0 +1,64 @@
+//! What the checks of one call add up to.
+
+use std::collections::BTreeMap;
+
+use super::Micros;
+use crate::record::PeerIndex;
+use crate::report::{Checked, Promise};
+
+/// One fault often breaks a promise for every pair, and the first few tell the story.
+const KEPT_PER_PROMISE: usize = 10;
+
+#[derive(Default)]
+pub struct Findings {
+    pub violations: Vec<(Promise, String)>,
+    pub failures: Vec<String>,
+    pub samples: Vec<Sample>,
+    /// How many played frames had each delay, in the record's units.
+    pub delays: Vec<u64>,
+    /// Times to the four stages of a new seat.
+    pub stages: Vec<[Micros; 4]>,
+    pub by_kind: BTreeMap<&'static str, Vec<Micros>>,
+    pub frames_due: u64,
+    pub frames_played: u64,
+    pub views: u64,
+    pub refused: u64,
+    pub evicted: Vec<String>,
+    pub checked: Checked,
+}
+
+/// One sample of a timed figure.
+pub struct Sample {
+    pub field: Field,
+    pub micros: Micros,
+    pub peer: Option<PeerIndex>,
+    pub at: Micros,
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Field {
+    Join,
+    Merge,
+    Remove,
+    Drop,
+    Rekey,
+    Gap,
+    Frozen,
+    /// A wait that the peer's leave or the end of the run cut short.
+    Unfinished,
+}
+
+impl Findings {
+    pub fn violate(&mut self, promise: Promise, detail: String) {
+        if self.violations.iter().filter(|(kept, _)| *kept == promise).count() < KEPT_PER_PROMISE {
+            self.violations.push((promise, detail));
+        }
+    }
+
+    pub fn fail(&mut self, detail: String) {
+        if self.failures.len() < KEPT_PER_PROMISE {
+            self.failures.push(detail);
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! The director's log, sorted by whom each step concerns.
+
+use std::collections::BTreeSet;
+
+use muster_node::Time;
+
+use super::spans::Spans;
+use super::{MS, Micros, NEVER};
+use crate::record::{Deed, DiskState, Link, Log, PeerIndex};
+
+/// The promise of time is for peers within these bounds.
+const SMOOTH_DELAY_MS: f64 = 100.0;
+const SMOOTH_LOSS_PERCENT: f64 = 5.0;
+const SMOOTH_SYNC_MS: f64 = 250.0;
+/// A link that loses more than this, or cannot carry full packets, is neither up nor down.
+const USABLE_LOSS_PERCENT: f64 = 50.0;
+const FULL_PACKET: u32 = 1280;
+
+pub struct Script<'a> {
+    pub log: &'a Log,
+    pub started: Micros,
+    pub ended: Micros,
+    pub finished: Micros,
+    pub peers: Vec<Part<'a>>,
+    /// The peers that have a step in each call.
+    pub casts: Vec<BTreeSet<PeerIndex>>,
+    /// Each split or heal, with every peer's zone. Those in no zone reach all.
+    pub splits: Vec<(Micros, Vec<Option<u16>>)>,
+}
+
+/// What the director did to one peer.
+#[derive(Default)]
+pub struct Part<'a> {
+    pub deeds: Vec<(Micros, &'a Deed)>,
+    /// The start of each life after the first.
+    pub restarts: Vec<(Micros, DiskState)>,
+    /// Its conditions from each time on.
+    conditions: Vec<(Micros, Link, f64)>,
+}
+
+impl<'a> Script<'a> {
+    pub fn new(log: &'a Log) -> Self {
+        let mut script = Self {
+            log,
+            started: micros(log.started),
+            ended: micros(log.ended),
+            finished: micros(log.finished),
+            peers: log.devices.iter().map(|_| Part::default()).collect(),
+            casts: vec![BTreeSet::new(); log.calls.len()],
+            splits: Vec::new(),
+        };
+        let mut steps: Vec<_> = log.steps.iter().collect();
+        steps.sort_by_key(|step| step.at);
+        steps.into_iter().for_each(|step| script.add(micros(step.at), &step.deed));
+        script
+    }
+
+    /// A time as the scenario would give it.
+    pub fn clock(&self, time: Micros) -> String {
+        format!("{:.3} s", self.seconds(time))
+    }
+
+    pub fn seconds(&self, time: Micros) -> f64 {
+        (time - self.started) as f64 / 1e6
+    }
+
+    fn add(&mut self, at: Micros, deed: &'a Deed) {
+        match deed {
+            Deed::Found(peer, call)
+            | Deed::Join(peer, call)
+            | Deed::Intrude(peer, call)
+            | Deed::Leave(peer, call)
+            | Deed::Expel(peer, call, _)
+            | Deed::Regroup(peer, call) => {
+                self.casts[*call].insert(*peer);
+                self.peers[*peer].add(at, deed);
+            }
+            Deed::Kill(peer)
+            | Deed::Blackout(peer)
+            | Deed::Restart(peer, _)
+            | Deed::Pause(peer)
+            | Deed::Resume(peer)
+            | Deed::Cut(peer)
+            | Deed::Mend(peer)
+            | Deed::Move(peer)
+            | Deed::Disk { peer, .. } => self.peers[*peer].add(at, deed),
+            Deed::Network(peers, _) => {
+                peers.iter().for_each(|&peer| self.peers[peer].add(at, deed))
+            }
+            Deed::Split { sides, one_way } => {
+                // Reach is both ways, so a one-way split parts its first two sides in full.
+                let parted = sides.iter().take(if *one_way { 2 } else { sides.len() });
+                let mut zones = vec![None; self.peers.len()];
+                for (zone, side) in parted.enumerate() {
+                    side.iter().for_each(|&peer| zones[peer] = Some(zone as u16));
+                }
+                self.splits.push((at, zones));
+            }
+            Deed::Heal => self.splits.push((at, vec![None; self.peers.len()])),
+            Deed::Other => {}
+        }
+    }
+}
+
+impl<'a> Part<'a> {
+    /// Which life, counting from 0, was the latest to start by `time`.
+    pub fn life_at(&self, time: Micros) -> usize {
+        self.restarts.partition_point(|(at, _)| *at <= time)
+    }
+
+    /// Its delay and its jitter.
+    pub fn lag_at(&self, time: Micros) -> (Micros, Micros) {
+        let (link, _) = self.conditions_at(time);
+        (from_ms(link.delay_ms), from_ms(link.jitter_ms))
+    }
+
+    /// The times at which its conditions change.
+    pub fn changes(&self) -> impl Iterator<Item = Micros> {
+        self.conditions.iter().map(|(at, ..)| *at)
+    }
+
+    /// When the promise of time does not cover it.
+    pub fn rough(&self) -> Spans {
+        self.when(|link, sync_ms| {
+            link.delay_ms + link.jitter_ms > SMOOTH_DELAY_MS
+                || loss_percent(link) > SMOOTH_LOSS_PERCENT
+                || sync_ms > SMOOTH_SYNC_MS
+                || is_narrow(link)
+        })
+    }
+
+    /// When it can be neither relied on nor given up.
+    pub fn doubtful(&self) -> Spans {
+        self.when(|link, _| {
+            !is_dead(link) && (loss_percent(link) > USABLE_LOSS_PERCENT || is_narrow(link))
+        })
+    }
+
+    /// A packet or a write that began under some conditions also ends under them, so they linger.
+    fn when(&self, bad: impl Fn(&Link, f64) -> bool) -> Spans {
+        let ends = self.changes().skip(1).chain([NEVER]);
+        let spells =
+            self.conditions.iter().zip(ends).filter(|((_, link, sync), _)| bad(link, *sync));
+        let linger = |link: &Link, sync| from_ms(2.0 * (link.delay_ms + link.jitter_ms) + sync);
+        spells.map(|((at, link, sync), end)| *at..end + linger(link, *sync)).collect()
+    }
+
+    fn conditions_at(&self, time: Micros) -> (Link, f64) {
+        let past = &self.conditions[..self.conditions.partition_point(|(at, ..)| *at <= time)];
+        past.last().map_or_else(Default::default, |(_, link, sync_ms)| (*link, *sync_ms))
+    }
+
+    fn add(&mut self, at: Micros, deed: &'a Deed) {
+        self.deeds.push((at, deed));
+        let (link, sync_ms) = self.conditions_at(at);
+        match deed {
+            Deed::Restart(_, disk) => self.restarts.push((at, *disk)),
+            Deed::Network(_, link) => self.conditions.push((at, *link, sync_ms)),
+            Deed::Disk { sync_ms, .. } => self.conditions.push((at, link, *sync_ms)),
+            _ => {}
+        }
+    }
+}
+
+/// Whether nothing at all gets through.
+pub fn is_dead(link: &Link) -> bool {
+    link.loss_percent.max(link.corrupt_percent) >= 100.0
+}
+
+fn loss_percent(link: &Link) -> f64 {
+    link.loss_percent + link.corrupt_percent * (1.0 - link.loss_percent / 100.0)
+}
+
+fn is_narrow(link: &Link) -> bool {
+    (1..FULL_PACKET).contains(&link.mtu)
+}
+
+pub fn micros(time: Time) -> Micros {
+    time.as_micros() as Micros
+}
+
+pub fn from_ms(ms: f64) -> Micros {
+    (ms * MS as f64).round() as Micros
+}

@@ -1,0 +1,169 @@
+//! Adds up the findings of all calls, and what the peers sent, into the report.
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+
+use super::Micros;
+use super::findings::{Field, Findings, Sample};
+use super::script::Script;
+use super::witness::Life;
+use crate::record::CallPlan;
+use crate::record::entry::{DELAY_UNIT_US, Entry};
+use crate::report::{Figure, Report, Samples, Slow, Spread, Stages, Timed, Violation};
+
+const SLOWEST: usize = 10;
+
+type Calls<'a> = [(&'a CallPlan, &'a Findings)];
+
+/// What one peer's records say that concerns no one call.
+#[derive(Default)]
+struct Totals<'a> {
+    packets: u64,
+    bytes: u64,
+    rare: BTreeMap<&'a str, u64>,
+}
+
+pub fn report(script: &Script, lives: &[Vec<Life>], findings: Vec<Findings>) -> Report {
+    let log = script.log;
+    let calls: Vec<_> = log.calls.iter().zip(&findings).collect();
+    let mut report = Report::empty(log.calls.iter().map(|call| call.group.as_str()));
+    report.failures.clone_from(&log.failures);
+    for (plan, found) in &calls {
+        let call = &plan.name;
+        report.violations.extend(found.violations.iter().map(|(promise, detail)| Violation {
+            promise: *promise,
+            call: call.clone(),
+            detail: detail.clone(),
+        }));
+        let named = |text: &String| format!("{}: {text}", call.escape_debug());
+        report.failures.extend(found.failures.iter().map(named));
+        report.evicted.extend(found.evicted.iter().map(named));
+        report.frames_due += found.frames_due;
+        report.frames_played += found.frames_played;
+        report.views += found.views;
+        report.refused += found.refused;
+        report.checked += &found.checked;
+    }
+    report.false_evictions = report.evicted.len() as u64;
+    report.played_percent = ratio(100 * report.frames_played, report.frames_due);
+    add_times(&mut report, script, &calls);
+    add_costs(&mut report, script, lives);
+    report.hold_to(&log.expect);
+    report
+}
+
+fn add_times(report: &mut Report, script: &Script, calls: &Calls) {
+    report.timed = timed(calls);
+    for (group, figures) in &mut report.by_call {
+        let calls: Vec<_> =
+            calls.iter().copied().filter(|(plan, _)| plan.group == *group).collect();
+        *figures = timed(&calls);
+    }
+    report.unfinished_ms =
+        figure(samples(calls, &[Field::Unfinished]).map(|(_, sample)| sample.micros));
+    for (kind, times) in &mut report.on_air_by_kind {
+        let of_kind = calls.iter().filter_map(|(_, found)| found.by_kind.get(kind.as_str()));
+        *times = figure(of_kind.flatten().copied());
+    }
+    let stages = calls.iter().flat_map(|(_, found)| &found.stages);
+    let [proposed, chosen, saved, on_air] =
+        [0, 1, 2, 3].map(|stage| figure(stages.clone().map(|times| times[stage])));
+    report.on_air_stages = Stages { proposed, chosen, saved, on_air };
+    let steps = script.log.steps.iter().filter(|step| step.at >= script.log.started);
+    report.lab_lag_ms = figure(steps.map(|step| (step.at - step.due).as_micros() as Micros));
+    for (name, fields) in [
+        ("on_air_ms", &[Field::Join, Field::Merge][..]),
+        ("remove_ms", &[Field::Remove]),
+        ("drop_ms", &[Field::Drop]),
+        ("rekey_ms", &[Field::Rekey]),
+        ("gap_ms", &[Field::Gap]),
+        ("frozen_ms", &[Field::Frozen]),
+        ("unfinished_ms", &[Field::Unfinished]),
+    ] {
+        let mut slowest: Vec<_> =
+            samples(calls, fields).filter(|(_, sample)| sample.micros > 0).collect();
+        slowest.sort_by_key(|(_, sample)| -sample.micros);
+        let slowest = slowest.into_iter().take(SLOWEST).map(|(plan, sample)| Slow {
+            ms: sample.micros as f64 / 1000.0,
+            call: plan.name.clone(),
+            peer: sample.peer,
+            at_s: script.seconds(sample.at),
+            detail: sample.detail.clone(),
+        });
+        report.slowest.insert(name.into(), slowest.collect());
+    }
+}
+
+fn timed(calls: &Calls) -> Timed {
+    let of = |fields: &[Field]| figure(samples(calls, fields).map(|(_, sample)| sample.micros));
+    let mut delays = Samples::default();
+    for (units, &times) in calls.iter().flat_map(|(_, found)| found.delays.iter().enumerate()) {
+        delays.add(units as u64 * DELAY_UNIT_US, times);
+    }
+    Timed {
+        join_ms: of(&[Field::Join]),
+        merge_ms: of(&[Field::Merge]),
+        on_air_ms: of(&[Field::Join, Field::Merge]),
+        remove_ms: of(&[Field::Remove]),
+        drop_ms: of(&[Field::Drop]),
+        rekey_ms: of(&[Field::Rekey]),
+        gap_ms: of(&[Field::Gap]),
+        frame_delay_ms: delays.figure(),
+        frozen_ms: of(&[Field::Frozen]),
+    }
+}
+
+fn samples<'a>(
+    calls: &'a Calls,
+    fields: &[Field],
+) -> impl Iterator<Item = (&'a CallPlan, &'a Sample)> {
+    let all =
+        calls.iter().flat_map(|(plan, found)| found.samples.iter().map(|sample| (*plan, sample)));
+    all.filter(|(_, sample)| fields.contains(&sample.field))
+}
+
+fn add_costs(report: &mut Report, script: &Script, lives: &[Vec<Life>]) {
+    let totals: Vec<_> = lives.par_iter().map(|lives| totals(script, lives)).collect();
+    let played = report.frames_played;
+    report.packets_per_frame = ratio(totals.iter().map(|peer| peer.packets).sum(), played);
+    report.bytes_per_frame = ratio(totals.iter().map(|peer| peer.bytes).sum(), played);
+    report.cpu_us_per_frame = script.log.cpu_us.and_then(|cpu| ratio(cpu, played));
+    report.peer_pss_mb = spread(script.log.pss_kb.iter().map(|kb| *kb as f64 / 1024.0));
+    let duration = (script.ended - script.started).max(0) as u64;
+    let senders = totals.iter().filter(|peer| peer.packets > 0);
+    report.uplink_kbit = spread(senders.filter_map(|peer| ratio(8_000 * peer.bytes, duration)));
+    for (path, times) in totals.iter().flat_map(|peer| &peer.rare) {
+        *report.rare.entry(path.to_string()).or_default() += times;
+    }
+}
+
+fn totals<'a>(script: &Script, lives: &[Life<'a>]) -> Totals<'a> {
+    let mut totals = Totals::default();
+    for (at, entry) in lives.iter().flat_map(Life::entries) {
+        match entry {
+            Entry::Traffic { packets, bytes } if (script.started..=script.ended).contains(&at) => {
+                totals.packets += packets;
+                totals.bytes += bytes;
+            }
+            Entry::Rare(path) => *totals.rare.entry(path).or_default() += 1,
+            _ => {}
+        }
+    }
+    totals
+}
+
+fn figure(micros: impl Iterator<Item = Micros>) -> Figure {
+    micros.map(|micros| micros.max(0) as u64).collect::<Samples>().figure()
+}
+
+fn spread(values: impl Iterator<Item = f64>) -> Spread {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    let median = values.len().saturating_sub(1) / 2;
+    Spread { p50: values.get(median).copied(), max: values.last().copied() }
+}
+
+fn ratio(amount: u64, whole: u64) -> Option<f64> {
+    (whole > 0).then(|| amount as f64 / whole as f64)
+}

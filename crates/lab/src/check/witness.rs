@@ -1,0 +1,321 @@
+//! Reads the peers' records, one call at a time.
+
+use std::collections::BTreeMap;
+use std::ops::{Deref, Range};
+
+use muster_node::{CallId, DeviceId, Digest, Time};
+
+use super::script::{Part, Script, from_ms, micros};
+use super::spans::Spans;
+use super::{Micros, NEVER};
+use crate::record::entry::{DELAY_UNIT_US, Entry, Note, entries};
+use crate::record::{CallIndex, FRAME_US, PeerIndex, Record, capture_time, next_sequence};
+
+/// A position in a [`Cast`].
+pub type Who = usize;
+
+/// The peers that have to do with one call, and what they recorded of it.
+pub struct Cast<'a> {
+    pub call: CallIndex,
+    pub late: Micros,
+    /// Encoded views and certificates, with repeats.
+    pub views: Vec<&'a [u8]>,
+    pub certificates: Vec<(Digest, &'a [u8])>,
+    witnesses: Vec<Witness<'a>>,
+    by_device: BTreeMap<DeviceId, Who>,
+}
+
+/// What one peer recorded of one call, in all its lives.
+pub struct Witness<'a> {
+    pub peer: PeerIndex,
+    pub device: DeviceId,
+    pub part: &'a Part<'a>,
+    /// In order of time.
+    pub notes: Vec<Noted>,
+    /// The lives in which it had each call id.
+    pub bound: Vec<(usize, CallId)>,
+    /// When each life's record ends.
+    pub recorded_until: BTreeMap<usize, Micros>,
+    /// What it decrypted from each speaker, in order of sequence.
+    pub heard: Vec<Vec<Play>>,
+    /// Frames that no peer of the call said.
+    pub garbled: Vec<(Option<Who>, u32)>,
+    pub lanes: Vec<Lane<'a>>,
+    /// When it owed frames.
+    pub talk: Spans,
+    /// When its conditions were outside the promise of time.
+    pub rough: Spans,
+    /// When it captured frame 0, on the director's clock.
+    origin: Micros,
+    offset: Micros,
+}
+
+#[derive(Clone, Copy)]
+pub struct Noted {
+    pub at: Micros,
+    pub life: usize,
+    pub call: CallId,
+    pub note: Note,
+}
+
+#[derive(Clone, Copy)]
+pub struct Play {
+    pub sequence: u32,
+    delay: i32,
+}
+
+/// The frames that one life encrypted under one key.
+pub struct Lane<'a> {
+    pub life: usize,
+    pub call: CallId,
+    pub view: u32,
+    pub key_id: u64,
+    pub to_members: bool,
+    pub counters: Vec<u64>,
+    /// From its first encryption to its last.
+    pub used: Range<Micros>,
+    /// Whole frames, with their sequence numbers.
+    pub samples: Vec<(u32, &'a [u8])>,
+    sequence: u32,
+}
+
+/// One record, and which of its peer's lives it is.
+pub struct Life<'a> {
+    pub number: usize,
+    pub record: &'a Record,
+}
+
+impl<'a> Life<'a> {
+    /// Each peer's lives in order. A process that was killed before its first entry has none.
+    pub fn by_peer(script: &Script, records: &'a [Record]) -> Vec<Vec<Self>> {
+        let mut lives: Vec<Vec<Self>> = script.peers.iter().map(|_| Vec::new()).collect();
+        for record in records {
+            if let Some(Entry::Born { peer, at }) = entries(&record.bytes).next()
+                && let Some(part) = script.peers.get(peer)
+            {
+                let number = part.life_at(at as Micros + record.clock_offset_us);
+                lives[peer].push(Self { number, record });
+            }
+        }
+        lives.iter_mut().for_each(|lives| lives.sort_by_key(|life| life.number));
+        lives
+    }
+
+    /// The entries, each with the record's clock as the director would read it.
+    pub fn entries(&self) -> impl Iterator<Item = (Micros, Entry<'a>)> + use<'a> {
+        entries(&self.record.bytes).scan(self.record.clock_offset_us, |clock, entry| {
+            if let Entry::Born { at: step, .. } | Entry::Clock(step) = entry {
+                *clock += step as Micros;
+            }
+            Some((*clock, entry))
+        })
+    }
+}
+
+impl<'a> Cast<'a> {
+    pub fn read(script: &'a Script, lives: &[Vec<Life<'a>>], call: CallIndex) -> Self {
+        let peers = &script.casts[call];
+        let witness = |&peer: &PeerIndex| {
+            let offset = lives[peer].first().map_or(0, |life| life.record.clock_offset_us);
+            Witness::new(script, peer, offset, peers.len())
+        };
+        let witnesses: Vec<_> = peers.iter().map(witness).collect();
+        let mut cast = Self {
+            call,
+            late: from_ms(script.log.calls[call].late_ms),
+            views: Vec::new(),
+            certificates: Vec::new(),
+            by_device: witnesses.iter().map(|witness| witness.device).zip(0..).collect(),
+            witnesses,
+        };
+        for (who, &peer) in peers.iter().enumerate() {
+            lives[peer].iter().for_each(|life| cast.read_life(who, life));
+            let heard = &mut cast.witnesses[who].heard;
+            heard.iter_mut().for_each(|plays| plays.sort_by_key(|play| play.sequence));
+        }
+        cast
+    }
+
+    pub fn who(&self, device: &DeviceId) -> Option<Who> {
+        self.by_device.get(device).copied()
+    }
+
+    /// How long a frame captured at `time` may take and still count as played.
+    pub fn deadline(&self, speaker: Who, listener: Who, time: Micros) -> Micros {
+        let (a, b) = (self[speaker].part.lag_at(time), self[listener].part.lag_at(time));
+        self.late + 2 * (a.0.max(b.0) + a.1.max(b.1))
+    }
+
+    /// When `listener` first played a frame that `speaker` captured at or after `from`.
+    pub fn first_heard(&self, speaker: Who, listener: Who, from: Micros) -> Micros {
+        let mut first = NEVER;
+        for play in self.plays_from(speaker, listener, self[speaker].next_sequence(from)) {
+            let captured = self[speaker].captured(play.sequence);
+            if captured >= first {
+                break;
+            }
+            if play.delay() <= self.deadline(speaker, listener, captured) {
+                first = first.min(captured + play.delay());
+            }
+        }
+        first
+    }
+
+    pub fn plays_from(&self, speaker: Who, listener: Who, sequence: u32) -> &[Play] {
+        let plays = &self[listener].heard[speaker];
+        &plays[plays.partition_point(|play| play.sequence < sequence)..]
+    }
+
+    fn read_life(&mut self, who: Who, life: &Life<'a>) {
+        // What the record has opened so far; `None` where it belongs to another call.
+        let mut slots: Vec<Option<CallId>> = Vec::new();
+        let mut streams: Vec<Option<(Option<Who>, u32, i32)>> = Vec::new();
+        let mut lanes: Vec<Option<usize>> = Vec::new();
+        let offsets: Vec<_> = self.iter().map(|witness| witness.offset).collect();
+        let me = &mut self.witnesses[who];
+        let (mut talking_since, mut until) = (None, 0);
+        for (at, entry) in life.entries() {
+            until = at;
+            let call_of = |slot: usize| slots.get(slot).copied().flatten();
+            match entry {
+                Entry::Bind(id, call) => {
+                    slots.push((call == self.call).then_some(id));
+                    me.bound.extend((call == self.call).then_some((life.number, id)));
+                }
+                Entry::Stream(call, device) => {
+                    let speaker = self.by_device.get(&device).copied();
+                    let skew = speaker.map_or(0, |speaker| me.offset - offsets[speaker]);
+                    let skew = (skew / DELAY_UNIT_US as Micros) as i32;
+                    streams.push((call == self.call).then_some((speaker, 0, skew)));
+                }
+                Entry::Played { stream, delay } => {
+                    let Some(Some((speaker, next, skew))) = streams.get_mut(stream) else {
+                        continue;
+                    };
+                    let play = Play { sequence: *next, delay: delay.saturating_add(*skew) };
+                    match speaker {
+                        Some(speaker) => me.heard[*speaker].push(play),
+                        None => me.garbled.push((None, *next)),
+                    }
+                    *next = next.wrapping_add(1);
+                }
+                Entry::Skip { stream, by } => {
+                    if let Some(Some((_, next, _))) = streams.get_mut(stream) {
+                        *next = next.wrapping_add_signed(by);
+                    }
+                }
+                Entry::Garbled { stream } => {
+                    if let Some(Some((speaker, next, _))) = streams.get(stream) {
+                        me.garbled.push((*speaker, next.wrapping_sub(1)));
+                    }
+                }
+                Entry::Lane { slot, view, key_id, to_members } => {
+                    lanes.push(call_of(slot).map(|_| me.lanes.len()));
+                    me.lanes.extend(call_of(slot).map(|call| Lane {
+                        life: life.number,
+                        call,
+                        view,
+                        key_id,
+                        to_members,
+                        counters: Vec::new(),
+                        used: Range { start: NEVER, end: 0 },
+                        samples: Vec::new(),
+                        sequence: 0,
+                    }));
+                }
+                Entry::Sealed { lane, sequence, counter, delay } => {
+                    if let Some(&Some(lane)) = lanes.get(lane) {
+                        me.sealed(lane, sequence, counter, delay);
+                    }
+                }
+                Entry::Sample { lane, sframe } => {
+                    if let Some(&Some(lane)) = lanes.get(lane) {
+                        let lane = &mut me.lanes[lane];
+                        lane.samples.push((lane.sequence, sframe));
+                    }
+                }
+                Entry::Talk { call, from, talking } if call == self.call => {
+                    let from = me.captured(from);
+                    if talking {
+                        talking_since.get_or_insert(from);
+                    } else if let Some(since) = talking_since.take() {
+                        me.talk.push(since..from);
+                    }
+                }
+                Entry::View(slot, view) => self.views.extend(call_of(slot).map(|_| view)),
+                Entry::Certificate(slot, hash, bytes) => {
+                    self.certificates.extend(call_of(slot).map(|_| (hash, bytes)));
+                }
+                Entry::Note(slot, note) => {
+                    let noted = |call| Noted { at, life: life.number, call, note };
+                    me.notes.extend(call_of(slot).map(noted));
+                }
+                _ => {}
+            }
+        }
+        let reborn = me.part.restarts.get(life.number).map_or(NEVER, |(at, _)| *at);
+        me.talk.push(talking_since.unwrap_or(NEVER)..reborn);
+        me.recorded_until.insert(life.number, until);
+    }
+}
+
+impl<'a> Deref for Cast<'a> {
+    type Target = [Witness<'a>];
+
+    fn deref(&self) -> &[Witness<'a>] {
+        &self.witnesses
+    }
+}
+
+impl<'a> Witness<'a> {
+    fn new(script: &'a Script, peer: PeerIndex, offset: Micros, speakers: usize) -> Self {
+        let (device, part) = (script.log.devices[peer], &script.peers[peer]);
+        Self {
+            peer,
+            device,
+            part,
+            notes: Vec::new(),
+            bound: Vec::new(),
+            recorded_until: BTreeMap::new(),
+            heard: vec![Vec::new(); speakers],
+            garbled: Vec::new(),
+            lanes: Vec::new(),
+            talk: Spans::default(),
+            rough: part.rough(),
+            origin: micros(capture_time(&device, 0)) + offset,
+            offset,
+        }
+    }
+
+    pub fn captured(&self, sequence: u32) -> Micros {
+        self.origin + Micros::from(sequence) * FRAME_US as Micros
+    }
+
+    /// The first frame that it captures at or after `time`.
+    pub fn next_sequence(&self, time: Micros) -> u32 {
+        next_sequence(&self.device, Time::from_micros((time - self.offset).max(0) as u64))
+    }
+
+    pub fn notes_from(&self, time: Micros) -> &[Noted] {
+        &self.notes[self.notes.partition_point(|noted| noted.at < time)..]
+    }
+
+    /// Its notes up to and including `time`.
+    pub fn notes_until(&self, time: Micros) -> &[Noted] {
+        &self.notes[..self.notes.partition_point(|noted| noted.at <= time)]
+    }
+
+    fn sealed(&mut self, lane: usize, sequence: i32, counter: i64, delay: i32) {
+        let sequence = self.lanes[lane].sequence.wrapping_add_signed(sequence);
+        let at = self.captured(sequence) + Play { sequence, delay }.delay();
+        let lane = &mut self.lanes[lane];
+        lane.counters.push(lane.counters.last().unwrap_or(&0).wrapping_add_signed(counter));
+        (lane.sequence, lane.used) = (sequence, lane.used.start.min(at)..lane.used.end.max(at));
+    }
+}
+
+impl Play {
+    pub fn delay(&self) -> Micros {
+        Micros::from(self.delay) * DELAY_UNIT_US as Micros
+    }
+}
