@@ -95,8 +95,8 @@ pub struct Step {
     pub over: Duration,
     /// The moment of the protocol that it waits for.
     pub when: Option<Moment>,
-    /// Whether the run is good even if it never fires. Only the fault search makes such steps.
-    pub optional: bool,
+    /// If it is still waiting at this time, it is skipped and the run is none the worse.
+    pub until: Option<Duration>,
 }
 
 /// What a step does.
@@ -124,8 +124,13 @@ pub enum Deed {
     PowerLoss,
     /// Keeps a copy of the disk.
     Snapshot,
-    /// Starts again with this disk.
-    Restart(DiskState),
+    /// Starts again.
+Restart {
+/// With this disk.
+disk: DiskState,
+/// Whether it passes over peers that are running.
+only_dead: bool,
+},
     /// SIGSTOP.
     Pause,
     /// SIGCONT.
@@ -223,7 +228,15 @@ impl Scenario {
     /// Reads a file's text. `seed` overrides the text's own.
     pub fn parse(text: &str, seed: Option<u64>) -> Result<Self, ScenarioError> {
         parse::scenario(text.trim_start_matches('\u{feff}'), seed)
-    }
+}
+
+/// Reads one more step, from the keys of an inline table that has no `at_s`.
+pub fn parse_step(&self, keys: &str) -> Result<Step, ScenarioError> {
+let text = format!("step = {{ at_s = 0, {keys} }}");
+let document = fields::document(&text)?;
+let table = fields::Table::root(&text, &document).need("step")?.table("[[step]]")?;
+steps::step(table, self.peers, self.duration, &self.calls)
+}
 }
 
 impl Default for Media {

@@ -88,7 +88,8 @@ impl Director {
         person.absence.take_if(|(absence, left, _)| match deed {
             Deed::Join { .. } | Deed::Leave => *absence == Absence::Leave && call == Some(*left),
             Deed::Pause | Deed::Resume => *absence == Absence::Pause && !is_down,
-            Deed::Kill | Deed::PowerLoss | Deed::Restart(_) => {
+            Deed::Restart { only_dead: true, .. } if !is_down => false,
+Deed::Kill | Deed::PowerLoss | Deed::Restart { .. } => {
                 matches!(absence, Absence::Kill | Absence::PowerLoss | Absence::Pause)
             }
             _ => false,

@@ -41,7 +41,8 @@ impl Director {
                 self.note(Deed::Other);
                 self.command(Command::Snapshot(peer));
             }
-            Restart(disk) => self.restart(peer, *disk),
+            Restart { only_dead: true, .. } if self.cast.peers[peer].process != Process::Down => {}
+Restart { disk, .. } => self.restart(peer, *disk),
             Pause => self.pause(peer),
             Resume => self.resume(peer),
             Network(patch) => self.tune(Peers::from_iter([peer]), *patch),

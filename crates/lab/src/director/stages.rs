@@ -48,7 +48,7 @@ impl Director {
     }
 
     pub(super) fn finish(&mut self) {
-        for step in self.script.unfired().filter(|step| !step.optional) {
+        for step in self.script.unfired().filter(|step| step.until.is_none()) {
             self.log.failures.push(format!("the step at line {} never fired", step.line));
         }
         if self.stage < Stage::Playing {

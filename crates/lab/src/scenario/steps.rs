@@ -18,7 +18,7 @@ const DEEDS: [(&str, (&[&str], ReadDeed)); 16] = [
     ("kill", (&["when"], |_, _| Ok(Deed::Kill))),
     ("power_loss", (&["when"], |_, _| Ok(Deed::PowerLoss))),
     ("snapshot", (&[], |_, _| Ok(Deed::Snapshot))),
-    ("restart", (&["disk"], restart)),
+    ("restart", (&["disk", "only_dead"], restart)),
     ("pause", (&["when"], |_, _| Ok(Deed::Pause))),
     ("resume", (&[], |_, _| Ok(Deed::Resume))),
     ("split", (&["sides", "one_way", "when"], split)),
@@ -44,7 +44,7 @@ pub(super) fn steps(root: Table, peers: usize, end: Duration, calls: &[Call]) ->
             let why = "no kill, pause, power_loss or snapshot step comes before this one";
             return Err(table.need("who")?.error(why));
         }
-        if step.deed == Deed::Restart(DiskState::Old) && !earlier.any(|s| s.deed == Deed::Snapshot)
+        if matches!(step.deed, Deed::Restart { disk: DiskState::Old, .. }) && !earlier.any(|s| s.deed == Deed::Snapshot)
         {
             return Err(table.need("disk")?.error("no snapshot step comes before this one"));
         }
@@ -52,8 +52,8 @@ pub(super) fn steps(root: Table, peers: usize, end: Duration, calls: &[Call]) ->
     Ok(steps.into_iter().map(|(step, _)| step).collect())
 }
 
-fn step(table: Table, peers: usize, end: Duration, calls: &[Call]) -> Result<Step> {
-    const COMMON: &[&str] = &["at_s", "do", "call"];
+pub(super) fn step(table: Table, peers: usize, end: Duration, calls: &[Call]) -> Result<Step> {
+    const COMMON: &[&str] = &["at_s", "do", "call", "until_s"];
     const TARGET: &[&str] = &["who", "over_s"];
     if table.get("do").is_none() {
         // A misspelt `do` is better named than missed.
@@ -84,7 +84,8 @@ fn step(table: Table, peers: usize, end: Duration, calls: &[Call]) -> Result<Ste
         _ => Some(one_call(table.need("call")?, calls)?),
     };
     let over = table.read("over_s", Field::seconds)?.unwrap_or_default();
-    Ok(Step { line: table.line(), at: at.seconds()?, deed, call, who, over, when, optional: false })
+    let until = table.read("until_s", Field::seconds)?;
+Ok(Step { line: table.line(), at: at.seconds()?, deed, call, who, over, when, until })
 }
 
 fn who(field: Field, peers: usize) -> Result<Who> {
@@ -119,9 +120,7 @@ fn expel(table: Table, peers: usize) -> Result<Deed> {
 fn restart(table: Table, _: usize) -> Result<Deed> {
     let disks =
         [("intact", DiskState::Intact), ("old", DiskState::Old), ("empty", DiskState::Empty)];
-    Ok(Deed::Restart(
-        table.read("disk", |field| field.choice(&disks))?.unwrap_or(DiskState::Intact),
-    ))
+    Ok(Deed::Restart { disk: table.read("disk", |field| field.choice(&disks))?.unwrap_or(DiskState::Intact), only_dead: table.read("only_dead", Field::flag)?.unwrap_or(false) })
 }
 
 fn split(table: Table, peers: usize) -> Result<Deed> {

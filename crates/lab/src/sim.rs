@@ -1,0 +1,209 @@
+//! The simulated world: the shipped state machine and store, with real cryptography, on a simulated
+//! clock, network and disk. One scenario and seed give one run, exactly.
+//!
+//! Computing takes no time here, so the figures show what the protocol costs and not the processor.
+
+mod agenda;
+mod disk;
+mod host;
+mod incident;
+mod timeline;
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_node::{Action, Sabotage, Time, Transmit};
+
+use self::agenda::Agenda;
+use self::host::{Host, Input};
+pub use self::incident::Incident;
+pub use self::timeline::Detail;
+use self::timeline::Timeline;
+use self::incident::Witness;
+use crate::dice::{self, Dice};
+use crate::director::{Command, Director, Stage};
+use crate::network::Network;
+use crate::record::{Log, PeerIndex, Record};
+use crate::report::Report;
+use crate::scenario::Scenario;
+
+/// Even a perfect link takes this long, so no exchange of packets can stop the clock.
+const WIRE: Duration = Duration::from_micros(30);
+const FIRST_ADDRESS: u32 = Ipv4Addr::new(10, 0, 0, 1).to_bits();
+const FIRST_PORT: u16 = 4000;
+
+/// One run of one scenario.
+pub struct Sim {
+    now: Time,
+    director: Director,
+    network: Network,
+    hosts: Vec<Host>,
+    agenda: Agenda<Event>,
+    dice: Dice,
+    timeline: Timeline,
+    /// Present in a test.
+witness: Option<Witness>,
+}
+
+/// How to run.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// The defence to switch off in every peer.
+    pub sabotage: Option<Sabotage>,
+    /// What to print as it happens.
+    pub timeline: Option<Detail>,
+}
+
+/// All that a run leaves behind.
+pub struct Outcome {
+    /// What the director did.
+    pub log: Log,
+    /// What each life of each peer saw.
+    pub records: Vec<Record>,
+}
+
+enum Event {
+    Datagram { from: SocketAddr, to: SocketAddr, bytes: Vec<u8> },
+    Wake(PeerIndex),
+}
+
+impl Sim {
+    /// A run that is about to start its peers.
+    pub fn new(scenario: Scenario, options: Options) -> Self {
+        let (now, scenario) = (Time::default(), Arc::new(scenario));
+        let host = |peer| Host::new(address(peer), dice::new(scenario.seed, "disk", peer as u64));
+        Self {
+            now,
+            network: Network::new(scenario.network),
+            hosts: (0..scenario.peers).map(host).collect(),
+            agenda: Agenda::default(),
+            dice: dice::new(scenario.seed, "links", 0),
+            timeline: Timeline::new(options.timeline, scenario.clone()),
+            witness: None,
+            director: Director::new(now, scenario, options.sabotage),
+        }
+    }
+
+    /// Plays to the end.
+    pub fn run(mut self) -> Outcome {
+        while self.step(None) {}
+        let mut log = std::mem::take(self.director.log());
+        let mut records = Vec::new();
+        for host in self.hosts {
+            records.extend(host.finish(&mut log.failures));
+        }
+        Outcome { log, records }
+    }
+
+    /// Handles the next event, unless it falls after `limit` or the run is over.
+    fn step(&mut self, limit: Option<Time>) -> bool {
+        self.obey_director();
+        let Some(cue) = self.director.poll_timeout() else { return false };
+        let event = self.agenda.next_time().filter(|&event| event < cue);
+        let next = event.unwrap_or(cue);
+        if self.director.stage() == Stage::Finished || limit.is_some_and(|limit| next > limit) {
+            return false;
+        }
+        self.now = self.now.max(next);
+        match event.and_then(|_| self.agenda.pop()) {
+            None => self.director.handle_timeout(self.now),
+            Some(Event::Wake(peer)) if self.hosts[peer].take_alarm(self.now) => {
+                self.give(peer, Input::Alarm);
+            }
+            Some(Event::Wake(_)) => {}
+            Some(Event::Datagram { from, to, bytes }) => {
+                if let Some(peer) = peer_at(to).filter(|&peer| self.hosts[peer].address == to) {
+                    self.give(peer, Input::Datagram(from, bytes));
+                }
+            }
+        }
+        true
+    }
+
+    fn obey_director(&mut self) {
+        while let Some(command) = self.director.poll_command() {
+            self.timeline.command(self.now, &command, self.director.log());
+            match command {
+                Command::Start(briefing, disk) => {
+                    self.hosts[briefing.peer].start(self.now, &briefing, disk);
+                    self.drain(briefing.peer);
+                }
+                Command::Order(peer, order) => self.give(peer, Input::Order(order)),
+                Command::Kill(peer) => self.hosts[peer].kill(),
+                Command::PowerLoss(peer) => self.hosts[peer].lose_power(),
+                Command::Snapshot(peer) => self.hosts[peer].snapshot(),
+                Command::Pause(peer) => self.hosts[peer].pause(),
+                Command::Resume(peer) => {
+                    for input in self.hosts[peer].resume() {
+                        self.give(peer, input);
+                    }
+                }
+                Command::Move(peer) => self.hosts[peer].relocate(),
+                Command::Disk(peer, setting) => self.hosts[peer].set_disk(setting),
+                Command::Network(change) => self.network.apply(&change),
+                // The state machine has no wall clock to be wrong.
+                Command::Clock(..) | Command::Stage(_) => {}
+            }
+        }
+    }
+
+    fn give(&mut self, peer: PeerIndex, input: Input) {
+        if self.hosts[peer].handle(self.now, input) {
+            self.drain(peer);
+        }
+    }
+
+    /// Carries out all that a running peer has to do, and sets its alarm.
+    fn drain(&mut self, peer: PeerIndex) {
+        while let Some(action) = self.hosts[peer].poll_action(self.now) {
+            self.timeline.action(self.now, peer, &action);
+            if self.witness.as_mut().is_none_or(|witness| witness.allows(self.now, peer, &action)) {
+                match action {
+                    Action::Send(transmit) => self.send(peer, transmit),
+                    action => self.hosts[peer].queue_write(self.now, action),
+                }
+            }
+        }
+        while let Some(notice) = self.hosts[peer].poll_notice() {
+            self.timeline.notice(self.now, peer, &notice);
+            self.director.handle_notice(self.now, peer, notice);
+        }
+        if let Some(alarm) = self.hosts[peer].set_alarm(self.now) {
+            self.agenda.push(alarm, Event::Wake(peer));
+        }
+    }
+
+    fn send(&mut self, sender: PeerIndex, Transmit { to, bytes }: Transmit) {
+        let host = &self.hosts[sender];
+        let exists = |&receiver: &PeerIndex| receiver < self.hosts.len();
+        let Some(receiver) = peer_at(to).filter(exists).filter(|&peer| host.lets_out(peer)) else {
+            return;
+        };
+        let from = host.address;
+        let [first, second] = self.network.send(self.now, sender, receiver, bytes.len(), &mut self.dice);
+        self.timeline.datagram(self.now, sender, receiver, bytes.len(), first);
+        let second = second.map(|arrival| (arrival, bytes.clone()));
+        for (arrival, mut bytes) in first.map(|arrival| (arrival, bytes)).into_iter().chain(second) {
+            arrival.damage(&mut bytes);
+            self.agenda.push(arrival.at + WIRE, Event::Datagram { from, to, bytes });
+        }
+    }
+}
+
+impl Outcome {
+    /// Checks every promise.
+    pub fn check(&self) -> Report {
+        crate::check::check(&self.log, &self.records)
+    }
+}
+
+/// A move changes only the port, so an address always tells whose it is or was.
+fn address(peer: PeerIndex) -> SocketAddr {
+    (Ipv4Addr::from_bits(FIRST_ADDRESS + peer as u32), FIRST_PORT).into()
+}
+
+fn peer_at(address: SocketAddr) -> Option<PeerIndex> {
+    let SocketAddr::V4(address) = address else { return None };
+    Some(address.ip().to_bits().checked_sub(FIRST_ADDRESS)? as PeerIndex)
+}

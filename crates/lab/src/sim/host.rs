@@ -1,0 +1,249 @@
+//! One simulated machine: its disk, and the process that runs on it.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use muster_node::{Action, CallId, Peer, Store, Time, Write};
+use rand::RngExt;
+
+use super::disk::SimDisk;
+use crate::actor::Actor;
+use crate::dice::Dice;
+use crate::orders::{Briefing, DiskSetting, Notice, Order};
+use crate::record::{DiskState, PeerIndex, Record};
+
+/// A sync on a good disk, in microseconds.
+const QUICK_SYNC_US: std::ops::Range<u64> = 200..1_000;
+/// Linux's default receive buffer, and what it charges for a datagram beside the payload.
+const SOCKET_BUFFER: usize = 212_992;
+const DATAGRAM_OVERHEAD: usize = 768;
+/// The most changes that the store makes for one write.
+const CHANGES_PER_WRITE: usize = 5;
+/// A timer that is already due fires this much later, so that a spinning peer lets time pass.
+const SPIN: Duration = Duration::from_micros(20);
+const MAX_SPINS: u32 = 1_000;
+
+pub(super) struct Host {
+    pub address: SocketAddr,
+    process: Option<Box<Process>>,
+    store: Store<SimDisk>,
+    sync: Duration,
+    snapshot: SimDisk,
+    dice: Dice,
+    records: Vec<Record>,
+    failure: Option<String>,
+}
+
+struct Process {
+    index: PeerIndex,
+    peer: Peer,
+    actor: Actor<Vec<u8>>,
+    /// One at a time, each with the time at which it ends. No write means deleting the record.
+    writes: VecDeque<(Time, CallId, Option<Write>)>,
+    alarm: Option<Time>,
+    spins: u32,
+    /// What waits while it is paused.
+    backlog: Option<Backlog>,
+}
+
+#[derive(Default)]
+struct Backlog {
+    inputs: Vec<Input>,
+    buffered: usize,
+}
+
+pub(super) enum Input {
+    Datagram(SocketAddr, Vec<u8>),
+    Order(Order),
+    Alarm,
+}
+
+impl Host {
+    pub fn new(address: SocketAddr, dice: Dice) -> Self {
+        let (sync, snapshot, records, failure) = Default::default();
+        let store = Store::new(SimDisk::default());
+        Self { address, process: None, store, sync, snapshot, dice, records, failure }
+    }
+
+    pub fn start(&mut self, now: Time, briefing: &Briefing, disk: DiskState) {
+        self.store = Store::new(match disk {
+            DiskState::Intact => std::mem::take(self.store.disk()),
+            DiskState::Old => self.snapshot.clone(),
+            DiskState::Empty => SimDisk::default(),
+        });
+        self.store.disk().fuse = None;
+        self.set_disk(briefing.disk);
+        let mut peer = Peer::new(briefing.config(self.address));
+        // Nothing here harms what was synced, so a damaged record is the peer's own doing.
+        let restored = self.store.restore(&mut peer, now);
+        if !restored.as_ref().is_ok_and(Vec::is_empty) {
+            self.failure = Some(format!("peer {} cannot read its disk: {restored:?}", briefing.peer));
+        }
+        self.process = Some(Box::new(Process {
+            index: briefing.peer,
+            actor: Actor::new(now, briefing, &peer, Vec::new()),
+            peer,
+            writes: VecDeque::new(),
+            alarm: None,
+            spins: 0,
+            backlog: None,
+        }));
+    }
+
+    /// Stops the process at a random point of the write that is under way.
+    pub fn kill(&mut self) {
+        let Some(mut process) = self.process.take() else { return };
+        if let Some((_, call, write)) = process.writes.pop_front() {
+            self.store.disk().fuse = Some(self.dice.random_range(0..=CHANGES_PER_WRITE));
+            carry_out(&mut self.store, call, write.as_ref());
+        }
+        self.records.push(process.actor.finish().into());
+    }
+
+    pub fn lose_power(&mut self) {
+        self.kill();
+        self.store.disk().lose_power(&mut self.dice);
+    }
+
+    pub fn snapshot(&mut self) {
+        self.snapshot = self.store.disk().copy();
+    }
+
+    pub fn pause(&mut self) {
+        if let Some(process) = &mut self.process {
+            process.backlog.get_or_insert_default();
+        }
+    }
+
+    /// Gives what has waited. A real process may notice its timers before its socket, or after.
+    pub fn resume(&mut self) -> Vec<Input> {
+        let backlog = self.process.as_mut().and_then(|process| process.backlog.take());
+        let mut inputs = backlog.unwrap_or_default().inputs;
+        inputs.insert(self.dice.random_range(0..=inputs.len().min(64)), Input::Alarm);
+        inputs
+    }
+
+    pub fn relocate(&mut self) {
+        self.address.set_port(self.address.port().checked_add(1).unwrap_or(1));
+        if let Some(process) = &mut self.process {
+            process.actor.handle_moved(self.address);
+        }
+    }
+
+    pub fn set_disk(&mut self, setting: DiskSetting) {
+        (self.sync, self.store.disk().full) = (setting.sync, setting.full);
+    }
+
+    /// The peer, while its process exists.
+    pub fn peer(&mut self) -> Option<&mut Peer> {
+        Some(&mut self.process.as_mut()?.peer)
+    }
+
+    /// Says whether the process ran.
+    pub fn handle(&mut self, now: Time, input: Input) -> bool {
+        let Some(process) = &mut self.process else { return false };
+        let Process { peer, actor, writes, backlog, .. } = &mut **process;
+        if let Some(backlog) = backlog {
+            backlog.push(input);
+            return false;
+        }
+        match input {
+            Input::Datagram(from, mut bytes) if actor.lets_in() => peer.handle_datagram(now, from, &mut bytes),
+            Input::Datagram(..) => {}
+            Input::Order(order) => actor.handle_order(now, peer, order),
+            Input::Alarm => {
+                while let Some((_, call, write)) = writes.pop_front_if(|(ends, ..)| *ends <= now) {
+                    let saved = carry_out(&mut self.store, call, write.as_ref());
+                    if write.is_some() {
+                        actor.handle_saved(now, call, saved);
+                        peer.handle_saved(now, call, saved);
+                    }
+                }
+                actor.handle_timeout(now, peer);
+                if peer.poll_timeout().is_some_and(|due| due <= now) {
+                    peer.handle_timeout(now);
+                }
+            }
+        }
+        true
+    }
+
+    pub fn poll_action(&mut self, now: Time) -> Option<Action> {
+        let Process { peer, actor, .. } = &mut **self.process.as_mut()?;
+        let action = peer.poll_action(now)?;
+        actor.handle_action(now, peer, &action);
+        Some(action)
+    }
+
+    pub fn poll_notice(&mut self) -> Option<Notice> {
+        self.process.as_mut()?.actor.poll_notice()
+    }
+
+    pub fn lets_out(&self, to: PeerIndex) -> bool {
+        self.process.as_ref().is_some_and(|process| process.actor.lets_out(to))
+    }
+
+    /// Starts the action on the disk, if it is for the disk.
+    pub fn queue_write(&mut self, now: Time, action: Action) {
+        let (call, syncs, write) = match action {
+            Action::Save(call, write @ Write::Append(_)) => (call, 1, Some(write)),
+            Action::Save(call, write @ Write::Replace(_)) => (call, 2, Some(write)),
+            Action::Forget(call) => (call, 1, None),
+            _ => return,
+        };
+        let Some(process) = &mut self.process else { return };
+        let sync = self.sync.max(Duration::from_micros(self.dice.random_range(QUICK_SYNC_US)));
+        let starts = process.writes.back().map_or(now, |&(ends, ..)| now.max(ends));
+        process.writes.push_back((starts + sync * syncs, call, write));
+    }
+
+    /// Gives the time of the next wake, if that is sooner than the one already set.
+    pub fn set_alarm(&mut self, now: Time) -> Option<Time> {
+        let process = self.process.as_mut()?;
+        let write = process.writes.front().map(|&(ends, ..)| ends);
+        let timers = [process.peer.poll_timeout(), process.actor.poll_timeout(), write];
+        let mut due = timers.into_iter().flatten().min()?;
+        process.spins = if due <= now { process.spins + 1 } else { 0 };
+        if process.spins > MAX_SPINS {
+            let spins = || format!("peer {} spins on a timer that stays due, at {now:?}", process.index);
+            self.failure.get_or_insert_with(spins);
+            due = now + 100 * SPIN;
+        } else if process.spins > 1 {
+            due = now + SPIN;
+        }
+        let due = due.max(now);
+        process.alarm.is_none_or(|alarm| due < alarm).then(|| *process.alarm.insert(due))
+    }
+
+    /// Whether the wake at `now` is still wanted.
+    pub fn take_alarm(&mut self, now: Time) -> bool {
+        self.process.as_mut().and_then(|process| process.alarm.take_if(|alarm| *alarm == now)).is_some()
+    }
+
+    /// Gives the record of each life.
+    pub fn finish(mut self, failures: &mut Vec<String>) -> Vec<Record> {
+        self.kill();
+        failures.extend(self.failure);
+        self.records
+    }
+}
+
+impl Backlog {
+    fn push(&mut self, input: Input) {
+        match &input {
+            Input::Alarm => return,
+            Input::Datagram(..) if self.buffered >= SOCKET_BUFFER => return,
+            Input::Datagram(_, bytes) => self.buffered += bytes.len() + DATAGRAM_OVERHEAD,
+            Input::Order(_) => {}
+        }
+        self.inputs.push(input);
+    }
+}
+
+fn carry_out(store: &mut Store<SimDisk>, call: CallId, write: Option<&Write>) -> bool {
+    match write {
+        Some(write) => store.save(call, write).is_ok(),
+        None => store.forget(call).is_ok(),
+    }
+}

@@ -1,0 +1,213 @@
+//! The story of a simulated run, one line for each thing that happens.
+//!
+//! A line gives the scenario's clock, the peer (or `lab`), the start of the call's id, and the news.
+
+use std::fmt::{Arguments, Write as _};
+use std::sync::Arc;
+
+use muster_node::{Action, CallId, Event, Poll, Time, Trace, View, Write};
+
+use crate::director::{Command, Stage};
+use crate::network::Arrival;
+use crate::orders::{News, Notice, Order, Task, peer_named};
+use crate::record::{Deed, Log, PeerIndex};
+use crate::scenario::{Peers, Scenario};
+
+/// How much a timeline tells.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Detail {
+    /// Steps, proposals, certificates, phases, refusals and rare paths
+    Views,
+    /// Also each peer's votes, keys, writes, and whom it first hears
+    Peers,
+    /// Also every datagram and frame
+    Packets,
+}
+
+pub(super) struct Timeline {
+    detail: Option<Detail>,
+    scenario: Arc<Scenario>,
+    started: Option<Time>,
+    steps_told: usize,
+}
+
+impl Timeline {
+    pub fn new(detail: Option<Detail>, scenario: Arc<Scenario>) -> Self {
+        Self { detail, scenario, started: None, steps_told: 0 }
+    }
+
+    pub fn command(&mut self, now: Time, command: &Command, log: &Log) {
+        if !self.tells(Detail::Views) {
+            return;
+        }
+        for step in log.steps[self.steps_told..].iter().filter(|step| step.deed != Deed::Other) {
+            self.lab(now, format_args!("{}", describe_deed(&step.deed)));
+        }
+        self.steps_told = log.steps.len();
+        match command {
+            Command::Stage(stage) => {
+                self.started = self.started.or((*stage == Stage::Playing).then_some(now));
+                self.lab(now, format_args!("{stage:?}"));
+            }
+            Command::Snapshot(peer) => self.lab(now, format_args!("Snapshot({peer})")),
+            Command::PowerLoss(peer) => self.lab(now, format_args!("PowerLoss({peer})")),
+            Command::Order(peer, Order::Call(call, task)) => {
+                let name = &self.scenario.calls[*call].name;
+                let told = |what: Arguments| self.lab(now, format_args!("p{peer} in {name}: {what}"));
+                match task {
+                    Task::Invite(guest) => told(format_args!("invite p{guest}")),
+                    Task::Join(ticket) => {
+                        let named = ticket.addresses().filter_map(super::peer_at);
+                        let (id, named) = (ticket.call(), named.collect::<Vec<_>>());
+                        told(format_args!("join {id:.4} through {named:?}"));
+                    }
+                    Task::Expel(_) | Task::Regroup => told(format_args!("{task:?}")),
+                    Task::Talk(_) if self.tells(Detail::Peers) => told(format_args!("{task:?}")),
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn notice(&self, now: Time, peer: PeerIndex, notice: &Notice) {
+        let tell = |what: Arguments| self.line(now, peer, None, what);
+        match notice {
+            _ if !self.tells(Detail::Views) => {}
+            Notice::Ready(held) if self.started.is_some() => tell(format_args!("starts with {held:?}")),
+            Notice::Call(_, News::Moment(moment)) => tell(format_args!("is held at {moment:?}")),
+            Notice::Call(_, News::Ticket(guest, None)) => tell(format_args!("cannot invite p{guest}")),
+            Notice::Call(_, News::Heard(speaker)) if self.tells(Detail::Peers) => {
+                tell(format_args!("hears p{speaker}"));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn action(&self, now: Time, peer: PeerIndex, action: &Action) {
+        if !self.tells(Detail::Views) {
+            return;
+        }
+        let (detail, call, what) = match action {
+            Action::Send(_) => return,
+            Action::Play(..) | Action::Sealed(..) if !self.tells(Detail::Packets) => return,
+            Action::Play(call, speaker, frame) => {
+                (Detail::Packets, call, format!("plays frame {} of {speaker:?}", frame.sequence))
+            }
+            Action::Sealed(call, sealed) => {
+                let what = format!("seals frame {} under view {}", sealed.sequence, sealed.view);
+                (Detail::Packets, call, what)
+            }
+            Action::Save(call, Write::Append(entry)) => {
+                (Detail::Peers, call, format!("appends {} bytes", entry.len()))
+            }
+            Action::Save(call, Write::Replace(entry)) => {
+                (Detail::Peers, call, format!("replaces its record with {} bytes", entry.len()))
+            }
+            Action::Forget(call) => (Detail::Views, call, "forgets the call".into()),
+            Action::Event(call, Event::View(view)) => (Detail::Peers, call, format!("saved {}", short(view))),
+            Action::Event(call, Event::Poll(poll)) => {
+                let detail = if poll.outcome.is_some() { Detail::Views } else { Detail::Peers };
+                (detail, call, describe_poll(poll))
+            }
+            Action::Event(call, event) => (Detail::Views, call, format!("{event:?}")),
+            Action::Trace(call, trace) => {
+                let (detail, what) = describe_trace(trace);
+                (detail, call, what)
+            }
+        };
+        if self.tells(detail) {
+            self.line(now, peer, Some(call), format_args!("{what}"));
+        }
+    }
+
+    pub fn datagram(&self, now: Time, from: PeerIndex, to: PeerIndex, bytes: usize, fate: Option<Arrival>) {
+        if self.tells(Detail::Packets) {
+            let fate = fate.map_or("lost".into(), |arrival| format!("takes {:?}", arrival.at - now));
+            self.line(now, from, None, format_args!("sends p{to} {bytes} bytes: {fate}"));
+        }
+    }
+
+    fn tells(&self, detail: Detail) -> bool {
+        self.detail >= Some(detail)
+    }
+
+    fn lab(&self, now: Time, what: Arguments) {
+        println!("{} lab        * {what}", self.clock(now));
+    }
+
+    fn line(&self, now: Time, peer: PeerIndex, call: Option<&CallId>, what: Arguments) {
+        let call = call.map(CallId::to_string).unwrap_or_default();
+        println!("{} p{peer:<4} {call:4.4} {what}", self.clock(now));
+    }
+
+    /// Times before the scenario's clock starts are marked `~`.
+    fn clock(&self, now: Time) -> String {
+        let seconds = (now - self.started.unwrap_or_default()).as_secs_f64();
+        format!("{}{seconds:8.4}", if self.started.is_some() { ' ' } else { '~' })
+    }
+}
+
+fn describe_deed(deed: &Deed) -> String {
+    let set = |peers: &Vec<PeerIndex>| peers.iter().copied().collect::<Peers>().to_string();
+    match deed {
+        Deed::Network(peers, link) => format!("Network({}) {link:?}", set(peers)),
+        Deed::Split { sides, one_way } => {
+            let sides: Vec<_> = sides.iter().map(set).collect();
+            format!("Split({})", sides.join(if *one_way { " -/-> " } else { " | " }))
+        }
+        _ => format!("{deed:?}"),
+    }
+}
+
+fn describe_trace(trace: &Trace) -> (Detail, String) {
+    match trace {
+        Trace::Proposed(view) => (Detail::Views, format!("proposes {}", long(view))),
+        Trace::Chosen(view) => (Detail::Views, format!("CHOSE {}", long(view))),
+        Trace::Restored(view) => (Detail::Views, format!("restored {}", long(view))),
+        Trace::Rare(path) => (Detail::Views, format!("rare path: {path}")),
+        Trace::Installed(view, None) => (Detail::Views, format!("trusts {}", long(view))),
+        Trace::Installed(view, Some(certificate)) => {
+            let (round, votes) = (certificate.ballot.round, certificate.votes.len());
+            (Detail::Peers, format!("installs {}: round {round}, {votes} votes", short(view)))
+        }
+        Trace::VoteSaved(view, ballot) => {
+            let (round, seat) = (ballot.round, ballot.proposer);
+            (Detail::Peers, format!("voted for {} in round {round} of seat {seat}", short(view)))
+        }
+        Trace::Secret(view, _) => (Detail::Peers, format!("has the key of {}", short(view))),
+    }
+}
+
+fn describe_poll(Poll { motion, name, yes, no, needed, outcome, .. }: &Poll) -> String {
+    format!("{motion:?} {name}: {yes} of {needed} yes, {no} no, carried: {outcome:?}")
+}
+
+fn short(view: &View) -> String {
+    format!("view {} {:.4}", view.number, view.hash())
+}
+
+/// The seats in order, then the leader, those newly seated and those absent, if there are any.
+fn long(view: &View) -> String {
+    let seated = |test: &dyn Fn(&muster_node::Seat) -> bool| -> Peers {
+        view.seats.iter().filter(|seat| test(seat)).filter_map(|seat| peer_named(&seat.name)).collect()
+    };
+    let absent = |dropped| -> Peers {
+        let absent = view.absent.iter().filter(|absentee| absentee.dropped == dropped);
+        absent.filter_map(|absentee| peer_named(&absentee.name)).collect()
+    };
+    let mut text = format!("{} [{}]", short(view), seated(&|_| true));
+    let lists = [
+        ("leader", seated(&|seat| seat.device == view.leader)),
+        ("new", seated(&|seat| seat.since == view.number)),
+        ("dropped", absent(true)),
+        ("left", absent(false)),
+    ];
+    for (title, peers) in lists.iter().filter(|(_, peers)| !peers.is_empty()) {
+        let _ = write!(text, " {title} {peers}");
+    }
+    if !view.barred.is_empty() {
+        let _ = write!(text, " barred {:?}", view.barred);
+    }
+    text
+}
