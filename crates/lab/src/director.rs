@@ -87,8 +87,8 @@ enum Cue {
     Found(CallIndex),
     Gather(CallIndex, PeerIndex),
     Step(usize),
-/// Some step's `until_s`.
-Expire,
+    /// Some step's `until_s`.
+    Expire,
     /// One peer's share of a step with `over_s`.
     Share(scenario::Deed, Option<CallIndex>, PeerIndex),
     Churn(usize),
@@ -174,11 +174,11 @@ impl Director {
     }
 
     /// The id under which `peer` was last in `call`.
-pub fn call_id(&self, call: CallIndex, peer: PeerIndex) -> Option<CallId> {
-self.cast.calls[call].members.get(&peer)?.id
-}
+    pub fn call_id(&self, call: CallIndex, peer: PeerIndex) -> Option<CallId> {
+        self.cast.calls[call].members.get(&peer)?.id
+    }
 
-/// Says that something outside the lab has taken these peers away, or given them back. While
+    /// Says that something outside the lab has taken these peers away, or given them back. While
     /// they are away, churn passes over them and nothing waits for them.
     pub fn set_out_of_reach(&mut self, now: Time, peers: &Peers, out: bool) {
         (self.now, self.due) = (now, now);
@@ -200,7 +200,7 @@ self.cast.calls[call].members.get(&peer)?.id
             Cue::Gather(call, peer) => self.join(call, peer, None, false),
             Cue::Step(step) => self.begin_step(self.scenario.steps[step].clone()),
             Cue::Expire => self.expire_steps(),
-Cue::Share(deed, call, peer) => self.apply(&deed, call, peer),
+            Cue::Share(deed, call, peer) => self.apply(&deed, call, peer),
             Cue::Churn(churner) => self.churn(churner),
             Cue::Return(peer, since) => self.end_absence(peer, since),
             Cue::Ask(call, peer) => self.ask_if_due(call, peer),

@@ -10,3 +10,4 @@ pub mod orders;
 pub mod record;
 pub mod report;
 pub mod scenario;
+pub mod sim;

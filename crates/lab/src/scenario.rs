@@ -125,12 +125,12 @@ pub enum Deed {
     /// Keeps a copy of the disk.
     Snapshot,
     /// Starts again.
-Restart {
-/// With this disk.
-disk: DiskState,
-/// Whether it passes over peers that are running.
-only_dead: bool,
-},
+    Restart {
+        /// With this disk.
+        disk: DiskState,
+        /// Whether it passes over peers that are running.
+        only_dead: bool,
+    },
     /// SIGSTOP.
     Pause,
     /// SIGCONT.
@@ -228,15 +228,15 @@ impl Scenario {
     /// Reads a file's text. `seed` overrides the text's own.
     pub fn parse(text: &str, seed: Option<u64>) -> Result<Self, ScenarioError> {
         parse::scenario(text.trim_start_matches('\u{feff}'), seed)
-}
+    }
 
-/// Reads one more step, from the keys of an inline table that has no `at_s`.
-pub fn parse_step(&self, keys: &str) -> Result<Step, ScenarioError> {
-let text = format!("step = {{ at_s = 0, {keys} }}");
-let document = fields::document(&text)?;
-let table = fields::Table::root(&text, &document).need("step")?.table("[[step]]")?;
-steps::step(table, self.peers, self.duration, &self.calls)
-}
+    /// Reads one more step, from the keys of an inline table that has no `at_s`.
+    pub fn parse_step(&self, keys: &str) -> Result<Step, ScenarioError> {
+        let text = format!("step = {{ at_s = 0, {keys} }}");
+        let document = fields::document(&text)?;
+        let table = fields::Table::root(&text, &document).need("step")?.table("[[step]]")?;
+        steps::step(table, self.peers, self.duration, &self.calls)
+    }
 }
 
 impl Default for Media {

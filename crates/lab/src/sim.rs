@@ -18,9 +18,9 @@ use muster_node::{Action, Sabotage, Time, Transmit};
 use self::agenda::Agenda;
 use self::host::{Host, Input};
 pub use self::incident::Incident;
+use self::incident::Witness;
 pub use self::timeline::Detail;
 use self::timeline::Timeline;
-use self::incident::Witness;
 use crate::dice::{self, Dice};
 use crate::director::{Command, Director, Stage};
 use crate::network::Network;
@@ -43,7 +43,7 @@ pub struct Sim {
     dice: Dice,
     timeline: Timeline,
     /// Present in a test.
-witness: Option<Witness>,
+    witness: Option<Witness>,
 }
 
 /// How to run.
@@ -181,10 +181,12 @@ impl Sim {
             return;
         };
         let from = host.address;
-        let [first, second] = self.network.send(self.now, sender, receiver, bytes.len(), &mut self.dice);
+        let [first, second] =
+            self.network.send(self.now, sender, receiver, bytes.len(), &mut self.dice);
         self.timeline.datagram(self.now, sender, receiver, bytes.len(), first);
         let second = second.map(|arrival| (arrival, bytes.clone()));
-        for (arrival, mut bytes) in first.map(|arrival| (arrival, bytes)).into_iter().chain(second) {
+        for (arrival, mut bytes) in first.map(|arrival| (arrival, bytes)).into_iter().chain(second)
+        {
             arrival.damage(&mut bytes);
             self.agenda.push(arrival.at + WIRE, Event::Datagram { from, to, bytes });
         }

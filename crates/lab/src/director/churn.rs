@@ -89,7 +89,7 @@ impl Director {
             Deed::Join { .. } | Deed::Leave => *absence == Absence::Leave && call == Some(*left),
             Deed::Pause | Deed::Resume => *absence == Absence::Pause && !is_down,
             Deed::Restart { only_dead: true, .. } if !is_down => false,
-Deed::Kill | Deed::PowerLoss | Deed::Restart { .. } => {
+            Deed::Kill | Deed::PowerLoss | Deed::Restart { .. } => {
                 matches!(absence, Absence::Kill | Absence::PowerLoss | Absence::Pause)
             }
             _ => false,

@@ -42,7 +42,7 @@ impl Director {
                 self.command(Command::Snapshot(peer));
             }
             Restart { only_dead: true, .. } if self.cast.peers[peer].process != Process::Down => {}
-Restart { disk, .. } => self.restart(peer, *disk),
+            Restart { disk, .. } => self.restart(peer, *disk),
             Pause => self.pause(peer),
             Resume => self.resume(peer),
             Network(patch) => self.tune(Peers::from_iter([peer]), *patch),

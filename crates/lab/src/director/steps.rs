@@ -30,9 +30,9 @@ impl Director {
 
     pub(super) fn begin_step(&mut self, step: Step) {
         if let Some(until) = step.until {
-self.cue(self.log.started + until, Cue::Expire);
-}
-match (step.when, step.call) {
+            self.cue(self.log.started + until, Cue::Expire);
+        }
+        match (step.when, step.call) {
             (Some(_), Some(call)) => {
                 self.script.armed.push(step);
                 self.rearm(call);
@@ -76,16 +76,16 @@ match (step.when, step.call) {
     }
 
     pub(super) fn expire_steps(&mut self) {
-let elapsed = self.now - self.log.started;
-let is_stale = |step: &Step| step.until.is_some_and(|until| until <= elapsed);
-self.script.waiting.retain(|step| !is_stale(step));
-let stale = self.script.armed.extract_if(.., |step| is_stale(step));
-for call in stale.filter_map(|step| step.call).collect::<Vec<_>>() {
-self.rearm(call);
-}
-}
+        let elapsed = self.now - self.log.started;
+        let is_stale = |step: &Step| step.until.is_some_and(|until| until <= elapsed);
+        self.script.waiting.retain(|step| !is_stale(step));
+        let stale = self.script.armed.extract_if(.., |step| is_stale(step));
+        for call in stale.filter_map(|step| step.call).collect::<Vec<_>>() {
+            self.rearm(call);
+        }
+    }
 
-fn rearm(&mut self, call: CallIndex) {
+    fn rearm(&mut self, call: CallIndex) {
         let moments = self.script.moments(call);
         for peer in self.cast.calls[call].members.keys().copied().collect::<Vec<_>>() {
             self.order(call, peer, Task::Arm(moments.clone()));

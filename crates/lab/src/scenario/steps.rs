@@ -44,7 +44,8 @@ pub(super) fn steps(root: Table, peers: usize, end: Duration, calls: &[Call]) ->
             let why = "no kill, pause, power_loss or snapshot step comes before this one";
             return Err(table.need("who")?.error(why));
         }
-        if matches!(step.deed, Deed::Restart { disk: DiskState::Old, .. }) && !earlier.any(|s| s.deed == Deed::Snapshot)
+        if matches!(step.deed, Deed::Restart { disk: DiskState::Old, .. })
+            && !earlier.any(|s| s.deed == Deed::Snapshot)
         {
             return Err(table.need("disk")?.error("no snapshot step comes before this one"));
         }
@@ -85,7 +86,7 @@ pub(super) fn step(table: Table, peers: usize, end: Duration, calls: &[Call]) ->
     };
     let over = table.read("over_s", Field::seconds)?.unwrap_or_default();
     let until = table.read("until_s", Field::seconds)?;
-Ok(Step { line: table.line(), at: at.seconds()?, deed, call, who, over, when, until })
+    Ok(Step { line: table.line(), at: at.seconds()?, deed, call, who, over, when, until })
 }
 
 fn who(field: Field, peers: usize) -> Result<Who> {
@@ -120,7 +121,10 @@ fn expel(table: Table, peers: usize) -> Result<Deed> {
 fn restart(table: Table, _: usize) -> Result<Deed> {
     let disks =
         [("intact", DiskState::Intact), ("old", DiskState::Old), ("empty", DiskState::Empty)];
-    Ok(Deed::Restart { disk: table.read("disk", |field| field.choice(&disks))?.unwrap_or(DiskState::Intact), only_dead: table.read("only_dead", Field::flag)?.unwrap_or(false) })
+    Ok(Deed::Restart {
+        disk: table.read("disk", |field| field.choice(&disks))?.unwrap_or(DiskState::Intact),
+        only_dead: table.read("only_dead", Field::flag)?.unwrap_or(false),
+    })
 }
 
 fn split(table: Table, peers: usize) -> Result<Deed> {

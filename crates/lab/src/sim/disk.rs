@@ -67,7 +67,11 @@ impl SimDisk {
     }
 
     fn file(&mut self, name: &str) -> io::Result<&mut File> {
-        Ok(self.names.get(name).and_then(|file| self.files.get_mut(file)).ok_or(ErrorKind::NotFound)?)
+        Ok(self
+            .names
+            .get(name)
+            .and_then(|file| self.files.get_mut(file))
+            .ok_or(ErrorKind::NotFound)?)
     }
 
     fn unlink(&mut self, name: &str) -> io::Result<u64> {

@@ -78,7 +78,8 @@ impl Host {
         // Nothing here harms what was synced, so a damaged record is the peer's own doing.
         let restored = self.store.restore(&mut peer, now);
         if !restored.as_ref().is_ok_and(Vec::is_empty) {
-            self.failure = Some(format!("peer {} cannot read its disk: {restored:?}", briefing.peer));
+            self.failure =
+                Some(format!("peer {} cannot read its disk: {restored:?}", briefing.peer));
         }
         self.process = Some(Box::new(Process {
             index: briefing.peer,
@@ -149,7 +150,9 @@ impl Host {
             return false;
         }
         match input {
-            Input::Datagram(from, mut bytes) if actor.lets_in() => peer.handle_datagram(now, from, &mut bytes),
+            Input::Datagram(from, mut bytes) if actor.lets_in() => {
+                peer.handle_datagram(now, from, &mut bytes)
+            }
             Input::Datagram(..) => {}
             Input::Order(order) => actor.handle_order(now, peer, order),
             Input::Alarm => {
@@ -206,7 +209,8 @@ impl Host {
         let mut due = timers.into_iter().flatten().min()?;
         process.spins = if due <= now { process.spins + 1 } else { 0 };
         if process.spins > MAX_SPINS {
-            let spins = || format!("peer {} spins on a timer that stays due, at {now:?}", process.index);
+            let spins =
+                || format!("peer {} spins on a timer that stays due, at {now:?}", process.index);
             self.failure.get_or_insert_with(spins);
             due = now + 100 * SPIN;
         } else if process.spins > 1 {
@@ -218,7 +222,10 @@ impl Host {
 
     /// Whether the wake at `now` is still wanted.
     pub fn take_alarm(&mut self, now: Time) -> bool {
-        self.process.as_mut().and_then(|process| process.alarm.take_if(|alarm| *alarm == now)).is_some()
+        self.process
+            .as_mut()
+            .and_then(|process| process.alarm.take_if(|alarm| *alarm == now))
+            .is_some()
     }
 
     /// Gives the record of each life.

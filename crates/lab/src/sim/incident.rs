@@ -3,7 +3,6 @@
 //! Peers are named as in scenarios: `"3"`, `"0-9,20"`, `"leader"` or `"last"`. Set
 //! `MUSTER_TIMELINE` to `views`, `peers` or `packets` to see what happens.
 
-
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -157,12 +156,20 @@ impl Incident {
 
     /// The members of `peer`'s current view, in rising order. Empty if it has none.
     pub fn members(&mut self, peer: PeerIndex) -> Vec<PeerIndex> {
-        let Some(view) = self.status(peer).and_then(|status| status.view) else { return Vec::new() };
-        (0..self.scenario.peers).filter(|&member| view.seat(&self.device(member)).is_some()).collect()
+        let Some(view) = self.status(peer).and_then(|status| status.view) else {
+            return Vec::new();
+        };
+        (0..self.scenario.peers)
+            .filter(|&member| view.seat(&self.device(member)).is_some())
+            .collect()
     }
 
     /// Gives a running peer a command behind the director's back.
-    pub fn command<R>(&mut self, peer: PeerIndex, command: impl FnOnce(&mut Peer, Time, CallId) -> R) -> R {
+    pub fn command<R>(
+        &mut self,
+        peer: PeerIndex,
+        command: impl FnOnce(&mut Peer, Time, CallId) -> R,
+    ) -> R {
         let id = self.sim.director.call_id(0, peer).expect("the peer is in the call");
         let result = command(self.sim.hosts[peer].peer().expect("the peer runs"), self.sim.now, id);
         self.sim.drain(peer);
@@ -205,8 +212,8 @@ impl Incident {
 }
 
 impl Witness {
-/// Sees every action of every peer, and says whether it is to be carried out.
-pub fn allows(&mut self, now: Time, peer: PeerIndex, action: &Action) -> bool {
+    /// Sees every action of every peer, and says whether it is to be carried out.
+    pub fn allows(&mut self, now: Time, peer: PeerIndex, action: &Action) -> bool {
         match action {
             Action::Send(transmit) => {
                 let ends = self.drops.as_mut().zip(peer_at(transmit.to));

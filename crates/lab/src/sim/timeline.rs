@@ -53,7 +53,8 @@ impl Timeline {
             Command::PowerLoss(peer) => self.lab(now, format_args!("PowerLoss({peer})")),
             Command::Order(peer, Order::Call(call, task)) => {
                 let name = &self.scenario.calls[*call].name;
-                let told = |what: Arguments| self.lab(now, format_args!("p{peer} in {name}: {what}"));
+                let told =
+                    |what: Arguments| self.lab(now, format_args!("p{peer} in {name}: {what}"));
                 match task {
                     Task::Invite(guest) => told(format_args!("invite p{guest}")),
                     Task::Join(ticket) => {
@@ -74,9 +75,13 @@ impl Timeline {
         let tell = |what: Arguments| self.line(now, peer, None, what);
         match notice {
             _ if !self.tells(Detail::Views) => {}
-            Notice::Ready(held) if self.started.is_some() => tell(format_args!("starts with {held:?}")),
+            Notice::Ready(held) if self.started.is_some() => {
+                tell(format_args!("starts with {held:?}"))
+            }
             Notice::Call(_, News::Moment(moment)) => tell(format_args!("is held at {moment:?}")),
-            Notice::Call(_, News::Ticket(guest, None)) => tell(format_args!("cannot invite p{guest}")),
+            Notice::Call(_, News::Ticket(guest, None)) => {
+                tell(format_args!("cannot invite p{guest}"))
+            }
             Notice::Call(_, News::Heard(speaker)) if self.tells(Detail::Peers) => {
                 tell(format_args!("hears p{speaker}"));
             }
@@ -105,7 +110,9 @@ impl Timeline {
                 (Detail::Peers, call, format!("replaces its record with {} bytes", entry.len()))
             }
             Action::Forget(call) => (Detail::Views, call, "forgets the call".into()),
-            Action::Event(call, Event::View(view)) => (Detail::Peers, call, format!("saved {}", short(view))),
+            Action::Event(call, Event::View(view)) => {
+                (Detail::Peers, call, format!("saved {}", short(view)))
+            }
             Action::Event(call, Event::Poll(poll)) => {
                 let detail = if poll.outcome.is_some() { Detail::Views } else { Detail::Peers };
                 (detail, call, describe_poll(poll))
@@ -121,9 +128,17 @@ impl Timeline {
         }
     }
 
-    pub fn datagram(&self, now: Time, from: PeerIndex, to: PeerIndex, bytes: usize, fate: Option<Arrival>) {
+    pub fn datagram(
+        &self,
+        now: Time,
+        from: PeerIndex,
+        to: PeerIndex,
+        bytes: usize,
+        fate: Option<Arrival>,
+    ) {
         if self.tells(Detail::Packets) {
-            let fate = fate.map_or("lost".into(), |arrival| format!("takes {:?}", arrival.at - now));
+            let fate =
+                fate.map_or("lost".into(), |arrival| format!("takes {:?}", arrival.at - now));
             self.line(now, from, None, format_args!("sends p{to} {bytes} bytes: {fate}"));
         }
     }
@@ -190,7 +205,11 @@ fn short(view: &View) -> String {
 /// The seats in order, then the leader, those newly seated and those absent, if there are any.
 fn long(view: &View) -> String {
     let seated = |test: &dyn Fn(&muster_node::Seat) -> bool| -> Peers {
-        view.seats.iter().filter(|seat| test(seat)).filter_map(|seat| peer_named(&seat.name)).collect()
+        view.seats
+            .iter()
+            .filter(|seat| test(seat))
+            .filter_map(|seat| peer_named(&seat.name))
+            .collect()
     };
     let absent = |dropped| -> Peers {
         let absent = view.absent.iter().filter(|absentee| absentee.dropped == dropped);
