@@ -47,11 +47,13 @@ pub struct Sim {
 }
 
 /// How to run.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Options {
-    /// The defence to switch off in every peer.
+/// Switch off this defence in every peer, to see the checks notice
+#[arg(long, value_name = "DEFENCE", value_parser = sabotage_named)]
     pub sabotage: Option<Sabotage>,
-    /// What to print as it happens.
+    /// Print what happens, as it happens
+#[arg(long, value_name = "DETAIL", num_args = 0..=1, default_missing_value = "views")]
     pub timeline: Option<Detail>,
 }
 
@@ -198,6 +200,10 @@ impl Outcome {
     pub fn check(&self) -> Report {
         crate::check::check(&self.log, &self.records)
     }
+}
+
+fn sabotage_named(name: &str) -> Result<Sabotage, serde::de::value::Error> {
+serde::Deserialize::deserialize(serde::de::value::StrDeserializer::new(name))
 }
 
 /// A move changes only the port, so an address always tells whose it is or was.

@@ -1,0 +1,257 @@
+//! The episodes from which scenarios are invented. Most undo themselves after a while; the rest are
+//! undone at the end.
+
+use rand::seq::SliceRandom;
+
+use super::invent::{BadDisks, Draft, seconds};
+use crate::scenario::Peers;
+
+pub(super) type Fault = fn(&mut Draft);
+
+/// Those that never make the call smaller than it began.
+pub(super) const STEADY: &[Fault] = &[guests, quick_restart, slow_disk, move_house, wrong_clock];
+pub(super) const BAD_DISKS: &[Fault] = &[bad_disk, bad_disk, bad_disk_at_a_moment];
+pub(super) const ANYWHERE: &[Fault] = &[
+    comings_and_goings,
+    intruder,
+    expulsion,
+    outage,
+    outage,
+    leader_outage,
+    outage_at_a_moment,
+    outage_at_a_moment,
+    blackout,
+    split,
+    split,
+    split_at_a_moment,
+    regroup,
+    bad_links,
+    full_disk,
+    churn,
+];
+
+const MOMENTS: [&str; 3] = ["proposed", "chosen", "announced"];
+/// How long a step waits for its moment, in milliseconds.
+const PATIENCE: u32 = 600;
+
+pub(super) fn comings_and_goings(draft: &mut Draft) {
+    let who = draft.some(draft.peers / 2 + 1);
+    if draft.chance(0.6) {
+        draft.step(0, format_args!("do = 'leave', call = 'ops', who = '{who}'"));
+    }
+    let (after, over) = (draft.gap(), draft.pick(&[0, 0, 200]));
+    draft.lasts(after + over);
+    draft.step(after, format_args!("do = 'join', call = 'ops', who = '{who}', over_s = {}", seconds(over)));
+}
+
+/// A peer that did not start in the call joins, or leaves and joins.
+fn guests(draft: &mut Draft) {
+    let (who, after) = (draft.range(draft.members..draft.peers), draft.range(0..200));
+    draft.step(0, format_args!("do = 'leave', call = 'ops', who = {who}"));
+    draft.step(after, format_args!("do = 'join', call = 'ops', who = {who}"));
+}
+
+fn intruder(draft: &mut Draft) {
+    // A peer of its own, which has never had a seat to return to.
+    let who = draft.peers;
+    draft.step(0, format_args!("do = 'join', call = 'ops', who = {who}, invite = 'invalid'"));
+}
+
+fn expulsion(draft: &mut Draft) {
+    let who = if draft.chance(0.3) { "leader".into() } else { draft.some(1).to_string() };
+    let against = if draft.chance(0.3) { format!(", vote_no = '{}'", draft.some(3)) } else { String::new() };
+    draft.step_within(PATIENCE, format_args!("do = 'expel', who = '{who}'{against}"));
+}
+
+fn quick_restart(draft: &mut Draft) {
+    let who = draft.some(draft.peers);
+    if draft.chance(0.5) {
+        draft.step(0, format_args!("do = 'power_loss', who = '{who}'"));
+    }
+    draft.step(0, format_args!("do = 'restart', who = '{who}'"));
+}
+
+fn bad_disk(draft: &mut Draft) {
+    let (who, disk) = bad_disk_of(draft);
+    if disk == "old" && draft.chance(0.5) {
+        draft.step(0, format_args!("do = 'snapshot', who = '{who}'"));
+        guests(draft);
+        draft.now += draft.gap();
+    }
+    draft.step(0, format_args!("do = 'restart', who = '{who}', disk = '{disk}'"));
+}
+
+/// The disk forgets a vote that may have counted, and the leader forgets nothing but is no longer sure.
+fn bad_disk_at_a_moment(draft: &mut Draft) {
+    let ((who, disk), moment) = (bad_disk_of(draft), draft.pick(&MOMENTS));
+    if disk == "old" {
+        draft.step(0, format_args!("do = 'snapshot', who = '{who}'"));
+    }
+    draft.step_within(PATIENCE, format_args!("do = 'kill', who = 'leader', when = '{moment}'"));
+    guests(draft);
+    let (after, all) = (draft.range(50..PATIENCE), Peers::all(draft.peers));
+    draft.step(after, format_args!("do = 'restart', who = '{who}', disk = '{disk}'"));
+    draft.step(PATIENCE + 1, format_args!("do = 'restart', who = '{all}', only_dead = true"));
+}
+
+fn bad_disk_of(draft: &mut Draft) -> (Peers, &'static str) {
+    let BadDisks::Of(peers) = &draft.bad_disks else {
+        return (draft.some(draft.members / 2 + 1), "empty");
+    };
+    let mut peers = peers.clone();
+    peers.shuffle(&mut draft.dice);
+    peers.truncate(draft.range(1..=peers.len()));
+    (peers.into_iter().collect(), draft.pick(&["old", "old", "empty"]))
+}
+
+fn outage(draft: &mut Draft) {
+    let (who, (deed, undo)) = (draft.some(draft.members / 2 + 1), stoppage(draft));
+    draft.step(0, format_args!("do = '{deed}', who = '{who}'"));
+    let after = draft.gap() + draft.gap();
+    draft.step(after, format_args!("{undo}, who = '{who}'"));
+}
+
+fn leader_outage(draft: &mut Draft) {
+    let (deed, undo) = stoppage(draft);
+    if draft.chance(0.25) {
+        return draft.step_within(PATIENCE, format_args!("do = 'leave', who = 'leader'"));
+    }
+    draft.step_within(PATIENCE, format_args!("do = '{deed}', who = 'leader'"));
+    undo_for_all(draft, undo);
+}
+
+fn outage_at_a_moment(draft: &mut Draft) {
+    let ((deed, undo), moment) = (stoppage(draft), draft.pick(&MOMENTS));
+    let who = if draft.chance(0.7) { "leader".into() } else { draft.some(draft.peers).to_string() };
+    draft.step_within(PATIENCE, format_args!("do = '{deed}', who = '{who}', when = '{moment}'"));
+    provoke_ballot(draft);
+    undo_for_all(draft, undo);
+}
+
+fn blackout(draft: &mut Draft) {
+    let (all, after, over) = (Peers::all(draft.peers), draft.gap(), draft.gap());
+    draft.step(0, format_args!("do = 'power_loss', who = '{all}'"));
+    draft.lasts(after + over);
+    let over = seconds(over);
+    draft.step(after, format_args!("do = 'restart', who = '{all}', only_dead = true, over_s = {over}"));
+}
+
+fn split(draft: &mut Draft) {
+    let keys = split_keys(draft);
+    draft.step(0, format_args!("{keys}"));
+    heal_later(draft);
+}
+
+fn split_at_a_moment(draft: &mut Draft) {
+    let (keys, moment) = (split_keys(draft), draft.pick(&MOMENTS));
+    draft.step_within(PATIENCE, format_args!("{keys}, when = '{moment}'"));
+    provoke_ballot(draft);
+    heal_later(draft);
+}
+
+/// Sometimes the peer is in a minority and its press works, and sometimes it is refused.
+fn regroup(draft: &mut Draft) {
+    let (keys, who, after) = (split_keys(draft), draft.range(0..draft.members), draft.range(300..2_500));
+    draft.step(0, format_args!("{keys}"));
+    draft.step(after, format_args!("do = 'regroup', call = 'ops', who = {who}"));
+    draft.now += after;
+    heal_later(draft);
+}
+
+fn bad_links(draft: &mut Draft) {
+    let who = if draft.chance(0.5) { Peers::all(draft.peers) } else { draft.some(2) };
+    let (loss, delay, jitter) = (draft.range(6..=30), draft.range(60..=250), draft.range(0..=50));
+    let keys = match draft.range(0..6) {
+        0 => format!("loss_percent = {loss}"),
+        1 => format!("loss_percent = {loss}, loss_burst = {}", draft.range(2..6)),
+        2 => format!("delay_ms = {delay}, jitter_ms = {jitter}"),
+        3 => format!("delay_ms = {delay}, jitter_ms = {jitter}, loss_percent = {loss}"),
+        4 => "duplicate_percent = 20, corrupt_percent = 2".into(),
+        _ => format!("mtu = 1280, uplink_kbit = {}", 500 + 100 * draft.peers),
+    };
+    draft.step(0, format_args!("do = 'network', who = '{who}', {keys}"));
+    if draft.chance(0.5) {
+        let (after, usual) = (draft.range(500..4_000), draft.usual_network.clone());
+        draft.step(after, format_args!("do = 'network', who = '{who}', {usual}"));
+    }
+}
+
+fn slow_disk(draft: &mut Draft) {
+    let (who, sync) = (draft.some(draft.peers), draft.pick(&[5, 30, 100, 250, 800]));
+    let after = draft.range(500..3_000);
+    draft.step(0, format_args!("do = 'disk', who = '{who}', sync_ms = {sync}"));
+    draft.step(after, format_args!("do = 'disk', who = '{who}', sync_ms = 0"));
+}
+
+fn full_disk(draft: &mut Draft) {
+    let who = if draft.chance(0.4) { "leader".into() } else { draft.some(2).to_string() };
+    draft.step_within(PATIENCE, format_args!("do = 'disk', who = '{who}', full = true"));
+    provoke_ballot(draft);
+    undo_for_all(draft, "do = 'disk', full = false");
+}
+
+fn move_house(draft: &mut Draft) {
+    let who = draft.some(1);
+    draft.step(0, format_args!("do = 'move', who = '{who}'"));
+    // Two peers that move at once cannot find each other again.
+    draft.now += 1_000;
+}
+
+fn wrong_clock(draft: &mut Draft) {
+    let (who, offset) = (draft.some(2), draft.pick(&[-1_800_000_000, -600, 31_536_000]));
+    draft.step(0, format_args!("do = 'clock', who = '{who}', offset_s = {offset}"));
+}
+
+fn churn(draft: &mut Draft) {
+    let (lasts, away) = (draft.range(500..2_500), draft.pick(&[100, 600, 2_600]));
+    let (from, to) = (seconds(draft.now), seconds(draft.now + lasts));
+    let (rate, minority) = (draft.range(2..10), draft.chance(0.5));
+    draft.lasts(lasts + away);
+    draft.write(format_args!(
+        "\n[[churn]]\nfrom_s = {from}\nto_s = {to}\nper_s = {rate}\naway_s = '0-{}'\n\
+         do = {{ leave = 4, kill = 1, power_loss = 1, pause = 1, cut = 1 }}\n\
+         allow_minority = {minority}",
+        seconds(away)
+    ));
+}
+
+/// A way to stop a peer, and the keys that undo it.
+fn stoppage(draft: &mut Draft) -> (&'static str, &'static str) {
+    let restart = "do = 'restart', only_dead = true";
+    draft.pick(&[("kill", restart), ("power_loss", restart), ("pause", "do = 'resume'")])
+}
+
+/// For a step whose victim is not known until it fires.
+fn undo_for_all(draft: &mut Draft, undo: &str) {
+    let (all, after) = (Peers::all(draft.peers), draft.gap() + draft.gap());
+    draft.step(after, format_args!("{undo}, who = '{all}'"));
+}
+
+fn provoke_ballot(draft: &mut Draft) {
+    if draft.chance(0.5) { guests(draft) } else { comings_and_goings(draft) }
+}
+
+/// Two or three sides. Some peers may be on none, which makes links partial.
+fn split_keys(draft: &mut Draft) -> String {
+    let mut peers: Vec<_> = (0..draft.peers).collect();
+    peers.shuffle(&mut draft.dice);
+    if draft.chance(0.25) {
+        peers.truncate(draft.range(2..=peers.len()));
+    }
+    let mut sides = vec![peers.split_off(draft.range(1..peers.len()))];
+    if peers.len() > 1 && draft.chance(0.2) {
+        sides.push(peers.split_off(draft.range(1..peers.len())));
+    }
+    sides.push(peers);
+    let quoted = |side: &mut Vec<_>| {
+        side.sort_unstable();
+        format!("'{}'", side.iter().copied().collect::<Peers>())
+    };
+    let sides: Vec<_> = sides.iter_mut().map(quoted).collect();
+    format!("do = 'split', sides = [{}], one_way = {}", sides.join(","), draft.chance(0.25))
+}
+
+fn heal_later(draft: &mut Draft) {
+    let after = draft.gap() + draft.gap() + draft.pick(&[0, 2_000]);
+    draft.step(after, format_args!("do = 'heal'"));
+}

@@ -1,0 +1,185 @@
+//! Scenarios from seeds.
+//!
+//! Each seed uses only a few kinds of fault, so that over all seeds every kind is sometimes absent,
+//! sometimes alone and sometimes piled on itself. Every scenario ends by putting all things right,
+//! after which the checker demands progress.
+
+use std::fmt::{Arguments, Write};
+use std::ops::Range;
+
+use rand::RngExt;
+use rand::distr::uniform::{SampleRange, SampleUniform};
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::faults::{ANYWHERE, BAD_DISKS, Fault, STEADY};
+use crate::dice::{self, Dice};
+use crate::record::PeerIndex;
+use crate::scenario::Peers;
+
+/// Sizes of call, with their weights. Most calls are small, and small calls are quick to play.
+const SIZES: [(Range<usize>, u32); 5] = [(1..2, 30), (2..6, 720), (6..11, 215), (11..25, 30), (25..61, 5)];
+/// Milliseconds between faults: within one ballot, within one takeover, and either side of a drop.
+const GAPS: [(Range<u32>, u32); 5] =
+    [(0..1, 15), (1..40, 20), (40..300, 30), (300..1_500, 22), (1_500..3_200, 13)];
+
+/// A scenario in the making.
+pub(super) struct Draft {
+    pub dice: Dice,
+    /// Peers below this start in the call.
+    pub members: usize,
+    /// Peers below this take part. This one is the intruder.
+pub peers: usize,
+    /// Milliseconds into the scenario.
+    pub now: u32,
+    pub bad_disks: BadDisks,
+    /// The usual one-way delay, jitter and loss, as keys.
+    pub usual_network: String,
+    /// The time of the latest step.
+    end: u32,
+    text: String,
+}
+
+/// Which disks may come back bad. Voting by every member is safe unless more than half the disks
+/// are bad and some of those are old, so no scenario may come to that.
+pub(super) enum BadDisks {
+    /// Any, but only empty.
+    Empty,
+    /// Those of these peers, old or empty. They are never more than half of a view of two or more.
+    Of(Vec<PeerIndex>),
+}
+
+/// The scenario of `seed`, as TOML.
+pub fn invent(seed: u64) -> String {
+    let mut draft = Draft::new(seed);
+    let faults = draft.choose_faults();
+    draft.write_calls();
+    for _ in 0..draft.range(3..16) {
+        let fault = *faults.choose(&mut draft.dice).expect("some faults are chosen");
+        fault(&mut draft);
+        draft.now += draft.gap();
+    }
+    draft.put_right();
+    let Draft { peers, end, text, .. } = draft;
+    format!("seed = {seed}\nduration_s = {}\npeers = {}\n{text}", seconds(end + 100), peers + 1)
+}
+
+impl Draft {
+    fn new(seed: u64) -> Self {
+        let mut dice = dice::new(seed, "invent", 0);
+        let members = weighted(&SIZES, &mut dice);
+        let delay = *[0, 1, 5, 10, 25, 25, 40, 70].choose(&mut dice).expect("not empty");
+        let jitter = *[0, 2, 10, 25].choose(&mut dice).expect("not empty");
+        let loss = *[0, 0, 1, 1, 3, 5].choose(&mut dice).expect("not empty");
+        Self {
+            members,
+            peers: members + dice.random_range(1..4 + members / 4),
+            now: 0,
+            bad_disks: BadDisks::Empty,
+            usual_network: format!("delay_ms = {delay}, jitter_ms = {jitter}, loss_percent = {loss}"),
+            end: 0,
+            text: String::new(),
+            dice,
+        }
+    }
+
+    fn choose_faults(&mut self) -> Vec<Fault> {
+        let mut members: Vec<_> = (0..self.members).collect();
+        members.shuffle(&mut self.dice);
+        // A call that never shrinks can afford bad disks in nearly half of its seats.
+        if self.members >= 5 && self.chance(0.15) {
+            members.truncate((self.members - 1) / 2);
+            self.bad_disks = BadDisks::Of(members);
+            return [STEADY, BAD_DISKS].concat();
+        }
+        if self.chance(0.5) {
+            self.bad_disks = BadDisks::Of(members[..1].to_vec());
+        }
+        let all = [STEADY, BAD_DISKS, ANYWHERE].concat();
+        let kinds = self.range(2..9);
+        let mut faults: Vec<_> = all.sample(&mut self.dice, kinds).copied().collect();
+        // Faults need ballots to land on.
+        faults.push(super::faults::comings_and_goings);
+        faults
+    }
+
+    fn write_calls(&mut self) {
+        let talk = if self.members <= 4 && self.chance(0.6) { "all" } else { "turns" };
+        let (network, last) = (self.usual_network.clone(), self.members - 1);
+        self.write(format_args!("network = {{ {network} }}"));
+        self.write(format_args!("media = {{ talk = '{talk}', talkers = 1, spurt_s = 1 }}"));
+        self.write(format_args!("\n[[call]]\nname = 'ops'\nmembers = '0-{last}'"));
+        if self.chance(0.08) {
+            let members = self.some(4);
+            self.write(format_args!("\n[[call]]\nname = 'side'\nmembers = '{members}'"));
+        }
+        if let BadDisks::Of(peers) = &self.bad_disks {
+            let peers: Peers = peers.iter().copied().collect();
+            self.step(0, format_args!("do = 'snapshot', who = '{peers}'"));
+        }
+    }
+
+    fn put_right(&mut self) {
+        self.now = self.now.max(self.end) + 1;
+        let (all, usual) = (Peers::all(self.peers), self.usual_network.clone());
+        let rest = "loss_burst = 1, duplicate_percent = 0, corrupt_percent = 0, uplink_kbit = 0";
+        self.step(0, format_args!("do = 'heal'"));
+        self.step(0, format_args!("do = 'network', {usual}, {rest}"));
+        self.step(0, format_args!("do = 'disk', who = '{all}', sync_ms = 0, full = false"));
+        self.step(0, format_args!("do = 'resume', who = '{all}'"));
+        self.step(0, format_args!("do = 'restart', who = '{all}', only_dead = true"));
+    }
+
+    /// Adds a step, `after` milliseconds from now. `keys` are separated by a comma and a space.
+    pub fn step(&mut self, after: u32, keys: Arguments) {
+        let (at, keys) = (self.now + after, keys.to_string().replace(", ", "\n"));
+        self.lasts(after);
+        self.write(format_args!("\n[[step]]\nat_s = {}\n{keys}", seconds(at)));
+    }
+
+    /// Adds a step in the main call that is skipped if it has not fired within `patience`.
+    pub fn step_within(&mut self, patience: u32, keys: Arguments) {
+        let until = seconds(self.now + patience);
+        self.lasts(patience);
+        self.step(0, format_args!("call = 'ops', until_s = {until}, {keys}"));
+    }
+
+    /// Keeps the scenario from putting things right for this long.
+    pub fn lasts(&mut self, millis: u32) {
+        self.end = self.end.max(self.now + millis);
+    }
+
+    pub fn write(&mut self, line: Arguments) {
+        writeln!(self.text, "{line}").expect("a string takes any text");
+    }
+
+    /// From one to `most` peers, of all there are.
+    pub fn some(&mut self, most: usize) -> Peers {
+        let count = self.range(1..=most.clamp(1, self.peers));
+        rand::seq::index::sample(&mut self.dice, self.peers, count).into_iter().collect()
+    }
+
+    pub fn gap(&mut self) -> u32 {
+        weighted(&GAPS, &mut self.dice)
+    }
+
+    pub fn chance(&mut self, chance: f64) -> bool {
+        self.dice.random_bool(chance)
+    }
+
+    pub fn range<T: SampleUniform>(&mut self, range: impl SampleRange<T>) -> T {
+        self.dice.random_range(range)
+    }
+
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        *choices.choose(&mut self.dice).expect("there is a choice")
+    }
+}
+
+fn weighted<T: SampleUniform + PartialOrd + Clone>(table: &[(Range<T>, u32)], dice: &mut Dice) -> T {
+    let (range, _) = table.choose_weighted(dice, |row| row.1).expect("the weights are positive");
+    dice.random_range(range.clone())
+}
+
+pub(super) fn seconds(millis: u32) -> f64 {
+    f64::from(millis) / 1e3
+}
