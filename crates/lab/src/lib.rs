@@ -10,4 +10,5 @@ pub mod orders;
 pub mod record;
 pub mod report;
 pub mod scenario;
+pub mod search;
 pub mod sim;

@@ -49,11 +49,11 @@ pub struct Sim {
 /// How to run.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Options {
-/// Switch off this defence in every peer, to see the checks notice
-#[arg(long, value_name = "DEFENCE", value_parser = sabotage_named)]
+    /// Switch off this defence in every peer, to see the checks notice
+    #[arg(long, value_name = "DEFENCE", value_parser = sabotage_named)]
     pub sabotage: Option<Sabotage>,
     /// Print what happens, as it happens
-#[arg(long, value_name = "DETAIL", num_args = 0..=1, default_missing_value = "views")]
+    #[arg(long, value_name = "DETAIL", num_args = 0..=1, default_missing_value = "views")]
     pub timeline: Option<Detail>,
 }
 
@@ -203,7 +203,7 @@ impl Outcome {
 }
 
 fn sabotage_named(name: &str) -> Result<Sabotage, serde::de::value::Error> {
-serde::Deserialize::deserialize(serde::de::value::StrDeserializer::new(name))
+    serde::Deserialize::deserialize(serde::de::value::StrDeserializer::new(name))
 }
 
 /// A move changes only the port, so an address always tells whose it is or was.

@@ -60,7 +60,8 @@ impl SearchArgs {
         anyhow::ensure!(self.options.timeline.is_none(), "--timeline needs --seed");
         let sabotage = self.options.sabotage.map(|name| format!(" --sabotage {name:?}"));
         let flags = sabotage.unwrap_or_default();
-        let replay = move |seed| format!("  replay: muster lab search --seed {seed}{flags} --timeline");
+        let replay =
+            move |seed| format!("  replay: muster lab search --seed {seed}{flags} --timeline");
         let (usual_hook, replay_panic) = (panic::take_hook(), replay.clone());
         panic::set_hook(Box::new(move |panic| {
             usual_hook(panic);
@@ -83,7 +84,11 @@ impl SearchArgs {
                 eprintln!("{seeds} seeds, {views} views, {} failed", failures.len());
             }
         });
-        println!("{findings}took {:.0} s on {} threads", began.elapsed().as_secs_f64(), search.threads);
+        println!(
+            "{findings}took {:.0} s on {} threads",
+            began.elapsed().as_secs_f64(),
+            search.threads
+        );
         Ok(u8::from(!findings.failures.is_empty()))
     }
 }

@@ -41,7 +41,10 @@ pub(super) fn comings_and_goings(draft: &mut Draft) {
     }
     let (after, over) = (draft.gap(), draft.pick(&[0, 0, 200]));
     draft.lasts(after + over);
-    draft.step(after, format_args!("do = 'join', call = 'ops', who = '{who}', over_s = {}", seconds(over)));
+    draft.step(
+        after,
+        format_args!("do = 'join', call = 'ops', who = '{who}', over_s = {}", seconds(over)),
+    );
 }
 
 /// A peer that did not start in the call joins, or leaves and joins.
@@ -59,7 +62,8 @@ fn intruder(draft: &mut Draft) {
 
 fn expulsion(draft: &mut Draft) {
     let who = if draft.chance(0.3) { "leader".into() } else { draft.some(1).to_string() };
-    let against = if draft.chance(0.3) { format!(", vote_no = '{}'", draft.some(3)) } else { String::new() };
+    let against =
+        if draft.chance(0.3) { format!(", vote_no = '{}'", draft.some(3)) } else { String::new() };
     draft.step_within(PATIENCE, format_args!("do = 'expel', who = '{who}'{against}"));
 }
 
@@ -133,7 +137,10 @@ fn blackout(draft: &mut Draft) {
     draft.step(0, format_args!("do = 'power_loss', who = '{all}'"));
     draft.lasts(after + over);
     let over = seconds(over);
-    draft.step(after, format_args!("do = 'restart', who = '{all}', only_dead = true, over_s = {over}"));
+    draft.step(
+        after,
+        format_args!("do = 'restart', who = '{all}', only_dead = true, over_s = {over}"),
+    );
 }
 
 fn split(draft: &mut Draft) {
@@ -151,7 +158,8 @@ fn split_at_a_moment(draft: &mut Draft) {
 
 /// Sometimes the peer is in a minority and its press works, and sometimes it is refused.
 fn regroup(draft: &mut Draft) {
-    let (keys, who, after) = (split_keys(draft), draft.range(0..draft.members), draft.range(300..2_500));
+    let (keys, who, after) =
+        (split_keys(draft), draft.range(0..draft.members), draft.range(300..2_500));
     draft.step(0, format_args!("{keys}"));
     draft.step(after, format_args!("do = 'regroup', call = 'ops', who = {who}"));
     draft.now += after;

@@ -17,7 +17,8 @@ use crate::record::PeerIndex;
 use crate::scenario::Peers;
 
 /// Sizes of call, with their weights. Most calls are small, and small calls are quick to play.
-const SIZES: [(Range<usize>, u32); 5] = [(1..2, 30), (2..6, 720), (6..11, 215), (11..25, 30), (25..61, 5)];
+const SIZES: [(Range<usize>, u32); 5] =
+    [(1..2, 30), (2..6, 720), (6..11, 215), (11..25, 30), (25..61, 5)];
 /// Milliseconds between faults: within one ballot, within one takeover, and either side of a drop.
 const GAPS: [(Range<u32>, u32); 5] =
     [(0..1, 15), (1..40, 20), (40..300, 30), (300..1_500, 22), (1_500..3_200, 13)];
@@ -28,7 +29,7 @@ pub(super) struct Draft {
     /// Peers below this start in the call.
     pub members: usize,
     /// Peers below this take part. This one is the intruder.
-pub peers: usize,
+    pub peers: usize,
     /// Milliseconds into the scenario.
     pub now: u32,
     pub bad_disks: BadDisks,
@@ -75,7 +76,9 @@ impl Draft {
             peers: members + dice.random_range(1..4 + members / 4),
             now: 0,
             bad_disks: BadDisks::Empty,
-            usual_network: format!("delay_ms = {delay}, jitter_ms = {jitter}, loss_percent = {loss}"),
+            usual_network: format!(
+                "delay_ms = {delay}, jitter_ms = {jitter}, loss_percent = {loss}"
+            ),
             end: 0,
             text: String::new(),
             dice,
@@ -175,7 +178,10 @@ impl Draft {
     }
 }
 
-fn weighted<T: SampleUniform + PartialOrd + Clone>(table: &[(Range<T>, u32)], dice: &mut Dice) -> T {
+fn weighted<T: SampleUniform + PartialOrd + Clone>(
+    table: &[(Range<T>, u32)],
+    dice: &mut Dice,
+) -> T {
     let (range, _) = table.choose_weighted(dice, |row| row.1).expect("the weights are positive");
     dice.random_range(range.clone())
 }
