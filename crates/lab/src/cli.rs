@@ -3,8 +3,12 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use clap::{Args, Subcommand};
+
+use crate::scenario::Scenario;
+use crate::search::cli::SearchArgs;
+use crate::sim;
 
 /// Plays scenarios and checks the promises.
 #[derive(Debug, Subcommand)]
@@ -12,7 +16,16 @@ pub enum LabCommand {
     /// Play a scenario with one real process per peer
     Run(Play),
     /// Play a scenario in one process, on a simulated clock
-    Sim(Play),
+    Sim {
+        /// The scenario.
+        #[command(flatten)]
+        play: Play,
+        /// How to simulate it.
+        #[command(flatten)]
+        options: sim::Options,
+    },
+    /// Invent scenarios from seeds, simulate them and check every promise
+    Search(SearchArgs),
 }
 
 /// What `run` and `sim` share.
@@ -33,9 +46,22 @@ impl LabCommand {
     /// could not be made, and 3 if only an `[expect]` bound was missed.
     pub fn run(self) -> ExitCode {
         exit(match self {
-            Self::Run(play) | Self::Sim(play) => unbuilt(&play),
+            Self::Run(play) => unbuilt(&play),
+            Self::Sim { play, options } => simulate(&play, options),
+            Self::Search(search) => search.run(),
         })
     }
+}
+
+fn simulate(play: &Play, options: sim::Options) -> anyhow::Result<u8> {
+    let scenario =
+        Scenario::load(&play.file, play.seed).with_context(|| play.file.display().to_string())?;
+    std::fs::create_dir_all(&play.out)
+        .with_context(|| format!("cannot make {}", play.out.display()))?;
+    let report = sim::Sim::new(scenario, options).run().check();
+    report.write(&play.out).with_context(|| format!("cannot write in {}", play.out.display()))?;
+    println!("{report}");
+    Ok(report.exit_status())
 }
 
 fn unbuilt(play: &Play) -> anyhow::Result<u8> {
