@@ -1,0 +1,156 @@
+//! What people do in a call.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
+
+use nix::sys::signal::Signal;
+use serde_json::json;
+
+use crate::support::{Device, Process, call_of};
+
+#[test]
+fn two_people_talk_and_hang_up() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let (mut caller, ticket) = ann.call(&[]);
+    let mut joiner = bob.start(&["join", &ticket]);
+    assert_eq!(caller.view_of(&["Ann", "Bob"]), joiner.view_of(&["Ann", "Bob"]));
+    caller.hears(&["Bob"]);
+    joiner.hears(&["Ann"]);
+
+    let call = &ann.ask(&["status"])["calls"][0];
+    assert_eq!((&call["phase"], &call["in_touch"]), (&json!("live"), &call["members"]));
+    assert!(call["speakers"][0]["frames"].as_u64().unwrap() > 0);
+    assert!(bob.words(&["status"]).contains("In touch with 2 of 2"));
+
+    let mut events = ann.run(&["events"]);
+    events.view_of(&["Ann", "Bob"]);
+    joiner.signal(Signal::SIGINT);
+    assert_eq!(joiner.next("ended")["how"], "left");
+    assert_eq!(joiner.exit(), 0);
+    events.view_of(&["Ann"]);
+    assert_eq!(ann.ask(&["leave"])["how"], "left");
+    assert_eq!((caller.exit(), events.exit()), (0, 0));
+    ann.start(&["join"]).fails(3, "not_possible");
+}
+
+#[test]
+fn a_ticket_is_found_in_a_pasted_message_and_works_over_ipv6() {
+    let [ann, bob, cy] = ["Ann", "Bob", "Cy"].map(Device::new);
+    let (mut caller, ticket) = ann.call(&["--listen", "[::1]:0"]);
+    let (start, end) = ticket.split_at(40);
+    let _bob = bob.start(&["join", "here:", &start.to_uppercase(), end, "bye", "--listen", "::1"]);
+    caller.view_of(&["Ann", "Bob"]);
+
+    let mut command = cy.peer(&["join", "-", "--listen", "::1"]);
+    command.stdin(Stdio::piped());
+    let mut joiner = Process::spawn(command);
+    write!(joiner.child.stdin.take().unwrap(), "\u{feff}> “{start}\r\n> {end}”\r\n").unwrap();
+    joiner.hears(&["Ann", "Bob"]);
+}
+
+#[test]
+fn a_ticket_outlives_its_issuer() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let [mut ann, mut bob] = call_of(&devices);
+    ann.hears(&["Bob"]);
+    let ticket = devices[0].invite(&[]);
+    ann.signal(Signal::SIGTERM);
+    assert_eq!(ann.exit(), 0);
+    bob.view_of(&["Bob"]);
+    Device::new("Cy").join(&ticket).hears(&["Bob"]);
+}
+
+#[test]
+fn an_expelled_device_is_shut_out_and_the_ticket_replaced() {
+    let devices = ["Ann", "Bob", "Eve"].map(Device::new);
+    let [mut ann, mut bob, mut eve] = call_of(&devices);
+    let old_ticket = devices[0].invite(&[]);
+    assert_eq!(devices[0].ask(&["expel", "eve"])["mine"], true);
+    bob.next("poll");
+    assert_eq!(devices[1].ask(&["vote"])["polls"][0]["name"], "Eve");
+    devices[1].ask(&["vote", "yes"]);
+    eve.fails(15, "barred");
+    ann.view_of(&["Ann", "Bob"]);
+    let new_ticket = ann.ticket();
+
+    devices[2].start(&["join", &new_ticket]).fails(15, "barred");
+    let cy = Device::new("Cy");
+    cy.start(&["join", &old_ticket]).fails(11, "cancelled");
+    cy.join(&new_ticket).hears(&["Ann", "Bob"]);
+}
+
+#[test]
+fn a_call_that_asks_admits_only_on_a_yes() {
+    let [ann, bob, eve] = ["Ann", "Bob", "Eve"].map(Device::new);
+    let (mut caller, ticket) = ann.call(&["--ask"]);
+    let mut unwanted = eve.start(&["join", &ticket]);
+    caller.until("poll", |poll| poll["name"] == "Eve");
+    let mut wanted = bob.start(&["join", &ticket]);
+    caller.until("poll", |poll| poll["name"] == "Bob");
+
+    assert!(ann.run(&["vote", "yes"]).fails(3, "not_possible").contains("several votes"));
+    ann.ask(&["vote", "no", "Eve"]);
+    unwanted.fails(16, "denied");
+    ann.ask(&["vote", "yes", "Bob"]);
+    wanted.hears(&["Ann"]);
+}
+
+#[test]
+fn namesakes_are_told_apart() {
+    let devices = ["Sam", "Sam"].map(Device::new);
+    let (mut first, ticket) = devices[0].call(&[]);
+    let view = devices[1].start(&["join", &ticket]).next("view");
+    assert_ne!(view["members"][0], view["members"][1]);
+    assert_eq!(first.until("view", |mine| mine["number"] == view["number"]), view);
+    assert!(devices[0].run(&["expel", "Sam"]).fails(3, "not_possible").contains("more than one"));
+}
+
+#[test]
+fn a_cut_off_call_refuses_newcomers_until_it_regroups() {
+    let devices = ["Ann", "Bob", "Cy", "Di"].map(Device::new);
+    let [mut ann, mut bob, cy, di] = call_of(&devices);
+    devices[0].run(&["regroup"]).fails(3, "not_possible");
+    let ticket = devices[0].invite(&[]);
+    drop((cy, di));
+    ann.phase("cut_off");
+    bob.phase("cut_off");
+    let newcomer = Device::new("Ed");
+    let mut ed = newcomer.start(&["join", &ticket]);
+    assert_eq!(ed.next("refused")["reason"], "cut_off");
+
+    let successor = &devices[0].ask(&["regroup"])["successor"];
+    assert_eq!(&bob.next("regroup_offered")["successor"], successor);
+    assert_eq!(&devices[1].ask(&["regroup"])["successor"], successor);
+    ed.hears(&["Ann", "Bob"]);
+}
+
+#[test]
+fn one_peer_is_in_several_calls() {
+    let [ann, bob, cy] = ["Ann", "Bob", "Cy"].map(Device::new);
+    let (_north, north) = ann.call(&["--call", "North"]);
+    let mut dispatcher = bob.join(&north);
+    let south = bob.ask(&["call", "--add", "--call", "South"]);
+    cy.join(south["ticket"].as_str().unwrap()).hears(&["Bob"]);
+
+    assert!(bob.run(&["invite"]).fails(3, "not_possible").contains("--call"));
+    bob.ask(&["leave", "--call", "north"]);
+    assert_eq!(bob.ask(&["status"])["calls"][0]["call_name"], "South");
+    assert_eq!(bob.ask(&["join", "--add", &north])["members"], json!(["Ann", "Bob"]));
+    dispatcher.next("ended");
+    dispatcher.hears(&["Ann"]);
+}
+
+#[test]
+fn audio_goes_on_when_standard_output_is_closed() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let mut caller = Process::unread(ann.peer(&["call"]));
+    let mut lines = BufReader::new(caller.child.stdout.take().unwrap()).lines();
+    let invitation = lines.find(|line| line.as_ref().unwrap().contains("muster join")).unwrap();
+    drop(lines);
+
+    let mut joiner = bob.join(&invitation.unwrap());
+    joiner.hears(&["Ann"]);
+    joiner.hears(&["Ann"]);
+    caller.signal(Signal::SIGINT);
+    assert_eq!(caller.exit(), 0);
+}

@@ -1,0 +1,6 @@
+//! The command line, tested from outside.
+
+mod bad_input;
+mod calls;
+mod restarts;
+mod support;

@@ -1,0 +1,93 @@
+//! Coming back after a crash, and not coming back after a hang-up.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+
+use crate::support::{Device, call_of};
+
+#[test]
+fn a_killed_peer_comes_back_without_a_ticket() {
+    let devices = ["Ann", "Bob", "Cy"].map(Device::new);
+    let [_ann, _bob, cy] = call_of(&devices);
+    let address = &devices[2].ask(&["status"])["listen"];
+    drop(cy);
+    devices[2].run(&["status"]).fails(22, "no_peer");
+    let mut cy = devices[2].start(&["join"]);
+    assert_eq!(&cy.next("started")["listen"], address);
+    cy.hears(&["Ann", "Bob"]);
+}
+
+#[test]
+fn a_call_returns_after_everybody_is_killed() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let peers = call_of(&devices);
+    let call = &devices[0].ask(&["status"])["calls"][0]["call"];
+    drop(peers);
+    let mut bob = devices[1].start(&["join"]);
+    let mut ann = devices[0].start(&["call"]);
+    ann.until("ticket", |ticket| &ticket["call"] == call);
+    ann.hears(&["Bob"]);
+    bob.hears(&["Ann"]);
+}
+
+#[test]
+fn call_starts_afresh_when_nobody_of_the_saved_call_answers() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    drop(call_of(&devices));
+    let (mut ann, ticket) = devices[0].call(&[]);
+    assert!(ann.printed("no_answer"));
+    Device::new("Cy").join(&ticket).hears(&["Ann"]);
+    devices[0].ask(&["leave"]);
+    assert_eq!(ann.exit(), 0);
+}
+
+#[test]
+fn a_lone_caller_comes_back_and_its_old_ticket_still_leads_to_it() {
+    let ann = Device::new("Ann");
+    let (first, ticket) = ann.call(&[]);
+    drop(first);
+    let _second = ann.call(&[]);
+    Device::new("Bob").join(&ticket).hears(&["Ann"]);
+}
+
+#[test]
+fn a_hang_up_that_nobody_recorded_still_holds_after_a_restart() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let [ann, mut bob] = call_of(&devices);
+    ann.signal(Signal::SIGSTOP);
+    bob.signal(Signal::SIGINT);
+    assert_eq!(bob.next("ended")["how"], "left_unrecorded");
+    assert_eq!(bob.exit(), 0);
+    ann.signal(Signal::SIGCONT);
+    let mut bob = devices[1].start(&["join"]);
+    bob.fails(3, "not_possible");
+    assert!(!bob.printed("view"));
+}
+
+#[test]
+fn a_second_interrupt_exits_at_once() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let [ann, mut bob] = call_of(&devices);
+    drop(ann);
+    bob.signal(Signal::SIGINT);
+    bob.phase("leaving");
+    bob.signal(Signal::SIGINT);
+    assert_eq!(bob.exit(), 130);
+}
+
+#[test]
+fn a_damaged_record_is_reported_and_a_ticket_gets_back_in() {
+    let devices = ["Ann", "Bob", "Cy"].map(Device::new);
+    let [_ann, _bob, cy] = call_of(&devices);
+    drop(cy);
+    for record in fs::read_dir(devices[2].home.join("calls")).unwrap() {
+        let path = record.unwrap().path();
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[60] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    let mut cy = devices[2].join(&devices[0].invite(&[]));
+    assert!(cy.printed("record_lost"));
+    cy.hears(&["Ann", "Bob"]);
+}
