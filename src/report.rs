@@ -56,6 +56,8 @@ pub enum Report {
     },
     Ended {
         how: Parting,
+        #[serde(flatten)]
+        why: Option<Failure>,
         call: String,
     },
     /// A saved call was damaged, and has been set aside.

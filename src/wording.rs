@@ -54,7 +54,17 @@ impl Narrator {
             Report::Moved { call, .. } => (call, "Carrying on in a new, regrouped call.".into()),
             Report::Writable { writable: true, call } => (call, "The disk works again.".into()),
             Report::Writable { writable: false, call } => (call, UNWRITABLE.into()),
-            Report::Ended { how, call } => (call, parting(*how)?.into()),
+            // With no other call the peer exits, and its last word says why.
+            Report::Ended { why: Some(_), call, .. } if self.calls.keys().all(|id| id == call) => {
+                return None;
+            }
+            Report::Ended { why: Some(why), call, .. } => {
+                (call, format!("Not in the call: {}.", why.message))
+            }
+            Report::Ended { how: Parting::LeftUnrecorded, call, .. } => {
+                (call, "Hung up. The others have not recorded it yet.".into())
+            }
+            Report::Ended { call, .. } => (call, "Hung up.".into()),
             Report::RecordLost { call } => {
                 (call, "A saved call was damaged. To go back into it, ask for a ticket.".into())
             }
@@ -118,15 +128,6 @@ fn standing(phase: Standing) -> &'static str {
              are gone for good, `muster regroup` starts afresh."
         }
         Standing::Leaving => "Hanging up.",
-    }
-}
-
-fn parting(how: Parting) -> Option<&'static str> {
-    match how {
-        Parting::Left => Some("Hung up."),
-        Parting::LeftUnrecorded => Some("Hung up. The others have not recorded it yet."),
-        Parting::Expelled => Some("The members have expelled this device."),
-        Parting::Refused => None,
     }
 }
 

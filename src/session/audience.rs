@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 
-use muster_node::{CallId, Time};
+use muster_node::{CallId, DeviceId, Time};
 
 use crate::failure::{Failure, Reason};
 use crate::report::{Parting, Report};
@@ -33,8 +33,8 @@ pub enum Until {
     Seated,
     /// A new ticket, by this time.
     Ticket(Time),
-    /// A question's outcome, by this time.
-    Poll(Time),
+    /// A tally about this device that includes our answer, by this time.
+    Counted(DeviceId, Time),
     Ended,
 }
 
@@ -71,7 +71,11 @@ impl Audience {
             let finishes = match (waiter.until, &*report) {
                 _ if waiter.call != call => return false,
                 (_, Report::Refused { .. }) => false,
-                (Until::Poll(_), Report::Poll(poll)) if poll.carried.is_some() => true,
+                (Until::Counted(subject, _), Report::Poll(poll))
+                    if poll.mine.is_some() && poll.device == subject.to_string() =>
+                {
+                    true
+                }
                 (Until::Seated, Report::View(_))
                 | (Until::Ticket(_), Report::Ticket { .. })
                 | (Until::Ended, Report::Ended { .. }) => true,
@@ -85,7 +89,7 @@ impl Audience {
 
     /// Says that a call is over. Whoever waited for anything else has waited in vain.
     pub fn end(&mut self, call: CallId, how: Parting, failure: Option<&Failure>) {
-        self.tell(call, Report::Ended { how, call: call.to_string() });
+        self.tell(call, Report::Ended { how, why: failure.cloned(), call: call.to_string() });
         let hung_up = Reason::NotPossible.because("this peer has hung up");
         self.fail(|waiter| waiter.call == call, failure.unwrap_or(&hung_up));
     }
@@ -97,7 +101,7 @@ impl Audience {
 
     /// Lets go of the commands that have finished or run out of time.
     pub fn release(&mut self, now: Time) {
-        let overdue = |waiter: &Waiter| matches!(waiter.until, Until::Ticket(due) | Until::Poll(due) if due <= now);
+        let overdue = |waiter: &Waiter| matches!(waiter.until, Until::Ticket(due) | Until::Counted(_, due) if due <= now);
         self.fail(overdue, &Reason::CutOff.because("the members have not agreed to it yet"));
         self.answered.clear();
     }

@@ -31,7 +31,7 @@ pub struct Call {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Stage {
     /// It was saved, and the person asked for another. The peer goes back into it if it can, but
-    /// does not stay running for it.
+    /// neither mentions it nor stays running for it until it has company there.
     Spare,
     /// The peer is in it, or stays until it is back in.
     Wanted,
@@ -53,16 +53,21 @@ impl Call {
         matches!(self.stage, Stage::Spare | Stage::Wanted | Stage::Joining(_))
     }
 
+    /// Whether the person is in it or asks to be.
+    pub fn is_shown(&self) -> bool {
+        self.is_open() && self.stage != Stage::Spare
+    }
+
     pub fn title(&self) -> &str {
         self.view.as_ref().map_or("", |view| view.charter.name.as_str())
     }
 
     pub fn install(&mut self, view: Arc<View>) {
         self.owes_ticket |= self.view.as_ref().is_none_or(|old| old.tickets != view.tickets);
-        self.view = Some(view);
-        if self.is_open() {
+        if self.is_shown() || self.stage == Stage::Spare && view.seats.len() > 1 {
             self.stage = Stage::Wanted;
         }
+        self.view = Some(view);
     }
 
     /// The refusal that a newcomer has by now put up with for long enough.

@@ -198,7 +198,9 @@ impl Session {
             }
             Event::Writable(writable) => Report::Writable { writable, call },
         };
-        self.audience.tell(id, report);
+        if entry.stage != Stage::Spare {
+            self.audience.tell(id, report);
+        }
     }
 
     fn move_on(&mut self, cx: &mut Context, id: CallId, successor: CallId) {
@@ -210,8 +212,10 @@ impl Session {
             let _ = cx.peer.leave(cx.now, successor);
         }
         new.hearing = old.hearing;
+        if new.is_shown() {
+            self.audience.announce(moved(id, successor));
+        }
         self.audience.redirect(id, successor);
-        self.audience.announce(moved(id, successor));
     }
 
     fn end(&mut self, id: CallId, how: Parting, refusal: Option<Refusal>) {
@@ -219,8 +223,8 @@ impl Session {
             return;
         };
         let failure = refusal.map(Failure::from);
-        self.audience.end(id, how, failure.as_ref());
         if std::mem::replace(&mut call.stage, Stage::Over) != Stage::Spare {
+            self.audience.end(id, how, failure.as_ref());
             self.failure = failure;
         }
     }
@@ -244,7 +248,8 @@ impl Session {
         }
         self.audience.release(cx.now);
         let pending = |call: &Call| {
-            call.owes_ticket || matches!(call.stage, Stage::Joining(_) | Stage::Leaving(_))
+            call.owes_ticket && call.is_shown()
+                || matches!(call.stage, Stage::Joining(_) | Stage::Leaving(_))
         };
         let brisk = self.calls.values().any(pending) || self.audience.is_waiting();
         let next = if brisk || self.fallback.is_some() { cx.now + BRISK } else { self.next_second };
@@ -254,8 +259,8 @@ impl Session {
     fn review_call(&mut self, cx: &mut Context, status: &CallStatus) {
         let id = status.call;
         let Some(call) = self.calls.get_mut(&id) else { return };
-        call.owes_ticket &= call.is_open();
         if call.owes_ticket
+            && call.is_shown()
             && let Ok(report) = requests::ticket(cx, id)
         {
             call.owes_ticket = false;
@@ -290,7 +295,7 @@ impl Session {
     }
 
     fn report_hearing(&mut self) {
-        for (id, call) in self.calls.iter_mut().filter(|(_, call)| call.is_open()) {
+        for (id, call) in self.calls.iter_mut().filter(|(_, call)| call.is_shown()) {
             let Some(view) = &call.view else { continue };
             call.hearing.turn(view);
             let speakers = call.hearing.speakers(view);
@@ -301,7 +306,7 @@ impl Session {
     fn speak(&mut self, cx: &mut Context) {
         while let Some(sequence) = self.metronome.as_mut().and_then(|beat| beat.tick(cx.now)) {
             let frame = Frame { sequence, payload: vec![sequence as u8; SYNTHETIC_FRAME] };
-            for (id, _) in self.calls.iter().filter(|(_, call)| call.is_open()) {
+            for (id, _) in self.calls.iter().filter(|(_, call)| call.is_shown()) {
                 cx.peer.speak(cx.now, *id, &frame);
             }
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_node::{CallId, CallStatus, CommandError, Context, Name, PollId, Ticket};
+use muster_node::{CallId, CallStatus, CommandError, Context, Name, Poll, Ticket};
 use serde::{Deserialize, Serialize};
 
 use super::audience::{Until, Waiter};
@@ -12,7 +12,7 @@ use crate::failure::{Failure, Reason};
 use crate::report::{Question, Report};
 use crate::roster::{self, find, tag};
 
-/// How long a command waits for a new ticket or a vote's outcome.
+/// How long a command waits for a new ticket or for its vote to be counted.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
@@ -126,8 +126,9 @@ impl Session {
                 let seated = view.seats.iter().map(|seat| (seat.name.as_str(), seat.device));
                 let absent = view.absent.iter().map(|one| (one.name.as_str(), one.device));
                 let device = find("member", &name, &seated.chain(absent).collect::<Vec<_>>())?;
-                let poll = cx.peer.expel(now, call, device)?;
-                self.tally(cx, call, poll)
+                let id = cx.peer.expel(now, call, device)?;
+                status.polls.iter().filter(|poll| poll.id == id).try_for_each(unanswered)?;
+                Reply::Later(call, Until::Counted(device, now + PATIENCE))
             }
             Order::ListPolls => {
                 let polls = status.polls.iter().map(|poll| Question::new(call, poll)).collect();
@@ -135,8 +136,9 @@ impl Session {
             }
             Order::Vote { yes, about } => {
                 let poll = pick_poll(status, about)?;
-                cx.peer.vote(now, call, poll, yes)?;
-                self.tally(cx, call, poll)
+                unanswered(poll)?;
+                cx.peer.vote(now, call, poll.id, yes)?;
+                Reply::Later(call, Until::Counted(poll.subject, now + PATIENCE))
             }
             Order::Leave => {
                 self.fallback = None;
@@ -149,17 +151,6 @@ impl Session {
                 Reply::Now(moved(call, cx.peer.regroup(now, call)?))
             }
         })
-    }
-
-    /// How a question stands that this peer has just answered.
-    fn tally(&self, cx: &mut Context, call: CallId, poll: PollId) -> Reply {
-        let calls = self.open_calls(cx);
-        let mut polls = calls.iter().filter(|status| status.call == call).flat_map(|s| &s.polls);
-        match polls.find(|open| open.id == poll) {
-            Some(poll) => Reply::Now(Report::Poll(Question::new(call, poll))),
-            // The answer has closed it, and the event that says how is on its way.
-            None => Reply::Later(call, Until::Poll(cx.now + PATIENCE)),
-        }
     }
 
     fn status(&self, cx: &mut Context, name: Option<String>) -> Result<Report, Failure> {
@@ -187,11 +178,11 @@ impl Session {
                 let id = find("call", &name, &calls.iter().map(title).collect::<Vec<_>>())?;
                 calls.retain(|status| status.call == id);
             }
-            None => calls.retain(|status| self.calls[&status.call].stage != Stage::Spare),
+            None => calls.retain(|status| self.calls[&status.call].is_shown()),
         }
         if calls.len() > 1 {
             let tags: Vec<_> = calls.iter().map(title).map(|(name, id)| tag(name, id)).collect();
-            let problem = format!("this peer is in several calls: give --call and one of {tags:?}");
+            let problem = format!("this peer is in several calls: --call {}", tags.join(" or "));
             return Err(Reason::NotPossible.because(problem));
         }
         calls.pop().ok_or(Reason::NotPossible.because("this peer is in no call"))
@@ -203,7 +194,12 @@ pub(super) fn ticket(cx: &mut Context, call: CallId) -> Result<Report, CommandEr
     Ok(Report::Ticket { ticket, call: call.to_string() })
 }
 
-fn pick_poll(status: &CallStatus, about: Option<String>) -> Result<PollId, Failure> {
+fn unanswered(poll: &Poll) -> Result<(), Failure> {
+    let problem = "this device has already voted on that, and an answer cannot be changed";
+    poll.mine.map_or(Ok(()), |_| Err(Reason::NotPossible.because(problem)))
+}
+
+fn pick_poll(status: &CallStatus, about: Option<String>) -> Result<&Poll, Failure> {
     let subjects: Vec<_> = status.polls.iter().map(|p| (p.name.as_str(), p.subject)).collect();
     let subject = match (about, &subjects[..]) {
         (_, []) => return Err(Reason::NotPossible.because("no vote is open")),
@@ -214,6 +210,5 @@ fn pick_poll(status: &CallStatus, about: Option<String>) -> Result<PollId, Failu
             return Err(Reason::NotPossible.because(problem));
         }
     };
-    let poll = status.polls.iter().find(|poll| poll.subject == subject);
-    Ok(poll.ok_or(CommandError::NoSuchPoll)?.id)
+    Ok(status.polls.iter().find(|poll| poll.subject == subject).ok_or(CommandError::NoSuchPoll)?)
 }

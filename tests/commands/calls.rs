@@ -66,6 +66,7 @@ fn an_expelled_device_is_shut_out_and_the_ticket_replaced() {
     let [mut ann, mut bob, mut eve] = call_of(&devices);
     let old_ticket = devices[0].invite(&[]);
     assert_eq!(devices[0].ask(&["expel", "eve"])["mine"], true);
+    devices[0].run(&["vote", "no"]).fails(3, "not_possible");
     bob.next("poll");
     assert_eq!(devices[1].ask(&["vote"])["polls"][0]["name"], "Eve");
     devices[1].ask(&["vote", "yes"]);

@@ -52,6 +52,17 @@ fn a_lone_caller_comes_back_and_its_old_ticket_still_leads_to_it() {
 }
 
 #[test]
+fn a_saved_call_with_nobody_in_it_stays_out_of_the_way() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    drop(bob.call(&[]));
+    let (_caller, ticket) = ann.call(&[]);
+    let mut joiner = bob.start(&["join", &ticket]);
+    assert_eq!(joiner.next("view")["call_name"], "Ann's call");
+    bob.ask(&["leave"]);
+    assert_eq!(joiner.exit(), 0);
+}
+
+#[test]
 fn a_hang_up_that_nobody_recorded_still_holds_after_a_restart() {
     let devices = ["Ann", "Bob"].map(Device::new);
     let [ann, mut bob] = call_of(&devices);
