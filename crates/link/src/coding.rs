@@ -69,16 +69,18 @@ impl Shape {
 /// A message to send, shared by every link that carries it.
 pub(crate) struct Body {
     pub shape: Shape,
+    /// See [`Fragment::parcel`](crate::frame::Fragment::parcel).
+    pub parcel: bool,
     padded: Vec<u8>,
     parity: OnceLock<Vec<Vec<u8>>>,
 }
 
 impl Body {
-    pub fn new(message: &[u8]) -> Self {
+    pub fn new(message: &[u8], parcel: bool) -> Self {
         let shape = Shape::of(message.len());
         let mut padded = vec![0; shape.count * shape.size];
         padded[..message.len()].copy_from_slice(message);
-        Self { shape, padded, parity: OnceLock::new() }
+        Self { shape, parcel, padded, parity: OnceLock::new() }
     }
 
     pub fn message(&self) -> &[u8] {

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Time;
+
 /// A challenge's random value.
 pub(crate) type Nonce = [u8; 4];
 /// The start of an incarnation: enough for a relay to tell its members apart.
@@ -53,6 +55,8 @@ pub(crate) struct Pulse<'a> {
 pub(crate) struct Report {
     /// That of the newest pulse received.
     pub stamp: Stamp,
+    /// The low byte of its datagram's counter, which tells apart pulses with one stamp.
+    pub counter: u8,
     /// How long ago that pulse came.
     pub held_ms: u16,
     /// How long ago the last sign of life came, or `u16::MAX`.
@@ -62,8 +66,14 @@ pub(crate) struct Report {
 }
 
 /// Milliseconds on somebody's clock, wrapping.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stamp(#[serde(with = "postcard::fixint::le")] pub u16);
+
+impl Stamp {
+    pub fn of(time: Time) -> Self {
+        Self((time.as_micros() / 1_000) as u16)
+    }
+}
 
 /// One piece of a reliable message, or of its parity.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -71,6 +81,8 @@ pub(crate) struct Fragment<'a> {
     pub id: u64,
     /// Of the whole message.
     pub length: u32,
+    /// Whether the message comes with a list of members to pass it on to.
+    pub parcel: bool,
     pub index: u8,
     #[serde(with = "serde_bytes")]
     pub bytes: &'a [u8],

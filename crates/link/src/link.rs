@@ -20,9 +20,9 @@ use self::paths::Paths;
 pub(crate) use self::receive::Arrival;
 use self::vitals::{RoundTrip, Vitals};
 use crate::coding::Body;
-use crate::frame::Nonce;
+use crate::frame::{Nonce, Prefix, Stamp};
 use crate::seal::Seal;
-use crate::uplink::Uplink;
+use crate::uplink::{Gauge, Uplink};
 use crate::window::Window;
 use crate::{Health, Incarnation, LinkEvent, Random, Role, Time, ms};
 
@@ -31,10 +31,9 @@ const PROBE_SPACING: Duration = ms(15);
 pub(crate) const STALL: Duration = ms(70);
 /// A heartbeat may ride on another datagram this long before its tick.
 const RIDE_AHEAD: Duration = ms(65);
-/// A member is probed once it has been out of touch for a timeout more than this...
-const OVERDUE: Duration = ms(900);
-/// ...or this, while we are talking to it.
-const OVERDUE_TALKING: Duration = ms(450);
+/// The longest that a member is expected to leave between heartbeats, if ours are no slower.
+const SLOWEST_HEARTBEAT: Duration = ms(400);
+const ESTABLISHED: Duration = ms(1_000);
 const MAX_ERRANDS: usize = 6;
 
 /// What all the links of a table have in common.
@@ -43,6 +42,8 @@ pub(crate) struct Common {
     pub status: Vec<u8>,
     pub events: VecDeque<LinkEvent>,
     pub uplink: Uplink,
+    /// Broadcasts to pass on, each with the member that sent it, unless we took it back from one.
+    pub parcels: Vec<(Option<Incarnation>, Vec<u8>)>,
     /// Over all links: the first guess for a new one.
     round_trip: Option<RoundTrip>,
     /// Reused for the frames of each datagram that is composed.
@@ -56,9 +57,14 @@ impl Common {
             status: Vec::new(),
             events: VecDeque::new(),
             uplink: Uplink::default(),
+            parcels: Vec::new(),
             round_trip: None,
             frames: Vec::new(),
         }
+    }
+
+    pub fn round_trip(&self) -> RoundTrip {
+        self.round_trip.unwrap_or(RoundTrip::DEFAULT)
     }
 }
 
@@ -74,6 +80,7 @@ pub(crate) struct Link {
     /// The counters that came by a trusted path start with the first echo's, and end before this.
     trusted: Option<std::ops::Range<u64>>,
     vitals: Vitals,
+    gauge: Gauge,
     inbox: Inbox,
     outbox: Outbox,
     doubt: Option<Doubt>,
@@ -81,6 +88,8 @@ pub(crate) struct Link {
     pulse: Option<bool>,
     /// Datagrams owed along particular paths, each with the echo that it must carry.
     errands: Vec<(Path, Option<Nonce>)>,
+    /// When the latest bulk fragment left.
+    bulk_stamp: Option<Stamp>,
     asked_at: Option<Time>,
     heartbeat_at: Option<Time>,
     media_sent_at: Option<Time>,
@@ -102,10 +111,12 @@ impl Link {
             window: Window::new(floor),
             trusted: None,
             vitals: Vitals::new(),
+            gauge: Gauge::default(),
             inbox: Inbox::new(),
             doubt: None,
             pulse: None,
             errands: Vec::new(),
+            bulk_stamp: None,
             asked_at: None,
             heartbeat_at: None,
             media_sent_at: None,
@@ -120,6 +131,21 @@ impl Link {
 
     pub fn is_member(&self) -> bool {
         self.role != Role::Guest
+    }
+
+    /// Whether this has been a member for long enough that every other member has a link to it.
+    pub fn is_established(&self, now: Time) -> bool {
+        self.is_member() && now - self.opened_at >= ESTABLISHED
+    }
+
+    /// Whether the peer has missed neither a heartbeat nor a reply.
+    pub fn is_responsive(&self, now: Time) -> bool {
+        !self.is_failing(now)
+            && self.vitals.heard_at.is_some_and(|at| now - at <= SLOWEST_HEARTBEAT + STALL)
+    }
+
+    pub fn prefix(&self) -> Prefix {
+        *self.peer.0.first_chunk().expect("a prefix is shorter")
     }
 
     pub fn set_role(&mut self, now: Time, role: Role) {
@@ -189,10 +215,11 @@ impl Link {
     }
 
     /// Returns whether a relay should be tried.
-    pub fn handle_timeout(&mut self, now: Time, common: &Common) -> bool {
+    pub fn handle_timeout(&mut self, now: Time, common: &mut Common) -> bool {
         let conditions = self.conditions(common);
         self.inbox.handle_timeout(now);
         let waiting = self.outbox.handle_timeout(now, conditions);
+        common.parcels.extend(self.outbox.recall_parcels().map(|parcel| (None, parcel)));
         let stalled = self.media_heard_at.take_if(|at| now - *at >= STALL).is_some();
         let retry = self.doubt.as_mut().is_some_and(|doubt| doubt.poll_retry(now));
         if waiting || stalled || retry || self.is_overdue(now, conditions.timeout) {
@@ -214,8 +241,13 @@ impl Link {
     fn is_overdue(&self, now: Time, timeout: Duration) -> bool {
         let Role::Member(period) = self.role else { return false };
         let talking = self.media_sent_at.is_some_and(|at| now - at < STALL);
-        let limit = if talking { OVERDUE_TALKING } else { OVERDUE.max(2 * period) } + timeout;
-        self.doubt.is_none() && self.vitals.in_touch_at.is_none_or(|at| now - at > limit)
+        let older = |at: Option<Time>, beats: u32| {
+            at.is_none_or(|at| now - at > period.max(SLOWEST_HEARTBEAT) * beats + timeout)
+        };
+        // Being in touch takes a heartbeat each way, unless our media stands in for ours.
+        let beats = if talking { 1 } else { 2 };
+        self.doubt.is_none()
+            && (older(self.vitals.heard_at, 1) || older(self.vitals.in_touch_at, beats))
     }
 
     /// Owes the heartbeat that is due, or nearly so.
@@ -245,7 +277,7 @@ impl Link {
     }
 
     fn round_trip(&self, common: &Common) -> RoundTrip {
-        self.vitals.round_trip.or(common.round_trip).unwrap_or(RoundTrip::DEFAULT)
+        self.vitals.round_trip.unwrap_or(common.round_trip())
     }
 
     fn conditions(&self, common: &Common) -> Conditions {
@@ -254,7 +286,7 @@ impl Link {
             round_trip: round_trip.mean,
             timeout: round_trip.timeout(),
             loss: self.vitals.loss(),
-            thin: common.uplink.capacity().is_some(),
+            thin: common.uplink.is_thin(),
             heard_at: self.vitals.heard_at,
         }
     }

@@ -2,16 +2,17 @@
 
 mod receive;
 mod relay;
+mod spread;
 mod timers;
 mod transmit;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::sync::Arc;
+
 use std::time::Duration;
 
 use self::relay::Search;
-use crate::coding::Body;
+use self::spread::Spreading;
 use crate::knocks::{Knock, Knocks};
 use crate::link::{Common, Link, Path};
 use crate::seal::{Seal, Secret};
@@ -43,6 +44,7 @@ pub struct Links {
     knocks: Knocks,
     strays: Strays,
     search: Search,
+    spreading: Spreading,
     /// Sealed and addressed: media, what we relay, knocks and answers.
     ready: VecDeque<Transmit>,
     /// The links that owe signals, and those that owe bulk. Their datagrams are composed as they
@@ -128,6 +130,7 @@ impl Links {
             common: Common::new(random),
             strays: Strays::default(),
             search: Search::default(),
+            spreading: Spreading::default(),
             ready: VecDeque::new(),
             queues: Default::default(),
             buffer: Vec::new(),
@@ -160,6 +163,7 @@ impl Links {
     /// Forgets a link. Opening it again later is safe.
     pub fn close(&mut self, peer: &Incarnation) {
         self.table.remove(peer);
+        self.common.uplink.links = self.table.len();
     }
 
     /// Every open link's peer, in a repeatable order.
@@ -187,27 +191,6 @@ impl Links {
         }
     }
 
-    /// Delivers `message`, or gives up after a few seconds. Does nothing if the link is not open,
-    /// or the same bytes are still on their way to that peer.
-    pub fn send(&mut self, now: Time, to: &Incarnation, message: &[u8]) {
-        self.broadcast(now, std::slice::from_ref(to), message);
-    }
-
-    /// Like [`Self::send`] to each, for a message that proves its own origin: it may be spread by
-    /// other members, and then appears to come from one of them.
-    pub fn broadcast(&mut self, now: Time, to: &[Incarnation], message: &[u8]) {
-        if message.len() > MAX_MESSAGE {
-            return;
-        }
-        let body = Arc::new(Body::new(message));
-        for peer in to {
-            if let Some(slot) = self.table.find(peer) {
-                self.table[slot].send(now, &body, &self.common);
-                self.settle(now, slot);
-            }
-        }
-    }
-
     /// Sends `payload` once, ahead of all messages.
     pub fn send_media(&mut self, now: Time, to: &Incarnation, payload: &[u8]) {
         let Some(slot) = self.table.find(to).filter(|_| payload.len() <= MAX_MEDIA) else { return };
@@ -216,7 +199,7 @@ impl Links {
         let moving_to = paths.moving_to(now).filter(|&path| Some(path) != route);
         for path in route.into_iter().chain(moving_to) {
             let sealed = self.table[slot].compose_media(now, path, payload, &mut self.common);
-            let transmit = sealed.and_then(|bytes| self.address(slot, path, bytes));
+            let transmit = sealed.and_then(|bytes| self.address(now, slot, path, bytes));
             self.ready.extend(transmit);
         }
         if self.table[slot].has_errands() {
@@ -229,6 +212,11 @@ impl Links {
         self.common.uplink.capacity()
     }
 
+    /// How long a datagram sent now would wait in the uplink's queue. Zero with no cap seen.
+    pub fn backlog(&self, now: Time) -> Duration {
+        self.common.uplink.backlog(now)
+    }
+
     /// Sets the calls whose knocks pass.
     pub fn set_gates(&mut self, gates: &[CallId]) {
         gates.clone_into(&mut self.knocks.gates);
@@ -237,14 +225,15 @@ impl Links {
     /// Sends one knock. The caller repeats it, which is cheap while the payload stays the same.
     pub fn knock(&mut self, now: Time, gate: CallId, to: SocketAddr, payload: &[u8]) {
         if payload.len() <= MAX_KNOCK {
-            self.ready.push_back(self.knocks.knock(now, gate, to, payload));
+            let transmit = self.knocks.knock(now, gate, to, payload);
+            self.send_plain(now, transmit);
         }
     }
 
     /// Answers a knock, once.
-    pub fn answer(&mut self, _now: Time, knock: Knock, payload: &[u8]) {
+    pub fn answer(&mut self, now: Time, knock: Knock, payload: &[u8]) {
         if payload.len() <= MAX_ANSWER {
-            self.ready.push_back(knock.answer(payload));
+            self.send_plain(now, knock.answer(payload));
         }
     }
 
@@ -253,11 +242,17 @@ impl Links {
         self.common.events.pop_front()
     }
 
+    fn send_plain(&mut self, now: Time, transmit: Transmit) {
+        self.common.uplink.sent(now, transmit.bytes.len());
+        self.ready.push_back(transmit);
+    }
+
     fn create(&mut self, now: Time, peer: Incarnation) -> Option<Slot> {
         let (counter, floor) = self.table.marks(&peer);
         let seal = Seal::new(&self.secret, &peer, counter)?;
         let tag = seal.tag();
         let slot = self.table.insert(Link::new(now, peer, seal, floor, &mut self.common));
+        self.common.uplink.links = self.table.len();
         for stray in self.strays.claim(now, tag) {
             self.handle_sealed(stray.at, Path::Direct(stray.from), &stray.datagram);
         }

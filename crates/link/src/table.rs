@@ -77,6 +77,10 @@ impl Table {
         self.by_peer.keys().copied()
     }
 
+    pub fn len(&self) -> usize {
+        self.by_peer.len()
+    }
+
     /// Every slot is below this.
     pub fn bound(&self) -> Slot {
         self.slots.len()

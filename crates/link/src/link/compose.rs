@@ -3,7 +3,7 @@
 use super::{Common, Link, Path};
 use crate::Time;
 use crate::datagram::{Kind, MAX_DATAGRAM, MAX_FRAMES};
-use crate::frame::{Frame, Nonce};
+use crate::frame::{Frame, Nonce, Stamp};
 
 /// A round with no more fragments left than this is finished before another link gets a turn.
 const SHORT_ROUND: usize = 16;
@@ -23,6 +23,9 @@ impl Link {
         }
         let limit = MAX_FRAMES - payload.len() - 3;
         let routed = self.paths.route() == Some(path);
+        if routed && self.paths.direct().is_some() && common.uplink.poll_gauge(now) {
+            self.pulse = Some(true);
+        }
         let pulse = routed && (self.pulse.is_some() || self.is_heartbeat_near(now));
         self.begin(path, None, common);
         if pulse {
@@ -35,6 +38,7 @@ impl Link {
     /// Seals a frame that carries somebody else's datagram, if the peer is directly reachable.
     pub fn compose_relayed(
         &mut self,
+        now: Time,
         frame: Frame,
         kind: Kind,
         common: &mut Common,
@@ -43,6 +47,7 @@ impl Link {
         common.frames.clear();
         frame.append(&mut common.frames, MAX_DATAGRAM);
         let bytes = self.seal.seal(kind, &common.frames);
+        common.uplink.sent(now, bytes.len());
         (bytes.len() <= MAX_DATAGRAM).then_some(crate::Transmit { to, bytes })
     }
 
@@ -83,7 +88,10 @@ impl Link {
     ) -> Option<(Path, Vec<u8>, bool)> {
         let path = self.paths.route()?;
         self.begin(path, None, common);
-        self.append_pulse(now, true, MAX_FRAMES, common);
+        // One pulse in a burst is enough, and the first fragment is the likeliest to get through.
+        if self.bulk_stamp.replace(Stamp::of(now)) != Some(Stamp::of(now)) {
+            self.append_pulse(now, true, MAX_FRAMES, common);
+        }
         let left = self.outbox.append_bulk(now, &mut common.frames, MAX_FRAMES);
         let keep_turn = (1..=SHORT_ROUND).contains(&left);
         Some((path, self.finish(now, path, Kind::Control, common)?, keep_turn))
@@ -104,11 +112,24 @@ impl Link {
         let pulse = self.vitals.pulse(now, routed && self.pulse == Some(true), &common.status);
         if Frame::Pulse(pulse).append(&mut common.frames, limit) && routed {
             self.pulse = None;
+            if self.paths.direct().is_some() {
+                self.gauge.mark(now, self.seal.counter(), &common.uplink);
+            }
         }
     }
 
-    fn finish(&mut self, now: Time, path: Path, kind: Kind, common: &Common) -> Option<Vec<u8>> {
+    fn finish(
+        &mut self,
+        now: Time,
+        path: Path,
+        kind: Kind,
+        common: &mut Common,
+    ) -> Option<Vec<u8>> {
         let datagram = self.seal.seal(kind, &common.frames);
-        self.paths.spend(now, path, datagram.len()).then_some(datagram)
+        let allowed = self.paths.spend(now, path, datagram.len());
+        if allowed && matches!(path, Path::Direct(_)) {
+            common.uplink.sent(now, datagram.len());
+        }
+        allowed.then_some(datagram)
     }
 }

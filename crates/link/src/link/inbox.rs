@@ -44,7 +44,7 @@ impl Inbox {
 
     /// Returns the message that this fragment completes.
     pub fn handle_fragment(&mut self, now: Time, fragment: Fragment) -> Option<Vec<u8>> {
-        let Fragment { id, length, index, bytes } = fragment;
+        let Fragment { id, length, index, bytes, .. } = fragment;
         let (shape, index) = (Shape::of(length as usize), usize::from(index));
         let valid = shape.length <= MAX_MESSAGE && index < shape.total && bytes.len() == shape.size;
         if !valid || id >= COUNTER_LIMIT {

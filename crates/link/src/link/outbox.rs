@@ -51,6 +51,8 @@ struct Outgoing {
     stalled_at: Option<Time>,
     progress_at: Time,
     blind_rounds: usize,
+    /// Whether this is a parcel whose share still depends on this peer.
+    entrusted: bool,
 }
 
 impl Outbox {
@@ -77,6 +79,7 @@ impl Outbox {
             stalled_at: None,
             progress_at: now,
             blind_rounds: 0,
+            entrusted: body.parcel,
         };
         message.begin_round(link);
         self.messages.push(message);
@@ -135,6 +138,15 @@ impl Outbox {
         }
     }
 
+    /// Gives up the parcels that the peer has let a timeout pass without a word about.
+    pub fn recall_parcels(&mut self) -> impl Iterator<Item = Vec<u8>> {
+        let late = self.messages.iter_mut().filter(|m| m.entrusted && m.blind_rounds > 0);
+        late.map(|message| {
+            message.entrusted = false;
+            message.body.message().to_vec()
+        })
+    }
+
     /// Returns whether the peer should be probed.
     pub fn handle_timeout(&mut self, now: Time, link: Conditions) -> bool {
         self.messages.retain(|message| now < message.expiry(link));
@@ -162,7 +174,8 @@ impl Outgoing {
     fn append(&mut self, now: Time, frames: &mut Vec<u8>, limit: usize) {
         let Some(index) = self.due.first() else { return };
         let (length, bytes) = (self.body.shape.length as u32, self.body.fragment(index));
-        let fragment = Fragment { id: self.id, length, index: index as u8, bytes };
+        let fragment =
+            Fragment { id: self.id, length, parcel: self.body.parcel, index: index as u8, bytes };
         if Frame::Fragment(fragment).append(frames, limit) {
             self.due.remove(index);
             self.sent_at = now;
@@ -175,7 +188,7 @@ impl Outgoing {
         let needed = shape.count.saturating_sub(self.held.len()).max(1);
         let spares = match link.thin {
             false => shape.spares(needed, link.loss),
-            true => usize::from(shape.length <= SMALL),
+            true => usize::from(shape.length <= SMALL || self.body.parcel),
         };
         self.schedule(0, needed + spares);
     }
@@ -183,7 +196,7 @@ impl Outgoing {
     /// Most likely the ack was lost, so a few fragments are enough to draw another.
     fn begin_blind_round(&mut self, link: Conditions) {
         let shape = self.body.shape;
-        let fragments = if link.thin { 1 } else { BLIND_ROUND.min(shape.count + 1) };
+        let fragments = if link.thin { 1 } else { BLIND_ROUND };
         self.schedule(self.blind_rounds * fragments % shape.count, fragments);
         self.blind_rounds += 1;
     }

@@ -6,7 +6,8 @@
 
 use super::vitals::RoundTrip;
 use super::{Common, Link, Path};
-use crate::frame::{Frame, Nonce, Pulse};
+use crate::frame::{Fragment, Frame, Nonce, Pulse};
+use crate::uplink::Gauge;
 use crate::{LinkEvent, MAX_STATUS, Time};
 
 /// How a datagram came.
@@ -71,8 +72,7 @@ impl Link {
                     common.events.push_back(LinkEvent::Media(self.peer, payload.to_vec()));
                 }
                 Frame::Fragment(fragment) => {
-                    let message = self.inbox.handle_fragment(now, fragment);
-                    common.events.extend(message.map(|bytes| LinkEvent::Message(self.peer, bytes)));
+                    self.handle_fragment(now, fragment, common);
                 }
                 Frame::Ack { id, held } => {
                     self.outbox.handle_ack(now, id, held, self.conditions(common));
@@ -115,12 +115,28 @@ impl Link {
         }
     }
 
+    fn handle_fragment(&mut self, now: Time, fragment: Fragment, common: &mut Common) {
+        // Only members may put us to work. With no ack, the sender takes its parcel back.
+        if fragment.parcel && !self.is_member() {
+            return;
+        }
+        match self.inbox.handle_fragment(now, fragment) {
+            Some(bytes) if fragment.parcel => common.parcels.push((Some(self.peer), bytes)),
+            Some(bytes) => common.events.push_back(LinkEvent::Message(self.peer, bytes)),
+            None => {}
+        }
+    }
+
     fn handle_echo(&mut self, arrival: Arrival, nonce: Nonce, common: &mut Common) {
         let Arrival { now, path, counter, .. } = arrival;
-        let failing = self.trusted.is_none() || self.is_failing(now);
+        let (before, unproven) = (self.paths.address(), self.trusted.is_none());
+        let failing = unproven || self.is_failing(now);
         if self.paths.handle_echo(now, path, nonce, failing, &mut common.random) {
             self.trusted.get_or_insert(counter..counter);
             self.vitals.touch(now);
+            if !unproven && self.paths.address() != before {
+                self.gauge = Gauge::default();
+            }
             self.try_alternatives(now);
         }
     }
@@ -154,6 +170,13 @@ impl Link {
         if let Some(report) = pulse.report.filter(|_| trusted) {
             let sample = self.vitals.handle_report(arrival.now, &report);
             RoundTrip::update(&mut common.round_trip, sample);
+            self.gauge.handle_report(
+                arrival.now,
+                self.seal.tag(),
+                pulse.stamp,
+                &report,
+                &mut common.uplink,
+            );
         }
     }
 

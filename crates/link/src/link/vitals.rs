@@ -60,14 +60,17 @@ impl Vitals {
 
     pub fn pulse<'a>(&self, now: Time, ask: bool, status: &'a [u8]) -> Pulse<'a> {
         let age_ms = |at: Time| u16::try_from((now - at).as_millis()).unwrap_or(u16::MAX);
+        // Rounded up so as to claim no more than is so, but a reply made at once still says zero.
+        let silence_ms = |at: Time| age_ms(at).saturating_add(u16::from(age_ms(at) > 0));
         let newest = self.newest.filter(|&(_, _, at)| now - at < MAX_HELD);
-        let report = newest.map(|(_, stamp, at)| Report {
+        let report = newest.map(|(counter, stamp, at)| Report {
             stamp,
+            counter: counter as u8,
             held_ms: age_ms(at),
-            silence_ms: self.heard_at.map_or(u16::MAX, age_ms),
+            silence_ms: self.heard_at.map_or(u16::MAX, silence_ms),
             loss: (self.inward_loss() * 255.0).round() as u8,
         });
-        Pulse { ask, stamp: stamp(now), report, status }
+        Pulse { ask, stamp: Stamp::of(now), report, status }
     }
 
     /// Notes a pulse, and returns its status if that is news.
@@ -82,7 +85,7 @@ impl Vitals {
 
     /// Believes a report, and returns the round trip that it shows.
     pub fn handle_report(&mut self, now: Time, report: &Report) -> Duration {
-        let age = stamp(now).0.wrapping_sub(report.stamp.0);
+        let age = Stamp::of(now).0.wrapping_sub(report.stamp.0);
         let sample = ms(age.saturating_sub(report.held_ms).into());
         // A report that lay in a queue, as when we were asleep, vouches only for back then.
         let stale = sample.saturating_sub(self.round_trip.map_or(MAX_TIMEOUT, |r| 2 * r.timeout()));
@@ -98,10 +101,6 @@ impl Vitals {
     fn inward_loss(&self) -> f32 {
         (self.expected - self.received) / self.expected.max(LOSS_MEMORY / 4.0)
     }
-}
-
-fn stamp(now: Time) -> Stamp {
-    Stamp((now.as_micros() / 1_000) as u16)
 }
 
 /// A smoothed round trip and its deviation, as in TCP.

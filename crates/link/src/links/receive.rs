@@ -50,6 +50,7 @@ impl Links {
             if effects.control {
                 self.note_relay(now, slot);
                 self.settle(now, slot);
+                self.handle_parcels(now);
             }
             if effects.relayed && matches!(path, Path::Direct(_)) {
                 self.handle_relayed(now, slot, frames);

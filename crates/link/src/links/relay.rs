@@ -32,7 +32,7 @@ impl Links {
                         self.table.with_prefix(&to).find(|&s| self.table[s].can_relay(now));
                     if let (Some(target), Some(kind)) = (target, Kind::of(datagram)) {
                         let (link, frame) = (&mut self.table[target], Frame::Forwarded(datagram));
-                        self.ready.extend(link.compose_relayed(frame, kind, &mut self.common));
+                        self.ready.extend(link.compose_relayed(now, frame, kind, &mut self.common));
                     }
                 }
                 Frame::Forwarded(datagram) => {

@@ -39,12 +39,15 @@ impl Links {
         (self.swept_at, self.wake_at) = (now, None);
         self.strays.expire(now);
         self.knocks.expire(now);
-        for slot in 0..self.table.bound() {
+        // Each link in turn goes first, and so now and then finds the uplink's queue empty.
+        let first = self.common.random.below(self.table.bound() + 1);
+        for slot in (first..self.table.bound()).chain(0..first) {
             let Some(link) = self.table.get_mut(slot) else { continue };
-            if link.handle_timeout(now, &self.common) {
+            if link.handle_timeout(now, &mut self.common) {
                 self.search(now, slot);
             }
             self.settle(now, slot);
         }
+        self.handle_parcels(now);
     }
 }

@@ -13,13 +13,7 @@ const BULK: usize = 1;
 impl Links {
     /// The next datagram that may leave at `now`.
     pub fn poll_transmit(&mut self, now: Time) -> Option<Transmit> {
-        let transmit = self
-            .ready
-            .pop_front()
-            .or_else(|| self.next_signal(now))
-            .or_else(|| self.next_bulk(now))?;
-        self.common.uplink.sent(now, transmit.bytes.len());
-        Some(transmit)
+        self.ready.pop_front().or_else(|| self.next_signal(now)).or_else(|| self.next_bulk(now))
     }
 
     /// Call after anything that may have changed what a link owes, or its timers.
@@ -36,13 +30,20 @@ impl Links {
     }
 
     /// Addresses a datagram that the link in `slot` has sealed, wrapping it if it takes a relay.
-    pub(super) fn address(&mut self, slot: Slot, path: Path, bytes: Vec<u8>) -> Option<Transmit> {
+    pub(super) fn address(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        path: Path,
+        bytes: Vec<u8>,
+    ) -> Option<Transmit> {
         match path {
             Path::Direct(to) => Some(Transmit { to, bytes }),
             Path::Relay(relay) => {
-                let to = *self.table[slot].peer.0.first_chunk()?;
+                let to = self.table[slot].prefix();
                 let frame = Frame::Forward { to, datagram: &bytes };
                 self.table.get_mut(relay)?.compose_relayed(
+                    now,
                     frame,
                     Kind::of(&bytes)?,
                     &mut self.common,
@@ -58,7 +59,9 @@ impl Links {
             if link.has_signal(now) {
                 let composed = link.compose_signal(now, &mut self.common);
                 self.settle(now, slot);
-                if let Some(transmit) = composed.and_then(|(path, b)| self.address(slot, path, b)) {
+                if let Some(transmit) =
+                    composed.and_then(|(path, b)| self.address(now, slot, path, b))
+                {
                     return Some(transmit);
                 }
             }
@@ -81,7 +84,7 @@ impl Links {
                     self.queues[BULK].push_front(slot);
                 }
                 self.settle(now, slot);
-                if let Some(transmit) = self.address(slot, path, bytes) {
+                if let Some(transmit) = self.address(now, slot, path, bytes) {
                     return Some(transmit);
                 }
             }

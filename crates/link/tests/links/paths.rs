@@ -1,0 +1,153 @@
+//! Moves, copied datagrams and relays, judged by what the listener hears.
+
+use muster_link::{MAX_MEDIA, Role, is_media, ms};
+
+use crate::message;
+use crate::net::{CALM, FIELD, MEMBER, Net, address};
+
+fn talking(count: usize) -> Net {
+    let mut net = Net::call(count, CALM, 1);
+    net.streams.push((0, 1));
+    net.run(ms(130));
+    net
+}
+
+#[test]
+fn a_speaker_that_moves_loses_nothing() {
+    let mut net = talking(3);
+    net.peers[0].address = address(99);
+    net.run(ms(200));
+    assert_eq!(net.gap(1), ms(0));
+    assert_eq!(net.health(1, 0).address, Some(address(99)));
+    assert_eq!(net.health(2, 0).address, Some(address(99)), "the others are told at once");
+}
+
+#[test]
+fn a_silent_listener_that_moves_is_found() {
+    let mut net = talking(3);
+    net.peers[1].address = address(99);
+    net.run(ms(1_000));
+    assert!(net.gap(1) <= ms(120), "{:?}", net.gap(1));
+    assert!(net.health(0, 1).direct);
+}
+
+#[test]
+fn a_copy_from_elsewhere_moves_nothing_even_if_it_comes_first() {
+    let mut net = talking(2);
+    for _ in 0..2_000 {
+        net.sent.clear();
+        net.run(ms(1));
+        for packet in net.sent_by(0).cloned().collect::<Vec<_>>() {
+            net.inject(1, address(66), &packet.bytes);
+        }
+        assert_eq!(net.health(1, 0).address, Some(address(0)));
+    }
+    assert_eq!(net.gap(1), ms(0));
+    assert!(net.now - net.health(1, 0).heard_at.unwrap() <= ms(20), "originals still count");
+}
+
+#[test]
+fn a_copy_from_elsewhere_is_no_sign_of_life() {
+    let mut net = talking(2);
+    net.cut(0, 1);
+    net.run(ms(500));
+    let before = net.health(1, 0).heard_at;
+    for packet in net.sent_by(0).cloned().collect::<Vec<_>>() {
+        net.inject(1, address(66), &packet.bytes);
+    }
+    net.run(ms(500));
+    assert_eq!(net.health(1, 0).heard_at, before);
+    assert_eq!(net.health(1, 0).address, Some(address(0)));
+}
+
+#[test]
+fn a_hint_is_tried_when_the_proven_address_is_silent() {
+    let mut net = Net::new(2, CALM, 1);
+    net.open(0, 1, Role::Guest);
+    net.open(1, 0, Role::Guest);
+    net.run(ms(1_000));
+    net.peers[1].address = address(99);
+    net.open(0, 1, Role::Guest);
+    net.run(ms(60));
+    assert_eq!(net.health(0, 1).address, Some(address(99)));
+}
+
+#[test]
+fn a_broken_link_is_relayed_whichever_way_it_broke_and_then_returns() {
+    for cuts in [&[(0, 1), (1, 0)][..], &[(0, 1)], &[(1, 0)]] {
+        let mut net = talking(3);
+        net.cuts.extend(cuts);
+        net.run(ms(5_000));
+        assert!(net.gap(1) <= ms(300), "{cuts:?}: {:?}", net.gap(1));
+        for (a, b) in [(0, 1), (1, 0)] {
+            let health = net.health(a, b);
+            assert!(!health.direct && net.now - health.in_touch_at.unwrap() < ms(900));
+        }
+        net.cuts.clear();
+        net.forget();
+        net.run(ms(600));
+        assert!(net.health(0, 1).direct && net.health(1, 0).direct);
+        assert_eq!(net.gap(1), ms(0));
+    }
+}
+
+#[test]
+fn the_longest_payloads_fit_through_a_relay_and_media_shows_as_media() {
+    let mut net = Net::call(3, CALM, 1);
+    net.cut(0, 1);
+    net.run(ms(2_000));
+    let peer = net.id(1);
+    net.peers[0].links.send_media(net.now, &peer, &[0; MAX_MEDIA]);
+    net.send(0, [1], &message(11_000, 1));
+    net.run(ms(100));
+    assert_eq!((net.frames(1).count(), net.messages(1).count()), (1, 1));
+    assert_eq!(net.sent.iter().filter(|packet| is_media(&packet.bytes)).count(), 2);
+}
+
+#[test]
+fn a_link_that_never_worked_directly_is_relayed() {
+    let mut net = Net::new(3, CALM, 1);
+    net.cut(0, 1);
+    for (a, b) in [(0, 1), (0, 2), (1, 2)] {
+        net.open(a, b, MEMBER);
+        net.open(b, a, MEMBER);
+    }
+    net.run(ms(600));
+    assert!(net.health(0, 1).in_touch_at.is_some() && net.health(1, 0).in_touch_at.is_some());
+}
+
+#[test]
+fn a_dead_relay_is_replaced() {
+    let mut net = talking(4);
+    net.cut(0, 1);
+    net.cut(0, 3);
+    net.run(ms(3_000));
+    net.cuts.retain(|&pair| pair != (0, 3) && pair != (3, 0));
+    net.run(ms(3_000));
+    net.forget();
+    net.run(ms(200));
+    [0, 1, 3].into_iter().for_each(|peer| net.cut(2, peer));
+    net.run(ms(2_000));
+    assert!(net.gap(1) <= ms(480), "{:?}", net.gap(1));
+}
+
+#[test]
+fn one_bridge_among_many_is_found_by_every_pair() {
+    let mut net = Net::call(21, FIELD, 1);
+    let pairs: Vec<_> = (0..10).flat_map(|a| (10..20).map(move |b| (a, b))).collect();
+    pairs.iter().for_each(|&(a, b)| net.cut(a, b));
+    net.run(ms(1_900));
+    for (a, b) in pairs {
+        assert!(net.now - net.health(a, b).in_touch_at.unwrap() < ms(1_300), "{a} and {b}");
+    }
+}
+
+#[test]
+fn guests_are_not_relayed_for() {
+    let mut net = Net::call(3, CALM, 1);
+    net.open(2, 0, Role::Guest);
+    net.cut(0, 1);
+    net.run(ms(3_000));
+    assert!(net.now - net.health(0, 1).in_touch_at.unwrap() >= ms(2_900));
+    assert!(net.now - net.health(1, 0).heard_at.unwrap() >= ms(2_900));
+}
