@@ -1,1 +1,5 @@
-//! Hand-made histories.
+//! Small made-up histories whose verdicts and figures can be worked out by hand.
+
+mod figures;
+mod promises;
+mod story;

@@ -1,0 +1,279 @@
+//! Each check fires on its violation, and is silent where the contract exempts.
+
+use muster_node::{Action, EpochSecret, Event, Sealed, Standing, Trace, ViewNumber};
+
+use super::story::{CALL, Change, Story, change};
+use crate::record::{Deed, DiskState, Link};
+use crate::report::{Promise, Report};
+
+#[track_caller]
+fn assert_breaks(story: Story, promise: Promise, words: &str) {
+    let report = story.check();
+    let mut violations = report.violations.iter();
+    assert!(violations.any(|v| v.promise == promise && v.detail.contains(words)), "{report}");
+    assert_eq!(report.exit_status(), 1);
+}
+
+#[track_caller]
+pub fn assert_holds(story: Story) -> Report {
+    let report = story.check();
+    assert_eq!(report.exit_status(), 0, "{report}");
+    report
+}
+
+pub fn split(first: &[usize], second: &[usize]) -> Deed {
+    Deed::Split { sides: vec![first.into(), second.into()], one_way: false }
+}
+
+/// A call of three that peer 3 asks to join at 2 s.
+fn joining(end: u64) -> Story {
+    let mut story = Story::new(3, end);
+    story.deed(2000, Deed::Join(3, 0));
+    story
+}
+
+#[test]
+fn two_lists_for_one_number_break_one_view() {
+    let mut story = joining(3000);
+    let fork = story.draft(&change(2000, &[2], &[2, 3]));
+    story.commit(change(2000, &[0, 1], &[0, 1, 2, 3]));
+    story.trace(2500, 2, Trace::Installed(fork, None));
+    assert_breaks(story, Promise::OneView, "as view 3 at 1.500 s, but peer 0 took");
+}
+
+#[test]
+fn a_certificate_needs_a_quorum_by_both_rules() {
+    use Standing::{Blank, Restarted};
+    for (voters, standings, holds) in [
+        (&[0][..], &[][..], false),
+        (&[0, 1], &[], true),
+        (&[0, 1], &[(1, Restarted)], false),
+        (&[0, 1, 2], &[(0, Restarted), (1, Restarted), (2, Blank)], true),
+        (&[0, 1, 2], &[(1, Blank), (2, Blank)], false),
+        (&[0, 0], &[], false),
+    ] {
+        let mut story = joining(3000);
+        story.commit(Change { standings: standings.into(), ..change(2000, voters, &[0, 1, 2, 3]) });
+        assert_eq!(!story.check().broke(Promise::OneView), holds, "{voters:?} {standings:?}");
+    }
+}
+
+#[test]
+fn the_expelled_is_no_part_of_the_majority() {
+    let mut story = Story::new(3, 3000);
+    story.deed(2000, Deed::Expel(2, 0, vec![]));
+    story.commit(Change { barred: vec![2], ..change(2000, &[0, 2], &[0, 1]) });
+    assert_breaks(story, Promise::OneView, "no quorum of 3");
+}
+
+#[test]
+fn one_peers_forged_certificate_breaks_one_view() {
+    let mut story = joining(3000);
+    let mut forged =
+        story.commit(Change { untold: vec![2], ..change(2000, &[0, 1], &[0, 1, 2, 3]) });
+    forged.votes[1].signature.0[0] ^= 1;
+    story.install(2060, 2, &story.last(), Some(forged));
+    assert_breaks(story, Promise::OneView, "bad signature from seat 1");
+}
+
+#[test]
+fn a_view_that_nobody_certified_breaks_one_view() {
+    let mut story = joining(3000);
+    let view = story.draft(&change(2000, &[0], &[0, 1, 2, 3]));
+    story.install(2000, 0, &view, None);
+    assert_breaks(story, Promise::OneView, "has no certificate");
+}
+
+#[test]
+fn a_kept_secret_lets_the_departed_listen_and_the_newcomer_hear_the_past() {
+    let mut story = Story::new(3, 3000);
+    story.stale_keys.push(3);
+    story.deed(2000, Deed::Leave(2, 0));
+    story.commit(change(2000, &[0, 1], &[0, 1]));
+    assert_breaks(story, Promise::Secrecy, "peer 2, which has no seat, opens peer 0's frame");
+
+    let mut story = joining(3000);
+    story.stale_keys.push(3);
+    story.commit(change(2000, &[0, 1], &[0, 1, 2, 3]));
+    assert_breaks(story, Promise::Secrecy, "under view 2 with its secret of view 3");
+}
+
+#[test]
+fn a_leaked_secret_breaks_secrecy() {
+    let mut story = Story::new(3, 3000);
+    story.deed(2000, Deed::Leave(2, 0));
+    story.commit(change(2000, &[0, 1], &[0, 1]));
+    let secret = EpochSecret(story.secret(&story.last()).into());
+    story.trace(2010, 2, Trace::Secret(story.last(), secret));
+    assert_breaks(story, Promise::Secrecy, "peer 2, which has no seat");
+}
+
+#[test]
+fn frames_that_no_member_can_open_make_the_run_uncheckable() {
+    let mut story = Story::new(2, 2000);
+    let sealed =
+        Sealed { view: ViewNumber(2), sequence: 70, to_members: true, sframe: vec![0; 40] };
+    story.act(1400, 0, Action::Sealed(CALL, sealed));
+    let report = story.check();
+    assert_eq!(report.exit_status(), 2);
+    assert!(report.failures[0].contains("no secret opens peer 0's frame"), "{report}");
+}
+
+#[test]
+fn a_view_reported_before_its_sync_breaks_disk() {
+    let mut story = joining(3000);
+    story.commit(change(2000, &[0, 1], &[0, 1, 2, 3]));
+    story.act(2065, 1, Action::Event(CALL, Event::View(story.last())));
+    assert_breaks(story, Promise::Disk, "peer 1 reported view 3 saved, but had synced view 2");
+}
+
+#[test]
+fn a_counter_used_twice_breaks_disk_even_across_a_restart() {
+    for restarts in [false, true] {
+        let mut story = Story::new(3, 3000);
+        if restarts {
+            story.restart(2000, 1);
+        }
+        story.act(2400, 1, story.seal(1, &story.last(), 120, 60));
+        assert_breaks(story, Promise::Disk, "counter 60 was used twice");
+    }
+}
+
+#[test]
+fn only_an_old_disk_may_give_back_an_old_view_and_it_must_not_be_shown() {
+    let restarted = |disk| {
+        let mut story = joining(3000);
+        story.commit(change(2000, &[0, 1], &[0, 1, 2, 3]));
+        story.deed(2500, Deed::Restart(1, disk));
+        story.trace(2500, 1, Trace::Restored(story.views[1].clone()));
+        story.commit(change(2600, &[0, 2, 3], &[0, 1, 2, 3]));
+        story
+    };
+    assert_holds(restarted(DiskState::Old));
+    assert_breaks(restarted(DiskState::Intact), Promise::Disk, "restarted in view 2");
+    let mut story = restarted(DiskState::Old);
+    story.act(2510, 1, Action::Event(CALL, Event::View(story.views[1].clone())));
+    assert_breaks(story, Promise::Disk, "went back to view 2");
+}
+
+#[test]
+fn a_commit_on_the_small_side_breaks_minority() {
+    let mut story = joining(3000);
+    story.deed(1500, split(&[0, 3], &[1, 2]));
+    story.commit(change(2000, &[0, 1], &[0, 1, 2, 3]));
+    assert_breaks(story, Promise::Minority, "reached 1 of 3 members");
+}
+
+#[test]
+fn the_uninvited_and_the_barred_stay_out() {
+    let mut story = Story::new(3, 3000);
+    story.deed(2000, Deed::Intrude(3, 0));
+    story.commit(change(2000, &[0, 1], &[0, 1, 2, 3]));
+    assert_breaks(story, Promise::Minority, "peer 3, which nobody invited");
+
+    let mut story = Story::new(3, 3000);
+    story.deed(1500, Deed::Expel(2, 0, vec![]));
+    story.commit(Change { barred: vec![2], ..change(1500, &[0, 1], &[0, 1]) });
+    story.commit(change(2000, &[0, 1], &[0, 1, 2]));
+    assert_breaks(story, Promise::Minority, "peer 2, which is barred");
+}
+
+#[test]
+fn an_expulsion_that_was_voted_down_bars_nobody() {
+    let mut story = Story::new(3, 3000);
+    story.deed(1500, Deed::Expel(2, 0, vec![1]));
+    story.commit(Change { barred: vec![2], ..change(1500, &[0, 1], &[0, 1]) });
+    assert_breaks(story, Promise::Minority, "no majority voted");
+}
+
+#[test]
+fn a_gap_over_500_ms_breaks_time_unless_a_link_is_rough() {
+    let deaf = |until| {
+        let mut story = Story::new(3, 4000);
+        story.lost.push((0, 1, 2000..until));
+        story
+    };
+    assert_holds(deaf(2500));
+    assert_breaks(deaf(2520), Promise::Time, "peer 1 missed 520 ms of peer 0");
+    let mut story = deaf(3000);
+    story.deed(1500, Deed::Network(vec![1], Link { loss_percent: 6.0, ..Link::default() }));
+    assert_eq!(assert_holds(story).timed.gap_ms.max, Some(1000.0));
+}
+
+#[test]
+fn a_rekey_over_2_s_breaks_time_unless_a_second_fault_falls_in_it() {
+    let late = |fault: Option<Deed>| {
+        let mut story = Story::new(3, 5000);
+        story.deed(2000, Deed::Leave(2, 0));
+        let proof = story.commit(Change { untold: vec![1], ..change(2000, &[0, 1], &[0, 1]) });
+        story.install(4500, 1, &story.last(), Some(proof));
+        fault.into_iter().for_each(|fault| story.deed(3000, fault));
+        let report = story.check();
+        assert_eq!(report.timed.rekey_ms.max, Some(2490.0));
+        report.violations.iter().any(|violation| violation.detail.contains("view 3's key for 2490"))
+    };
+    assert!(late(None));
+    assert!(!late(Some(Deed::Move(0))));
+}
+
+#[test]
+fn a_changed_or_repeated_frame_breaks_integrity() {
+    for (garbled, words) in [(true, "not what a member said"), (false, "twice")] {
+        let mut story = Story::new(2, 2000);
+        let mut frame = story.frame(0, 70);
+        frame.payload[19] ^= u8::from(garbled);
+        story.act(1500, 1, Action::Play(CALL, story.log.devices[0], frame));
+        assert_breaks(story, Promise::Integrity, words);
+    }
+}
+
+#[test]
+fn a_join_leave_return_or_drop_that_never_completes_breaks_progress() {
+    assert_breaks(joining(12_000), Promise::Progress, "peer 3's join at 1.000 s waited for a seat");
+    for (deed, words) in [
+        (Deed::Leave(2, 0), "waited to be recorded"),
+        (Deed::Kill(2), "waited to be dropped"),
+        (Deed::Restart(2, DiskState::Intact), "peer 2's restart"),
+    ] {
+        let mut story = Story::new(3, 12_000);
+        story.deed(2000, deed);
+        assert_breaks(story, Promise::Progress, words);
+    }
+}
+
+#[test]
+fn progress_allows_50_round_trips_and_a_run_that_stops_sooner_is_no_pass() {
+    let mut story = joining(12_000);
+    story.deed(0, Deed::Network(vec![0], Link { delay_ms: 300.0, ..Link::default() }));
+    let report = story.check();
+    assert_eq!(report.exit_status(), 2, "{report}");
+    assert_eq!(report.unfinished_ms.count, 1);
+}
+
+#[test]
+fn nothing_is_demanded_of_a_call_without_a_quorum() {
+    let mut story = joining(13_000);
+    [1, 2].into_iter().for_each(|peer| story.deed(1500, Deed::Kill(peer)));
+    assert_eq!(assert_holds(story).refused, 1);
+}
+
+#[test]
+fn a_view_that_died_with_its_chooser_needs_the_quorum_before_it() {
+    let mut story = Story::new(5, 14_000);
+    [3, 4].into_iter().for_each(|peer| story.deed(1100, Deed::Kill(peer)));
+    let drop = change(3000, &[0, 1, 2], &[0, 1, 2]);
+    story.commit(Change { dropped: vec![3, 4], untold: vec![0, 1, 2], ..drop });
+    story.deed(3041, Deed::Kill(0));
+    assert_eq!(assert_holds(story).timed.frozen_ms.count, 1);
+}
+
+#[test]
+fn a_run_must_end_in_one_view_with_all_hearing_each_other() {
+    let mut story = Story::new(2, 3000);
+    story.lost.push((0, 1, 3000..4000));
+    assert_breaks(story, Promise::Progress, "to the end");
+
+    let mut story = Story::new(3, 5000);
+    story.commit(Change { untold: vec![2], ..change(2000, &[0, 1], &[0, 1, 2]) });
+    assert_breaks(story, Promise::Progress, "peer 2 ended in view 2");
+}
