@@ -1,5 +1,8 @@
 //! Who can and who cannot get each epoch's secret, and what broken input does.
 
+use mls_rs::mls_rs_codec::MlsEncode;
+use mls_rs::{CipherSuite, CipherSuiteProvider, CryptoProvider};
+use mls_rs_crypto_awslc::AwsLcCryptoProvider;
 use muster_keys::{Epoch, Holder, KeyError, Keying, Keyring};
 use muster_link::{CallId, DeviceId, Identity, Incarnation, Random};
 
@@ -210,4 +213,54 @@ fn damaged_input_is_refused() {
         assert!(old[1].follow(&Keying { commit: wrong_kind.clone(), ..good.clone() }).is_err());
     }
     assert_eq!(secret(&joiner.join(&good, &tree).unwrap()), secret(&next));
+}
+
+/// Device 9's key package, with its own fields and its leaf's edited and then properly signed.
+fn crafted(edit: impl FnOnce(&mut Vec<u8>, &mut Vec<u8>)) -> Vec<u8> {
+    let suite = AwsLcCryptoProvider::new().cipher_suite_provider(CipherSuite::CURVE25519_AES128);
+    let key = [[9; 32], device(9).0].concat().into();
+    let signed = |label: &str, content: Vec<u8>| {
+        let input =
+            (format!("MLS 1.0 {label}").into_bytes(), &content).mls_encode_to_vec().unwrap();
+        let signature = suite.as_ref().unwrap().sign(&key, &input).unwrap();
+        [content, signature.mls_encode_to_vec().unwrap()].concat()
+    };
+    // A header of 4 bytes; version, suite and init key; the leaf and its signature of 66 bytes; an
+    // empty list of extensions; and the package's signature.
+    let package = keyring(9, 0).key_package();
+    let (mut head, mut leaf) = (package[4..41].to_vec(), package[41..package.len() - 133].to_vec());
+    edit(&mut head, &mut leaf);
+    let body = [head, signed("LeafNodeTBS", leaf), vec![0]].concat();
+    [&package[..4], &signed("KeyPackageTBS", body)].concat()
+}
+
+#[test]
+fn a_key_of_low_order_is_refused() {
+    let accepted = |package: Vec<u8>| keyring(0, 0).accepts(&package, holder(9, 0));
+    assert!(accepted(crafted(|_, _| ())));
+    assert!(!accepted(crafted(|head, _| head[5..37].fill(0))));
+    assert!(!accepted(crafted(|_, leaf| leaf[1..33].fill(0))));
+}
+
+#[test]
+fn no_accepted_key_package_can_jam_the_group() {
+    let mut random = Random::from_seed([3; 32]);
+    let (rings, old) = group(3);
+    let mut accepted = 0;
+    for _ in 0..5000 {
+        let package = crafted(|head, leaf| {
+            let part = if random.below(5) == 0 { head } else { leaf };
+            *part = damage(part, &mut random);
+        });
+        if rings[0].accepts(&package, holder(9, 0)) {
+            accepted += 1;
+            let (leader, keying) = old[0].commit(&[], &[&package]).unwrap();
+            let follower = old[1].follow(&keying).unwrap();
+            let mut joiner = keyring(8, 0);
+            let (next, keying) = leader.commit(&[device(2)], &[&joiner.key_package()]).unwrap();
+            assert_eq!(secret(&follower.follow(&keying).unwrap()), secret(&next));
+            assert_eq!(secret(&joiner.join(&keying, &next.tree()).unwrap()), secret(&next));
+        }
+    }
+    assert!(accepted > 100, "only {accepted} got past the checks");
 }
