@@ -256,7 +256,9 @@ impl Membership {
         if let Some(view) = self.view().cloned().filter(|_| !self.ended) {
             self.tidy(now, &view);
             self.update_polls(now, &view);
-            if view.seat(&self.me.0).is_some() {
+            if view.seats.len() == 1 && view.leader == self.me.0 && view.seat_of(self.me).is_none() {
+                self.outputs.extend(self.intent.is_in().then_some(Output::Orphaned));
+            } else if view.seat(&self.me.0).is_some() {
                 self.take_part(now, &view);
             }
         }

@@ -21,6 +21,8 @@ pub enum Output {
     Trace(Trace),
     /// The call that a newcomer asked for was regrouped, and this leads to its successor.
     Redirect(Ticket),
+    /// This peer restarted as the only member, so it must regroup.
+    Orphaned,
     /// This call has met a relative that goes before it, and this leads there.
     Merge(Ticket),
 }

@@ -36,5 +36,7 @@ pub fn is_quorum(members: usize, voices: impl IntoIterator<Item = Voice>) -> boo
         blank += usize::from(standing == Standing::Blank);
     }
     let majority = members / 2 + 1;
-    trusted >= majority && (2 * sure >= members || (all == members && blank < majority))
+    // A lone member has nobody to check its disk against.
+    let everybody = members > 1 && all == members && blank < majority;
+    trusted >= majority && (2 * sure >= members || everybody)
 }

@@ -97,11 +97,7 @@ impl Peer {
         let restored =
             Membership::restore(now, self.who.clone(), self.random.fork(), call, entries)
                 .ok_or(DamagedRecord)?;
-        let is_orphan = restored.is_orphan();
         self.add(restored);
-        if is_orphan {
-            self.regroup(now, call).expect("a lone member that restarted has no quorum");
-        }
         Ok(())
     }
 

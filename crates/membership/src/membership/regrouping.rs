@@ -98,14 +98,6 @@ impl Membership {
         founder
     }
 
-    /// Whether this peer restarted as the only member. Nobody can check its disk, so it regroups.
-    pub fn is_orphan(&self) -> bool {
-        let lone = |view: &Arc<View>| {
-            view.seats.len() == 1 && view.leader == self.me.0 && view.seat_of(self.me).is_none()
-        };
-        self.intent.is_in() && self.view().is_some_and(lone)
-    }
-
     /// Gives the successor, and tells those whom we can reach of a new one at `addresses`.
     pub fn regroup(
         &mut self,

@@ -98,6 +98,7 @@ impl Call {
                 actions.extend(self.is_shown().then(|| Action::Event(self.id(), event)))
             }
             Output::Redirect(ticket) => self.lead = Some(Lead::Redirect(ticket)),
+            Output::Orphaned => self.lead = Some(Lead::Orphaned),
             Output::Merge(ticket) => self.lead = Some(Lead::Merge(ticket)),
         }
     }

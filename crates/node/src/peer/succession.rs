@@ -30,6 +30,7 @@ pub(super) enum Part {
 
 /// Word of where a call goes on.
 pub(super) enum Lead {
+    Orphaned,
     Redirect(Ticket),
     Merge(Ticket),
 }
@@ -114,6 +115,7 @@ impl Peer {
     fn step(&mut self, now: Time, call: CallId) -> bool {
         let Some(at) = self.position(call) else { return false };
         match (self.calls[at].lead.take(), &self.calls[at].part) {
+            (Some(Lead::Orphaned), Part::Own { .. }) => return self.regroup(now, call).is_ok(),
             (Some(Lead::Redirect(ticket)), Part::Own { .. }) => {
                 self.actions
                     .push_back(Action::Event(call, Event::Moved { successor: ticket.call() }));
