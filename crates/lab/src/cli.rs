@@ -3,18 +3,34 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use clap::{Args, Subcommand};
+use muster_node::Sabotage;
 
+use crate::out::remove_report;
+use crate::report::Report;
+use crate::run::progress::Progress;
+use crate::run::records::check_folders;
+use crate::run::{self, Places};
 use crate::scenario::Scenario;
 use crate::search::cli::SearchArgs;
-use crate::sim;
+use crate::{demo, sim};
 
 /// Plays scenarios and checks the promises.
 #[derive(Debug, Subcommand)]
 pub enum LabCommand {
     /// Play a scenario with one real process per peer
-    Run(Play),
+    Run {
+        /// The scenario.
+        #[command(flatten)]
+        play: Play,
+        /// Where its peers run.
+        #[command(flatten)]
+        places: Places,
+        /// Switch off this defence in every peer, to see the checks notice
+        #[arg(long, value_name = "DEFENCE", value_parser = sim::sabotage_named)]
+        sabotage: Option<Sabotage>,
+    },
     /// Play a scenario in one process, on a simulated clock
     Sim {
         /// The scenario.
@@ -26,6 +42,18 @@ pub enum LabCommand {
     },
     /// Invent scenarios from seeds, simulate them and check every promise
     Search(SearchArgs),
+    /// Check the records of a run again, or those of its hosts together
+    Check {
+        /// Each host's --out folder
+        #[arg(value_name = "DIR", required = true)]
+        folders: Vec<PathBuf>,
+        /// A TOML file of the cuts that were made between the hosts from outside
+        #[arg(long, value_name = "FILE")]
+        outside: Option<PathBuf>,
+    },
+    /// One peer of a run, which starts it
+    #[command(hide = true)]
+    Peer,
 }
 
 /// What `run` and `sim` share.
@@ -46,31 +74,49 @@ impl LabCommand {
     /// could not be made, and 3 if only an `[expect]` bound was missed.
     pub fn run(self) -> ExitCode {
         exit(match self {
-            Self::Run(play) => unbuilt(&play),
+            Self::Run { play, places, sabotage } => run_processes(&play, &places, sabotage),
             Self::Sim { play, options } => simulate(&play, options),
             Self::Search(search) => search.run(),
+            Self::Check { folders, outside } => {
+                check_folders(&folders, outside.as_deref()).map(|report| show(&report))
+            }
+            Self::Peer => run::peer::main().map(|()| 0),
         })
     }
 }
 
-fn simulate(play: &Play, options: sim::Options) -> anyhow::Result<u8> {
-    let scenario =
-        Scenario::load(&play.file, play.seed).with_context(|| play.file.display().to_string())?;
-    std::fs::create_dir_all(&play.out)
-        .with_context(|| format!("cannot make {}", play.out.display()))?;
-    let report = sim::Sim::new(scenario, options).run().check();
-    report.write(&play.out).with_context(|| format!("cannot write in {}", play.out.display()))?;
-    println!("{report}");
-    Ok(report.exit_status())
+impl Play {
+    fn scenario(&self) -> anyhow::Result<Scenario> {
+        Scenario::load(&self.file, self.seed).with_context(|| self.file.display().to_string())
+    }
 }
 
-fn unbuilt(play: &Play) -> anyhow::Result<u8> {
-    bail!("{} cannot be played yet", play.file.display())
+fn run_processes(play: &Play, places: &Places, sabotage: Option<Sabotage>) -> anyhow::Result<u8> {
+    let scenario = play.scenario()?;
+    let mut progress = Progress::new(&scenario);
+    let Some(report) = run::play(scenario, sabotage, &play.out, places, &mut progress)? else {
+        println!("The run is over. The first host has these records too, and the report.");
+        return Ok(0);
+    };
+    Ok(show(&report))
+}
+
+fn simulate(play: &Play, options: sim::Options) -> anyhow::Result<u8> {
+    let scenario = play.scenario()?;
+    remove_report(&play.out)?;
+    let report = sim::Sim::new(scenario, options).run().check();
+    report.write(&play.out).with_context(|| format!("cannot write in {}", play.out.display()))?;
+    Ok(show(&report))
+}
+
+fn show(report: &Report) -> u8 {
+    println!("{report}");
+    report.exit_status()
 }
 
 /// Tells the whole story with real processes. The status is that of [`LabCommand::run`].
 pub fn demo() -> ExitCode {
-    exit(Err(anyhow::anyhow!("the demo cannot be played yet")))
+    exit(demo::play())
 }
 
 fn exit(outcome: anyhow::Result<u8>) -> ExitCode {

@@ -51,7 +51,7 @@ pub struct Director {
 }
 
 /// What the world must do.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub enum Command {
     /// Start a life of a peer that is not running, at its last address, with this disk.
     Start(Briefing, DiskState),

@@ -3,12 +3,15 @@
 pub mod actor;
 pub mod check;
 pub mod cli;
+mod demo;
 pub mod dice;
 pub mod director;
 pub mod network;
 pub mod orders;
+mod out;
 pub mod record;
 pub mod report;
+mod run;
 pub mod scenario;
 pub mod search;
 pub mod sim;

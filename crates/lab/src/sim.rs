@@ -202,7 +202,7 @@ impl Outcome {
     }
 }
 
-fn sabotage_named(name: &str) -> Result<Sabotage, serde::de::value::Error> {
+pub(crate) fn sabotage_named(name: &str) -> Result<Sabotage, serde::de::value::Error> {
     serde::Deserialize::deserialize(serde::de::value::StrDeserializer::new(name))
 }
 

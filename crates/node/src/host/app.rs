@@ -15,6 +15,16 @@ pub trait App: 'static {
     /// datagrams of the same wake have not left yet.
     fn handle_action(&mut self, cx: &mut Context, action: Action);
 
+    /// Sees every action first, sends and writes included. One that it refuses is dropped.
+    fn permits(&mut self, _cx: &mut Context, _action: &Action) -> bool {
+        true
+    }
+
+    /// The driver's clock. Only its origin may differ from that of [`crate::now`].
+    fn now(&self) -> Time {
+        crate::now()
+    }
+
     /// When [`Self::handle_timeout`] is next due.
     fn poll_timeout(&self) -> Option<Time> {
         None

@@ -7,7 +7,6 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 
 use super::app::{App, Context, Handle, Task};
-use super::linux::now;
 use crate::{Action, CallId, Disk, Peer, Store, Time, Transmit, Write};
 
 /// Runs a peer and its application on one thread. A second thread writes to disk, so audio never
@@ -76,10 +75,10 @@ impl<S: Socket, A: App> Driver<S, A> {
     fn wake(&mut self) -> io::Result<bool> {
         let timers =
             [self.peer.poll_timeout(), self.app.poll_timeout(), self.socket.poll_timeout()];
-        let limit = timers.into_iter().flatten().min().map(|due| due - now());
+        let limit = timers.into_iter().flatten().min().map(|due| due - self.app.now());
         let ready = self.handle.bell().sleep(self.socket.as_fd(), self.app.input(), limit)?;
 
-        let now = now();
+        let now = self.app.now();
         let is_due = |timer: Option<Time>| timer.is_some_and(|due| due <= now);
         let mut cx = Context::new(now, &mut self.peer);
         if let Some(addresses) = self.socket.poll_addresses(now) {
@@ -102,6 +101,9 @@ impl<S: Socket, A: App> Driver<S, A> {
             cx.peer.handle_timeout(now);
         }
         while let Some(action) = cx.peer.poll_action(now) {
+            if !self.app.permits(&mut cx, &action) {
+                continue;
+            }
             let write = match action {
                 Action::Save(call, write) => (call, Some(write)),
                 Action::Forget(call) => (call, None),

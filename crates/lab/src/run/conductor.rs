@@ -1,0 +1,241 @@
+//! The director, and what it takes to direct several hosts. It does no I/O, so the first host can
+//! rebuild it after a power loss by giving it the same inputs again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_node::{Sabotage, Time};
+use serde::{Deserialize, Serialize};
+
+use super::host::{HostReport, addressee};
+use super::layout::Layout;
+use super::link::Outbox;
+use crate::director::{Command, Director};
+use crate::orders::{News, Notice};
+use crate::record::{Applied, Deed, DiskState, Log, PeerIndex};
+use crate::scenario::{self, Scenario, Step, Who};
+
+/// Inputs in; commands out, into an outbox for each host.
+pub struct Conductor {
+    /// The scenario's director.
+    pub director: Director,
+    /// What is known of each host, the first included.
+    pub hosts: Vec<HostState>,
+    layout: Layout,
+    /// Each peer's latest life, and whether it should be running.
+    lives: Vec<(u32, bool)>,
+    /// The commands whose effect a host that lost power must be told again.
+    lasting: Vec<Command>,
+    late: BTreeMap<(PeerIndex, Time), Time>,
+    crashed: bool,
+}
+
+/// One host, as the first sees it.
+#[derive(Default)]
+pub struct HostState {
+    /// Its commands, each with the time at which it was given.
+    pub outbox: Outbox<(Time, Command)>,
+    /// How many of its reports have been taken.
+    pub received: u64,
+    /// Names the lab process that runs there.
+    pub instance: Option<u64>,
+    /// Since when it has been silent.
+    pub lost: Option<Time>,
+    /// The memory of its peers, once it has finished.
+    pub pss_kb: Option<Vec<u64>>,
+    cpu: Option<Duration>,
+}
+
+/// Everything that moves a run on.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Input {
+    /// Time has passed.
+    Tick,
+    /// A host's next report.
+    Report(usize, HostReport),
+    /// A host has been silent since this time.
+    Lost(usize, Time),
+    /// A host is in touch.
+    Met(Arrival),
+}
+
+/// Who has got in touch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Arrival {
+    /// Its place in the list of hosts.
+    pub host: usize,
+    /// Drawn afresh by each lab process.
+    pub instance: u64,
+    /// When the process before it was last known to run.
+    pub last_alive: Time,
+}
+
+impl Conductor {
+    /// Starts every peer.
+    pub fn new(
+        now: Time,
+        scenario: Arc<Scenario>,
+        layout: Layout,
+        sabotage: Option<Sabotage>,
+    ) -> Self {
+        let mut conductor = Self {
+            hosts: (0..layout.hosts()).map(|_| HostState::default()).collect(),
+            lives: vec![(0, false); scenario.peers],
+            director: Director::new(now, scenario, sabotage),
+            layout,
+            lasting: Vec::new(),
+            late: BTreeMap::new(),
+            crashed: false,
+        };
+        conductor.post_commands(now);
+        conductor
+    }
+
+    /// Takes an input.
+    pub fn handle(&mut self, now: Time, input: Input) {
+        match input {
+            Input::Tick => self.director.handle_timeout(now),
+            Input::Report(host, report) => self.take_report(now, host, report),
+            Input::Lost(host, since) => {
+                self.hosts[host].lost.get_or_insert(since);
+                self.director.set_out_of_reach(now, &self.layout.peers_on(host).collect(), true);
+            }
+            Input::Met(arrival) => self.meet(now, arrival),
+        }
+        self.post_commands(now);
+    }
+
+    /// Whether a peer has crashed, which ends the run.
+    pub fn has_crash(&self) -> bool {
+        self.crashed
+    }
+
+    /// The log, with the costs and with each step at the time that it really took effect. A host
+    /// that is still lost is taken to have lost power.
+    pub fn finish(mut self, now: Time) -> Log {
+        for host in 0..self.hosts.len() {
+            if let HostState { lost: Some(since), pss_kb: None, .. } = self.hosts[host] {
+                self.black_out(host, since, None);
+            }
+        }
+        self.date_late_steps();
+        let mut log = std::mem::take(self.director.log());
+        log.steps.sort_by_key(|step| step.at);
+        for moment in [&mut log.started, &mut log.ended, &mut log.finished] {
+            *moment = if *moment == Time::default() { now } else { *moment };
+        }
+        let cpu: Option<Duration> = self.hosts.iter().map(|host| host.cpu).sum();
+        log.cpu_us = cpu.map(|cpu| cpu.as_micros() as u64);
+        log.pss_kb = self.hosts.into_iter().filter_map(|host| host.pss_kb).flatten().collect();
+        log
+    }
+
+    fn take_report(&mut self, now: Time, host: usize, report: HostReport) {
+        self.hosts[host].received += 1;
+        match report {
+            HostReport::Notice(peer, life, notice) => {
+                // All that still matters of an earlier life is the views that it saw committed.
+                if life == self.lives[peer].0
+                    || matches!(notice, Notice::Call(_, News::Committed(_)))
+                {
+                    self.director.handle_notice(now, peer, notice);
+                }
+            }
+            HostReport::Crashed(peer) => {
+                self.crashed = true;
+                self.director
+                    .log()
+                    .failures
+                    .push(format!("the process of peer {peer} ended unasked"));
+            }
+            HostReport::Late(peer, given, done) => _ = self.late.insert((peer, given), done),
+            HostReport::Cpu(cpu) => self.hosts[host].cpu = Some(cpu),
+            HostReport::Finished(pss_kb) => self.hosts[host].pss_kb = Some(pss_kb),
+        }
+    }
+
+    fn meet(&mut self, now: Time, Arrival { host, instance, last_alive }: Arrival) {
+        let lost = self.hosts[host].lost.take();
+        if self.hosts[host].instance.replace(instance).is_some_and(|before| before != instance) {
+            self.hosts[host] = HostState { instance: Some(instance), ..HostState::default() };
+            self.black_out(host, last_alive.max(lost.unwrap_or_default()), Some(now));
+            for command in self.lasting.clone() {
+                if addressee(&command).is_none_or(|peer| self.layout.host(peer) == host) {
+                    self.hosts[host].outbox.push((now, command));
+                }
+            }
+            let running = self.layout.peers_on(host).filter(|&peer| self.lives[peer].1);
+            self.director.perform(now, restart(running.collect()));
+        }
+        if lost.is_some() {
+            self.director.set_out_of_reach(now, &self.layout.peers_on(host).collect(), false);
+        }
+    }
+
+    /// Logs a real power loss, and unsays what could not be done to the host's peers after it.
+    fn black_out(&mut self, host: usize, at: Time, back: Option<Time>) {
+        self.date_late_steps();
+        let steps = &mut self.director.log().steps;
+        let on_host =
+            |deed: &Deed| subject(deed).is_some_and(|peer| self.layout.host(peer) == host);
+        for step in steps.iter_mut().filter(|step| step.at > at && on_host(&step.deed)) {
+            match (&step.deed, back) {
+                // The director repeats the order once the peer is back.
+                (Deed::Leave(..), Some(back)) => step.at = back + Duration::from_micros(1),
+                (Deed::Cut(_) | Deed::Mend(_) | Deed::Move(_) | Deed::Disk { .. }, _) => {}
+                _ => step.deed = Deed::Other,
+            }
+        }
+        let blackout = |peer| Applied { at, due: at, deed: Deed::Blackout(peer) };
+        steps.extend(self.layout.peers_on(host).map(blackout));
+    }
+
+    fn date_late_steps(&mut self) {
+        let late = std::mem::take(&mut self.late);
+        for step in &mut self.director.log().steps {
+            let done = subject(&step.deed).and_then(|peer| late.get(&(peer, step.at)));
+            step.at = *done.unwrap_or(&step.at);
+        }
+    }
+
+    fn post_commands(&mut self, now: Time) {
+        while let Some(command) = self.director.poll_command() {
+            match &command {
+                Command::Start(briefing, _) => self.lives[briefing.peer] = (briefing.life, true),
+                Command::Kill(peer) | Command::PowerLoss(peer) => self.lives[*peer].1 = false,
+                Command::Move(_) | Command::Clock(..) | Command::Network(_) => {
+                    self.lasting.push(command.clone());
+                }
+                _ => {}
+            }
+            match addressee(&command) {
+                Some(peer) => self.hosts[self.layout.host(peer)].outbox.push((now, command)),
+                None => self.hosts.iter_mut().for_each(|h| h.outbox.push((now, command.clone()))),
+            }
+        }
+    }
+}
+
+fn restart(peers: scenario::Peers) -> Step {
+    let deed = scenario::Deed::Restart { disk: DiskState::Intact, only_dead: false };
+    let (at, over, who) = (Duration::ZERO, Duration::ZERO, Who::Peers(peers));
+    Step { line: 0, at, deed, call: None, who, over, when: None, until: None }
+}
+
+/// The peer whose own host must carry out the deed.
+fn subject(deed: &Deed) -> Option<PeerIndex> {
+    match *deed {
+        Deed::Leave(peer, _)
+        | Deed::Regroup(peer, _)
+        | Deed::Kill(peer)
+        | Deed::Restart(peer, _)
+        | Deed::Pause(peer)
+        | Deed::Resume(peer)
+        | Deed::Cut(peer)
+        | Deed::Mend(peer)
+        | Deed::Move(peer)
+        | Deed::Disk { peer, .. } => Some(peer),
+        _ => None,
+    }
+}

@@ -1,0 +1,208 @@
+//! A peer's real socket, with the scenario's network in front of it.
+//!
+//! The sender decides a datagram's fate and writes its time of arrival on its tail. The receiver
+//! holds it until then. So a datagram outlives its sender, and one that waited for a paused
+//! receiver is not delayed twice.
+
+use std::cell::Cell;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fs::File;
+use std::io::{self, PipeReader, PipeWriter, Read};
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::rc::Rc;
+use std::time::Duration;
+
+use muster_node::{Socket, Time, Transmit, Udp};
+use serde::{Deserialize, Serialize};
+
+use super::channel::decode;
+use super::clock::Clock;
+use super::host::Site;
+use super::layout::Layout;
+use crate::dice::Dice;
+use crate::network::{Change, Conditions, Network};
+use crate::record::PeerIndex;
+use crate::scenario::{Absence, Deed, Scenario};
+
+/// Held datagrams are let go no more often than this. It spares a busy listener most of its wakes,
+/// and can only make a datagram later.
+const LEAST_SLEEP: Duration = Duration::from_micros(500);
+
+/// What a scenario can ever do to the network, so that no peer pays for the rest.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Harm {
+    base: Conditions,
+    changes: bool,
+    delays: bool,
+    least_delay: Duration,
+}
+
+impl Harm {
+    /// Looks through every step and churn.
+    pub fn of(scenario: &Scenario) -> Self {
+        let base = scenario.network;
+        let deeds = || scenario.steps.iter().map(|step| &step.deed);
+        let tuned = deeds().filter_map(|deed| match deed {
+            Deed::Network(patch) => Some(base.patched(patch)),
+            _ => None,
+        });
+        let all: Vec<_> = tuned.chain([base]).collect();
+        let mut absences = scenario.churn.iter().flat_map(|churn| &churn.weights);
+        Self {
+            base,
+            changes: deeds().any(|deed| matches!(deed, Deed::Network(_) | Deed::Split { .. }))
+                || absences.any(|(absence, _)| *absence == Absence::Cut),
+            delays: all.iter().any(|c| !(c.delay + c.jitter).is_zero() || c.uplink_kbit > 0.0),
+            least_delay: all.iter().map(|conditions| conditions.delay).min().unwrap_or_default(),
+        }
+    }
+}
+
+/// The socket of a lab peer.
+pub struct Wire {
+    udp: Udp,
+    controls: Rc<Controls>,
+    peer: PeerIndex,
+    layout: Layout,
+    clock: Clock,
+    harm: Harm,
+    network: Network,
+    dice: Dice,
+    /// The lab's log of changes to the network, and the start of one not yet whole.
+    changes: (File, Vec<u8>),
+    survivors: Vec<Transmit>,
+    /// By time of arrival, and then in the order received.
+    held: BinaryHeap<Reverse<(Time, u64, SocketAddr, Vec<u8>)>>,
+    received: u64,
+    read_at: Time,
+    released_at: Time,
+    /// Never readable: the driver sleeps on it while the socket needs no watching.
+    silence: (PipeReader, PipeWriter),
+}
+
+/// What the rest of the process does to its [`Wire`].
+#[derive(Default)]
+pub struct Controls {
+    /// The socket of a new address, which is to replace the present one.
+    pub next_socket: Cell<Option<UdpSocket>>,
+    /// Whether all that arrives is lost.
+    pub deaf: Cell<bool>,
+}
+
+impl Wire {
+    /// Wraps the socket of `peer`.
+    pub fn new(socket: UdpSocket, peer: PeerIndex, site: &Site, dice: Dice) -> io::Result<Self> {
+        let Site { clock, harm, .. } = *site;
+        Ok(Self {
+            udp: Udp::new(socket),
+            controls: Rc::default(),
+            peer,
+            layout: site.layout.clone(),
+            clock,
+            harm,
+            network: Network::new(harm.base),
+            dice,
+            changes: (File::open(site.changes())?, Vec::new()),
+            survivors: Vec::new(),
+            held: BinaryHeap::new(),
+            received: 0,
+            read_at: Time::default(),
+            released_at: Time::default(),
+            silence: io::pipe()?,
+        })
+    }
+
+    /// The way to reach it once the driver owns it.
+    pub fn controls(&self) -> Rc<Controls> {
+        Rc::clone(&self.controls)
+    }
+
+    fn follow_changes(&mut self) -> io::Result<()> {
+        let (file, bytes) = &mut self.changes;
+        let mut buffer = [0; 1024];
+        while let read @ 1.. = file.read(&mut buffer)? {
+            bytes.extend_from_slice(&buffer[..read]);
+            decode::<Change>(bytes)?.iter().for_each(|change| self.network.apply(change));
+        }
+        Ok(())
+    }
+
+    /// While datagrams are held the peer will wake anyway, and a new one cannot be due for the least
+    /// delay of any link. So it need not wake for each as it comes, which no real peer does twice.
+    fn next_read(&self) -> Option<Time> {
+        let unwatched = !self.held.is_empty() && self.harm.least_delay >= 4 * LEAST_SLEEP;
+        unwatched.then(|| self.read_at + self.harm.least_delay / 2)
+    }
+}
+
+impl Socket for Wire {
+    fn receive(&mut self, now: Time, readable: bool, each: &mut dyn FnMut(SocketAddr, &mut [u8])) {
+        let each = if self.controls.deaf.get() { &mut |_, _: &mut [u8]| {} } else { each };
+        if !self.harm.delays {
+            return self.udp.receive(now, readable, each);
+        }
+        if readable || self.next_read().is_some_and(|due| due <= now) {
+            self.read_at = now;
+            self.udp.receive(now, true, &mut |from, datagram| {
+                let Some((payload, due)) = datagram.split_last_chunk() else { return };
+                let due = Time::from_micros(u64::from_le_bytes(*due));
+                self.received += 1;
+                self.held.push(Reverse((due, self.received, from, payload.to_vec())));
+            });
+        }
+        while self.held.peek().is_some_and(|Reverse((due, ..))| *due <= now) {
+            let Reverse((_, _, from, mut payload)) = self.held.pop().expect("just seen");
+            self.released_at = now;
+            each(from, &mut payload);
+        }
+    }
+
+    fn send(&mut self, now: Time, batch: &mut Vec<Transmit>) {
+        if let Some(socket) = self.controls.next_socket.take() {
+            self.udp = Udp::new(socket);
+            self.held.clear();
+        }
+        if batch.is_empty() {
+            return;
+        }
+        if self.harm.changes {
+            self.follow_changes().expect("the lab's log of changes can be read");
+        }
+        if self.network.is_harmless() && !self.harm.delays {
+            return self.udp.send(now, batch);
+        }
+        // The time spent since the wake began is the peer's, and not part of the link's delay.
+        let now = self.clock.now();
+        for mut transmit in batch.drain(..) {
+            let Some(to) = self.layout.peer(transmit.to) else { continue };
+            let fate = self.network.send(now, self.peer, to, transmit.bytes.len(), &mut self.dice);
+            let mut arrivals = fate.into_iter().flatten().peekable();
+            while let Some(arrival) = arrivals.next() {
+                let mut bytes = match arrivals.peek() {
+                    Some(_) => transmit.bytes.clone(),
+                    None => std::mem::take(&mut transmit.bytes),
+                };
+                arrival.damage(&mut bytes);
+                if self.harm.delays {
+                    bytes.extend_from_slice(&arrival.at.as_micros().to_le_bytes());
+                }
+                self.survivors.push(Transmit { to: transmit.to, bytes });
+            }
+        }
+        self.udp.send(now, &mut self.survivors);
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        let Reverse((due, ..)) = self.held.peek()?;
+        let due = self.next_read().map_or(*due, |read| read.min(*due));
+        Some(due.max(self.released_at + LEAST_SLEEP))
+    }
+}
+
+impl AsFd for Wire {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        if self.next_read().is_some() { self.silence.0.as_fd() } else { self.udp.as_fd() }
+    }
+}
