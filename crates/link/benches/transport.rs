@@ -16,7 +16,7 @@ fn main() {
         "broadcast to 59: ms until the last has it (p50 p90 p99), and KB that the sender sent"
     );
     let weathers = [
-        ("1% loss", FIELD, 1_000),
+        ("1% loss", FIELD, 300),
         ("1% in runs of 3", Weather { burst: 3.0, ..FIELD }, 300),
         ("5% loss", Weather { loss: 0.05, ..FIELD }, 300),
         ("1% loss, 1 Mbit/s", Weather { uplink: 1_000_000, ..FIELD }, 100),
@@ -26,6 +26,7 @@ fn main() {
             println!("  {name:18} {length:5} B: {}", broadcast(weather, length, rounds));
         }
     }
+    println!("one link, 2300 B, ms after an outage of 1 to 2.5 s: {}", healed());
     for members in [8, 60] {
         let mut net = Net::call(members, FIELD, 1);
         net.run(ms(10_000));
@@ -57,9 +58,28 @@ fn broadcast(weather: Weather, length: usize, rounds: usize) -> String {
             bytes += own.map(Packet::wire_bytes).sum::<usize>();
         }
     }
+    format!("{} {:6} KB", percentiles(times), bytes / rounds / 1_000)
+}
+
+fn healed() -> String {
+    let trial = |round: u8| {
+        let mut net = Net::call(2, FIELD, round);
+        net.cut(0, 1);
+        net.send(0, [1], &[0; 2_300]);
+        net.run(ms(1_000 + 15 * u64::from(round)));
+        net.cuts.clear();
+        let healed_at = net.now;
+        net.run(ms(2_000));
+        let (arrived_at, _) = net.messages(1).next().expect("the message");
+        (arrived_at - healed_at).as_millis()
+    };
+    percentiles((0..100).map(trial).collect())
+}
+
+fn percentiles(mut times: Vec<u128>) -> String {
     times.sort();
-    let [p50, p90, p99] = [50, 90, 99].map(|percent| times[rounds * percent / 100 - 1]);
-    format!("{p50:5} {p90:5} {p99:5} {:6} KB", bytes / rounds / 1_000)
+    let [p50, p90, p99] = [50, 90, 99].map(|percent| times[times.len() * percent / 100 - 1]);
+    format!("{p50:5} {p90:5} {p99:5}")
 }
 
 /// One speaker in a call of 60, and all its listeners.

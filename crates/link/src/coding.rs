@@ -38,6 +38,9 @@ impl Shape {
 
     /// How many fragments to add to `needed` so that enough very likely arrive.
     pub fn spares(&self, needed: usize, loss: f32) -> usize {
+        if cfg!(feature = "plain-resend") {
+            return 0;
+        }
         let loss = loss.clamp(ASSUMED_LOSS, 0.5);
         // `exactly` is the chance that the last needed fragment arrives after `spares` losses.
         let mut exactly = (1.0 - loss).powi(needed as i32);
@@ -133,5 +136,39 @@ impl Indexes {
 
     pub fn len(&self) -> usize {
         self.0.iter().map(|byte| byte.count_ones() as usize).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MAX_MESSAGE, Random};
+
+    #[test]
+    fn any_count_of_the_fragments_rebuild_the_message() {
+        let mut random = Random::from_seed([1; 32]);
+        for _ in 0..200 {
+            let mut message = vec![0; MAX_FRAGMENT + 1 + random.below(40_000)];
+            random.fill(&mut message);
+            let body = Body::new(&message, false);
+            let Shape { count, total, .. } = body.shape;
+            let mut held: Vec<_> = (0..total).map(|i| Some(body.fragment(i).to_vec())).collect();
+            while held.iter().flatten().count() > count {
+                held[random.below(total)] = None;
+            }
+            assert!(body.shape.rebuild(held) == message);
+        }
+    }
+
+    #[test]
+    fn spares_grow_with_length_and_loss() {
+        let spares = |count, loss| Shape::of(count * MAX_FRAGMENT).spares(count, loss);
+        assert_eq!([1, 3, 9].map(|count| spares(count, 0.0)), [1, 2, 2]);
+        assert_eq!([1, 3, 9].map(|count| spares(count, 0.1)), [3, 5, 6]);
+    }
+
+    #[test]
+    fn every_index_fits_in_a_byte() {
+        assert!(Shape::of(MAX_MESSAGE).total <= 256);
     }
 }

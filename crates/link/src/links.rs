@@ -1,5 +1,7 @@
 //! All the links of one incarnation in one call.
 
+#[cfg(test)]
+mod fuzz;
 mod receive;
 mod relay;
 mod spread;

@@ -24,11 +24,13 @@ const USE: u64 = 92;
 /// Below this many bits a second, parity costs more time than it saves.
 const THIN: u32 = 6_000_000;
 const BORROWING: Duration = ms(1_000);
-/// The slowest uplink that is watched for, in bytes a second, and its longest queue.
-const SLOWEST: u64 = 30_000;
+/// No radio is thought to queue more than this.
 const MAX_BACKLOG: Duration = ms(300);
-/// With less than this ahead of it on the slowest uplink, a datagram is not queued on any.
-const LIGHT: Duration = ms(20);
+/// With fewer bytes than this ahead of it, a datagram is not queued. With more than the second, a
+/// queue would be worth measuring. More than the third are not counted.
+const LIGHT: u64 = 600;
+const LOADED: u64 = 1_800;
+const MAX_AHEAD: u64 = 9_000;
 /// Under load, media asks for a report once in this many bytes.
 const GAUGE_SPACING: u64 = 700;
 /// The history has an entry for each step in which anything was sent.
@@ -46,9 +48,10 @@ pub(crate) struct Uplink {
     total: u64,
     /// Moments, and `total` just before each.
     history: VecDeque<(Time, u64)>,
-    /// When the uplink will have sent all that it was given, and when the slowest one would.
+    /// When the uplink will have sent all that it was given.
     idle_at: Time,
-    slowest_idle_at: Time,
+    /// The bytes that may still have been in its queue, at worst, and when.
+    ahead: (u64, Time),
     gauged_total: u64,
     gauges: Bucket<16, 3>,
 }
@@ -89,13 +92,10 @@ impl Uplink {
         }
         let bytes = (length + IP_OVERHEAD) as u64;
         self.total += bytes;
-        let drain = |idle_at: Time, bytes_a_second: u64| {
-            let takes = Duration::from_micros(bytes * 1_000_000 / bytes_a_second);
-            (idle_at.max(now) + takes).min(now + MAX_BACKLOG)
-        };
-        self.slowest_idle_at = drain(self.slowest_idle_at, SLOWEST);
+        self.ahead = ((self.ahead(now) + bytes).min(MAX_AHEAD), now);
         if let Some(capacity) = self.pace() {
-            self.idle_at = drain(self.idle_at, u64::from(capacity) / 8 * USE / 100);
+            let takes = Duration::from_micros(bytes * 8_000_000 * 100 / USE / u64::from(capacity));
+            self.idle_at = (self.idle_at.max(now) + takes).min(now + MAX_BACKLOG);
         }
     }
 
@@ -114,7 +114,7 @@ impl Uplink {
     /// but only after most of a second of lost speech.
     pub fn poll_gauge(&mut self, now: Time) -> bool {
         let due = self.total - self.gauged_total >= GAUGE_SPACING
-            && self.slowest_idle_at - now > 3 * LIGHT
+            && self.ahead(now) > LOADED
             && self.gauges.take(now, 1);
         if due {
             self.gauged_total = self.total;
@@ -122,8 +122,13 @@ impl Uplink {
         due
     }
 
+    fn ahead(&self, now: Time) -> u64 {
+        let micros = (now - self.ahead.1).min(HISTORY).as_micros() as u64;
+        self.ahead.0.saturating_sub(micros * u64::from(self.capacity.pessimistic()) / 8_000_000)
+    }
+
     fn mark(&self, now: Time) -> Mark {
-        Mark { at: now, total: self.total, light: self.slowest_idle_at - now < LIGHT }
+        Mark { at: now, total: self.total, light: self.ahead(now) < LIGHT }
     }
 
     /// The least rate, in bits a second, at which all that was sent in the `span` before `mark`

@@ -188,7 +188,7 @@ impl Outgoing {
         let needed = shape.count.saturating_sub(self.held.len()).max(1);
         let spares = match link.thin {
             false => shape.spares(needed, link.loss),
-            true => usize::from(shape.length <= SMALL || self.body.parcel),
+            true => usize::from(shape.length <= SMALL || needed > 2 || self.body.parcel),
         };
         self.schedule(0, needed + spares);
     }

@@ -169,6 +169,10 @@ impl Link {
         }
         if let Some(report) = pulse.report.filter(|_| trusted) {
             let sample = self.vitals.handle_report(arrival.now, &report);
+            // A guest may lie, so it has no say in what the other links believe.
+            if !self.is_member() {
+                return;
+            }
             RoundTrip::update(&mut common.round_trip, sample);
             self.gauge.handle_report(
                 arrival.now,

@@ -37,6 +37,7 @@ const MAX_TRAIN: usize = 16;
 const RUN: usize = 6;
 /// The least bytes between the first and last samples of a growing queue.
 const MIN_SPAN: u64 = 2_000;
+const SLOWEST: u32 = 240_000;
 pub(super) const MIN_CAPACITY: u32 = 64_000;
 
 /// What became of one marked datagram.
@@ -54,6 +55,7 @@ pub(super) struct Sample {
 #[derive(Default)]
 pub(super) struct Capacity {
     cap: Option<u32>,
+    found_at: Time,
     held_up_at: Time,
     /// A rate that the uplink certainly reached, and when.
     floor: (u32, Time),
@@ -76,6 +78,11 @@ impl Capacity {
         self.cap
     }
 
+    /// A rate that the uplink is unlikely to be slower than.
+    pub fn pessimistic(&self) -> u32 {
+        self.cap.map_or((self.floor.0 / 4).max(SLOWEST), |cap| cap / 4 * 3)
+    }
+
     pub fn handle_sample(&mut self, now: Time, sample: Sample, uplink: &Uplink) {
         if now - self.floor.1 > FLOOR_LIFETIME {
             self.floor.0 = 0;
@@ -87,7 +94,7 @@ impl Capacity {
                 (self.noise * (memory - 1) + sample.queued.min(self.noise + ms(100))) / memory;
         } else if self.record(sample, uplink) {
             self.held_up_at = now;
-            self.review(uplink.links);
+            self.review(now, uplink.links);
         } else if sample.queued < PROMPT && sample.calibrated {
             // A short span, because what was sent earlier may have been dropped and not carried.
             let rate = uplink.rate(sample.mark, 2 * PROMPT, sample.queued + PROMPT);
@@ -115,7 +122,7 @@ impl Capacity {
         held_up
     }
 
-    fn review(&mut self, links: usize) {
+    fn review(&mut self, now: Time, links: usize) {
         // One slow peer must not pass for a slow uplink.
         let mut held_up = self.train.iter().filter(|r| r.held_up).map(|r| r.sample.link);
         if links > 2 && held_up.next().is_none_or(|first| held_up.all(|link| link == first)) {
@@ -124,10 +131,17 @@ impl Capacity {
 
         let found = self.growing().or_else(|| self.overflowing()).or_else(|| self.lower());
         if let Some(rate) = found.filter(|&rate| rate >= (self.floor.0 / 5 * 4).max(MIN_CAPACITY)) {
-            // Drops inflate a rate, so a cap rises more warily than it falls.
+            if self.cap.is_none() {
+                self.found_at = now;
+            }
             self.cap = Some(match self.cap {
-                Some(cap) if rate > cap => cap + (rate - cap).min(cap / 2) / 16,
-                Some(cap) => cap.midpoint(rate),
+                // Drops inflate a rate. If the cap has really risen so far, the floor will show it.
+                Some(cap) if rate / 3 * 2 > cap => cap,
+                // The longest waits of the first queue are reported last, and are the best measure.
+                Some(_) if now - self.found_at < TRAIN => rate,
+
+                Some(cap) if rate > cap => cap + (rate - cap) / 8,
+                Some(cap) => cap - (cap - rate) / 3,
                 None => rate,
             });
         }

@@ -1,0 +1,169 @@
+//! Seeded fuzzing, in front of the seal and behind it. Nothing may panic or loop, and the links
+//! must still work afterwards.
+
+use std::net::SocketAddr;
+
+use super::Links;
+use crate::coding::Shape;
+use crate::datagram::{Kind, MAX_FRAMES};
+use crate::frame::{Fragment, Frame, Pulse, Report, Stamp};
+use crate::{CallId, LinkEvent, MAX_MESSAGE, Random, Role, Time, ms};
+
+const GATE: CallId = CallId([7; 16]);
+
+/// Three members on an instant network.
+struct Trio {
+    now: Time,
+    peers: [Links; 3],
+    random: Random,
+    /// The latest datagram of each kind.
+    samples: [Vec<u8>; 4],
+}
+
+#[test]
+fn mangled_datagrams_are_refused() {
+    let mut trio = Trio::new(1);
+    let peer = trio.peers[1].incarnation();
+    trio.peers[0].send_media(trio.now, &peer, b"speech");
+    trio.peers[0].knock(trio.now, GATE, address(1), b"hello");
+    trio.step();
+    trio.step();
+    for _ in 0..20_000 {
+        let kind = trio.random.below(4);
+        let mut datagram = trio.samples[kind].clone();
+        datagram.resize(trio.number(datagram.len() as u64) as usize % 1_400, 0);
+        trio.mangle(&mut datagram);
+        if datagram != trio.samples[kind] {
+            for links in &mut trio.peers {
+                assert!(!links.handle_datagram(trio.now, address(9), &mut datagram));
+                links.handle_stray(trio.now, address(9), &datagram);
+            }
+        }
+    }
+    trio.assert_working();
+}
+
+#[test]
+fn a_member_that_seals_nonsense_harms_no_other_link() {
+    for seed in 0..8 {
+        let mut trio = Trio::new(seed);
+        let (hostile, victim) = (trio.peers[0].incarnation(), trio.peers[1].incarnation());
+        for round in 0..4_000 {
+            let mut frames = Vec::new();
+            (0..=trio.random.below(3)).for_each(|_| trio.append_frame(&mut frames));
+            if round % 4 == 0 {
+                trio.mangle(&mut frames);
+            }
+            let slot = trio.peers[0].table.find(&victim).unwrap();
+            let mut datagram = trio.peers[0].table[slot].seal.seal(Kind::Control, &frames);
+            let from = address([0, 0, 0, 9][trio.random.below(4)]);
+            assert!(trio.peers[1].handle_datagram(trio.now, from, &mut datagram));
+            if round % 50 == 0 {
+                let message = vec![round as u8; trio.random.below(5_000)];
+                trio.peers[1].send(trio.now, &hostile, &message);
+            }
+            trio.step();
+        }
+        trio.assert_working();
+    }
+}
+
+fn address(peer: usize) -> SocketAddr {
+    SocketAddr::from(([192, 0, 2, 1], peer as u16))
+}
+
+impl Trio {
+    fn new(seed: u8) -> Self {
+        let (now, mut random) = (Time::default(), Random::from_seed([seed; 32]));
+        let mut peers = [(); 3].map(|()| Links::new(random.fork()));
+        let ids = peers.each_ref().map(Links::incarnation);
+        for links in &mut peers {
+            links.set_gates(&[GATE]);
+            for (peer, id) in ids.into_iter().enumerate() {
+                links.open(now, id, Role::Member(ms(100)), Some(address(peer)));
+            }
+        }
+        let mut trio = Self { now, peers, random, samples: Default::default() };
+        (0..5).for_each(|_| drop(trio.step()));
+        trio
+    }
+
+    /// Lets 3 ms pass, and returns the messages that the last peer got.
+    fn step(&mut self) -> Vec<Vec<u8>> {
+        self.now = self.now + ms(3);
+        let mut messages = Vec::new();
+        for peer in 0..3 {
+            self.peers[peer].handle_timeout(self.now);
+            while let Some(event) = self.peers[peer].poll_event() {
+                match event {
+                    LinkEvent::Knock(knock) => self.peers[peer].answer(self.now, knock, b"yes"),
+                    LinkEvent::Message(_, bytes) if peer == 2 => messages.push(bytes),
+                    _ => {}
+                }
+            }
+            while let Some(mut transmit) = self.peers[peer].poll_transmit(self.now) {
+                let kind = Kind::of(&transmit.bytes).expect("a known kind, and not too long");
+                self.samples[kind as usize % 4].clone_from(&transmit.bytes);
+                if let Some(links) = self.peers.get_mut(usize::from(transmit.to.port())) {
+                    links.handle_datagram(self.now, address(peer), &mut transmit.bytes);
+                }
+            }
+        }
+        messages
+    }
+
+    fn assert_working(&mut self) {
+        let peer = self.peers[2].incarnation();
+        self.peers[1].send(self.now, &peer, &[5; 3_000]);
+        assert!((0..100).flat_map(|_| self.step()).any(|message| message == [5; 3_000]));
+    }
+
+    /// Often `usual`, and otherwise small, or any size at all.
+    fn number(&mut self, usual: u64) -> u64 {
+        let any = u64::from_le_bytes(self.random.bytes());
+        [usual, usual, any % 8, any >> self.random.below(64), u64::MAX][self.random.below(5)]
+    }
+
+    fn mangle(&mut self, bytes: &mut [u8]) {
+        for _ in 0..self.random.below(3).min(bytes.len()) {
+            let reach = [8, bytes.len()][self.random.below(2)].min(bytes.len());
+            bytes[self.random.below(reach)] = self.random.bytes::<1>()[0];
+        }
+    }
+
+    fn append_frame(&mut self, frames: &mut Vec<u8>) {
+        let mut noise = vec![0; MAX_FRAMES];
+        self.random.fill(&mut noise);
+        let short = &noise[..self.random.below(40)];
+        let now = Stamp::of(self.now).0.into();
+        let [a, b, c, d] = [now, now, 0, 0].map(|usual| self.number(usual) as u16);
+        let id = self.number(self.now.as_micros() / 200_000);
+        let sample = self.samples[self.random.below(2)].clone();
+        let frame = match self.random.below(9) {
+            0 => Frame::Media(short),
+            1 => {
+                let [counter, loss] = self.random.bytes();
+                let report =
+                    Some(Report { stamp: Stamp(b), counter, held_ms: c, silence_ms: d, loss });
+                Frame::Pulse(Pulse { ask: c % 2 == 0, stamp: Stamp(a), report, status: short })
+            }
+            2 => Frame::Challenge { nonce: self.random.bytes(), moved: c % 2 == 0 },
+            3 => Frame::Echo(self.random.bytes()),
+            4 => Frame::Ack { id: id % 100, held: short },
+            5 => {
+                let to = self.peers[self.random.below(3)].incarnation();
+                Frame::Forward { to: *to.0.first_chunk().unwrap(), datagram: &sample }
+            }
+            6 => Frame::Forwarded(&sample),
+            _ => {
+                let usual = [3_000, MAX_MESSAGE as u64][self.random.below(2)];
+                let length = self.number(usual) as u32;
+                let bytes = &noise[..Shape::of(length as usize).size];
+                let index = self.random.below(10) as u64;
+                let index = self.number(index) as u8;
+                Frame::Fragment(Fragment { id, length, parcel: c % 2 == 1, index, bytes })
+            }
+        };
+        frame.append(frames, MAX_FRAMES);
+    }
+}
