@@ -170,6 +170,7 @@ impl Link {
         Health {
             opened_at: self.opened_at,
             heard_at: self.vitals.heard_at,
+            unbroken_since: self.vitals.unbroken_since,
             in_touch_at: self.vitals.in_touch_at,
             round_trip: self.round_trip(common).mean,
             loss: self.vitals.loss(),

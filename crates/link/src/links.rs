@@ -78,6 +78,8 @@ pub struct Health {
     pub opened_at: Time,
     /// When the last fresh, authentic packet came. `None` until the peer has echoed a challenge.
     pub heard_at: Option<Time>,
+    /// When the peer was first heard, or heard again after a second and a half of silence.
+    pub unbroken_since: Time,
     /// The latest moment at which the link is known to have worked both ways, relayed or not.
     pub in_touch_at: Option<Time>,
     /// Smoothed round trip. Before the first sample, that of the other links, or a default.

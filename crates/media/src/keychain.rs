@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_keys::{EpochSecret, Holder};
-use muster_link::{Incarnation, Links, Time, ms};
+use muster_link::{Health, Incarnation, Links, Time, ms};
 use muster_membership::{KeyEvent, Seat, SeatIndex, View, ViewNumber};
 
 use crate::frame::{Frame, FrameKey, Header, Sealer};
@@ -23,9 +23,8 @@ const SEND_REPLACED: Duration = ms(1_000);
 const KEEP_OUTDATED: Duration = ms(3_000);
 /// How long a member that is back keeps the old key for its companions.
 const KEEP_FOR_COMPANIONS: Duration = ms(10_000);
-/// A member that is back sends nothing under the old key to a companion this silent: it is dead or
-/// still cut off, and those who have left since hold that key too.
-const COMPANION_SILENCE: Duration = ms(1_000);
+/// A companion on our side is never this silent, and was heard this long before we knew of our drop.
+const SAME_SIDE: Duration = ms(1_000);
 /// The most keys of proposed views that are kept.
 const MAX_STAGED: usize = 8;
 
@@ -58,6 +57,8 @@ struct Key {
 struct Exile {
     /// The view of our last key, which companions share.
     view: ViewNumber,
+    /// When we learned of it.
+    began_at: Time,
     /// When we were seated again.
     ended_at: Option<Time>,
 }
@@ -131,12 +132,16 @@ impl Keychain {
             (Some(_), Some(exile)) => {
                 Some(Exile { ended_at: exile.ended_at.or(Some(now)), ..exile })
             }
-            (Some(seat), None) => last
-                .filter(|&last| last < seat.since)
-                .map(|view| Exile { view, ended_at: Some(now) }),
-            (None, _) => {
-                last.filter(|_| view.dropped(&self.me.0)).map(|view| Exile { view, ended_at: None })
-            }
+            (Some(seat), None) => last.filter(|&last| last < seat.since).map(|view| Exile {
+                view,
+                began_at: now,
+                ended_at: Some(now),
+            }),
+            (None, _) => last.filter(|_| view.dropped(&self.me.0)).map(|view| Exile {
+                view,
+                began_at: now,
+                ended_at: None,
+            }),
         };
         self.certified = Some(view);
     }
@@ -250,15 +255,11 @@ impl Keychain {
         if let Some(exile) = self.exile
             && let Some(key) = self.key(exile.view)
         {
-            let alive = |seat: &Seat| {
-                let heard_at = links.health(&seat.incarnation).and_then(|link| link.heard_at);
-                exile.ended_at.is_none() || heard_at.is_some_and(|at| now - at < COMPANION_SILENCE)
-            };
             let seats = Seats::matching(&key.view, |seat| {
                 waits(seat)
                     && !gets_current(seat)
                     && self.is_companion(exile.view, seat)
-                    && alive(seat)
+                    && exile.reaches(now, links.health(&seat.incarnation))
             });
             Audience::add(&mut audiences, &key.view, seats);
         }
@@ -339,6 +340,16 @@ impl Key {
 }
 
 impl Exile {
+    /// Whether a companion over this link gets our frames unasked. Whoever has left holds the old
+    /// key too, so once we are back it is used only for those who were on our side all along.
+    fn reaches(&self, now: Time, link: Option<Health>) -> bool {
+        let on_our_side = |link: Health| {
+            link.unbroken_since + SAME_SIDE <= self.began_at
+                && link.heard_at.is_some_and(|at| now - at < SAME_SIDE)
+        };
+        self.ended_at.is_none() || link.is_some_and(on_our_side)
+    }
+
     fn erase_at(&self) -> Option<Time> {
         self.ended_at.map(|at| at + KEEP_FOR_COMPANIONS)
     }

@@ -108,7 +108,7 @@ impl Link {
         if let Path::Direct(_) = arrival.path {
             self.paths.confirm(arrival.counter);
         }
-        self.vitals.heard_at = self.vitals.heard_at.max(Some(arrival.now));
+        self.vitals.hear(arrival.now);
         // A message stalls only by raising a doubt.
         if self.doubt.is_some() {
             self.outbox.resume(self.conditions(common));

@@ -9,11 +9,14 @@ use crate::{Time, ms};
 const MAX_HELD: Duration = ms(20_000);
 /// The longest wait for a reply, however slow the link has been.
 const MAX_TIMEOUT: Duration = ms(1_500);
+/// A silence that lost heartbeats do not explain.
+const BREAK: Duration = ms(1_500);
 /// Loss is judged over about this many datagrams.
 const LOSS_MEMORY: f32 = 200.0;
 
 pub(crate) struct Vitals {
     pub heard_at: Option<Time>,
+    pub unbroken_since: Time,
     pub in_touch_at: Option<Time>,
     /// `None` before the first sample.
     pub round_trip: Option<RoundTrip>,
@@ -29,6 +32,7 @@ impl Vitals {
     pub fn new() -> Self {
         Self {
             heard_at: None,
+            unbroken_since: Time::default(),
             in_touch_at: None,
             round_trip: None,
             newest: None,
@@ -52,6 +56,13 @@ impl Vitals {
     /// That of the worse direction.
     pub fn loss(&self) -> f32 {
         self.inward_loss().max(self.outward_loss)
+    }
+
+    pub fn hear(&mut self, now: Time) {
+        if self.heard_at.is_none_or(|at| now - at > BREAK) {
+            self.unbroken_since = now;
+        }
+        self.heard_at = self.heard_at.max(Some(now));
     }
 
     pub fn touch(&mut self, at: Time) {

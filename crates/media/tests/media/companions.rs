@@ -71,6 +71,19 @@ fn a_member_that_is_back_does_not_use_the_old_key_for_the_dead() {
 }
 
 #[test]
+fn members_who_were_cut_off_separately_do_not_keep_the_old_key_in_use() {
+    let mut call = split();
+    call.network.ports[4].side = 1;
+    call.run(2_000);
+    call.network.ports[4].side = 0;
+    call.run(400);
+    let (old, back_at) = (call.peers[4].sealed[0].1.view, call.now);
+    call.commit([Join(4)]);
+    call.run(2_000);
+    assert!(call.last_sealed(4, old).unwrap() < back_at);
+}
+
+#[test]
 fn a_key_that_nothing_replaces_lasts_for_a_day() {
     let mut call = Call::new(2, 2);
     call.commit([]);
