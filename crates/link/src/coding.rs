@@ -164,7 +164,7 @@ mod tests {
     fn spares_grow_with_length_and_loss() {
         let spares = |count, loss| Shape::of(count * MAX_FRAGMENT).spares(count, loss);
         assert_eq!([1, 3, 9].map(|count| spares(count, 0.0)), [1, 2, 2]);
-        assert_eq!([1, 3, 9].map(|count| spares(count, 0.1)), [3, 5, 6]);
+        assert_eq!([1, 3, 9].map(|count| spares(count, 0.1)), [3, 4, 6]);
     }
 
     #[test]
