@@ -21,7 +21,9 @@ use crate::sim::{Options, Sim};
 pub struct Search {
     /// The seeds.
     pub seeds: Range<u64>,
-    /// How many run at once.
+    /// Seeds whose scenarios have more peers are passed over.
+pub max_peers: usize,
+/// How many run at once.
     pub threads: usize,
     /// No more are started once this many have failed.
     pub max_failures: usize,
@@ -56,7 +58,9 @@ impl Search {
         let work = || {
             while let Some(seed) = next() {
                 cli::PLAYING.set(Some(seed));
-                let result = panic::catch_unwind(|| play(seed, self.options));
+                let scenario = scenario(seed);
+if scenario.peers > self.max_peers { continue; }
+let result = panic::catch_unwind(|| play(scenario, self.options));
                 let findings = &mut lock().1;
                 findings.add(seed, result);
                 progress(seed, findings);
@@ -67,9 +71,12 @@ impl Search {
     }
 }
 
-/// Plays the scenario of one seed. Gives its report, and how many seconds it simulated.
-pub fn play(seed: u64, options: Options) -> (Report, f64) {
-    let scenario = Scenario::parse(&invent(seed), None).expect("an invented scenario is valid");
+fn scenario(seed: u64) -> Scenario {
+Scenario::parse(&invent(seed), None).expect("an invented scenario is valid")
+}
+
+/// Gives the report, and how many seconds were simulated.
+fn play(scenario: Scenario, options: Options) -> (Report, f64) {
     let outcome = Sim::new(scenario, options).run();
     (outcome.check(), outcome.log.finished.as_micros() as f64 / 1e6)
 }

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use clap::Args;
 
-use super::{Findings, Search, invent, play};
+use super::{Findings, Search, invent, play, scenario};
 use crate::sim::Options;
 
 const PROGRESS_EVERY: u64 = 5_000;
@@ -33,7 +33,10 @@ pub struct SearchArgs {
     /// Print the seed's scenario instead of playing it
     #[arg(long, requires = "seed")]
     toml: bool,
-    /// How many seeds run at once [default: one for each core]
+    /// Pass over seeds with more peers than this, which take longer
+#[arg(long, value_name = "N")]
+max_peers: Option<usize>,
+/// How many seeds run at once [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<u16>>,
     /// Stop after this many seeds have failed
@@ -51,7 +54,7 @@ impl SearchArgs {
             print!("{}", invent(seed));
             return Ok(0);
         }
-        let (report, _) = play(seed, self.options);
+        let (report, _) = play(scenario(seed), self.options);
         println!("{report}");
         Ok(report.exit_status())
     }
@@ -72,7 +75,8 @@ impl SearchArgs {
         let search = Search {
             seeds: self.from..self.from.saturating_add(self.seeds),
             threads: self.threads.map_or(cores, |threads| threads.get().into()),
-            max_failures: self.max_failures.get(),
+            max_peers: self.max_peers.unwrap_or(usize::MAX),
+max_failures: self.max_failures.get(),
             options: self.options,
         };
         let began = Instant::now();
