@@ -2,7 +2,7 @@
 //!
 //! Ids are hex. A `call` field holds the call's id.
 
-use muster_node::{CallId, Motion, Phase, Poll};
+use muster_node::{CallId, Kind, Motion, Phase, Poll};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::Failure;
@@ -91,6 +91,8 @@ pub struct Members {
     pub members: Vec<String>,
     /// The members' ids, in the same order.
     pub devices: Vec<String>,
+    /// Whether each is a person, a recorder or a gateway, in the same order.
+    pub kinds: Vec<Kind>,
     pub leader: String,
     pub call: String,
     pub call_name: String,

@@ -31,6 +31,7 @@ pub fn members(view: &View) -> Members {
         number: view.number.0,
         members: view.seats.iter().map(|seat| label(view, &seat.device)).collect(),
         devices: view.seats.iter().map(|seat| seat.device.to_string()).collect(),
+        kinds: view.seats.iter().map(|seat| seat.kind).collect(),
         leader: label(view, &view.leader),
         call: view.call().to_string(),
         call_name: view.charter.name.to_string(),

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use muster_node::Kind;
+
 use crate::report::{CallState, Members, Parting, Proposal, Question, Report, Speaker, Standing};
 use crate::roster::tag;
 
@@ -91,11 +93,11 @@ impl Told {
         let old = std::mem::replace(&mut self.view, new.clone());
         let count = new.members.len();
         if old.number == 0 {
-            return Some(format!("In \"{}\": {}.", new.call_name, list(&new.members)));
+            return Some(format!("In \"{}\": {}.", new.call_name, list(&marked(new))));
         }
         let only_in = |one: &Members, other: &Members| -> Vec<String> {
-            let seats = one.members.iter().zip(&one.devices);
-            seats.filter(|(_, id)| !other.devices.contains(id)).map(|s| s.0.clone()).collect()
+            let seats = marked(one).into_iter().zip(&one.devices);
+            seats.filter(|(_, id)| !other.devices.contains(id)).map(|s| s.0).collect()
         };
         let changes: String = [("Joined", only_in(new, &old)), ("Gone", only_in(&old, new))]
             .iter()
@@ -157,8 +159,10 @@ fn state(call: &CallState) -> String {
     }
     let heard = heard(&call.speakers);
     let width = view.members.iter().map(|name| name.chars().count()).max().unwrap_or(0);
-    for (name, device) in view.members.iter().zip(&view.devices) {
+    for ((name, device), kind) in view.members.iter().zip(&view.devices).zip(&view.kinds) {
         let notes = [
+            (*kind == Kind::Recorder, "  recorder"),
+            (*kind == Kind::Gateway, "  gateway"),
             (*name == view.leader, "  leader"),
             (heard.contains(name), "  heard"),
             (!call.in_touch.contains(name), "  out of touch"),
@@ -172,6 +176,16 @@ fn state(call: &CallState) -> String {
     lines.extend(call.regroup_offer.iter().map(|_| OFFER.to_owned()));
     lines.extend((!call.writable).then(|| UNWRITABLE.to_owned()));
     lines.join("\n")
+}
+
+/// The members' names, each with a mark if it is not a person.
+fn marked(view: &Members) -> Vec<String> {
+    let mark = |(name, kind): (&String, &Kind)| match kind {
+        Kind::Person => name.clone(),
+        Kind::Recorder => format!("{name} (recorder)"),
+        Kind::Gateway => format!("{name} (gateway)"),
+    };
+    view.members.iter().zip(&view.kinds).map(mark).collect()
 }
 
 fn heard(speakers: &[Speaker]) -> Vec<String> {

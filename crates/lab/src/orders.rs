@@ -154,6 +154,7 @@ impl Briefing {
         Config {
             identity: identity(self.seed, self.peer),
             name: format!("{NAME_PREFIX}{}", self.peer).parse().expect("short and plain"),
+            kind: muster_node::Kind::Person,
             random: Random::from_seed(dice::bytes(self.seed, "life", life)),
             addresses: vec![address],
             probe: Probe { trace: true, sabotage: self.sabotage },

@@ -106,8 +106,13 @@ impl Call {
 
     fn view(&self) -> View {
         let name = || "name".parse().unwrap();
-        let seat =
-            |(device, incarnation)| Seat { device, incarnation, name: name(), since: self.number };
+        let seat = |(device, incarnation)| Seat {
+            device,
+            incarnation,
+            kind: Default::default(),
+            name: name(),
+            since: self.number,
+        };
         View::from(Content {
             charter: Charter { call: CALL, name: name(), ask: false, ancestors: Vec::new() }.into(),
             number: self.number,

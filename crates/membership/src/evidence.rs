@@ -23,6 +23,7 @@ pub(crate) struct Claim {
     pub device: DeviceId,
     pub incarnation: Incarnation,
     pub name: Name,
+    pub kind: crate::Kind,
     /// A view that the device has heard of. Any later seat or leave of the device voids the claim.
     pub basis: ViewNumber,
     pub key_package: Digest,

@@ -32,4 +32,4 @@ pub use name::{Name, NameError};
 pub use output::*;
 pub use quorum::{Standing, Voice, is_quorum};
 pub use ticket::{Ticket, TicketError};
-pub use view::{Absentee, Charter, Content, Seat, SeatIndex, View, ViewNumber};
+pub use view::{Absentee, Charter, Content, Kind, Seat, SeatIndex, View, ViewNumber};

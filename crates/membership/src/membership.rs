@@ -104,6 +104,8 @@ pub struct Who {
     pub identity: Identity,
     /// What others see.
     pub name: Name,
+    /// How others see it marked.
+    pub kind: crate::Kind,
     /// The default, except in the lab.
     pub probe: Probe,
 }

@@ -127,6 +127,7 @@ impl Change {
                     device: claim.device,
                     incarnation: claim.incarnation,
                     name: claim.name.clone(),
+                    kind: claim.kind,
                     since: next.number,
                 });
                 next.absent.retain(|gone| gone.device != claim.device);

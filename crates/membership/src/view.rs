@@ -86,8 +86,23 @@ pub struct Seat {
     pub incarnation: Incarnation,
     /// What the member calls itself.
     pub name: Name,
+    /// What the member says it is.
+    pub kind: Kind,
     /// The view that gave this seat.
     pub since: ViewNumber,
+}
+
+/// Where a member's sound comes from and goes to. The member signs it, and nobody can check it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// Somebody with a microphone and a speaker.
+    #[default]
+    Person,
+    /// It writes what it hears to a file or a program.
+    Recorder,
+    /// It sends sound from a file or a program, and may pass on what it hears.
+    Gateway,
 }
 
 /// A former member that the view still remembers.

@@ -41,6 +41,8 @@ pub struct Config {
     pub identity: Identity,
     /// What others see.
     pub name: Name,
+    /// How others see it marked.
+    pub kind: crate::Kind,
     /// Secret, and fresh at each start.
     pub random: Random,
     /// Where others can reach this peer, best first. Tickets name these.
@@ -75,10 +77,10 @@ pub struct DamagedRecord;
 
 impl Peer {
     /// A peer in no call.
-    pub fn new(Config { identity, name, random, addresses, probe }: Config) -> Self {
+    pub fn new(Config { identity, name, kind, random, addresses, probe }: Config) -> Self {
         let (calls, actions, orphaned_writes) = Default::default();
         Self {
-            who: Who { identity, name, probe },
+            who: Who { identity, name, kind, probe },
             random,
             addresses,
             calls,

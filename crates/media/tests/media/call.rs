@@ -100,9 +100,9 @@ impl Call {
             let (incarnation, dropped) =
                 (self.peers[at].links.incarnation(), matches!(change, Change::Drop(_)));
             match change {
-                Change::Join(_) => {
-                    next.seats.push(Seat { device, incarnation, name, since }.into())
-                }
+                Change::Join(_) => next.seats.push(
+                    Seat { device, incarnation, kind: Default::default(), name, since }.into(),
+                ),
                 Change::Expel(_) => Arc::make_mut(&mut next.barred).push(device),
                 _ => next.absent.push(Absentee { device, name, since, dropped }.into()),
             }

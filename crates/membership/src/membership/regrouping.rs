@@ -80,6 +80,7 @@ impl Membership {
                 device,
                 incarnation,
                 name: founder.who.name.clone(),
+                kind: founder.who.kind,
                 since: number,
             })],
             leader: device,

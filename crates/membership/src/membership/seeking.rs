@@ -147,6 +147,7 @@ impl Membership {
             device: self.me.0,
             incarnation: self.me.1,
             name: self.who.name.clone(),
+            kind: self.who.kind,
             basis: self.number().max(self.seeker.basis),
             key_package: key_package_digest(&key_package),
             rekey,

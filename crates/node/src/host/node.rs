@@ -25,7 +25,7 @@ const PORT: &str = "port";
 ///     Action::Event(_, event) => println!("{event:?}"),
 ///     _ => {}
 /// };
-/// let node = Node::start(Home::open("gateway")?, "Gateway".parse()?, None, listen)?;
+/// let node = Node::start(Home::open("ann")?, "Ann".parse()?, None, listen)?;
 /// let call = node.with(move |peer, now| peer.join(now, &ticket))?;
 /// std::thread::sleep(std::time::Duration::from_secs(60));
 /// node.with(move |peer, now| peer.leave(now, call))??;
@@ -64,6 +64,17 @@ impl<A: App + Send> Node<A> {
     /// Without `listen` it uses every interface. With no port, or port 0, it takes the one that
     /// this home had last, where its calls will look for it, or else any that is free.
     pub fn start(
+        home: Home,
+        name: Name,
+        listen: Option<SocketAddr>,
+        app: A,
+    ) -> Result<Self, StartError> {
+        Self::start_as(Kind::Person, home, name, listen, app)
+    }
+
+    /// Like [`Self::start`], for a peer that others should see marked as a recorder or gateway.
+    pub fn start_as(
+        kind: Kind,
         mut home: Home,
         name: Name,
         listen: Option<SocketAddr>,
@@ -79,6 +90,7 @@ impl<A: App + Send> Node<A> {
         let mut peer = Peer::new(Config {
             identity: home.identity().clone(),
             name,
+            kind,
             random: fresh_random(),
             addresses: addresses(address),
             probe: Probe::default(),

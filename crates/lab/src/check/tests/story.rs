@@ -144,7 +144,13 @@ impl Story {
             let mut incarnation = Incarnation([*peer as u8; 32]);
             incarnation.0[0] = self.life(*peer, ms(change.at)) as u8;
             let kept = before.and_then(|before| before.seat(&device(peer)).cloned());
-            let new = Seat { device: device(peer), incarnation, name: name.clone(), since: number };
+            let new = Seat {
+                device: device(peer),
+                incarnation,
+                kind: Default::default(),
+                name: name.clone(),
+                since: number,
+            };
             kept.filter(|seat| seat.incarnation == incarnation).unwrap_or(new.into())
         };
         let absentee = |peer| {
