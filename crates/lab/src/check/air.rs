@@ -270,9 +270,8 @@ fn seated_at(case: &Case, wait: &Wait, epoch: &Epoch) -> Micros {
         seat.is_some_and(|seat| seat.since <= view.id.number && seat.life == state.life as usize)
     };
     let new_seat = matches!(wait.kind, Kind::Join | Kind::Restart);
-    let earlier = case.cast[who].notes_until(wait.from).iter();
-    let earlier =
-        earlier.filter(|noted| !new_seat && matches!(noted.note, Note::Saved(_))).next_back();
+    let mut earlier = case.cast[who].notes_until(wait.from).iter();
+    let earlier = earlier.rfind(|noted| !new_seat && matches!(noted.note, Note::Saved(_)));
     let mut saves = case.saved_from(who, earlier.map_or(wait.from, |noted| noted.at));
     let save = saves.find(|(at, view)| *at >= epoch.span.end || current(view));
     save.map_or(NEVER, |(at, _)| if at < epoch.span.end { at } else { NEVER })

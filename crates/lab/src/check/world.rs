@@ -204,10 +204,8 @@ impl<'a> Builder<'a> {
         let (state, witness) = (&mut self.now.peers[who], &self.cast[who]);
         let expelled = || expelled_at(self.cast, self.chain, who) <= at;
         match *deed {
-            Deed::Found(_, call) | Deed::Join(_, call) if call == self.cast.call => {
-                if !state.wanted && !expelled() {
-                    (state.wanted, state.joins) = (true, state.joins + 1);
-                }
+            Deed::Found(_, call) | Deed::Join(_, call) if call == self.cast.call && !expelled() => {
+                (state.wanted, state.joins) = (true, state.joins + u32::from(!state.wanted));
             }
             Deed::Leave(_, call) if call == self.cast.call => state.wanted = false,
             Deed::Expel(_, call, _) if call == self.cast.call && expelled() => state.wanted = false,
