@@ -2,7 +2,7 @@
 //!
 //! Ids are hex. A `call` field holds the call's id.
 
-use muster_node::{CallId, Kind, Motion, Phase, Poll};
+use muster_node::{CallId, DeviceId, Kind, Motion, Phase, Poll};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::Failure;
@@ -129,6 +129,8 @@ pub struct Question {
     pub no: usize,
     pub needed: usize,
     pub mine: Option<bool>,
+    /// Whether it is about this device, which then has no say.
+    pub about_me: bool,
     /// None while the question is open.
     pub carried: Option<bool>,
     pub call: String,
@@ -182,7 +184,7 @@ impl From<Phase> for Standing {
 }
 
 impl Question {
-    pub fn new(call: CallId, poll: &Poll) -> Self {
+    pub fn new(call: CallId, poll: &Poll, me: DeviceId) -> Self {
         Self {
             motion: match poll.motion {
                 Motion::Admit => Proposal::Admit,
@@ -194,6 +196,7 @@ impl Question {
             no: poll.no,
             needed: poll.needed,
             mine: poll.mine,
+            about_me: poll.subject == me,
             carried: poll.outcome,
             call: call.to_string(),
         }

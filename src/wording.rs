@@ -145,6 +145,7 @@ fn question(poll: &Question) -> String {
         (Some(true), _) => format!("The vote to {verb} {subject} is carried."),
         (Some(false), _) => format!("The vote to {verb} {subject} has failed."),
         (None, Some(mine)) => format!("{tally} You said {}.", if mine { "yes" } else { "no" }),
+        (None, None) if poll.about_me => tally,
         // The id, unlike the name, is safe to paste into a shell.
         (None, None) => format!("{tally} To answer: muster vote yes|no {:.8}", poll.device),
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{CallId, CallStatus, Phase, Refusal, Time, View};
+use muster_node::{CallId, CallStatus, DeviceId, Phase, Refusal, Time, View};
 
 use super::hearing::Hearing;
 use crate::failure::Failure;
@@ -82,7 +82,7 @@ impl Call {
         status.refusal.filter(|_| now - since >= patience)
     }
 
-    pub fn state(&self, status: &CallStatus) -> CallState {
+    pub fn state(&self, status: &CallStatus, me: DeviceId) -> CallState {
         let view = status.view.as_deref();
         let unseated = || Members {
             call: status.call.to_string(),
@@ -100,8 +100,8 @@ impl Call {
             phase: status.phase.into(),
             in_touch: view.map(|view| names(view, &mut status.in_touch.iter())).unwrap_or_default(),
             dropped: view.map(dropped).unwrap_or_default(),
-            speakers: self.view.iter().flat_map(|view| self.hearing.speakers(view)).collect(),
-            polls: status.polls.iter().map(|poll| Question::new(status.call, poll)).collect(),
+            speakers: self.hearing.speakers(),
+            polls: status.polls.iter().map(|poll| Question::new(status.call, poll, me)).collect(),
             regroup_offer: status.regroup_offer.map(|call| call.to_string()),
             refusal: status.refusal.map(Failure::from),
             writable: status.writable,

@@ -6,13 +6,15 @@ use std::time::Duration;
 use muster_node::{DeviceId, Time, View};
 
 use crate::report::Speaker;
-use crate::roster::label;
+use crate::roster::{label, tag};
 
 /// The speakers of one call.
 #[derive(Default)]
 pub struct Hearing(BTreeMap<DeviceId, Count>);
 
 struct Count {
+    /// Kept here, because a speaker may be out of the view by the time that it is reported.
+    name: String,
     frames: u64,
     last_frame: Time,
     this_second: Second,
@@ -26,8 +28,9 @@ struct Second {
 }
 
 impl Hearing {
-    pub fn play(&mut self, now: Time, speaker: DeviceId) {
+    pub fn play(&mut self, now: Time, speaker: DeviceId, view: Option<&View>) {
         let count = self.0.entry(speaker).or_insert_with(|| Count {
+            name: view.map_or_else(|| tag("", speaker), |view| label(view, &speaker)),
             frames: 0,
             last_frame: now,
             this_second: Second::default(),
@@ -43,13 +46,17 @@ impl Hearing {
     pub fn turn(&mut self, view: &View) {
         self.0.retain(|device, count| {
             count.last_second = std::mem::take(&mut count.this_second);
-            count.last_second.frames > 0 || view.seat(device).is_some()
+            let seated = view.seat(device).is_some();
+            if seated {
+                count.name = label(view, device);
+            }
+            seated || count.last_second.frames > 0
         });
     }
 
-    pub fn speakers(&self, view: &View) -> Vec<Speaker> {
+    pub fn speakers(&self) -> Vec<Speaker> {
         let speaker = |(device, count): (&DeviceId, &Count)| Speaker {
-            name: label(view, device),
+            name: count.name.clone(),
             device: device.to_string(),
             frames: count.frames,
             recent: count.last_second.frames,

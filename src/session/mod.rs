@@ -185,6 +185,8 @@ impl Session {
                 entry.install(view.clone());
                 Report::View(roster::members(&view))
             }
+            // The founder of a call asks nobody.
+            Event::Phase(Phase::Joining) if entry.stage == Stage::Wanted => return,
             Event::Phase(phase) => Report::Phase { phase: phase.into(), call },
             Event::Refused(refusal @ (Refusal::Unreachable | Refusal::CutOff)) => {
                 Report::Refused { why: refusal.into(), call }
@@ -192,7 +194,7 @@ impl Session {
             // The others end the attempt, and are reported as its failure.
             Event::Refused(_) if matches!(entry.stage, Stage::Joining(_)) => return,
             Event::Refused(refusal) => Report::Refused { why: refusal.into(), call },
-            Event::Poll(poll) => Report::Poll(Question::new(id, &poll)),
+            Event::Poll(poll) => Report::Poll(Question::new(id, &poll, self.device)),
             Event::RegroupOffered { successor } => {
                 Report::RegroupOffered { successor: successor.to_string(), call }
             }
@@ -241,7 +243,10 @@ impl Session {
             self.report_hearing();
         }
         if self.calls.values().all(|call| matches!(call.stage, Stage::Spare | Stage::Over)) {
-            self.hang_up_all(cx);
+            // A join that failed must not cost the person the calls that were saved.
+            if self.failure.is_none() {
+                self.hang_up_all(cx);
+            }
             let _audience = std::mem::take(&mut self.audience);
             let _ = self.finished.send(Farewell { failure: self.failure.take(), _audience });
             return cx.stop();
@@ -298,7 +303,7 @@ impl Session {
         for (id, call) in self.calls.iter_mut().filter(|(_, call)| call.is_shown()) {
             let Some(view) = &call.view else { continue };
             call.hearing.turn(view);
-            let speakers = call.hearing.speakers(view);
+            let speakers = call.hearing.speakers();
             self.audience.announce(Report::Hearing { speakers, call: id.to_string() });
         }
     }
@@ -319,7 +324,7 @@ impl App for Session {
             Action::Play(id, speaker, _) => {
                 let id = self.calls.get(&id).and_then(|call| call.successor).unwrap_or(id);
                 if let Some(call) = self.calls.get_mut(&id) {
-                    call.hearing.play(cx.now, speaker);
+                    call.hearing.play(cx.now, speaker, call.view.as_deref());
                 }
             }
             Action::Event(id, event) if self.next_review.is_none() => self.early.push((id, event)),

@@ -131,11 +131,19 @@ impl Session {
                 Reply::Later(call, Until::Counted(device, now + PATIENCE))
             }
             Order::ListPolls => {
-                let polls = status.polls.iter().map(|poll| Question::new(call, poll)).collect();
+                let polls = status
+                    .polls
+                    .iter()
+                    .map(|poll| Question::new(call, poll, self.device))
+                    .collect();
                 Reply::Now(Report::Polls { polls })
             }
             Order::Vote { yes, about } => {
                 let poll = pick_poll(status, about)?;
+                if poll.subject == self.device {
+                    return Err(Reason::NotPossible
+                        .because("the vote is about this device, so it has no say"));
+                }
                 unanswered(poll)?;
                 cx.peer.vote(now, call, poll.id, yes)?;
                 Reply::Later(call, Until::Counted(poll.subject, now + PATIENCE))
@@ -159,7 +167,10 @@ impl Session {
             name: self.name.to_string(),
             device: self.device.to_string(),
             listen: self.listen.clone(),
-            calls: calls.iter().map(|status| self.calls[&status.call].state(status)).collect(),
+            calls: calls
+                .iter()
+                .map(|status| self.calls[&status.call].state(status, self.device))
+                .collect(),
         })
     }
 

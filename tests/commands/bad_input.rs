@@ -28,6 +28,18 @@ fn a_cancelled_ticket_is_refused_and_the_next_one_works() {
 }
 
 #[test]
+fn a_join_that_fails_leaves_the_saved_calls_saved() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    drop(call_of(&devices));
+    let cy = Device::new("Cy");
+    let (_caller, cancelled) = cy.call(&[]);
+    cy.invite(&["--cancel"]);
+    devices[0].start(&["join", &cancelled]).fails(11, "cancelled");
+    let _bob = devices[1].start(&["join"]);
+    devices[0].start(&["join"]).hears(&["Bob"]);
+}
+
+#[test]
 fn a_joiner_gives_up_when_nobody_answers() {
     let [ann, bob] = ["Ann", "Bob"].map(Device::new);
     let (caller, ticket) = ann.call(&[]);
