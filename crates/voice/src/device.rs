@@ -1,0 +1,141 @@
+//! The system's microphone and loudspeaker, through ALSA's default device, which on a desktop
+//! leads to PipeWire or PulseAudio.
+//!
+//! The library is loaded on first use. Linking to it would need its headers to build, and would
+//! keep the program from starting on a server that has no sound.
+
+#![expect(unsafe_code, reason = "calls into libasound")]
+
+use std::ffi::{CStr, c_char, c_int, c_long, c_uint, c_ulong, c_void};
+use std::{io, ptr};
+
+use libloading::Library;
+
+use crate::{BLOCK, Block, RATE, from_pcm, to_pcm};
+
+const PLAYBACK: c_int = 0;
+const CAPTURE: c_int = 1;
+const S16_LE: c_int = 2;
+const RW_INTERLEAVED: c_int = 3;
+/// The device's buffer, in microseconds. ALSA makes four periods of it, each one block long.
+const BUFFER: c_uint = 40_000;
+
+type Pcm = *mut c_void;
+type Transfer = unsafe extern "C" fn(Pcm, *mut c_void, c_ulong) -> c_long;
+type Complain =
+    extern "C" fn(*const c_char, c_int, *const c_char, c_int, *const c_char, *mut c_void);
+
+/// The default microphone.
+pub struct Capture(Stream);
+
+impl Capture {
+    /// Opens it.
+    pub fn open() -> io::Result<Self> {
+        Stream::open(CAPTURE, c"snd_pcm_readi").map(Self)
+    }
+
+    /// Waits for the next block.
+    pub fn read(&mut self) -> io::Result<Block> {
+        let mut pcm = [0; BLOCK];
+        self.0.transfer(&mut pcm)?;
+        Ok(pcm.map(|pcm| from_pcm(i16::from_le(pcm))))
+    }
+}
+
+/// The default loudspeaker.
+pub struct Playback(Stream);
+
+impl Playback {
+    /// Opens it.
+    pub fn open() -> io::Result<Self> {
+        Stream::open(PLAYBACK, c"snd_pcm_writei").map(Self)
+    }
+
+    /// Waits until there is room for `block`.
+    pub fn write(&mut self, block: &Block) -> io::Result<()> {
+        self.0.transfer(&mut block.map(|sample| to_pcm(sample).to_le()))
+    }
+}
+
+/// An open stream of 16-bit mono samples.
+struct Stream {
+    pcm: Pcm,
+    transfer: Transfer,
+    recover: unsafe extern "C" fn(Pcm, c_int, c_int) -> c_int,
+    close: unsafe extern "C" fn(Pcm) -> c_int,
+}
+
+impl Stream {
+    fn open(direction: c_int, transfer: &CStr) -> io::Result<Self> {
+        type Open = unsafe extern "C" fn(*mut Pcm, *const c_char, c_int, c_int) -> c_int;
+        type Set = unsafe extern "C" fn(Pcm, c_int, c_int, c_uint, c_uint, c_int, c_uint) -> c_int;
+        type Hush = unsafe extern "C" fn(Complain) -> *mut c_void;
+        extern "C" fn ignore(
+            _: *const c_char,
+            _: c_int,
+            _: *const c_char,
+            _: c_int,
+            _: *const c_char,
+            _: *mut c_void,
+        ) {
+        }
+
+        // SAFETY: each type is that of the function's declaration in alsa/pcm.h or alsa/error.h.
+        // The library is never unloaded, since its plug-ins leave threads and caches behind. `pcm`
+        // is used only after it has been opened, and is closed only by `drop`.
+        unsafe {
+            let library = Library::new("libasound.so.2")
+                .map_err(|_| io::Error::other("libasound.so.2 is not installed"))?;
+            let library = std::mem::ManuallyDrop::new(library);
+            // Or a missing card fills the terminal with ALSA's own diagnostics.
+            function::<Hush>(&library, c"snd_lib_error_set_local")?(ignore);
+            let open: Open = function(&library, c"snd_pcm_open")?;
+            let set: Set = function(&library, c"snd_pcm_set_params")?;
+            let transfer = function(&library, transfer)?;
+            let recover = function(&library, c"snd_pcm_recover")?;
+            let close = function(&library, c"snd_pcm_close")?;
+            let mut pcm = ptr::null_mut();
+            check(open(&mut pcm, c"default".as_ptr(), direction, 0))?;
+            let stream = Self { pcm, transfer, recover, close };
+            check(set(pcm, S16_LE, RW_INTERLEAVED, 1, RATE, 1, BUFFER))?;
+            Ok(stream)
+        }
+    }
+
+    fn transfer(&mut self, mut rest: &mut [i16]) -> io::Result<()> {
+        while !rest.is_empty() {
+            // SAFETY: the stream is open, and takes or gives one `i16` for each frame asked for.
+            let moved =
+                unsafe { (self.transfer)(self.pcm, rest.as_mut_ptr().cast(), rest.len() as _) };
+            match usize::try_from(moved) {
+                Ok(moved) => rest = &mut rest[moved..],
+                // SAFETY: the stream is open. This restarts it after an overrun or a sleep.
+                Err(_) => check(unsafe { (self.recover)(self.pcm, moved as c_int, 1) })?,
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        // SAFETY: the stream is open, and is not used again.
+        unsafe { (self.close)(self.pcm) };
+    }
+}
+
+/// # Safety
+///
+/// `F` must be the type of the function `name`, and must not outlive `library`.
+unsafe fn function<F: Copy>(library: &Library, name: &CStr) -> io::Result<F> {
+    // SAFETY: the caller vouches for the type.
+    unsafe { library.get::<F>(name) }.map(|symbol| *symbol).map_err(io::Error::other)
+}
+
+fn check(status: c_int) -> io::Result<()> {
+    match io::Error::from_raw_os_error(-status) {
+        _ if status >= 0 => Ok(()),
+        error if error.kind() == io::ErrorKind::NotFound => Err(io::Error::other("none is there")),
+        error => Err(error),
+    }
+}

@@ -1,0 +1,210 @@
+//! One speaker's jitter buffer.
+//!
+//! Its only clock is the count of samples that the listener has played. A frame's *transit* is
+//! that count when it arrives, less its place in the speaker's own count; the *lag* is the same
+//! difference when it is played. Both hold an unknown offset, which cancels. The buffer keeps the
+//! lag one frame above nearly all recent transits, so that the copy of a lost frame is there in
+//! time. Network jitter, drift between the two sound cards and a listener who plays in bursts all
+//! show up as changes of transit, and so need no code of their own.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use muster_media::Frame;
+
+use crate::codec::{self, Decoder, Source};
+use crate::{BLOCK, Block, FRAME, RATE, power, stretch};
+
+/// A time or a duration, in samples.
+pub type Samples = i64;
+
+const PERIOD: Samples = FRAME as Samples;
+const SECOND: Samples = RATE as Samples;
+/// How many transits are remembered: three seconds of talk.
+const HISTORY: usize = 150;
+/// The lag grows when more than this share of frames would come too late,
+const GROW_PERCENT: usize = 5;
+/// and shrinks only as far as leaves this share too late. The gap keeps it from hunting.
+const SHRINK_PERCENT: usize = 1;
+/// The longest that the fastest frame is made to wait.
+const MAX_WAIT: Samples = SECOND * 2 / 5;
+/// The most frames held. Older ones give way.
+const MAX_FRAMES: usize = 30;
+/// A lag that is wrong by this much is put right even if that can be heard.
+const URGENT: Samples = 3 * PERIOD;
+/// How many missing frames in a row are concealed. Then the speaker is taken to have stopped.
+const MAX_CONCEALED: u32 = 5;
+/// -45 dB.
+const AUDIBLE: f32 = 3e-5;
+
+pub struct JitterBuffer {
+    frames: BTreeMap<u32, Vec<u8>>,
+    /// Newest last.
+    transits: VecDeque<Samples>,
+    /// None between stretches of talk.
+    playing: Option<Playing>,
+    /// Decoded, and not yet played.
+    ready: VecDeque<f32>,
+    /// Bytes that are not voice can look like it by chance, so all are ignored until this time.
+    foreign_until: Samples,
+    pub arrived_at: Samples,
+    pub audible_at: Option<Samples>,
+    pub reception: Reception,
+}
+
+struct Playing {
+    decoder: Decoder,
+    /// No frame before this one is held. Wider than a sequence number, so that it can pass the last.
+    next: i64,
+    /// Frames made up while the buffer was empty, when nobody could tell late from lost. They
+    /// stand for as many frames as turn out to be missing, and otherwise have added to the lag.
+    advanced: u32,
+    /// Frames made up in a row.
+    concealed: u32,
+}
+
+/// What became of one speaker's frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reception {
+    /// Played as they were sent.
+    pub played: u64,
+    /// Missing, and played from the copy in the next frame.
+    pub recovered: u64,
+    /// Made up from the sound before, with more talk to follow.
+    pub concealed: u64,
+    /// Made longer or shorter to change the delay.
+    pub stretched: u64,
+}
+
+impl JitterBuffer {
+    pub fn new(now: Samples) -> Self {
+        Self {
+            frames: BTreeMap::new(),
+            transits: VecDeque::new(),
+            playing: None,
+            ready: VecDeque::new(),
+            foreign_until: now,
+            arrived_at: now,
+            audible_at: None,
+            reception: Reception::default(),
+        }
+    }
+
+    pub fn insert(&mut self, now: Samples, frame: Frame) {
+        self.arrived_at = now;
+        if !codec::is_voice(&frame.payload) {
+            self.foreign_until = now + SECOND / 5;
+        }
+        if now < self.foreign_until {
+            return;
+        }
+        let sequence = i64::from(frame.sequence);
+        let transit = now - sequence * PERIOD;
+        if self.transits.back().is_some_and(|last| (transit - last).abs() > SECOND) {
+            // The speaker has restarted, and counts from another origin.
+            self.transits.clear();
+            self.frames.clear();
+            self.playing = None;
+        }
+        if self.transits.len() == HISTORY {
+            self.transits.pop_front();
+        }
+        self.transits.push_back(transit);
+        if self.playing.as_ref().is_none_or(|playing| sequence >= playing.next) {
+            self.frames.insert(frame.sequence, frame.payload);
+        }
+        if self.frames.len() > MAX_FRAMES {
+            self.frames.pop_first();
+            // What is left may be far ahead: start again from there.
+            self.playing = None;
+        }
+    }
+
+    /// Adds the block that starts at `now` to `mix`.
+    pub fn play(&mut self, now: Samples, mix: &mut Block) {
+        while self.ready.len() < BLOCK && self.decode(now + self.ready.len() as Samples) {}
+        let count = self.ready.len().min(BLOCK);
+        mix.iter_mut().zip(self.ready.drain(..count)).for_each(|(sum, sample)| *sum += sample);
+    }
+
+    /// Makes ready the sound that is to start at `at`. False if there is none.
+    fn decode(&mut self, at: Samples) -> bool {
+        let first = self.frames.first_key_value().map(|(sequence, _)| i64::from(*sequence));
+        self.playing.take_if(|playing| {
+            playing.concealed >= MAX_CONCEALED && first.is_none_or(|first| first > playing.next)
+        });
+        if self.playing.is_none() {
+            let due = first.filter(|first| at - first * PERIOD >= self.wanted_lag(GROW_PERCENT));
+            self.playing = due.map(|next| Playing {
+                decoder: Decoder::new(),
+                next,
+                advanced: 0,
+                concealed: 0,
+            });
+        }
+        let Some(playing) = &mut self.playing else { return false };
+        let Some(entry) = self.frames.first_entry() else {
+            playing.advanced += 1;
+            self.ready.extend(playing.conceal());
+            return true;
+        };
+        let first = i64::from(*entry.key());
+        let advanced = std::mem::take(&mut playing.advanced);
+        self.reception.concealed += u64::from(advanced);
+        playing.next = first.min(playing.next + i64::from(advanced));
+        let (lag, missing) = (at - playing.next * PERIOD, first - playing.next);
+        playing.next += 1;
+        let samples = match missing {
+            0 => {
+                self.reception.played += 1;
+                playing.decoder.decode(Source::Frame(&entry.remove()))
+            }
+            1 => {
+                self.reception.recovered += 1;
+                playing.decoder.decode(Source::Next(entry.get()))
+            }
+            _ => {
+                self.reception.concealed += 1;
+                self.ready.extend(playing.conceal());
+                return true;
+            }
+        };
+        playing.concealed = 0;
+        if power(&samples) > AUDIBLE {
+            self.audible_at = Some(at);
+        }
+        self.steer(lag, &samples);
+        true
+    }
+
+    /// Makes `samples` ready, at the length that brings `lag` nearer to what is wanted.
+    fn steer(&mut self, lag: Samples, samples: &[f32; FRAME]) {
+        let short = self.wanted_lag(GROW_PERCENT) - lag;
+        let spare = lag - self.wanted_lag(SHRINK_PERCENT);
+        let wrong = short > 0 || spare >= BLOCK as Samples;
+        match wrong.then(|| stretch::period(samples, short.max(spare) >= URGENT)).flatten() {
+            Some(period) if short > 0 => self.ready.extend(stretch::lengthen(samples, period)),
+            Some(period) => self.ready.extend(stretch::shorten(samples, period)),
+            None => return self.ready.extend(samples),
+        }
+        self.reception.stretched += 1;
+    }
+
+    /// The lag at which all but `percent` of recent frames came a frame before they were needed.
+    fn wanted_lag(&self, percent: usize) -> Samples {
+        let mut transits = Vec::from(self.transits.clone());
+        let fastest = *transits.iter().min().expect("each frame leaves a transit");
+        let rank = transits.len() - 1 - transits.len() * percent / 100;
+        (*transits.select_nth_unstable(rank).1 + PERIOD).min(fastest + MAX_WAIT)
+    }
+}
+
+impl Playing {
+    /// Makes up a frame. A run of them fades, so that the last ends in silence.
+    fn conceal(&mut self) -> impl Iterator<Item = f32> + use<> {
+        let left = (MAX_CONCEALED.saturating_sub(self.concealed) as usize * FRAME) as f32;
+        self.concealed += 1;
+        let gain = move |at: usize| ((left - at as f32) / (3 * FRAME) as f32).clamp(0.0, 1.0);
+        let samples = self.decoder.decode(Source::Nothing);
+        samples.into_iter().enumerate().map(move |(at, sample)| sample * gain(at))
+    }
+}

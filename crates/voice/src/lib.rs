@@ -1,0 +1,52 @@
+//! Sound for Muster's frames.
+//!
+//! [`Mouth`] turns samples into frames, [`Ears`] turns everybody's frames into samples, and
+//! [`Talk`] says which call may hear the microphone. They have no device, thread or clock, so the
+//! page, a file and a sound card all drive them alike. [`file`](mod@file) and [`device`] do the I/O.
+//!
+//! Samples are mono `f32` from -1 to 1, at [`RATE`].
+
+mod codec;
+pub mod device;
+mod ears;
+mod echo;
+pub mod file;
+mod jitter;
+mod mouth;
+mod resample;
+mod stretch;
+mod talk;
+mod tone;
+
+pub use codec::FRAME_BYTES;
+pub use ears::Ears;
+pub use echo::EchoCanceller;
+pub use jitter::Reception;
+pub use mouth::Mouth;
+pub use talk::{Microphone, PRESS_LIMIT, Talk};
+pub use tone::Tone;
+
+/// Samples a second.
+pub const RATE: u32 = 16_000;
+/// The samples in a frame: 20 ms.
+pub const FRAME: usize = 320;
+/// The samples in a block, which is what devices take and give at a time: 10 ms.
+pub const BLOCK: usize = 160;
+
+/// 10 ms of sound.
+pub type Block = [f32; BLOCK];
+
+/// A sample as 16-bit PCM.
+pub fn to_pcm(sample: f32) -> i16 {
+    (sample * 32_768.0).round() as i16
+}
+
+/// A 16-bit PCM value as a sample.
+pub fn from_pcm(pcm: i16) -> f32 {
+    f32::from(pcm) / 32_768.0
+}
+
+/// The mean square.
+fn power(samples: &[f32]) -> f32 {
+    samples.iter().map(|sample| sample * sample).sum::<f32>() / samples.len() as f32
+}

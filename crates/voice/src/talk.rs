@@ -1,0 +1,132 @@
+//! Which call, if any, hears the microphone. Whenever it is in doubt, none does.
+
+use std::time::Duration;
+
+use muster_link::{CallId, Time, ms};
+
+/// How long the button can be held: a stuck one must not take over the call.
+pub const PRESS_LIMIT: Duration = ms(60_000);
+/// A longer time without [`Talk::tick`] means that the device was asleep.
+const ASLEEP: Duration = ms(2_500);
+
+/// The talk state, which every screen drives. It starts muted, and is never saved.
+#[derive(Debug, Default)]
+pub struct Talk {
+    /// Oldest first.
+    calls: Vec<CallId>,
+    /// One of `calls`, unless there is none.
+    selected: Option<CallId>,
+    microphone: Microphone,
+    ticked_at: Time,
+}
+
+/// Whether the microphone is live, and why.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Microphone {
+    /// Off until the button is pressed.
+    #[default]
+    Muted,
+    /// Live: the button has been held since this time.
+    Pressed(Time),
+    /// Off, though the button is still down. It must be let go before it works again.
+    Stuck,
+    /// Live with no button, by the person's choice.
+    Open,
+    /// Always live: it is a file or a program, with nobody there to press anything.
+    Unattended,
+}
+
+impl Talk {
+    /// The state of a peer whose sound comes from a file or a program.
+    pub fn unattended() -> Self {
+        Self { microphone: Microphone::Unattended, ..Self::default() }
+    }
+
+    /// The button is down. Repeating this does not extend [`PRESS_LIMIT`].
+    pub fn press(&mut self, now: Time) {
+        self.tick(now);
+        if self.microphone == Microphone::Muted {
+            self.microphone = Microphone::Pressed(now);
+        }
+    }
+
+    /// The button is up, or its window has lost the focus. An open microphone stays open.
+    pub fn release(&mut self) {
+        if matches!(self.microphone, Microphone::Pressed(_) | Microphone::Stuck) {
+            self.microphone = Microphone::Muted;
+        }
+    }
+
+    /// Opens the microphone until [`Self::mute`], a sleep, or a change of call.
+    pub fn open(&mut self, now: Time) {
+        self.tick(now);
+        if self.microphone != Microphone::Unattended {
+            self.microphone = Microphone::Open;
+        }
+    }
+
+    /// Goes back to push-to-talk, with the microphone off.
+    pub fn mute(&mut self) {
+        self.microphone = match self.microphone {
+            Microphone::Pressed(_) => Microphone::Stuck,
+            Microphone::Open => Microphone::Muted,
+            other => other,
+        };
+    }
+
+    /// Chooses the call to talk on, and mutes if that is a change.
+    pub fn select(&mut self, call: CallId) {
+        if self.calls.contains(&call) && self.selected.replace(call) != Some(call) {
+            self.mute();
+        }
+    }
+
+    /// Takes the calls that the person is in. A new one mutes, and so does the end of the chosen
+    /// one, whose place goes to the oldest.
+    pub fn set_calls(&mut self, calls: &[CallId]) {
+        self.calls.retain(|call| calls.contains(call));
+        for call in calls {
+            if !self.calls.contains(call) {
+                self.calls.push(*call);
+                self.mute();
+            }
+        }
+        if self.selected.is_none_or(|call| !calls.contains(&call)) {
+            self.selected = self.calls.first().copied();
+            self.mute();
+        }
+    }
+
+    /// Follows a regroup. It is the same conversation, so a sentence goes on.
+    pub fn follow(&mut self, call: CallId, successor: CallId) {
+        let held = self.calls.iter_mut().chain(&mut self.selected);
+        held.filter(|held| **held == call).for_each(|held| *held = successor);
+    }
+
+    /// Applies the time limits, and returns whether one closed the microphone. Call it at least
+    /// once a second, with a clock that runs during sleep.
+    pub fn tick(&mut self, now: Time) -> bool {
+        let (before, now) = (self.microphone, now.max(self.ticked_at));
+        let overdue = matches!(before, Microphone::Pressed(since) if now >= since + PRESS_LIMIT);
+        if overdue || now - self.ticked_at > ASLEEP {
+            self.mute();
+        }
+        self.ticked_at = now;
+        self.microphone != before
+    }
+
+    /// The call that hears the microphone, as of the last [`Self::tick`].
+    pub fn target(&self) -> Option<CallId> {
+        self.selected.filter(|_| !matches!(self.microphone, Microphone::Muted | Microphone::Stuck))
+    }
+
+    /// The call that the button talks on.
+    pub fn selected(&self) -> Option<CallId> {
+        self.selected
+    }
+
+    /// Whether the microphone is live, and why.
+    pub fn microphone(&self) -> Microphone {
+        self.microphone
+    }
+}
