@@ -29,7 +29,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use muster_node::{Digest, Sabotage, Time};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::consts::{SIGINT, SIGTERM};
 
 use self::clock::Clock;
 use self::conductor::Arrival;
@@ -199,7 +199,7 @@ struct Interrupt {
 impl Interrupt {
     fn catch() -> Result<Self> {
         let interrupt = Self { caught: Arc::default(), released: Arc::default() };
-        for signal in [SIGINT, SIGTERM, SIGHUP] {
+        for signal in [SIGINT, SIGTERM] {
             signal_hook::flag::register_conditional_default(signal, interrupt.released.clone())?;
             signal_hook::flag::register(signal, interrupt.caught.clone())?;
         }

@@ -177,7 +177,7 @@ impl Person {
     }
 
     pub fn is_starting(&self) -> bool {
-        self.process == Process::Starting && !self.paused
+        self.process == Process::Starting && !self.paused && !self.out_of_reach
     }
 
     pub fn can_act(&self) -> bool {
