@@ -27,7 +27,8 @@ impl Add<Duration> for Time {
     type Output = Time;
 
     fn add(self, span: Duration) -> Time {
-        Time(self.0 + span.as_micros() as u64)
+        // Rounded down, a wait of under a microsecond would never end.
+        Time(self.0 + span.as_nanos().div_ceil(1_000) as u64)
     }
 }
 
