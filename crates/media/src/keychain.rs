@@ -281,6 +281,11 @@ impl Keychain {
         (as_member || as_companion).then_some((&key.view, index as SeatIndex))
     }
 
+    /// When a key newer than that of `view` became fit to send under, unless companions need it.
+    pub fn replaced_at(&self, view: ViewNumber) -> Option<Time> {
+        self.key(view).filter(|key| self.kept_seat(&self.me.1, key))?.replaced_at
+    }
+
     /// Our sealer in a view that [`Self::audiences`] or [`Self::older_key_for`] named.
     pub fn sealer(&mut self, view: ViewNumber) -> Option<&mut Sealer> {
         let key = self.keys.iter_mut().rfind(|key| key.view.number == view)?;

@@ -62,6 +62,13 @@ impl Speaking {
     pub fn handle_holds(&mut self, cx: &mut Context, peer: Incarnation, holds: ViewNumber) {
         let Some((view, seat)) = cx.keys.older_key_for(cx.now, &peer, holds) else { return };
         let view = view.clone();
+        // One who asks only long after the switch has been away, and is about to catch up anyway.
+        let round_trip = cx.links.health(&peer).map(|link| link.round_trip).unwrap_or_default();
+        if cx.keys.replaced_at(holds).is_some_and(|at| cx.now - at > round_trip + LAGGARD_SILENCE)
+            && !self.laggards.contains_key(&peer)
+        {
+            return;
+        }
         self.laggards.insert(peer, (holds, cx.now));
         for spoken in &mut self.history {
             let missed = spoken.versions.iter().any(|version| {

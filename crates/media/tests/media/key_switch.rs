@@ -65,6 +65,18 @@ fn a_laggard_holds_the_old_key_in_use_for_one_second_at_most() {
 }
 
 #[test]
+fn a_listener_back_from_silence_does_not_revive_an_old_key() {
+    let mut call = Call::new(3, 3);
+    call.peers[2].running = false;
+    let (old, new, saved_at) = (call.view.0.number, call.decide([]), call.now);
+    call.install(0..2, &new);
+    call.run(600);
+    call.peers[2].running = true;
+    call.run(300);
+    assert!(call.last_sealed(0, old).unwrap() < saved_at);
+}
+
+#[test]
 fn the_removed_get_nothing_more_and_cannot_ask_for_the_old_key() {
     let mut call = Call::new(3, 3);
     let (old, certified_at) = (call.view.0.number, call.now);
