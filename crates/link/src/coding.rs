@@ -38,9 +38,6 @@ impl Shape {
 
     /// How many fragments to add to `needed` so that enough very likely arrive.
     pub fn spares(&self, needed: usize, loss: f32) -> usize {
-        if cfg!(feature = "plain-resend") {
-            return 0;
-        }
         let loss = loss.clamp(ASSUMED_LOSS, 0.5);
         // `exactly` is the chance that the last needed fragment arrives after `spares` losses.
         let mut exactly = (1.0 - loss).powi(needed as i32);

@@ -63,8 +63,7 @@ impl Links {
         let slots: Vec<_> = new.filter_map(|peer| self.table.find(peer)).collect();
 
         let copy = self.copy_time(message);
-        let spread = !cfg!(feature = "plain-fan-out")
-            && self.common.uplink.is_thin()
+        let spread = self.common.uplink.is_thin()
             && slots.len() > 3
             && copy * slots.len() as u32 > SPREAD_ABOVE
             && message.len() <= MAX_MESSAGE / 2;
