@@ -10,6 +10,7 @@ use muster_node::{Name, Ticket};
 
 use crate::failure::{Failure, Reason};
 use crate::session::{Audio, Order, Request};
+use crate::sound::SoundOptions;
 
 /// The most text that is searched for a ticket on standard input.
 const MAX_MESSAGE: u64 = 64 * 1024;
@@ -119,6 +120,8 @@ pub struct Start {
     /// What to send
     #[arg(long, value_enum, default_value_t)]
     pub audio: Audio,
+    #[command(flatten)]
+    pub sound: SoundOptions,
     /// Add the call to the peer that is already running
     #[arg(long, conflicts_with_all = ["name", "listen", "audio"])]
     add: bool,
@@ -158,6 +161,10 @@ impl PeerCommand {
         }
     }
 
+    pub fn stdout_is_sound(&self) -> bool {
+        matches!(self, Self::Call { start, .. } | Self::Join { start, .. } if start.sound.takes_stdout())
+    }
+
     pub fn plan(self) -> Result<Plan, Failure> {
         let usual = || Some(dirs::data_local_dir()?.join("muster"));
         let home = self.common().home.clone().or_else(usual);
@@ -166,6 +173,10 @@ impl PeerCommand {
         let (request, start) = match self {
             Self::Call { ask, new, title, start } => {
                 (Request::Call { title, ask, new }, Some(start))
+            }
+            Self::Join { ticket, start } if ticket == ["-"] && start.sound.takes_stdin() => {
+                let problem = "standard input cannot carry both the ticket and the sound";
+                return Err(Reason::NotPossible.because(problem));
             }
             Self::Join { ticket, start } => (Request::Join(read_ticket(&ticket)?), Some(start)),
             Self::Events(_) => (Request::Events, None),

@@ -8,6 +8,7 @@ mod report;
 mod roster;
 mod serve;
 mod session;
+mod sound;
 mod wording;
 
 use std::process::ExitCode;
@@ -23,7 +24,7 @@ fn main() -> ExitCode {
         Command::Demo => return muster_lab::cli::demo(),
         Command::Peer(command) => command,
     };
-    let mut output = Output::new(command.common().json);
+    let mut output = Output::new(command.common().json, command.stdout_is_sound());
     let result = command.plan().and_then(|plan| match plan.start {
         Some(start) => serve::serve(&plan.home, start, plan.request, output.clone()),
         None => control::ask(&plan.home, &plan.request, &mut output),

@@ -12,11 +12,13 @@ use crate::wording::Narrator;
 pub struct Output {
     /// None for JSON.
     narrator: Option<Narrator>,
+    /// Standard output carries sound, so reports go to standard error.
+    aside: bool,
 }
 
 impl Output {
-    pub fn new(json: bool) -> Self {
-        Self { narrator: (!json).then(Narrator::default) }
+    pub fn new(json: bool, aside: bool) -> Self {
+        Self { narrator: (!json).then(Narrator::default), aside }
     }
 
     pub fn print(&mut self, report: &Report) -> io::Result<()> {
@@ -25,13 +27,16 @@ impl Output {
             None => Some(serde_json::to_string(report)?),
         };
         // Standard output is flushed at each line's end.
-        text.map_or(Ok(()), |text| io::stdout().write_all((text + "\n").as_bytes()))
+        let out: &mut dyn Write = if self.aside { &mut io::stderr() } else { &mut io::stdout() };
+        text.map_or(Ok(()), |text| out.write_all((text + "\n").as_bytes()))
     }
 
     /// Says why the command failed, wherever that can still be said.
     pub fn fail(&mut self, failure: Failure) -> ExitCode {
         let status = ExitCode::from(failure.reason as u8);
-        let _ = writeln!(io::stderr(), "muster: {}", failure.message);
+        if !self.aside || self.narrator.is_some() {
+            let _ = writeln!(io::stderr(), "muster: {}", failure.message);
+        }
         let _ = self.print(&Report::Error(failure));
         status
     }

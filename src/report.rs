@@ -54,6 +54,8 @@ pub enum Report {
         speakers: Vec<Speaker>,
         call: String,
     },
+    /// The microphone or the speaker has failed, has ended or works again.
+    Sound(SoundState),
     Ended {
         how: Parting,
         #[serde(flatten)]
@@ -74,6 +76,7 @@ pub enum Report {
         device: String,
         listen: String,
         calls: Vec<CallState>,
+        sound: Vec<SoundState>,
     },
     /// The reader fell behind, and this many reports were left out.
     Missed {
@@ -169,6 +172,30 @@ pub struct CallState {
     pub regroup_offer: Option<String>,
     pub refusal: Option<Failure>,
     pub writable: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SoundState {
+    pub part: Part,
+    pub condition: Condition,
+    pub message: String,
+}
+
+/// A device, or the file in its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Part {
+    Microphone,
+    Speaker,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    Working,
+    /// All of the file has been sent.
+    Ended,
+    Failed,
 }
 
 impl From<Phase> for Standing {

@@ -14,7 +14,8 @@ use crate::args::Start;
 use crate::control;
 use crate::failure::{Failure, Reason};
 use crate::output::Output;
-use crate::session::{HANG_UP, Request, Session, Sink};
+use crate::session::{Audio, HANG_UP, Request, Session, Sink};
+use crate::sound::Sound;
 
 /// The setting that holds the name last used.
 const NAME: &str = "name";
@@ -28,6 +29,7 @@ pub fn serve(
     request: Request,
     mut output: Output,
 ) -> Result<(), Failure> {
+    start.sound.check(start.audio)?;
     let signals = Signals::new([SIGINT, SIGTERM])?;
     let mut home = Home::open(home)?;
     let listener = control::listen(&home).map_err(|error| {
@@ -38,8 +40,11 @@ pub fn serve(
     let _ = home.remember(NAME, &name);
 
     let (finished, farewell) = mpsc::channel();
-    let session = Session::new(name.clone(), home.identity().device(), start.audio, finished);
-    let node = Node::start(home, name, start.listen, session)?;
+    let kind = start.sound.kind();
+    let sound = (start.audio == Audio::Voice).then(|| Sound::new(start.sound));
+    let session =
+        Session::new(name.clone(), home.identity().device(), start.audio, sound.clone(), finished);
+    let node = Node::start_as(kind, home, name, start.listen, session)?;
 
     // Each thread that writes to a reader holds `busy`, and `idle` disconnects when none is left.
     let (busy, idle) = mpsc::channel::<Infallible>();
@@ -53,12 +58,14 @@ pub fn serve(
     });
     let (address, lost) = (node.address(), node.lost_calls().to_vec());
     node.handle().call(move |session, cx| session.begin(cx, address, &lost, request, sink))?;
+    sound.iter().for_each(|sound| sound.start(node.handle().clone()));
     let (session, serving) = (node.handle().clone(), Arc::downgrade(&busy));
     thread::spawn(move || control::accept(listener, session, serving));
     let session = node.handle().clone();
     thread::spawn(move || hang_up_on_signal(signals, session));
 
     let farewell = farewell.recv();
+    sound.iter().for_each(|sound| sound.finish());
     control::close(node.home());
     node.wait()?;
     // The home is free before any client hears that its command has finished.

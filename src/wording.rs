@@ -33,16 +33,19 @@ impl Narrator {
             Report::Started { name, device, listen } => {
                 return Some(format!("{} Ctrl-C hangs up.", introduce(name, device, listen)));
             }
-            Report::Status { name, device, listen, calls } => {
+            Report::Status { name, device, listen, calls, sound } => {
                 let calls: String =
                     calls.iter().map(|call| format!("\n\n{}", state(call))).collect();
-                return Some(introduce(name, device, listen) + &calls);
+                let sound: String =
+                    sound.iter().map(|part| format!("\n{}", part.message)).collect();
+                return Some(introduce(name, device, listen) + &sound + &calls);
             }
             Report::Polls { polls } if polls.is_empty() => return Some("No vote is open.".into()),
             Report::Polls { polls } => {
                 return Some(polls.iter().map(question).collect::<Vec<_>>().join("\n"));
             }
             Report::Missed { count } => return Some(format!("({count} lines were left out.)")),
+            Report::Sound(state) => return Some(state.message.clone()),
             Report::Error(_) => return None,
             Report::Ticket { ticket, call } => {
                 (call, format!("To let somebody in, send them this:\n  muster join {ticket}"))

@@ -8,6 +8,7 @@ mod requests;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ pub use self::requests::{Order, Request};
 use crate::failure::{Failure, Reason};
 use crate::report::{Parting, Question, Report};
 use crate::roster;
+use crate::sound::Sound;
 
 const SYNTHETIC_FRAME: usize = 80;
 const SECOND: Duration = Duration::from_secs(1);
@@ -40,6 +42,8 @@ pub struct Session {
     audience: Audience,
     /// Only with synthetic audio.
     metronome: Option<Metronome>,
+    /// Only with real sound.
+    sound: Option<Arc<Sound>>,
     /// None until [`Self::begin`].
     next_review: Option<Time>,
     next_second: Time,
@@ -55,8 +59,10 @@ pub struct Session {
 /// What a peer sends.
 #[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
 pub enum Audio {
-    /// Nothing: only listen
+    /// Real sound, from a microphone, the page or --mic
     #[default]
+    Voice,
+    /// Nothing, and play nothing
     None,
     /// An 80-byte frame every 20 ms, in every call
     Synthetic,
@@ -69,7 +75,13 @@ pub struct Farewell {
 }
 
 impl Session {
-    pub fn new(name: Name, device: DeviceId, audio: Audio, finished: Sender<Farewell>) -> Self {
+    pub fn new(
+        name: Name,
+        device: DeviceId,
+        audio: Audio,
+        sound: Option<Arc<Sound>>,
+        finished: Sender<Farewell>,
+    ) -> Self {
         let now = muster_node::now();
         Self {
             name,
@@ -78,6 +90,7 @@ impl Session {
             calls: BTreeMap::new(),
             audience: Audience::default(),
             metronome: (audio == Audio::Synthetic).then(|| Metronome::new(now)),
+            sound,
             next_review: None,
             next_second: now + SECOND,
             early: Vec::new(),
@@ -141,6 +154,11 @@ impl Session {
         }
     }
 
+    /// Tells those who follow everything.
+    pub fn announce(&mut self, report: Report) {
+        self.audience.announce(report);
+    }
+
     /// Hangs up every call, after which the session ends.
     pub fn hang_up_all(&mut self, cx: &mut Context) {
         self.fallback = None;
@@ -201,6 +219,7 @@ impl Session {
             Event::Writable(writable) => Report::Writable { writable, call },
         };
         if entry.stage != Stage::Spare {
+            self.sound.iter().for_each(|sound| sound.handle_report(&report));
             self.audience.tell(id, report);
         }
     }
@@ -217,6 +236,7 @@ impl Session {
         if new.is_shown() {
             self.audience.announce(moved(id, successor));
         }
+        self.sound.iter().for_each(|sound| sound.talk().follow(id, successor));
         self.audience.redirect(id, successor);
     }
 
@@ -238,6 +258,11 @@ impl Session {
             self.review_call(cx, status);
         }
         self.review_fallback(cx, &statuses);
+        if let Some(sound) = &self.sound {
+            let shown =
+                |status: &&CallStatus| self.calls.get(&status.call).is_some_and(Call::is_shown);
+            sound.handle_calls(&statuses.iter().filter(shown).collect::<Vec<_>>());
+        }
         if self.next_second <= cx.now {
             self.next_second = cx.now + SECOND;
             self.report_hearing();
@@ -321,10 +346,13 @@ impl Session {
 impl App for Session {
     fn handle_action(&mut self, cx: &mut Context, action: Action) {
         match action {
-            Action::Play(id, speaker, _) => {
+            Action::Play(id, speaker, frame) => {
                 let id = self.calls.get(&id).and_then(|call| call.successor).unwrap_or(id);
                 if let Some(call) = self.calls.get_mut(&id) {
                     call.hearing.play(cx.now, speaker, call.view.as_deref());
+                    if let Some(sound) = self.sound.as_ref().filter(|_| call.is_shown()) {
+                        sound.handle_frame(speaker, frame);
+                    }
                 }
             }
             Action::Event(id, event) if self.next_review.is_none() => self.early.push((id, event)),

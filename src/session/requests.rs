@@ -167,6 +167,7 @@ impl Session {
             name: self.name.to_string(),
             device: self.device.to_string(),
             listen: self.listen.clone(),
+            sound: self.sound.iter().flat_map(|sound| sound.states()).collect(),
             calls: calls
                 .iter()
                 .map(|status| self.calls[&status.call].state(status, self.device))

@@ -1,0 +1,239 @@
+//! Real sound: one thread feeds the mouth, another drains the ears, and a page can stand in for
+//! both. The peer's thread only queues frames, so no codec or device can hold up the network.
+
+mod listening;
+mod options;
+mod pace;
+mod speaking;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::thread;
+use std::time::Duration;
+
+use muster_node::{CallId, CallStatus, DeviceId, Frame, Handle, Phase, Time};
+use muster_voice::file::Writer;
+use muster_voice::{BLOCK, Block, Ears, EchoCanceller, Mouth, Talk, Tone};
+
+pub use self::options::SoundOptions;
+use crate::report::{Condition, Part, Report, SoundState, Standing};
+use crate::session::Session;
+
+/// What may wait for the ears: a second of a full call in which everybody talks.
+const BACKLOG: usize = 3_000;
+/// A page that exchanges no sound for this long gives the devices back.
+const LEASE: Duration = Duration::from_millis(500);
+/// How often a missing device is looked for again.
+const RETRY: Duration = Duration::from_secs(2);
+
+/// The sound of one peer, shared by its threads and screens.
+pub struct Sound {
+    options: SoundOptions,
+    talk: Mutex<Talk>,
+    mouth: Mutex<Mouth>,
+    ears: Mutex<(Ears, Receiver<Heard>)>,
+    inbox: SyncSender<Heard>,
+    /// Only while the system's microphone is open.
+    echo: Mutex<Option<EchoCanceller>>,
+    recording: Mutex<Option<Writer>>,
+    /// The page that has the sound, and when it last exchanged any.
+    lease: Mutex<Option<(u64, Time)>>,
+    headsets: AtomicU64,
+    /// Whether somebody is there to hear the call that is talked on.
+    company: AtomicBool,
+    states: Mutex<Vec<SoundState>>,
+    session: OnceLock<Handle<Session>>,
+}
+
+enum Heard {
+    Frame(DeviceId, Frame),
+    Tone(Tone),
+}
+
+/// A page's microphone and loudspeaker. They take the place of the system's, but not of a file.
+pub struct Headset {
+    sound: Arc<Sound>,
+    number: u64,
+}
+
+impl Sound {
+    pub fn new(options: SoundOptions) -> Arc<Self> {
+        let (inbox, heard) = mpsc::sync_channel(BACKLOG);
+        Arc::new(Self {
+            talk: Mutex::new(if options.mic.is_some() {
+                Talk::unattended()
+            } else {
+                Talk::default()
+            }),
+            options,
+            mouth: Mutex::default(),
+            ears: Mutex::new((Ears::default(), heard)),
+            inbox,
+            echo: Mutex::default(),
+            recording: Mutex::default(),
+            lease: Mutex::default(),
+            headsets: AtomicU64::new(0),
+            company: AtomicBool::new(false),
+            states: Mutex::default(),
+            session: OnceLock::new(),
+        })
+    }
+
+    /// Opens the files or devices, on threads that run until the process ends.
+    pub fn start(self: &Arc<Self>, session: Handle<Session>) {
+        self.session.get_or_init(|| session);
+        for work in [speaking::run, listening::run] {
+            let sound = self.clone();
+            thread::spawn(move || work(&sound));
+        }
+    }
+
+    /// Leaves a complete WAV file.
+    pub fn finish(&self) {
+        // A failure has been reported already, or there is nobody left to tell.
+        lock(&self.recording).take().map(|mut wav| wav.flush());
+    }
+
+    /// The talk state. The peer's thread uses it too: let go at once.
+    pub fn talk(&self) -> MutexGuard<'_, Talk> {
+        let mut talk = lock(&self.talk);
+        if talk.tick(muster_node::now()) {
+            self.sound(Tone::Unheard);
+        }
+        talk
+    }
+
+    /// Plays a tone, unless the sound goes to a file.
+    pub fn sound(&self, tone: Tone) {
+        if self.options.speaker.is_none() {
+            let _ = self.inbox.try_send(Heard::Tone(tone));
+        }
+    }
+
+    /// Queues a frame. If the output has stalled, it is dropped.
+    pub fn handle_frame(&self, speaker: DeviceId, frame: Frame) {
+        let _ = self.inbox.try_send(Heard::Frame(speaker, frame));
+    }
+
+    /// Sounds the tone that goes with `report`, if there is one.
+    pub fn handle_report(&self, report: &Report) {
+        self.sound(match report {
+            Report::Phase { phase: Standing::Live, .. } => Tone::OnAir,
+            Report::Phase { phase: Standing::CutOff | Standing::Returning, .. } => Tone::OffAir,
+            Report::RegroupOffered { .. } => Tone::Question,
+            // Each answer is reported too, and those must not sound again.
+            Report::Poll(poll)
+                if poll.mine.is_none() && poll.carried.is_none() && poll.yes + poll.no <= 1 =>
+            {
+                Tone::Question
+            }
+            _ => return,
+        });
+    }
+
+    /// Takes the calls that the person is in, on each change and at least once a second.
+    pub fn handle_calls(&self, calls: &[&CallStatus]) {
+        let mut talk = self.talk();
+        talk.set_calls(&calls.iter().map(|status| status.call).collect::<Vec<CallId>>());
+        let company = calls.iter().any(|status| {
+            Some(status.call) == talk.selected()
+                && matches!(status.phase, Phase::Live | Phase::CutOff)
+                && status.view.as_ref().is_some_and(|view| view.seats.len() > 1)
+        });
+        self.company.store(company, Ordering::Relaxed);
+    }
+
+    /// Those who made a sound in the last half second. Not for the peer's thread: it waits for
+    /// the decoders.
+    #[allow(dead_code, reason = "for the screens")]
+    pub fn speaking(&self) -> Vec<DeviceId> {
+        lock(&self.ears).0.speaking().collect()
+    }
+
+    /// What was last reported of the microphone and the speaker.
+    pub fn states(&self) -> Vec<SoundState> {
+        lock(&self.states).clone()
+    }
+
+    /// For a page. Of several that exchange sound, the newest has it.
+    #[allow(dead_code, reason = "for the screens")]
+    pub fn headset(self: &Arc<Self>) -> Headset {
+        Headset { sound: self.clone(), number: self.headsets.fetch_add(1, Ordering::Relaxed) }
+    }
+
+    /// Whether a page has the sound.
+    pub fn is_lent(&self) -> bool {
+        lock(&self.lease).is_some_and(|(_, at)| muster_node::now() < at + LEASE)
+    }
+
+    fn capture(&self, block: &Block) {
+        let call = self.talk().target();
+        // Held while posting, so that frames stay in order when the source changes.
+        let mut mouth = lock(&self.mouth);
+        for (call, frame) in mouth.capture(muster_node::now(), block, call) {
+            if let Some(session) = self.session.get() {
+                session.post(move |_, cx| cx.peer.speak(cx.now, call, &frame));
+            }
+        }
+    }
+
+    fn play(&self) -> Block {
+        let (ears, inbox) = &mut *lock(&self.ears);
+        for heard in inbox.try_iter() {
+            match heard {
+                Heard::Frame(speaker, frame) => ears.handle_frame(speaker, frame),
+                Heard::Tone(tone) => ears.sound(tone),
+            }
+        }
+        ears.play()
+    }
+
+    /// Tells the readers, if it is news. A device that works from the start is none.
+    fn report(&self, part: Part, condition: Condition, message: impl ToString) {
+        let mut states = lock(&self.states);
+        let old = states.extract_if(.., |state| state.part == part).next();
+        let state = SoundState { part, condition, message: message.to_string() };
+        states.push(state.clone());
+        if old.map_or(Condition::Working, |old| old.condition) != condition
+            && let Some(session) = self.session.get()
+        {
+            session.post(|session, _| session.announce(Report::Sound(state)));
+        }
+    }
+}
+
+impl Headset {
+    /// Takes a block from the page's microphone, and returns one for its loudspeaker. None while
+    /// a newer page has the sound.
+    #[allow(dead_code, reason = "for the screens")]
+    pub fn exchange(&self, microphone: &Block) -> Option<Block> {
+        let (sound, now) = (&self.sound, muster_node::now());
+        {
+            let mut lease = lock(&sound.lease);
+            if lease.is_some_and(|(holder, at)| holder > self.number && now < at + LEASE) {
+                return None;
+            }
+            *lease = Some((self.number, now));
+        }
+        if sound.options.mic.is_none() {
+            sound.capture(microphone);
+        }
+        Some(if sound.options.speaker.is_none() { sound.play() } else { [0.0; BLOCK] })
+    }
+}
+
+impl Drop for Headset {
+    /// A page that is closed must not leave the system's microphone live in its place.
+    fn drop(&mut self) {
+        if lock(&self.sound.lease).take_if(|(holder, _)| *holder == self.number).is_some() {
+            let mut talk = self.sound.talk();
+            talk.mute();
+            talk.release();
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}

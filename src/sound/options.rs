@@ -1,0 +1,65 @@
+//! What a person types about sound.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use clap::{Args, value_parser};
+use muster_node::Kind;
+use muster_voice::file::RATES;
+
+use crate::failure::{Failure, Reason};
+use crate::session::Audio;
+
+/// Files and pipes in the place of devices.
+#[derive(Args, Clone)]
+pub struct SoundOptions {
+    /// Talk from a WAV file, with no button; - reads raw PCM from standard input
+    #[arg(long, value_name = "FILE", conflicts_with = "add")]
+    pub mic: Option<PathBuf>,
+    /// Record to a WAV file; - writes raw PCM to standard output, and events to standard error
+    #[arg(long, value_name = "FILE", conflicts_with = "add")]
+    pub speaker: Option<PathBuf>,
+    /// The sample rate of raw PCM (16-bit, little-endian, mono) and of a recording
+    #[arg(long, value_name = "HZ", default_value_t = 48_000, conflicts_with = "add")]
+    #[arg(value_parser = value_parser!(u32).range(i64::from(*RATES.start())..=i64::from(*RATES.end())))]
+    pub rate: u32,
+}
+
+impl SoundOptions {
+    /// How the others see this peer.
+    pub fn kind(&self) -> Kind {
+        match (&self.mic, &self.speaker) {
+            (Some(_), _) => Kind::Gateway,
+            (None, Some(_)) => Kind::Recorder,
+            (None, None) => Kind::Person,
+        }
+    }
+
+    pub fn takes_stdin(&self) -> bool {
+        self.mic.as_deref().is_some_and(is_pipe)
+    }
+
+    pub fn takes_stdout(&self) -> bool {
+        self.speaker.as_deref().is_some_and(is_pipe)
+    }
+
+    /// Refuses what would be ignored, or would destroy a file.
+    pub fn check(&self, audio: Audio) -> Result<(), Failure> {
+        let file = |path: &Option<PathBuf>| {
+            let found = path.as_deref().filter(|path| !is_pipe(path))?.metadata().ok()?;
+            found.is_file().then(|| (found.dev(), found.ino()))
+        };
+        let problem = if audio != Audio::Voice && self.kind() != Kind::Person {
+            "--mic and --speaker are for real sound: leave out --audio"
+        } else if file(&self.mic).is_some_and(|mic| Some(mic) == file(&self.speaker)) {
+            "--speaker would overwrite the file that --mic reads"
+        } else {
+            return Ok(());
+        };
+        Err(Reason::NotPossible.because(problem))
+    }
+}
+
+pub fn is_pipe(path: &Path) -> bool {
+    path == Path::new("-")
+}
