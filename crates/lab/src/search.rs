@@ -22,8 +22,8 @@ pub struct Search {
     /// The seeds.
     pub seeds: Range<u64>,
     /// Seeds whose scenarios have more peers are passed over.
-pub max_peers: usize,
-/// How many run at once.
+    pub max_peers: usize,
+    /// How many run at once.
     pub threads: usize,
     /// No more are started once this many have failed.
     pub max_failures: usize,
@@ -59,8 +59,10 @@ impl Search {
             while let Some(seed) = next() {
                 cli::PLAYING.set(Some(seed));
                 let scenario = scenario(seed);
-if scenario.peers > self.max_peers { continue; }
-let result = panic::catch_unwind(|| play(scenario, self.options));
+                if scenario.peers > self.max_peers {
+                    continue;
+                }
+                let result = panic::catch_unwind(|| play(scenario, self.options));
                 let findings = &mut lock().1;
                 findings.add(seed, result);
                 progress(seed, findings);
@@ -72,7 +74,7 @@ let result = panic::catch_unwind(|| play(scenario, self.options));
 }
 
 fn scenario(seed: u64) -> Scenario {
-Scenario::parse(&invent(seed), None).expect("an invented scenario is valid")
+    Scenario::parse(&invent(seed), None).expect("an invented scenario is valid")
 }
 
 /// Gives the report, and how many seconds were simulated.

@@ -108,10 +108,6 @@ impl Agenda {
         self.0.remove(&(application.request.claim.device, Kind::Seat));
     }
 
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

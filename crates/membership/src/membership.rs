@@ -26,6 +26,7 @@ use muster_link::{CallId, Identity, Incarnation, LinkEvent, Links, Random, Time,
 use self::catching_up::CatchUp;
 use self::dropping::Inquiry;
 use self::leaving::Intent;
+use self::regrouping::Offer;
 pub use self::regrouping::Regrouping;
 use self::seeking::Seeker;
 use self::voting::Round;
@@ -80,7 +81,7 @@ pub struct Membership {
     /// The last view of a seat that we lost, and when we were last without a new one.
     former_side: Option<(Arc<View>, Time)>,
     /// What regrouping would follow.
-    offer: Option<Ticket>,
+    offer: Option<Offer>,
     /// The person has gone on to a successor. Only audio still passes here.
     retired: bool,
 
@@ -248,17 +249,19 @@ impl Membership {
         }
         if self.retired {
             self.wake_at = now + REPEAT_EVERY;
-            return;
+            return self.publish_status(now);
         }
         self.follow_keys(now);
         self.wake_at = self.presence.probe_overdue(now, &mut self.links);
         self.seek(now);
         self.fetch(now);
         self.pursue_leave(now);
+        self.show_offer(now);
         if let Some(view) = self.view().cloned().filter(|_| !self.ended) {
             self.tidy(now, &view);
             self.update_polls(now, &view);
-            if view.seats.len() == 1 && view.leader == self.me.0 && view.seat_of(self.me).is_none() {
+            if view.seats.len() == 1 && view.leader == self.me.0 && view.seat_of(self.me).is_none()
+            {
                 self.outputs.extend(self.intent.is_in().then_some(Output::Orphaned));
             } else if view.seat(&self.me.0).is_some() {
                 self.take_part(now, &view);
@@ -266,7 +269,8 @@ impl Membership {
         }
         if !self.ended {
             self.write(now);
-            self.report(now);
+            self.publish_status(now);
+            self.report_phase();
         }
     }
 
@@ -322,7 +326,7 @@ impl Membership {
             }
             Message::Poll(question, answer) => self.handle_poll(now, sender.0, &question, answer),
             Message::WantTicket => self.give_ticket(now, view, sender),
-            Message::Regrouped(ticket) => self.handle_offer(ticket),
+            Message::Regrouped(ticket) => self.handle_offer(now, ticket),
             Message::Merge(ticket) if !view.charter.ancestors.is_empty() => {
                 self.outputs.push_back(Output::Merge(ticket))
             }
@@ -407,26 +411,29 @@ impl Membership {
         }
     }
 
-    /// Tells the other members and our own person how we stand.
-    fn report(&mut self, now: Time) {
+    fn publish_status(&mut self, now: Time) {
         let status = self.own_status(now);
-        if status != self.status {
-            self.links.set_status(&wire::encode(&status));
-            // Who is fit to lead must not wait for a heartbeat, where it can change the answer.
-            let matters = self
-                .view()
-                .is_some_and(|view| view.leader == self.me.0 || view.seat_of(self.me).is_none());
-            if matters && status.fitness() != self.status.fitness() {
-                self.presence.seats().iter().for_each(|seat| self.links.probe(now, &seat.voice));
-            }
-            self.status = status;
+        if status == self.status {
+            return;
         }
+        self.links.set_status(&wire::encode(&status));
+        // Who can lead and vote must not wait for a heartbeat, where it can change the answer.
+        let follows =
+            |view: &Arc<View>| view.leader != self.me.0 && view.seat_of(self.me).is_some();
+        let matters = self.retired || !self.view().is_some_and(follows);
+        if matters && status.fitness() != self.status.fitness() {
+            self.presence.seats().iter().for_each(|seat| self.links.probe(now, &seat.voice));
+        }
+        self.status = status;
+    }
+
+    fn report_phase(&mut self) {
         let phase = self.current_phase();
         if self.phase.replace(phase) != Some(phase) {
             self.emit(Event::Phase(phase));
         }
         if phase == Phase::Live {
-            (self.refusal, self.offer) = (None, None);
+            self.refusal = None;
         }
     }
 
@@ -437,6 +444,7 @@ impl Membership {
             (Flag::NoQuorum, !self.presence.is_quorate()),
             (Flag::Leaving, !self.intent.is_in()),
             (Flag::DiskTrouble, self.record.as_ref().is_some_and(|record| record.is_troubled(now))),
+            (Flag::Retired, self.retired),
             (Flag::Blank, self.notes.blank),
             (Flag::NoTicket, self.view().is_none_or(|view| self.tickets.open(view).is_none())),
         ];

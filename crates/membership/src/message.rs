@@ -135,6 +135,8 @@ pub(crate) enum Flag {
     DiskTrouble,
     Blank,
     NoTicket,
+    /// It has gone on to a successor, and will not vote here again.
+    Retired,
 }
 
 impl Status {
@@ -149,8 +151,9 @@ impl Status {
     }
 
     /// The flags that bear on who should lead.
-    pub fn fitness(&self) -> [bool; 4] {
-        [Flag::Keyless, Flag::NoQuorum, Flag::Leaving, Flag::DiskTrouble].map(|flag| self.is(flag))
+    pub fn fitness(&self) -> [bool; 5] {
+        [Flag::Keyless, Flag::NoQuorum, Flag::Leaving, Flag::DiskTrouble, Flag::Retired]
+            .map(|flag| self.is(flag))
     }
 
     pub fn is(&self, flag: Flag) -> bool {

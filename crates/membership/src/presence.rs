@@ -207,7 +207,7 @@ impl Presence {
         self.round_trip = trips.get(trips.len() / 2).copied().unwrap_or(self.round_trip);
         let patience = self.patience();
         for (reach, seat) in self.seats.iter_mut().zip(&view.seats) {
-            reach.in_touch = reach.silence < patience;
+            reach.in_touch = reach.silence < patience && !reach.status.is(Flag::Retired);
             if reach.voice != seat.incarnation {
                 reach.standing = if reach.status.is(Flag::Blank) {
                     Standing::Blank

@@ -34,9 +34,9 @@ pub struct SearchArgs {
     #[arg(long, requires = "seed")]
     toml: bool,
     /// Pass over seeds with more peers than this, which take longer
-#[arg(long, value_name = "N")]
-max_peers: Option<usize>,
-/// How many seeds run at once [default: one for each core]
+    #[arg(long, value_name = "N")]
+    max_peers: Option<usize>,
+    /// How many seeds run at once [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<u16>>,
     /// Stop after this many seeds have failed
@@ -76,7 +76,7 @@ impl SearchArgs {
             seeds: self.from..self.from.saturating_add(self.seeds),
             threads: self.threads.map_or(cores, |threads| threads.get().into()),
             max_peers: self.max_peers.unwrap_or(usize::MAX),
-max_failures: self.max_failures.get(),
+            max_failures: self.max_failures.get(),
             options: self.options,
         };
         let began = Instant::now();

@@ -20,8 +20,10 @@ use crate::{Trace, View, ViewNumber};
 pub(super) struct CatchUp {
     /// Messages that need a view that we lack, with its number.
     early: VecDeque<(ViewNumber, Incarnation, Message)>,
-    /// When to ask next, and how often we have asked in vain. `None` while we lack nothing.
-    next_fetch: Option<(Time, u32)>,
+    behind_since: Option<Time>,
+    fetched_at: Option<Time>,
+    /// How often we have asked since we last got further.
+    pub tries: u32,
     /// Since when the only chains on offer have been ones that we cannot verify.
     unverified_since: Option<Time>,
     pub key_wanted_since: Option<Time>,
@@ -38,7 +40,7 @@ impl CatchUp {
     /// Gives back the messages that waited for view `number` or an earlier one.
     pub fn handle_view(&mut self, number: ViewNumber) -> Vec<(Incarnation, Message)> {
         self.unverified_since = None;
-        self.next_fetch = self.next_fetch.map(|(at, _)| (at, 0));
+        (self.behind_since, self.tries) = (None, 0);
         let (ready, early) = self.early.drain(..).partition(|(needs, ..)| *needs <= number);
         self.early = early;
         Vec::from_iter(ready.into_iter().map(|(_, from, message): (_, _, _)| (from, message)))
@@ -79,22 +81,23 @@ impl Membership {
             })
             .collect();
         let Some(newest) = sources.iter().map(|(.., view)| *view).max() else {
-            self.catch_up.next_fetch = None;
+            (self.catch_up.behind_since, self.catch_up.tries) = (None, 0);
             return;
         };
+        sources.sort_unstable();
+        let CatchUp { behind_since, fetched_at, tries, .. } = &mut self.catch_up;
         // The very next view is usually on its way already.
         let expected = self.presence.is_quorate() && newest <= have.next();
         let grace = if expected { trip / 2 + BUSY_TICK } else { Duration::ZERO };
-        let (due, tries) = *self.catch_up.next_fetch.get_or_insert((now + grace, 0));
+        let wait = |tries: u32| (BUSY_TICK + trip) * (2 + tries.min(10)) / 2;
+        let due = (*behind_since.get_or_insert(now) + grace)
+            .max(fetched_at.map_or(now, |at| at + wait(*tries)));
         if now < due {
             return self.wake_by(due);
         }
-        sources.sort_unstable();
-        let (_, source, _) = sources[tries as usize % sources.len()];
-        let trip = self.links.health(&source).map_or(trip, |health| health.round_trip);
-        let due = now + (ms(60) + trip * 3 / 2) * (2 + tries.min(8)) / 2;
-        self.catch_up.next_fetch = Some((due, tries + 1));
-        self.wake_by(due);
+        let (_, source, _) = sources[*tries as usize % sources.len()];
+        (*fetched_at, *tries) = (Some(now), *tries + 1);
+        self.wake_by(now + BUSY_TICK);
         self.send(now, source, Message::Fetch { have, keyed: self.key.keyed() });
     }
 

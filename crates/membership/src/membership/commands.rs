@@ -7,6 +7,7 @@ use muster_keys::Holder;
 use muster_link::{DeviceId, Signature, Time};
 
 use super::Membership;
+use super::regrouping::Offer;
 use crate::evidence::{Act, Notice, Question};
 use crate::message::{Flag, Message};
 use crate::ticket::{Contact, TicketSecret};
@@ -28,7 +29,7 @@ impl Membership {
                 .map(|seat| seat.device)
                 .collect(),
             polls: self.polls.list(),
-            regroup_offer: self.offer.as_ref().map(Ticket::call),
+            regroup_offer: self.offer.as_ref().and_then(Offer::shown),
             refusal: self.refusal,
             writable: self.record.as_ref().is_none_or(|record| record.is_writable()),
         }

@@ -96,28 +96,11 @@ impl Membership {
         }
         match &self.round.campaign {
             Campaign::Idle { until } | Campaign::HandedOver(_, until) => {
-                let own_ballot = |ballot: Ballot| view.index(&self.me.0) == Some(ballot.proposer);
-                let answered_at = self
-                    .round
-                    .answered_at
-                    .filter(|_| !self.acceptor.promised().is_some_and(own_ballot));
-                // A ballot of somebody whom we still hear is given time to finish.
-                let rival = self
-                    .acceptor
-                    .promised()
-                    .filter(|ballot| election.candidates.contains(&ballot.proposer));
-                let yields = rival.is_some()
-                    && answered_at.is_some_and(|at| now - at < self.ballot_patience());
-                let needless = !self.intent.is_in()
-                    && view.leader == self.me.0
-                    && self.agenda.len() <= 1
-                    && self.round.highest == 0
-                    && !self.has_key();
-                if now >= *until
-                    && election.our_turn.is_some_and(|turn| now >= turn)
-                    && !yields
-                    && !needless
-                {
+                let due = now >= *until && election.our_turn.is_some_and(|turn| now >= turn);
+                // The ballot of a rival whom we still hear is given time to finish.
+                let fresh =
+                    self.round.answered_at.is_some_and(|at| now - at < self.ballot_patience());
+                if due && !(fresh && self.rival(election).is_some()) {
                     self.prepare(now, view);
                 }
             }
@@ -130,6 +113,13 @@ impl Membership {
             Campaign::Ready(..) => {}
             Campaign::Preparing(..) | Campaign::Proposing(..) => self.repeat(now, view),
         }
+    }
+
+    /// Another member, still in touch, whose first phase we have answered.
+    fn rival(&self, election: &Election) -> Option<&Reach> {
+        let ballot = self.acceptor.promised().filter(|ballot| ballot.round > 0)?;
+        let seat = election.candidates.contains(&ballot.proposer).then_some(ballot.proposer)?;
+        Some(self.presence.reach(seat)).filter(|rival| rival.device != self.me.0)
     }
 
     fn has_heir(&self, election: &Election) -> bool {
@@ -261,17 +251,9 @@ impl Membership {
 
     /// Sends the wishes that we sponsor to whoever is likely to compose the next view.
     pub(super) fn pass_wishes(&mut self, now: Time, election: &Election) {
-        let rival = self
-            .acceptor
-            .promised()
-            .filter(|ballot| ballot.round > 0 && election.candidates.contains(&ballot.proposer));
         let proposer = match self.round.campaign {
             Campaign::HandedOver(heir, _) => heir,
-            _ => {
-                self.presence
-                    .reach(rival.map_or(election.candidates[0], |ballot| ballot.proposer))
-                    .voice
-            }
+            _ => self.rival(election).unwrap_or(self.presence.reach(election.candidates[0])).voice,
         };
         if proposer != self.me.1 {
             for wish in self.agenda.pass_on(now, proposer, false) {

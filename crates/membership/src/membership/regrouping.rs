@@ -16,6 +16,7 @@ use crate::limits::{MAX_ANCESTORS, MAX_DROPPED};
 use crate::message::{Answer, Application, Message, Verdict};
 use crate::step::forget_oldest;
 use crate::ticket::{Contact, TicketSecret};
+use crate::tuning::GUEST_LIFE;
 use crate::{
     Absentee, Charter, CommandError, Content, Event, KeyEvent, Name, Output, Seat, Ticket, Trace,
     View, ViewNumber,
@@ -27,6 +28,19 @@ pub enum Regrouping {
     Follow(Ticket),
     /// To this new one.
     Found(Box<Membership>),
+}
+
+/// A successor that somebody else has started.
+pub(super) struct Offer {
+    ticket: Ticket,
+    heard_at: Time,
+    shown: bool,
+}
+
+impl Offer {
+    pub fn shown(&self) -> Option<CallId> {
+        self.shown.then(|| self.ticket.call())
+    }
 }
 
 impl Membership {
@@ -115,7 +129,7 @@ impl Membership {
             return Err(CommandError::HasQuorum);
         }
         if let Some(offer) = self.offer.take() {
-            return Ok(Regrouping::Follow(offer));
+            return Ok(Regrouping::Follow(offer.ticket));
         }
         self.trace(Trace::Rare("regroup"));
         let charter = (view.charter.name.clone(), view.charter.ask);
@@ -132,7 +146,7 @@ impl Membership {
             self.send_to_members(now, &Message::Merge(ticket));
         }
         self.links.set_gates(&[]);
-        self.retired = true;
+        (self.retired, self.stirred) = (true, true);
     }
 
     /// Has this call expel those of `barred` that it does not bar yet. True once it bars them all.
@@ -155,11 +169,25 @@ impl Membership {
         united
     }
 
-    pub(super) fn handle_offer(&mut self, ticket: Ticket) {
-        let successor = ticket.call();
-        if !self.presence.is_quorate()
-            && self.offer.replace(ticket).is_none_or(|old| old.call() != successor)
-        {
+    /// Keeps the first successor on offer, for as long as it goes on answering.
+    pub(super) fn handle_offer(&mut self, now: Time, ticket: Ticket) {
+        match &mut self.offer {
+            Some(offer) if offer.ticket.call() == ticket.call() => {
+                (offer.ticket, offer.heard_at) = (ticket, now)
+            }
+            Some(_) => {}
+            None => self.offer = Some(Offer { ticket, heard_at: now, shown: false }),
+        }
+    }
+
+    /// Tells the person of a successor, once this call has no quorum to go on with.
+    pub(super) fn show_offer(&mut self, now: Time) {
+        self.offer.take_if(|offer| now - offer.heard_at > GUEST_LIFE);
+        let stranded =
+            !self.presence.is_quorate() && !self.seeker.is_sponsored(now) && self.intent.is_in();
+        let Some(offer) = &mut self.offer else { return };
+        if !std::mem::replace(&mut offer.shown, stranded) && stranded {
+            let successor = offer.ticket.call();
             self.emit(Event::RegroupOffered { successor });
         }
     }
@@ -209,8 +237,8 @@ impl Membership {
             if wins && answer.quorate && self.intent.is_in() {
                 self.outputs.push_back(Output::Merge(ticket));
             }
-        } else if answer.quorate && self.offer.is_none() {
-            self.handle_offer(ticket);
+        } else if answer.quorate {
+            self.handle_offer(now, ticket);
         }
     }
 }

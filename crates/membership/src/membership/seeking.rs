@@ -127,7 +127,9 @@ impl Membership {
 
     /// Signs a new request, unless the one that we have still says what we want.
     fn renew_application(&mut self, view: Option<&View>) {
-        let (wants_seat, rekey) = (self.intent.is_in(), self.catch_up.key_lost);
+        // A leaver that must lead after a restart needs a seat and the key to do it with.
+        let wants_seat = self.intent.is_in() || (self.round.campaign.is_ours() && !self.has_key());
+        let rekey = self.catch_up.key_lost;
         let seat = view.and_then(|view| {
             view.seat(&self.me.0)
                 .map(|seat| seat.since)
@@ -258,6 +260,9 @@ impl Membership {
         }
         let Some(bout) = self.seeker.bout.as_mut().filter(|_| trusted) else { return };
         let proceeds = answer.verdict == Verdict::Proceed;
+        if proceeds && now >= bout.sponsored_until {
+            self.catch_up.tries = 0;
+        }
         bout.answered_at = Some(now);
         bout.answered.insert(from, now + if proceeds { REPEAT_EVERY } else { ms(100) });
         if answer.quorate && matches!(answer.verdict, Verdict::Proceed | Verdict::Wait) {
