@@ -211,8 +211,6 @@ pub(crate) struct Question {
     pub motion: Motion,
     pub subject: DeviceId,
     pub name: Name,
-    /// The expulsion was voted in a call that is merging into this one, so nobody is asked again.
-    pub inherited: bool,
 }
 
 /// A question and a majority's yes, in order of seat.
@@ -227,13 +225,7 @@ impl Question {
     pub fn admit(claim: &Claim) -> Self {
         let hash = Digest::of("muster admit", &(claim.device, claim.incarnation));
         let id = PollId(u64::from_le_bytes(*hash.0.first_chunk().expect("a digest is longer")));
-        Self {
-            id,
-            motion: Motion::Admit,
-            subject: claim.device,
-            name: claim.name.clone(),
-            inherited: false,
-        }
+        Self { id, motion: Motion::Admit, subject: claim.device, name: claim.name.clone() }
     }
 
     pub fn answer(&self, call: CallId, yes: bool, identity: &Identity) -> Signature {

@@ -159,7 +159,7 @@ impl GroupKey {
     ) {
         let digest = keying_digest(&keying);
         match self.shelf.iter_mut().find(|shelved| shelved.digest == digest) {
-            Some(shelved) => shelved.tree = tree.or(shelved.tree.take()),
+            Some(shelved) => shelved.tree = shelved.tree.take().or(tree),
             None => self.shelf.push_back(Shelved { digest, number, at: now, keying, tree }),
         }
         while self.shelf.iter().map(Shelved::bytes).sum::<usize>() > KEYING_BYTES {
@@ -171,10 +171,12 @@ impl GroupKey {
         self.shelf.iter().find(|shelved| shelved.digest == *digest)
     }
 
-    /// Drops old material, but not that of the newest key, which a laggard may need at any time.
+    /// Drops old material, but not that of the newest key or the next, which may be needed at any time.
     pub fn expire(&mut self, now: Time) {
         let keyed = self.keyed();
-        self.shelf.retain(|shelved| shelved.number >= keyed || now - shelved.at < KEYING_LIFE);
+        self.shelf.retain(|shelved| {
+            [keyed, keyed.next()].contains(&shelved.number) || now - shelved.at < KEYING_LIFE
+        });
     }
 
     fn epoch_of(&self, number: ViewNumber) -> Option<&Epoch> {

@@ -27,7 +27,7 @@ mod view;
 
 pub use certificate::{Ballot, Certificate, Vote};
 pub use limits::MAX_MEMBERS;
-pub use membership::{Membership, Regrouping, Who};
+pub use membership::{Bars, Membership, Regrouping, Who};
 pub use name::{Name, NameError};
 pub use output::*;
 pub use quorum::{Standing, Voice, is_quorum};

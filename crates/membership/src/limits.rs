@@ -17,6 +17,8 @@ pub(crate) const MAX_ANCESTORS: usize = 4;
 
 /// The most links to peers that hold no seat.
 pub(crate) const MAX_GUESTS: usize = 256;
+/// The most of those that go to incarnations of one device.
+pub(crate) const GUESTS_OF_ONE_DEVICE: usize = 3;
 /// The most requests that wait for a view.
 pub(crate) const MAX_WISHES: usize = 256;
 /// The most questions to the people, open or lately closed.

@@ -27,7 +27,7 @@ use self::catching_up::CatchUp;
 use self::dropping::Inquiry;
 use self::leaving::Intent;
 use self::regrouping::Offer;
-pub use self::regrouping::Regrouping;
+pub use self::regrouping::{Bars, Regrouping};
 use self::seeking::Seeker;
 use self::voting::Round;
 use crate::acceptor::Acceptor;
@@ -303,7 +303,9 @@ impl Membership {
             (Message::Chain(chain, addresses), _) => {
                 self.handle_chain(now, sender, chain, addresses)
             }
-            (Message::Keys(number, keying, tree), _) if number > self.key.keyed() => {
+            (Message::Keys(number, keying, tree), _)
+                if number > self.key.keyed() && self.may_know_better(&sender.0) =>
+            {
                 self.key.shelve(now, number, keying, tree)
             }
             (Message::Fetch { have, keyed }, Some(view)) => {

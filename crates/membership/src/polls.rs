@@ -80,6 +80,16 @@ impl Polls {
             .map(|asked| asked.id)
     }
 
+    /// Whether the people have lately declined to expel `subject`.
+    pub fn has_spared(&self, subject: &DeviceId) -> bool {
+        let about = self
+            .0
+            .values()
+            .map(|tally| &tally.question)
+            .filter(|asked| asked.motion == Motion::Expel && asked.subject == *subject);
+        about.map(|asked| asked.id).any(|id| self.has_failed(id))
+    }
+
     pub fn has_failed(&self, id: PollId) -> bool {
         self.0.get(&id).is_some_and(|tally| matches!(tally.closed, Some((_, false))))
     }
@@ -97,6 +107,8 @@ impl Polls {
     /// Closes what is settled. Returns the polls that changed, and the answers of `me` to send.
     pub fn update(&mut self, now: Time, view: &View, me: &DeviceId) -> (Vec<Poll>, Vec<Repeat>) {
         self.0.retain(|_, tally| match tally.closed {
+            // Nobody said no: if the joiner comes back, the people are asked again.
+            Some((at, false)) if tally.is_abandoned(at) => false,
             Some((at, true)) => now - at < 2 * GUEST_LIFE,
             Some((at, false)) => now - at < POLL_LIFE,
             None => true,
@@ -111,8 +123,9 @@ impl Polls {
                 }
             }
             // The last no must reach the others too.
-            let matters =
-                tally.closed.is_none_or(|(at, carried)| !carried && now - at < GUEST_LIFE);
+            let matters = tally.closed.is_none_or(|(at, carried)| {
+                !carried && !tally.is_abandoned(at) && now - at < GUEST_LIFE
+            });
             let due = matters && tally.repeated_at.is_none_or(|at| now - at >= POLL_REPEAT);
             if let Some(answer) = tally.answers.get(me).filter(|_| due) {
                 tally.repeated_at = Some(now);
@@ -144,13 +157,19 @@ impl Tally {
     fn outcome(&self, now: Time, view: &View) -> Option<bool> {
         let Question { motion, subject, .. } = &self.question;
         let seated = view.seat(subject).is_some();
-        let (done, lapsed) = match motion {
-            Motion::Admit => (seated, now - self.asked_at > 2 * GUEST_LIFE),
-            Motion::Expel => (view.barred.contains(subject), false),
+        let done = match motion {
+            Motion::Admit => seated,
+            Motion::Expel => view.barred.contains(subject),
         };
         let undecided = view.seats.len() - usize::from(seated) - self.said(view, false).count();
-        let failed = lapsed || undecided < view.majority() || now - self.opened_at > POLL_LIFE;
+        let failed = self.is_abandoned(now)
+            || undecided < view.majority()
+            || now - self.opened_at > POLL_LIFE;
         (done || failed).then_some(done)
+    }
+
+    fn is_abandoned(&self, now: Time) -> bool {
+        self.question.motion == Motion::Admit && now - self.asked_at > 2 * GUEST_LIFE
     }
 
     fn report(&self, view: &View, me: &DeviceId) -> Poll {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use muster_keys::Holder;
 use muster_link::{DeviceId, Incarnation, Links, Role, Time, ms};
 
-use crate::limits::{MAX_GUESTS, MAX_MEMBERS};
+use crate::limits::{GUESTS_OF_ONE_DEVICE, MAX_GUESTS, MAX_MEMBERS};
 use crate::message::{Flag, Status};
 use crate::tuning::{GUEST_LIFE, PROBE_EVERY, PROBE_FOR, heartbeat};
 use crate::{SeatIndex, Standing, View, ViewNumber, Voice, is_quorum};
@@ -67,9 +67,9 @@ impl Presence {
         (device, peer): Holder,
         hint: Option<SocketAddr>,
     ) -> bool {
-        let full =
-            self.contacts.len() >= MAX_MEMBERS + MAX_GUESTS && !self.contacts.contains_key(&peer);
-        if full || peer == links.incarnation() {
+        if peer == links.incarnation()
+            || !(self.contacts.contains_key(&peer) || self.make_room(now, links, device))
+        {
             return false;
         }
         let contact = self.contacts.entry(peer).or_insert(Contact::new(now, device));
@@ -79,6 +79,28 @@ impl Presence {
         }
         (contact.met_at, contact.used_at) = (now, now);
         links.open(now, peer, contact.role, hint);
+        true
+    }
+
+    /// Closes the stalest guest of `device`, if it has its share, or of all who are not admitted, if
+    /// there are too many. So nobody can crowd out a joiner by knocking under many incarnations.
+    fn make_room(&mut self, now: Time, links: &mut Links, device: DeviceId) -> bool {
+        let guests = || self.contacts.iter().filter(|(_, contact)| contact.role == Role::Guest);
+        let own = || guests().filter(|(_, contact)| contact.device == device);
+        let stalest = if own().count() >= GUESTS_OF_ONE_DEVICE {
+            own().min_by_key(|(peer, contact)| {
+                (links.health(peer).and_then(|health| health.heard_at), contact.met_at)
+            })
+        } else if self.contacts.len() >= MAX_MEMBERS + MAX_GUESTS {
+            guests()
+                .filter(|(_, contact)| now >= contact.admitted_until)
+                .min_by_key(|(_, contact)| contact.met_at)
+        } else {
+            return true;
+        };
+        let Some(peer) = stalest.map(|(peer, _)| *peer) else { return false };
+        links.close(&peer);
+        self.contacts.remove(&peer);
         true
     }
 

@@ -149,13 +149,22 @@ impl Promise {
 pub(crate) fn licence(view: &View, promises: &[Promise], doubted: &[DeviceId]) -> Option<Licence> {
     let is_doubted =
         |promise: &Promise| doubted.contains(&view.seats[usize::from(promise.seat)].device);
-    let voices = promises
-        .iter()
-        .map(|promise| Voice { standing: promise.standing, doubted: is_doubted(promise) });
-    let reports = promises
-        .iter()
-        .filter(|promise| !is_doubted(promise))
-        .filter_map(|promise| promise.accepted);
-    let licence = reports.max().map_or(Licence::Anything, |(_, hash)| Licence::Only(hash));
-    is_quorum(view.seats.len(), voices).then_some(licence)
+    let is_quorum_as = |standing: &dyn Fn(&Promise) -> Standing| {
+        let voice = |promise| Voice { standing: standing(promise), doubted: is_doubted(promise) };
+        is_quorum(view.seats.len(), promises.iter().map(voice))
+    };
+    // To ignore a report is to treat its disk as blank. After a blackout that can be one blank too
+    // many, and then the report may be the only trace of a chosen view.
+    let may_ignore = is_quorum_as(&|promise| {
+        if is_doubted(promise) { Standing::Blank } else { promise.standing }
+    });
+    let heeded = promises.iter().filter(|promise| !(may_ignore && is_doubted(promise)));
+    // A leader that has handed over and is being expelled could still use round 0 itself.
+    let leader = view.index(&view.leader);
+    let rank = |(ballot, _): &(Ballot, Digest)| {
+        (ballot.round > 0 || Some(ballot.proposer) != leader, *ballot)
+    };
+    let highest = heeded.filter_map(|promise| promise.accepted).max_by_key(rank);
+    is_quorum_as(&|promise| promise.standing)
+        .then(|| highest.map_or(Licence::Anything, |(_, hash)| Licence::Only(hash)))
 }

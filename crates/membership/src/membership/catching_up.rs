@@ -7,19 +7,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_keys::Holder;
-use muster_link::{Incarnation, Time, ms};
+use muster_link::{DeviceId, Incarnation, Time};
 
 use super::Membership;
 use crate::history::{Certified, Chain, is_endorsed};
 use crate::limits::MAX_EARLY;
 use crate::message::{Addresses, Flag, Message};
-use crate::tuning::{BUSY_TICK, TRUST_AFTER};
+use crate::tuning::{BUSY_TICK, KEYING_LIFE, TRUST_AFTER};
 use crate::{Trace, View, ViewNumber};
 
 #[derive(Default)]
 pub(super) struct CatchUp {
-    /// Messages that need a view that we lack, with its number.
-    early: VecDeque<(ViewNumber, Incarnation, Message)>,
+    /// Messages that need a view that we lack.
+    early: VecDeque<Early>,
     behind_since: Option<Time>,
     fetched_at: Option<Time>,
     /// How often we have asked since we last got further.
@@ -32,6 +32,13 @@ pub(super) struct CatchUp {
     pub newly_seated: bool,
 }
 
+struct Early {
+    needs: ViewNumber,
+    came_at: Time,
+    from: Incarnation,
+    message: Message,
+}
+
 impl CatchUp {
     pub fn handle_new_seat(&mut self, seated: bool) {
         (self.key_wanted_since, self.key_lost, self.newly_seated) = (None, false, seated);
@@ -41,9 +48,9 @@ impl CatchUp {
     pub fn handle_view(&mut self, number: ViewNumber) -> Vec<(Incarnation, Message)> {
         self.unverified_since = None;
         (self.behind_since, self.tries) = (None, 0);
-        let (ready, early) = self.early.drain(..).partition(|(needs, ..)| *needs <= number);
+        let (ready, early) = self.early.drain(..).partition(|early| early.needs <= number);
         self.early = early;
-        Vec::from_iter(ready.into_iter().map(|(_, from, message): (_, _, _)| (from, message)))
+        VecDeque::into_iter(ready).map(|early| (early.from, early.message)).collect()
     }
 }
 
@@ -57,12 +64,22 @@ impl Membership {
     }
 
     /// Keeps a message until we have view `needs`.
-    pub(super) fn park(&mut self, from: Incarnation, needs: ViewNumber, message: Message) {
-        self.handle_sign(from, needs);
-        if self.catch_up.early.len() >= MAX_EARLY {
-            self.catch_up.early.pop_back();
+    pub(super) fn park(&mut self, now: Time, sender: Holder, needs: ViewNumber, message: Message) {
+        self.handle_sign(sender.1, needs);
+        if self.may_know_better(&sender.0) {
+            self.catch_up.early.retain(|early| now - early.came_at < KEYING_LIFE);
+            self.catch_up.early.truncate(MAX_EARLY - 1);
+            self.catch_up.early.push_back(Early { needs, came_at: now, from: sender.1, message });
         }
-        self.catch_up.early.push_back((needs, from, message));
+    }
+
+    /// Whether to keep what `device` sends of views that we cannot check yet. A peer that is doing
+    /// well has no need of a guest's word.
+    pub(super) fn may_know_better(&self, device: &DeviceId) -> bool {
+        self.view().is_none_or(|view| {
+            view.seat(device).is_some()
+                || !(self.presence.is_quorate() || view.barred.contains(device))
+        })
     }
 
     /// Asks for the views and keyings that we know we lack.
@@ -155,7 +172,7 @@ impl Membership {
         self.handle_sign(sender.1, last);
         let known = self.view().filter(|_| have >= chain.after).cloned();
         let Some(start) = known.clone().or(chain.base.clone()) else {
-            return self.park(sender.1, chain.after, Message::Chain(chain, hints));
+            return self.park(now, sender, chain.after, Message::Chain(chain, hints));
         };
         if known.is_none()
             && !(start.is_sound() && start.call() == self.call && start.number == chain.after)
@@ -208,7 +225,7 @@ impl Membership {
         now: Time,
         sender: Holder,
         base: &View,
-        endorsers: &BTreeSet<muster_link::DeviceId>,
+        endorsers: &BTreeSet<DeviceId>,
     ) -> bool {
         let named = self.seeker.ticket_names(&sender.0);
         let Some(view) = self.view().filter(|_| !(named && self.record.is_none())).cloned() else {

@@ -90,19 +90,13 @@ impl Membership {
         } else if seat.is_some() && view.seats.len() == 2 {
             return Err(CommandError::TooSmallToExpel);
         }
-        Ok(self.move_to_expel(now, subject, name.clone(), false))
+        Ok(self.move_to_expel(now, subject, name.clone()))
     }
 
-    pub(super) fn move_to_expel(
-        &mut self,
-        now: Time,
-        subject: DeviceId,
-        name: Name,
-        inherited: bool,
-    ) -> PollId {
+    pub(super) fn move_to_expel(&mut self, now: Time, subject: DeviceId, name: Name) -> PollId {
         let id = self.polls.expelling(&subject).unwrap_or_else(|| {
             let id = PollId(u64::from_le_bytes(self.random.bytes()));
-            self.polls.open(now, &Question { id, motion: Motion::Expel, subject, name, inherited });
+            self.polls.open(now, &Question { id, motion: Motion::Expel, subject, name });
             id
         });
         // An error only says that we have answered this question before.
@@ -137,9 +131,6 @@ impl Membership {
             Some(answer) if counts(&answer) => self.polls.answer(question.id, member, answer),
             Some(_) => {}
             None => _ = self.polls.renew(now, question.id),
-        }
-        if question.inherited && question.motion == Motion::Expel {
-            _ = self.answer_poll(question.id, true);
         }
     }
 

@@ -30,6 +30,17 @@ pub enum Regrouping {
     Found(Box<Membership>),
 }
 
+/// Whether a call bars all whom a relative bars.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bars {
+    /// It does.
+    United,
+    /// Its people are being asked.
+    Asking,
+    /// Its people have said no.
+    Declined,
+}
+
 /// A successor that somebody else has started.
 pub(super) struct Offer {
     ticket: Ticket,
@@ -149,24 +160,26 @@ impl Membership {
         (self.retired, self.stirred) = (true, true);
     }
 
-    /// Has this call expel those of `barred` that it does not bar yet. True once it bars them all.
-    pub fn inherit_bars(&mut self, now: Time, barred: &[DeviceId]) -> bool {
-        let Some(view) = self.view().filter(|view| view.seat_of(self.me).is_some()).cloned() else {
-            return false;
-        };
-        let mut missing = barred.iter().filter(|device| !view.barred.contains(device)).peekable();
-        let united = missing.peek().is_none();
-        for device in missing
-            .filter(|device| self.polls.expelling(device).is_none())
-            .copied()
-            .collect::<Vec<_>>()
-        {
-            let name = view.seat(&device).map(|seat| seat.name.clone());
-            let name =
-                name.unwrap_or_else(|| format!("{device:.8}").parse().expect("hex is a name"));
-            self.move_to_expel(now, device, name, true);
+    /// Asks this call's people to expel those of `barred` that it does not bar yet. They are asked,
+    /// not told: else anyone could evict a member by regrouping alone and coming back.
+    pub fn unite_bars(&mut self, now: Time, barred: &[DeviceId]) -> Bars {
+        let Some(view) = self.view().cloned() else { return Bars::Asking };
+        let mut bars = Bars::United;
+        for device in barred.iter().filter(|device| !view.barred.contains(device)) {
+            if self.polls.has_spared(device) {
+                return Bars::Declined;
+            }
+            let name = view
+                .seat(device)
+                .map(|seat| &seat.name)
+                .or(view.absentee(device).map(|gone| &gone.name));
+            let name = name
+                .cloned()
+                .unwrap_or_else(|| format!("{device:.8}").parse().expect("hex is a name"));
+            self.move_to_expel(now, *device, name);
+            bars = Bars::Asking;
         }
-        united
+        bars
     }
 
     /// Keeps the first successor on offer, for as long as it goes on answering.

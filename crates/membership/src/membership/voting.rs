@@ -88,10 +88,12 @@ impl Membership {
             Some(view) if view.number > number => {
                 return self.handle_late(now, sender, number, paxos);
             }
-            _ => return self.park(sender.1, number, Message::Paxos(number, paxos)),
+            _ => return self.park(now, sender, number, Message::Paxos(number, paxos)),
         };
         match (paxos, view.index(&sender.0)) {
-            (Paxos::Propose(proposal), _) => self.handle_proposal(now, &view, &proposal),
+            (Paxos::Propose(proposal), _) => {
+                self.handle_proposal(now, &view, &proposal, sender == self.me)
+            }
             (Paxos::Certified(hash, certificate), _) => {
                 self.handle_sign(sender.1, number.next());
                 self.round.certificate = Some((hash, certificate));
@@ -161,11 +163,10 @@ impl Membership {
         self.answer(now, view, attempt, Paxos::Promise(attempt.ballot, promise, value), None);
     }
 
-    fn handle_proposal(&mut self, now: Time, view: &Arc<View>, proposal: &Proposal) {
+    fn handle_proposal(&mut self, now: Time, view: &Arc<View>, proposal: &Proposal, ours: bool) {
         let Some(next) = proposal.next_view(view).map(Arc::new) else { return };
         let Proposal { attempt, step, .. } = proposal;
-        let ours = attempt.proposer == self.me.1;
-        if !ours && !(proposal.is_warranted(view, &next, &[]) && step.is_signed(view)) {
+        if !(ours || proposal.is_warranted(view, &next, &[]) && step.is_signed(view)) {
             return;
         }
         self.round.highest = self.round.highest.max(attempt.ballot.round);

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use muster_link::{CallId, Time, ms};
-use muster_membership::{CommandError, Event, Phase, Regrouping, Ticket};
+use muster_membership::{Bars, CommandError, Event, Phase, Regrouping, Ticket};
 
 use super::call::Call;
 use super::{Action, Peer};
@@ -15,6 +15,8 @@ use super::{Action, Peer};
 const OVERLAP: Duration = ms(3_000);
 /// How long the peer tries to get into the new call while it keeps the old one.
 const PATIENCE: Duration = ms(15_000);
+/// How long a merge rests when the other call will not bar somebody whom ours bars.
+const REBUFFED: Duration = ms(600_000);
 
 /// A call's part in a move.
 pub(super) enum Part {
@@ -160,11 +162,18 @@ impl Peer {
             self.calls[at].membership.view().map(|view| view.barred.clone()).unwrap_or_default();
         let membership = &mut self.calls[trial].membership;
         let status = membership.status();
-        let united = status.phase == Phase::Live && membership.inherit_bars(now, &barred);
-        let (Ok(ticket), Some(view), true) =
-            (membership.invite(&self.addresses), status.view, united)
-        else {
-            return false;
+        let Some(view) = status.view.filter(|_| status.phase == Phase::Live) else { return false };
+        let ticket = match (membership.unite_bars(now, &barred), membership.invite(&self.addresses))
+        {
+            (Bars::United, Ok(ticket)) => ticket,
+            (Bars::Declined, _) => {
+                self.calls[at].part = Part::Own { merge_after: now + REBUFFED };
+                return true;
+            }
+            _ => {
+                self.calls[at].part = Part::Merging { into, until: now + PATIENCE };
+                return false;
+            }
         };
         self.calls[trial].part = Part::default();
         self.retire(now, self.calls[at].id(), into, Some(ticket));
