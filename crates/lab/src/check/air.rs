@@ -122,6 +122,13 @@ impl Air {
                     arrival = Arrival { ..*need };
                 }
             }
+            // A call that was regrouped carries audio for a while yet, but is no place to arrive in.
+            if case.chain.has_successor(epoch.span.start) && epoch.peers[wait.who].connected {
+                let followed = seated_at(case, wait, epoch);
+                if followed > arrival.at {
+                    arrival = Arrival { at: followed, last: None };
+                }
+            }
             // With nobody to hear it, a peer is on the air once it has a seat in a healthy call.
             if first_heard > arrival.at && arrival.at < epoch.span.end {
                 let seated = epoch.peers[wait.who].served.then(|| seated_at(case, wait, epoch));
@@ -264,17 +271,16 @@ fn is_healed(case: &Case, before: &Epoch, epoch: &Epoch, who: Who) -> bool {
 /// When the waiter saved a view with the seat that it has in `epoch`.
 fn seated_at(case: &Case, wait: &Wait, epoch: &Epoch) -> Micros {
     let (who, state) = (wait.who, &epoch.peers[wait.who]);
-    let current = |view: &Commit| {
-        let last = case.chain.last(view.call, epoch.span.start);
-        let seat = last.and_then(|last| last.seats.get(&who));
-        seat.is_some_and(|seat| seat.since <= view.id.number && seat.life == state.life as usize)
+    let saved = || {
+        let last = case.chain.last(state.home?, epoch.span.start)?;
+        let seat = last.seats.get(&who).filter(|seat| seat.life == state.life as usize)?;
+        // The seat that it hung up from is about to go.
+        let given =
+            case.chain.get(last.call, seat.since).filter(|view| view.at >= state.rejoined)?;
+        let mut saves = case.saved_from(who, given.at);
+        saves.find(|(_, view)| view.call == last.call && view.id.number >= seat.since)
     };
-    let new_seat = matches!(wait.kind, Kind::Join | Kind::Restart);
-    let mut earlier = case.cast[who].notes_until(wait.from).iter();
-    let earlier = earlier.rfind(|noted| !new_seat && matches!(noted.note, Note::Saved(_)));
-    let mut saves = case.saved_from(who, earlier.map_or(wait.from, |noted| noted.at));
-    let save = saves.find(|(at, view)| *at >= epoch.span.end || current(view));
-    save.map_or(NEVER, |(at, _)| if at < epoch.span.end { at } else { NEVER })
+    saved().map(|(at, _)| at).filter(|at| *at < epoch.span.end).unwrap_or(NEVER)
 }
 
 /// A machine that really loses power loses the end of its record, and cannot vouch for that time.

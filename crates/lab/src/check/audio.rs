@@ -6,6 +6,7 @@ use super::air::Air;
 use super::findings::{Field, Findings, Sample};
 use super::spans::{Spans, overlap};
 use super::witness::Who;
+use super::world::Epoch;
 use super::{Case, MS, Micros};
 use crate::record::FRAME_US;
 use crate::record::entry::DELAY_UNIT_US;
@@ -174,7 +175,7 @@ impl Pair<'_> {
         }
     }
 
-    fn both_served(&self, epoch: &super::world::Epoch) -> bool {
+    fn both_served(&self, epoch: &Epoch) -> bool {
         epoch.peers[self.speaker].served && epoch.peers[self.listener].served
     }
 

@@ -13,12 +13,14 @@ use crate::record::entry::{Note, ViewId};
 use crate::report::Promise;
 
 /// The views of a call and of its successors, each of which numbers its own.
+#[derive(Default)]
 pub struct Chain {
     /// In order of commit.
     pub commits: Vec<Commit>,
     /// When each device was first barred.
     pub barred: BTreeMap<DeviceId, Micros>,
     numbered: BTreeMap<(CallId, u32), usize>,
+    regrouped: Option<Micros>,
 }
 
 /// A view that some peer took as committed.
@@ -52,9 +54,10 @@ impl Chain {
             notes.extend(witness.notes.iter().map(|noted| (who, noted)));
         }
         notes.sort_by_key(|(_, noted)| noted.at);
-        let mut chain =
-            Self { commits: Vec::new(), barred: BTreeMap::new(), numbered: BTreeMap::new() };
+        let mut chain = Self::default();
         chain.agree(script, cast, &notes, findings);
+        let successor = chain.commits.iter().find(|commit| commit.call != chain.commits[0].call);
+        chain.regrouped = successor.map(|commit| commit.at);
         chain.add_ballots(&notes);
         chain.add_seats(cast, &notes);
         for commit in &chain.commits {
@@ -89,6 +92,11 @@ impl Chain {
     pub fn last(&self, call: CallId, time: Micros) -> Option<&Commit> {
         let past = &self.commits[..self.commits.partition_point(|commit| commit.at <= time)];
         past.iter().rfind(|commit| commit.call == call)
+    }
+
+    /// Whether the call had been regrouped by `time`.
+    pub fn has_successor(&self, time: Micros) -> bool {
+        self.regrouped.is_some_and(|at| at <= time)
     }
 
     fn position(&self, call: CallId, id: ViewId) -> Option<usize> {

@@ -9,7 +9,7 @@ use super::air::Air;
 use super::certificate::Count;
 use super::chain::Commit;
 use super::findings::{Field, Findings, Sample};
-use super::witness::{Who, Witness};
+use super::witness::{Noted, Who, Witness};
 use super::world::{Epoch, expelled_at, standing};
 use super::{Case, MS, Micros, NEVER, SECOND};
 use crate::record::Deed;
@@ -147,15 +147,13 @@ impl Changes<'_> {
         (0..self.keys.len()).filter(|&who| counts(who)).filter_map(switch).collect()
     }
 
-    /// A peer that never saves the view may have gone on in a successor, with keys of its own.
+    /// Before it is `done`, a peer may go on in another call, which has keys of its own.
     fn moved_at(&self, who: Who, call: CallId, from: Micros, done: Micros) -> Micros {
-        if done < NEVER {
-            return NEVER;
-        }
         let witness = &self.case.cast[who];
-        let saves = |noted: &&super::witness::Noted| matches!(noted.note, Note::Saved(_));
+        let saves = |noted: &&Noted| matches!(noted.note, Note::Saved(_));
         let current = witness.notes_until(from).iter().rfind(saves);
-        let mut saves = current.into_iter().chain(witness.notes_from(from).iter().filter(saves));
+        let later = witness.notes_from(from).iter().take_while(|noted| noted.at < done);
+        let mut saves = current.into_iter().chain(later.filter(saves));
         saves.find(|noted| noted.call != call).map_or(NEVER, |noted| noted.at)
     }
 

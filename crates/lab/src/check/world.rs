@@ -57,8 +57,12 @@ pub struct State {
     /// The scenario has it in the call, and has asked it to join this many times.
     pub wanted: bool,
     pub joins: u32,
+    /// When it was last asked to join after a leave.
+    pub rejoined: Micros,
     /// The last view of a healthy call seats it.
     pub seated: bool,
+    /// The id of a healthy call that it reaches, has a seat in and has not left for another.
+    pub home: Option<CallId>,
     /// It reaches a quorum.
     pub connected: bool,
     /// It runs, and a majority of the last view runs and reaches it.
@@ -205,7 +209,10 @@ impl<'a> Builder<'a> {
         let expelled = || expelled_at(self.cast, self.chain, who) <= at;
         match *deed {
             Deed::Found(_, call) | Deed::Join(_, call) if call == self.cast.call && !expelled() => {
-                (state.wanted, state.joins) = (true, state.joins + u32::from(!state.wanted));
+                if !std::mem::replace(&mut state.wanted, true) {
+                    state.rejoined = if state.joins > 0 { at } else { 0 };
+                    state.joins += 1;
+                }
             }
             Deed::Leave(_, call) if call == self.cast.call => state.wanted = false,
             Deed::Expel(_, call, _) if call == self.cast.call && expelled() => state.wanted = false,
@@ -230,6 +237,7 @@ impl<'a> Builder<'a> {
     fn assess(&mut self, at: Micros) -> Micros {
         for state in &mut self.now.peers {
             (state.seated, state.connected, state.reachable, state.served) = Default::default();
+            state.home = None;
         }
         let views: Vec<_> = self.last.values().map(|last| (*last, self.members(last))).collect();
         let relays = |&who: &Who| self.now.peers[who].is_up() && self.now.peers[who].zone.is_none();
@@ -272,7 +280,10 @@ impl<'a> Builder<'a> {
             state.connected |= healthy;
             state.served |= healthy && room && state.writes();
         }
-        last.seats.keys().for_each(|&who| self.now.peers[who].seated |= healthy);
+        if healthy {
+            last.seats.keys().for_each(|&who| self.now.peers[who].seated = true);
+            group.iter().for_each(|&who| self.now.peers[who].home = Some(last.call));
+        }
         let learns = |&who: &Who| {
             let mut notes = self.cast[who].notes_from(at + 1).iter();
             notes.find(|noted| noted.note.committed().is_some()).map(|noted| noted.at)
