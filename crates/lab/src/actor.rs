@@ -56,7 +56,7 @@ impl<S: Sink> Actor<S> {
             roles: Vec::new(),
             gate: None,
             new_address: None,
-            notices: [Notice::Ready(held.clone())].into(),
+            notices: [Notice::Ready(briefing.life, held.clone())].into(),
         };
         for (role, part) in briefing.parts.iter().enumerate() {
             actor.attend(part.clone());

@@ -67,8 +67,8 @@ pub enum Order {
 pub enum Task {
     /// Start it.
     Found(Name),
-    /// Make a ticket for this guest.
-    Invite(PeerIndex),
+    /// Make a ticket for this guest, or for the director to keep.
+    Invite(Option<PeerIndex>),
     /// Ask to join.
     Join(Ticket),
     /// Hang up.
@@ -101,8 +101,8 @@ pub struct Speaker {
 /// From one actor to the director.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Notice {
-    /// The first notice of each life, with the calls that its disk held.
-    Ready(Vec<CallId>),
+    /// The first notice of each life, with its number and the calls that its disk held.
+    Ready(u32, Vec<CallId>),
     /// News of one call.
     Call(CallIndex, News),
 }
@@ -123,7 +123,7 @@ pub enum News {
     /// The call is over for it.
     Ended(Ending),
     /// The answer to [`Task::Invite`].
-    Ticket(PeerIndex, Option<Ticket>),
+    Ticket(Option<PeerIndex>, Option<Ticket>),
     /// An answer to [`Task::Listen`].
     Heard(PeerIndex),
     /// The device will not be expelled.

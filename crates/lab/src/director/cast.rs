@@ -1,6 +1,6 @@
 //! What the director knows of every peer and call, and what follows from it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use muster_node::{CallId, DeviceId, Phase, Ticket, Time};
 use rand::seq::SliceRandom;
@@ -51,8 +51,8 @@ pub(super) struct Call {
     pub id: Option<CallId>,
     /// The newest committed view under each id.
     pub rosters: BTreeMap<CallId, Roster>,
-    /// The last ticket that anybody made.
-    pub ticket: Option<Ticket>,
+    /// Tickets from its last few views, newest first.
+    pub tickets: VecDeque<Ticket>,
     /// Its first members, the most talkative first.
     pub ranking: Vec<PeerIndex>,
     /// Nobody talks before this.

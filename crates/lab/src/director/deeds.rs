@@ -136,7 +136,11 @@ impl Director {
     }
 
     fn regroup(&mut self, call: CallIndex, peer: PeerIndex) {
-        self.attend(call, peer).regrouping = true;
+        self.attend(call, peer);
+        if !self.cast.is(call, peer, Member::belongs) {
+            return self.note(Deed::Other);
+        }
+        self.cast.member(call, peer).regrouping = true;
         self.note(Deed::Regroup(peer, call));
         let has_quorum = self.cast.reaches_majority(call, peer);
         self.press_regroup(call, peer, if has_quorum { self.now } else { self.now + PRESS_FOR });
@@ -145,7 +149,7 @@ impl Director {
     pub(super) fn press_regroup(&mut self, call: CallIndex, peer: PeerIndex, until: Time) {
         if self.cast.is(call, peer, |member| member.regrouping && member.belongs()) {
             self.order(call, peer, Task::Regroup);
-            if self.now < until {
+            if self.now < until && !self.cast.reaches_majority(call, peer) {
                 self.cue(self.now + PRESS_AGAIN, Cue::Regroup(call, peer, until));
             }
         }
@@ -168,6 +172,7 @@ impl Director {
         for call in person.calls.clone() {
             let member = self.cast.member(call, peer);
             (member.phase, member.seated, member.view) = (None, false, 0);
+            member.regrouping = false;
         }
         self.went_away(peer);
     }

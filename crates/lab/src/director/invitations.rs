@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use muster_node::{Phase, Random, Ticket, Time};
+use muster_node::{Random, Ticket, Time};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::cast::Member;
+use super::cast::{Call, Member};
 use super::{Cue, Director};
 use crate::orders::Task;
 use crate::record::{CallIndex, PeerIndex};
@@ -16,6 +16,8 @@ const SEARCH_AGAIN: Duration = Duration::from_millis(100);
 /// How often a peer that has been refused gets a fresh ticket.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 
+const TICKETS_KEPT: usize = 6;
+
 /// A peer's attempt to get in.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Asking {
@@ -23,6 +25,7 @@ pub(super) struct Asking {
     /// It has been given a ticket.
     pub handed: bool,
     refused: bool,
+    old_tickets_tried: usize,
     /// When to fetch another.
     due: Option<Time>,
 }
@@ -65,17 +68,30 @@ impl Director {
         }
     }
 
+    pub(super) fn keep_ticket(&mut self, call: CallIndex, ticket: Option<Ticket>) {
+        if let Some(ticket) = ticket {
+            let tickets = &mut self.cast.calls[call].tickets;
+            tickets.push_front(ticket);
+            tickets.truncate(TICKETS_KEPT);
+        }
+    }
+
     pub(super) fn hand_over(&mut self, call: CallIndex, guest: PeerIndex, ticket: Option<Ticket>) {
-        // When no member has its key back, a person would use the ticket that they already have.
-        let keyless = self.cast.present(call, Member::has_key).is_empty();
-        let state = &mut self.cast.calls[call];
-        let Some(ticket) = ticket.or_else(|| state.ticket.clone().filter(|_| keyless)) else {
-            return self.ask_after(call, guest, SEARCH_AGAIN);
-        };
-        state.ticket = Some(ticket.clone());
         let is_up = self.cast.peers[guest].is_up();
-        let member = self.cast.member(call, guest);
-        let Some(asking) = member.asking.as_mut().filter(|_| is_up) else { return };
+        let keyless = self.cast.present(call, Member::has_key).is_empty();
+        let Call { members, tickets, .. } = &mut self.cast.calls[call];
+        let Some(member) = members.get_mut(&guest).filter(|_| is_up) else { return };
+        let Some(asking) = &mut member.asking else { return };
+        let ticket = match ticket {
+            Some(ticket) => ticket,
+            // When no member has its key back, a person would try the tickets that they have.
+            None if keyless && !tickets.is_empty() => {
+                asking.refused = true;
+                asking.old_tickets_tried += 1;
+                tickets[(asking.old_tickets_tried - 1) % tickets.len()].clone()
+            }
+            None => return self.ask_after(call, guest, SEARCH_AGAIN),
+        };
         asking.handed = true;
         asking.due = asking.due.filter(|_| asking.refused);
         let ticket = match member.intruder {
@@ -94,7 +110,7 @@ impl Director {
             if self.cast.peers[peer].paused { None } else { self.host(call, peer, asking.via) };
         self.ask_after(call, peer, if host.is_some() { ASK_AGAIN } else { SEARCH_AGAIN });
         if let Some(host) = host {
-            self.order(call, host, Task::Invite(peer));
+            self.order(call, host, Task::Invite(Some(peer)));
         }
     }
 

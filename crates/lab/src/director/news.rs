@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 use muster_node::{CallId, Ending, Phase, Time};
 
 use super::Director;
-use super::cast::Process;
+use super::cast::{Person, Process};
 use crate::orders::{News, Notice, Roster, Task};
 use crate::record::{CallIndex, PeerIndex};
 
@@ -13,9 +13,11 @@ impl Director {
     /// Takes a notice. Those of one peer must come in order, over all its lives.
     pub fn handle_notice(&mut self, now: Time, peer: PeerIndex, notice: Notice) {
         (self.now, self.due) = (now, now);
-        let process = self.cast.peers[peer].process;
+        let Person { process, lives, .. } = self.cast.peers[peer];
         match notice {
-            Notice::Ready(held) if process == Process::Starting => self.ready(peer, &held),
+            Notice::Ready(life, held) if process == Process::Starting && life + 1 == lives => {
+                self.ready(peer, &held)
+            }
             // A view stays committed though its proposer has died since.
             Notice::Call(call, News::Committed(roster)) => self.committed(call, roster),
             Notice::Call(call, news) if process == Process::Up => self.news(call, peer, news),
@@ -43,7 +45,12 @@ impl Director {
     fn news(&mut self, call: CallIndex, peer: PeerIndex, news: News) {
         match news {
             News::Phase(id, phase) => self.phase(call, peer, id, phase),
-            News::Seated(view) => self.cast.member(call, peer).view = view,
+            News::Seated(view) => {
+                self.cast.member(call, peer).view = view;
+                if self.cast.leader(call) == Some(peer) {
+                    self.order(call, peer, Task::Invite(None));
+                }
+            }
             News::Committed(roster) => self.committed(call, roster),
             News::Moved(successor) => {
                 self.learn_id(call, successor);
@@ -59,7 +66,8 @@ impl Director {
                 self.ask_again(call, peer);
                 self.review_talk(call);
             }
-            News::Ticket(guest, ticket) => self.hand_over(call, guest, ticket),
+            News::Ticket(Some(guest), ticket) => self.hand_over(call, guest, ticket),
+            News::Ticket(None, ticket) => self.keep_ticket(call, ticket),
             News::Heard(speaker) => self.heard(call, peer, speaker),
             News::Spared(device) => {
                 let peers = &self.cast.peers;

@@ -56,7 +56,7 @@ impl Timeline {
                 let told =
                     |what: Arguments| self.lab(now, format_args!("p{peer} in {name}: {what}"));
                 match task {
-                    Task::Invite(guest) => told(format_args!("invite p{guest}")),
+                    Task::Invite(Some(guest)) => told(format_args!("invite p{guest}")),
                     Task::Join(ticket) => {
                         let named = ticket.addresses().filter_map(super::peer_at);
                         let (id, named) = (ticket.call(), named.collect::<Vec<_>>());
@@ -75,11 +75,11 @@ impl Timeline {
         let tell = |what: Arguments| self.line(now, peer, None, what);
         match notice {
             _ if !self.tells(Detail::Views) => {}
-            Notice::Ready(held) if self.started.is_some() => {
+            Notice::Ready(_, held) if self.started.is_some() => {
                 tell(format_args!("starts with {held:?}"))
             }
             Notice::Call(_, News::Moment(moment)) => tell(format_args!("is held at {moment:?}")),
-            Notice::Call(_, News::Ticket(guest, None)) => {
+            Notice::Call(_, News::Ticket(Some(guest), None)) => {
                 tell(format_args!("cannot invite p{guest}"))
             }
             Notice::Call(_, News::Heard(speaker)) if self.tells(Detail::Peers) => {
