@@ -135,7 +135,7 @@ impl Director {
         let id = self.cast.calls[call].id;
         let best_first: [&dyn Fn(&Member) -> bool; 3] =
             [&|member| member.has_key() && member.id == id, &Member::has_key, &|member| {
-                !member.barred && matches!(member.phase, Some(Phase::Returning | Phase::Leaving))
+                !member.barred && member.phase.is_some()
             }];
         best_first.into_iter().find_map(|test| {
             let mut hosts = self.cast.present(call, test);
