@@ -20,6 +20,7 @@ const MIN_KNOCK: usize = 1 + size_of::<Reference>() + noise::OVERHEAD + MAX_ANSW
 /// A handshake is repeated for this long, and takes answers for twice as long. That bounds the
 /// age of any answer.
 const REUSE: Duration = ms(4_000);
+const CROWD_MEMORY: Duration = ms(500);
 const MAX_ATTEMPTS: usize = 256;
 
 /// A first contact, which [`Links::answer`](crate::Links::answer) may answer once.
@@ -86,6 +87,7 @@ impl Knocks {
         now: Time,
         from: SocketAddr,
         datagram: &[u8],
+        thin: bool,
     ) -> Option<Option<LinkEvent>> {
         let message = datagram.get(1..).filter(|_| datagram.len() >= MIN_KNOCK)?;
         let seed = Seed::new(self.random.bytes());
@@ -103,7 +105,7 @@ impl Knocks {
             reference: *message.first_chunk()?,
             state,
         };
-        Some(limits.admit(now, from).then_some(LinkEvent::Knock(knock)))
+        Some(limits.admit(now, from, thin).then_some(LinkEvent::Knock(knock)))
     }
 
     pub fn handle_answer(&mut self, now: Time, datagram: &[u8]) -> Option<LinkEvent> {
@@ -152,18 +154,37 @@ struct Limits {
     sockets: [Bucket<32, 100>; 128],
     hosts: [Bucket<256, 1_500>; 16],
     all: Bucket<320, 2_000>,
+    /// Empty while a crowd keeps knocking.
+    calm: Bucket<400, 150>,
+    crowded_until: Time,
 }
 
 impl Limits {
     fn new(salt: [u8; 16]) -> Box<Self> {
         let (sockets, hosts) = ([Bucket::default(); _], [Bucket::default(); _]);
-        Box::new(Self { salt, sockets, hosts, all: Bucket::default() })
+        Box::new(Self {
+            salt,
+            sockets,
+            hosts,
+            all: Bucket::default(),
+            calm: Bucket::default(),
+            crowded_until: Time::default(),
+        })
     }
 
-    fn admit(&mut self, now: Time, from: SocketAddr) -> bool {
+    /// On a `thin` uplink, answering every repeat would leave no room for what the knockers await.
+    /// A crowd is treated alike, because its answers can fill a queue before any link can measure it.
+    fn admit(&mut self, now: Time, from: SocketAddr, thin: bool) -> bool {
+        let cost = if thin || now < self.crowded_until { 30 } else { 1 };
         let socket = self.hash(from) % self.sockets.len();
         let host = self.hash(from.ip()) % self.hosts.len();
-        self.sockets[socket].take(now, 1) && self.hosts[host].take(now, 1) && self.all.take(now, 1)
+        let admitted = self.sockets[socket].take(now, cost)
+            && self.hosts[host].take(now, 1)
+            && self.all.take(now, 1);
+        if admitted && !self.calm.take(now, 1) {
+            self.crowded_until = now + CROWD_MEMORY;
+        }
+        admitted
     }
 
     fn hash(&self, source: impl Hash) -> usize {

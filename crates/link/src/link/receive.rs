@@ -169,11 +169,11 @@ impl Link {
         }
         if let Some(report) = pulse.report.filter(|_| trusted) {
             let sample = self.vitals.handle_report(arrival.now, &report);
-            // A guest may lie, so it has no say in what the other links believe.
-            if !self.is_member() {
-                return;
+            if self.is_member() {
+                RoundTrip::update(&mut common.round_trip, sample);
             }
-            RoundTrip::update(&mut common.round_trip, sample);
+            // Guests count here, because a call's founder may have nobody else. One that lies about
+            // its delays is belied by the prompt datagrams of the others.
             self.gauge.handle_report(
                 arrival.now,
                 self.seal.tag(),

@@ -17,7 +17,9 @@ impl Links {
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) -> bool {
         let event = match Kind::of(datagram) {
             None => None,
-            Some(Kind::Knock) => self.knocks.handle_knock(now, from, datagram),
+            Some(Kind::Knock) => {
+                self.knocks.handle_knock(now, from, datagram, self.common.uplink.is_thin())
+            }
             Some(Kind::Answer) => self.knocks.handle_answer(now, datagram).map(Some),
             Some(Kind::Media | Kind::Control) => {
                 let taken = self.handle_sealed(now, Path::Direct(from), datagram);
