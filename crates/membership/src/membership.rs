@@ -442,7 +442,7 @@ impl Membership {
     fn own_status(&self, now: Time) -> Status {
         let flags = [
             (Flag::Unsaved, self.saved.as_ref().is_none_or(|saved| saved.number < self.number())),
-            (Flag::Keyless, !self.has_key()),
+            (Flag::Keyless, !self.has_key() || self.key_is_late(now)),
             (Flag::NoQuorum, !self.presence.is_quorate()),
             (Flag::Leaving, !self.intent.is_in()),
             (Flag::DiskTrouble, self.record.as_ref().is_some_and(|record| record.is_troubled(now))),

@@ -29,7 +29,7 @@ pub const SLOW_WRITE: Duration = ms(600);
 /// How soon a failed write is tried again.
 pub const WRITE_RETRY: Duration = ms(200);
 /// How long a newcomer knocks before it reports that nobody answers.
-pub const UNREACHABLE_AFTER: Duration = ms(6_000);
+pub const UNREACHABLE_AFTER: Duration = ms(1_500);
 /// How long a peer looks for a chain that it can verify before it takes a view on trust.
 pub const TRUST_AFTER: Duration = ms(1_500);
 /// How long a leaver whose leave is certified waits for a majority to have that view.

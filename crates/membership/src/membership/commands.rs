@@ -37,9 +37,12 @@ impl Membership {
 
     /// A ticket that leads to the leader, to us at `addresses`, and to other members if they fit.
     pub fn invite(&self, addresses: &[SocketAddr]) -> Result<Ticket, CommandError> {
-        let view = self.seated_view()?;
-        let secret = self.tickets.open(&view).ok_or(CommandError::NotSeated)?;
-        Ok(self.ticket(&view, secret.clone(), addresses))
+        let view = self
+            .view()
+            .filter(|view| view.seat(&self.me.0).is_some())
+            .ok_or(CommandError::NotSeated)?;
+        let secret = self.tickets.open(view).ok_or(CommandError::NotSeated)?;
+        Ok(self.ticket(view, secret.clone(), addresses))
     }
 
     pub(super) fn ticket(
@@ -163,13 +166,9 @@ impl Membership {
         }
     }
 
-    fn seated_view(&self) -> Result<Arc<View>, CommandError> {
-        let seated = |view: &&Arc<View>| view.seat_of(self.me).is_some() && self.intent.is_in();
-        self.view().filter(seated).cloned().ok_or(CommandError::NotSeated)
-    }
-
     fn changeable_view(&self) -> Result<Arc<View>, CommandError> {
-        let view = self.seated_view()?;
+        let seated = |view: &&Arc<View>| view.seat_of(self.me).is_some() && self.intent.is_in();
+        let view = self.view().filter(seated).cloned().ok_or(CommandError::NotSeated)?;
         self.presence.is_quorate().then_some(view).ok_or(CommandError::CutOff)
     }
 }

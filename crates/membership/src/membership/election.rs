@@ -11,7 +11,7 @@ use muster_link::{DeviceId, Time, ms};
 use super::Membership;
 use crate::message::{Flag, Message, Paxos};
 use crate::presence::Reach;
-use crate::tuning::{BUSY_TICK, REPEAT_EVERY, heartbeat};
+use crate::tuning::{BUSY_TICK, PROBE_EVERY, REPEAT_EVERY, heartbeat};
 use crate::{Motion, SeatIndex, Standing, View};
 
 /// How the leadership looks from here.
@@ -52,8 +52,11 @@ impl Membership {
         let suspected =
             me != leader && (self.is_silent(now, leader) | self.is_stuck(now, view, leader));
         let expelled = self.being_expelled(view);
+        // Whoever has missed a heartbeat and its probes may have died with the leader.
+        let lately = heartbeat(view.seats.len(), false) + 2 * PROBE_EVERY + trip;
         let present = |seat: &SeatIndex| {
-            self.presence.reach(*seat).in_touch && !(suspected && *seat == leader)
+            let reach = self.presence.reach(*seat);
+            reach.in_touch && if *seat == leader { !suspected } else { reach.silence < lately }
         };
         let mut candidates: Vec<_> = (0..view.seats.len() as SeatIndex).filter(present).collect();
         candidates.sort_by_key(|seat| {

@@ -10,10 +10,11 @@ use super::voting::Round;
 use crate::acceptor::Acceptor;
 use crate::group_key::Progress;
 use crate::history::{Certified, History};
-use crate::message::Addresses;
+use crate::message::{Addresses, Flag};
+use crate::presence::Reach;
 use crate::record::{Held, Item, Record};
 use crate::tuning::{BUSY_TICK, FORMER_SIDE_LIFE};
-use crate::{Ending, KeyEvent, Output, Sabotage, Trace, View};
+use crate::{Ending, KeyEvent, Output, Sabotage, Standing, Trace, View};
 
 impl Membership {
     /// Installs the view after the newest, which `certified` has been checked to certify.
@@ -150,7 +151,15 @@ impl Membership {
                 Progress::Waiting => {
                     let since = *self.catch_up.key_wanted_since.get_or_insert(now);
                     self.wake_by(now + BUSY_TICK);
+                    let holds_key = |seat: &Reach| {
+                        seat.in_touch
+                            && seat.standing == Standing::Sure
+                            && !seat.status.is(Flag::Keyless)
+                    };
+                    let hopeless =
+                        self.key_is_late(now) && !self.presence.seats().iter().any(holds_key);
                     self.catch_up.key_lost
+                        || hopeless
                         || now - since > ms(1_000) + 4 * self.presence.round_trip()
                 }
                 Progress::Lost => true,
@@ -161,6 +170,13 @@ impl Membership {
             self.catch_up.key_lost = lost;
             return;
         }
+    }
+
+    /// Whether a keying that we wait for has had time to arrive.
+    pub(super) fn key_is_late(&self, now: Time) -> bool {
+        self.catch_up
+            .key_wanted_since
+            .is_some_and(|since| now - since > ms(60) + self.presence.round_trip())
     }
 
     pub(super) fn emit_key(

@@ -109,7 +109,9 @@ impl Membership {
             {
                 self.hand_over(now, view, election.candidates[0])
             }
-            Campaign::Ready(..) if self.presence.is_quorate() => self.propose_changes(now, view),
+            Campaign::Ready(..) if self.presence.is_quorate() => {
+                self.propose_changes(now, view, election)
+            }
             Campaign::Ready(..) => {}
             Campaign::Preparing(..) | Campaign::Proposing(..) => self.repeat(now, view),
         }
@@ -255,7 +257,7 @@ impl Membership {
             Campaign::HandedOver(heir, _) => heir,
             _ => self.rival(election).unwrap_or(self.presence.reach(election.candidates[0])).voice,
         };
-        if proposer != self.me.1 {
+        if proposer != self.me.1 && self.presence.is_quorate() {
             for wish in self.agenda.pass_on(now, proposer, false) {
                 self.send(now, proposer, Message::Wish(wish));
             }

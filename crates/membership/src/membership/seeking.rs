@@ -99,6 +99,7 @@ impl Membership {
             .is_none_or(|old| old.contacts != ticket.contacts)
         {
             self.seeker.start_over();
+            self.refusal.take_if(|refusal| *refusal == Refusal::Unreachable);
         }
         if matches!(self.intent, Intent::Leaving { .. }) {
             self.set_intent(Intent::Rejoining);

@@ -6,7 +6,7 @@ use muster_keys::Holder;
 use muster_link::{DeviceId, Time};
 
 use super::super::Membership;
-use super::super::election::Handicap;
+use super::super::election::{Election, Handicap};
 use super::Campaign;
 use crate::agenda::Draft;
 use crate::message::Flag;
@@ -17,7 +17,7 @@ use crate::{KeyEvent, Trace, View};
 
 impl Membership {
     /// Proposes a view if there is anything to change, or a new leader to name.
-    pub(super) fn propose_changes(&mut self, now: Time, view: &Arc<View>) {
+    pub(super) fn propose_changes(&mut self, now: Time, view: &Arc<View>, election: &Election) {
         let Campaign::Ready(attempt, warrant) = &self.round.campaign else { return };
         let founds = self.key.keyed() < view.number;
         let key_is_coming = founds && view.seat_of(self.me).is_some() && !self.catch_up.key_lost;
@@ -36,7 +36,7 @@ impl Membership {
             && !needs_ticket
             && !founds
             && matches!(warrant, Warrant::Leader);
-        let leader = self.next_leader(view, &draft);
+        let leader = self.next_leader(view, &draft, election);
         let seated = view.seats.iter().filter(|seat| !draft.changes_seat_of(&seat.device));
         let stay: Vec<Holder> =
             seated.map(|seat| (seat.device, seat.incarnation)).chain([self.me]).collect();
@@ -91,13 +91,10 @@ impl Membership {
     }
 
     /// Ourselves, unless somebody who stays is fitter.
-    fn next_leader(&self, view: &View, draft: &Draft) -> DeviceId {
+    fn next_leader(&self, view: &View, draft: &Draft, election: &Election) -> DeviceId {
         let expelled = self.being_expelled(view);
-        let staying = self
-            .presence
-            .seats()
-            .iter()
-            .filter(|seat| seat.in_touch && !draft.removed.contains(&seat.device));
+        let candidates = election.candidates.iter().map(|seat| self.presence.reach(*seat));
+        let staying = candidates.filter(|seat| !draft.removed.contains(&seat.device));
         let fittest = staying.min_by_key(|seat| {
             let other = seat.device != self.me.0;
             let mut handicap = Handicap::of(seat, &expelled);
