@@ -1,0 +1,139 @@
+//! The simulator repeats itself, carries out each step, and lets the checker catch sabotage.
+
+use muster_lab::record::Deed;
+use muster_lab::report::Promise;
+use muster_lab::scenario::Scenario;
+use muster_lab::search::Search;
+use muster_lab::sim::{Incident, Options, Outcome, Sim};
+use muster_node::{Sabotage, Trace};
+
+const EVENTFUL: &str = "
+    duration_s = 6
+    peers = 7
+    network = { delay_ms = 10, jitter_ms = 5, loss_percent = 1, duplicate_percent = 1 }
+    call = [{ name = 'ops', members = '0-4' }]
+    step = [
+        { at_s = 0.2, do = 'disk', who = '0-6', sync_ms = 20 },
+        { at_s = 0.5, do = 'join', who = 5 },
+        { at_s = 0.5, do = 'join', who = 6, invite = 'invalid' },
+        { at_s = 1.0, do = 'expel', who = 3 },
+        { at_s = 2.0, do = 'power_loss', who = 1 },
+        { at_s = 2.5, do = 'restart', who = 'last' },
+        { at_s = 3.5, do = 'move', who = 2 },
+        { at_s = 3.5, do = 'clock', who = 2, offset_s = -3600 },
+        { at_s = 4.5, do = 'leave', who = 4 },
+    ]";
+
+fn play(text: &str, seed: u64, sabotage: Option<Sabotage>) -> Outcome {
+    let scenario = Scenario::parse(text, Some(seed)).unwrap();
+    Sim::new(scenario, Options { sabotage, timeline: None }).run()
+}
+
+#[test]
+fn one_seed_gives_one_run() {
+    let records = |seed| -> Vec<_> {
+        play(EVENTFUL, seed, None).records.into_iter().map(|record| record.bytes).collect()
+    };
+    let first = records(1);
+    assert!(first == records(1) && first != records(2));
+}
+
+#[test]
+fn each_sabotage_breaks_its_promise() {
+    let honest = play(EVENTFUL, 1, None).check();
+    assert_eq!(honest.exit_status(), 0, "{honest}");
+    for (sabotage, promise) in [
+        (Sabotage::SkipVote, Promise::OneView),
+        (Sabotage::KeepOldKey, Promise::Secrecy),
+        (Sabotage::ReuseCounter, Promise::Disk),
+        (Sabotage::ReportSaveEarly, Promise::Disk),
+    ] {
+        let report = play(EVENTFUL, 1, Some(sabotage)).check();
+        assert!(report.broke(promise), "{sabotage:?} went unnoticed:\n{report}");
+    }
+}
+
+/// Kills the leader of seven at a moment of a join, and counts the others who had by then voted for
+/// the joiner's view, and who knew that it was chosen.
+fn kill_leader_when(moment: &str) -> (usize, usize) {
+    let mut call = Incident::with_members(7);
+    let leader = call.leader().unwrap();
+    call.take_traces();
+    call.step(&format!("do = 'kill', who = 'leader', when = '{moment}'")).make("7", "join");
+    call.within(500, |call| call.leader().is_none());
+    // What the leader sent arrives, and nobody has time to pass it on.
+    let traces = call.advance(6).take_traces();
+    let count = |test: fn(&Trace) -> bool| {
+        traces.iter().filter(|(peer, trace)| *peer != leader && *peer < 7 && test(trace)).count()
+    };
+    let voted = count(|trace| matches!(trace, Trace::VoteSaved(..)));
+    let told = count(|trace| matches!(trace, Trace::Installed(..)));
+    call.within(3_000, |call| call.all_hear("1-7"));
+    call.finish();
+    (voted, told)
+}
+
+#[test]
+fn a_step_can_wait_for_each_moment_of_a_ballot() {
+    assert_eq!(kill_leader_when("proposed"), (3, 0));
+    assert_eq!(kill_leader_when("chosen"), (6, 0));
+    assert_eq!(kill_leader_when("announced"), (6, 3));
+}
+
+#[test]
+fn a_step_that_never_fires_fails_the_run() {
+    let quiet = "duration_s = 1\npeers = 3\ncall = [{ name = 'ops', members = '0-2' }]
+        step = [{ at_s = 0, do = 'kill', who = 'leader', when = 'chosen' }]";
+    assert_eq!(play(quiet, 1, None).check().failures, ["the step at line 4 never fired"]);
+}
+
+#[test]
+fn an_expulsion_can_be_voted_down() {
+    let mut call = Incident::with_members(5);
+    call.step("do = 'expel', who = 4, vote_no = '0-1'").advance(2_000);
+    assert_eq!(call.members(0), [0, 1, 2, 3, 4]);
+    call.step("do = 'expel', who = 4, vote_no = 1").advance(1_000);
+    assert_eq!(call.members(0), [0, 1, 2, 3]);
+    assert!(call.finish().checked.decrypt_attempts_by_expelled > 0);
+}
+
+#[test]
+fn churn_keeps_its_rate_and_spares_the_quorum_and_the_leader() {
+    let text = "duration_s = 8\npeers = 9\nnetwork.delay_ms = 5\nmedia.talk = 'turns'
+        call = [{ name = 'ops', members = '0-8' }]
+        [[churn]]
+        per_s = 4
+        do = { kill = 1, pause = 1, cut = 1 }
+        away_s = '0.1-0.9'
+        spare_leader = true";
+    let outcome = play(text, 1, None);
+    let taken = outcome.log.steps.iter().filter_map(|step| match step.deed {
+        Deed::Kill(peer) | Deed::Pause(peer) | Deed::Cut(peer) => Some(peer),
+        _ => None,
+    });
+    let (taken, report) = (taken.collect::<Vec<_>>(), outcome.check());
+    assert!((28..=32).contains(&taken.len()) && !taken.contains(&0), "{taken:?}");
+    assert_eq!((report.exit_status(), report.timed.frozen_ms.count), (0, 0), "{report}");
+}
+
+#[test]
+fn two_people_meets_its_bounds() {
+    let report = play(include_str!("../../../scenarios/two_people.toml"), 1, None).check();
+    assert_eq!(report.exit_status(), 0, "{report}");
+}
+
+#[test]
+fn a_slice_of_the_fault_search_finds_nothing() {
+    let search = Search {
+        seeds: 0..100,
+        max_peers: 10,
+        threads: 2,
+        max_failures: 5,
+        options: Options::default(),
+    };
+    let findings = search.run(|_, _| {});
+    assert!(findings.failures.is_empty(), "{findings}");
+    for path in ["adoption", "all-members quorum", "new group", "catch-up"] {
+        assert!(findings.rare.contains_key(path), "no seed ran {path}:\n{findings}");
+    }
+}
