@@ -11,7 +11,7 @@ use super::witness::Who;
 use super::world::Epoch;
 use super::{Case, MS, Micros, NEVER};
 use crate::record::Deed;
-use crate::record::entry::Note;
+use crate::record::entry::{Note, ViewId};
 use crate::report::Promise;
 
 pub struct Air {
@@ -268,19 +268,36 @@ fn is_healed(case: &Case, before: &Epoch, epoch: &Epoch, who: Who) -> bool {
             .any(|other| !before.peers[who].connected || apart(other))
 }
 
-/// When the waiter saved a view with the seat that it has in `epoch`.
+/// When the waiter had both the key and the saved view for the seat that it has in `epoch`.
 fn seated_at(case: &Case, wait: &Wait, epoch: &Epoch) -> Micros {
     let (who, state) = (wait.who, &epoch.peers[wait.who]);
-    let saved = || {
+    let ready = || {
         let last = case.chain.last(state.home?, epoch.span.start)?;
         let seat = last.seats.get(&who).filter(|seat| seat.life == state.life as usize)?;
-        // The seat that it hung up from is about to go.
-        let given =
-            case.chain.get(last.call, seat.since).filter(|view| view.at >= state.rejoined)?;
-        let mut saves = case.saved_from(who, given.at);
-        saves.find(|(_, view)| view.call == last.call && view.id.number >= seat.since)
+        let notes = case.cast[who].notes_from(case.chain.get(last.call, seat.since)?.proposed);
+        let first = |view_of: fn(Note) -> Option<ViewId>| {
+            let won =
+                |id: ViewId| case.chain.get(last.call, id.number).is_some_and(|view| view.id == id);
+            let counts = |id: ViewId| id.number >= seat.since && won(id);
+            notes.iter().find(|noted| view_of(noted.note).is_some_and(counts)).map(|noted| noted.at)
+        };
+        let saved = first(|note| if let Note::Saved(id) = note { Some(id) } else { None })?;
+        let keyed = first(|note| if let Note::Secret(id, _) = note { Some(id) } else { None })?;
+        let at = saved.max(keyed);
+        (at < epoch.span.end && !is_leaving(case, who, last, state.joins)).then_some(at)
     };
-    saved().map(|(at, _)| at).filter(|at| *at < epoch.span.end).unwrap_or(NEVER)
+    ready().unwrap_or(NEVER)
+}
+
+/// Whether the peer's seat in `view` is yet to go, for a leave from before its present join.
+fn is_leaving(case: &Case, who: Who, view: &Commit, joins: u32) -> bool {
+    let later = (view.id.number + 1..).map_while(|number| case.chain.get(view.call, number));
+    let mut later = later.take_while(|later| {
+        let state = &case.world.at(later.at).peers[who];
+        joins > 1 && state.wanted && state.joins == joins
+    });
+    let gone = later.find(|later| !later.seats.contains_key(&who));
+    gone.is_some_and(|gone| !gone.view.dropped(&case.cast[who].device))
 }
 
 /// A machine that really loses power loses the end of its record, and cannot vouch for that time.

@@ -57,8 +57,7 @@ pub struct State {
     /// The scenario has it in the call, and has asked it to join this many times.
     pub wanted: bool,
     pub joins: u32,
-    /// When it was last asked to join after a leave.
-    pub rejoined: Micros,
+
     /// The last view of a healthy call seats it.
     pub seated: bool,
     /// The id of a healthy call that it reaches, has a seat in and has not left for another.
@@ -209,10 +208,7 @@ impl<'a> Builder<'a> {
         let expelled = || expelled_at(self.cast, self.chain, who) <= at;
         match *deed {
             Deed::Found(_, call) | Deed::Join(_, call) if call == self.cast.call && !expelled() => {
-                if !std::mem::replace(&mut state.wanted, true) {
-                    state.rejoined = if state.joins > 0 { at } else { 0 };
-                    state.joins += 1;
-                }
+                (state.wanted, state.joins) = (true, state.joins + u32::from(!state.wanted));
             }
             Deed::Leave(_, call) if call == self.cast.call => state.wanted = false,
             Deed::Expel(_, call, _) if call == self.cast.call && expelled() => state.wanted = false,
