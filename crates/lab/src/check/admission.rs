@@ -10,6 +10,7 @@ use super::witness::Who;
 use super::world::Epoch;
 use super::{Case, MS, Micros};
 use crate::record::Deed;
+use crate::record::entry::Note;
 use crate::report::Promise;
 
 /// Real peers do not all feel a step in the same instant.
@@ -83,12 +84,16 @@ fn reached(case: &Case, before: &Commit, commit: &Commit) -> usize {
     voters.filter(|&&who| who == commit.by || epochs.iter().any(|epoch| linked(epoch, who))).count()
 }
 
+/// Whether a step asked for the expulsion, and a majority of the deciding view had said yes.
 fn was_voted_out(case: &Case, before: &Commit, subject: Who, by: Micros) -> bool {
-    let mut steps = case.cast[subject].part.deeds.iter().filter(|(at, _)| *at <= by + STEP_SLACK);
-    steps.any(|(_, deed)| {
-        let Deed::Expel(_, call, against) = deed else { return false };
-        let agrees = |&&who: &&Who| who != subject && !against.contains(&case.cast[who].peer);
-        let yes = before.seats.keys().filter(agrees).count();
-        *call == case.cast.call && 2 * yes > before.view.seats.len()
-    })
+    let Case { cast, .. } = case;
+    let asked = cast[subject].part.deeds.iter().any(|(at, deed)| {
+        *at <= by + STEP_SLACK && matches!(deed, Deed::Expel(_, call, _) if *call == cast.call)
+    });
+    let yes = Note::Agreed(cast[subject].device);
+    let agreed = |&&who: &&Who| {
+        let notes = cast[who].notes_until(by + STEP_SLACK);
+        who != subject && notes.iter().any(|noted| noted.note == yes)
+    };
+    asked && 2 * before.seats.keys().filter(agreed).count() > before.view.seats.len()
 }

@@ -78,6 +78,8 @@ pub(crate) enum Note {
     Ended,
     /// A frame that was sent has no SFrame header.
     Unreadable,
+    /// The peer's person has said yes to expelling this device.
+    Agreed(DeviceId),
 }
 
 /// The entries of a record, up to its end or its first damage.

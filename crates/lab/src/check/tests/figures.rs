@@ -100,7 +100,7 @@ fn a_leave_lasts_until_the_last_frame_under_the_old_key() {
 #[test]
 fn an_expelled_peers_secrets_are_really_tried() {
     let mut story = Story::new(3, 3000);
-    story.deed(2000, Deed::Expel(2, 0, vec![]));
+    story.expel(2000, 2, &[0, 1]);
     story.commit(Change { barred: vec![2], ..change(2100, &[0, 1], &[0, 1]) });
     let report = assert_holds(story);
     assert_eq!(report.timed.remove_ms, exactly(1, 170.0));

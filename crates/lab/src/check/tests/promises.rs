@@ -61,7 +61,7 @@ fn a_certificate_needs_a_quorum_by_both_rules() {
 #[test]
 fn the_expelled_is_no_part_of_the_majority() {
     let mut story = Story::new(3, 3000);
-    story.deed(2000, Deed::Expel(2, 0, vec![]));
+    story.expel(2000, 2, &[0, 1]);
     story.commit(Change { barred: vec![2], ..change(2000, &[0, 2], &[0, 1]) });
     assert_breaks(story, Promise::OneView, "no quorum of 3");
 }
@@ -172,7 +172,7 @@ fn the_uninvited_and_the_barred_stay_out() {
     assert_breaks(story, Promise::Minority, "peer 3, which nobody invited");
 
     let mut story = Story::new(3, 3000);
-    story.deed(1500, Deed::Expel(2, 0, vec![]));
+    story.expel(1500, 2, &[0, 1]);
     story.commit(Change { barred: vec![2], ..change(1500, &[0, 1], &[0, 1]) });
     story.commit(change(2000, &[0, 1], &[0, 1, 2]));
     assert_breaks(story, Promise::Minority, "peer 2, which is barred");
@@ -181,7 +181,7 @@ fn the_uninvited_and_the_barred_stay_out() {
 #[test]
 fn an_expulsion_that_was_voted_down_bars_nobody() {
     let mut story = Story::new(3, 3000);
-    story.deed(1500, Deed::Expel(2, 0, vec![1]));
+    story.expel(1500, 2, &[0]);
     story.commit(Change { barred: vec![2], ..change(1500, &[0, 1], &[0, 1]) });
     assert_breaks(story, Promise::Minority, "no majority voted");
 }

@@ -96,6 +96,25 @@ impl Story {
         self.act(at, peer, Action::Trace(CALL, trace));
     }
 
+    /// Puts the expulsion of `subject` to the people, of whom `agree` say yes.
+    pub fn expel(&mut self, at: u64, subject: PeerIndex, agree: &[PeerIndex]) {
+        self.deed(at, Deed::Expel(subject, 0, Vec::new()));
+        let poll = Poll {
+            id: PollId(1),
+            motion: Motion::Expel,
+            subject: self.log.devices[subject],
+            name: "x".parse().unwrap(),
+            yes: 1,
+            no: 0,
+            needed: 2,
+            mine: Some(true),
+            outcome: None,
+        };
+        agree
+            .iter()
+            .for_each(|&peer| self.act(at, peer, Action::Event(CALL, Event::Poll(poll.clone()))));
+    }
+
     pub fn last(&self) -> Arc<View> {
         self.views.last().unwrap().clone()
     }
