@@ -11,7 +11,7 @@ use crate::dice::Dice;
 use crate::network::Network;
 use crate::orders::{DiskSetting, Roster, identity};
 use crate::record::{CallIndex, PeerIndex};
-use crate::scenario::{Absence, Scenario};
+use crate::scenario::{Absence, Peers, Scenario};
 
 pub(super) struct Cast {
     pub peers: Vec<Person>,
@@ -60,8 +60,10 @@ pub(super) struct Call {
     pub turns: Vec<Turn>,
     /// Those yet to be heard by all, once a roll call has begun.
     pub roll: Option<Vec<PeerIndex>>,
-    /// Who is being expelled, and who votes against.
-    pub expulsions: BTreeMap<PeerIndex, BTreeSet<PeerIndex>>,
+    /// Who is being expelled.
+    pub expulsions: BTreeSet<PeerIndex>,
+    /// For the subject of each `expel` step so far, who votes against, in all their lives.
+    pub defenders: BTreeMap<PeerIndex, Peers>,
 }
 
 /// One peer in one call.

@@ -130,7 +130,7 @@ impl Director {
         let gone = (absence != Absence::Leave).then_some(peer);
         let mut remaining = state.seats().to_vec();
         remaining.retain(|seat| {
-            let leaves = *seat == peer && gone.is_none() || state.expulsions.contains_key(seat);
+            let leaves = *seat == peer && gone.is_none() || state.expulsions.contains(seat);
             !leaves && state.members.get(seat).is_some_and(Member::belongs)
         });
         plan.allow_minority

@@ -5,7 +5,7 @@ use std::time::Duration;
 use muster_node::{Phase, Time};
 use rand::seq::IndexedRandom;
 
-use super::cast::{Member, Process};
+use super::cast::{Call, Member, Process};
 use super::{Command, Cue, Director};
 use crate::network::{Change, Patch};
 use crate::orders::{Briefing, Order, Part, Task};
@@ -113,7 +113,8 @@ impl Director {
         }
         self.note(Deed::Expel(subject, call, vote_no.iter().collect()));
         let state = &mut self.cast.calls[call];
-        state.expulsions.insert(subject, vote_no.iter().collect());
+        state.expulsions.insert(subject);
+        state.defenders.insert(subject, vote_no.clone());
         for voter in state.members.keys().copied().collect::<Vec<_>>() {
             self.brief_voter(call, voter);
         }
@@ -121,14 +122,14 @@ impl Director {
     }
 
     pub(super) fn propose_expulsion(&mut self, call: CallIndex, subject: PeerIndex) {
-        let expulsions = &self.cast.calls[call].expulsions;
-        let Some(against) = expulsions.get(&subject) else { return };
+        let Call { expulsions, defenders, .. } = &self.cast.calls[call];
+        if !expulsions.contains(&subject) {
+            return;
+        }
         let mut able = self.cast.present(call, Member::has_key);
-        able.retain(|peer| *peer != subject && !against.contains(peer));
+        able.retain(|peer| *peer != subject && !defenders[&subject].contains(*peer));
         let mut best = able.clone();
-        best.retain(|peer| {
-            !expulsions.contains_key(peer) && self.cast.reaches_majority(call, *peer)
-        });
+        best.retain(|peer| !expulsions.contains(peer) && self.cast.reaches_majority(call, *peer));
         if let Some(&proposer) = best.choose(&mut self.dice).or(able.first()) {
             self.order(call, proposer, Task::Expel(self.cast.peers[subject].device));
         }
@@ -349,8 +350,8 @@ impl Director {
     }
 
     fn brief_voter(&mut self, call: CallIndex, voter: PeerIndex) {
-        for (subject, against) in self.cast.calls[call].expulsions.clone() {
-            let stance = Task::Stance(self.cast.peers[subject].device, !against.contains(&voter));
+        for (subject, against) in self.cast.calls[call].defenders.clone() {
+            let stance = Task::Stance(self.cast.peers[subject].device, !against.contains(voter));
             self.order(call, voter, stance);
         }
     }

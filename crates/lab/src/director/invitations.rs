@@ -79,7 +79,8 @@ impl Director {
     pub(super) fn hand_over(&mut self, call: CallIndex, guest: PeerIndex, ticket: Option<Ticket>) {
         let is_up = self.cast.peers[guest].is_up();
         let keyless = self.cast.present(call, Member::has_key).is_empty();
-        let Call { members, tickets, .. } = &mut self.cast.calls[call];
+        let Call { members, tickets, id, .. } = &mut self.cast.calls[call];
+        tickets.retain(|ticket| Some(ticket.call()) == *id);
         let Some(member) = members.get_mut(&guest).filter(|_| is_up) else { return };
         let Some(asking) = &mut member.asking else { return };
         let ticket = match ticket {

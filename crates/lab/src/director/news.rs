@@ -71,7 +71,7 @@ impl Director {
             News::Heard(speaker) => self.heard(call, peer, speaker),
             News::Spared(device) => {
                 let peers = &self.cast.peers;
-                self.cast.calls[call].expulsions.retain(|&peer, _| peers[peer].device != device);
+                self.cast.calls[call].expulsions.retain(|&peer| peers[peer].device != device);
             }
             News::Moment(moment) => self.fire(call, peer, moment),
         }
@@ -108,7 +108,7 @@ impl Director {
             entry => _ = entry.insert_entry(roster),
         }
         if newly_barred {
-            state.expulsions.retain(|peer, _| !state.members[peer].barred);
+            state.expulsions.retain(|peer| !state.members[peer].barred);
             self.review_talk(call);
         }
     }
