@@ -113,12 +113,11 @@ impl Agenda {
     }
 
     /// Adds to `draft` all that it can take: removals first, then seats in order of arrival.
-    /// `answers` tells whether an incarnation's link works.
     pub fn fill(
         &self,
         draft: &mut Draft,
         mandates: Vec<Mandate>,
-        answers: impl Fn(&Incarnation) -> bool,
+        may_enter: impl Fn(&Incarnation) -> bool,
     ) {
         let (expulsions, admissions): (Vec<_>, Vec<_>) =
             mandates.into_iter().partition(|yes| yes.question.motion == Motion::Expel);
@@ -134,8 +133,7 @@ impl Agenda {
                     let claim = &application.request.claim;
                     let mandate =
                         admissions.iter().find(|yes| yes.question == Question::admit(claim));
-                    // One member and one joiner is the only list that needs a newcomer's vote.
-                    if draft.view.seats.len() > 1 || answers(&claim.incarnation) {
+                    if may_enter(&claim.incarnation) {
                         draft.seat(application, mandate, *came_at);
                     }
                 }

@@ -97,7 +97,12 @@ impl History {
     ///
     /// The peer may jump to a base that a majority of its own view has built on, so the chain
     /// grows backward until its voters are such a majority, or it meets the peer's view.
-    pub fn plan(&self, have: ViewNumber, needed: ViewNumber, until: ViewNumber) -> Option<Chain> {
+    pub fn plan(
+        &self,
+        have: ViewNumber,
+        needed: Option<ViewNumber>,
+        until: ViewNumber,
+    ) -> Option<Chain> {
         let end = self.position(until).filter(|_| until > have)?;
         let known = self.position(have);
         let mut endorsers = BTreeSet::new();
@@ -108,7 +113,7 @@ impl History {
                 None if have == ViewNumber::default() => true,
                 None => end - start >= BLIND_STEPS,
             };
-            if convinced && self.entries[start].view.number < needed {
+            if convinced && needed.is_none_or(|needed| self.entries[start].view.number < needed) {
                 break;
             }
             let certificate =

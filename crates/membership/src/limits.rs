@@ -25,6 +25,8 @@ pub(crate) const MAX_WISHES: usize = 256;
 pub(crate) const MAX_POLLS: usize = 256;
 /// The most messages that wait for an earlier view.
 pub(crate) const MAX_EARLY: usize = 64;
+/// The most commits that a laggard follows. Further behind, a new seat is quicker.
+pub(crate) const MAX_COMMITS_BEHIND: u32 = 28;
 /// The longest chain of views that is kept.
 pub(crate) const HISTORY_VIEWS: usize = 512;
 /// The most bytes of steps and certificates in that chain.

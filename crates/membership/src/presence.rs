@@ -37,6 +37,8 @@ pub(crate) struct Contact {
     pub met_at: Time,
     /// Until when it may fetch views without being listed.
     pub admitted_until: Time,
+    /// We still heard it when it lost its seat, so its knocks are no sign that it hears us.
+    pub may_be_deaf: bool,
     /// When it and we last came to be seated together. Nobody is expected to be heard before.
     seated_at: Option<Time>,
     used_at: Time,
@@ -154,8 +156,8 @@ impl Presence {
             } else if seat.is_some() {
                 contact.used_at = contact.used_at.max(heard_at());
             }
-            if !seated {
-                contact.seated_at = None;
+            if !seated && contact.seated_at.take().is_some() {
+                contact.may_be_deaf = now - heard_at() < PROBE_FOR / 3;
             }
             let member =
                 companion || (listed && seat.is_some() && (seated || now - heard_at() < PROBE_FOR));
@@ -325,6 +327,7 @@ impl Contact {
             view,
             admitted_until,
             met_at: now,
+            may_be_deaf: false,
             seated_at: None,
             used_at: now,
             role: Role::Guest,

@@ -11,7 +11,7 @@ use muster_link::{DeviceId, Incarnation, Time};
 
 use super::Membership;
 use crate::history::{Certified, Chain, is_endorsed};
-use crate::limits::MAX_EARLY;
+use crate::limits::{MAX_COMMITS_BEHIND, MAX_EARLY};
 use crate::message::{Addresses, Flag, Message};
 use crate::tuning::{BUSY_TICK, KEYING_LIFE, TRUST_AFTER};
 use crate::{Trace, View, ViewNumber};
@@ -133,32 +133,38 @@ impl Membership {
             true => Some(view.number),
             false => history.departure(&asker.0),
         };
-        let mut messages = Vec::new();
-        let first_key = view.seat_of(asker).map(|seat| (keyed.next().max(seat.since), seat.since));
-        for number in
-            first_key.map_or(0..0, |(first, _)| first.0..view.number.0 + 1).map(ViewNumber)
-        {
-            let Some(shelved) =
-                history.get(number).and_then(|(_, step)| self.key.shelved(&step.keying))
-            else {
-                break;
-            };
-            let tree = shelved
-                .tree
-                .clone()
-                .filter(|_| first_key.is_some_and(|(_, since)| since == number));
-            messages.push(Message::Keys(number, shelved.keying.clone(), tree));
-        }
-        // Commits are of use only with their views. Without them the asker may as well jump.
-        let needed = first_key
-            .filter(|(first, since)| !messages.is_empty() || first == since)
-            .map_or(ViewNumber(u32::MAX), |(first, _)| first);
+        let (needed, keys) = self.keys_for(view, asker, keyed);
         if let Some(chain) = until.and_then(|until| history.plan(have, needed, until)) {
             let hints =
                 if chain.last() == view.number { self.hints(view, |_| true) } else { Vec::new() };
             self.send(now, asker.1, Message::Chain(chain, hints));
         }
-        messages.into_iter().for_each(|keys| self.send(now, asker.1, keys));
+        keys.into_iter().for_each(|keys| self.send(now, asker.1, keys));
+    }
+
+    /// The keyings that take `asker` from the key of view `keyed` toward that of `view`, and the
+    /// first view that it needs for them. One that is too far behind gets none, and may as well jump.
+    fn keys_for(
+        &self,
+        view: &View,
+        asker: Holder,
+        keyed: ViewNumber,
+    ) -> (Option<ViewNumber>, Vec<Message>) {
+        let (Some(history), Some(seat)) = (&self.history, view.seat_of(asker)) else {
+            return (None, Vec::new());
+        };
+        let first = keyed.next().max(seat.since);
+        if view.number.0.saturating_sub(first.0) >= MAX_COMMITS_BEHIND {
+            return (None, Vec::new());
+        }
+        let keys = (first.0..=view.number.0).map(ViewNumber).map_while(|number| {
+            let shelved = self.key.shelved(&history.get(number)?.1.keying)?;
+            let tree = shelved.tree.clone().filter(|_| number == seat.since);
+            Some(Message::Keys(number, shelved.keying.clone(), tree))
+        });
+        let keys: Vec<_> = keys.collect();
+        // A Welcome may still come from the proposer.
+        ((!keys.is_empty() || first == seat.since).then_some(first), keys)
     }
 
     pub(super) fn handle_chain(

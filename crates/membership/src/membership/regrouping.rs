@@ -94,7 +94,7 @@ impl Membership {
             }));
             forget_oldest(&mut absent, true, MAX_DROPPED);
             (barred, tickets) = (old.barred.clone(), old.tickets.clone());
-            founder.notes.addresses = parent.notes.addresses.clone();
+            founder.inherit_addresses(parent);
         }
         tickets.push(founder.tickets.propose(&mut founder.random));
         let view = Arc::new(View::from(Content {
@@ -148,6 +148,13 @@ impl Membership {
         let ticket = successor.invite(addresses).expect("a founder holds its ticket");
         self.send_to_members(now, &Message::Regrouped(ticket));
         Ok(Regrouping::Found(Box::new(successor)))
+    }
+
+    /// Takes over what `relative` knows of where people are, to look for those who stay missing.
+    pub fn inherit_addresses(&mut self, relative: &Self) {
+        for (device, address) in &relative.notes.addresses {
+            self.notes.addresses.entry(*device).or_insert(*address);
+        }
     }
 
     /// Stops taking part, because the person has gone on to another call. If that is a relative

@@ -185,7 +185,10 @@ impl Peer {
 
     fn retire(&mut self, now: Time, call: CallId, successor: CallId, merge: Option<Ticket>) {
         let at = self.position(call).expect("a call that the peer is in");
-        self.calls[at].membership.retire(now, merge);
+        let next = self.position(successor).expect("entered before the old call is left");
+        let [old, next] = self.calls.get_disjoint_mut([at, next]).expect("two calls");
+        next.membership.inherit_addresses(&old.membership);
+        old.membership.retire(now, merge);
         self.calls[at].part = Part::Retired { successor, until: now + PATIENCE };
         self.actions.push_back(Action::Event(call, Event::Moved { successor }));
     }

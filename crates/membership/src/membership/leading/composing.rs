@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use muster_keys::Holder;
-use muster_link::{DeviceId, Time};
+use muster_link::{DeviceId, Incarnation, Time};
 
 use super::super::Membership;
 use super::super::election::{Election, Handicap};
@@ -83,10 +83,15 @@ impl Membership {
         if let Some(silence) = self.finding(view) {
             draft.remove(Change::Drop(silence), now);
         }
-        let answers = |peer: &_| {
-            self.links.health(peer).is_some_and(|health| health.heard_at >= Some(lately))
+        // A request proves only that its sender is heard. That will do, unless it is known not to.
+        // A lone member is wary too: the next view will need the newcomer's vote.
+        let may_enter = |peer: &Incarnation| {
+            let in_touch_at = self.links.health(peer).and_then(|health| health.in_touch_at);
+            let wary = view.seats.len() == 1
+                || self.presence.contact(peer).is_some_and(|contact| contact.may_be_deaf);
+            !wary || in_touch_at >= Some(lately)
         };
-        self.agenda.fill(&mut draft, self.polls.mandates(view), answers);
+        self.agenda.fill(&mut draft, self.polls.mandates(view), may_enter);
         draft
     }
 
