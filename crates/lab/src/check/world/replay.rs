@@ -1,0 +1,266 @@
+//! Goes through the steps and the commits in order, and works out who has a quorum after each.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use muster_node::{CallId, Standing};
+
+use super::{Epoch, State};
+use crate::check::certificate::Count;
+use crate::check::chain::{Chain, Commit};
+use crate::check::script::{Script, is_dead};
+use crate::check::witness::{Cast, Who, Witness};
+use crate::check::{Micros, NEVER};
+use crate::record::entry::Note;
+use crate::record::{Deed, DiskState};
+
+/// A disk that takes longer than this to sync is stalled: its peer cannot write.
+const STALLED_MS: f64 = 2000.0;
+const MOST_SEATS: usize = 128;
+
+/// The epochs of a call, and the times of its faults.
+pub fn replay(script: &Script, cast: &Cast, chain: &Chain) -> (Vec<Epoch>, Vec<Micros>) {
+    let turns = turns(script, cast, chain);
+    let faults = turns.iter().filter(|(_, turn)| turn.is_fault()).map(|(at, _)| *at).collect();
+    let now = Epoch { peers: vec![State::default(); cast.len()], ..Epoch::default() };
+    let mut builder = Builder { cast, chain, now, last: BTreeMap::new(), gone: BTreeSet::new() };
+    let (mut turns, mut epochs, mut at) = (turns.into_iter().peekable(), Vec::new(), 0);
+    while at <= script.finished {
+        while let Some((at, turn)) = turns.next_if(|(time, _)| *time <= at) {
+            builder.apply(at, turn);
+        }
+        let news = builder.assess(at);
+        let until = turns.peek().map_or(NEVER, |(time, _)| *time).min(news);
+        epochs.push(Epoch { span: at..until.min(script.finished + 1), ..builder.now.clone() });
+        at = until;
+    }
+    (epochs, faults)
+}
+
+/// Something that changes the world.
+enum Turn<'a> {
+    Deed(Who, &'a Deed),
+    Split(&'a [Option<u16>]),
+    Commit(&'a Commit),
+    /// The peer has no more part in the call with this id, though a view may seat it.
+    Gone(Who, CallId),
+    Back(Who, CallId),
+}
+
+struct Builder<'a> {
+    cast: &'a Cast<'a>,
+    chain: &'a Chain,
+    now: Epoch,
+    last: BTreeMap<CallId, &'a Commit>,
+    gone: BTreeSet<(Who, CallId)>,
+}
+
+impl<'a> Builder<'a> {
+    fn apply(&mut self, at: Micros, turn: Turn<'a>) {
+        match turn {
+            Turn::Deed(who, deed) => self.suffer(at, who, deed),
+            Turn::Split(zones) => {
+                let peers = self.now.peers.iter_mut().zip(self.cast.iter());
+                peers.for_each(|(state, witness)| state.zone = zones[witness.peer]);
+            }
+            Turn::Commit(commit) => {
+                self.last.insert(commit.call, commit);
+                let is_new = |who: &Who| {
+                    commit.seats.get(who).is_some_and(|seat| seat.since == commit.id.number)
+                };
+                self.gone.retain(|(who, call)| *call != commit.call || !is_new(who));
+            }
+            Turn::Gone(who, call) => _ = self.gone.insert((who, call)),
+            Turn::Back(who, call) => _ = self.gone.remove(&(who, call)),
+        }
+    }
+
+    fn suffer(&mut self, at: Micros, who: Who, deed: &Deed) {
+        let (state, witness) = (&mut self.now.peers[who], &self.cast[who]);
+        let expelled = || expelled_at(self.cast, self.chain, who) <= at;
+        match *deed {
+            Deed::Found(_, call) | Deed::Join(_, call) if call == self.cast.call && !expelled() => {
+                (state.wanted, state.joins) = (true, state.joins + u32::from(!state.wanted));
+            }
+            Deed::Leave(_, call) if call == self.cast.call => state.wanted = false,
+            Deed::Expel(_, call, _) if call == self.cast.call && expelled() => state.wanted = false,
+            Deed::Kill(_) | Deed::Blackout(_) => state.dead = true,
+            Deed::Restart(..) => {
+                (state.dead, state.paused) = (false, false);
+                state.life = witness.part.life_at(at) as u32;
+            }
+            Deed::Pause(_) => state.paused = true,
+            Deed::Resume(_) => state.paused = false,
+            Deed::Cut(_) => state.cut = true,
+            Deed::Mend(_) => state.cut = false,
+            Deed::Network(_, link) => state.jammed = is_dead(&link),
+            Deed::Disk { sync_ms, full, .. } => {
+                (state.full, state.stalled) = (full, sync_ms > STALLED_MS);
+            }
+            _ => {}
+        }
+    }
+
+    /// Works out who has a quorum. Returns when that may next change by news spreading.
+    fn assess(&mut self, at: Micros) -> Micros {
+        for state in &mut self.now.peers {
+            (state.seated, state.connected, state.reachable, state.served) = Default::default();
+            state.home = None;
+        }
+        let views: Vec<_> = self.last.values().map(|last| (*last, self.members(last))).collect();
+        let relays = |&who: &Who| self.now.peers[who].is_up() && self.now.peers[who].zone.is_none();
+        self.now.bridged = views.iter().flat_map(|(_, members)| members).any(relays);
+        self.now.open = views.iter().any(|(_, members)| !members.is_empty());
+        self.now.healthy = false;
+        let mut news = NEVER;
+        for (last, mut members) in views {
+            members.retain(|&who| self.now.peers[who].runs());
+            // With no bridge the members fall into sets that reach each other and nobody else.
+            while let Some(&first) = members.first() {
+                let group: Vec<_> = members
+                    .extract_if(.., |who| *who == first || self.now.reach(first, *who))
+                    .collect();
+                news = news.min(self.assess_group(at, last, &group));
+            }
+        }
+        news
+    }
+
+    fn assess_group(&mut self, at: Micros, last: &Commit, group: &[Who]) -> Micros {
+        if 2 * group.len() <= last.view.seats.len() {
+            return NEVER;
+        }
+        let near = |who: Who| who == group[0] || self.now.reach(group[0], who);
+        let near: Vec<Who> = (0..self.cast.len()).filter(|&who| near(who)).collect();
+        // Those who have not learned of a view must decide it again, with the quorum before it.
+        let known = |&who: &Who| newest_known(&self.cast[who], last.call, at);
+        let known = match near.iter().any(|who| known(who) >= last.id.number) {
+            true => last.id.number,
+            false => near.iter().map(known).max().unwrap_or(0).max(1),
+        };
+        let mut views = (known..=last.id.number).filter_map(|n| self.chain.get(last.call, n));
+        let healthy = views.all(|view| self.has_quorum(view, &near));
+        self.now.healthy |= healthy;
+        for &who in &near {
+            let state = &mut self.now.peers[who];
+            let room = last.seats.contains_key(&who) || last.view.seats.len() < MOST_SEATS;
+            state.reachable = true;
+            state.connected |= healthy;
+            state.served |= healthy && room && state.writes();
+        }
+        if healthy {
+            last.seats.keys().for_each(|&who| self.now.peers[who].seated = true);
+            group.iter().for_each(|&who| self.now.peers[who].home = Some(last.call));
+        }
+        let learns = |&who: &Who| {
+            let mut notes = self.cast[who].notes_from(at + 1).iter();
+            notes.find(|noted| noted.note.committed().is_some()).map(|noted| noted.at)
+        };
+        let behind = near.iter().filter(|_| known < last.id.number);
+        behind.filter_map(learns).min().unwrap_or(NEVER)
+    }
+
+    /// Those whom `view` seats, less those who went on in a successor or ended the call.
+    fn members(&self, view: &Commit) -> Vec<Who> {
+        let gone = |who: Who| self.gone.contains(&(who, view.call));
+        view.seats.keys().copied().filter(|&who| !gone(who)).collect()
+    }
+
+    fn has_quorum(&self, view: &Commit, near: &[Who]) -> bool {
+        let mut count = Count::default();
+        for who in self.members(view) {
+            let (state, witness) = (&self.now.peers[who], &self.cast[who]);
+            let standing = standing(witness, view, who, state.life as usize);
+            // One who has hung up and then lost its record is told of the call by nobody.
+            let unaware = standing == Standing::Blank && !state.wanted;
+            if near.binary_search(&who).is_ok() && state.writes() && !unaware {
+                count.add(standing, false);
+            }
+        }
+        count.is_quorum(view.view.seats.len())
+    }
+}
+
+impl Turn<'_> {
+    fn is_fault(&self) -> bool {
+        use Deed::*;
+        match self {
+            Turn::Deed(_, deed) => matches!(
+                deed,
+                Kill(_)
+                    | Blackout(_)
+                    | Restart(..)
+                    | Pause(_)
+                    | Cut(_)
+                    | Move(_)
+                    | Network(..)
+                    | Disk { .. }
+            ),
+            Turn::Split(zones) => zones.iter().any(Option::is_some),
+            _ => false,
+        }
+    }
+}
+
+/// How far the vote of a member of `view` can be trusted in one of its lives.
+pub fn standing(witness: &Witness, view: &Commit, who: Who, life: usize) -> Standing {
+    let lost_record = |life: usize| {
+        let (born, disk) = witness.part.restarts[life - 1];
+        let mut notes = witness.notes_from(born).iter().take_while(|noted| noted.life <= life);
+        let restored =
+            notes.any(|noted| noted.call == view.call && matches!(noted.note, Note::Restored(_)));
+        disk == DiskState::Empty || (witness.recorded_until.contains_key(&life) && !restored)
+    };
+    let mut since_seated = view.seats[&who].life + 1..=life;
+    match since_seated.is_empty() {
+        true => Standing::Sure,
+        false if since_seated.any(lost_record) => Standing::Blank,
+        false => Standing::Restarted,
+    }
+}
+
+/// When the step was applied that got the peer barred. An expulsion that fails takes nobody away.
+pub fn expelled_at(cast: &Cast, chain: &Chain, who: Who) -> Micros {
+    let Some(&barred) = chain.barred.get(&cast[who].device) else { return NEVER };
+    let step = cast[who].part.deeds.iter().rfind(|(at, deed)| {
+        *at <= barred && matches!(deed, Deed::Expel(_, call, _) if *call == cast.call)
+    });
+    step.map_or(barred, |(at, _)| *at)
+}
+
+/// The newest view of `call` that the life running at `time` knows to be committed, or 0.
+fn newest_known(witness: &Witness, call: CallId, time: Micros) -> u32 {
+    let life = witness.part.life_at(time);
+    let notes = witness.notes_until(time).iter().rev().take_while(|noted| noted.life == life);
+    let learned = |note: Note| note.committed().filter(|_| !matches!(note, Note::Saved(_)));
+    let mut ids = notes.filter(|noted| noted.call == call).filter_map(|noted| learned(noted.note));
+    ids.next().map_or(0, |id| id.number)
+}
+
+fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Chain) -> Vec<(Micros, Turn<'a>)> {
+    let mut turns: Vec<_> =
+        chain.commits.iter().map(|view| (view.at, Turn::Commit(view))).collect();
+    turns.extend(script.splits.iter().map(|(at, zones)| (*at, Turn::Split(zones))));
+    for (who, witness) in cast.iter().enumerate() {
+        turns.extend(witness.part.deeds.iter().map(|(at, deed)| (*at, Turn::Deed(who, deed))));
+        let mut left = Vec::new();
+        for noted in &witness.notes {
+            let alone = || {
+                chain.last(noted.call, noted.at).is_some_and(|last| last.seats.keys().eq([&who]))
+            };
+            let (gone, back) = match noted.note {
+                Note::Moved(successor) => (true, Some(successor)),
+                Note::Ended => (alone(), None),
+                Note::Restored(_) => (false, Some(noted.call)),
+                _ => continue,
+            };
+            if gone {
+                left.push(noted.call);
+                turns.push((noted.at, Turn::Gone(who, noted.call)));
+            }
+            let back = back.filter(|call| left.contains(call));
+            turns.extend(back.map(|call| (noted.at, Turn::Back(who, call))));
+        }
+    }
+    turns.sort_by_key(|(at, _)| *at);
+    turns
+}
