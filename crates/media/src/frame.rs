@@ -4,6 +4,7 @@
 //! key for each id. The counter is the frame's sequence number, which so travels only once.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use muster_keys::EpochSecret;
 use muster_membership::{SeatIndex, View, ViewNumber};
@@ -17,6 +18,8 @@ use crate::window::Window;
 
 /// The longest frame.
 pub const MAX_FRAME: usize = 1_000;
+/// The time from one frame to the next.
+pub(crate) const PERIOD: Duration = Duration::from_millis(20);
 
 /// 20 ms of one speaker's sound.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -38,6 +38,7 @@ pub struct Keychain {
     /// In order of view number. Only staged keys can share one.
     keys: Vec<Key>,
     exile: Option<Exile>,
+    keyed_at: Option<Time>,
 }
 
 struct Key {
@@ -71,8 +72,8 @@ pub struct Audience {
 
 /// What came of trying to open a frame.
 pub enum Opening {
-    /// It is genuine, and this speaker may be heard.
-    Opened(Arc<Seat>, Frame),
+    /// It is genuine, and its speaker in this view may be heard.
+    Opened(Arc<View>, Frame),
     /// We lack its key.
     NoKey,
     /// Only the certificate of its view can show that its sender is a member.
@@ -84,7 +85,7 @@ pub enum Opening {
 impl Keychain {
     pub fn new(me: Holder) -> Self {
         let (members, saved) = Default::default();
-        Self { me, certified: None, members, saved, keys: Vec::new(), exile: None }
+        Self { me, certified: None, members, saved, keys: Vec::new(), exile: None, keyed_at: None }
     }
 
     pub fn handle(&mut self, now: Time, event: KeyEvent) {
@@ -155,6 +156,7 @@ impl Keychain {
         self.keys.retain(|key| key.view.number != view.number);
         let seat = Seats::matching(&view, |seat| seat.incarnation == self.me.1).iter().next();
         let outdated_at = (view.number < self.certified_number()).then_some(now);
+        self.keyed_at.get_or_insert(now);
         self.insert(Key { seat, outdated_at, ..Key::new(view, secret) });
     }
 
@@ -185,6 +187,37 @@ impl Keychain {
         self.keys.iter().rfind(|key| !key.is_staged()).map(|key| key.view.number)
     }
 
+    /// The newest view, certified or not, whose key we hold.
+    pub fn newest_usable(&self) -> Option<ViewNumber> {
+        self.keys.last().map(|key| key.view.number)
+    }
+
+    /// When we got our first key.
+    pub fn keyed_at(&self) -> Option<Time> {
+        self.keyed_at
+    }
+
+    /// Everybody in the newest certified view.
+    pub fn members(&self) -> impl Iterator<Item = Incarnation> {
+        self.members.keys().copied()
+    }
+
+    /// Whether the newest proposal that we know of, if any, keeps this member.
+    pub fn stays(&self, member: &Seat) -> bool {
+        let proposal = self.keys.last().filter(|key| key.view.number > self.certified_number());
+        proposal.is_none_or(|key| key.view.seat(&member.device).is_some())
+    }
+
+    /// Whether we use the key of `view` as a member. Companions cannot forward for each other.
+    pub fn is_among_members(&self, view: ViewNumber) -> bool {
+        self.members.get(&self.me.1).is_some_and(|seat| seat.since <= view)
+    }
+
+    /// Whether another's frame of `view` may be passed to `peer`, who has a seat in that view.
+    pub fn may_forward(&self, view: ViewNumber, peer: &Incarnation) -> bool {
+        *peer != self.me.1 && (view > self.certified_number() || self.is_member(peer))
+    }
+
     /// Whether the newest certified view seats `peer`.
     pub fn is_member(&self, peer: &Incarnation) -> bool {
         self.members.contains_key(peer)
@@ -204,13 +237,13 @@ impl Keychain {
             if key.view.number != header.view {
                 break;
             }
-            let Some(speaker) = key.view.seats.get(usize::from(header.seat)) else { continue };
+            let view = key.view.clone();
+            let Some(speaker) = view.seats.get(usize::from(header.seat)) else { continue };
             let Some(frame) = key.frames.open(sframe) else { continue };
-            let speaker = speaker.clone();
             // Every holder of a key can seal in anyone's name, so only the link proves the sender.
             let vouched = speaker.incarnation == *from || self.is_member(from);
-            return if vouched && self.may_hear(header.view, &speaker) {
-                Opening::Opened(speaker, frame)
+            return if vouched && self.is_with(header.view, speaker) {
+                Opening::Opened(view, frame)
             } else if header.view > self.certified_number() {
                 Opening::NoCertificate
             } else {
@@ -220,11 +253,12 @@ impl Keychain {
         if Some(header.view) > self.newest_key() { Opening::NoKey } else { Opening::Refused }
     }
 
-    fn may_hear(&self, view: ViewNumber, speaker: &Seat) -> bool {
-        let member = self.is_member(&speaker.incarnation);
-        speaker.incarnation != self.me.1
+    /// Whether frames of `view` may still pass between us and `other`, who has a seat in it.
+    pub fn is_with(&self, view: ViewNumber, other: &Seat) -> bool {
+        let member = self.is_member(&other.incarnation);
+        other.incarnation != self.me.1
             && match self.exile {
-                Some(exile) if exile.view == view && self.is_companion(view, speaker) => true,
+                Some(exile) if exile.view == view && self.is_companion(view, other) => true,
                 _ => member && (self.is_member(&self.me.1) || view > self.certified_number()),
             }
     }
@@ -363,7 +397,7 @@ impl Exile {
 impl Audience {
     fn add(audiences: &mut Vec<Self>, view: &Arc<View>, seats: Seats) {
         match audiences.iter_mut().find(|audience| audience.view.number == view.number) {
-            Some(audience) => audience.seats = audience.seats.iter().chain(seats.iter()).collect(),
+            Some(audience) => audience.seats = audience.seats.union(seats),
             None if seats.is_empty() => {}
             None => audiences.push(Self { view: view.clone(), seats }),
         }

@@ -2,13 +2,18 @@
 
 mod cipher;
 mod frame;
+mod gauge;
 mod keychain;
+mod listeners;
 mod listening;
 mod media;
 mod packet;
+mod routes;
 mod seats;
 mod speaking;
+mod spoken;
+mod stream;
 mod window;
 
 pub use frame::{Frame, FrameKey, MAX_FRAME, Sealer};
-pub use media::{Media, MediaEvent, Sealed};
+pub use media::{Hearing, Media, MediaEvent, Sealed};

@@ -1,109 +1,165 @@
-//! The receiving half: play each frame once, and keep those that came before their view.
+//! The receiving half: play each frame once, pass it on if asked to, and tell speakers what is lost.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use muster_link::{Incarnation, Time, ms};
-use muster_membership::ViewNumber;
+use muster_link::{DeviceId, Incarnation, Time, ms};
+use muster_membership::{View, ViewNumber};
 
-use crate::frame::Header;
+use crate::frame::{Header, PERIOD};
 use crate::keychain::{Keychain, Opening};
 use crate::media::{Context, MediaEvent};
 use crate::packet::Item;
-use crate::window::Window;
+use crate::seats::Seats;
+use crate::stream::{Feedback, Stream};
 
 /// The most frames that wait for their view: a third of a second with 60 talking.
 const MAX_EARLY: usize = 1_024;
 /// How long a frame waits for its view.
 const KEEP_EARLY: Duration = ms(2_000);
+/// A frame that waited longer is not passed on: its listeners have asked the speaker by now.
+const FORWARD_WITHIN: Duration = ms(60);
 /// How often a speaker is told, and our owner too, that we are behind.
 const REPEAT_BEHIND: Duration = ms(50);
+/// With this many others talking, bundles save more than half of the packets.
+const CROWD: usize = 12;
+/// Routine reports go to each speaker this often, and to all together no more often than that.
+const REPORT_EACH: Duration = ms(500);
+const REPORT_ANY: Duration = ms(40);
 
 /// What we hear.
 #[derive(Default)]
 pub struct Listening {
-    speakers: BTreeMap<Incarnation, Speaker>,
+    streams: BTreeMap<Incarnation, Stream>,
+    /// How many streams were talking at the last [`Self::survey`].
+    talkers: usize,
+    crowded: bool,
+    surveyed_at: Time,
+    /// No stream's stall is due before this.
+    stall_due: Option<Time>,
     /// Frames that came before their key or certificate, oldest first.
-    early: VecDeque<Early>,
+    early: VecDeque<(Arrival, Vec<u8>)>,
+    /// The speakers who use a view whose key we lack: that view, and when we last told them.
+    lacking: BTreeMap<Incarnation, (ViewNumber, Time)>,
     /// When [`MediaEvent::Behind`] was last given out.
     behind_at: Option<Time>,
     /// The newest view whose staged key was used, and when it first was.
     uncertified: Option<(ViewNumber, Time)>,
 }
 
-#[derive(Default)]
-struct Speaker {
-    played: Window,
-    /// The view that it used and whose key we lack, and when we last told it so.
-    lacking: Option<(ViewNumber, Time)>,
-}
-
-struct Early {
+/// How a frame reached us.
+#[derive(Clone, Copy)]
+struct Arrival {
     at: Time,
     from: Incarnation,
     header: Header,
-    sframe: Vec<u8>,
+    /// Whom we are asked to pass it to.
+    onward: Seats,
+}
+
+/// What a frame still needs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wait {
+    Key,
+    Certificate,
 }
 
 impl Listening {
-    pub fn handle_frame(&mut self, cx: &mut Context, from: Incarnation, sframe: &[u8]) {
+    pub fn handle_frame(
+        &mut self,
+        cx: &mut Context,
+        from: Incarnation,
+        sframe: &[u8],
+        onward: Seats,
+    ) {
         let Some(header) = Header::read(sframe) else { return };
-        match self.play(cx, from, header, sframe) {
-            Wait::Nothing => self.check_lag(cx, from, header.view),
-            wait => {
-                if self.early.len() == MAX_EARLY {
-                    self.early.pop_front();
-                }
-                self.early.push_back(Early { at: cx.now, from, header, sframe: sframe.to_vec() });
-                self.report_behind(cx, from, header.view);
-                if wait == Wait::Key {
-                    self.ask_for_older_key(cx, from, header.view);
-                }
+        if cx.now - self.surveyed_at > PERIOD / 2 {
+            self.survey(cx.now);
+        }
+        let arrival = Arrival { at: cx.now, from, header, onward };
+        let Some(wait) = self.play(cx, &arrival, sframe) else { return };
+        if self.early.len() == MAX_EARLY {
+            self.early.pop_front();
+        }
+        self.early.push_back((arrival, sframe.to_vec()));
+        self.report_behind(cx, from, header.view);
+        if wait == Wait::Key && self.ask_for_older_key(cx, from, header.view) {
+            // Without its view a forwarded frame could be anybody's, and all are about to switch.
+            for speaker in self.talkers(cx.now).map(|(peer, _)| peer).collect::<Vec<_>>() {
+                self.ask_for_older_key(cx, speaker, header.view);
             }
         }
     }
 
     /// Tries the waiting frames again, after news of views or keys.
     pub fn handle_keys(&mut self, cx: &mut Context) {
-        for early in std::mem::take(&mut self.early) {
-            if self.play(cx, early.from, early.header, &early.sframe) != Wait::Nothing {
-                self.early.push_back(early);
+        for (arrival, sframe) in std::mem::take(&mut self.early) {
+            if self.play(cx, &arrival, &sframe).is_some() {
+                self.early.push_back((arrival, sframe));
             }
+        }
+        let usable = cx.keys.newest_usable();
+        for (speaker, _) in self.lacking.extract_if(.., |_, (lacked, _)| Some(*lacked) <= usable) {
+            cx.send(speaker, Item::CaughtUp);
         }
     }
 
-    fn play(&mut self, cx: &mut Context, from: Incarnation, header: Header, sframe: &[u8]) -> Wait {
-        let (seat, frame) = match cx.keys.open(&from, header, sframe) {
-            Opening::Opened(seat, frame) => (seat, frame),
-            Opening::NoKey => return Wait::Key,
-            Opening::NoCertificate => return Wait::Certificate,
-            Opening::Refused => return Wait::Nothing,
+    fn play(&mut self, cx: &mut Context, arrival: &Arrival, sframe: &[u8]) -> Option<Wait> {
+        let (view, frame) = match cx.keys.open(&arrival.from, arrival.header, sframe) {
+            Opening::Opened(view, frame) => (view, frame),
+            Opening::NoKey => return Some(Wait::Key),
+            Opening::NoCertificate => return Some(Wait::Certificate),
+            Opening::Refused => return None,
         };
-        let speaker = self.speakers.entry(seat.incarnation).or_default();
-        if speaker.lacking.take_if(|(lacked, _)| *lacked <= header.view).is_some() {
-            cx.send(seat.incarnation, Item::CaughtUp);
+        let seat = &view.seats[usize::from(arrival.header.seat)];
+        let (speaker, direct) = (seat.incarnation, seat.incarnation == arrival.from);
+        if direct && cx.now - arrival.at < FORWARD_WITHIN {
+            self.forward(cx, &view, arrival.onward, sframe);
         }
-        if speaker.played.insert(frame.sequence) {
-            cx.events.push_back(MediaEvent::Play(seat.device, frame));
+        self.check_lag(cx, speaker, view.number);
+
+        let report_every = self.report_every();
+        let stream = self.streams.entry(speaker).or_insert_with(|| Stream::new(seat.device));
+        let feedback = stream.play(cx.now, frame.sequence, direct, report_every)?;
+        cx.events.push_back(MediaEvent::Play(seat.device, frame));
+        self.stall_due = self.stall_due.into_iter().chain(stream.stall_due()).min();
+        if feedback != Feedback::Nothing {
+            let report = Item::Report(stream.report(cx.now, false));
+            if feedback == Feedback::Routine && cx.talking {
+                cx.hold(speaker, report);
+            } else {
+                cx.send(speaker, report);
+            }
         }
-        Wait::Nothing
+        None
+    }
+
+    fn forward(&self, cx: &mut Context, view: &View, onward: Seats, sframe: &[u8]) {
+        for (_, seat) in onward.of(view) {
+            if !cx.keys.may_forward(view.number, &seat.incarnation) {
+                continue;
+            }
+            if self.crowded {
+                cx.hold(seat.incarnation, Item::Frame(sframe));
+            } else {
+                cx.send(seat.incarnation, Item::Frame(sframe));
+            }
+        }
     }
 
     /// A frame that plays can still show that we are behind: it is under a key that is only staged,
     /// or under the older key that we asked for.
-    fn check_lag(&mut self, cx: &mut Context, from: Incarnation, view: ViewNumber) {
+    fn check_lag(&mut self, cx: &mut Context, speaker: Incarnation, view: ViewNumber) {
         if view > cx.keys.certified_number() {
             self.uncertified.take_if(|(staged, _)| *staged <= cx.keys.certified_number());
             // The certificate is usually just behind the first frame.
             if cx.now - self.uncertified.get_or_insert((view, cx.now)).1 >= REPEAT_BEHIND {
-                self.report_behind(cx, from, view);
+                self.report_behind(cx, speaker, view);
             }
         }
-        let Some(speaker) = self.speakers.get_mut(&from) else { return };
-        speaker.lacking.take_if(|(lacked, _)| Some(*lacked) <= cx.keys.newest_key());
-        if let Some((lacked, _)) = speaker.lacking {
-            self.report_behind(cx, from, lacked);
-            self.ask_for_older_key(cx, from, lacked);
+        if let Some(&(lacked, _)) = self.lacking.get(&speaker) {
+            self.report_behind(cx, speaker, lacked);
+            self.ask_for_older_key(cx, speaker, lacked);
         }
     }
 
@@ -114,26 +170,65 @@ impl Listening {
         }
     }
 
-    fn ask_for_older_key(&mut self, cx: &mut Context, peer: Incarnation, lacked: ViewNumber) {
-        let Some(holds) = cx.keys.newest_key().filter(|_| cx.keys.knows(&peer)) else { return };
-        let lacking = &mut self.speakers.entry(peer).or_default().lacking;
-        if lacking.is_none_or(|(_, told_at)| cx.now - told_at >= REPEAT_BEHIND) {
-            *lacking = Some((lacked, cx.now));
+    /// Returns whether it was time to ask.
+    fn ask_for_older_key(&mut self, cx: &mut Context, peer: Incarnation, view: ViewNumber) -> bool {
+        let Some(holds) = cx.keys.newest_key() else { return false };
+        let due = self.lacking.get(&peer).is_none_or(|&(_, at)| cx.now - at >= REPEAT_BEHIND)
+            && cx.keys.knows(&peer);
+        if due {
+            self.lacking.insert(peer, (view, cx.now));
             cx.send(peer, Item::Holds(holds));
         }
+        due
+    }
+
+    /// Reports the streams that have stalled.
+    pub fn watch(&mut self, cx: &mut Context) {
+        if self.stall_due.is_some_and(|due| due <= cx.now) {
+            for (&speaker, stream) in &mut self.streams {
+                if stream.stall_due().is_some_and(|due| due <= cx.now) {
+                    cx.send(speaker, Item::Report(stream.report(cx.now, true)));
+                }
+            }
+            self.survey(cx.now);
+        }
+    }
+
+    /// Counts the talkers, and moves the timer on, so that it fires only for a real stall.
+    fn survey(&mut self, now: Time) {
+        (self.surveyed_at, self.talkers, self.stall_due) = (now, 0, None);
+        for stream in self.streams.values() {
+            self.stall_due = self.stall_due.into_iter().chain(stream.stall_due()).min();
+            self.talkers += usize::from(stream.is_talking(now));
+        }
+        self.crowded = self.talkers >= if self.crowded { CROWD * 2 / 3 } else { CROWD };
+    }
+
+    /// When [`Self::watch`] must next be called.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.stall_due
+    }
+
+    /// Who is being heard.
+    pub fn talkers(&self, now: Time) -> impl Iterator<Item = (Incarnation, DeviceId)> {
+        let talking = self.streams.iter().filter(move |(_, stream)| stream.is_talking(now));
+        talking.map(|(&speaker, stream)| (speaker, stream.device))
+    }
+
+    /// Whether so many talk that frames should travel in bundles.
+    pub fn is_crowded(&self) -> bool {
+        self.crowded
+    }
+
+    /// How often each speaker gets a routine report.
+    pub fn report_every(&self) -> Duration {
+        REPORT_EACH.max(REPORT_ANY * self.talkers as u32)
     }
 
     /// Forgets stale frames, and speakers none of whose frames could be opened again.
     pub fn expire(&mut self, now: Time, keys: &Keychain) {
-        self.early.retain(|early| now - early.at < KEEP_EARLY);
-        self.speakers.retain(|peer, _| keys.knows(peer));
+        self.early.retain(|(arrival, _)| now - arrival.at < KEEP_EARLY);
+        self.lacking.retain(|_, (_, told_at)| now - *told_at < KEEP_EARLY);
+        self.streams.retain(|peer, _| keys.knows(peer));
     }
-}
-
-/// What a frame still needs.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Wait {
-    Nothing,
-    Key,
-    Certificate,
 }

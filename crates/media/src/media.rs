@@ -5,10 +5,11 @@ use std::collections::VecDeque;
 use muster_link::{DeviceId, Incarnation, Links, Time};
 use muster_membership::{KeyEvent, Probe, ViewNumber};
 
-use crate::frame::Frame;
+use crate::frame::{Frame, PERIOD};
 use crate::keychain::Keychain;
 use crate::listening::Listening;
 use crate::packet::{Item, Outbox};
+use crate::seats::Seats;
 use crate::speaking::Speaking;
 
 /// The audio of one incarnation in one call.
@@ -45,6 +46,15 @@ pub struct Sealed {
     pub sframe: Vec<u8>,
 }
 
+/// Who hears whom at this moment.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Hearing {
+    /// Those whose frames are being played here.
+    pub speakers: Vec<DeviceId>,
+    /// How many listeners report that they play ours. `None` while we send none.
+    pub heard_by: Option<usize>,
+}
+
 /// What both halves use.
 struct Shared {
     probe: Probe,
@@ -59,6 +69,8 @@ struct Shared {
 pub(crate) struct Context<'a> {
     pub now: Time,
     pub probe: Probe,
+    /// Whether our own next frame is expected within a period.
+    pub talking: bool,
     pub links: &'a mut Links,
     pub keys: &'a mut Keychain,
     pub events: &'a mut VecDeque<MediaEvent>,
@@ -76,12 +88,14 @@ impl Media {
 
     /// Takes news of views and keys.
     pub fn handle_key(&mut self, now: Time, links: &mut Links, event: KeyEvent) {
-        self.expire(now);
+        let certifies = matches!(event, KeyEvent::Certified(_));
+        self.shared.keys.expire(now);
         self.shared.keys.handle(now, event);
         self.shared.expiry = self.shared.keys.next_expiry();
-        let mut cx = self.shared.context(now, links);
-        self.listening.handle_keys(&mut cx);
-        cx.flush();
+        if certifies {
+            self.expire(now);
+        }
+        self.step(now, links, |cx, _, listening| listening.handle_keys(cx));
     }
 
     /// Takes a [`muster_link::LinkEvent::Media`].
@@ -92,23 +106,31 @@ impl Media {
         from: Incarnation,
         packet: &[u8],
     ) {
-        let mut cx = self.shared.context(now, links);
-        for item in Item::all(packet) {
-            match item {
-                Item::Frame(sframe) => self.listening.handle_frame(&mut cx, from, sframe),
-                Item::Holds(view) => self.speaking.handle_holds(&mut cx, from, view),
-                Item::CaughtUp => self.speaking.handle_caught_up(&from),
+        self.step(now, links, |cx, speaking, listening| {
+            for item in Item::all(packet) {
+                match item {
+                    Item::Frame(sframe) => {
+                        listening.handle_frame(cx, from, sframe, Seats::default())
+                    }
+                    Item::Forward(sframe, onward) => {
+                        listening.handle_frame(cx, from, sframe, onward)
+                    }
+                    Item::Holds(view) => speaking.handle_holds(cx, from, view),
+                    Item::CaughtUp => speaking.handle_caught_up(&from),
+                    Item::Report(report) => speaking.handle_report(cx, from, report),
+                    Item::Ping(number) => cx.send(from, Item::Pong(number)),
+                    Item::Pong(number) => speaking.handle_pong(now, &from, number),
+                }
             }
-        }
-        cx.flush();
+        });
     }
 
     /// Sends a frame to all who may hear it. With no usable key, it is dropped.
     pub fn speak(&mut self, now: Time, links: &mut Links, frame: &Frame) {
-        self.handle_timeout(now, links);
-        let mut cx = self.shared.context(now, links);
-        self.speaking.speak(&mut cx, frame);
-        cx.flush();
+        self.step(now, links, |cx, speaking, listening| {
+            speaking.speak(cx, listening, frame);
+            cx.outbox.flush(now, cx.links);
+        });
     }
 
     /// Sends no more of our own frames to these devices, which hear us in another call.
@@ -116,16 +138,28 @@ impl Media {
         self.speaking.exclude(devices);
     }
 
-    /// Runs the timers that are due.
-    pub fn handle_timeout(&mut self, now: Time, _links: &mut Links) {
-        if self.shared.expiry.is_some_and(|at| at <= now) {
-            self.expire(now);
+    /// Whom we hear, and how many hear us.
+    pub fn hearing(&self, now: Time) -> Hearing {
+        Hearing {
+            speakers: self.listening.talkers(now).map(|(_, device)| device).collect(),
+            heard_by: self.speaking.heard_by(now, &self.listening),
         }
+    }
+
+    /// Runs the timers that are due, and sends what has been gathered for forwarding.
+    pub fn handle_timeout(&mut self, now: Time, links: &mut Links) {
+        self.step(now, links, |cx, _, listening| {
+            listening.watch(cx);
+            if cx.outbox.due().is_some_and(|due| due <= now) {
+                cx.outbox.flush(now, cx.links);
+            }
+        });
     }
 
     /// When the next timer is due.
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.shared.expiry
+        let Shared { expiry, outbox, .. } = &self.shared;
+        [*expiry, outbox.due(), self.listening.poll_timeout()].into_iter().flatten().min()
     }
 
     /// The next event.
@@ -133,28 +167,41 @@ impl Media {
         self.shared.events.pop_front()
     }
 
-    fn expire(&mut self, now: Time) {
-        self.shared.keys.expire(now);
-        self.shared.expiry = self.shared.keys.next_expiry();
-        self.speaking.expire(now);
-        self.listening.expire(now, &self.shared.keys);
+    /// Handles one input: with no key that is past its time, and leaving nothing urgent unsent.
+    fn step(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        work: impl FnOnce(&mut Context, &mut Speaking, &mut Listening),
+    ) {
+        if self.shared.expiry.is_some_and(|at| at <= now) {
+            self.expire(now);
+        }
+        let talking = self.speaking.silence(now).is_some_and(|silence| silence <= PERIOD);
+        let Shared { probe, keys, outbox, events, .. } = &mut self.shared;
+        let mut cx = Context { now, probe: *probe, talking, links, keys, events, outbox };
+        work(&mut cx, &mut self.speaking, &mut self.listening);
+        outbox.flush_urgent(now, links);
     }
-}
 
-impl Shared {
-    fn context<'a>(&'a mut self, now: Time, links: &'a mut Links) -> Context<'a> {
-        let Self { probe, keys, outbox, events, .. } = self;
-        Context { now, probe: *probe, links, keys, events, outbox }
+    fn expire(&mut self, now: Time) {
+        let Shared { keys, expiry, outbox, .. } = &mut self.shared;
+        keys.expire(now);
+        *expiry = keys.next_expiry();
+        outbox.retain(|peer| keys.is_member(peer));
+        self.speaking.expire(now, keys);
+        self.listening.expire(now, keys);
     }
 }
 
 impl Context<'_> {
     /// Sends `item` once this input has been handled.
     pub fn send(&mut self, to: Incarnation, item: Item) {
-        self.outbox.push(self.now, self.links, to, item);
+        self.outbox.send(self.now, self.links, to, item);
     }
 
-    fn flush(&mut self) {
-        self.outbox.flush(self.now, self.links);
+    /// Sends `item` with our next frame, or within a period.
+    pub fn hold(&mut self, to: Incarnation, item: Item) {
+        self.outbox.hold(self.now, self.links, to, item);
     }
 }

@@ -1,10 +1,16 @@
 //! What media sends over a link: a packet is a run of items.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use muster_link::{Incarnation, Links, MAX_MEDIA, Time};
+use muster_link::{Incarnation, Links, MAX_MEDIA, Time, ms};
 use muster_membership::ViewNumber;
 use serde::{Deserialize, Serialize};
+
+use crate::seats::Seats;
+
+/// The longest that an item waits for company: one frame, and time for our own to come first.
+pub const HOLD: Duration = ms(22);
 
 /// One part of a packet.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -15,6 +21,25 @@ pub enum Item<'a> {
     Holds(ViewNumber),
     /// The listener has the key that it lacked.
     CaughtUp,
+    /// The sender's own frame, to play and to pass on to these seats of the frame's view.
+    Forward(#[serde(with = "serde_bytes")] &'a [u8], Seats),
+    /// How the listener hears the recipient.
+    Report(Report),
+    /// Asks for an [`Item::Pong`] with the same number.
+    Ping(u8),
+    /// Answers an [`Item::Ping`] at once.
+    Pong(u8),
+}
+
+/// What a listener has played of one speaker.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// The highest sequence number.
+    pub newest: u32,
+    /// Bit `i` is set if frame `newest - i` has not come.
+    pub missing: u16,
+    /// Nothing has come for a while: the speaker has stopped, or the route has.
+    pub stalled: bool,
 }
 
 impl<'a> Item<'a> {
@@ -28,15 +53,39 @@ impl<'a> Item<'a> {
     }
 }
 
+impl Report {
+    /// Whether a later frame has come, but not this one.
+    pub fn skipped(&self, sequence: u32) -> bool {
+        let age = self.newest.checked_sub(sequence);
+        age.and_then(|age| self.missing.checked_shr(age)).is_some_and(|bits| bits & 1 == 1)
+    }
+}
+
 /// Gathers items, so that those for one peer share a packet.
 #[derive(Default)]
 pub struct Outbox {
+    /// An empty packet is a buffer kept for next time.
     packets: BTreeMap<Incarnation, Vec<u8>>,
+    /// Whose packets may not wait.
+    urgent: Vec<Incarnation>,
+    /// When the others must leave.
+    due: Option<Time>,
 }
 
 impl Outbox {
-    /// Adds an item, and sends what was there before if both don't fit in a packet.
-    pub fn push(&mut self, now: Time, links: &mut Links, to: Incarnation, item: Item) {
+    /// Adds an item that leaves with the next [`Self::flush_urgent`].
+    pub fn send(&mut self, now: Time, links: &mut Links, to: Incarnation, item: Item) {
+        self.push(now, links, to, item);
+        self.urgent.push(to);
+    }
+
+    /// Adds an item that may wait for [`HOLD`].
+    pub fn hold(&mut self, now: Time, links: &mut Links, to: Incarnation, item: Item) {
+        self.push(now, links, to, item);
+        self.due.get_or_insert(now + HOLD);
+    }
+
+    fn push(&mut self, now: Time, links: &mut Links, to: Incarnation, item: Item) {
         let packet = self.packets.entry(to).or_default();
         let before = packet.len();
         postcard::to_io(&item, &mut *packet).expect("a vector takes any item");
@@ -46,10 +95,35 @@ impl Outbox {
         }
     }
 
-    /// Sends everything.
-    pub fn flush(&mut self, now: Time, links: &mut Links) {
-        while let Some((to, packet)) = self.packets.pop_first() {
-            links.send_media(now, &to, &packet);
+    pub fn flush_urgent(&mut self, now: Time, links: &mut Links) {
+        for to in self.urgent.drain(..) {
+            if let Some(packet) = self.packets.get_mut(&to) {
+                transmit(now, links, &to, packet);
+            }
         }
+    }
+
+    /// Sends everything, in the order of the recipients' incarnations.
+    pub fn flush(&mut self, now: Time, links: &mut Links) {
+        self.packets.iter_mut().for_each(|(to, packet)| transmit(now, links, to, packet));
+        self.urgent.clear();
+        self.due = None;
+    }
+
+    /// When [`Self::flush`] must be called.
+    pub fn due(&self) -> Option<Time> {
+        self.due
+    }
+
+    /// Frees the empty buffers, and discards what waits for anybody who is not `wanted`.
+    pub fn retain(&mut self, wanted: impl Fn(&Incarnation) -> bool) {
+        self.packets.retain(|to, packet| !packet.is_empty() && wanted(to));
+    }
+}
+
+fn transmit(now: Time, links: &mut Links, to: &Incarnation, packet: &mut Vec<u8>) {
+    if !packet.is_empty() {
+        links.send_media(now, to, packet);
+        packet.clear();
     }
 }

@@ -16,6 +16,14 @@ impl Seats {
         seats.filter(|(_, seat)| test(seat)).map(|(index, _)| index).collect()
     }
 
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }

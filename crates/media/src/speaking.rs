@@ -1,24 +1,40 @@
-//! The sending half: seal each frame once for each key that its listeners need.
+//! The sending half: choose each frame's keys and routes, and mend what listeners report.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use muster_link::{DeviceId, Incarnation, Time, ms};
-use muster_membership::{Sabotage, View, ViewNumber};
+use muster_membership::{View, ViewNumber};
 
-use crate::frame::Frame;
-use crate::keychain::Audience;
-use crate::media::{Context, MediaEvent, Sealed};
-use crate::packet::Item;
+use crate::frame::{Frame, PERIOD};
+use crate::gauge::Gauge;
+use crate::keychain::{Audience, Keychain};
+use crate::listeners::Listeners;
+use crate::listening::Listening;
+use crate::media::Context;
+use crate::packet::{HOLD, Item, Report};
+use crate::routes::{Planner, Routes, Shape};
 use crate::seats::Seats;
+use crate::spoken::Spoken;
 
-/// A frame older than this is not worth sending again.
-const RESEND_WITHIN: Duration = ms(200);
-/// The most frames kept for sending again, however fast they are spoken.
-const MAX_HISTORY: usize = 16;
+/// A frame is worth sending again for this long, plus half a round trip.
+const RESEND_WITHIN: Duration = ms(150);
+/// The most frames that are remembered.
+const MAX_HISTORY: usize = 24;
 /// A laggard that stops saying so has caught up or died: either way the old key can rest.
 const LAGGARD_SILENCE: Duration = ms(160);
+/// After a pause this long, listeners have stopped watching for our frames.
+const PAUSE: Duration = ms(300);
+/// A newcomer takes its uplink to be wide for this long, to be heard as soon as it can be.
+const NEWCOMER: Duration = ms(300);
+/// The bytes that IP, UDP, the link and SFrame add to a frame.
+const OVERHEAD: usize = 80;
+/// The share of a known uplink that frames may take, in percent.
+const UPLINK_SHARE: usize = 65;
+/// On a thin uplink: how many packets beyond the forwarders' each frame may cost, and as many
+/// again for repairs. Unused repairs add up to what one forwarder's death needs.
+const SPARE: usize = 2;
+const MAX_REPAIRS: usize = 48;
 
 /// What we say.
 #[derive(Default)]
@@ -28,29 +44,39 @@ pub struct Speaking {
     excluded: Vec<DeviceId>,
     /// Oldest first.
     history: VecDeque<Spoken>,
-}
-
-struct Spoken {
-    at: Time,
-    frame: Frame,
-    versions: Vec<Version>,
-}
-
-/// A frame under one view's key, and who has been sent it.
-struct Version {
-    view: Arc<View>,
-    sframe: Vec<u8>,
-    sent: Seats,
+    /// When we began to talk after the last pause.
+    spurt_at: Time,
+    /// How many were meant to get the last frame.
+    audience: usize,
+    listeners: Listeners,
+    gauge: Gauge,
+    /// How many frames may be sent again. `None` while the uplink has room for a mesh.
+    repairs: Option<usize>,
 }
 
 impl Speaking {
-    pub fn speak(&mut self, cx: &mut Context, frame: &Frame) {
-        self.laggards.retain(|_, (_, at)| cx.now - *at < LAGGARD_SILENCE);
-        let laggards = self.laggards.iter().map(|(peer, (holds, _))| (*peer, *holds));
-        let mut spoken = Spoken { at: cx.now, frame: frame.clone(), versions: Vec::new() };
-        for Audience { view, seats } in cx.keys.audiences(cx.now, cx.links, laggards) {
-            let wanted = seats.of(&view).filter(|(_, seat)| !self.excluded.contains(&seat.device));
-            spoken.send(cx, &view, wanted.map(|(index, _)| index).collect());
+    pub fn speak(&mut self, cx: &mut Context, listening: &Listening, frame: &Frame) {
+        let audiences = self.audiences(cx);
+        let Some(audience) = audiences.iter().map(|audience| audience.seats.len()).max() else {
+            return;
+        };
+        if self.silence(cx.now).is_none_or(|silence| silence > PAUSE) {
+            self.spurt_at = cx.now;
+        }
+        self.audience = audience;
+        self.listeners.fade();
+        let allowance = self.allowance(cx, frame);
+        self.repairs = (allowance < audience)
+            .then(|| self.repairs.map_or(0, |left| MAX_REPAIRS.min(left + SPARE)));
+
+        let mut spoken = Spoken::new(cx.now, frame.clone());
+        for Audience { view, seats } in audiences {
+            let routes = if seats.len() == audience && self.start_train(cx, &view, seats) {
+                Routes::mesh(seats)
+            } else {
+                self.routes(cx, listening, &view, seats, allowance)
+            };
+            spoken.send(cx, &view, seats, routes);
         }
         if self.history.len() == MAX_HISTORY {
             self.history.pop_front();
@@ -58,10 +84,129 @@ impl Speaking {
         self.history.push_back(spoken);
     }
 
+    fn audiences(&mut self, cx: &Context) -> Vec<Audience> {
+        self.laggards.retain(|_, (_, at)| cx.now - *at < LAGGARD_SILENCE);
+        let mut laggards: Vec<_> =
+            self.laggards.iter().map(|(&l, &(holds, _))| (l, holds)).collect();
+        // A thin uplink has no room for two streams, so many laggards hold everybody back.
+        if self.repairs.is_some() && laggards.len() > SPARE {
+            let oldest = laggards.iter().map(|&(_, holds)| holds).min().unwrap_or_default();
+            laggards = cx.keys.members().map(|member| (member, oldest)).collect();
+        }
+        let mut audiences = cx.keys.audiences(cx.now, cx.links, laggards.into_iter());
+        if !self.excluded.is_empty() {
+            for Audience { view, seats } in &mut audiences {
+                let wanted =
+                    seats.of(view).filter(|(_, seat)| !self.excluded.contains(&seat.device));
+                *seats = wanted.map(|(index, _)| index).collect();
+            }
+        }
+        audiences
+    }
+
+    /// How many packets the uplink carries for each frame.
+    fn allowance(&self, cx: &Context, frame: &Frame) -> usize {
+        let newcomer = cx.keys.keyed_at().is_some_and(|at| cx.now - at < NEWCOMER);
+        let bits = (frame.payload.len() + OVERHEAD) * 8 * 1_000 / PERIOD.as_millis() as usize;
+        match cx.links.uplink() {
+            Some(uplink) => uplink as usize / 100 * UPLINK_SHARE / bits,
+            None if self.gauge.carries(self.audience).unwrap_or(newcomer) => usize::MAX,
+            None => self.audience.isqrt() + SPARE,
+        }
+    }
+
+    /// Pings `seats`, if the uplink needs testing. The frame must then go to each directly.
+    fn start_train(&mut self, cx: &mut Context, view: &View, seats: Seats) -> bool {
+        let wanted = cx.links.uplink().is_none() && self.gauge.wants_train(cx.now, seats.len());
+        if wanted {
+            let peers = || seats.of(view).map(|(_, seat)| seat.incarnation);
+            let trips = peers().filter_map(|peer| Some((peer, cx.links.health(&peer)?.round_trip)));
+            let number = self.gauge.start(cx.now, trips);
+            peers().for_each(|peer| cx.send(peer, Item::Ping(number)));
+        }
+        wanted
+    }
+
+    /// The mesh has the least delay and loss, so it is used unless it costs too much.
+    fn routes(
+        &self,
+        cx: &Context,
+        listening: &Listening,
+        view: &View,
+        seats: Seats,
+        allowance: usize,
+    ) -> Routes {
+        let crowded = listening.is_crowded() && seats.len() * 2 > view.seats.len();
+        let needless = seats.len() <= SPARE || (seats.len() <= allowance && !crowded);
+        if needless || !cx.keys.is_among_members(view.number) {
+            return Routes::mesh(seats);
+        }
+        let talkers = || listening.talkers(cx.now).map(|(talker, _)| talker).collect();
+        let planner = Planner {
+            now: cx.now,
+            links: cx.links,
+            keys: cx.keys,
+            listeners: &self.listeners,
+            view,
+            shape: if crowded { Shape::Grid } else { Shape::Tree(talkers()) },
+            allowance,
+            spurt_at: self.spurt_at,
+            reports_since: self.reports_since(cx.now, listening),
+        };
+        planner.plan(seats)
+    }
+
+    /// Sends again what `peer` has lost, and learns which routes to avoid.
+    pub fn handle_report(&mut self, cx: &mut Context, peer: Incarnation, report: Report) {
+        let (now, Some(last)) = (cx.now, self.history.back()) else { return };
+        let Some(link) = cx.links.health(&peer).filter(|_| cx.keys.knows(&peer)) else { return };
+        // Only a forgery is newer than our last frame. A direct frame undoes its harm.
+        let misled = report.newest > last.frame.sequence;
+        if misled || !report.stalled {
+            self.listeners.entry(peer).hearing_at = (!misled).then_some(now);
+        }
+        // A listener cannot tell a broken route from our silence, or from frames still under way.
+        let overdue = |spoken: &Spoken| now - spoken.at > link.round_trip * 3 / 2 + HOLD;
+        let next = self.history.iter().find(|spoken| spoken.frame.sequence > report.newest);
+        let broken = report.stalled && next.is_some_and(overdue);
+        let mut stalls_directly = false;
+        for spoken in &mut self.history {
+            let (age, sequence) = (now - spoken.at, spoken.frame.sequence);
+            let cut_off = broken && sequence > report.newest;
+            if !cut_off && !report.skipped(sequence) {
+                continue;
+            }
+            let Some((version, seat)) = spoken.sent_to(&peer) else { continue };
+            if version.lost.contains(seat) {
+                continue;
+            }
+            version.lost.insert(seat);
+            match version.routes.forwarder_of(seat) {
+                Some((forwarder, served)) => {
+                    let forwarder = version.view.seats[usize::from(forwarder)].incarnation;
+                    self.listeners.blame(now, peer, forwarder, served);
+                }
+                None => stalls_directly |= cut_off && version.routes.forwarded.is_empty(),
+            }
+            if age < RESEND_WITHIN + link.round_trip / 2
+                && cx.keys.is_with(version.view.number, &version.view.seats[usize::from(seat)])
+                && spend(&mut self.repairs)
+            {
+                version.resend(cx, peer);
+            }
+        }
+        if stalls_directly && !self.laggards.contains_key(&peer) {
+            self.gauge.handle_stall(now, peer, self.audience);
+        }
+    }
+
+    pub fn handle_pong(&mut self, now: Time, peer: &Incarnation, number: u8) {
+        self.gauge.handle_pong(now, peer, number);
+    }
+
     /// Serves `peer` under the key that it holds, starting with the frames that it missed.
     pub fn handle_holds(&mut self, cx: &mut Context, peer: Incarnation, holds: ViewNumber) {
         let Some((view, seat)) = cx.keys.older_key_for(cx.now, &peer, holds) else { return };
-        let view = view.clone();
         // One who asks only long after the switch has been away, and is about to catch up anyway.
         let round_trip = cx.links.health(&peer).map(|link| link.round_trip).unwrap_or_default();
         if cx.keys.replaced_at(holds).is_some_and(|at| cx.now - at > round_trip + LAGGARD_SILENCE)
@@ -69,14 +214,14 @@ impl Speaking {
         {
             return;
         }
+        let (view, seats) = (view.clone(), Seats::from_iter([seat]));
         self.laggards.insert(peer, (holds, cx.now));
         for spoken in &mut self.history {
-            let missed = spoken.versions.iter().any(|version| {
-                version.view.number > holds
-                    && version.sent.of(&version.view).any(|(_, seat)| seat.incarnation == peer)
-            });
-            if missed && cx.now - spoken.at < RESEND_WITHIN {
-                spoken.send(cx, &view, Seats::from_iter([seat]));
+            if cx.now - spoken.at < RESEND_WITHIN
+                && spoken.sent_to(&peer).is_some_and(|(version, _)| version.view.number > holds)
+                && spend(&mut self.repairs)
+            {
+                spoken.send(cx, &view, seats, Routes::mesh(seats));
             }
         }
     }
@@ -91,47 +236,32 @@ impl Speaking {
         self.excluded.dedup();
     }
 
-    pub fn expire(&mut self, now: Time) {
+    /// How long ago our last frame was.
+    pub fn silence(&self, now: Time) -> Option<Duration> {
+        self.history.back().map(|last| now - last.at)
+    }
+
+    /// How many listeners say that they hear us, while we talk.
+    pub fn heard_by(&self, now: Time, listening: &Listening) -> Option<usize> {
+        let talking = self.silence(now)? < PAUSE;
+        talking.then(|| self.listeners.hearing_since(self.reports_since(now, listening)))
+    }
+
+    /// A report counts until the next two are overdue, or we pause.
+    fn reports_since(&self, now: Time, listening: &Listening) -> Time {
+        let life = listening.report_every() * 5 / 2;
+        self.spurt_at + (now - self.spurt_at).saturating_sub(life)
+    }
+
+    pub fn expire(&mut self, now: Time, keys: &Keychain) {
         self.laggards.retain(|_, (_, at)| now - *at < LAGGARD_SILENCE);
-        self.history.retain(|spoken| now - spoken.at < RESEND_WITHIN);
+        self.listeners.retain(|peer| keys.knows(peer));
     }
 }
 
-impl Spoken {
-    /// Sends the frame under the key of `view`, to those of `seats` who have not had it so.
-    fn send(&mut self, cx: &mut Context, view: &Arc<View>, seats: Seats) {
-        let Some(version) = self.version(cx, view, seats) else { return };
-        for (index, seat) in seats.of(view) {
-            if !version.sent.contains(index) {
-                version.sent.insert(index);
-                cx.send(seat.incarnation, Item::Frame(&version.sframe));
-            }
-        }
-    }
-
-    /// The frame under the key of `view`, sealed now if `seats` are the first to need it.
-    fn version(
-        &mut self,
-        cx: &mut Context,
-        view: &Arc<View>,
-        seats: Seats,
-    ) -> Option<&mut Version> {
-        if let Some(at) = self.versions.iter().position(|known| known.view.number == view.number) {
-            return self.versions.get_mut(at);
-        }
-        let sealer = cx.keys.sealer(view.number).filter(|_| !seats.is_empty())?;
-        let sequence = self.frame.sequence;
-        let sframe = if cx.probe.breaks(Sabotage::ReuseCounter) {
-            sealer.seal_unchecked(sequence & !1, &self.frame.payload)
-        } else {
-            sealer.seal(&self.frame)?
-        };
-        if cx.probe.trace {
-            let to_members = seats.of(view).any(|(_, seat)| cx.keys.is_member(&seat.incarnation));
-            let sealed = Sealed { view: view.number, sequence, to_members, sframe: sframe.clone() };
-            cx.events.push_back(MediaEvent::Sealed(sealed));
-        }
-        self.versions.push(Version { view: view.clone(), sframe, sent: Seats::default() });
-        self.versions.last_mut()
-    }
+/// Takes one from `budget`, unless it is empty. No budget means no limit.
+fn spend(budget: &mut Option<usize>) -> bool {
+    let allowed = *budget != Some(0);
+    *budget = budget.map(|left| left.saturating_sub(1));
+    allowed
 }

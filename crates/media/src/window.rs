@@ -9,6 +9,20 @@ pub struct Window {
 }
 
 impl Window {
+    pub fn newest(&self) -> u32 {
+        self.newest
+    }
+
+    /// Bit `i` is set if `newest - i` has not been seen.
+    pub fn missing(&self) -> u128 {
+        !self.seen
+    }
+
+    /// Whether `sequence` is too old to be told apart.
+    pub fn is_before(&self, sequence: u32) -> bool {
+        self.newest.saturating_sub(sequence) >= u128::BITS
+    }
+
     pub fn contains(&self, sequence: u32) -> bool {
         let age = self.newest.checked_sub(sequence);
         age.is_some_and(|age| self.seen.checked_shr(age).is_none_or(|seen| seen & 1 == 1))

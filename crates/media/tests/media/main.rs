@@ -2,6 +2,7 @@
 
 mod call;
 mod companions;
+mod forwarding;
 mod frames;
 mod key_switch;
 mod network;

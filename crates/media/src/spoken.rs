@@ -1,0 +1,92 @@
+//! A frame that we have spoken, kept for a moment in case a listener needs it again.
+
+use std::sync::Arc;
+
+use muster_link::{Incarnation, Time};
+use muster_membership::{Sabotage, SeatIndex, View};
+
+use crate::frame::Frame;
+use crate::media::{Context, MediaEvent, Sealed};
+use crate::packet::Item;
+use crate::routes::Routes;
+use crate::seats::Seats;
+
+/// A frame, and every form in which it has left.
+pub struct Spoken {
+    pub at: Time,
+    pub frame: Frame,
+    versions: Vec<Version>,
+}
+
+/// A frame under one view's key, and who has been sent it.
+pub struct Version {
+    pub view: Arc<View>,
+    pub routes: Routes,
+    sframe: Vec<u8>,
+    sent: Seats,
+    /// Those who have said that it did not come.
+    pub lost: Seats,
+}
+
+impl Spoken {
+    pub fn new(at: Time, frame: Frame) -> Self {
+        Self { at, frame, versions: Vec::new() }
+    }
+
+    /// Sends the frame to `seats` along `routes`, under the key of `view`.
+    pub fn send(&mut self, cx: &mut Context, view: &Arc<View>, seats: Seats, routes: Routes) {
+        let Some(version) = self.version(cx, view, seats) else { return };
+        let peer = |seat: SeatIndex| view.seats[usize::from(seat)].incarnation;
+        for seat in routes.direct.iter() {
+            cx.send(peer(seat), Item::Frame(&version.sframe));
+        }
+        for &(seat, onward) in &routes.forwarded {
+            cx.send(peer(seat), Item::Forward(&version.sframe, onward));
+        }
+        version.sent = version.sent.union(seats);
+        version.routes.forwarded.extend(routes.forwarded);
+    }
+
+    /// The version under the oldest key that `peer` was sent, and its seat there.
+    pub fn sent_to(&mut self, peer: &Incarnation) -> Option<(&mut Version, SeatIndex)> {
+        let sent = self.versions.iter_mut().filter_map(|version| {
+            let (seat, _) = version.sent.of(&version.view).find(|(_, s)| s.incarnation == *peer)?;
+            Some((version, seat))
+        });
+        sent.min_by_key(|(version, _)| version.view.number)
+    }
+
+    /// The frame under the key of `view`, sealed now if `seats` are the first to need it.
+    fn version(
+        &mut self,
+        cx: &mut Context,
+        view: &Arc<View>,
+        seats: Seats,
+    ) -> Option<&mut Version> {
+        if let Some(at) = self.versions.iter().position(|known| known.view.number == view.number) {
+            return self.versions.get_mut(at);
+        }
+        let sealer = cx.keys.sealer(view.number).filter(|_| !seats.is_empty())?;
+        let sequence = self.frame.sequence;
+        let sframe = if cx.probe.breaks(Sabotage::ReuseCounter) {
+            sealer.seal_unchecked(sequence & !1, &self.frame.payload)
+        } else {
+            sealer.seal(&self.frame)?
+        };
+        if cx.probe.trace {
+            let to_members = seats.of(view).any(|(_, seat)| cx.keys.is_member(&seat.incarnation));
+            let sealed = Sealed { view: view.number, sequence, to_members, sframe: sframe.clone() };
+            cx.events.push_back(MediaEvent::Sealed(sealed));
+        }
+        let (routes, sent, lost) = Default::default();
+        self.versions.push(Version { view: view.clone(), routes, sframe, sent, lost });
+        self.versions.last_mut()
+    }
+}
+
+impl Version {
+    /// Sends the same bytes again, directly.
+    pub fn resend(&self, cx: &mut Context, to: Incarnation) {
+        cx.send(to, Item::Frame(&self.sframe));
+    }
+}

@@ -1,0 +1,122 @@
+//! One speaker as a listener hears it: what has been played, and when to tell the speaker.
+
+use std::time::Duration;
+
+use muster_link::{DeviceId, Time, ms};
+
+use crate::frame::PERIOD;
+use crate::packet::Report;
+use crate::window::Window;
+
+/// A silence that bundling and jitter don't explain. It is reported, with doubling pauses.
+const STALL: Duration = ms(60);
+const FIRST_REPEAT: Duration = ms(40);
+const STALL_REPORTS: u32 = 4;
+/// A speaker that has been silent this long is no longer talking.
+const QUIET: Duration = ms(200);
+/// How long a forwarded frame is awaited after a later one has come directly.
+const OVERTAKE: Duration = ms(30);
+/// How far a forwarded frame may be ahead of the speaker's own clock.
+const MAX_LEAD: u32 = 50;
+
+/// The frames of one speaker.
+pub struct Stream {
+    pub device: DeviceId,
+    played: Window,
+    played_at: Option<Time>,
+    /// The newest frame that came from the speaker itself, and when.
+    anchor: Option<(u32, Time)>,
+    /// Whether the newest frame came through a forwarder.
+    forwarded: bool,
+    /// A missing frame, and when to give up waiting for it.
+    hole: Option<(u32, Time)>,
+    reported_at: Time,
+    /// How often the present silence has been reported.
+    stalls: u32,
+}
+
+/// What a played frame calls for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Feedback {
+    Nothing,
+    /// A report, when convenient.
+    Routine,
+    /// A report now: the speaker waits to hear that we hear it, or a forwarded frame is missing.
+    Urgent,
+}
+
+impl Stream {
+    pub fn new(device: DeviceId) -> Self {
+        let (played, played_at, anchor, forwarded, hole, reported_at) = Default::default();
+        Self { device, played, played_at, anchor, forwarded, hole, reported_at, stalls: 0 }
+    }
+
+    /// Takes a frame, or returns `None` if it must not be played.
+    pub fn play(
+        &mut self,
+        now: Time,
+        sequence: u32,
+        direct: bool,
+        report_every: Duration,
+    ) -> Option<Feedback> {
+        if !self.believes(now, sequence, direct) {
+            return None;
+        }
+        let skipped = sequence.saturating_sub(self.played.newest()).saturating_sub(1);
+        let resumes = !self.is_talking(now);
+        if !self.played.insert(sequence) {
+            return None;
+        }
+        // The lone losses of a mesh are not worth mending.
+        if !resumes && (skipped > 1 || (skipped == 1 && (self.forwarded || !direct))) {
+            self.hole = Some((sequence - 1, if direct { now + OVERTAKE } else { now }));
+        }
+        if sequence == self.played.newest() {
+            self.forwarded = !direct;
+        }
+        (self.played_at, self.stalls) = (Some(now), 0);
+        let hole = self.hole.take_if(|(_, due)| *due <= now);
+        Some(if resumes || hole.is_some_and(|(missing, _)| !self.played.contains(missing)) {
+            Feedback::Urgent
+        } else if now - self.reported_at >= report_every {
+            Feedback::Routine
+        } else {
+            Feedback::Nothing
+        })
+    }
+
+    /// A forwarder that has been removed without our knowledge could forge a frame far in the
+    /// future, and so mute the speaker. Sequence numbers count time, which bounds the honest ones.
+    fn believes(&mut self, now: Time, sequence: u32, direct: bool) -> bool {
+        if !direct {
+            return self.anchor.is_none_or(|(anchor, at)| {
+                let elapsed = (now - at).as_millis() / PERIOD.as_millis();
+                u128::from(sequence.saturating_sub(anchor)) <= elapsed + u128::from(MAX_LEAD)
+            });
+        }
+        if self.anchor.is_none() && self.played.is_before(sequence) {
+            self.played = Window::default();
+        }
+        self.anchor = self.anchor.max(Some((sequence, now)));
+        true
+    }
+
+    pub fn is_talking(&self, now: Time) -> bool {
+        self.played_at.is_some_and(|at| now - at < QUIET)
+    }
+
+    /// When the present silence is next to be reported.
+    pub fn stall_due(&self) -> Option<Time> {
+        let played_at = self.played_at.filter(|_| self.stalls < STALL_REPORTS)?;
+        Some(match self.stalls {
+            0 => played_at + STALL,
+            stalls => self.reported_at + FIRST_REPEAT * (1 << (stalls - 1)),
+        })
+    }
+
+    pub fn report(&mut self, now: Time, stalled: bool) -> Report {
+        self.reported_at = now;
+        self.stalls += u32::from(stalled);
+        Report { newest: self.played.newest(), missing: self.played.missing() as u16, stalled }
+    }
+}

@@ -1,0 +1,188 @@
+//! The choice of routes, and what listeners notice when a forwarder fails.
+
+use std::ops::Range;
+
+use crate::call::Change::*;
+use crate::call::{Call, device, frame};
+use crate::frames::packet;
+use crate::network::Port;
+
+const MEMBERS: usize = 36;
+/// One hop takes less, and two take at least this long.
+const TWO_HOPS_MS: u32 = 50;
+
+fn crowd() -> Call {
+    let mut call = Call::new(MEMBERS, MEMBERS + 1);
+    call.run(800);
+    call
+}
+
+/// Peer 1 talks, and nobody's uplink carries a mesh.
+fn thin() -> Call {
+    let mut call = Call::silent(MEMBERS, MEMBERS);
+    call.network.ports.iter_mut().for_each(|port| port.uplink_kbit = Some(700));
+    call.talk([1]);
+    call
+}
+
+/// Those who got most of `frames` straight from `speaker`.
+fn served_directly(call: &Call, speaker: usize, frames: &Range<u32>) -> Vec<usize> {
+    let direct = |&listener: &usize| {
+        let delays = call.delays(speaker, listener, frames).into_iter().flatten();
+        delays.filter(|&delay| delay < TWO_HOPS_MS).count() * 2 > frames.len()
+    };
+    (0..call.peers.len()).filter(direct).collect()
+}
+
+fn all_but(absent: usize) -> impl Iterator<Item = usize> {
+    (0..MEMBERS).filter(move |&at| at != absent)
+}
+
+#[test]
+fn few_talkers_on_wide_links_use_the_mesh() {
+    let mut call = Call::silent(MEMBERS, MEMBERS);
+    call.talk([3, 20]);
+    let start = call.run(200).start;
+    let frames = call.listen(1_000);
+    assert_eq!(served_directly(&call, 3, &frames).len(), MEMBERS - 1);
+    assert_eq!(call.gap_ms(0..MEMBERS, &(start..frames.end)), 0);
+}
+
+#[test]
+fn a_crowd_shares_packets() {
+    let mut call = crowd();
+    let before = call.network.packets;
+    let frames = call.run(1_000);
+    let packets = call.network.packets - before;
+    call.run(200);
+    assert_eq!(call.gap_ms(0..MEMBERS, &frames), 0);
+    assert!(packets * 10 < frames.len() * MEMBERS * (MEMBERS - 1) * 4, "{packets} packets");
+}
+
+#[test]
+fn a_crowd_loses_nothing_to_a_dead_forwarder() {
+    let mut call = crowd();
+    call.peers[8].running = false;
+    let frames = call.listen(1_500);
+    assert_eq!(call.gap_ms(all_but(8), &frames), 0);
+}
+
+#[test]
+fn both_sides_of_a_split_crowd_go_on_hearing_themselves() {
+    let mut call = crowd();
+    call.network.ports[..15].iter_mut().for_each(|port| port.side = 1);
+    let frames = call.listen(3_000);
+    assert!(call.gap_ms(0..15, &frames).max(call.gap_ms(15..MEMBERS, &frames)) <= 20);
+}
+
+#[test]
+fn a_crowd_mends_lost_frames() {
+    let mut call = crowd();
+    call.network.ports.iter_mut().for_each(|port| port.loss_percent = 2);
+    let frames = call.listen(2_000);
+    let heard: usize = all_but(5).map(|listener| call.heard(5, listener, &frames)).sum();
+    assert!(heard * 100 >= frames.len() * (MEMBERS - 1) * 99, "{heard} frames");
+}
+
+#[test]
+fn a_slow_lossy_or_capped_member_stops_being_a_forwarder() {
+    let faults: [fn(&mut Port); 3] = [
+        |port| port.delay_ms = 200,
+        |port| port.loss_percent = 40,
+        |port| port.uplink_kbit = Some(500),
+    ];
+    for fault in faults {
+        let mut call = crowd();
+        fault(&mut call.network.ports[8]);
+        let onset = call.run(2_000);
+        let frames = call.listen(2_000);
+        assert!(call.gap_ms(all_but(8), &onset) <= 100);
+        for (speaker, listener) in [(6, 2), (9, 14), (11, 32)] {
+            let delays = call.delays(speaker, listener, &frames);
+            assert!(delays.iter().all(|delay| delay.is_some_and(|ms| ms < 100)), "{delays:?}");
+        }
+    }
+}
+
+#[test]
+fn a_crowd_switches_keys_without_a_gap_when_a_forwarder_leaves_and_another_lags() {
+    let mut call = crowd();
+    let view = call.decide([Leave(8)]);
+    call.install(all_but(15), &view);
+    let lagging = call.run(400);
+    call.install([15], &view);
+    let end = call.listen(500).end;
+    assert_eq!(call.gap_ms(all_but(8), &(lagging.start..end)), 0);
+    assert_eq!(call.heard(0, 8, &(lagging.start..end)), 0);
+}
+
+#[test]
+fn a_newcomer_to_a_crowd_hears_and_is_heard_after_one_hop() {
+    let mut call = crowd();
+    call.commit([Join(MEMBERS)]);
+    let first = call.listen(40);
+    assert_eq!(served_directly(&call, MEMBERS, &first).len(), MEMBERS);
+    assert!((0..MEMBERS).all(|speaker| served_directly(&call, speaker, &first).contains(&MEMBERS)));
+}
+
+#[test]
+fn a_thin_uplink_is_found_without_losing_a_frame() {
+    let mut call = thin();
+    let frames = call.listen(3_000);
+    assert_eq!(call.gap_ms(0..MEMBERS, &frames), 0);
+    assert!(served_directly(&call, 1, &frames).len() <= 8);
+}
+
+#[test]
+fn a_tree_survives_the_death_of_any_forwarder() {
+    let mut call = thin();
+    call.run(1_000);
+    let before = call.listen(200);
+    let forwarder = served_directly(&call, 1, &before)[0];
+    call.peers[forwarder].running = false;
+    let frames = call.listen(1_500);
+    assert!(call.gap_ms(all_but(forwarder), &frames) <= 60);
+}
+
+#[test]
+fn an_uplink_that_shrinks_in_mid_sentence_is_noticed_and_so_is_its_recovery() {
+    let mut call = Call::silent(MEMBERS, MEMBERS);
+    call.talk([1]);
+    call.run(1_000);
+    call.network.ports[1].uplink_kbit = Some(900);
+    let frames = call.listen(3_000);
+    assert!(call.gap_ms(0..MEMBERS, &frames) <= 500);
+    assert_eq!(call.gap_ms(0..MEMBERS, &(frames.start + 50..frames.end)), 0);
+
+    call.network.ports[1].uplink_kbit = None;
+    call.run(40_000);
+    let frames = call.listen(200);
+    assert_eq!(served_directly(&call, 1, &frames).len(), MEMBERS - 1);
+}
+
+#[test]
+fn a_forwarder_removed_without_our_knowledge_cannot_mute_a_speaker() {
+    for talked in [false, true] {
+        let mut call = Call::silent(3, 3);
+        call.talk(talked.then_some(1));
+        call.run(200);
+        call.deliver(2, 0, &packet(&call.view, 1, &frame(1, u32::MAX)));
+        call.talk([1]);
+        let frames = call.listen(500);
+        assert_eq!(call.gap_ms(0..2, &frames), 0);
+    }
+}
+
+#[test]
+fn a_speaker_learns_how_many_really_hear_it() {
+    let mut call = Call::silent(5, 5);
+    call.talk([0]);
+    call.run(200);
+    let hearing = |call: &Call, at: usize| call.peers[at].media.hearing(call.now);
+    assert_eq!((hearing(&call, 0).heard_by, hearing(&call, 1).heard_by), (Some(4), None));
+    assert_eq!(hearing(&call, 1).speakers, [device(0)]);
+
+    call.network.ports[4].side = 1;
+    call.run(1_300);
+    assert_eq!((hearing(&call, 0).heard_by, hearing(&call, 4).speakers), (Some(3), vec![]));
+}
