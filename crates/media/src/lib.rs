@@ -2,12 +2,12 @@
 
 mod cipher;
 mod frame;
-mod gauge;
 mod keychain;
 mod listeners;
 mod listening;
 mod media;
 mod packet;
+mod ramp;
 mod routes;
 mod seats;
 mod speaking;

@@ -113,7 +113,7 @@ impl Listening {
         };
         let seat = &view.seats[usize::from(arrival.header.seat)];
         let (speaker, direct) = (seat.incarnation, seat.incarnation == arrival.from);
-        if direct && cx.now - arrival.at < FORWARD_WITHIN {
+        if direct && cx.now - arrival.at < FORWARD_WITHIN && !cx.is_overloaded() {
             self.forward(cx, &view, arrival.onward, sframe);
         }
         self.check_lag(cx, speaker, view.number);
@@ -123,7 +123,7 @@ impl Listening {
         let feedback = stream.play(cx.now, frame.sequence, direct, report_every)?;
         cx.events.push_back(MediaEvent::Play(seat.device, frame));
         self.stall_due = self.stall_due.into_iter().chain(stream.stall_due()).min();
-        if feedback != Feedback::Nothing {
+        if feedback != Feedback::Nothing && !cx.is_overloaded() {
             let report = Item::Report(stream.report(cx.now, false));
             if feedback == Feedback::Routine && cx.talking {
                 cx.hold(speaker, report);
@@ -187,7 +187,10 @@ impl Listening {
         if self.stall_due.is_some_and(|due| due <= cx.now) {
             for (&speaker, stream) in &mut self.streams {
                 if stream.stall_due().is_some_and(|due| due <= cx.now) {
-                    cx.send(speaker, Item::Report(stream.report(cx.now, true)));
+                    let report = stream.report(cx.now, true);
+                    if !cx.is_overloaded() {
+                        cx.send(speaker, Item::Report(report));
+                    }
                 }
             }
             self.survey(cx.now);

@@ -1,8 +1,9 @@
 //! The audio of one call: the state machine that its owner drives.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use muster_link::{DeviceId, Incarnation, Links, Time};
+use muster_link::{DeviceId, Incarnation, Links, Time, ms};
 use muster_membership::{KeyEvent, Probe, ViewNumber};
 
 use crate::frame::{Frame, PERIOD};
@@ -11,6 +12,9 @@ use crate::listening::Listening;
 use crate::packet::{Item, Outbox};
 use crate::seats::Seats;
 use crate::speaking::Speaking;
+
+/// With a longer backlog a frame would come too late, and would only delay the next.
+const OVERLOADED: Duration = ms(110);
 
 /// The audio of one incarnation in one call.
 ///
@@ -118,8 +122,6 @@ impl Media {
                     Item::Holds(view) => speaking.handle_holds(cx, from, view),
                     Item::CaughtUp => speaking.handle_caught_up(&from),
                     Item::Report(report) => speaking.handle_report(cx, from, report),
-                    Item::Ping(number) => cx.send(from, Item::Pong(number)),
-                    Item::Pong(number) => speaking.handle_pong(now, &from, number),
                 }
             }
         });
@@ -195,6 +197,16 @@ impl Media {
 }
 
 impl Context<'_> {
+    /// How long what is sent now must wait for a capped uplink.
+    pub fn backlog(&self) -> Duration {
+        self.outbox.backlog(self.now, self.links)
+    }
+
+    /// Whether the uplink is so far behind that frames and reports are better dropped here.
+    pub fn is_overloaded(&self) -> bool {
+        self.backlog() > OVERLOADED
+    }
+
     /// Sends `item` once this input has been handled.
     pub fn send(&mut self, to: Incarnation, item: Item) {
         self.outbox.send(self.now, self.links, to, item);

@@ -11,6 +11,10 @@ use crate::seats::Seats;
 
 /// The longest that an item waits for company: one frame, and time for our own to come first.
 pub const HOLD: Duration = ms(22);
+/// The share of a capped uplink that media may take, in percent. Views and votes need the rest.
+const SHARE: u64 = 75;
+/// The bytes that IP, UDP and the link add to a packet.
+pub const PACKET_OVERHEAD: usize = 56;
 
 /// One part of a packet.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -25,10 +29,6 @@ pub enum Item<'a> {
     Forward(#[serde(with = "serde_bytes")] &'a [u8], Seats),
     /// How the listener hears the recipient.
     Report(Report),
-    /// Asks for an [`Item::Pong`] with the same number.
-    Ping(u8),
-    /// Answers an [`Item::Ping`] at once.
-    Pong(u8),
 }
 
 /// What a listener has played of one speaker.
@@ -70,6 +70,8 @@ pub struct Outbox {
     urgent: Vec<Incarnation>,
     /// When the others must leave.
     due: Option<Time>,
+    /// When our share of a capped uplink will have carried all that was added.
+    idle_at: Time,
 }
 
 impl Outbox {
@@ -89,6 +91,11 @@ impl Outbox {
         let packet = self.packets.entry(to).or_default();
         let before = packet.len();
         postcard::to_io(&item, &mut *packet).expect("a vector takes any item");
+        if let Some(capacity) = links.uplink() {
+            let bytes = packet.len() - before + if before == 0 { PACKET_OVERHEAD } else { 0 };
+            let micros = bytes as u64 * 800_000_000 / (u64::from(capacity) * SHARE).max(1);
+            self.idle_at = self.idle_at.max(now) + Duration::from_micros(micros);
+        }
         if packet.len() > MAX_MEDIA {
             links.send_media(now, &to, &packet[..before]);
             packet.drain(..before);
@@ -103,11 +110,16 @@ impl Outbox {
         }
     }
 
-    /// Sends everything, in the order of the recipients' incarnations.
+    /// Sends everything.
     pub fn flush(&mut self, now: Time, links: &mut Links) {
         self.packets.iter_mut().for_each(|(to, packet)| transmit(now, links, to, packet));
         self.urgent.clear();
         self.due = None;
+    }
+
+    /// How far media is ahead of what a capped uplink can carry for it.
+    pub fn backlog(&self, now: Time, links: &Links) -> Duration {
+        links.backlog(now).max(self.idle_at - now)
     }
 
     /// When [`Self::flush`] must be called.

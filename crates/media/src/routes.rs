@@ -50,6 +50,8 @@ pub struct Planner<'a> {
     pub shape: Shape,
     /// How many packets the uplink carries for each frame.
     pub allowance: usize,
+    /// Whether the uplink has no packet to spare just now.
+    pub strained: bool,
     /// When we began to talk.
     pub spurt_at: Time,
     /// A listener that has not reported since then is not known to hear us.
@@ -105,7 +107,11 @@ impl Planner<'_> {
             }
         };
         let roomy = self.allowance >= audience.len();
-        let mut spare = if roomy { usize::MAX } else { self.allowance.saturating_sub(width) };
+        let mut spare = match (roomy, self.strained) {
+            (true, _) => usize::MAX,
+            (false, false) => self.allowance.saturating_sub(width),
+            (false, true) => 0,
+        };
         let mut routes = Routes::default();
         let mut column = Vec::new();
         for place in 0..width {

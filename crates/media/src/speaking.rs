@@ -7,12 +7,12 @@ use muster_link::{DeviceId, Incarnation, Time, ms};
 use muster_membership::{View, ViewNumber};
 
 use crate::frame::{Frame, PERIOD};
-use crate::gauge::Gauge;
 use crate::keychain::{Audience, Keychain};
 use crate::listeners::Listeners;
 use crate::listening::Listening;
 use crate::media::Context;
-use crate::packet::{HOLD, Item, Report};
+use crate::packet::{HOLD, PACKET_OVERHEAD, Report};
+use crate::ramp::{Ramp, Step};
 use crate::routes::{Planner, Routes, Shape};
 use crate::seats::Seats;
 use crate::spoken::Spoken;
@@ -27,14 +27,16 @@ const LAGGARD_SILENCE: Duration = ms(160);
 const PAUSE: Duration = ms(300);
 /// A newcomer takes its uplink to be wide for this long, to be heard as soon as it can be.
 const NEWCOMER: Duration = ms(300);
-/// The bytes that IP, UDP, the link and SFrame add to a frame.
-const OVERHEAD: usize = 80;
-/// The share of a known uplink that frames may take, in percent.
-const UPLINK_SHARE: usize = 65;
-/// On a thin uplink: how many packets beyond the forwarders' each frame may cost, and as many
-/// again for repairs. Unused repairs add up to what one forwarder's death needs.
+/// The bytes that SFrame and a route add to a frame.
+const FRAME_OVERHEAD: usize = 28;
+/// The share of a capped uplink that routes are planned for, in percent. Repairs come on top.
+const PLANNED_SHARE: usize = 62;
+/// So few listeners are never worth a forwarder, and on a thin uplink are all that can be spared.
 const SPARE: usize = 2;
-const MAX_REPAIRS: usize = 48;
+/// With a longer backlog, nothing is sent that the frame can do without.
+const STRAINED: Duration = ms(30);
+/// With a longer backlog, nothing is sent again.
+const NO_REPAIRS: Duration = ms(70);
 
 /// What we say.
 #[derive(Default)]
@@ -46,12 +48,10 @@ pub struct Speaking {
     history: VecDeque<Spoken>,
     /// When we began to talk after the last pause.
     spurt_at: Time,
-    /// How many were meant to get the last frame.
-    audience: usize,
     listeners: Listeners,
-    gauge: Gauge,
-    /// How many frames may be sent again. `None` while the uplink has room for a mesh.
-    repairs: Option<usize>,
+    ramp: Ramp,
+    /// Whether the uplink had no room for a mesh of the last frame.
+    thin: bool,
 }
 
 impl Speaking {
@@ -63,18 +63,18 @@ impl Speaking {
         if self.silence(cx.now).is_none_or(|silence| silence > PAUSE) {
             self.spurt_at = cx.now;
         }
-        self.audience = audience;
+        if cx.is_overloaded() {
+            return;
+        }
         self.listeners.fade();
-        let allowance = self.allowance(cx, frame);
-        self.repairs = (allowance < audience)
-            .then(|| self.repairs.map_or(0, |left| MAX_REPAIRS.min(left + SPARE)));
+        let (step, allowance) = self.allowance(cx, frame, audience);
+        self.thin = allowance < audience;
 
         let mut spoken = Spoken::new(cx.now, frame.clone());
         for Audience { view, seats } in audiences {
-            let routes = if seats.len() == audience && self.start_train(cx, &view, seats) {
-                Routes::mesh(seats)
-            } else {
-                self.routes(cx, listening, &view, seats, allowance)
+            let routes = match step {
+                Step::Trial => Routes::mesh(seats),
+                _ => self.routes(cx, listening, &view, seats, allowance),
             };
             spoken.send(cx, &view, seats, routes);
         }
@@ -89,7 +89,7 @@ impl Speaking {
         let mut laggards: Vec<_> =
             self.laggards.iter().map(|(&l, &(holds, _))| (l, holds)).collect();
         // A thin uplink has no room for two streams, so many laggards hold everybody back.
-        if self.repairs.is_some() && laggards.len() > SPARE {
+        if self.thin && laggards.len() > SPARE {
             let oldest = laggards.iter().map(|&(_, holds)| holds).min().unwrap_or_default();
             laggards = cx.keys.members().map(|member| (member, oldest)).collect();
         }
@@ -104,27 +104,21 @@ impl Speaking {
         audiences
     }
 
-    /// How many packets the uplink carries for each frame.
-    fn allowance(&self, cx: &Context, frame: &Frame) -> usize {
-        let newcomer = cx.keys.keyed_at().is_some_and(|at| cx.now - at < NEWCOMER);
-        let bits = (frame.payload.len() + OVERHEAD) * 8 * 1_000 / PERIOD.as_millis() as usize;
-        match cx.links.uplink() {
-            Some(uplink) => uplink as usize / 100 * UPLINK_SHARE / bits,
-            None if self.gauge.carries(self.audience).unwrap_or(newcomer) => usize::MAX,
-            None => self.audience.isqrt() + SPARE,
+    /// Where the ramp stands, and how many packets the uplink carries for each frame.
+    fn allowance(&mut self, cx: &Context, frame: &Frame, audience: usize) -> (Step, usize) {
+        if let Some(uplink) = cx.links.uplink() {
+            self.ramp = Ramp::default();
+            let bytes = frame.payload.len() + FRAME_OVERHEAD + PACKET_OVERHEAD;
+            let bits_a_second = bytes * 8_000 / PERIOD.as_millis() as usize;
+            return (Step::Free, uplink as usize / 100 * PLANNED_SHARE / bits_a_second);
         }
-    }
-
-    /// Pings `seats`, if the uplink needs testing. The frame must then go to each directly.
-    fn start_train(&mut self, cx: &mut Context, view: &View, seats: Seats) -> bool {
-        let wanted = cx.links.uplink().is_none() && self.gauge.wants_train(cx.now, seats.len());
-        if wanted {
-            let peers = || seats.of(view).map(|(_, seat)| seat.incarnation);
-            let trips = peers().filter_map(|peer| Some((peer, cx.links.health(&peer)?.round_trip)));
-            let number = self.gauge.start(cx.now, trips);
-            peers().for_each(|peer| cx.send(peer, Item::Ping(number)));
+        if cx.keys.keyed_at().is_some_and(|at| cx.now - at < NEWCOMER) {
+            self.ramp = Ramp::proven(audience);
         }
-        wanted
+        match self.ramp.step(cx.now, audience) {
+            Step::Free => (Step::Free, usize::MAX),
+            step => (step, audience.isqrt() + SPARE),
+        }
     }
 
     /// The mesh has the least delay and loss, so it is used unless it costs too much.
@@ -150,6 +144,7 @@ impl Speaking {
             view,
             shape: if crowded { Shape::Grid } else { Shape::Tree(talkers()) },
             allowance,
+            strained: cx.backlog() > STRAINED,
             spurt_at: self.spurt_at,
             reports_since: self.reports_since(cx.now, listening),
         };
@@ -169,7 +164,6 @@ impl Speaking {
         let overdue = |spoken: &Spoken| now - spoken.at > link.round_trip * 3 / 2 + HOLD;
         let next = self.history.iter().find(|spoken| spoken.frame.sequence > report.newest);
         let broken = report.stalled && next.is_some_and(overdue);
-        let mut stalls_directly = false;
         for spoken in &mut self.history {
             let (age, sequence) = (now - spoken.at, spoken.frame.sequence);
             let cut_off = broken && sequence > report.newest;
@@ -181,27 +175,17 @@ impl Speaking {
                 continue;
             }
             version.lost.insert(seat);
-            match version.routes.forwarder_of(seat) {
-                Some((forwarder, served)) => {
-                    let forwarder = version.view.seats[usize::from(forwarder)].incarnation;
-                    self.listeners.blame(now, peer, forwarder, served);
-                }
-                None => stalls_directly |= cut_off && version.routes.forwarded.is_empty(),
+            if let Some((forwarder, served)) = version.routes.forwarder_of(seat) {
+                let forwarder = version.view.seats[usize::from(forwarder)].incarnation;
+                self.listeners.blame(now, peer, forwarder, served);
             }
             if age < RESEND_WITHIN + link.round_trip / 2
                 && cx.keys.is_with(version.view.number, &version.view.seats[usize::from(seat)])
-                && spend(&mut self.repairs)
+                && cx.backlog() < NO_REPAIRS
             {
                 version.resend(cx, peer);
             }
         }
-        if stalls_directly && !self.laggards.contains_key(&peer) {
-            self.gauge.handle_stall(now, peer, self.audience);
-        }
-    }
-
-    pub fn handle_pong(&mut self, now: Time, peer: &Incarnation, number: u8) {
-        self.gauge.handle_pong(now, peer, number);
     }
 
     /// Serves `peer` under the key that it holds, starting with the frames that it missed.
@@ -219,7 +203,7 @@ impl Speaking {
         for spoken in &mut self.history {
             if cx.now - spoken.at < RESEND_WITHIN
                 && spoken.sent_to(&peer).is_some_and(|(version, _)| version.view.number > holds)
-                && spend(&mut self.repairs)
+                && cx.backlog() < NO_REPAIRS
             {
                 spoken.send(cx, &view, seats, Routes::mesh(seats));
             }
@@ -257,11 +241,4 @@ impl Speaking {
         self.laggards.retain(|_, (_, at)| now - *at < LAGGARD_SILENCE);
         self.listeners.retain(|peer| keys.knows(peer));
     }
-}
-
-/// Takes one from `budget`, unless it is empty. No budget means no limit.
-fn spend(budget: &mut Option<usize>) -> bool {
-    let allowed = *budget != Some(0);
-    *budget = budget.map(|left| left.saturating_sub(1));
-    allowed
 }
