@@ -26,3 +26,4 @@ pub use knocks::Knock;
 pub use links::*;
 pub use random::Random;
 pub use time::{Time, ms};
+pub use window::Window;

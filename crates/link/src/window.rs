@@ -3,7 +3,7 @@
 const WORDS: u64 = 16;
 
 /// A replay window. Numbers too far behind to be remembered count as seen.
-pub(crate) struct Window {
+pub struct Window {
     ring: [u64; WORDS as usize],
     floor: u64,
     next: u64,
@@ -23,6 +23,7 @@ impl Window {
         self.next
     }
 
+    /// Whether `number` has been recorded, or is too far behind to tell.
     pub fn has_seen(&self, number: u64) -> bool {
         number < self.next
             && (number < self.floor

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use muster_keys::EpochSecret;
+use muster_link::Window;
 use muster_membership::{SeatIndex, View, ViewNumber};
 use sframe::frame::{EncryptedFrameView, MediaFrameView, SingleUseCounter};
 use sframe::header::{KeyId, SframeHeader};
@@ -14,7 +15,6 @@ use sframe::key::{GenericDecryptionKey, GenericEncryptionKey};
 use zeroize::Zeroizing;
 
 use crate::cipher::{self, Cipher, SUITE};
-use crate::window::Window;
 
 /// The longest frame.
 pub const MAX_FRAME: usize = 1_000;
@@ -62,7 +62,7 @@ impl FrameKey {
     /// The sealer for the speaker in `seat`. Make only one: two could spend the same counter.
     pub fn sealer(&self, seat: SeatIndex) -> Sealer {
         let key = GenericEncryptionKey::derive_from(SUITE, key_id(self.view, seat), &self.base);
-        Sealer { key: key.expect("the backend has this suite"), spent: Window::default() }
+        Sealer { key: key.expect("the backend has this suite"), spent: Window::new(0) }
     }
 
     /// Decrypts a frame of any speaker in this view.
@@ -89,8 +89,11 @@ impl FrameKey {
 impl Sealer {
     /// `None` if the frame is too long, or its sequence number may have been used already.
     pub fn seal(&mut self, frame: &Frame) -> Option<Vec<u8>> {
-        let fresh = frame.payload.len() <= MAX_FRAME && self.spent.insert(frame.sequence);
-        fresh.then(|| self.seal_unchecked(frame.sequence, &frame.payload))
+        if frame.payload.len() > MAX_FRAME || self.spent.has_seen(frame.sequence.into()) {
+            return None;
+        }
+        self.spent.insert(frame.sequence.into());
+        Some(self.seal_unchecked(frame.sequence, &frame.payload))
     }
 
     /// Seals under any counter, spent or not.

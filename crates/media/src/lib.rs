@@ -13,7 +13,6 @@ mod seats;
 mod speaking;
 mod spoken;
 mod stream;
-mod window;
 
 pub use frame::{Frame, FrameKey, MAX_FRAME, Sealer};
 pub use media::{Hearing, Media, MediaEvent, Sealed};

@@ -78,7 +78,7 @@ pub(crate) struct Context<'a> {
     pub links: &'a mut Links,
     pub keys: &'a mut Keychain,
     pub events: &'a mut VecDeque<MediaEvent>,
-    outbox: &'a mut Outbox,
+    pub outbox: &'a mut Outbox,
 }
 
 impl Media {

@@ -13,6 +13,8 @@ use crate::seats::Seats;
 pub const HOLD: Duration = ms(22);
 /// The share of a capped uplink that media may take, in percent. Views and votes need the rest.
 const SHARE: u64 = 75;
+/// How long a radio's queue is taken to be.
+const FULL_QUEUE: Duration = ms(200);
 /// The bytes that IP, UDP and the link add to a packet.
 pub const PACKET_OVERHEAD: usize = 56;
 
@@ -120,6 +122,11 @@ impl Outbox {
     /// How far media is ahead of what a capped uplink can carry for it.
     pub fn backlog(&self, now: Time, links: &Links) -> Duration {
         links.backlog(now).max(self.idle_at - now)
+    }
+
+    /// The uplink's queue has overflowed, and must be left to drain.
+    pub fn assume_flooded(&mut self, now: Time) {
+        self.idle_at = now + FULL_QUEUE;
     }
 
     /// When [`Self::flush`] must be called.

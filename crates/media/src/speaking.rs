@@ -106,19 +106,15 @@ impl Speaking {
 
     /// Where the ramp stands, and how many packets the uplink carries for each frame.
     fn allowance(&mut self, cx: &Context, frame: &Frame, audience: usize) -> (Step, usize) {
-        if let Some(uplink) = cx.links.uplink() {
-            self.ramp = Ramp::default();
-            let bytes = frame.payload.len() + FRAME_OVERHEAD + PACKET_OVERHEAD;
-            let bits_a_second = bytes * 8_000 / PERIOD.as_millis() as usize;
-            return (Step::Free, uplink as usize / 100 * PLANNED_SHARE / bits_a_second);
-        }
         if cx.keys.keyed_at().is_some_and(|at| cx.now - at < NEWCOMER) {
-            self.ramp = Ramp::proven(audience);
+            self.ramp.trust(audience);
         }
-        match self.ramp.step(cx.now, audience) {
-            Step::Free => (Step::Free, usize::MAX),
-            step => (step, audience.isqrt() + SPARE),
-        }
+        let bytes = frame.payload.len() + FRAME_OVERHEAD + PACKET_OVERHEAD;
+        let bits_a_second = bytes * 8_000 / PERIOD.as_millis() as usize;
+        let cap = cx.links.uplink().map(|bits| bits as usize / 100 * PLANNED_SHARE / bits_a_second);
+        let step = self.ramp.step(cx.now, audience, cap.is_some());
+        let wary = (step != Step::Free).then(|| audience.isqrt() + SPARE);
+        (step, cap.into_iter().chain(wary).min().unwrap_or(usize::MAX))
     }
 
     /// The mesh has the least delay and loss, so it is used unless it costs too much.
@@ -164,6 +160,15 @@ impl Speaking {
         let overdue = |spoken: &Spoken| now - spoken.at > link.round_trip * 3 / 2 + HOLD;
         let next = self.history.iter().find(|spoken| spoken.frame.sequence > report.newest);
         let broken = report.stalled && next.is_some_and(overdue);
+        let skipped = self.history.iter().filter(|spoken| report.skipped(spoken.frame.sequence));
+        let starved = broken || skipped.count() > 2;
+        if starved
+            && !self.laggards.contains_key(&peer)
+            && let Some(listeners) = last.mesh_size()
+            && self.ramp.handle_starved(now, peer, listeners)
+        {
+            cx.outbox.assume_flooded(now);
+        }
         for spoken in &mut self.history {
             let (age, sequence) = (now - spoken.at, spoken.frame.sequence);
             let cut_off = broken && sequence > report.newest;

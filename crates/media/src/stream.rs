@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use muster_link::{DeviceId, Time, ms};
+use muster_link::{DeviceId, Time, Window, ms};
 
 use crate::frame::PERIOD;
 use crate::packet::Report;
-use crate::window::Window;
 
 /// A silence that bundling and jitter don't explain. It is reported, with doubling pauses.
 const STALL: Duration = ms(60);
@@ -47,8 +46,17 @@ pub enum Feedback {
 
 impl Stream {
     pub fn new(device: DeviceId) -> Self {
-        let (played, played_at, anchor, forwarded, hole, reported_at) = Default::default();
-        Self { device, played, played_at, anchor, forwarded, hole, reported_at, stalls: 0 }
+        let (played_at, anchor, forwarded, hole, reported_at) = Default::default();
+        Self {
+            device,
+            played: Window::new(0),
+            played_at,
+            anchor,
+            forwarded,
+            hole,
+            reported_at,
+            stalls: 0,
+        }
     }
 
     /// Takes a frame, or returns `None` if it must not be played.
@@ -59,24 +67,22 @@ impl Stream {
         direct: bool,
         report_every: Duration,
     ) -> Option<Feedback> {
-        if !self.believes(now, sequence, direct) {
+        if !self.believes(now, sequence, direct) || self.played.has_seen(sequence.into()) {
             return None;
         }
-        let skipped = sequence.saturating_sub(self.played.newest()).saturating_sub(1);
+        let skipped = sequence.saturating_sub(self.newest()).saturating_sub(1);
         let resumes = !self.is_talking(now);
-        if !self.played.insert(sequence) {
-            return None;
-        }
+        self.played.insert(sequence.into());
         // The lone losses of a mesh are not worth mending.
         if !resumes && (skipped > 1 || (skipped == 1 && (self.forwarded || !direct))) {
             self.hole = Some((sequence - 1, if direct { now + OVERTAKE } else { now }));
         }
-        if sequence == self.played.newest() {
+        if sequence == self.newest() {
             self.forwarded = !direct;
         }
         (self.played_at, self.stalls) = (Some(now), 0);
         let hole = self.hole.take_if(|(_, due)| *due <= now);
-        Some(if resumes || hole.is_some_and(|(missing, _)| !self.played.contains(missing)) {
+        Some(if resumes || hole.is_some_and(|(missing, _)| !self.played.has_seen(missing.into())) {
             Feedback::Urgent
         } else if now - self.reported_at >= report_every {
             Feedback::Routine
@@ -94,8 +100,8 @@ impl Stream {
                 u128::from(sequence.saturating_sub(anchor)) <= elapsed + u128::from(MAX_LEAD)
             });
         }
-        if self.anchor.is_none() && self.played.is_before(sequence) {
-            self.played = Window::default();
+        if self.anchor.is_none() && u64::from(sequence) + Window::REACH < self.played.next() {
+            self.played = Window::new(0);
         }
         self.anchor = self.anchor.max(Some((sequence, now)));
         true
@@ -117,6 +123,12 @@ impl Stream {
     pub fn report(&mut self, now: Time, stalled: bool) -> Report {
         self.reported_at = now;
         self.stalls += u32::from(stalled);
-        Report { newest: self.played.newest(), missing: self.played.missing() as u16, stalled }
+        let newest = self.newest();
+        let lacks = |age: &u32| !self.played.has_seen(newest.saturating_sub(*age).into());
+        Report { newest, missing: (1..u16::BITS).filter(lacks).map(|age| 1 << age).sum(), stalled }
+    }
+
+    fn newest(&self) -> u32 {
+        self.played.next().saturating_sub(1) as u32
     }
 }

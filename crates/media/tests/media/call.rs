@@ -209,13 +209,6 @@ impl Call {
             for &listener in group.iter().filter(|&&at| at != speaker) {
                 let delays = self.delays(speaker, listener, frames);
                 let gaps = delays.split(|delay| delay.is_some_and(|delay| delay <= 220));
-                if std::env::var("DBG").is_ok() && delays.iter().any(|d| d.is_none_or(|d| d > 220))
-                {
-                    eprintln!(
-                        "{speaker}>{listener} {:?}",
-                        delays.iter().take(40).map(|d| d.unwrap_or(0)).collect::<Vec<_>>()
-                    );
-                } //DBG
                 longest = gaps.map(<[_]>::len).fold(longest, usize::max);
             }
         }

@@ -155,7 +155,8 @@ fn an_uplink_that_shrinks_in_mid_sentence_is_noticed_and_so_is_its_recovery() {
     assert_eq!(call.gap_ms(0..MEMBERS, &(frames.start + 50..frames.end)), 0);
 
     call.network.ports[1].uplink_kbit = None;
-    call.run(40_000);
+    // The links forget a cap after a minute.
+    call.run(65_000);
     let frames = call.listen(200);
     assert_eq!(served_directly(&call, 1, &frames).len(), MEMBERS - 1);
 }
