@@ -186,6 +186,9 @@ impl Director {
             self.cast.peers[peer].out_of_reach = out;
             if out { self.went_away(peer) } else { self.came_back(peer) }
         }
+        if !out {
+            self.renew_recent_waits();
+        }
     }
 
     /// What has been done so far. The world adds its costs, and any failure of its own.

@@ -61,6 +61,7 @@ pub struct Places {
     host_index: Option<usize>,
     /// Each host's peers, such as 0-32/33-59; by default they are dealt in turn
     #[arg(long, value_name = "SET/SET/..", value_delimiter = '/', requires = "hosts")]
+    #[arg(value_parser = peers_or_none)]
     place: Vec<Peers>,
     /// The first of the ports to use on each host
     #[arg(long, default_value_t = 6000, requires = "hosts")]
@@ -106,10 +107,6 @@ pub(crate) fn play(
     let records = Claim::new(&out.join(RECORDS))?;
     let homes = Claim::new(&places.homes.as_deref().unwrap_or(out).join("homes"))?;
     remove_report(out)?;
-    if !places.resume {
-        records.clear()?;
-        homes.clear()?;
-    }
     let run = Run {
         scenario: Arc::new(scenario),
         sabotage,
@@ -144,6 +141,11 @@ impl Run {
     /// Equal on hosts that play the same thing.
     fn name(&self) -> Digest {
         Digest::of("lab run", &(&*self.scenario, &self.layout, self.sabotage))
+    }
+
+    /// Removes an earlier run's files, unless this one resumes it.
+    fn clear(&self) -> Result<()> {
+        if self.resume { Ok(()) } else { self.records.clear().and_then(|()| self.homes.clear()) }
     }
 
     fn arrival(&self, last_alive: Time) -> Arrival {
@@ -182,6 +184,10 @@ impl Places {
         );
         Layout::across(hosts, self.place.clone(), scenario.peers, moves, self.port)
     }
+}
+
+fn peers_or_none(text: &str) -> Result<Peers, String> {
+    if text.trim().is_empty() { Ok(Peers::default()) } else { text.parse() }
 }
 
 /// IPv4 comes first, so that every host makes the same choice.

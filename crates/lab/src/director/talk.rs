@@ -18,6 +18,8 @@ use crate::scenario::Talk;
 
 /// A peer talks this much longer than it seems to need.
 const MARGIN: Duration = Duration::from_millis(60);
+/// The longest that the hosts of a run take to find each other again.
+const NEWS_OF_A_HEAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Turn {
     holder: PeerIndex,
@@ -48,6 +50,20 @@ impl Director {
         self.order(call, peer, Task::Listen(speakers));
         self.cast.member(call, peer).wait =
             Some(Wait { unheard_by: others.into_iter().collect(), unheard });
+    }
+
+    /// The lab learns of a heal between its hosts a little after the peers do. Whoever came on the
+    /// air meanwhile did not wait for the other side, and so does it again.
+    pub(super) fn renew_recent_waits(&mut self) {
+        for call in 0..self.cast.calls.len() {
+            let recent = |member: &Member| {
+                member.wait.is_some() || self.now - member.talks_until < NEWS_OF_A_HEAL
+            };
+            for peer in self.cast.present(call, recent) {
+                self.begin_wait(call, peer);
+            }
+            self.review_talk(call);
+        }
     }
 
     pub(super) fn heard(&mut self, call: CallIndex, listener: PeerIndex, speaker: PeerIndex) {

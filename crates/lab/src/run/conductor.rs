@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::host::{HostReport, addressee};
 use super::layout::Layout;
 use super::link::Outbox;
-use crate::director::{Command, Director};
+use crate::director::{Command, Director, Stage};
 use crate::orders::{News, Notice};
 use crate::record::{Applied, Deed, DiskState, Log, PeerIndex};
 use crate::scenario::{self, Scenario, Step, Who};
@@ -28,7 +28,7 @@ pub struct Conductor {
     /// The commands whose effect a host that lost power must be told again.
     lasting: Vec<Command>,
     late: BTreeMap<(PeerIndex, Time), Time>,
-    crashed: bool,
+    abandoned: bool,
 }
 
 /// One host, as the first sees it.
@@ -58,6 +58,8 @@ pub enum Input {
     Lost(usize, Time),
     /// A host is in touch.
     Met(Arrival),
+    /// The person has had enough.
+    Interrupted,
 }
 
 /// Who has got in touch.
@@ -86,7 +88,7 @@ impl Conductor {
             layout,
             lasting: Vec::new(),
             late: BTreeMap::new(),
-            crashed: false,
+            abandoned: false,
         };
         conductor.post_commands(now);
         conductor
@@ -102,13 +104,14 @@ impl Conductor {
                 self.director.set_out_of_reach(now, &self.layout.peers_on(host).collect(), true);
             }
             Input::Met(arrival) => self.meet(now, arrival),
+            Input::Interrupted => self.abandon(now),
         }
         self.post_commands(now);
     }
 
-    /// Whether a peer has crashed, which ends the run.
-    pub fn has_crash(&self) -> bool {
-        self.crashed
+    /// Whether every host has been told to finish.
+    pub fn is_over(&self) -> bool {
+        self.abandoned || self.director.stage() == Stage::Finished
     }
 
     /// The log, with the costs and with each step at the time that it really took effect. A host
@@ -143,7 +146,7 @@ impl Conductor {
                 }
             }
             HostReport::Crashed(peer) => {
-                self.crashed = true;
+                self.abandon(now);
                 self.director
                     .log()
                     .failures
@@ -152,6 +155,13 @@ impl Conductor {
             HostReport::Late(peer, given, done) => _ = self.late.insert((peer, given), done),
             HostReport::Cpu(cpu) => self.hosts[host].cpu = Some(cpu),
             HostReport::Finished(pss_kb) => self.hosts[host].pss_kb = Some(pss_kb),
+        }
+    }
+
+    fn abandon(&mut self, now: Time) {
+        if !self.is_over() {
+            self.abandoned = true;
+            self.post(now, Command::Stage(Stage::Finished));
         }
     }
 
@@ -209,10 +219,14 @@ impl Conductor {
                 }
                 _ => {}
             }
-            match addressee(&command) {
-                Some(peer) => self.hosts[self.layout.host(peer)].outbox.push((now, command)),
-                None => self.hosts.iter_mut().for_each(|h| h.outbox.push((now, command.clone()))),
-            }
+            self.post(now, command);
+        }
+    }
+
+    fn post(&mut self, now: Time, command: Command) {
+        match addressee(&command) {
+            Some(peer) => self.hosts[self.layout.host(peer)].outbox.push((now, command)),
+            None => self.hosts.iter_mut().for_each(|host| host.outbox.push((now, command.clone()))),
         }
     }
 }

@@ -26,6 +26,7 @@ const JOURNAL: &str = "lab-journal";
 
 /// Plays the run to its end, and leaves no peer running.
 pub fn play(run: &Run, watcher: &mut dyn Watcher) -> Result<Account> {
+    run.clear()?;
     let (epoch_unix_s, past) = if run.resume { recall(run)? } else { (unix_s(), Vec::new()) };
     let (pulse, last_alive) = Pulse::open(run.records.path())?;
     // After a power loss only the wall clock knows how long it lasted.
@@ -63,14 +64,18 @@ pub fn play(run: &Run, watcher: &mut dyn Watcher) -> Result<Account> {
     visits.into_iter().try_for_each(|visit| first.admit(visit))?;
 
     let mut ended = None;
-    while !first.conductor.has_crash() {
-        run.interrupt.check()?;
+    loop {
+        if let Err(interrupted) = run.interrupt.check() {
+            first.handle(Input::Interrupted)?;
+            first.turn()?;
+            return Err(interrupted);
+        }
         door.try_iter().try_for_each(|visit| first.admit(visit))?;
         first.turn()?;
         if several {
             pulse.beat(clock.now())?;
         }
-        if first.conductor.director.stage() == Stage::Finished {
+        if first.conductor.is_over() {
             let waited = clock.now() - *ended.get_or_insert(clock.now());
             if first.has_all_records() || waited > MEETING_LIMIT {
                 break;
@@ -97,7 +102,7 @@ struct First<'a> {
 
 impl First<'_> {
     fn turn(&mut self) -> Result<()> {
-        let due = self.conductor.director.poll_timeout();
+        let due = self.conductor.director.poll_timeout().filter(|_| !self.conductor.is_over());
         self.host.wait(due)?;
         while let Some(report) = self.host.poll_report() {
             self.handle(Input::Report(0, report))?;
@@ -150,12 +155,8 @@ impl First<'_> {
         for (then, input) in past {
             self.conductor.handle(then, input);
         }
-        let director = &mut self.conductor.director;
-        ensure!(
-            director.stage() != Stage::Finished,
-            "that run is over: `muster lab check` checks it"
-        );
-        self.shown = (director.log().steps.len(), Some(director.stage()));
+        ensure!(!self.conductor.is_over(), "that run is over: `muster lab check` checks it");
+        self.shown = (self.conductor.director.log().steps.len(), None);
         for host in 0..self.links.len() {
             self.handle(Input::Lost(host, last_alive))?;
         }

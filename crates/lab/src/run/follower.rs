@@ -19,12 +19,16 @@ use crate::network::Change;
 const GREET_AGAIN: Duration = Duration::from_millis(50);
 /// A step that takes longer than this to get here is logged at the time that it did.
 const ON_TIME: Duration = Duration::from_millis(5);
+/// A first host whose clock is further off than this has been started anew.
+const CLOCK_SLIP: Duration = Duration::from_millis(50);
 
 /// Plays until the first host says that the run is over, and hands in the records.
 pub fn play(run: &Run) -> Result<()> {
-    let (pulse, last_alive) = Pulse::open(run.records.path())?;
-    let arrival = run.arrival(last_alive);
+    let arrival = run.arrival(Pulse::open(run.records.path())?.1);
     let welcome = meet(run, arrival)?;
+    // Not before, or a forgotten `--resume` would cost the records and the homes.
+    run.clear()?;
+    let (pulse, _) = Pulse::open(run.records.path())?;
     let clock = welcome.clock;
     let mut host = run.host(clock)?;
     let mut welcome = Some(welcome);
@@ -32,7 +36,7 @@ pub fn play(run: &Run) -> Result<()> {
     let (mut outbox, mut received) = (Outbox::default(), 0);
     let (mut heard_at, mut finished) = (clock.now(), false);
 
-    while !(finished && outbox.is_empty()) {
+    while !(finished && (outbox.is_empty() || link.is_none())) {
         run.interrupt.check()?;
         if let Some(Welcome { stream, .. }) = welcome.take() {
             host.watch(&stream)?;
@@ -52,7 +56,12 @@ pub fn play(run: &Run) -> Result<()> {
             let answers = greeting.get_or_insert_with(|| keep_greeting(run, arrival));
             welcome = answers.try_recv().ok().transpose()?;
             if let Some(welcome) = &welcome {
-                ensure!(welcome.under_way || received == 0, "the first host has begun another run");
+                let (ours, theirs) = (clock.now(), welcome.clock.now());
+                let in_step = (ours - theirs).max(theirs - ours) < welcome.error + CLOCK_SLIP;
+                ensure!(
+                    if received == 0 { in_step } else { welcome.under_way },
+                    "the first host has begun another run"
+                );
                 greeting = None;
             }
             continue;
@@ -80,7 +89,7 @@ pub fn play(run: &Run) -> Result<()> {
     let site = host.site().clone();
     drop(host);
     greeting::hand_in(&site, run.name(), run.index)
-        .context("cannot copy the records to the first host")
+        .context("the first host did not take the records, which are still here")
 }
 
 fn meet(run: &Run, arrival: Arrival) -> Result<Welcome> {

@@ -73,14 +73,16 @@ pub struct Wire {
     /// The lab's log of changes to the network, and the start of one not yet whole.
     changes: (File, Vec<u8>),
     survivors: Vec<Transmit>,
-    /// By time of arrival, and then in the order received.
-    held: BinaryHeap<Reverse<(Time, u64, SocketAddr, Vec<u8>)>>,
+    held: BinaryHeap<Reverse<Held>>,
     received: u64,
     read_at: Time,
     released_at: Time,
     /// Never readable: the driver sleeps on it while the socket needs no watching.
     silence: (PipeReader, PipeWriter),
 }
+
+/// A datagram on its way. They sort by time of arrival, and then in the order received.
+type Held = (Time, u64, SocketAddr, Vec<u8>);
 
 /// What the rest of the process does to its [`Wire`].
 #[derive(Default)]
@@ -133,7 +135,7 @@ impl Wire {
     /// delay of any link. So it need not wake for each as it comes, which no real peer does twice.
     fn next_read(&self) -> Option<Time> {
         let unwatched = !self.held.is_empty() && self.harm.least_delay >= 4 * LEAST_SLEEP;
-        unwatched.then(|| self.read_at + self.harm.least_delay / 2)
+        unwatched.then(|| self.read_at + self.harm.least_delay)
     }
 }
 
@@ -143,7 +145,7 @@ impl Socket for Wire {
         if !self.harm.delays {
             return self.udp.receive(now, readable, each);
         }
-        if readable || self.next_read().is_some_and(|due| due <= now) {
+        if readable || now - self.read_at >= self.harm.least_delay / 4 {
             self.read_at = now;
             self.udp.receive(now, true, &mut |from, datagram| {
                 let Some((payload, due)) = datagram.split_last_chunk() else { return };
