@@ -78,7 +78,9 @@ fn reached(case: &Case, before: &Commit, commit: &Commit) -> usize {
     let epochs = case.world.during(commit.proposed - STEP_SLACK..commit.at + STEP_SLACK);
     let linked = |epoch: &Epoch, who: Who| {
         let cut = [who, commit.by].iter().any(|&end| epoch.peers[end].is_isolated());
-        !epoch.peers[who].dead && !cut && !epoch.parts(who, commit.by)
+        let relays = |&who: &Who| epoch.peers[who].zone.is_none() && !epoch.peers[who].dead;
+        let relayed = before.seats.keys().chain(commit.seats.keys()).any(relays);
+        !epoch.peers[who].dead && !cut && (relayed || !epoch.parts(who, commit.by))
     };
     let voters = before.seats.keys();
     voters.filter(|&&who| who == commit.by || epochs.iter().any(|epoch| linked(epoch, who))).count()

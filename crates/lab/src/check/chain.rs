@@ -44,6 +44,8 @@ pub struct Seat {
     pub since: u32,
     /// The life whose incarnation is seated.
     pub life: usize,
+    /// Whether that incarnation ever learned of a seat.
+    pub claimed: bool,
 }
 
 impl Chain {
@@ -170,6 +172,7 @@ impl Chain {
                 claims.insert((who, life, call));
             }
         }
+        let claimed: BTreeSet<_> = lives.keys().copied().collect();
         for commit in &mut self.commits {
             for seat in &commit.view.seats {
                 let Some(who) = cast.who(&seat.device) else { continue };
@@ -177,7 +180,8 @@ impl Chain {
                     let life = cast[who].part.life_at(commit.proposed);
                     life.saturating_sub(claims.contains(&(who, life, commit.call)).into())
                 });
-                commit.seats.insert(who, Seat { since: seat.since.0, life });
+                let claimed = claimed.contains(&seat.incarnation);
+                commit.seats.insert(who, Seat { since: seat.since.0, life, claimed });
             }
         }
     }

@@ -22,7 +22,8 @@ pub fn replay(script: &Script, cast: &Cast, chain: &Chain) -> (Vec<Epoch>, Vec<M
     let turns = turns(script, cast, chain);
     let faults = turns.iter().filter(|(_, turn)| turn.is_fault()).map(|(at, _)| *at).collect();
     let now = Epoch { peers: vec![State::default(); cast.len()], ..Epoch::default() };
-    let mut builder = Builder { cast, chain, now, last: BTreeMap::new(), gone: BTreeSet::new() };
+    let (last, gone, ended) = Default::default();
+    let mut builder = Builder { cast, chain, now, last, gone, ended };
     let (mut turns, mut epochs, mut at) = (turns.into_iter().peekable(), Vec::new(), 0);
     while at <= script.finished {
         while let Some((at, turn)) = turns.next_if(|(time, _)| *time <= at) {
@@ -44,6 +45,8 @@ enum Turn<'a> {
     /// The peer has no more part in the call with this id, though a view may seat it.
     Gone(Who, CallId),
     Back(Who, CallId),
+    /// The peer forgets the call; true if it had saved no view since it last did.
+    Ended(Who, CallId, bool),
 }
 
 struct Builder<'a> {
@@ -52,6 +55,8 @@ struct Builder<'a> {
     now: Epoch,
     last: BTreeMap<CallId, &'a Commit>,
     gone: BTreeSet<(Who, CallId)>,
+    /// When each peer last forgot each call id, and whether it had got no seat on that visit.
+    ended: BTreeMap<(Who, CallId), (Micros, bool)>,
 }
 
 impl<'a> Builder<'a> {
@@ -69,6 +74,7 @@ impl<'a> Builder<'a> {
                 };
                 self.gone.retain(|(who, call)| *call != commit.call || !is_new(who));
             }
+            Turn::Ended(who, call, unseated) => _ = self.ended.insert((who, call), (at, unseated)),
             Turn::Gone(who, call) => _ = self.gone.insert((who, call)),
             Turn::Back(who, call) => _ = self.gone.remove(&(who, call)),
         }
@@ -107,30 +113,51 @@ impl<'a> Builder<'a> {
             state.home = None;
         }
         let views: Vec<_> = self.last.values().map(|last| (*last, self.members(last))).collect();
-        let relays = |&who: &Who| self.now.peers[who].is_up() && self.now.peers[who].zone.is_none();
-        self.now.bridged = views.iter().flat_map(|(_, members)| members).any(relays);
+        self.now.bridged = views.iter().any(|(last, members)| self.has_bridge(last, members));
         self.now.open = views.iter().any(|(_, members)| !members.is_empty());
         self.now.healthy = false;
         let mut news = NEVER;
         for (last, mut members) in views {
             members.retain(|&who| self.now.peers[who].runs());
-            // With no bridge the members fall into sets that reach each other and nobody else.
-            while let Some(&first) = members.first() {
-                let group: Vec<_> = members
-                    .extract_if(.., |who| *who == first || self.now.reach(first, *who))
-                    .collect();
-                news = news.min(self.assess_group(at, last, &group));
+            for first in self.one_of_each_side(&members) {
+                let near = |who: &Who| *who == first || self.now.reach(first, *who);
+                let near: Vec<Who> = (0..self.cast.len()).filter(near).collect();
+                let mut group = members.clone();
+                group.retain(|who| near.binary_search(who).is_ok());
+                news = news.min(self.assess_group(at, last, &group, &near));
             }
         }
         news
     }
 
-    fn assess_group(&mut self, at: Micros, last: &Commit, group: &[Who]) -> Micros {
+    /// Only a seated incarnation has links to relay between, and only in a call that goes on.
+    fn has_bridge(&self, last: &Commit, members: &[Who]) -> bool {
+        let relays = |&who: &Who| {
+            let state = &self.now.peers[who];
+            state.is_up() && state.zone.is_none() && self.standing(last, who) == Standing::Sure
+        };
+        2 * members.len() > last.view.seats.len() && members.iter().any(relays)
+    }
+
+    /// One member of each largest set of members who all reach each other.
+    fn one_of_each_side(&self, members: &[Who]) -> Vec<Who> {
+        let (mut firsts, linked): (Vec<Who>, Vec<Who>) =
+            members.iter().partition(|&&who| self.now.peers[who].is_isolated());
+        let zone = |who: Who| self.now.peers[who].zone.filter(|_| !self.now.bridged);
+        let mut zones: BTreeMap<_, _> = linked.into_iter().map(|who| (zone(who), who)).collect();
+        if zones.len() > 1 {
+            zones.remove(&None);
+        }
+        firsts.extend(zones.into_values());
+        firsts
+    }
+
+    /// `group` are the members of `last` among `near`, who are all that one side reaches.
+    fn assess_group(&mut self, at: Micros, last: &Commit, group: &[Who], near: &[Who]) -> Micros {
         if 2 * group.len() <= last.view.seats.len() {
             return NEVER;
         }
-        let near = |who: Who| who == group[0] || self.now.reach(group[0], who);
-        let near: Vec<Who> = (0..self.cast.len()).filter(|&who| near(who)).collect();
+
         // Those who have not learned of a view must decide it again, with the quorum before it.
         let known = |&who: &Who| newest_known(&self.cast[who], last.call, at);
         let known = match near.iter().any(|who| known(who) >= last.id.number) {
@@ -138,9 +165,9 @@ impl<'a> Builder<'a> {
             false => near.iter().map(known).max().unwrap_or(0).max(1),
         };
         let mut views = (known..=last.id.number).filter_map(|n| self.chain.get(last.call, n));
-        let healthy = views.all(|view| self.has_quorum(view, &near));
+        let healthy = views.all(|view| self.has_quorum(view, near));
         self.now.healthy |= healthy;
-        for &who in &near {
+        for &who in near {
             let state = &mut self.now.peers[who];
             let room = last.seats.contains_key(&who) || last.view.seats.len() < MOST_SEATS;
             state.reachable = true;
@@ -165,11 +192,24 @@ impl<'a> Builder<'a> {
         view.seats.keys().copied().filter(|&who| !gone(who)).collect()
     }
 
+    fn standing(&self, view: &Commit, who: Who) -> Standing {
+        let (seat, life) = (view.seats[&who], self.now.peers[who].life as usize);
+        let ended = self.ended.get(&(who, view.call));
+        // A leaver owes its vote until the next view is safe. One that never learned of its seat owes none.
+        let released =
+            self.last[&view.call].id != view.id && ended.is_some_and(|(at, _)| *at > view.at);
+        let abandoned = !seat.claimed && ended.is_some_and(|(_, unseated)| *unseated);
+        if released || abandoned {
+            Standing::Blank
+        } else {
+            standing(&self.cast[who], view, who, life)
+        }
+    }
+
     fn has_quorum(&self, view: &Commit, near: &[Who]) -> bool {
         let mut count = Count::default();
         for who in self.members(view) {
-            let (state, witness) = (&self.now.peers[who], &self.cast[who]);
-            let standing = standing(witness, view, who, state.life as usize);
+            let (state, standing) = (&self.now.peers[who], self.standing(view, who));
             // One who has hung up and then lost its record is told of the call by nobody.
             let unaware = standing == Standing::Blank && !state.wanted;
             if near.binary_search(&who).is_ok() && state.writes() && !unaware {
@@ -230,7 +270,10 @@ pub fn expelled_at(cast: &Cast, chain: &Chain, who: Who) -> Micros {
 /// The newest view of `call` that the life running at `time` knows to be committed, or 0.
 fn newest_known(witness: &Witness, call: CallId, time: Micros) -> u32 {
     let life = witness.part.life_at(time);
-    let notes = witness.notes_until(time).iter().rev().take_while(|noted| noted.life == life);
+    let notes =
+        witness.notes_until(time).iter().rev().take_while(|noted| {
+            noted.life == life && (noted.call, noted.note) != (call, Note::Ended)
+        });
     let learned = |note: Note| note.committed().filter(|_| !matches!(note, Note::Saved(_)));
     let mut ids = notes.filter(|noted| noted.call == call).filter_map(|noted| learned(noted.note));
     ids.next().map_or(0, |id| id.number)
@@ -242,14 +285,22 @@ fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Chain) -> Vec<(Micro
     turns.extend(script.splits.iter().map(|(at, zones)| (*at, Turn::Split(zones))));
     for (who, witness) in cast.iter().enumerate() {
         turns.extend(witness.part.deeds.iter().map(|(at, deed)| (*at, Turn::Deed(who, deed))));
-        let mut left = Vec::new();
+        let (mut left, mut seated) = (Vec::new(), BTreeSet::new());
         for noted in &witness.notes {
             let alone = || {
                 chain.last(noted.call, noted.at).is_some_and(|last| last.seats.keys().eq([&who]))
             };
             let (gone, back) = match noted.note {
                 Note::Moved(successor) => (true, Some(successor)),
-                Note::Ended => (alone(), None),
+                Note::Saved(_) => {
+                    seated.insert(noted.call);
+                    continue;
+                }
+                Note::Ended => {
+                    let unseated = !seated.remove(&noted.call);
+                    turns.push((noted.at, Turn::Ended(who, noted.call, unseated)));
+                    (alone(), None)
+                }
                 Note::Restored(_) => (false, Some(noted.call)),
                 _ => continue,
             };
