@@ -126,7 +126,7 @@ mod tests {
     #[test]
     fn messages_arrive_once_and_in_order_across_broken_connections() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let (mut outbox, mut unused) = (Outbox::default(), Outbox::<()>::default());
+        let (mut outbox, mut unused) = (Outbox::<u32>::default(), Outbox::<()>::default());
         let (mut now, mut got) = (Time::default(), Vec::<u32>::new());
         for round in 0..5 {
             let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
