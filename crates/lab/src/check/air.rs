@@ -1,5 +1,6 @@
 //! Who was on the air when, and how long each took to get there.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use muster_node::CallId;
@@ -171,11 +172,30 @@ impl Case<'_> {
     pub fn demand(&self, waited: &Spans, what: impl Fn() -> String, findings: &mut Findings) {
         if let Some((length, limit)) = self.world.overdue(waited) {
             let (length, limit) = (length / MS, limit / MS);
-            let detail = format!("{} for {length} ms in a healthy call (limit {limit})", what());
+            let voters = self.voters(waited.iter().next_back().map_or(0, |span| span.end - 1));
+            let detail = format!("{} for {length} ms (limit {limit}), though {voters}", what());
             findings.violate(Promise::Progress, detail);
         } else if self.world.cut_short(waited) {
             findings.fail(format!("the run stopped while {}", what()));
         }
+    }
+
+    /// Who made the call healthy at `time`.
+    fn voters(&self, time: Micros) -> String {
+        let mut calls: BTreeMap<CallId, Vec<String>> = BTreeMap::new();
+        for (state, witness) in self.world.at(time).peers.iter().zip(self.cast.iter()) {
+            if let Some((call, standing)) = state.home.zip(state.vote) {
+                calls.entry(call).or_default().push(format!("{} {standing:?}", witness.peer));
+            }
+        }
+        let calls = calls.into_iter().map(|(call, voters)| {
+            let number = self.chain.last(call, time).map_or(0, |last| last.id.number);
+            format!(
+                "view {number} of {call:.4} had a quorum ({})",
+                voters.join(", ").to_lowercase()
+            )
+        });
+        calls.collect::<Vec<_>>().join(" and ")
     }
 
     /// The id of the call in which the peer last saved a view, or to which it last moved.

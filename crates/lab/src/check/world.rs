@@ -5,7 +5,7 @@ mod replay;
 
 use std::ops::Range;
 
-use muster_node::CallId;
+use muster_node::{CallId, Standing};
 
 use self::replay::replay;
 pub use self::replay::{expelled_at, standing};
@@ -59,6 +59,8 @@ pub struct State {
     pub seated: bool,
     /// The id of a healthy call that it reaches, has a seat in and has not left for another.
     pub home: Option<CallId>,
+    /// The vote that it could give there.
+    pub vote: Option<Standing>,
     /// It reaches a quorum.
     pub connected: bool,
     /// It runs, and a majority of the last view runs and reaches it.

@@ -110,7 +110,7 @@ impl<'a> Builder<'a> {
     fn assess(&mut self, at: Micros) -> Micros {
         for state in &mut self.now.peers {
             (state.seated, state.connected, state.reachable, state.served) = Default::default();
-            state.home = None;
+            (state.home, state.vote) = (None, None);
         }
         let views: Vec<_> = self.last.values().map(|last| (*last, self.members(last))).collect();
         self.now.bridged = views.iter().any(|(last, members)| self.has_bridge(last, members));
@@ -134,7 +134,9 @@ impl<'a> Builder<'a> {
     fn has_bridge(&self, last: &Commit, members: &[Who]) -> bool {
         let relays = |&who: &Who| {
             let state = &self.now.peers[who];
-            state.is_up() && state.zone.is_none() && self.standing(last, who) == Standing::Sure
+            state.is_up()
+                && state.zone.is_none()
+                && self.standing(last, who) == Some(Standing::Sure)
         };
         2 * members.len() > last.view.seats.len() && members.iter().any(relays)
     }
@@ -176,6 +178,9 @@ impl<'a> Builder<'a> {
         }
         if healthy {
             last.seats.keys().for_each(|&who| self.now.peers[who].seated = true);
+            for (who, standing) in self.voters(last, near).collect::<Vec<_>>() {
+                self.now.peers[who].vote = Some(standing);
+            }
             group.iter().for_each(|&who| self.now.peers[who].home = Some(last.call));
         }
         let learns = |&who: &Who| {
@@ -192,30 +197,30 @@ impl<'a> Builder<'a> {
         view.seats.keys().copied().filter(|&who| !gone(who)).collect()
     }
 
-    fn standing(&self, view: &Commit, who: Who) -> Standing {
+    /// `None` if it has no vote to give.
+    fn standing(&self, view: &Commit, who: Who) -> Option<Standing> {
         let (seat, life) = (view.seats[&who], self.now.peers[who].life as usize);
         let ended = self.ended.get(&(who, view.call));
         // A leaver owes its vote until the next view is safe. One that never learned of its seat owes none.
         let released =
             self.last[&view.call].id != view.id && ended.is_some_and(|(at, _)| *at > view.at);
         let abandoned = !seat.claimed && ended.is_some_and(|(_, unseated)| *unseated);
-        if released || abandoned {
-            Standing::Blank
-        } else {
-            standing(&self.cast[who], view, who, life)
-        }
+        let standing =
+            if abandoned { Standing::Blank } else { standing(&self.cast[who], view, who, life) };
+        // One who has hung up and then lost its record is told of the call by nobody.
+        let unaware = standing == Standing::Blank && !self.now.peers[who].wanted;
+        (!released && !unaware).then_some(standing)
+    }
+
+    fn voters(&self, view: &Commit, near: &[Who]) -> impl Iterator<Item = (Who, Standing)> {
+        let able = |who: &Who| near.binary_search(who).is_ok() && self.now.peers[*who].writes();
+        let able = self.members(view).into_iter().filter(able);
+        able.filter_map(|who| Some((who, self.standing(view, who)?)))
     }
 
     fn has_quorum(&self, view: &Commit, near: &[Who]) -> bool {
         let mut count = Count::default();
-        for who in self.members(view) {
-            let (state, standing) = (&self.now.peers[who], self.standing(view, who));
-            // One who has hung up and then lost its record is told of the call by nobody.
-            let unaware = standing == Standing::Blank && !state.wanted;
-            if near.binary_search(&who).is_ok() && state.writes() && !unaware {
-                count.add(standing, false);
-            }
-        }
+        self.voters(view, near).for_each(|(_, standing)| count.add(standing, false));
         count.is_quorum(view.view.seats.len())
     }
 }
