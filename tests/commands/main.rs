@@ -3,4 +3,5 @@
 mod bad_input;
 mod calls;
 mod restarts;
+mod sound;
 mod support;

@@ -3,6 +3,7 @@
 //! The director keeps one [`Log`] of what it did. Each life of each peer keeps one [`Record`] of
 //! what it saw, through a [`Recorder`]. Every time is on the lab's clock, which all peers share.
 
+mod arrivals;
 pub(crate) mod entry;
 mod file;
 mod frames;

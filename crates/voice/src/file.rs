@@ -2,20 +2,15 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, BufWriter, Cursor, ErrorKind, Read, Write};
+use std::io::{self, BufReader, BufWriter, Cursor, Read, Write};
 use std::ops::RangeInclusive;
 use std::path::Path;
 
 use hound::{SampleFormat, WavSpec, WavWriter};
-use symphonia::core::audio::SampleBuffer;
-use symphonia::core::codecs::Decoder;
-use symphonia::core::errors::Error as WavError;
-use symphonia::core::formats::FormatReader;
-use symphonia::core::io::{MediaSourceStream, ReadOnlySource};
-use symphonia::default::formats::WavReader;
 
 use crate::resample::Resampler;
-use crate::{BLOCK, Block, RATE, from_pcm, to_pcm};
+use crate::wav::Format;
+use crate::{BLOCK, Block, RATE, to_pcm};
 
 /// The sample rates that can be read and written.
 pub const RATES: RangeInclusive<u32> = 4_000..=384_000;
@@ -27,98 +22,56 @@ const BLOCKS_PER_HEADER: u32 = 25;
 /// Reads sound, and converts it to mono at [`RATE`].
 pub struct Reader {
     /// None after the end.
-    input: Option<Input>,
-    rate: u32,
+    input: Option<Box<dyn Read + Send>>,
+    format: Format,
     resampler: Resampler,
     ready: VecDeque<f32>,
 }
 
-enum Input {
-    Wav(Box<WavReader>, Box<dyn Decoder>),
-    Raw(Box<dyn Read + Send>),
-}
-
 impl Reader {
-    /// Opens a WAV file: integer, floating-point, A-law, µ-law or ADPCM, with any channels.
+    /// Opens a WAV file: integer, floating-point, A-law or µ-law, with any channels.
     pub fn open(path: &Path) -> io::Result<Self> {
-        Self::sniff(File::open(path)?, None)
+        Self::new(BufReader::new(File::open(path)?), None)
     }
 
     /// Reads raw PCM at `rate`, or a WAV if `pipe` starts like one. Waits for the first bytes.
-    pub fn pipe(pipe: impl Read + Send + Sync + 'static, rate: u32) -> io::Result<Self> {
-        Self::sniff(pipe, Some(rate))
+    pub fn pipe(pipe: impl Read + Send + 'static, rate: u32) -> io::Result<Self> {
+        Self::new(pipe, Some(rate))
     }
 
-    fn sniff(mut bytes: impl Read + Send + Sync + 'static, raw: Option<u32>) -> io::Result<Self> {
+    fn new(mut bytes: impl Read + Send + 'static, raw: Option<u32>) -> io::Result<Self> {
         let mut magic = Vec::new();
         bytes.by_ref().take(4).read_to_end(&mut magic)?;
-        let is_wav = magic == b"RIFF";
-        let bytes = Cursor::new(magic).chain(bytes);
-        let (input, rate) = match raw {
-            _ if is_wav => open_wav(bytes).map_err(explain)?,
-            Some(rate) => (Input::Raw(Box::new(bytes)), rate),
-            None => return Err(io::Error::other("it is not a WAV file")),
+        let (format, input): (_, Box<dyn Read + Send>) = match (&magic[..], raw) {
+            (b"RIFF" | b"RF64", _) => {
+                let (format, length) = Format::read(&mut bytes)?;
+                (format, Box::new(bytes.take(length)))
+            }
+            (_, Some(rate)) => (Format::raw(rate), Box::new(Cursor::new(magic).chain(bytes))),
+            (b"RIFX", None) => return Err(io::Error::other("it is big-endian: save it as usual")),
+            (_, None) => return Err(io::Error::other("it is not a WAV file")),
         };
-        let resampler = Resampler::new(checked(rate)?, RATE);
-        Ok(Self { input: Some(input), rate, resampler, ready: VecDeque::new() })
+        let resampler = Resampler::new(checked(format.rate)?, RATE);
+        Ok(Self { input: Some(input), format, resampler, ready: VecDeque::new() })
     }
 
     /// The next block, or none after the end. A file that was cut short ends where it was cut.
     pub fn read(&mut self) -> io::Result<Option<Block>> {
-        let block_length = (self.rate as usize * BLOCK).div_ceil(RATE as usize);
+        let block_length = (self.format.rate as usize * BLOCK).div_ceil(RATE as usize);
         while self.ready.len() < BLOCK
             && let Some(input) = &mut self.input
         {
-            let samples = input.read(block_length)?.unwrap_or_else(|| {
+            let mut samples = self.format.read_mono(input, block_length)?;
+            if samples.is_empty() {
                 self.input = None;
                 // Pushes the last samples through the resampler.
-                vec![0.0; 2 * block_length]
-            });
+                samples = vec![0.0; 2 * block_length];
+            }
             self.ready.extend(self.resampler.convert(&samples));
         }
         let any = !self.ready.is_empty();
         Ok(any.then(|| std::array::from_fn(|_| self.ready.pop_front().unwrap_or(0.0))))
     }
-}
-
-impl Input {
-    /// Some mono samples; from a pipe, no more than `wanted`, so as not to wait for later ones.
-    fn read(&mut self, wanted: usize) -> io::Result<Option<Vec<f32>>> {
-        match self {
-            Self::Raw(pipe) => {
-                let mut bytes = Vec::new();
-                pipe.take(2 * wanted as u64).read_to_end(&mut bytes)?;
-                let samples = bytes.as_chunks().0.iter().map(|pcm| i16::from_le_bytes(*pcm));
-                Ok((!bytes.is_empty()).then(|| samples.map(from_pcm).collect()))
-            }
-            Self::Wav(wav, decoder) => {
-                let sound = match wav.next_packet().and_then(|packet| decoder.decode(&packet)) {
-                    Err(WavError::IoError(end)) if end.kind() == ErrorKind::UnexpectedEof => {
-                        return Ok(None);
-                    }
-                    sound => sound.map_err(explain)?,
-                };
-                let channels = sound.spec().channels.count();
-                let mut samples = SampleBuffer::<f32>::new(sound.capacity() as u64, *sound.spec());
-                samples.copy_interleaved_ref(sound);
-                let mean = |instant: &[f32]| instant.iter().sum::<f32>() / channels as f32;
-                Ok(Some(samples.samples().chunks(channels).map(mean).collect()))
-            }
-        }
-    }
-}
-
-fn open_wav(bytes: impl Read + Send + Sync + 'static) -> Result<(Input, u32), WavError> {
-    let stream = MediaSourceStream::new(Box::new(ReadOnlySource::new(bytes)), Default::default());
-    let wav = WavReader::try_new(stream, &Default::default())?;
-    let format = &wav.default_track().ok_or(WavError::DecodeError("no sound"))?.codec_params;
-    let decoder = symphonia::default::get_codecs().make(format, &Default::default())?;
-    let rate = format.sample_rate.unwrap_or(0);
-    Ok((Input::Wav(Box::new(wav), decoder), rate))
-}
-
-fn explain(error: WavError) -> io::Error {
-    io::Error::other(format!("it is damaged, or not a usual kind of WAV ({error})"))
 }
 
 fn checked(rate: u32) -> io::Result<u32> {

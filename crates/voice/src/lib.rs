@@ -17,6 +17,7 @@ mod resample;
 mod stretch;
 mod talk;
 mod tone;
+mod wav;
 
 pub use codec::FRAME_BYTES;
 pub use ears::Ears;

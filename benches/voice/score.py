@@ -1,0 +1,36 @@
+"""Compares what was heard with what was said. Both are at 16 kHz, and start at the same moment."""
+
+import numpy as np
+from pystoi import stoi
+from scipy.signal import correlate
+
+RATE = 16_000
+BLOCK = RATE // 100
+WINDOW = RATE // 2
+MAX_DELAY = RATE * 6 // 10
+
+
+def power(samples):
+    """Of each 10 ms block."""
+    return (samples[: len(samples) // BLOCK * BLOCK].reshape(-1, BLOCK) ** 2).mean(axis=1)
+
+
+def align(said, heard):
+    """The delay in ms of each half second that has speech, and `heard` with the delay taken out."""
+    delays, aligned, delay = [], [], 0
+    for start in range(0, min(len(said), len(heard) - MAX_DELAY) - WINDOW, WINDOW):
+        window = said[start : start + WINDOW]
+        if (window**2).mean() > 1e-4:
+            delay = correlate(heard[start : start + WINDOW + MAX_DELAY], window, "valid").argmax()
+            delays.append(delay * 1000 / RATE)
+        aligned.append(heard[start + delay : start + delay + WINDOW])
+    return delays, np.concatenate(aligned)
+
+
+def score(said, heard):
+    """The delays, STOI, and the longest break in ms: speech that came out 20 dB or more too low."""
+    delays, aligned = align(said, heard)
+    said = said[: len(aligned)]
+    missing = (power(said) > 1e-4) & (power(aligned) < power(said) / 100)
+    longest = max(map(len, "".join("x" if block else " " for block in missing).split()), default=0)
+    return delays, stoi(said, aligned, RATE), longest * 10

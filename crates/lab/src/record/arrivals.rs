@@ -1,0 +1,35 @@
+//! When each frame reached a peer, for replaying a run with real sound in the frames.
+
+use std::time::Duration;
+
+use muster_node::DeviceId;
+
+use super::Record;
+use super::entry::{DELAY_UNIT_US, Entry, entries};
+
+impl Record {
+    /// Each frame of `speaker` that was decrypted, in that order: its sequence number, and the
+    /// time since its capture.
+    pub fn arrivals(&self, speaker: &DeviceId) -> Vec<(u32, Duration)> {
+        // The next sequence number of each stream that is the speaker's.
+        let mut streams: Vec<Option<u32>> = Vec::new();
+        let mut arrivals = Vec::new();
+        for entry in entries(&self.bytes) {
+            match entry {
+                Entry::Stream(_, device) => streams.push((device == *speaker).then_some(0)),
+                Entry::Skip { stream, by } if let Some(Some(next)) = streams.get_mut(stream) => {
+                    *next = next.wrapping_add_signed(by);
+                }
+                Entry::Played { stream, delay }
+                    if let Some(Some(next)) = streams.get_mut(stream) =>
+                {
+                    let micros = delay.max(0) as u64 * DELAY_UNIT_US;
+                    arrivals.push((*next, Duration::from_micros(micros)));
+                    *next = next.wrapping_add(1);
+                }
+                _ => {}
+            }
+        }
+        arrivals
+    }
+}

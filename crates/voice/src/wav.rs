@@ -1,0 +1,116 @@
+//! Reads a WAV's header and samples from a stream. It never seeks or reads ahead, so it serves a
+//! live pipe too, and no header can make it panic: a bad file must not end a call.
+
+use std::io::{self, ErrorKind, Read};
+
+use crate::from_pcm;
+
+/// The tag of a format whose real tag follows in an extension.
+const EXTENSIBLE: u16 = 0xfffe;
+const MAX_CHANNELS: u16 = 64;
+
+/// How a stream's samples are laid out.
+pub struct Format {
+    pub rate: u32,
+    channels: usize,
+    /// Bytes a sample.
+    width: usize,
+    sample: fn(&[u8]) -> f32,
+}
+
+impl Format {
+    /// 16-bit mono.
+    pub fn raw(rate: u32) -> Self {
+        Self { rate, channels: 1, width: 2, sample: integer }
+    }
+
+    /// Reads from after a WAV's first four bytes up to its sound, and returns the sound's length.
+    pub fn read(stream: &mut impl Read) -> io::Result<(Self, u64)> {
+        Self::find_sound(stream).map_err(|error| match error.kind() {
+            ErrorKind::UnexpectedEof => damaged(),
+            _ => error,
+        })
+    }
+
+    fn find_sound(stream: &mut impl Read) -> io::Result<(Self, u64)> {
+        if two_words(stream)?[1] != *b"WAVE" {
+            return Err(io::Error::other("it is not a WAV file"));
+        }
+        let mut format = None;
+        loop {
+            let head = two_words(stream)?;
+            let length = u64::from(u32::from_le_bytes(head[1]));
+            if head[0] == *b"data" {
+                // A writer that was cut short, or wrote to a pipe, leaves zero or a huge number.
+                let known = (1..0x7fff_0000).contains(&length);
+                return Ok((format.ok_or_else(damaged)?, if known { length } else { u64::MAX }));
+            }
+            let mut chunk = stream.take(length.next_multiple_of(2));
+            if head[0] == *b"fmt " {
+                let mut fields = Vec::new();
+                chunk.by_ref().take(26).read_to_end(&mut fields)?;
+                format = Some(Self::parse(&fields)?);
+            }
+            io::copy(&mut chunk, &mut io::sink())?;
+        }
+    }
+
+    fn parse(fields: &[u8]) -> io::Result<Self> {
+        let words: Vec<_> = fields.as_chunks().0.iter().map(|w| u16::from_le_bytes(*w)).collect();
+        let [tag, channels @ 1..=MAX_CHANNELS, low, high, _, _, align, bits, ..] = words[..] else {
+            return Err(damaged());
+        };
+        let tag = if tag == EXTENSIBLE { *words.get(12).ok_or_else(damaged)? } else { tag };
+        let width = usize::from(align / channels);
+        let sample: fn(&[u8]) -> f32 = match (tag, width) {
+            (1 | 3 | 6 | 7, _) if align % channels != 0 || usize::from(bits) > 8 * width => {
+                return Err(damaged());
+            }
+            (1, 1) => |bytes| (f32::from(bytes[0]) - 128.0) / 128.0,
+            (1, 2..=4) => integer,
+            (3, 4) => |bytes| f32::from_le_bytes(bytes.as_chunks().0[0]),
+            (3, 8) => |bytes| f64::from_le_bytes(bytes.as_chunks().0[0]) as f32,
+            (6, 1) => a_law,
+            (7, 1) => mu_law,
+            _ => return Err(io::Error::other("it is compressed: save it as 16-bit PCM")),
+        };
+        let rate = u32::from(high) << 16 | u32::from(low);
+        Ok(Self { rate, channels: channels.into(), width, sample })
+    }
+
+    /// Reads `count` instants, or fewer at the end, each as the mean of its channels.
+    pub fn read_mono(&self, stream: &mut impl Read, count: usize) -> io::Result<Vec<f32>> {
+        let (mut bytes, size) = (Vec::new(), self.channels * self.width);
+        stream.take((count * size) as u64).read_to_end(&mut bytes)?;
+        let sum = |instant: &[u8]| instant.chunks(self.width).map(self.sample).sum::<f32>();
+        Ok(bytes.chunks_exact(size).map(|instant| sum(instant) / self.channels as f32).collect())
+    }
+}
+
+fn two_words(stream: &mut impl Read) -> io::Result<[[u8; 4]; 2]> {
+    let mut words = [[0; 4]; 2];
+    stream.read_exact(words.as_flattened_mut()).map(|()| words)
+}
+
+/// The top 16 bits are more than the codec keeps.
+fn integer(bytes: &[u8]) -> f32 {
+    from_pcm(i16::from_le_bytes([bytes[bytes.len() - 2], bytes[bytes.len() - 1]]))
+}
+
+/// G.711's two scales, which telephone and radio equipment uses: a sign, a segment and a step.
+fn a_law(bytes: &[u8]) -> f32 {
+    let code = i16::from(bytes[0] ^ 0x55);
+    let (segment, step) = (code >> 4 & 7, (code & 15) << 4);
+    let size = if segment == 0 { step + 8 } else { (step + 0x108) << (segment - 1) };
+    from_pcm(if code & 0x80 != 0 { size } else { -size })
+}
+
+fn mu_law(bytes: &[u8]) -> f32 {
+    let code = i16::from(!bytes[0]);
+    let size = ((((code & 15) << 3) + 0x84) << (code >> 4 & 7)) - 0x84;
+    from_pcm(if code & 0x80 != 0 { -size } else { size })
+}
+
+fn damaged() -> io::Error {
+    io::Error::other("it is damaged: the header is cut short or makes no sense")
+}

@@ -1,0 +1,143 @@
+use std::f32::consts::TAU;
+use std::io::{self, Cursor};
+
+use muster_voice::file::{Reader, Writer};
+use muster_voice::{BLOCK, RATE, to_pcm};
+
+use crate::signal::*;
+
+/// One second of a note.
+fn note(hertz: f32, rate: u32) -> Vec<f32> {
+    (0..rate).map(|at| 0.5 * (TAU * (hertz * at as f32 / rate as f32).fract()).sin()).collect()
+}
+
+/// A WAV as editors save it, with a tag of odd length before the sound.
+fn wav(format: u16, bits: u16, channels: u16, rate: u32, data: &[u8]) -> Vec<u8> {
+    let align = channels * bits / 8;
+    let words = |words: [u16; 2]| words.map(u16::to_le_bytes).concat();
+    let long = |long: usize| (long as u32).to_le_bytes();
+    #[rustfmt::skip]
+    let parts: [&[u8]; 10] = [
+        b"RIFF", &long(data.len() + 48), b"WAVEfmt \x10\0\0\0", &words([format, channels]),
+        &long(rate as usize), &long(rate as usize * usize::from(align)), &words([align, bits]),
+        b"note\x03\0\0\0odd\0data", &long(data.len()), data,
+    ];
+    parts.concat()
+}
+
+fn pcm(samples: &[f32]) -> Vec<u8> {
+    samples.iter().flat_map(|sample| to_pcm(*sample).to_le_bytes()).collect()
+}
+
+fn drain(mut reader: Reader) -> io::Result<Vec<f32>> {
+    let blocks = std::iter::from_fn(|| reader.read().transpose());
+    Ok(blocks.collect::<io::Result<Vec<_>>>()?.concat())
+}
+
+fn read(bytes: &[u8]) -> io::Result<Vec<f32>> {
+    let file = tempfile::NamedTempFile::new()?;
+    std::fs::write(&file, bytes)?;
+    drain(Reader::open(file.path())?)
+}
+
+#[track_caller]
+fn assert_is_the_note(samples: &[f32]) {
+    assert!((100..=104).contains(&(samples.len() / BLOCK)), "{} samples", samples.len());
+    let middle = &samples[800..15_200];
+    let rises = middle.windows(2).filter(|pair| pair[0] < 0.0 && pair[1] >= 0.0).count();
+    assert!((395..=397).contains(&rises) && (level(middle) - 0.354).abs() < 0.01, "{rises}");
+}
+
+#[test]
+fn every_ordinary_wav_gives_the_same_sound() {
+    type Sample = fn(f32) -> Vec<u8>;
+    let formats: [(u16, u16, Sample); 6] = [
+        (1, 8, |sample| vec![(sample * 128.0 + 128.5) as u8]),
+        (1, 16, |sample| pcm(&[sample])),
+        (1, 24, |sample| [vec![0], pcm(&[sample])].concat()),
+        (1, 32, |sample| [vec![0, 0], pcm(&[sample])].concat()),
+        (3, 32, |sample| sample.to_le_bytes().into()),
+        (3, 64, |sample| f64::from(sample).to_le_bytes().into()),
+    ];
+    let layouts = [(1, 8_000), (1, 11_025), (2, 16_000), (2, 44_100), (6, 48_000), (1, 96_000)];
+    for (format, bits, encode) in formats {
+        for (channels, rate) in layouts {
+            let instant = |sample| encode(sample).repeat(channels.into());
+            let data: Vec<_> = note(440.0, rate).into_iter().flat_map(instant).collect();
+            assert_is_the_note(&read(&wav(format, bits, channels, rate, &data)).unwrap());
+        }
+    }
+}
+
+#[test]
+fn the_telephone_scales_span_their_known_ranges() {
+    let scales = [
+        (6, [0x2a, 0x55, 0xd5, 0xaa], [-32_256, -8, 8, 32_256]),
+        (7, [0, 0x7e, 0xff, 0x80], [-32_124, -8, 0, 32_124]),
+    ];
+    for (format, codes, values) in scales {
+        let samples = read(&wav(format, 8, 1, RATE, &codes)).unwrap();
+        assert_eq!([0, 1, 2, 3].map(|at| to_pcm(samples[at])), values);
+    }
+}
+
+#[test]
+fn a_note_too_high_to_carry_is_removed_and_not_folded_down() {
+    let samples = read(&wav(1, 16, 1, 48_000, &pcm(&note(12_000.0, 48_000)))).unwrap();
+    assert!(level(&samples[800..15_200]) < 0.001);
+}
+
+#[test]
+fn a_pipe_carries_raw_samples_or_a_wav() {
+    let raw = pcm(&note(440.0, 8_000));
+    for (bytes, rate) in [(wav(1, 16, 1, 8_000, &raw), 48_000), (raw, 8_000)] {
+        assert_is_the_note(&drain(Reader::pipe(Cursor::new(bytes), rate).unwrap()).unwrap());
+    }
+}
+
+#[test]
+fn a_wav_whose_writer_never_knew_its_length_is_read_to_its_end() {
+    for length in [0, 0x7fff_ffff, u32::MAX] {
+        let mut bytes = wav(1, 16, 1, RATE, &pcm(&note(440.0, RATE)));
+        bytes[4..8].copy_from_slice(&length.saturating_add(48).to_le_bytes());
+        bytes[52..56].copy_from_slice(&length.to_le_bytes());
+        assert_is_the_note(&read(&bytes).unwrap());
+    }
+}
+
+#[test]
+fn what_is_not_a_usable_wav_is_refused_with_the_cause() {
+    let cause = |bytes: &[u8]| read(bytes).unwrap_err().to_string();
+    assert_eq!(cause(b""), "it is not a WAV file");
+    assert_eq!(cause(b"ID3\x04 an MP3"), "it is not a WAV file");
+    assert!(cause(b"RIFF\x24\0\0\0WAVEfmt ").starts_with("it is damaged"));
+    assert!(cause(&wav(1, 16, 1, 5, &[0; 8])).starts_with("5 Hz is not"));
+}
+
+#[test]
+fn no_damage_to_a_header_panics() {
+    for (format, bits) in [(1, 16), (3, 32), (7, 8), (17, 4)] {
+        let sound = wav(format, bits, 2, 8_000, &[7; 64]);
+        for (at, value) in (0..56).flat_map(|at| [0, 1, 128, 255].map(|value| (at, value))) {
+            let mut bytes = sound.clone();
+            bytes[at] = value;
+            assert!(read(&bytes).map_or(0, |samples| samples.len()) < RATE as usize);
+        }
+    }
+    let mut no_rate = wav(1, 16, 1, 0, &[0; 8]);
+    assert!(read(&no_rate).is_err());
+    no_rate.truncate(30);
+    assert!(read(&no_rate).is_err());
+}
+
+#[test]
+fn a_recording_is_a_whole_wav_even_if_it_is_never_closed() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("call.wav");
+    let mut writer = Writer::create(&path, 44_100).unwrap();
+    assert_eq!(hound::WavReader::open(&path).unwrap().len(), 0);
+    note(440.0, RATE).as_chunks().0.iter().for_each(|block| writer.write(block).unwrap());
+    let format = hound::WavReader::open(&path).unwrap().spec();
+    assert_eq!((format.sample_rate, format.bits_per_sample, format.channels), (44_100, 16, 1));
+    assert_is_the_note(&drain(Reader::open(&path).unwrap()).unwrap());
+}

@@ -1,0 +1,106 @@
+use muster_voice::{BLOCK, FRAME, FRAME_BYTES, Microphone, Mouth, Talk};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::signal::*;
+
+#[test]
+fn every_period_makes_a_frame_of_the_same_size() {
+    let mut dice = ChaCha8Rng::seed_from_u64(1);
+    let noise = (0..50 * FRAME).map(|_| dice.random_range(-2.0..2.0)).collect();
+    let broken = [f32::NAN, f32::INFINITY, f32::MIN, 1e-40].repeat(10 * FRAME);
+    let samples = [vowel(1), vec![0.0; 100 * FRAME], noise, broken, vowel(1)].concat();
+    let frames = encode(&samples);
+    assert!(frames.iter().map(|frame| frame.sequence).eq(0..(samples.len() / FRAME) as u32));
+    assert!(frames.iter().all(|frame| frame.payload.len() == FRAME_BYTES));
+}
+
+#[test]
+fn nothing_said_while_muted_or_to_another_call_shapes_a_frame() {
+    // Ten blocks to the medics, a mute, then the operations call, each changing in mid-frame.
+    let frames = |medics: f32, muted: f32| {
+        let mut mouth = Mouth::default();
+        let mut frames = Vec::new();
+        for (n, block) in vowel(1).chunks(BLOCK).enumerate() {
+            let (call, gain) = match n {
+                ..11 | 41..51 => (Some(MEDICS), medics),
+                11..21 | 31..41 | 61.. => (None, muted),
+                _ => (Some(OPS), 1.0),
+            };
+            let block: Vec<_> = block.iter().map(|sample| sample * gain).collect();
+            frames.extend(mouth.capture(at(n * 10), &block, call));
+        }
+        frames
+    };
+    assert_eq!(frames(1.0, 1.0), frames(1.0, 0.0));
+    let to_ops = |medics| frames(medics, 1.0).into_iter().filter(|(call, _)| *call == OPS);
+    assert!(to_ops(1.0).eq(to_ops(0.0)));
+    let sequences: Vec<_> = to_ops(1.0).map(|(_, frame)| frame.sequence).collect();
+    assert_eq!(sequences, [10, 11, 12, 13, 14, 15, 16, 25, 26, 27, 28, 29, 30, 31]);
+}
+
+#[test]
+fn a_source_that_pauses_has_the_silent_periods_counted() {
+    let mut mouth = Mouth::default();
+    mouth.capture(at(0), &[0.1; FRAME], Some(OPS));
+    assert_eq!(mouth.capture(at(5_000), &[0.1; FRAME], Some(OPS))[0].1.sequence / 10, 25);
+}
+
+fn in_both_calls() -> Talk {
+    let mut talk = Talk::default();
+    talk.set_calls(&[OPS, MEDICS]);
+    talk
+}
+
+#[test]
+fn a_stuck_button_lets_go_after_a_minute_however_often_it_repeats() {
+    let mut talk = in_both_calls();
+    assert_eq!(talk.target(), None);
+    for second in 0..70 {
+        talk.press(at(second * 1_000));
+        assert_eq!(talk.target(), (second < 60).then_some(OPS), "after {second} s");
+    }
+    talk.release();
+    talk.press(at(70_000));
+    assert_eq!(talk.target(), Some(OPS));
+    talk.release();
+    assert_eq!(talk.target(), None);
+}
+
+#[test]
+fn an_open_microphone_closes_on_wake_join_or_a_change_of_call() {
+    let closers: [fn(&mut Talk); 4] = [
+        |talk| assert!(talk.tick(at(110_000))),
+        |talk| talk.set_calls(&[OPS, MEDICS, muster_link::CallId([3; 16])]),
+        |talk| talk.set_calls(&[MEDICS]),
+        |talk| talk.select(MEDICS),
+    ];
+    for close in closers {
+        let mut talk = in_both_calls();
+        talk.open(at(0));
+        talk.release();
+        (0..100).for_each(|second| assert!(!talk.tick(at(second * 1_000))));
+        talk.set_calls(&[MEDICS, OPS]);
+        assert_eq!(talk.target(), Some(OPS));
+        close(&mut talk);
+        assert_eq!((talk.target(), talk.microphone()), (None, Microphone::Muted));
+    }
+}
+
+#[test]
+fn a_sentence_goes_on_through_a_regroup() {
+    let mut talk = Talk::default();
+    talk.set_calls(&[OPS]);
+    talk.press(at(0));
+    talk.follow(OPS, MEDICS);
+    talk.set_calls(&[MEDICS]);
+    assert_eq!(talk.target(), Some(MEDICS));
+}
+
+#[test]
+fn a_file_talks_with_no_button_and_no_limit() {
+    let mut talk = Talk::unattended();
+    talk.set_calls(&[OPS]);
+    talk.tick(at(600_000));
+    assert_eq!(talk.target(), Some(OPS));
+}

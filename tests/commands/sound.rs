@@ -1,0 +1,151 @@
+//! Real sound through real processes. None of them can reach this machine's sound card.
+
+use std::f32::consts::TAU;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use hound::{SampleFormat, WavReader, WavSpec, WavWriter};
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+
+use crate::support::{Device, Process};
+
+const TUNE: [u32; 4] = [400, 1_000, 600, 1_400];
+
+fn peer(device: &Device, args: &[&str]) -> Command {
+    let mut command = device.command(args);
+    command.args(["--name", device.name, "--listen", "127.0.0.1:0"]);
+    command.current_dir(device.home.parent().unwrap()).env("ALSA_CONFIG_PATH", "/dev/null");
+    command
+}
+
+/// Half a second of each note.
+fn tune(rate: u32) -> impl Iterator<Item = f32> {
+    let note = move |hertz: u32| {
+        (0..rate / 2).map(move |at| 0.3 * (TAU * (hertz * at % rate) as f32 / rate as f32).sin())
+    };
+    TUNE.into_iter().flat_map(note)
+}
+
+fn save_tune(path: &Path) {
+    let (sample_rate, sample_format) = (44_100, SampleFormat::Float);
+    let format = WavSpec { channels: 2, sample_rate, bits_per_sample: 32, sample_format };
+    let mut wav = WavWriter::create(path, format).unwrap();
+    tune(sample_rate).flat_map(|one| [one; 2]).for_each(|one| wav.write_sample(one).unwrap());
+    wav.finalize().unwrap();
+}
+
+/// The notes that were heard, in order, however they were delayed or broken on a busy machine.
+fn notes(samples: &[i16], rate: u32) -> Vec<u32> {
+    let holds = |window: &[i16], hertz: u32| {
+        let angle = |at: usize| TAU * hertz as f32 * at as f32 / rate as f32;
+        let part = |wave: fn(f32) -> f32| -> f32 {
+            window.iter().enumerate().map(|(at, pcm)| f32::from(*pcm) * wave(angle(at))).sum()
+        };
+        part(f32::sin).hypot(part(f32::cos)) * 2.0 / window.len() as f32 > 0.2 * 32_768.0
+    };
+    let windows = samples.chunks_exact(rate as usize / 50);
+    let mut notes: Vec<_> =
+        windows.filter_map(|window| TUNE.into_iter().find(|hertz| holds(window, *hertz))).collect();
+    notes.dedup();
+    notes
+}
+
+fn sound(process: &mut Process, part: &str, condition: &str) -> String {
+    let event = process.until("sound", |event| event["part"] == part);
+    assert_eq!(event["condition"], condition, "{event}");
+    event["message"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn a_wav_goes_through_a_call_and_the_recording_is_whole_after_ctrl_c() {
+    let [radio, log, ann] = ["Radio", "Log", "Ann"].map(Device::new);
+    save_tune(&radio.home.with_file_name("in.wav"));
+    let mut recorder = Process::spawn(peer(&log, &["call", "--speaker", "out.wav"]));
+    let ticket = recorder.ticket();
+    // Her synthetic frames must add nothing to the recording.
+    let mut person = ann.join(&ticket);
+    recorder.hears(&["Ann"]);
+    let mut gateway = Process::spawn(peer(&radio, &["join", &ticket, "--mic", "in.wav"]));
+    let view = person.view_of(&["Log", "Ann", "Radio"]);
+    assert_eq!(view["kinds"], json!(["recorder", "person", "gateway"]));
+    assert!(ann.words(&["status"]).contains("  gateway"));
+    sound(&mut gateway, "microphone", "ended");
+    recorder.hears(&["Ann", "Radio"]);
+    recorder.hears(&["Ann"]);
+    recorder.signal(Signal::SIGINT);
+    assert_eq!(recorder.exit(), 0);
+
+    let path = log.home.with_file_name("out.wav");
+    let samples: Vec<i16> = WavReader::open(&path).unwrap().samples().map(Result::unwrap).collect();
+    assert_eq!(path.metadata().unwrap().len(), 44 + 2 * samples.len() as u64);
+    assert_eq!(notes(&samples, 48_000), TUNE);
+    assert!(samples.iter().all(|pcm| pcm.unsigned_abs() < 20_000));
+}
+
+#[test]
+fn pipes_carry_raw_sound_and_events_step_aside() {
+    let [radio, log] = ["Radio", "Log"].map(Device::new);
+    let mut command = peer(&radio, &["call", "--mic", "-", "--rate", "8000"]);
+    command.stdin(Stdio::piped());
+    let mut gateway = Process::spawn(command);
+    let mut command = peer(&log, &["join", &gateway.ticket(), "--speaker", "-", "--rate", "16000"]);
+    command.arg("--json").stderr(Stdio::piped());
+    let mut recorder = Process::unread(command);
+    let mut stdout = recorder.child.stdout.take().unwrap();
+    let heard = std::thread::spawn(move || {
+        let mut bytes = Vec::new();
+        stdout.read_to_end(&mut bytes).map(|_| bytes).unwrap()
+    });
+    gateway.view_of(&["Radio", "Log"]);
+    let pcm = tune(8_000).flat_map(|sample| ((sample * 32_768.0) as i16).to_le_bytes());
+    gateway.child.stdin.take().unwrap().write_all(&pcm.collect::<Vec<_>>()).unwrap();
+    sound(&mut gateway, "microphone", "ended");
+    recorder.signal(Signal::SIGINT);
+    assert_eq!(recorder.exit(), 0);
+
+    let bytes = heard.join().unwrap();
+    let samples: Vec<_> = bytes.as_chunks().0.iter().map(|pcm| i16::from_le_bytes(*pcm)).collect();
+    assert_eq!(notes(&samples, 16_000), TUNE);
+    assert!(!bytes.windows(5).any(|text| text == b"event"));
+    let lines = BufReader::new(recorder.child.stderr.take().unwrap()).lines();
+    let events: Vec<Value> = lines.map(|line| line.unwrap().parse().unwrap()).collect();
+    assert!(events.iter().any(|event| event["event"] == "view"));
+}
+
+#[test]
+fn a_missing_device_or_file_is_named_and_the_call_goes_on() {
+    let [ann, bo, radio] = ["Ann", "Bo", "Radio"].map(Device::new);
+    let (_talker, ticket) = ann.call(&[]);
+    let files = ["join", &ticket, "--mic", "absent.wav", "--speaker", "no/folder.wav"];
+    let cases = [
+        (&bo, &files[..2], ["Cannot use the microphone", "Cannot use the loudspeaker"]),
+        (
+            &radio,
+            &files[..],
+            ["read \"absent.wav\": No such", "write to \"no/folder.wav\": No such"],
+        ),
+    ];
+    let mut members = Vec::new();
+    for (device, args, causes) in cases {
+        let mut process = Process::spawn(peer(device, args));
+        (0..2).for_each(|_| assert_eq!(process.next("sound")["condition"], "failed"));
+        process.hears(&["Ann"]);
+        let status = device.words(&["status"]);
+        assert!(causes.iter().all(|cause| status.contains(cause)), "{status}");
+        members.push(process);
+    }
+}
+
+#[test]
+fn options_that_would_lose_sound_are_refused() {
+    let radio = Device::new("Radio");
+    let path = radio.home.with_file_name("in.wav");
+    save_tune(&path);
+    let refusal = |args: &[&str]| Process::spawn(peer(&radio, args)).fails(3, "not_possible");
+    assert!(refusal(&["call", "--mic", "in.wav", "--speaker", "./in.wav"]).contains("overwrite"));
+    assert!(refusal(&["call", "--mic", "in.wav", "--audio", "synthetic"]).contains("--audio"));
+    assert!(refusal(&["join", "-", "--mic", "-"]).contains("standard input"));
+    assert_eq!(WavReader::open(path).unwrap().duration(), 2 * 44_100);
+}
