@@ -9,7 +9,7 @@ use muster_link::{DeviceId, Incarnation, Time};
 use crate::evidence::{Act, Admission, Mandate, Question};
 use crate::limits::{MAX_BARRED, MAX_MEMBERS, MAX_WISHES};
 use crate::message::{Application, Wish};
-use crate::presence::Reach;
+use crate::presence::{Reach, has_quorum};
 use crate::step::Change;
 use crate::tuning::{REPEAT_EVERY, WISH_LIFE};
 use crate::{Motion, View};
@@ -122,7 +122,7 @@ impl Agenda {
         let (expulsions, admissions): (Vec<_>, Vec<_>) =
             mandates.into_iter().partition(|yes| yes.question.motion == Motion::Expel);
         for mandate in expulsions.into_iter().take(MAX_BARRED - draft.view.barred.len()) {
-            draft.remove(Change::Expel(mandate), draft.lately);
+            draft.expel(mandate);
         }
         let mut waiting: Vec<_> = self.0.iter().collect();
         waiting.sort_by_key(|((_, kind), pending)| (*kind, pending.came_at));
@@ -200,6 +200,18 @@ impl<'a> Draft<'a> {
             self.held_back = true;
         } else {
             self.changes.push(change);
+        }
+    }
+
+    /// A view expels one member at most, and only if the rest can certify that without it.
+    fn expel(&mut self, mandate: Mandate) {
+        let subject = mandate.question.subject;
+        let is_member = |device: &DeviceId| self.view.seat(device).is_some();
+        let busy = self.changes.iter().any(
+            |change| matches!(change, Change::Expel(other) if is_member(&other.question.subject)),
+        );
+        if !is_member(&subject) || (!busy && has_quorum(self.seats, &[subject], |_| true)) {
+            self.remove(Change::Expel(mandate), self.lately);
         }
     }
 

@@ -364,6 +364,7 @@ impl Membership {
 
     fn survey(&mut self, now: Time) {
         let status = self.own_status(now);
+        self.presence.doubted = self.acceptor.doubted();
         if let Some(history) = &self.history {
             let addresses = &mut self.notes.addresses;
             if self.presence.survey(now, &self.links, history.view(), (self.me, status), addresses)

@@ -22,6 +22,8 @@ pub(crate) struct Presence {
     contacts: BTreeMap<Incarnation, Contact>,
     /// The last survey: one for each seat of the newest view.
     seats: Vec<Reach>,
+    /// Whom our last vote expels. That vote must be finished, and without them.
+    pub doubted: Vec<DeviceId>,
     quorate_since: Option<Time>,
     round_trip: Duration,
     probed_at: Time,
@@ -266,11 +268,7 @@ impl Presence {
 
     /// Whether the members in touch that pass `counts` are a quorum.
     pub fn has_quorum(&self, counts: impl Fn(&Reach) -> bool) -> bool {
-        let present = self.seats.iter().filter(|seat| seat.in_touch && counts(seat));
-        is_quorum(
-            self.seats.len(),
-            present.map(|seat| Voice { standing: seat.standing, doubted: false }),
-        )
+        has_quorum(&self.seats, &self.doubted, counts)
     }
 
     pub fn is_quorate(&self) -> bool {
@@ -316,6 +314,18 @@ impl Presence {
     pub fn contacts(&self) -> impl Iterator<Item = (&Incarnation, &Contact)> {
         self.contacts.iter()
     }
+}
+
+/// Whether those of `seats` that are in touch and pass `counts` are a quorum.
+pub(crate) fn has_quorum(
+    seats: &[Reach],
+    doubted: &[DeviceId],
+    counts: impl Fn(&Reach) -> bool,
+) -> bool {
+    let present = seats.iter().filter(|seat| seat.in_touch && counts(seat));
+    let voice =
+        |seat: &Reach| Voice { standing: seat.standing, doubted: doubted.contains(&seat.device) };
+    is_quorum(seats.len(), present.map(voice))
 }
 
 impl Contact {

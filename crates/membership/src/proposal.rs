@@ -45,8 +45,8 @@ pub(crate) enum Warrant {
     Leader,
     /// Round 0, which the leader gave away unused.
     Handover(Signature),
-    /// A later round: a quorum's promises in order of seat, and those whose reports were ignored
-    /// because some accepted step expels them.
+    /// A later round: a quorum's promises in order of seat, and those whom the steps that
+    /// they report would expel.
     Promises(Vec<Promise>, Vec<DeviceId>),
 }
 
@@ -82,8 +82,8 @@ impl Proposal {
             .then_some(next)
     }
 
-    /// Whether the warrant covers `next`, for a voter whose own last vote expels `doubted`.
-    pub fn is_warranted(&self, view: &View, next: &View, doubted: &[DeviceId]) -> bool {
+    /// Whether the warrant covers `next`.
+    pub fn is_warranted(&self, view: &View, next: &View) -> bool {
         let ballot = self.attempt.ballot;
         match &self.warrant {
             Warrant::Leader => {
@@ -94,17 +94,15 @@ impl Proposal {
                 ballot == Ballot::zero(ballot.proposer)
                     && is_handed_over(view, ballot.proposer, signature)
             }
-            Warrant::Promises(promises, ignored) => {
+            Warrant::Promises(promises, doubted) => {
                 let each = promises.iter().map(|promise| (promise.seat, promise));
                 ballot.round > 0
                     && each_signed(view, each, |device, promise| {
                         promise.is_signed(device, view, ballot)
                     })
-                    && licence(view, promises, &[ignored, doubted].concat()).is_some_and(
-                        |licence| {
-                            licence == Licence::Anything || licence == Licence::Only(next.hash())
-                        },
-                    )
+                    && licence(view, promises, doubted).is_some_and(|licence| {
+                        licence == Licence::Anything || licence == Licence::Only(next.hash())
+                    })
             }
         }
     }
@@ -136,6 +134,17 @@ impl Promise {
         Self { seat, standing, accepted, signature }
     }
 
+    pub fn device(&self, view: &View) -> DeviceId {
+        view.seats[usize::from(self.seat)].device
+    }
+
+    /// Orders reports. A leader that has handed over, and is being expelled, could still use round
+    /// 0 itself, so its own round 0 goes below its heir's.
+    pub fn rank(&self, view: &View) -> Option<(bool, Ballot)> {
+        let (ballot, _) = self.accepted?;
+        Some((ballot.round > 0 || view.index(&view.leader) != Some(ballot.proposer), ballot))
+    }
+
     pub fn is_signed(&self, device: &DeviceId, view: &View, ballot: Ballot) -> bool {
         device.signed(
             "muster promise",
@@ -146,25 +155,32 @@ impl Promise {
 }
 
 /// What signed promises from distinct seats allow, or `None` if they are no quorum.
+///
+/// The `doubted` may have been expelled already. Hiding a vote gains them nothing, since no
+/// certificate that expels them counts on it. Claiming a higher vote would, so where one of them
+/// alone would decide the matter, the others must be a quorum without it.
 pub(crate) fn licence(view: &View, promises: &[Promise], doubted: &[DeviceId]) -> Option<Licence> {
-    let is_doubted =
-        |promise: &Promise| doubted.contains(&view.seats[usize::from(promise.seat)].device);
+    let highest = |heeded: &dyn Fn(&Promise) -> bool| {
+        promises.iter().filter(|promise| heeded(promise)).max_by_key(|promise| promise.rank(view))
+    };
+    let value = |promise: Option<&Promise>| {
+        promise.and_then(|promise| promise.accepted).map(|(_, hash)| hash)
+    };
+    let trusted = highest(&|promise| !doubted.contains(&promise.device(view)));
+    let overrules = |promise: &Promise| {
+        Some(promise.rank(view)) > trusted.map(|trusted| trusted.rank(view))
+            && value(Some(promise)) != value(trusted)
+    };
     let is_quorum_as = |standing: &dyn Fn(&Promise) -> Standing| {
-        let voice = |promise| Voice { standing: standing(promise), doubted: is_doubted(promise) };
+        let voice = |promise| Voice { standing: standing(promise), doubted: overrules(promise) };
         is_quorum(view.seats.len(), promises.iter().map(voice))
     };
     // To ignore a report is to treat its disk as blank. After a blackout that can be one blank too
     // many, and then the report may be the only trace of a chosen view.
     let may_ignore = is_quorum_as(&|promise| {
-        if is_doubted(promise) { Standing::Blank } else { promise.standing }
+        if overrules(promise) { Standing::Blank } else { promise.standing }
     });
-    let heeded = promises.iter().filter(|promise| !(may_ignore && is_doubted(promise)));
-    // A leader that has handed over and is being expelled could still use round 0 itself.
-    let leader = view.index(&view.leader);
-    let rank = |(ballot, _): &(Ballot, Digest)| {
-        (ballot.round > 0 || Some(ballot.proposer) != leader, *ballot)
-    };
-    let highest = heeded.filter_map(|promise| promise.accepted).max_by_key(rank);
+    let decisive = if may_ignore { trusted } else { highest(&|_| true) };
     is_quorum_as(&|promise| promise.standing)
-        .then(|| highest.map_or(Licence::Anything, |(_, hash)| Licence::Only(hash)))
+        .then(|| value(decisive).map_or(Licence::Anything, Licence::Only))
 }

@@ -47,7 +47,9 @@ impl Step {
         let mut subjects: Vec<_> =
             self.changes.iter().flat_map(|change| change.subjects(view)).collect();
         subjects.sort_unstable();
-        if subjects.windows(2).any(|pair| pair[0] == pair[1]) {
+        // The expelled count toward no majority, so two at once could leave none to be had.
+        let expelled = self.expelled().filter(|device| view.seat(device).is_some()).count();
+        if expelled > 1 || subjects.windows(2).any(|pair| pair[0] == pair[1]) {
             return None;
         }
         for change in &self.changes {

@@ -49,10 +49,26 @@ impl TicketBook {
 
     /// The secret of a ticket that `view` has open.
     pub fn open(&self, view: &View) -> Option<&TicketSecret> {
-        self.held
-            .iter()
-            .rfind(|(_, key)| view.tickets.contains(&key.device()))
-            .map(|(secret, _)| secret)
+        self.open_secrets(view).next_back()
+    }
+
+    /// The one that a relative of the call is most likely to have open too.
+    pub fn oldest_open(&self, view: &View) -> Option<&TicketSecret> {
+        self.open_secrets(view).next()
+    }
+
+    fn open_secrets<'a>(
+        &'a self,
+        view: &View,
+    ) -> impl DoubleEndedIterator<Item = &'a TicketSecret> {
+        let open = self.held.iter().filter(|(_, key)| view.tickets.contains(&key.device()));
+        open.map(|(secret, _)| secret)
+    }
+
+    /// Takes the secrets of an earlier call, as older than our own.
+    pub fn inherit(&mut self, earlier: &Self) {
+        let own = std::mem::replace(&mut self.held, earlier.held.clone());
+        own.into_iter().for_each(|(secret, _)| self.learn(secret));
     }
 
     /// The key that is most likely to be open in a view that we have not seen.

@@ -84,6 +84,7 @@ impl Membership {
         questions
             .filter(|question| question.motion == Motion::Expel)
             .map(|question| question.subject)
+            .chain(self.acceptor.doubted())
             .collect()
     }
 

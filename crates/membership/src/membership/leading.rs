@@ -83,6 +83,26 @@ impl Attempt {
     }
 }
 
+impl Canvass {
+    /// Those whom a reported step expels. Whoever an earlier step expels casts no doubt itself, so
+    /// two members who each voted to expel the other do not cancel out.
+    fn doubted(&self, view: &View) -> Vec<DeviceId> {
+        let mut promises: Vec<_> = self.promises.values().collect();
+        promises.sort_by_key(|promise| promise.rank(view));
+        let mut doubted = Vec::new();
+        for promise in promises {
+            if let Some((_, hash)) =
+                promise.accepted.filter(|_| !doubted.contains(&promise.device(view)))
+            {
+                doubted.extend(self.reported[&hash].expelled());
+            }
+        }
+        doubted.sort_unstable();
+        doubted.dedup();
+        doubted
+    }
+}
+
 impl Effort {
     fn new(now: Time, attempt: Attempt) -> Self {
         Self { attempt, began_at: now, sent_at: now, outbid_at: None }
@@ -149,13 +169,10 @@ impl Membership {
             Some(effort) => effort.outbid_at.is_some_and(|at| now - at > patience / 2),
             None => self.acceptor.promised().is_some_and(|promised| promised > attempt.ballot),
         };
-        // A voter may doubt a promise that the warrant rests on. A new first phase hears why.
-        let refused = attempt.ballot.round > 0
-            && effort.is_some_and(|effort| now - effort.began_at > 4 * patience);
         let needless = matches!(self.round.campaign, Campaign::Preparing(..))
             && view.leader != self.me.0
             && !election.contested;
-        short || outbid || refused || needless
+        short || outbid || needless
     }
 
     fn prepare(&mut self, now: Time, view: &View) {
@@ -239,7 +256,7 @@ impl Membership {
         );
     }
 
-    pub(super) fn inherit(&mut self, view: &View, signature: Signature) {
+    pub(super) fn handle_handover(&mut self, view: &View, signature: Signature) {
         let unused = matches!(self.round.campaign, Campaign::Idle { .. })
             && self.round.highest == 0
             && !self.round.inherited;
@@ -274,7 +291,7 @@ impl Membership {
     ) {
         let Campaign::Preparing(effort, canvass) = &mut self.round.campaign else { return };
         if ballot != effort.attempt.ballot
-            || !promise.is_signed(&view.seats[usize::from(promise.seat)].device, view, ballot)
+            || !promise.is_signed(&promise.device(view), view, ballot)
         {
             return;
         }
@@ -299,9 +316,7 @@ impl Membership {
         let Campaign::Preparing(effort, canvass) = &mut self.round.campaign else { return };
         let attempt = effort.attempt.clone();
         let promises: Vec<_> = canvass.promises.values().copied().collect();
-        let mut doubted: Vec<DeviceId> =
-            canvass.reported.values().flat_map(|step| step.expelled()).collect();
-        doubted.extend(self.acceptor.doubted());
+        let doubted = canvass.doubted(view);
         match licence(view, &promises, &doubted) {
             Some(Licence::Anything) => {
                 self.round.campaign = Campaign::Ready(attempt, Warrant::Promises(promises, doubted))

@@ -3,7 +3,7 @@
 use muster_link::{Time, ms};
 
 use super::Membership;
-use crate::evidence::{Act, Notice};
+use crate::evidence::{Act, Notice, Objection};
 use crate::message::Flag;
 use crate::tuning::{LEAVE_FOR, LINGER_FOR, PROBE_EVERY, WISH_LIFE};
 use crate::{Ending, Refusal, View};
@@ -77,19 +77,32 @@ impl Membership {
                 self.notices.clear();
                 self.set_intent(Intent::In);
             }
-            (Intent::Leaving { .. }, None) => {
+            (Intent::Leaving { since }, None) => {
                 self.wake_by(now + PROBE_EVERY);
-                // A request that is still on its way may seat us yet, and we would be a ghost.
-                let may_be_seated = self.seeker.asked_at.is_some_and(|at| now - at < WISH_LIFE);
-                let never_seated = self.saved.is_none()
-                    || view.as_ref().is_none_or(|view| view.dropped(&self.me.0));
-                if !(may_be_seated && never_seated)
-                    && view.is_none_or(|view| self.is_dispensable(now, &view))
-                {
+                let may_be_seated =
+                    self.may_yet_be_seated(now, view.as_deref()) && now - since < LINGER_FOR;
+                if !may_be_seated && view.is_none_or(|view| self.is_dispensable(now, &view)) {
                     self.end(Ending::Left);
                 }
             }
         }
+    }
+
+    /// Whether a request of ours could still be in a ballot. To forget the call then would leave a
+    /// seat without a vote. It is safe once a leader with a quorum has had time to act on it.
+    fn may_yet_be_seated(&mut self, now: Time, view: Option<&View>) -> bool {
+        let Some((request, chance_at)) = &mut self.seeker.outstanding else { return false };
+        if let Some(view) = view {
+            if matches!(request.judge(view), Err(Objection::Stale | Objection::Barred)) {
+                return false;
+            }
+            let leader = self.presence.reach(view.index(&view.leader).expect("listed"));
+            self.links.probe(now, &leader.voice);
+            if !leader.in_touch || leader.status.is(Flag::NoQuorum) {
+                *chance_at = now;
+            }
+        }
+        now - *chance_at < WISH_LIFE
     }
 
     /// Whether the call can go on without the certificate that we hold.

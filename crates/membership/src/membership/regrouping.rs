@@ -94,7 +94,7 @@ impl Membership {
             }));
             forget_oldest(&mut absent, true, MAX_DROPPED);
             (barred, tickets) = (old.barred.clone(), old.tickets.clone());
-            founder.inherit_addresses(parent);
+            founder.inherit(parent);
         }
         tickets.push(founder.tickets.propose(&mut founder.random));
         let view = Arc::new(View::from(Content {
@@ -136,11 +136,13 @@ impl Membership {
             .filter(|_| self.record.is_some() && self.intent.is_in())
             .ok_or(CommandError::NotSeated)?
             .clone();
-        if self.presence.is_quorate() || self.seeker.is_sponsored(now) {
+        let orphaned =
+            view.seats.len() == 1 && view.leader == self.me.0 && !self.presence.is_quorate();
+        if !(orphaned || self.is_stranded(now)) {
             return Err(CommandError::HasQuorum);
         }
-        if let Some(offer) = self.offer.take() {
-            return Ok(Regrouping::Follow(offer.ticket));
+        if let Some(offer) = &self.offer {
+            return Ok(Regrouping::Follow(offer.ticket.clone()));
         }
         self.trace(Trace::Rare("regroup"));
         let charter = (view.charter.name.clone(), view.charter.ask);
@@ -150,8 +152,14 @@ impl Membership {
         Ok(Regrouping::Found(Box::new(successor)))
     }
 
-    /// Takes over what `relative` knows of where people are, to look for those who stay missing.
-    pub fn inherit_addresses(&mut self, relative: &Self) {
+    fn is_stranded(&self, now: Time) -> bool {
+        !self.presence.is_quorate() && self.seeker.is_stranded(now, self.presence.round_trip())
+    }
+
+    /// Takes over what `relative` knows of people's addresses and of tickets, to find the missing
+    /// again and be let in by them.
+    pub fn inherit(&mut self, relative: &Self) {
+        self.tickets.inherit(&relative.tickets);
         for (device, address) in &relative.notes.addresses {
             self.notes.addresses.entry(*device).or_insert(*address);
         }
@@ -203,8 +211,7 @@ impl Membership {
     /// Tells the person of a successor, once this call has no quorum to go on with.
     pub(super) fn show_offer(&mut self, now: Time) {
         self.offer.take_if(|offer| now - offer.heard_at > GUEST_LIFE);
-        let stranded =
-            !self.presence.is_quorate() && !self.seeker.is_sponsored(now) && self.intent.is_in();
+        let stranded = self.is_stranded(now) && self.intent.is_in();
         let Some(offer) = &mut self.offer else { return };
         if !std::mem::replace(&mut offer.shown, stranded) && stranded {
             let successor = offer.ticket.call();
@@ -232,7 +239,8 @@ impl Membership {
     /// A member whom we trust has answered from another call of the same descent.
     pub(super) fn handle_relative(&mut self, now: Time, from: SocketAddr, answer: &Answer) {
         self.seeker.handle_heard(now, from);
-        let secret = self.seeker.ticket().map(|ticket| ticket.secret.clone());
+        let secret = self.view().and_then(|view| self.tickets.oldest_open(view));
+        let secret = secret.or(self.seeker.ticket().map(|ticket| &ticket.secret)).cloned();
         let secret = secret.unwrap_or_else(|| TicketSecret::new(&mut self.random));
         let ticket =
             Ticket::new(answer.call, secret, answer.view, [Contact::new(&answer.device, from)]);

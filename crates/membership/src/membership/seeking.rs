@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use muster_link::{DeviceId, Digest, Time, ms, wire};
 use serde_bytes::ByteBuf;
@@ -15,7 +16,7 @@ use super::Membership;
 use super::leaving::Intent;
 use crate::evidence::{Claim, Request, key_package_digest};
 use crate::message::{Answer, Application, Verdict};
-use crate::tuning::{REPEAT_EVERY, UNREACHABLE_AFTER, knock_every};
+use crate::tuning::{PROBE_EVERY, REPEAT_EVERY, UNREACHABLE_AFTER, knock_every};
 use crate::{Ending, Refusal, Ticket, View, ViewNumber};
 
 #[derive(Default)]
@@ -28,8 +29,9 @@ pub(super) struct Seeker {
     bout: Option<Bout>,
     /// We slept, and knock until then although nothing seems wrong.
     doubt_until: Time,
-    /// When a request for a seat last left.
-    pub asked_at: Option<Time>,
+    seeking_since: Option<Time>,
+    /// The last request for a seat that left, and when it last had a chance of being taken up.
+    pub outstanding: Option<(Arc<Request>, Time)>,
     pub scouting: (Time, usize),
 }
 
@@ -64,9 +66,10 @@ impl Seeker {
         self.bout = None;
     }
 
-    /// Whether a member with a quorum has just taken our request.
-    pub fn is_sponsored(&self, now: Time) -> bool {
-        self.bout.as_ref().is_some_and(|bout| now < bout.sponsored_until)
+    /// Whether we have knocked for long enough to say that no member with a quorum answers.
+    pub fn is_stranded(&self, now: Time, round_trip: Duration) -> bool {
+        self.bout.as_ref().is_some_and(|bout| now >= bout.sponsored_until)
+            && self.seeking_since.is_some_and(|since| now - since > REPEAT_EVERY + 2 * round_trip)
     }
 
     /// Notes an answer from another call.
@@ -113,7 +116,7 @@ impl Membership {
         let settled = self.presence.is_quorate() && now >= self.seeker.doubt_until;
         let listed = view.as_ref().is_none_or(|view| view.seat(&self.me.0).is_some());
         if seated && settled {
-            self.seeker.bout = None;
+            (self.seeker.bout, self.seeker.seeking_since) = (None, None);
             (self.seeker.ticket, self.seeker.basis) =
                 (self.seeker.ticket.take().filter(|_| !self.intent.is_in()), ViewNumber::default());
             match self.catch_up.key_lost {
@@ -122,7 +125,10 @@ impl Membership {
             }
         } else if self.intent.is_in() || listed {
             self.renew_application(view.as_deref());
+            self.seeker.seeking_since.get_or_insert(now);
             self.knock(now, view.as_deref(), seated);
+        } else {
+            self.seeker.seeking_since = None;
         }
     }
 
@@ -208,6 +214,12 @@ impl Membership {
                 .collect(),
             turn => pick(&others, offset + turn / 2).into_iter().collect(),
         };
+        for target in &targets {
+            // One that has answered before gets time to answer again.
+            bout.answered
+                .entry(*target)
+                .and_modify(|again| *again = now + PROBE_EVERY + self.presence.round_trip());
+        }
         bout.turn += 1;
         bout.next_at = now + knock_every(now - bout.began_at);
         self.wake_at = self.wake_at.min(bout.next_at);
@@ -215,7 +227,8 @@ impl Membership {
         let payload = wire::encode(&self.seeker.application);
         targets.into_iter().for_each(|to| self.links.knock(now, self.call, to, &payload));
         if self.intent.is_in() {
-            self.seeker.asked_at = Some(now);
+            self.seeker.outstanding =
+                self.seeker.application.as_ref().map(|sent| (sent.request.clone(), now));
             if unheard && !seated {
                 self.refuse(Refusal::Unreachable);
             }

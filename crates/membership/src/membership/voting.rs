@@ -119,7 +119,7 @@ impl Membership {
                 self.count_vote(now, &view, ballot, vote)
             }
             (Paxos::Busy(ballot), Some(_)) => self.handle_busy(now, ballot),
-            (Paxos::Handover(signature), Some(_)) => self.inherit(&view, signature),
+            (Paxos::Handover(signature), Some(_)) => self.handle_handover(&view, signature),
             _ => {}
         }
     }
@@ -151,7 +151,12 @@ impl Membership {
 
     pub(super) fn promise(&mut self, now: Time, view: &View, attempt: &Attempt) {
         let Some(voter) = self.voter(now, view, attempt) else { return };
-        if attempt.ballot.round == 0 || !self.acceptor.promise(attempt.ballot) {
+        // So a member whose expulsion is chosen never gets a quorum's promises to misreport.
+        let doubted = self
+            .acceptor
+            .doubted()
+            .contains(&view.seats[usize::from(attempt.ballot.proposer)].device);
+        if doubted || attempt.ballot.round == 0 || !self.acceptor.promise(attempt.ballot) {
             return;
         }
         let accepted = self.acceptor.accepted();
@@ -166,7 +171,7 @@ impl Membership {
     fn handle_proposal(&mut self, now: Time, view: &Arc<View>, proposal: &Proposal, ours: bool) {
         let Some(next) = proposal.next_view(view).map(Arc::new) else { return };
         let Proposal { attempt, step, .. } = proposal;
-        if !(ours || proposal.is_warranted(view, &next, &[]) && step.is_signed(view)) {
+        if !(ours || proposal.is_warranted(view, &next) && step.is_signed(view)) {
             return;
         }
         self.round.highest = self.round.highest.max(attempt.ballot.round);
@@ -190,15 +195,11 @@ impl Membership {
     fn vote(&mut self, now: Time, view: &View, proposal: &Proposal, next: &Arc<View>) {
         let Proposal { attempt, step, .. } = proposal;
         let Some((seat, standing)) = self.voter(now, view, attempt) else { return };
-        let doubted = self.acceptor.doubted();
-        let convinced = doubted.is_empty() || proposal.is_warranted(view, next, &doubted);
-        if convinced
-            && self.acceptor.accept(Accepted {
-                ballot: attempt.ballot,
-                view: next.hash(),
-                step: step.clone(),
-            })
-        {
+        if self.acceptor.accept(Accepted {
+            ballot: attempt.ballot,
+            view: next.hash(),
+            step: step.clone(),
+        }) {
             let vote = Vote::new(next, attempt.ballot, seat, standing, &self.who.identity);
             let voted = Held::Voted(next.clone(), attempt.ballot);
             self.answer(now, view, attempt, Paxos::Vote(attempt.ballot, vote), Some(voted));

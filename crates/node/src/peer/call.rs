@@ -1,8 +1,9 @@
 //! One call: its links, its membership and its media, and the traffic between the three.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
-use muster_link::{CallId, LinkEvent, Time};
+use muster_link::{CallId, DeviceId, LinkEvent, Time};
 use muster_media::{Frame, Media, MediaEvent};
 use muster_membership::{Ending, Event, Membership, Output, Who};
 
@@ -15,6 +16,8 @@ pub(super) struct Call {
     pub part: Part,
     /// Where membership has said that this call goes on.
     pub lead: Option<Lead>,
+    /// Whom the call that has taken this one's place bars.
+    pub shut_out: Arc<Vec<DeviceId>>,
     writing: bool,
     over: bool,
 }
@@ -22,7 +25,15 @@ pub(super) struct Call {
 impl Call {
     pub fn new(mut membership: Membership, who: &Who) -> Self {
         let media = Media::new(who.identity.device(), membership.links().incarnation(), who.probe);
-        Self { membership, media, part: Part::default(), lead: None, writing: false, over: false }
+        Self {
+            membership,
+            media,
+            part: Part::default(),
+            lead: None,
+            shut_out: Arc::default(),
+            writing: false,
+            over: false,
+        }
     }
 
     pub fn id(&self) -> CallId {
@@ -77,7 +88,9 @@ impl Call {
     fn handle_media(&mut self, event: MediaEvent, actions: &mut VecDeque<Action>) {
         match event {
             MediaEvent::Play(speaker, frame) => {
-                let call = self.heard_as().filter(|_| self.membership.is_off_hook());
+                let call = self
+                    .heard_as()
+                    .filter(|_| self.membership.is_off_hook() && !self.shut_out.contains(&speaker));
                 actions.extend(call.map(|call| Action::Play(call, speaker, frame)));
             }
             MediaEvent::Behind(peer, view) => self.membership.handle_sign(peer, view),

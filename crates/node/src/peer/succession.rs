@@ -22,8 +22,9 @@ const REBUFFED: Duration = ms(600_000);
 pub(super) enum Part {
     /// The person's call. It starts no merge before this time.
     Own { merge_after: Time },
-    /// The person's call, while the peer tries to get into the relative that goes before it.
-    Merging { into: CallId, until: Time },
+    /// The person's call, while the peer tries to get into a relative. In a merge it then
+    /// leads the others there; after a regroup each follows on their own person's word.
+    Merging { into: CallId, until: Time, leads_others: bool },
     /// That relative. It is neither shown nor heard until it bars all whom our own call bars.
     Trial,
     /// The person has moved on.
@@ -66,16 +67,28 @@ impl Peer {
     /// Leaves a call without a quorum for its successor: the one on offer, or else a new one.
     pub fn regroup(&mut self, now: Time, call: CallId) -> Result<CallId, CommandError> {
         let addresses = self.addresses.clone();
-        let successor = match self.membership(call)?.regroup(now, &addresses)? {
-            Regrouping::Found(successor) => self.add(*successor),
-            Regrouping::Follow(ticket) => {
-                let at = self.enter(now, &ticket);
-                self.calls[at].part = Part::default();
-                ticket.call()
+        match self.membership(call)?.regroup(now, &addresses)? {
+            Regrouping::Found(successor) => {
+                let successor = self.add(*successor);
+                self.retire(now, call, successor, None);
+                Ok(successor)
             }
-        };
-        self.retire(now, call, successor, None);
-        Ok(successor)
+            Regrouping::Follow(ticket) => {
+                self.try_out(now, call, &ticket, false);
+                Ok(ticket.call())
+            }
+        }
+    }
+
+    /// Starts to enter a relative of `call`. The person stays in `call` until that has worked.
+    fn try_out(&mut self, now: Time, call: CallId, ticket: &Ticket, leads_others: bool) {
+        let trial = self.enter(now, ticket);
+        self.calls[trial].part = Part::Trial;
+        let own = self.position(call).expect("a call that the peer is in");
+        if !matches!(self.calls[own].part, Part::Merging { into, .. } if into == ticket.call()) {
+            self.calls[own].part =
+                Part::Merging { into: ticket.call(), until: now + PATIENCE, leads_others };
+        }
     }
 
     /// Our own call that regroups `ancestor`.
@@ -125,15 +138,12 @@ impl Peer {
                 self.enter(now, &ticket);
             }
             (Some(Lead::Merge(ticket)), Part::Own { merge_after }) if now >= *merge_after => {
-                self.calls[at].part = Part::Merging { into: ticket.call(), until: now + PATIENCE };
-                let trial = self.enter(now, &ticket);
-                self.calls[trial].part = Part::Trial;
+                self.try_out(now, call, &ticket, true);
             }
             (Some(Lead::Merge(ticket)), Part::Merging { into, .. }) if *into == ticket.call() => {
-                let trial = self.enter(now, &ticket);
-                self.calls[trial].part = Part::Trial;
+                self.try_out(now, call, &ticket, true);
             }
-            (_, &Part::Merging { into, until }) => return self.pursue_merge(now, at, into, until),
+            (_, Part::Merging { .. }) => return self.pursue_merge(now, at),
             (_, &Part::Retired { successor, until }) => {
                 return self.wind_down(now, at, successor, until);
             }
@@ -153,7 +163,8 @@ impl Peer {
         true
     }
 
-    fn pursue_merge(&mut self, now: Time, at: usize, into: CallId, until: Time) -> bool {
+    fn pursue_merge(&mut self, now: Time, at: usize) -> bool {
+        let Part::Merging { into, until, leads_others } = self.calls[at].part else { return false };
         let Some(trial) = self.position(into).filter(|_| now < until) else {
             self.calls[at].part = Part::Own { merge_after: now + OVERLAP };
             return true;
@@ -163,20 +174,20 @@ impl Peer {
         let membership = &mut self.calls[trial].membership;
         let status = membership.status();
         let Some(view) = status.view.filter(|_| status.phase == Phase::Live) else { return false };
-        let ticket = match (membership.unite_bars(now, &barred), membership.invite(&self.addresses))
-        {
-            (Bars::United, Ok(ticket)) => ticket,
-            (Bars::Declined, _) => {
+        let ticket = membership.invite(&self.addresses).ok().filter(|_| leads_others);
+        match membership.unite_bars(now, &barred) {
+            Bars::United if ticket.is_some() == leads_others => {}
+            Bars::Declined => {
                 self.calls[at].part = Part::Own { merge_after: now + REBUFFED };
                 return true;
             }
             _ => {
-                self.calls[at].part = Part::Merging { into, until: now + PATIENCE };
+                self.calls[at].part = Part::Merging { into, until: now + PATIENCE, leads_others };
                 return false;
             }
-        };
+        }
         self.calls[trial].part = Part::default();
-        self.retire(now, self.calls[at].id(), into, Some(ticket));
+        self.retire(now, self.calls[at].id(), into, ticket);
         self.actions.extend(
             [Event::View(view), Event::Phase(status.phase)].map(|event| Action::Event(into, event)),
         );
@@ -187,9 +198,16 @@ impl Peer {
         let at = self.position(call).expect("a call that the peer is in");
         let next = self.position(successor).expect("entered before the old call is left");
         let [old, next] = self.calls.get_disjoint_mut([at, next]).expect("two calls");
-        next.membership.inherit_addresses(&old.membership);
+        next.membership.inherit(&old.membership);
         old.membership.retire(now, merge);
         self.calls[at].part = Part::Retired { successor, until: now + PATIENCE };
+        for earlier in &mut self.calls {
+            if let Part::Retired { successor: next, .. } = &mut earlier.part
+                && *next == call
+            {
+                *next = successor;
+            }
+        }
         self.actions.push_back(Action::Event(call, Event::Moved { successor }));
     }
 
@@ -205,6 +223,7 @@ impl Peer {
             self.calls[at]
                 .media
                 .exclude(&seated.chain(view.barred.iter().copied()).collect::<Vec<_>>());
+            self.calls[at].shut_out = view.barred.clone();
             if until > now + OVERLAP {
                 self.calls[at].part = Part::Retired { successor, until: now + OVERLAP };
                 // The successor's record has taken its place.
