@@ -30,6 +30,9 @@ pub(super) const ANYWHERE: &[Fault] = &[
     churn,
 ];
 
+/// Those that set ballots against each other. Chance alone seldom lines their steps up.
+pub(super) const DUELS: &[Fault] = &[rival_ballots, shifting_majority];
+
 const MOMENTS: [&str; 3] = ["proposed", "chosen", "announced"];
 /// How long a step waits for its moment, in milliseconds.
 const PATIENCE: u32 = 600;
@@ -154,6 +157,45 @@ fn split_at_a_moment(draft: &mut Draft) {
     draft.step_within(PATIENCE, format_args!("{keys}, when = '{moment}'"));
     provoke_ballot(draft);
     heal_later(draft);
+}
+
+/// One proposal is stranded on a side, the other side chooses another, and its proposer dies with
+/// the certificate. Whoever takes over hears of both.
+fn rival_ballots(draft: &mut Draft) {
+    let (keys, (deed, undo), apart) = (split_keys(draft), stoppage(draft), draft.range(500..1_400));
+    draft.step(0, format_args!("{keys}"));
+    comings_and_goings(draft);
+    draft.now += 100;
+    draft.step_within(apart, format_args!("do = '{deed}', who = 'leader', when = 'chosen'"));
+    draft.step(apart, format_args!("do = 'heal'"));
+    draft.now += apart + draft.range(500..1_500);
+    undo_for_all(draft, undo);
+}
+
+/// Some peers help one side to a majority, lose their disks, and then offer it to the other.
+fn shifting_majority(draft: &mut Draft) {
+    let (forgetful, disk) = bad_disk_of(draft);
+    let mut others: Vec<_> = (0..draft.peers).filter(|&peer| !forgetful.contains(peer)).collect();
+    if others.len() < 2 {
+        return;
+    }
+    others.shuffle(&mut draft.dice);
+    let (first, second) = others.split_at(others.len() / 2);
+    if disk == "old" {
+        draft.step(0, format_args!("do = 'snapshot', who = '{forgetful}'"));
+    }
+    for (helped, rest) in [(first, second), (second, first)] {
+        let side: Peers = helped.iter().copied().chain(forgetful.iter()).collect();
+        let (rest, guest) = (rest.iter().copied().collect::<Peers>(), draft.pick(helped));
+        draft.step(0, format_args!("do = 'split', sides = ['{side}','{rest}']"));
+        if helped == second {
+            draft.step(0, format_args!("do = 'restart', who = '{forgetful}', disk = '{disk}'"));
+        }
+        draft.step(0, format_args!("do = 'leave', call = 'ops', who = {guest}"));
+        draft.step(1, format_args!("do = 'join', call = 'ops', who = {guest}"));
+        draft.now += draft.range(400..1_400);
+    }
+    draft.step(0, format_args!("do = 'heal'"));
 }
 
 /// Sometimes the peer is in a minority and its press works, and sometimes it is refused.

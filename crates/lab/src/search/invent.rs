@@ -11,7 +11,7 @@ use rand::RngExt;
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::faults::{ANYWHERE, BAD_DISKS, Fault, STEADY};
+use super::faults::{ANYWHERE, BAD_DISKS, DUELS, Fault, STEADY};
 use crate::dice::{self, Dice};
 use crate::record::PeerIndex;
 use crate::scenario::Peers;
@@ -52,7 +52,8 @@ pub(super) enum BadDisks {
 /// The scenario of `seed`, as TOML.
 pub fn invent(seed: u64) -> String {
     let mut draft = Draft::new(seed);
-    let faults = draft.choose_faults();
+    let duels = dice::new(seed, "duels", 0).random_bool(0.15);
+    let faults = draft.choose_faults(duels);
     draft.write_calls();
     for _ in 0..draft.range(3..16) {
         let fault = *faults.choose(&mut draft.dice).expect("some faults are chosen");
@@ -85,7 +86,7 @@ impl Draft {
         }
     }
 
-    fn choose_faults(&mut self) -> Vec<Fault> {
+    fn choose_faults(&mut self, duels: bool) -> Vec<Fault> {
         let mut members: Vec<_> = (0..self.members).collect();
         members.shuffle(&mut self.dice);
         // A call that never shrinks can afford bad disks in nearly half of its seats.
@@ -96,6 +97,9 @@ impl Draft {
         }
         if self.chance(0.5) {
             self.bad_disks = BadDisks::Of(members[..1].to_vec());
+        }
+        if duels {
+            return [DUELS, &[super::faults::comings_and_goings]].concat();
         }
         let all = [STEADY, BAD_DISKS, ANYWHERE].concat();
         let kinds = self.range(2..9);
