@@ -40,13 +40,15 @@ impl Timeline {
         if !self.tells(Detail::Views) {
             return;
         }
+        if matches!(command, Command::Stage(Stage::Playing)) {
+            self.started = Some(now);
+        }
         for step in log.steps[self.steps_told..].iter().filter(|step| step.deed != Deed::Other) {
             self.lab(now, format_args!("{}", describe_deed(&step.deed)));
         }
         self.steps_told = log.steps.len();
         match command {
             Command::Stage(stage) => {
-                self.started = self.started.or((*stage == Stage::Playing).then_some(now));
                 self.lab(now, format_args!("{stage:?}"));
             }
             Command::Snapshot(peer) => self.lab(now, format_args!("Snapshot({peer})")),
@@ -169,7 +171,8 @@ fn describe_deed(deed: &Deed) -> String {
         Deed::Network(peers, link) => format!("Network({}) {link:?}", set(peers)),
         Deed::Split { sides, one_way } => {
             let sides: Vec<_> = sides.iter().map(set).collect();
-            format!("Split({})", sides.join(if *one_way { " -/-> " } else { " | " }))
+            let sides = if *one_way { sides[..2].join(" -/-> ") } else { sides.join(" | ") };
+            format!("Split({sides})")
         }
         _ => format!("{deed:?}"),
     }
