@@ -198,15 +198,6 @@ impl Case<'_> {
         calls.collect::<Vec<_>>().join(" and ")
     }
 
-    /// The id of the call in which the peer last saved a view, or to which it last moved.
-    fn home(&self, who: Who, time: Micros) -> Option<CallId> {
-        self.cast[who].notes_until(time).iter().rev().find_map(|noted| match noted.note {
-            Note::Moved(successor) => Some(successor),
-            Note::Saved(_) => Some(noted.call),
-            _ => None,
-        })
-    }
-
     /// The views that the peer reported saved from `time` on.
     fn saved_from(&self, who: Who, time: Micros) -> impl Iterator<Item = (Micros, &Commit)> {
         self.cast[who].notes_from(time).iter().filter_map(|noted| match noted.note {
@@ -278,7 +269,7 @@ fn is_healed(case: &Case, before: &Epoch, epoch: &Epoch, who: Who) -> bool {
         before.parts(who, other) && !epoch.parts(who, other) && epoch.peers[other].is_present()
     };
     let apart = |other| {
-        let home = |who| case.home(who, epoch.span.start);
+        let home = |who: Who| case.cast[who].home(epoch.span.start);
         home(who).zip(home(other)).is_some_and(|(mine, theirs)| mine != theirs)
     };
     let parted = !before.bridged && before.peers[who].zone.is_some();

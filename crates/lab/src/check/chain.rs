@@ -44,7 +44,7 @@ pub struct Seat {
     pub since: u32,
     /// The life whose incarnation is seated.
     pub life: usize,
-    /// Whether that incarnation ever learned of a seat.
+    /// Whether the peer ever saved a view with this seat, or got its key.
     pub claimed: bool,
 }
 
@@ -162,7 +162,7 @@ impl Chain {
     /// that never got so far is the life that ran when it was proposed, unless that one is another.
     fn add_seats(&mut self, cast: &Cast, notes: &[(Who, &Noted)]) {
         let mut lives: BTreeMap<Incarnation, usize> = BTreeMap::new();
-        let mut claims = BTreeSet::new();
+        let (mut claims, mut claimed) = (BTreeSet::new(), BTreeSet::new());
         for &(who, &Noted { life, call, note, .. }) in notes {
             if let Note::Saved(id) | Note::Secret(id, _) = note
                 && let Some(at) = self.position(call, id)
@@ -170,9 +170,10 @@ impl Chain {
             {
                 lives.entry(seat.incarnation).or_insert(life);
                 claims.insert((who, life, call));
+                claimed.insert((seat.incarnation, seat.since));
             }
         }
-        let claimed: BTreeSet<_> = lives.keys().copied().collect();
+
         for commit in &mut self.commits {
             for seat in &commit.view.seats {
                 let Some(who) = cast.who(&seat.device) else { continue };
@@ -180,7 +181,7 @@ impl Chain {
                     let life = cast[who].part.life_at(commit.proposed);
                     life.saturating_sub(claims.contains(&(who, life, commit.call)).into())
                 });
-                let claimed = claimed.contains(&seat.incarnation);
+                let claimed = claimed.contains(&(seat.incarnation, seat.since));
                 commit.seats.insert(who, Seat { since: seat.since.0, life, claimed });
             }
         }

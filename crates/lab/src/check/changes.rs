@@ -9,7 +9,7 @@ use super::air::Air;
 use super::certificate::Count;
 use super::chain::Commit;
 use super::findings::{Field, Findings, Sample};
-use super::witness::{Noted, Who, Witness};
+use super::witness::{Who, Witness};
 use super::world::{Epoch, expelled_at, standing};
 use super::{Case, MS, Micros, NEVER, SECOND};
 use crate::record::Deed;
@@ -150,11 +150,12 @@ impl Changes<'_> {
     /// Before it is `done`, a peer may go on in another call, which has keys of its own.
     fn moved_at(&self, who: Who, call: CallId, from: Micros, done: Micros) -> Micros {
         let witness = &self.case.cast[who];
-        let saves = |noted: &&Noted| matches!(noted.note, Note::Saved(_));
-        let current = witness.notes_until(from).iter().rfind(saves);
-        let later = witness.notes_from(from).iter().take_while(|noted| noted.at < done);
-        let mut saves = current.into_iter().chain(later.filter(saves));
-        saves.find(|noted| noted.call != call).map_or(NEVER, |noted| noted.at)
+        if witness.home(from).is_some_and(|home| home != call) {
+            return from;
+        }
+        let mut later = witness.notes_from(from).iter().take_while(|noted| noted.at < done);
+        let moves = later.find(|noted| noted.home().is_some_and(|home| home != call));
+        moves.map_or(NEVER, |noted| noted.at)
     }
 
     /// The first healthy moment from `from` at which all members who reach a quorum are done.

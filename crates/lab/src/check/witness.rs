@@ -305,12 +305,28 @@ impl<'a> Witness<'a> {
         &self.notes[..self.notes.partition_point(|noted| noted.at <= time)]
     }
 
+    /// The id of the call in which it had last saved a view by `time`, or to which it had moved.
+    pub fn home(&self, time: Micros) -> Option<CallId> {
+        self.notes_until(time).iter().rev().find_map(Noted::home)
+    }
+
     fn sealed(&mut self, lane: usize, sequence: i32, counter: i64, delay: i32) {
         let sequence = self.lanes[lane].sequence.wrapping_add_signed(sequence);
         let at = self.captured(sequence) + Play { sequence, delay }.delay();
         let lane = &mut self.lanes[lane];
         lane.counters.push(lane.counters.last().unwrap_or(&0).wrapping_add_signed(counter));
         (lane.sequence, lane.used) = (sequence, lane.used.start.min(at)..lane.used.end.max(at));
+    }
+}
+
+impl Noted {
+    /// The call that this shows its peer to be in from now on.
+    pub fn home(&self) -> Option<CallId> {
+        match self.note {
+            Note::Moved(successor) => Some(successor),
+            Note::Saved(_) => Some(self.call),
+            _ => None,
+        }
     }
 }
 

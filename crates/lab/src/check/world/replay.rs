@@ -45,8 +45,8 @@ enum Turn<'a> {
     /// The peer has no more part in the call with this id, though a view may seat it.
     Gone(Who, CallId),
     Back(Who, CallId),
-    /// The peer forgets the call; true if it had saved no view since it last did.
-    Ended(Who, CallId, bool),
+    /// The peer forgets the call with this id.
+    Ended(Who, CallId),
 }
 
 struct Builder<'a> {
@@ -55,8 +55,8 @@ struct Builder<'a> {
     now: Epoch,
     last: BTreeMap<CallId, &'a Commit>,
     gone: BTreeSet<(Who, CallId)>,
-    /// When each peer last forgot each call id, and whether it had got no seat on that visit.
-    ended: BTreeMap<(Who, CallId), (Micros, bool)>,
+    /// When each peer last forgot each call id.
+    ended: BTreeMap<(Who, CallId), Micros>,
 }
 
 impl<'a> Builder<'a> {
@@ -74,7 +74,7 @@ impl<'a> Builder<'a> {
                 };
                 self.gone.retain(|(who, call)| *call != commit.call || !is_new(who));
             }
-            Turn::Ended(who, call, unseated) => _ = self.ended.insert((who, call), (at, unseated)),
+            Turn::Ended(who, call) => _ = self.ended.insert((who, call), at),
             Turn::Gone(who, call) => _ = self.gone.insert((who, call)),
             Turn::Back(who, call) => _ = self.gone.remove(&(who, call)),
         }
@@ -202,9 +202,8 @@ impl<'a> Builder<'a> {
         let (seat, life) = (view.seats[&who], self.now.peers[who].life as usize);
         let ended = self.ended.get(&(who, view.call));
         // A leaver owes its vote until the next view is safe. One that never learned of its seat owes none.
-        let released =
-            self.last[&view.call].id != view.id && ended.is_some_and(|(at, _)| *at > view.at);
-        let abandoned = !seat.claimed && ended.is_some_and(|(_, unseated)| *unseated);
+        let released = self.last[&view.call].id != view.id && ended.is_some_and(|at| *at > view.at);
+        let abandoned = !seat.claimed && ended.is_some();
         let standing =
             if abandoned { Standing::Blank } else { standing(&self.cast[who], view, who, life) };
         // One who has hung up and then lost its record is told of the call by nobody.
@@ -290,20 +289,16 @@ fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Chain) -> Vec<(Micro
     turns.extend(script.splits.iter().map(|(at, zones)| (*at, Turn::Split(zones))));
     for (who, witness) in cast.iter().enumerate() {
         turns.extend(witness.part.deeds.iter().map(|(at, deed)| (*at, Turn::Deed(who, deed))));
-        let (mut left, mut seated) = (Vec::new(), BTreeSet::new());
+        let mut left = Vec::new();
         for noted in &witness.notes {
             let alone = || {
                 chain.last(noted.call, noted.at).is_some_and(|last| last.seats.keys().eq([&who]))
             };
             let (gone, back) = match noted.note {
                 Note::Moved(successor) => (true, Some(successor)),
-                Note::Saved(_) => {
-                    seated.insert(noted.call);
-                    continue;
-                }
+
                 Note::Ended => {
-                    let unseated = !seated.remove(&noted.call);
-                    turns.push((noted.at, Turn::Ended(who, noted.call, unseated)));
+                    turns.push((noted.at, Turn::Ended(who, noted.call)));
                     (alone(), None)
                 }
                 Note::Restored(_) => (false, Some(noted.call)),
