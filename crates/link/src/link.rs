@@ -29,6 +29,8 @@ use crate::{Health, Incarnation, LinkEvent, Random, Role, Time, ms};
 const PROBE_SPACING: Duration = ms(15);
 /// Media that stops for this long may mean that we have moved, or that the path has broken.
 pub(crate) const STALL: Duration = ms(70);
+/// Fewer media packets in a row are a report or a repair, and nothing is expected after them.
+const STREAM: u8 = 3;
 /// A heartbeat may ride on another datagram this long before its tick.
 const RIDE_AHEAD: Duration = ms(65);
 /// The longest that a member is expected to leave between heartbeats, if ours are no slower.
@@ -95,6 +97,8 @@ pub(crate) struct Link {
     media_sent_at: Option<Time>,
     /// Cleared when the stream is found to have stalled.
     media_heard_at: Option<Time>,
+    /// How many media packets have come with no stall between them.
+    media_run: u8,
 }
 
 impl Link {
@@ -121,6 +125,7 @@ impl Link {
             heartbeat_at: None,
             media_sent_at: None,
             media_heard_at: None,
+            media_run: 0,
         }
     }
 
@@ -221,7 +226,8 @@ impl Link {
         self.inbox.handle_timeout(now);
         let waiting = self.outbox.handle_timeout(now, conditions);
         common.parcels.extend(self.outbox.recall_parcels().map(|parcel| (None, parcel)));
-        let stalled = self.media_heard_at.take_if(|at| now - *at >= STALL).is_some();
+        let stalled = self.media_heard_at.take_if(|at| now - *at >= STALL).is_some()
+            && self.media_run >= STREAM;
         let retry = self.doubt.as_mut().is_some_and(|doubt| doubt.poll_retry(now));
         if waiting || stalled || retry || self.is_overdue(now, conditions.timeout) {
             self.probe(now, common);
@@ -237,6 +243,11 @@ impl Link {
         let doubt = self.doubt.as_ref().and_then(|doubt| doubt.timeout(self.is_member()));
         let outbox = self.outbox.timeout(self.conditions(common));
         [self.heartbeat_at, doubt, self.inbox.timeout(), outbox].into_iter().flatten().min()
+    }
+
+    fn hear_media(&mut self, now: Time) {
+        let flowing = self.media_heard_at.replace(now).is_some_and(|at| now - at < STALL);
+        self.media_run = if flowing { self.media_run.saturating_add(1) } else { 1 };
     }
 
     fn is_overdue(&self, now: Time, timeout: Duration) -> bool {

@@ -113,7 +113,8 @@ impl Listening {
         };
         let seat = &view.seats[usize::from(arrival.header.seat)];
         let (speaker, direct) = (seat.incarnation, seat.incarnation == arrival.from);
-        if direct && cx.now - arrival.at < FORWARD_WITHIN && !cx.is_overloaded() {
+        let asked = direct && !arrival.onward.is_empty();
+        if asked && cx.now - arrival.at < FORWARD_WITHIN && !cx.is_overloaded() {
             self.forward(cx, &view, arrival.onward, sframe);
         }
         self.check_lag(cx, speaker, view.number);
@@ -135,11 +136,12 @@ impl Listening {
     }
 
     fn forward(&self, cx: &mut Context, view: &View, onward: Seats, sframe: &[u8]) {
+        let bundles = self.crowded || (self.talkers > 1 && cx.backlog() > PERIOD / 2);
         for (_, seat) in onward.of(view) {
             if !cx.keys.may_forward(view.number, &seat.incarnation) {
                 continue;
             }
-            if self.crowded {
+            if bundles {
                 cx.hold(seat.incarnation, Item::Frame(sframe));
             } else {
                 cx.send(seat.incarnation, Item::Frame(sframe));

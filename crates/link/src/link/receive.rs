@@ -68,7 +68,8 @@ impl Link {
                 Frame::Forward { .. } | Frame::Forwarded(_) => effects.relayed = trusted,
                 _ if !fresh => {}
                 Frame::Media(payload) => {
-                    (self.media_heard_at, effects.media) = (Some(now), true);
+                    self.hear_media(now);
+                    effects.media = true;
                     common.events.push_back(LinkEvent::Media(self.peer, payload.to_vec()));
                 }
                 Frame::Fragment(fragment) => {
