@@ -20,6 +20,8 @@ mod proposal;
 mod quorum;
 mod record;
 mod step;
+#[cfg(test)]
+mod tests;
 mod ticket;
 mod ticket_book;
 mod tuning;

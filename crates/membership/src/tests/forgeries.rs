@@ -1,0 +1,204 @@
+//! Messages that are well signed and still must do nothing.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use muster_link::{Digest, Incarnation, wire};
+
+use super::room::{Room, identity};
+use crate::evidence::{Act, Notice};
+use crate::message::{Message, Paxos};
+use crate::proposal::{Attempt, Promise, Proposal, Warrant};
+use crate::step::{Change, Step};
+use crate::{Ballot, Certificate, Standing, View, Vote};
+
+type Overheard = Rc<RefCell<Vec<Message>>>;
+
+/// Keeps a copy of every message, and loses those to a peer for which `lost` holds.
+fn tap(room: &mut Room, lost: impl Fn(usize, &Message) -> bool + 'static) -> Overheard {
+    let overheard = Overheard::default();
+    let copies = overheard.clone();
+    room.meddler = Some(Box::new(move |to, letter| {
+        let message = wire::decode(&letter.1).unwrap();
+        let arrives = !lost(to, &message);
+        copies.borrow_mut().push(message);
+        Vec::from_iter(arrives.then_some(letter))
+    }));
+    overheard
+}
+
+fn proposals(overheard: &Overheard) -> Vec<Arc<Proposal>> {
+    let proposal = |message: &Message| match message {
+        Message::Paxos(_, Paxos::Propose(proposal)) => Some(proposal.clone()),
+        _ => None,
+    };
+    overheard.borrow().iter().filter_map(proposal).collect()
+}
+
+/// `step`, proposed and signed by the member whose seat `ballot` names.
+fn propose(view: &View, step: Step, attempt: (Ballot, Incarnation), warrant: Warrant) -> Proposal {
+    let attempt = Attempt { ballot: attempt.0, proposer: attempt.1, roll: Vec::new() };
+    let proposer = view.seats[usize::from(attempt.ballot.proposer)].device;
+    let proposer = (0..).map(identity).find(|identity| identity.device() == proposer).unwrap();
+    let signature = Proposal::sign(&attempt, &step.apply(view).unwrap(), &proposer);
+    let (step, addresses) = (Arc::new(step), Vec::new());
+    Proposal { attempt, warrant, step, keying: None, addresses, signature }
+}
+
+fn sent(view: &View, proposal: Proposal) -> Message {
+    Message::Paxos(view.number, Paxos::Propose(Arc::new(proposal)))
+}
+
+fn no_change(leader: usize) -> Step {
+    let leader = identity(leader).device();
+    Step { changes: Vec::new(), leader, ticket: None, keying: Digest([0; 32]) }
+}
+
+/// Has `subject` expelled, but only the proposer knows, and `unaware` has not even seen the proposal.
+/// The proposer then dies. Gives the view that was decided on.
+fn expel_unannounced(room: &mut Room, subject: usize, unaware: usize) -> Arc<View> {
+    let view = room.newest();
+    tap(room, move |to, message| match message {
+        Message::Paxos(_, Paxos::Propose(_)) => to == unaware,
+        Message::Paxos(_, Paxos::Certified(..)) | Message::Chain(..) => true,
+        _ => false,
+    });
+    let mut voters = room.peers.keys().copied();
+    let mover = voters.find(|&peer| peer != subject).unwrap();
+    room.move_to_expel(mover, subject);
+    room.within(1_000, |room| room.newest() != view);
+    room.peers.retain(|_, peer| peer.membership.view() == Some(&view));
+    room.advance(20);
+    view
+}
+
+#[test]
+fn a_member_whose_expulsion_is_chosen_cannot_skip_the_first_phase() {
+    let mut room = Room::of(5);
+    let view = expel_unannounced(&mut room, 4, 3);
+    let (expelled, ballot) = (room.incarnation(4), Ballot { round: 99, proposer: 4, nonce: 0 });
+    room.peers.remove(&4);
+
+    let own = Promise::new(&view, ballot, (4, Standing::Sure), None, &identity(4));
+    let posing = |seat| Promise::new(&view, ballot, (seat, Standing::Sure), None, &identity(4));
+    let warrants = [
+        Warrant::Leader,
+        Warrant::Handover(crate::proposal::hand_over(&view, 4, &identity(4))),
+        Warrant::Promises(vec![], vec![]),
+        Warrant::Promises(vec![own; 3], vec![]),
+        Warrant::Promises(vec![posing(2), posing(3), own], vec![]),
+    ];
+    let rival = no_change(4).apply(&view).unwrap().hash();
+    for voter in 1..=3 {
+        // It may also claim that the proposal is the voter's own.
+        for proposer in [expelled, room.incarnation(voter)] {
+            for warrant in warrants.clone() {
+                let proposal = propose(&view, no_change(4), (ballot, proposer), warrant);
+                room.tell(expelled, voter, &sent(&view, proposal));
+            }
+        }
+        assert!(!room.peers[&voter].votes.contains(&rival));
+    }
+    room.meddler = None;
+    room.settle(&[1, 2, 3]);
+    assert_eq!(*room.newest().barred, [identity(4).device()]);
+}
+
+#[test]
+fn a_leader_that_handed_over_for_its_expulsion_cannot_use_round_zero_after_all() {
+    // The senior member is away long enough to lose the lead, so a junior leads.
+    let mut room = Room::of(6);
+    let disk = room.peers.remove(&0).unwrap().disk;
+    room.within(1_000, |room| room.newest().leader == identity(1).device());
+    room.restart(0, &disk);
+    room.settle(&[0, 1, 2, 3, 4, 5]);
+
+    let view = expel_unannounced(&mut room, 1, 5);
+    assert_eq!(view.leader, identity(1).device());
+    let expelled = room.incarnation(1);
+    room.peers.remove(&1);
+    let proposal = propose(&view, no_change(1), (Ballot::zero(1), expelled), Warrant::Leader);
+    room.tell(expelled, 5, &sent(&view, proposal));
+
+    room.meddler = None;
+    room.settle(&[2, 3, 4, 5]);
+    assert_eq!(*room.newest().barred, [identity(1).device()]);
+}
+
+#[test]
+fn replays_do_nothing_once_their_subject_has_rejoined() {
+    let mut room = Room::of(4);
+    let overheard = tap(&mut room, |_, _| false);
+    let all = [0, 1, 2, 3, 4];
+
+    // Peer 4 joins, restarts, is dropped, returns, leaves, and joins again.
+    room.join(4, 1);
+    room.settle(&all);
+    room.restart(4, &room.peers[&4].disk.clone());
+    room.settle(&all);
+    let disk = room.peers.remove(&4).unwrap().disk;
+    room.settle(&all[..4]);
+    room.restart(4, &disk);
+    room.settle(&all);
+    let now = room.now;
+    room.at(4).leave(now);
+    room.settle(&all[..4]);
+    room.join(4, 1);
+    room.settle(&all);
+    room.meddler = None;
+
+    let (view, sender) = (room.newest(), room.incarnation(1));
+    for message in overheard.borrow().iter() {
+        [0, 2, 4].into_iter().for_each(|to| room.tell(sender, to, message));
+    }
+    for (socket, knock) in room.knocks.clone().iter().enumerate() {
+        room.knock(socket, socket % 2, knock);
+    }
+    room.advance(3_000);
+    assert!(room.newest() == view && room.is_call_of(&all));
+
+    // Nor would voters take the old evidence from a proposer.
+    let changes: Vec<_> =
+        proposals(&overheard).iter().flat_map(|p| p.step.changes.clone()).collect();
+    assert!(changes.iter().any(|change| matches!(change, Change::Drop(_))));
+    assert!(changes.iter().any(|change| matches!(change, Change::Notice(_))));
+    for change in changes {
+        let next = Step { changes: vec![change], ..no_change(0) }.apply(&view);
+        assert!(next.is_none_or(|next| next.seats == view.seats));
+    }
+}
+
+#[test]
+fn a_key_is_never_used_if_its_commit_keeps_a_member_whom_the_list_omits() {
+    let mut room = Room::of(5);
+    let (view, leader) = (room.newest(), room.incarnation(0));
+    // Peer 4 alone sees an honest proposal, whose commit removes nobody, and so has its key.
+    let overheard = tap(&mut room, |to, message| to != 4 && matches!(message, Message::Paxos(..)));
+    let keys_before = room.peers[&4].secrets.len();
+    room.at(0).cancel_tickets().unwrap();
+    room.advance(20);
+    let leaked = room.peers[&4].secrets[keys_before].clone();
+    room.peers.retain(|&peer, _| peer != 0 && peer != 4);
+    room.meddler = None;
+
+    // The same commit is then certified with a list that omits peer 4.
+    let honest = proposals(&overheard).remove(0);
+    let leave = Notice::new(view.call(), Act::Leave(view.seats[4].since), &identity(4));
+    let mut step = Step::clone(&honest.step);
+    step.changes.push(Change::Notice(leave));
+    let (next, ballot) = (step.apply(&view).unwrap(), Ballot::zero(0));
+    let proposal = propose(&view, step, (ballot, leader), Warrant::Leader);
+    let proposal = sent(&view, Proposal { keying: honest.keying.clone(), ..proposal });
+    let vote = |seat| Vote::new(&next, ballot, seat, Standing::Sure, &identity(seat.into()));
+    let certificate = Certificate { ballot, votes: (1..=3).map(vote).collect() };
+    let certified = Message::Paxos(view.number, Paxos::Certified(next.hash(), certificate));
+    for member in 1..=3 {
+        room.tell(leader, member, &proposal);
+        room.tell(leader, member, &certified);
+    }
+    assert_eq!(*room.newest(), next);
+
+    room.settle(&[1, 2, 3]);
+    assert!(room.peers.values().all(|peer| !peer.secrets.contains(&leaked)));
+}

@@ -1,0 +1,161 @@
+//! Clever code against plain code.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use muster_link::{DeviceId, Digest, Incarnation, Random, Signature};
+
+use super::dice;
+use super::room::{Room, identity};
+use crate::history::{Certified, History};
+use crate::proposal::{Licence, Promise, licence};
+use crate::step::Step;
+use crate::{
+    Ballot, Certificate, Content, Seat, Standing, View, ViewNumber, Voice, Vote, is_quorum,
+};
+
+/// Every way for `members` to answer or not, each with any standing, doubted or not.
+fn every_answer(members: u32) -> impl Iterator<Item = Vec<Option<Voice>>> {
+    (0..7_usize.pow(members)).map(move |code| {
+        let voice = |seat| {
+            let digit = code / 7_usize.pow(seat) % 7;
+            let standing =
+                *[Standing::Sure, Standing::Restarted, Standing::Blank].get(digit / 2)?;
+            Some(Voice { standing, doubted: digit % 2 == 1 })
+        };
+        (0..members).map(voice).collect()
+    })
+}
+
+#[test]
+fn the_quorum_rule_is_the_one_that_the_manual_states() {
+    for members in 1..=6 {
+        let half = f64::from(members) / 2.0;
+        for answers in every_answer(members) {
+            let count = |test: fn(&Voice) -> bool| {
+                answers.iter().flatten().filter(|v| test(v)).count() as f64
+            };
+            let majority = count(|voice| !voice.doubted) > half;
+            let half_sure =
+                count(|voice| !voice.doubted && voice.standing == Standing::Sure) >= half;
+            let everybody = members > 1 && answers.iter().all(Option::is_some);
+            let mostly_blank = count(|voice| voice.standing == Standing::Blank) > half;
+            assert_eq!(
+                is_quorum(members as usize, answers.iter().flatten().copied()),
+                majority && (half_sure || everybody && !mostly_blank),
+                "{answers:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_report_is_heeded_when_wiped_disks_leave_it_the_only_trace_of_a_chosen_view() {
+    // Peers 0 and 1 voted to expel peer 4. Then 2, 3 and 4 chose otherwise, and 2 and 3 were wiped.
+    let view = Room::of(5).newest();
+    let round = |round| Ballot { round, ..Ballot::default() };
+    let (expulsion, chosen) =
+        (Some((round(0), Digest([1; 32]))), Some((round(1), Digest([2; 32]))));
+    let (sure, blank) = (Standing::Sure, Standing::Blank);
+    let promises =
+        [(sure, expulsion), (sure, expulsion), (blank, None), (blank, None), (sure, chosen)];
+    let promises = promises.into_iter().zip(0..).map(|((standing, accepted), seat)| {
+        Promise::new(&view, round(2), (seat, standing), accepted, &identity(seat.into()))
+    });
+    let licence = licence(&view, &promises.collect::<Vec<_>>(), &[identity(4).device()]);
+    assert_eq!(licence, Some(Licence::Only(Digest([2; 32]))));
+}
+
+/// A view, and the voters who chose it.
+type Chosen = (Arc<View>, Vec<DeviceId>);
+
+/// Views 1 and up, whose members come and go, and a history that has been given them all.
+fn any_chain(length: u32, dice: &mut Random) -> (Vec<Chosen>, History) {
+    let first = Room::of(1).newest();
+    let mut history = History::new(first.clone());
+    let (mut chain, size) = (vec![(first, Vec::new())], 2 + dice.below(30));
+    for number in (2..=length).map(ViewNumber) {
+        let view = history.view().clone();
+        let mut seats = view.seats.clone();
+        if seats.len() >= size {
+            seats.remove(dice.below(seats.len()));
+        }
+        let (device, incarnation) = (DeviceId(dice.bytes()), Incarnation(dice.bytes()));
+        seats.push(Arc::new(Seat { device, incarnation, ..Seat::clone(&view.seats[0]) }));
+        let next = Content { number, previous: view.hash(), seats, ..Content::clone(&view) };
+        let next = Arc::new(View::from(next));
+
+        let mut voters = Vec::from_iter(0..view.seats.len());
+        while voters.len() > view.majority() {
+            voters.remove(dice.below(voters.len()));
+        }
+        let vote = |&seat: &usize| Vote {
+            seat: seat as u8,
+            standing: Standing::Sure,
+            signature: Signature([0; 64]),
+        };
+        let certificate =
+            Certificate { ballot: Ballot::default(), votes: voters.iter().map(vote).collect() };
+        // The step only says which view it made.
+        let step = Step { changes: Vec::new(), leader: device, ticket: None, keying: next.hash() };
+        history.push(next.clone(), Arc::new(Certified { step: Arc::new(step), certificate }));
+        chain.push((next, voters.iter().map(|&seat| view.seats[seat].device).collect()));
+    }
+    (chain, history)
+}
+
+#[test]
+fn a_laggard_within_the_history_can_verify_every_plan_and_gets_to_the_end() {
+    let mut dice = dice(0);
+    for length in [2, 5, 40, 40, 300, 700, 700] {
+        let (views, history) = any_chain(length, &mut dice);
+        let at = |number: u32| &views[number as usize - 1];
+        let oldest = history.whole().after.0;
+        for _ in 0..200 {
+            let mut any = |from: u32| from + dice.below((length + 1 - from) as usize) as u32;
+            let (mut have, until, needed) = (any(oldest), any(oldest), any(1));
+            let needed = (dice.below(2) == 0).then_some(needed);
+            while let Some(plan) =
+                history.plan(ViewNumber(have), needed.map(ViewNumber), ViewNumber(until))
+            {
+                let made = plan.after.0 + 1..=plan.last().0;
+                assert!(
+                    plan.steps
+                        .iter()
+                        .map(|made| made.step.keying)
+                        .eq(made.clone().map(|n| at(n).0.hash()))
+                );
+                assert!(have < plan.last().0 && plan.last().0 <= until);
+                assert!(
+                    needed.is_none_or(|needed| plan.after.0 < needed.max(have + 1)),
+                    "it skips a step that is needed"
+                );
+                match &plan.base {
+                    None => assert_eq!(plan.after.0, have),
+                    Some(base) => {
+                        assert_eq!(base, &at(plan.after.0).0);
+                        let voters: BTreeSet<_> = made.flat_map(|number| &at(number).1).collect();
+                        let seats = &at(have).0.seats;
+                        let endorsing = seats.iter().filter(|seat| voters.contains(&seat.device));
+                        assert!(2 * endorsing.count() > seats.len(), "a jump without proof");
+                    }
+                }
+                have = plan.last().0;
+            }
+            assert!(have >= until);
+        }
+    }
+}
+
+#[test]
+fn a_peer_from_before_the_history_gets_a_base_and_nothing_past_its_limit() {
+    let (views, history) = any_chain(700, &mut dice(1));
+    let oldest = history.whole().after.0;
+    assert!(oldest > 1);
+    for (have, until) in [(0, 700), (0, oldest), (1, 700), (oldest - 1, oldest + 2)] {
+        let plan = history.plan(ViewNumber(have), None, ViewNumber(until)).unwrap();
+        assert_eq!(plan.base.as_ref(), Some(&views[plan.after.0 as usize - 1].0));
+        assert_eq!(plan.last().0, until);
+    }
+    assert!(history.plan(ViewNumber(0), None, ViewNumber(oldest - 1)).is_none());
+}

@@ -1,0 +1,75 @@
+//! Tickets as they come out of a text message.
+
+use std::net::{IpAddr, SocketAddr};
+
+use muster_link::{CallId, DeviceId, Random};
+
+use super::{dice, mangle};
+use crate::ticket::{Contact, TicketSecret};
+use crate::{Ticket, TicketError, ViewNumber};
+
+fn any_ticket(dice: &mut Random) -> Ticket {
+    let contacts: Vec<_> = (0..=dice.below(6))
+        .map(|_| {
+            let ip = [IpAddr::from(dice.bytes::<4>()), dice.bytes::<16>().into()][dice.below(2)];
+            let address = SocketAddr::new(ip, u16::from_le_bytes(dice.bytes()));
+            Contact::new(&DeviceId(dice.bytes()), address)
+        })
+        .collect();
+    let issued = ViewNumber(u32::from_le_bytes(dice.bytes()) >> dice.below(32));
+    Ticket::new(CallId(dice.bytes()), TicketSecret::new(dice), issued, contacts)
+}
+
+#[test]
+fn every_ticket_leads_somewhere_and_fits_one_text_message() {
+    let mut dice = dice(0);
+    for _ in 0..300 {
+        let ticket = any_ticket(&mut dice);
+        let text = ticket.to_string();
+        assert!(text.len() <= 160 && ticket.addresses().count() > 0);
+        assert_eq!(text.parse(), Ok(ticket));
+    }
+}
+
+#[test]
+fn a_ticket_survives_what_phones_and_people_do_to_it() {
+    let befores =
+        ["", "Join us: ", "muster join ", "\u{feff}", "“", "Muster 1 is up. ", "muster2: "];
+    let afters = ["", "\r\n", "”.", " see you at 5", " Sent from my phone 🙂", " muster1"];
+    let breaks = ["\n", "\r\n> ", " ", "-\n", "\u{a0}", "\u{200b}", "\u{ad}", "=\r\n"];
+    let mut dice = dice(1);
+    for _ in 0..300 {
+        let ticket = any_ticket(&mut dice);
+        let mut text = befores[dice.below(befores.len())].to_owned();
+        for letter in ticket.to_string().chars() {
+            text.push(if dice.below(4) == 0 { letter.to_ascii_uppercase() } else { letter });
+            text.extend((dice.below(25) == 0).then(|| breaks[dice.below(breaks.len())]));
+        }
+        text += afters[dice.below(afters.len())];
+        assert_eq!(text.parse(), Ok(ticket), "{text:?}");
+    }
+}
+
+#[test]
+fn a_damaged_ticket_is_never_taken_for_another() {
+    let mut dice = dice(2);
+    for _ in 0..2_000 {
+        let ticket = any_ticket(&mut dice);
+        let text =
+            String::from_utf8_lossy(&mangle(ticket.to_string().as_bytes(), &mut dice)).into_owned();
+        assert!(text.parse::<Ticket>().ok().is_none_or(|read| read == ticket), "{text:?}");
+    }
+}
+
+#[test]
+fn the_error_names_the_cause() {
+    let text = any_ticket(&mut dice(3)).to_string();
+    for end in "muster1".len()..text.len() {
+        assert_eq!(text[..end].parse::<Ticket>(), Err(TicketError::Damaged));
+    }
+    assert_eq!(text.replacen('1', "2", 1).parse::<Ticket>(), Err(TicketError::Version));
+    for text in ["", "hello", "muster", &text[3..]] {
+        assert_eq!(text.parse::<Ticket>(), Err(TicketError::Missing));
+    }
+    assert_eq!("muster1".repeat(100_000).parse::<Ticket>(), Err(TicketError::Damaged));
+}
