@@ -15,3 +15,5 @@ mod run;
 pub mod scenario;
 pub mod search;
 pub mod sim;
+
+pub use run::offset_wall_clock;

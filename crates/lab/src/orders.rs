@@ -15,7 +15,7 @@ use crate::scenario::Moment;
 const NAME_PREFIX: &str = "peer-";
 
 /// All that one life of one peer starts with.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Briefing {
     /// The run's seed.
     pub seed: u64,

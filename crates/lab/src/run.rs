@@ -32,6 +32,7 @@ use muster_node::{Digest, Sabotage, Time};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use self::clock::Clock;
+pub use self::clock::offset_wall_clock;
 use self::conductor::Arrival;
 use self::host::{Host, Site};
 use self::layout::Layout;

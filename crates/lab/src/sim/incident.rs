@@ -3,21 +3,23 @@
 //! Peers are named as in scenarios: `"3"`, `"0-9,20"`, `"leader"` or `"last"`. Set
 //! `MUSTER_TIMELINE` to `views`, `peers` or `packets` to see what happens.
 
-use std::collections::BTreeMap;
+mod by_hand;
+mod listening;
+mod witness;
+
 use std::time::Duration;
 
 use clap::ValueEnum;
-use muster_node::{Action, CallId, CallStatus, DeviceId, Event, Peer, Time, Trace};
+use muster_node::{CallId, CallStatus, DeviceId, Event, Peer, Phase, Time, Trace};
 
+pub(super) use self::witness::Witness;
 use super::host::Input;
-use super::{Detail, Options, Sim, peer_at};
+use super::{Detail, Options, Sim};
 use crate::director::Stage;
 use crate::record::PeerIndex;
 use crate::report::Report;
-use crate::scenario::{Peers, Scenario};
+use crate::scenario::Scenario;
 
-/// How long [`Incident::hears`] looks back.
-const LATELY: Duration = Duration::from_millis(200);
 /// Peers that a call of [`Incident::with_members`] can grow by.
 const SPARE_PEERS: usize = 60;
 const TICK: Duration = Duration::from_millis(1);
@@ -29,25 +31,22 @@ const TICK: Duration = Duration::from_millis(1);
 pub struct Incident {
     sim: Sim,
     scenario: Scenario,
-}
-
-type Filter = Box<dyn FnMut(PeerIndex, PeerIndex, &[u8]) -> bool>;
-
-/// A test's window on the run.
-#[derive(Default)]
-pub(super) struct Witness {
-    heard: BTreeMap<(PeerIndex, DeviceId), Time>,
-    events: Vec<(PeerIndex, Event)>,
-    traces: Vec<(PeerIndex, Trace)>,
-    drops: Option<Filter>,
+    /// Present in a run [`Self::by_hand`]: the number of the next frame.
+    next_frame: Option<u32>,
 }
 
 impl Incident {
     /// Peers `0..members`, all talking, 10 ms apart. Peer 0 founded the call.
     pub fn with_members(members: usize) -> Self {
+        Self::with_settings(members, "")
+    }
+
+    /// The same, with more lines of a scenario, such as `network.mtu = 1280`.
+    pub fn with_settings(members: usize, settings: &str) -> Self {
         let (peers, last) = (members + SPARE_PEERS, members - 1);
         Self::from_scenario(&format!(
-            "peers = {peers}\nnetwork.delay_ms = 10\ncall = [{{ name = 'call', members = '0-{last}' }}]"
+            "peers = {peers}\nnetwork.delay_ms = 10\n{settings}\n\
+             call = [{{ name = 'call', members = '0-{last}' }}]"
         ))
     }
 
@@ -60,7 +59,7 @@ impl Incident {
         sim.witness = Some(Witness::default());
         while sim.director.stage() < Stage::Playing && sim.step(None) {}
         assert_eq!(sim.director.log().failures, [""; 0]);
-        Self { sim, scenario }
+        Self { sim, scenario, next_frame: None }
     }
 
     /// Runs a `[[step]]` now. Its keys are given as in an inline table, without `at_s`:
@@ -102,6 +101,12 @@ impl Incident {
         self
     }
 
+    /// Ends [`Self::drop_datagrams`].
+    pub fn drop_nothing(&mut self) -> &mut Self {
+        self.witness().drops = None;
+        self
+    }
+
     /// Hands `receiver` a datagram that seems to come from `sender`'s address.
     pub fn inject(&mut self, sender: PeerIndex, receiver: PeerIndex, bytes: &[u8]) -> &mut Self {
         self.sim.give(receiver, Input::Datagram(self.sim.hosts[sender].address, bytes.to_vec()));
@@ -125,18 +130,6 @@ impl Incident {
         self.sim.now - start
     }
 
-    /// Whether `listener` has played a frame of `speaker` in the last 200 ms.
-    pub fn hears(&mut self, listener: PeerIndex, speaker: PeerIndex) -> bool {
-        let (now, speaker) = (self.sim.now, self.device(speaker));
-        self.witness().heard.get(&(listener, speaker)).is_some_and(|&heard| now - heard < LATELY)
-    }
-
-    /// Whether each of these peers hears every other.
-    pub fn all_hear(&mut self, peers: &str) -> bool {
-        let peers: Peers = peers.parse().unwrap();
-        peers.iter().all(|a| peers.iter().all(|b| a == b || self.hears(a, b)))
-    }
-
     /// Who leads, if anybody is able to.
     pub fn leader(&self) -> Option<PeerIndex> {
         self.sim.director.leader(0)
@@ -149,7 +142,7 @@ impl Incident {
 
     /// The call as `peer` sees it, if it runs and is in it.
     pub fn status(&mut self, peer: PeerIndex) -> Option<CallStatus> {
-        let id = self.sim.director.call_id(0, peer)?;
+        let id = self.call_id(peer)?;
         let calls = self.sim.hosts[peer].peer()?.status(self.sim.now);
         calls.into_iter().find(|status| status.call == id)
     }
@@ -170,10 +163,30 @@ impl Incident {
         peer: PeerIndex,
         command: impl FnOnce(&mut Peer, Time, CallId) -> R,
     ) -> R {
-        let id = self.sim.director.call_id(0, peer).expect("the peer is in the call");
-        let result = command(self.sim.hosts[peer].peer().expect("the peer runs"), self.sim.now, id);
+        let id = self.call_id(peer).expect("the peer is in the call");
+        self.operate(peer, |peer, now| command(peer, now, id))
+    }
+
+    /// The same, for a command that needs no call.
+    pub fn operate<R>(&mut self, peer: PeerIndex, command: impl FnOnce(&mut Peer, Time) -> R) -> R {
+        let result = command(self.sim.hosts[peer].peer().expect("the peer runs"), self.sim.now);
         self.sim.drain(peer);
         result
+    }
+
+    /// The number of `peer`'s current view, or 0.
+    pub fn view_number(&mut self, peer: PeerIndex) -> u32 {
+        self.status(peer).and_then(|status| status.view).map_or(0, |view| view.number.0)
+    }
+
+    /// `peer`'s place in the call.
+    pub fn phase(&mut self, peer: PeerIndex) -> Option<Phase> {
+        self.status(peer).map(|status| status.phase)
+    }
+
+    /// The most bytes that any peer's record of a call has held.
+    pub fn largest_record(&mut self) -> usize {
+        self.witness().largest_record
     }
 
     /// Every peer's events since the last time that this was asked, or since the start.
@@ -200,30 +213,25 @@ impl Incident {
         report
     }
 
+    fn call_id(&mut self, peer: PeerIndex) -> Option<CallId> {
+        match self.next_frame {
+            Some(_) => self.calls(peer).first().copied(),
+            None => self.sim.director.call_id(0, peer),
+        }
+    }
+
     fn run_for(&mut self, span: Duration) {
         let end = self.sim.now + span;
+        self.speak_by_hand_until(end);
+        self.run_until(end);
+    }
+
+    fn run_until(&mut self, end: Time) {
         while self.sim.step(Some(end)) {}
         self.sim.now = end;
     }
 
     fn witness(&mut self) -> &mut Witness {
         self.sim.witness.get_or_insert_default()
-    }
-}
-
-impl Witness {
-    /// Sees every action of every peer, and says whether it is to be carried out.
-    pub fn allows(&mut self, now: Time, peer: PeerIndex, action: &Action) -> bool {
-        match action {
-            Action::Send(transmit) => {
-                let ends = self.drops.as_mut().zip(peer_at(transmit.to));
-                return !ends.is_some_and(|(drops, to)| drops(peer, to, &transmit.bytes));
-            }
-            Action::Play(_, speaker, _) => _ = self.heard.insert((peer, *speaker), now),
-            Action::Event(_, event) => self.events.push((peer, event.clone())),
-            Action::Trace(_, trace) => self.traces.push((peer, trace.clone())),
-            _ => {}
-        }
-        true
     }
 }

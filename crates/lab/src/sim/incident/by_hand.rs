@@ -1,0 +1,80 @@
+//! Calls in which the test is every person: nobody votes, follows a regroup or fetches a fresh
+//! ticket unless the test does it.
+
+use std::time::Duration;
+
+use muster_node::{CallId, Frame, Ticket, Time};
+
+use super::Incident;
+use super::listening::parse;
+use crate::record::PeerIndex;
+
+const FRAME: Duration = Duration::from_millis(20);
+
+impl Incident {
+    /// Peers `0..peers` in no call, 10 ms apart. Each talks in every call that it gets into.
+    /// Steps that name no call work as usual, but the checker does not see these calls.
+    pub fn by_hand(peers: usize) -> Self {
+        // A scenario must have a call, so one more peer holds one by itself.
+        let mut incident = Self::from_scenario(&format!(
+            "peers = {}\nnetwork.delay_ms = 10\ncall = [{{ name = 'unused', members = '{peers}' }}]",
+            peers + 1
+        ));
+        incident.next_frame =
+            Some(incident.sim.now.as_micros() as u32 / FRAME.as_micros() as u32 + 1);
+        incident
+    }
+
+    /// Has `founder` start a call, and gives its ticket.
+    pub fn start(&mut self, founder: PeerIndex, ask: bool) -> Ticket {
+        self.operate(founder, |peer, now| {
+            let call = peer.start_call(now, "call".parse().unwrap(), ask);
+            peer.invite(now, call).unwrap()
+        })
+    }
+
+    /// A ticket from `member`.
+    pub fn invite(&mut self, member: PeerIndex) -> Ticket {
+        self.command(member, |peer, now, call| peer.invite(now, call)).unwrap()
+    }
+
+    /// Has these peers ask to join, once.
+    pub fn join(&mut self, peers: &str, ticket: &Ticket) -> &mut Self {
+        for peer in parse(peers).iter() {
+            self.operate(peer, |peer, now| peer.join(now, ticket));
+        }
+        self
+    }
+
+    /// Has these peers answer the one question that is open.
+    #[track_caller]
+    pub fn vote(&mut self, peers: &str, yes: bool) -> &mut Self {
+        for voter in parse(peers).iter() {
+            let polls = self.status(voter).expect("a voter is in the call").polls;
+            assert_eq!(polls.len(), 1, "peer {voter} is asked {polls:?}");
+            self.command(voter, |peer, now, call| peer.vote(now, call, polls[0].id, yes)).unwrap();
+        }
+        self
+    }
+
+    /// The calls that `peer` is in, oldest first.
+    pub fn calls(&mut self, peer: PeerIndex) -> Vec<CallId> {
+        let now = self.sim.now;
+        let statuses = self.sim.hosts[peer].peer().map(|peer| peer.status(now));
+        statuses.into_iter().flatten().map(|status| status.call).collect()
+    }
+
+    pub(super) fn speak_by_hand_until(&mut self, end: Time) {
+        let due = |sequence: u32| Time::default() + FRAME * sequence;
+        while let Some(sequence) = self.next_frame.filter(|&sequence| due(sequence) <= end) {
+            self.run_until(due(sequence));
+            let frame = Frame { sequence, payload: vec![0; 80] };
+            for speaker in 0..self.scenario.peers - 1 {
+                for call in self.calls(speaker) {
+                    self.operate(speaker, |peer, now| peer.speak(now, call, &frame));
+                }
+            }
+            self.next_frame = Some(sequence + 1);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! A test's window on the run.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use muster_node::{Action, CallId, DeviceId, Digest, Event, Time, Trace, ViewNumber, Write};
+
+use crate::record::PeerIndex;
+use crate::sim::peer_at;
+
+type Filter = Box<dyn FnMut(PeerIndex, PeerIndex, &[u8]) -> bool>;
+
+#[derive(Default)]
+pub(in crate::sim) struct Witness {
+    /// By listener and speaker.
+    pub(super) heard: BTreeMap<(PeerIndex, DeviceId), Hearing>,
+    /// Gaps are measured from here.
+    pub(super) listening_since: Time,
+    /// When each peer last sealed a frame.
+    pub(super) spoke: BTreeMap<PeerIndex, Time>,
+    pub(super) events: Vec<(PeerIndex, Event)>,
+    pub(super) traces: Vec<(PeerIndex, Trace)>,
+    pub(super) drops: Option<Filter>,
+    pub(super) largest_record: usize,
+    records: BTreeMap<(PeerIndex, CallId), usize>,
+    views: BTreeMap<(CallId, ViewNumber), Digest>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Hearing {
+    pub last: Time,
+    pub longest_gap: Duration,
+}
+
+impl Witness {
+    /// Sees every action of every peer, and says whether it is to be carried out.
+    pub(in crate::sim) fn allows(&mut self, now: Time, peer: PeerIndex, action: &Action) -> bool {
+        match action {
+            Action::Send(transmit) => {
+                let ends = self.drops.as_mut().zip(peer_at(transmit.to));
+                return !ends.is_some_and(|(drops, to)| drops(peer, to, &transmit.bytes));
+            }
+            Action::Play(_, speaker, _) => {
+                let hearing = self.heard.entry((peer, *speaker)).or_default();
+                let longest_gap = hearing.gap(now, self.listening_since);
+                *hearing = Hearing { last: now, longest_gap };
+            }
+            Action::Sealed(..) => _ = self.spoke.insert(peer, now),
+            Action::Event(_, event) => self.events.push((peer, event.clone())),
+            Action::Trace(call, trace) => {
+                // The checker says this too, but not of calls that a test runs by hand.
+                if let Trace::Installed(view, _) = trace {
+                    let first = *self.views.entry((*call, view.number)).or_insert(view.hash());
+                    assert_eq!(first, view.hash(), "peer {peer} has a second view {}", view.number);
+                }
+                self.traces.push((peer, trace.clone()));
+            }
+            Action::Save(call, write) => {
+                let bytes = self.records.entry((peer, *call)).or_default();
+                match write {
+                    Write::Append(entry) => *bytes += entry.len(),
+                    Write::Replace(entry) => *bytes = entry.len(),
+                }
+                self.largest_record = self.largest_record.max(*bytes);
+            }
+            Action::Forget(_) => {}
+        }
+        true
+    }
+}
+
+impl Hearing {
+    /// The longest time without a frame between `since` and `now`.
+    pub fn gap(&self, now: Time, since: Time) -> Duration {
+        self.longest_gap.max(now - self.last.max(since))
+    }
+}

@@ -1,0 +1,57 @@
+//! Ways to go deaf under a healthy list.
+
+use muster_lab::sim::Incident;
+
+use crate::{PROMISED_GAP, UNNOTICED, churn_views};
+
+#[test]
+fn everybody_hears_everybody_though_one_member_misses_each_of_ten_joins() {
+    let mut call = Incident::with_members(3);
+    call.listen();
+    for joiner in 3..13 {
+        let unlucky = 1 + joiner % (joiner - 1).min(5);
+        call.drop_datagrams(move |_, to, _| to == unlucky);
+        call.step(&format!("do = 'join', who = '{joiner}', via = 0"));
+        call.within(250, |call| call.view_number(joiner) > 0);
+        assert!(call.advance(50).view_number(unlucky) < call.view_number(0));
+        call.drop_nothing().becomes_call_of(&format!("0-{joiner}"), 1_000);
+    }
+    assert!(call.longest_gap("0-2") <= PROMISED_GAP);
+    call.finish();
+}
+
+#[test]
+fn audio_outlives_the_erasing_of_the_old_keys() {
+    let mut call = Incident::with_members(4);
+    call.make("4", "join").advance(300).make("1", "leave").restart("2", "intact");
+    call.becomes_call_of("0,2-4", 2_000);
+    churn_views(&mut call, 0, 3);
+    // Old keys are kept for seconds, and for a former minority for ten.
+    call.listen().advance(30_000);
+    assert!(call.longest_gap("0,2-4") <= UNNOTICED);
+    call.finish();
+}
+
+#[test]
+fn a_call_that_shrinks_to_one_grows_again() {
+    let mut call = Incident::with_members(3);
+    for (leavers, last) in [("1,2", 0), ("0,1", 2), ("0,2", 1)] {
+        call.make(leavers, "leave").within(2_000, |call| call.members(last) == [last]);
+        call.advance(15_000).make(leavers, "join").becomes_call_of("0-2", 1_000);
+    }
+    call.finish();
+}
+
+#[test]
+fn hundreds_of_frames_that_come_before_their_view_trip_no_limit() {
+    let mut call = Incident::with_members(8);
+    call.make("8", "join").becomes_call_of("0-8", 1_000);
+    // Frames get through, but nothing as long as a proposal or a certificate.
+    call.drop_datagrams(|_, to, bytes| to == 7 && bytes.len() > 220);
+    churn_views(&mut call, 0, 1);
+    call.advance(2_500);
+    assert!(call.view_number(7) < call.view_number(0) && !call.hears(7, 0));
+
+    call.drop_nothing().becomes_call_of("0-8", 1_500).listen().advance(12_000);
+    assert!(call.longest_gap("0-8") <= UNNOTICED);
+}

@@ -1,0 +1,146 @@
+//! Leaders that fail in awkward ways, and changes that could leave a list unable to vote.
+
+use muster_lab::sim::Incident;
+use muster_node::{Phase, Trace};
+
+use crate::{TAKING_TURNS, UNNOTICED, churn_views, took_path};
+
+#[test]
+fn a_leader_that_is_heard_but_hears_nobody_is_replaced() {
+    let mut call = Incident::with_members(5);
+    call.step("do = 'split', sides = ['1-9', '0'], one_way = true").listen();
+    call.step("do = 'join', who = '5', via = 1").within(2_000, |call| call.all_hear("1-5"));
+    assert_ne!(call.leader(), Some(0));
+    call.becomes_call_of("1-5", 3_000);
+    assert!(call.longest_gap("1-4") <= UNNOTICED);
+    call.heal().becomes_call_of("0-5", 1_000);
+    call.finish();
+}
+
+#[test]
+fn a_leader_whose_disk_is_stalled_or_full_is_replaced() {
+    for trouble in ["sync_ms = 8000", "full = true"] {
+        let mut call = Incident::with_members(5);
+        call.step(&format!("do = 'disk', who = '0', {trouble}")).listen();
+        call.make("5", "join").within(2_000, |call| call.all_hear("1-5"));
+        call.within(2_000, |call| call.leader().is_some_and(|leader| leader != 0));
+        call.make("6", "join").within(500, |call| call.all_hear("1-6"));
+        assert!(call.longest_gap("1-4") <= UNNOTICED, "{trouble}");
+        call.step("do = 'disk', who = '0', sync_ms = 0, full = false");
+        call.becomes_call_of("0-6", 20_000);
+        call.finish();
+    }
+}
+
+#[test]
+fn hanging_up_just_after_a_death_does_not_freeze_the_last_member() {
+    for (dead, leaver, last) in [(2, 1, 0), (2, 0, 1), (0, 1, 2), (0, 2, 1)] {
+        let mut call = Incident::with_members(3);
+        call.make(&dead.to_string(), "kill").advance(15).make(&leaver.to_string(), "leave");
+        call.within(3_000, |call| call.members(last) == [last] && call.status(leaver).is_none());
+        assert_eq!(call.phase(last), Some(Phase::Live));
+        call.make("3", "join").becomes_call_of(&format!("{last},3"), 1_000);
+        call.finish();
+    }
+}
+
+#[test]
+fn two_of_four_carry_on_when_the_leader_dies_holding_a_leave() {
+    // The leaver either never learns of the certificate, or is the only one that does.
+    for leaver_is_told in [false, true] {
+        let mut call = Incident::with_members(4);
+        call.take_traces();
+        call.make("3", "leave").within(500, |call| {
+            call.take_traces().iter().any(|trace| matches!(trace, (1, Trace::VoteSaved(..))))
+        });
+        call.drop_datagrams(move |from, to, _| from == 0 && !(to == 3 && leaver_is_told));
+        call.advance(50);
+        assert_eq!((call.members(0), call.members(1)), (vec![0, 1, 2], vec![0, 1, 2, 3]));
+        call.make("0", "kill").drop_nothing().listen().becomes_call_of("1,2", 4_000);
+        assert!(call.status(3).is_none() && call.longest_gap("1,2") <= UNNOTICED);
+        call.make("4", "join").becomes_call_of("1,2,4", 1_000);
+        call.finish();
+    }
+}
+
+#[test]
+fn a_stalled_leader_gets_the_key_of_its_own_proposal_that_another_finished() {
+    let mut call = Incident::with_members(5);
+    let seat = |call: &mut Incident| call.status(0).unwrap().view.unwrap().seats[0].clone();
+    let before = seat(&mut call);
+    call.step("do = 'pause', who = 'leader', when = 'proposed'").make("5", "join");
+    call.within(1_500, |call| call.all_hear("1-5"));
+    assert!(took_path(&mut call, "adoption"));
+    call.make("0", "resume").becomes_call_of("0-5", 500);
+    assert_eq!(seat(&mut call), before, "it needed no new seat");
+    call.finish();
+}
+
+#[test]
+fn a_joiner_whose_first_welcome_lost_enters_by_the_winning_one() {
+    let mut call = Incident::with_members(5);
+    let next = call.view_number(0) + 1;
+    call.take_traces();
+    // The proposal reaches no voter. Its Welcome reaches the joiner.
+    call.drop_datagrams(|from, to, _| from == 0 && to != 5);
+    call.step("do = 'join', who = '5', via = 1").advance(150).make("0", "kill").drop_nothing();
+    call.within(1_500, |call| call.all_hear("1-5"));
+
+    let seats_joiner = |(_, trace)| match trace {
+        Trace::Proposed(view) if view.number.0 >= next && view.seats.len() == 6 => {
+            Some(view.hash())
+        }
+        _ => None,
+    };
+    let proposed: Vec<_> = call.take_traces().into_iter().filter_map(seats_joiner).collect();
+    assert!(proposed.len() >= 2 && proposed[0] != proposed[1], "two rival Welcomes");
+    assert_eq!(call.status(5).unwrap().view.unwrap().seats[5].since.0, next, "at the first try");
+    call.becomes_call_of("1-5", 3_000);
+    call.finish();
+}
+
+#[test]
+fn a_listed_member_that_is_far_behind_catches_up_and_votes() {
+    for behind in [3, 300] {
+        // So quick a network makes all those views before the laggard is dropped.
+        let mut call = Incident::with_members(3);
+        call.step("do = 'network', delay_ms = 0").advance(2_000).split(&["0,1", "2"]);
+        churn_views(&mut call, 0, behind);
+        assert_eq!(call.view_number(0) - call.view_number(2), behind);
+        assert_eq!(call.members(0), [0, 1, 2]);
+
+        call.make("1", "kill").heal().make("3", "join").becomes_call_of("0,2,3", 4_000);
+        call.finish();
+    }
+}
+
+#[test]
+fn most_of_a_large_call_can_hang_up_together() {
+    for (leavers, rest) in [("16-39", "0-15"), ("0-23", "24-39")] {
+        let mut call = Incident::with_settings(40, TAKING_TURNS);
+        call.advance(100).make(leavers, "leave").talk(rest, true).becomes_call_of(rest, 1_500);
+        assert_eq!(call.finish().timed.frozen_ms.count, 0);
+    }
+}
+
+#[test]
+fn a_call_of_two_takes_fifty_requests_at_once() {
+    let mut call = Incident::with_settings(2, TAKING_TURNS);
+    call.make("2-51", "join").within(1_500, |call| call.members(0).len() == 52);
+    // Ending the run has every member talk until all have heard it.
+    assert_eq!(call.finish().timed.join_ms.count, 50);
+}
+
+#[test]
+fn newcomers_who_vanish_at_once_leave_no_ghosts_and_freeze_nothing() {
+    for (members, all, joiners) in [(2, "0,1", "10"), (2, "0,1", "10-19"), (5, "0-4", "10-19")] {
+        let mut call = Incident::with_members(members);
+        let before = call.view_number(0);
+        call.make(joiners, "join").advance(15).make(joiners, "kill").listen().advance(500);
+        assert!(call.view_number(0) > before, "their knocks had arrived");
+        call.advance(3_000).becomes_call_of(all, 3_000);
+        assert!(call.longest_gap(all) <= UNNOTICED);
+        call.make("9", "join").becomes_call_of(&format!("{all},9"), 1_000);
+        call.finish();
+    }
+}

@@ -1,0 +1,92 @@
+//! Networks as they are in the field.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use muster_lab::sim::Incident;
+
+use crate::{TAKING_TURNS, UNNOTICED};
+
+#[test]
+fn copies_of_packets_from_elsewhere_move_no_stream_and_keep_nobody_alive() {
+    let mut call = Incident::with_members(3);
+    let copies = Rc::new(RefCell::new(Vec::new()));
+    let tap = copies.clone();
+    call.drop_datagrams(move |from, to, bytes| {
+        tap.borrow_mut().extend((from == 2).then(|| (to, bytes.to_vec())));
+        false
+    });
+
+    // Each copy overtakes its original.
+    call.listen();
+    let mut recorded = Vec::new();
+    for _ in 0..1_000 {
+        call.advance(2);
+        for (to, bytes) in copies.take() {
+            call.inject(9, to, &bytes);
+            recorded.push((to, bytes));
+        }
+    }
+    assert!(call.longest_gap("0-2") <= UNNOTICED);
+
+    call.make("2", "kill").advance(300);
+    let mut replays = recorded.iter().cycle();
+    call.within(2_500, |call| {
+        let (to, bytes) = replays.next().unwrap();
+        call.inject(9, *to, bytes).inject(2, *to, bytes);
+        assert!(call.are_apart("0,1", "2"));
+        call.is_call_of("0,1")
+    });
+    call.finish();
+}
+
+#[test]
+fn two_who_reach_only_a_third_hear_each_other_through_it() {
+    // The leader is at one end, and then in the middle.
+    for sides in [["0", "2"], ["1", "2"]] {
+        let mut call = Incident::with_members(3);
+        let before = call.view_number(0);
+        call.split(&sides).advance(1_500).listen().advance(20_000);
+        assert!(call.longest_gap("0-2") <= UNNOTICED && call.is_call_of("0-2"));
+        assert_eq!(call.view_number(0), before, "with {sides:?} apart");
+        call.finish();
+    }
+}
+
+#[test]
+fn sixty_can_join_over_a_path_that_takes_only_1280_bytes() {
+    let mut call = Incident::with_settings(59, &format!("network.mtu = 1280\n{TAKING_TURNS}"));
+    call.drop_datagrams(|_, _, bytes| {
+        assert!(bytes.len() + 48 <= 1_280, "too long with IPv6 headers");
+        false
+    });
+    call.make("7", "leave").make("59,60", "join");
+    call.within(1_000, |call| call.members(60).len() == 60 && call.hears(0, 60));
+    assert_eq!(call.finish().timed.join_ms.count, 2);
+}
+
+#[test]
+fn audio_follows_a_member_that_changes_address_in_mid_sentence() {
+    let mut call = Incident::with_members(4);
+    let before = call.view_number(0);
+    for mover in ["2", "0", "2"] {
+        call.listen().make(mover, "move").advance(4_000);
+        assert!(call.longest_gap("0-3") <= 100, "{} ms", call.longest_gap("0-3"));
+    }
+    assert_eq!(call.view_number(0), before);
+    call.finish();
+}
+
+#[test]
+fn the_others_notice_nothing_of_a_member_whose_link_flaps() {
+    for (flapper, others, all_others) in [("4", "0-3", "0-3,5-9"), ("0", "1-4", "1-9")] {
+        let mut call = Incident::with_members(5);
+        call.listen();
+        for down in [400, 900, 1_900, 2_100, 3_000, 700, 2_020] {
+            call.split(&[all_others, flapper]).advance(down).heal().advance(2_000);
+        }
+        assert!(call.longest_gap(others) <= UNNOTICED);
+        call.becomes_call_of("0-4", 1_000);
+        assert_eq!(call.finish().false_evictions, 0);
+    }
+}

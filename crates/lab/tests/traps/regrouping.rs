@@ -1,0 +1,150 @@
+//! Calls that lose their majority, and their successors.
+
+use muster_lab::sim::Incident;
+use muster_node::{CallId, CommandError, Phase};
+
+use crate::{PROMISED_GAP, UNNOTICED, bars, call_by_hand, move_to_expel};
+
+/// These people press regroup, one after the other.
+fn regroup(call: &mut Incident, people: &[usize]) -> CallId {
+    let mut successors = people.iter().map(|&person| {
+        call.advance(100).command(person, |peer, now, id| peer.regroup(now, id)).unwrap()
+    });
+    let first = successors.next().unwrap();
+    assert!(successors.all(|followed| followed == first));
+    first
+}
+
+#[test]
+fn regrouping_is_refused_while_there_is_a_quorum() {
+    let mut call = call_by_hand(3);
+    call.make("0", "kill").advance(1_000);
+    let result = call.command(1, |peer, now, id| peer.regroup(now, id));
+    assert_eq!(result, Err(CommandError::HasQuorum));
+}
+
+#[test]
+fn people_regroup_and_follow_without_a_gap() {
+    let mut call = call_by_hand(6);
+    let original = call.calls(3);
+    call.make("0-2", "kill").listen().advance(10_000);
+    assert_eq!((call.calls(3), call.phase(3)), (original, Some(Phase::CutOff)), "no timer does it");
+
+    let successor = regroup(&mut call, &[3, 4]);
+    call.advance(2_000);
+    assert_eq!(call.status(5).unwrap().regroup_offer, Some(successor));
+    regroup(&mut call, &[5]);
+    call.becomes_call_of("3-5", 1_000).advance(5_000);
+    assert!(call.longest_gap("3-5") <= UNNOTICED, "{} ms", call.longest_gap("3-5"));
+}
+
+#[test]
+fn somebody_who_is_slow_to_press_can_still_follow() {
+    let mut call = call_by_hand(4);
+    call.make("0,1", "kill").advance(2_000);
+    let successor = regroup(&mut call, &[2]);
+    call.advance(60_000);
+    assert_eq!(regroup(&mut call, &[3]), successor);
+    call.becomes_call_of("2,3", 1_000);
+}
+
+#[test]
+fn an_old_ticket_leads_to_the_successor() {
+    let mut call = call_by_hand(4);
+    let ticket = call.invite(2);
+    call.make("0,1", "kill").advance(2_000);
+    let successor = regroup(&mut call, &[2, 3]);
+    call.advance(20_000).join("4", &ticket).becomes_call_of("2-4", 1_000);
+    assert_eq!(call.calls(4), [successor]);
+}
+
+#[test]
+fn a_minority_that_regrouped_with_an_expelled_member_rejoins_without_it() {
+    let mut call = call_by_hand(7);
+    let original = call.calls(0);
+    call.split(&["0-3", "4-6"]).advance(3_000);
+    move_to_expel(&mut call, 0, 4);
+    call.vote("1,2", true).within(500, |call| bars(call, 0, 4));
+    regroup(&mut call, &[4, 5, 6]);
+    call.becomes_call_of("4-6", 1_000).advance(5_000);
+
+    call.heal().listen().becomes_call_of("0-3,5,6", 5_000);
+    assert_eq!(call.calls(5), original);
+    for _ in 0..50 {
+        assert!(call.advance(200).are_apart("0-3,5,6", "4"));
+    }
+    assert!(call.longest_gap("5,6") <= UNNOTICED && call.longest_gap("0-3") <= UNNOTICED);
+}
+
+#[test]
+fn two_successors_become_one_call_with_the_bars_of_both() {
+    let mut call = call_by_hand(4);
+    call.split(&["0,1,4,6", "2,3,5,7"]).advance(2_000);
+    for (people, guests, all, unwanted) in
+        [([0, 1], "4,6", "0,1,4,6", 6), ([2, 3], "5,7", "2,3,5,7", 7)]
+    {
+        regroup(&mut call, &people);
+        let ticket = call.invite(people[0]);
+        call.join(guests, &ticket).becomes_call_of(all, 1_000);
+        move_to_expel(&mut call, people[0], unwanted);
+        call.vote(&format!("{},{}", people[1], unwanted - 2), true);
+        call.within(500, |call| bars(call, people[0], unwanted));
+    }
+
+    // The people of the call that goes on are asked about the other's bar.
+    call.advance(5_000).heal().listen().within(5_000, |call| {
+        for person in 0..6 {
+            let polls = call.status(person).unwrap().polls;
+            if polls.iter().any(|poll| poll.mine.is_none()) {
+                call.vote(&person.to_string(), true);
+            }
+        }
+        call.is_call_of("0-5")
+    });
+    call.advance(5_000);
+    assert!(bars(&mut call, 0, 6) && bars(&mut call, 0, 7) && call.is_call_of("0-5"));
+    assert!(call.longest_gap("0,1,4") <= UNNOTICED && call.longest_gap("2,3,5") <= UNNOTICED);
+}
+
+#[test]
+fn a_call_that_a_death_froze_in_mid_expulsion_can_be_regrouped() {
+    let mut call = call_by_hand(3);
+    move_to_expel(&mut call, 0, 2);
+    call.vote("1", true).advance(5).make("1", "kill").advance(5_000);
+    // The expulsion may have been chosen, so its subject is no part of any majority.
+    assert_eq!(call.members(0), [0, 1, 2]);
+    regroup(&mut call, &[0]);
+    let ticket = call.invite(0);
+    call.join("3", &ticket).within(1_000, |call| call.all_hear("0,3"));
+}
+
+#[test]
+fn people_who_press_regroup_at_the_same_moment_end_up_in_one_call() {
+    let mut call = call_by_hand(6);
+    call.make("0-2", "kill").advance(2_000).listen();
+    for person in 3..6 {
+        call.command(person, |peer, now, id| peer.regroup(now, id)).unwrap();
+    }
+    call.becomes_call_of("3-5", 5_000).advance(5_000);
+    assert!(call.longest_gap("3-5") <= PROMISED_GAP, "{} ms", call.longest_gap("3-5"));
+}
+
+#[test]
+fn somebody_whose_device_was_off_during_a_regroup_is_offered_the_successor() {
+    let mut call = call_by_hand(2);
+    call.make("0", "kill").advance(2_000);
+    let successor = regroup(&mut call, &[1]);
+    call.advance(30_000).restart("0", "intact");
+    call.within(1_000, |call| call.status(0).unwrap().regroup_offer == Some(successor));
+    regroup(&mut call, &[0]);
+    call.becomes_call_of("0,1", 1_000);
+}
+
+#[test]
+fn a_successor_finds_the_original_after_its_founder_has_left() {
+    let mut call = call_by_hand(7);
+    call.split(&["0-3", "4-9"]).advance(3_000);
+    regroup(&mut call, &[4, 5, 6]);
+    call.becomes_call_of("4-6", 1_000).command(4, |peer, now, id| peer.leave(now, id)).unwrap();
+    call.advance(20_000).heal().becomes_call_of("0-3,5,6", 5_000);
+}

@@ -1,0 +1,146 @@
+//! Peers that come back, and may have forgotten what they said.
+
+use muster_lab::sim::Incident;
+use muster_node::{Event, Phase, Trace};
+
+use crate::{UNNOTICED, call_by_hand, churn_views, took_path};
+
+#[test]
+fn a_member_that_left_and_forgot_cannot_vote_a_view_twice() {
+    let mut call = Incident::with_members(3);
+    let stale = call.view_number(2);
+    call.split(&["0,1", "2"]).advance(3_000);
+    assert_eq!(call.members(0), [0, 1]);
+    call.make("1", "leave").within(2_000, |call| call.status(1).is_none());
+
+    // Peer 2 still lists peer 1, and the two would be a majority of that list.
+    call.split(&["0", "1,2"]).step("do = 'join', who = '1', via = 2").advance(8_000);
+    assert_eq!((call.view_number(2), call.phase(2)), (stale, Some(Phase::CutOff)));
+    assert!(call.are_apart("1", "2"));
+
+    call.heal().becomes_call_of("0-2", 3_000);
+    call.finish();
+}
+
+#[test]
+fn a_founder_with_a_disk_from_when_it_was_alone_makes_no_second_view_two() {
+    let mut call = Incident::by_hand(3);
+    let ticket = call.start(0, false);
+    call.advance(100).make("0", "snapshot");
+    call.join("1", &ticket).becomes_call_of("0,1", 1_000);
+
+    call.split(&["0,2", "1"]).restart("0", "old").join("2", &ticket);
+    call.becomes_call_of("0,2", 2_000);
+    assert_ne!(call.calls(0), [ticket.call()], "it must be shown as another call");
+    assert_eq!((call.calls(1), call.view_number(1)), (vec![ticket.call()], 2));
+}
+
+#[test]
+fn a_wiped_device_is_still_blank_after_it_has_saved_and_restarted() {
+    let mut call = Incident::by_hand(3);
+    let ticket = call.start(0, false);
+    call.join("1,2", &ticket).becomes_call_of("0-2", 1_000);
+    let (ticket, before) = (call.invite(0), call.view_number(0));
+
+    // Two of three are wiped. They fetch the view and save it, but all three are no quorum.
+    call.restart("1,2", "empty").join("1,2", &ticket).advance(3_000);
+    call.take_traces();
+    call.restart("1,2", "intact").advance(5_000);
+    let traces = call.take_traces();
+    let restored = traces.iter().filter(|(_, trace)| matches!(trace, Trace::Restored(_)));
+    assert_eq!(restored.count(), 2, "both had saved the view");
+    assert!(!traces.iter().any(|(_, trace)| matches!(trace, Trace::Chosen(_))));
+    assert_eq!((call.view_number(0), call.phase(0)), (before, Some(Phase::CutOff)));
+    assert!(call.are_apart("0", "1,2"));
+}
+
+#[test]
+fn an_old_disk_that_meets_only_a_laggard_stays_off_the_air() {
+    let mut call = Incident::with_members(5);
+    call.make("3", "snapshot").split(&["0-3", "4"]);
+    churn_views(&mut call, 3, 4);
+    call.advance(100).split(&["0-2", "3,4"]).restart("3", "old").advance(200).take_events();
+
+    for _ in 0..25 {
+        assert!(!call.advance(200).speaks(3) && call.are_apart("3", "4"));
+        assert_eq!((call.view_number(3), call.phase(3)), (0, Some(Phase::Returning)));
+    }
+    assert!(!call.take_events().iter().any(|event| matches!(event, (3, Event::View(_)))));
+    call.heal().becomes_call_of("0-4", 2_000);
+    call.finish();
+}
+
+#[test]
+fn a_call_returns_from_a_blackout_under_a_new_key() {
+    for members in [2, 5] {
+        let all = format!("0-{}", members - 1);
+        let mut call = Incident::with_members(members);
+        let id = call.status(0).unwrap().call;
+        call.make(&all, "power_loss").advance(5_000).take_traces();
+        call.restart(&all, "intact").becomes_call_of(&all, 2_000);
+        assert!(took_path(&mut call, "new group"));
+        assert_eq!(call.status(0).unwrap().call, id);
+        call.make("9", "join").becomes_call_of(&format!("{all},9"), 2_000);
+        call.finish();
+    }
+}
+
+#[test]
+fn a_call_of_two_recovers_when_its_leader_restarts_without_the_key() {
+    let mut call = Incident::with_members(2);
+    for _ in 0..3 {
+        call.make("leader", "kill").advance(1_000);
+        call.restart("last", "intact").becomes_call_of("0,1", 1_000);
+        call.make("0", "kill").advance(300).restart("0", "intact").becomes_call_of("0,1", 1_000);
+    }
+    call.finish();
+}
+
+#[test]
+fn a_laptop_that_slept_through_twenty_views_wakes_and_hears() {
+    let mut call = Incident::with_members(4);
+    call.make("3", "pause").listen();
+    for _ in 0..20 {
+        churn_views(&mut call, 1, 1);
+        call.advance(500);
+    }
+    assert_eq!(call.members(0), [0, 1, 2]);
+    call.make("3", "resume").becomes_call_of("0-3", 1_000);
+    assert!(call.longest_gap("0-2") <= UNNOTICED);
+    call.finish();
+}
+
+#[test]
+fn a_member_with_a_full_disk_says_so_casts_no_vote_and_recovers() {
+    let mut call = Incident::with_members(3);
+    call.step("do = 'disk', who = '2', full = true").listen().take_traces();
+    call.make("3", "join").within(1_000, |call| call.all_hear("0,1,3"));
+    call.advance(3_000);
+    assert!(!call.status(2).unwrap().writable);
+    assert!(call.take_events().iter().any(|event| matches!(event, (2, Event::Writable(false)))));
+    assert!(!call.take_traces().iter().any(|trace| matches!(trace, (2, Trace::VoteSaved(..)))));
+
+    call.step("do = 'disk', who = '2', full = false").becomes_call_of("0-3", 1_000);
+    assert!(call.status(2).unwrap().writable && call.longest_gap("0,1") <= UNNOTICED);
+    // Three of four are needed, so this takes its vote.
+    call.make("1", "kill").becomes_call_of("0,2,3", 3_000);
+    call.finish();
+}
+
+#[test]
+fn a_ticket_from_before_a_blackout_still_admits() {
+    let mut call = call_by_hand(3);
+    let ticket = call.invite(1);
+    call.make("0-2", "power_loss").restart("0-2", "intact").becomes_call_of("0-2", 2_000);
+    call.join("3", &ticket).becomes_call_of("0-3", 500);
+}
+
+#[test]
+fn a_member_that_restarts_at_a_new_address_returns() {
+    let mut call = Incident::with_members(3);
+    for peer in ["0", "1", "2"] {
+        call.make(peer, "kill").make(peer, "move").restart(peer, "intact");
+        call.becomes_call_of("0-2", 1_000);
+    }
+    call.finish();
+}

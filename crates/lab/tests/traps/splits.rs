@@ -1,0 +1,85 @@
+//! Calls that are cut apart, and what has changed by the time that they heal.
+
+use muster_lab::sim::Incident;
+use muster_node::{Ending, Event, Phase, Refusal};
+
+use crate::{TAKING_TURNS, UNNOTICED, bars, call_by_hand, endings, move_to_expel};
+
+#[test]
+fn an_outage_that_hid_everybody_from_everybody_drops_nobody() {
+    let mut call = Incident::with_members(5);
+    let seats = |call: &mut Incident| call.status(0).unwrap().view.unwrap().seats.clone();
+    let before = seats(&mut call);
+    call.split(&["0", "1", "2", "3", "4"]).advance(10_000);
+    // A majority finds the access point again a second before the rest.
+    call.split(&["0-2", "3", "4"]).advance(1_000).heal().becomes_call_of("0-4", 500).advance(3_000);
+    assert_eq!(seats(&mut call), before);
+    call.finish();
+}
+
+#[test]
+fn a_minority_talks_on_but_admits_and_releases_nobody() {
+    let mut call = Incident::with_members(7);
+    call.split(&["0-3", "4-7"]).listen().advance(3_000);
+    call.step("do = 'join', who = '7', via = 4").make("6", "leave").advance(3_000);
+    for waiting in [6, 7] {
+        assert_eq!(call.status(waiting).unwrap().refusal, Some(Refusal::CutOff));
+    }
+    assert!(call.is_call_of("0-3") && call.are_apart("4,5", "6,7"));
+    call.heal().becomes_call_of("0-5,7", 2_000);
+    assert!(call.longest_gap("4,5") <= UNNOTICED && call.longest_gap("0-3") <= UNNOTICED);
+    call.finish();
+}
+
+#[test]
+fn a_former_minority_stops_sending_to_one_who_was_expelled_meanwhile() {
+    let mut call = call_by_hand(7);
+    call.split(&["0-3", "4-6"]).advance(3_000);
+    move_to_expel(&mut call, 0, 6);
+    call.vote("1,2", true).within(500, |call| bars(call, 0, 6));
+    assert!(call.all_hear("4-6"));
+
+    // The expelled member is told nothing, so it goes on listening and talking.
+    call.split(&["0-3", "6"]).listen().take_events();
+    call.within(1_000, |call| (4..6).all(|peer| call.phase(peer) != Some(Phase::CutOff)));
+    assert!(call.advance(220).are_apart("0-5", "6"));
+    call.becomes_call_of("0-5", 1_000);
+    assert!(call.are_apart("0-5", "6") && call.longest_gap("4,5") <= UNNOTICED);
+}
+
+#[test]
+fn twenty_seven_who_were_dropped_return_though_an_expulsion_voided_the_ticket() {
+    let mut call = Incident::with_settings(60, TAKING_TURNS);
+    call.split(&["0-32", "33-59"]).within(4_000, |call| call.members(0).len() == 33);
+    call.make("5", "expel").within(1_000, |call| bars(call, 0, 5));
+    call.take_events();
+    call.heal().within(2_000, |call| call.members(0).len() == 59);
+    // The lab would hand a fresh ticket to any who were turned away.
+    let turned_away = |(peer, event): &(usize, Event)| {
+        *peer != 5 && matches!(event, Event::Ended(_) | Event::Refused(Refusal::Cancelled))
+    };
+    assert!(!call.take_events().iter().any(turned_away));
+    call.finish();
+}
+
+#[test]
+fn a_lost_tablet_can_be_barred_after_its_drop_and_a_regroup_keeps_the_bar() {
+    let mut call = call_by_hand(5);
+    call.make("4", "kill").becomes_call_of("0-3", 3_000);
+    move_to_expel(&mut call, 1, 4);
+    call.vote("2,3", true).within(500, |call| bars(call, 2, 4));
+
+    call.make("0,1", "kill").advance(2_000);
+    for member in [2, 3] {
+        call.command(member, |peer, now, id| peer.regroup(now, id)).unwrap();
+        call.advance(100);
+    }
+    call.becomes_call_of("2,3", 1_000);
+    assert!(bars(&mut call, 3, 4));
+
+    // Whoever found it even gets hold of a new ticket.
+    let ticket = call.invite(2);
+    call.restart("4", "intact").advance(1_000).join("4", &ticket).advance(2_000);
+    assert!(endings(&mut call, 4).contains(&Ending::Refused(Refusal::Barred)));
+    assert!(call.is_call_of("2,3") && call.are_apart("2,3", "4"));
+}
