@@ -98,13 +98,14 @@ impl Air {
     }
 
     /// What the waiter still needs of each member who stayed when it began, and until when.
-    fn needs(&self, case: &Case, wait: &Wait) -> Vec<(Who, Arrival, Micros)> {
+    /// Only frames captured at or after `seated` count.
+    fn needs(&self, case: &Case, wait: &Wait, seated: Micros) -> Vec<(Who, Arrival, Micros)> {
         let (cast, me) = (case.cast, wait.who);
         let need = |other: Who| {
             let stay = self.stays[other].around(wait.from)?;
             let talk = cast[other].talk.around(wait.from).map_or(wait.from, |talk| talk.end);
-            let hears = cast.first_heard(other, me, wait.from).min(talk);
-            let heard = cast.first_heard(me, other, wait.from);
+            let hears = cast.first_heard(other, me, seated).min(talk);
+            let heard = cast.first_heard(me, other, seated);
             let last = if hears > heard { (other, me) } else { (me, other) };
             Some((other, Arrival { at: hears.max(heard).min(stay.end), last: Some(last) }, heard))
         };
@@ -112,8 +113,15 @@ impl Air {
     }
 
     fn arrival(&self, case: &Case, wait: &Wait) -> Option<Arrival> {
-        let needs = self.needs(case, wait);
+        let (mut needs, mut seated) = (None, wait.from);
         case.world.during(wait.from..wait.until).iter().find_map(|epoch| {
+            // Until the members learn of a view that drops it they still hear it, but not for long.
+            let state = &epoch.peers[wait.who];
+            if state.connected && state.home.is_none() {
+                (needs, seated) = (None, epoch.span.end);
+                return None;
+            }
+            let needs = needs.get_or_insert_with(|| self.needs(case, wait, seated));
             let mut arrival = Arrival { at: epoch.span.start.max(wait.from), last: None };
             let mut first_heard = NEVER;
             for (_, need, heard) in needs.iter().filter(|(other, ..)| epoch.reach(wait.who, *other))
@@ -124,7 +132,7 @@ impl Air {
                 }
             }
             // A call that was regrouped carries audio for a while yet, but is no place to arrive in.
-            if case.chain.has_successor(epoch.span.start) && epoch.peers[wait.who].connected {
+            if case.chain.has_successor(epoch.span.start) && state.connected {
                 let followed = seated_at(case, wait, epoch);
                 if followed > arrival.at {
                     arrival = Arrival { at: followed, last: None };
@@ -132,7 +140,7 @@ impl Air {
             }
             // With nobody to hear it, a peer is on the air once it has a seat in a healthy call.
             if first_heard > arrival.at && arrival.at < epoch.span.end {
-                let seated = epoch.peers[wait.who].served.then(|| seated_at(case, wait, epoch));
+                let seated = state.served.then(|| seated_at(case, wait, epoch));
                 let at = first_heard.min(seated.unwrap_or(NEVER)).max(arrival.at);
                 arrival = Arrival { at, last: None };
             }
@@ -154,7 +162,7 @@ impl Air {
         let what = || {
             let (kind, at) = (wait.kind.name(), case.script.clock(wait.from));
             let epoch = world.at(end - 1);
-            let missing = self.needs(case, wait).into_iter();
+            let missing = self.needs(case, wait, wait.from).into_iter();
             let missing = missing.filter(|(other, ..)| epoch.reach(wait.who, *other));
             let last = missing.map(|(_, need, _)| need).max_by_key(|need| need.at);
             let lacks = match last.and_then(|need| need.last) {
@@ -279,7 +287,7 @@ fn is_healed(case: &Case, before: &Epoch, epoch: &Epoch, who: Who) -> bool {
             .any(|other| !before.peers[who].connected || apart(other))
 }
 
-/// When the waiter had both the key and the saved view for the seat that it has in `epoch`.
+/// When in `epoch` the waiter first had its seat, with the view saved and the key in hand.
 fn seated_at(case: &Case, wait: &Wait, epoch: &Epoch) -> Micros {
     let (who, state) = (wait.who, &epoch.peers[wait.who]);
     let ready = || {
@@ -294,21 +302,11 @@ fn seated_at(case: &Case, wait: &Wait, epoch: &Epoch) -> Micros {
         };
         let saved = first(|note| if let Note::Saved(id) = note { Some(id) } else { None })?;
         let keyed = first(|note| if let Note::Secret(id, _) = note { Some(id) } else { None })?;
-        let at = saved.max(keyed);
-        (at < epoch.span.end && !is_leaving(case, who, last, state.joins)).then_some(at)
+        // One that has hung up and asked again may still have the old seat, but does not use it.
+        let live = case.cast[who].live_from(last.call, saved.max(keyed).max(epoch.span.start))?;
+        (live < epoch.span.end).then_some(live)
     };
     ready().unwrap_or(NEVER)
-}
-
-/// Whether the peer's seat in `view` is yet to go, for a leave from before its present join.
-fn is_leaving(case: &Case, who: Who, view: &Commit, joins: u32) -> bool {
-    let later = (view.id.number + 1..).map_while(|number| case.chain.get(view.call, number));
-    let mut later = later.take_while(|later| {
-        let state = &case.world.at(later.at).peers[who];
-        joins > 1 && state.wanted && state.joins == joins
-    });
-    let gone = later.find(|later| !later.seats.contains_key(&who));
-    gone.is_some_and(|gone| !gone.view.dropped(&case.cast[who].device))
 }
 
 /// A machine that really loses power loses the end of its record, and cannot vouch for that time.

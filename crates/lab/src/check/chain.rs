@@ -19,6 +19,8 @@ pub struct Chain {
     pub commits: Vec<Commit>,
     /// When each device was first barred.
     pub barred: BTreeMap<DeviceId, Micros>,
+    /// When a vote was first saved for a view that bars a member of the view with this hash.
+    pub doubts: BTreeMap<(Digest, Who), Micros>,
     numbered: BTreeMap<(CallId, u32), usize>,
     regrouped: Option<Micros>,
 }
@@ -57,7 +59,9 @@ impl Chain {
         }
         notes.sort_by_key(|(_, noted)| noted.at);
         let mut chain = Self::default();
-        chain.agree(script, cast, &notes, findings);
+        let contents = contents(cast);
+        chain.agree(script, cast, &contents, &notes, findings);
+        chain.add_doubts(cast, &contents, &notes);
         let successor = chain.commits.iter().find(|commit| commit.call != chain.commits[0].call);
         chain.regrouped = successor.map(|commit| commit.at);
         chain.add_ballots(&notes);
@@ -109,14 +113,10 @@ impl Chain {
         &mut self,
         script: &Script,
         cast: &Cast,
+        contents: &BTreeMap<Digest, View>,
         notes: &[(Who, &Noted)],
         findings: &mut Findings,
     ) {
-        let mut contents = BTreeMap::new();
-        for encoded in &cast.views {
-            let hash = digest(&SHA256, &[b"muster view\0", *encoded].concat());
-            contents.insert(Digest(hash.as_ref().try_into().expect("32 bytes")), *encoded);
-        }
         let mut seen = BTreeSet::new();
         for &(by, &Noted { at, call, note, .. }) in notes {
             findings.checked.installs += u64::from(matches!(note, Note::Installed(..)));
@@ -125,7 +125,7 @@ impl Chain {
                 let (peer, at) = (cast[by].peer, script.clock(at));
                 format!("peer {peer} took {:.8} as view {} at {at}", id.hash, id.number)
             };
-            let view = contents.get(&id.hash).and_then(|bytes| postcard::from_bytes(bytes).ok());
+            let view = contents.get(&id.hash).cloned();
             let named = |view: &View| view.number.0 == id.number && view.charter.call == call;
             if let Some(first) = self.get(call, id.number) {
                 let (peer, at) = (cast[first.by].peer, script.clock(first.at));
@@ -139,6 +139,24 @@ impl Chain {
             } else {
                 let detail = format!("{}, but nobody made such a view", took());
                 findings.violate(Promise::OneView, detail);
+            }
+        }
+    }
+
+    fn add_doubts(
+        &mut self,
+        cast: &Cast,
+        contents: &BTreeMap<Digest, View>,
+        notes: &[(Who, &Noted)],
+    ) {
+        for (_, noted) in notes {
+            let Note::Voted(id, _) = noted.note else { continue };
+            let Some(view) = contents.get(&id.hash) else { continue };
+            let before = contents.get(&view.previous);
+            let seated =
+                |device: &&DeviceId| before.is_some_and(|before| before.seat(device).is_some());
+            for who in view.barred.iter().filter(seated).filter_map(|device| cast.who(device)) {
+                self.doubts.entry((view.previous, who)).or_insert(noted.at);
             }
         }
     }
@@ -186,6 +204,16 @@ impl Chain {
             }
         }
     }
+}
+
+/// Every view that was proposed or installed, by the hash that the checker finds for it.
+fn contents(cast: &Cast) -> BTreeMap<Digest, View> {
+    let different: BTreeSet<_> = cast.views.iter().copied().collect();
+    let decode = |encoded: &[u8]| {
+        let hash = digest(&SHA256, &[b"muster view\0", encoded].concat());
+        Some((Digest(hash.as_ref().try_into().ok()?), postcard::from_bytes(encoded).ok()?))
+    };
+    different.into_iter().filter_map(decode).collect()
 }
 
 impl Note {

@@ -310,6 +310,21 @@ impl<'a> Witness<'a> {
         self.notes_until(time).iter().rev().find_map(Noted::home)
     }
 
+    /// The first moment from `time` at which it says that it has a seat and a key in `call`.
+    pub fn live_from(&self, call: CallId, time: Micros) -> Option<Micros> {
+        let live = |noted: &Noted| match noted.note {
+            Note::Live(live) if noted.call == call => Some(live),
+            _ => None,
+        };
+        if self.notes_until(time).iter().rev().find_map(live) == Some(true) {
+            return Some(time);
+        }
+        self.notes_from(time + 1)
+            .iter()
+            .find(|noted| live(noted) == Some(true))
+            .map(|noted| noted.at)
+    }
+
     fn sealed(&mut self, lane: usize, sequence: i32, counter: i64, delay: i32) {
         let sequence = self.lanes[lane].sequence.wrapping_add_signed(sequence);
         let at = self.captured(sequence) + Play { sequence, delay }.delay();

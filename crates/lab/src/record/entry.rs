@@ -80,6 +80,8 @@ pub(crate) enum Note {
     Unreadable,
     /// The peer's person has said yes to expelling this device.
     Agreed(DeviceId),
+    /// Whether the peer now says that it has a seat and its key.
+    Live(bool),
 }
 
 /// The entries of a record, up to its end or its first damage.

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use muster_node::{
-    Action, CallId, Certificate, DeviceId, Digest, Event, Frame, Motion, Sealed, Time, Trace, View,
+    Action, CallId, Certificate, DeviceId, Digest, Event, Frame, Motion, Phase, Sealed, Time,
+    Trace, View,
 };
 
 use super::entry::{DELAY_UNIT_US, Entry, Header, Note, Slot, ViewId, fingerprint};
@@ -230,6 +231,9 @@ impl<S: Sink> Recorder<S> {
             Event::Refused(refusal) => self.note(now, slot, Note::Refused(*refusal)),
             Event::Poll(poll) if poll.motion == Motion::Expel && poll.mine == Some(true) => {
                 self.note(now, slot, Note::Agreed(poll.subject));
+            }
+            Event::Phase(phase) => {
+                self.note(now, slot, Note::Live(matches!(phase, Phase::Live | Phase::CutOff)));
             }
             Event::Ended(_) => self.note(now, slot, Note::Ended),
             Event::RegroupOffered { successor } => self.bind_successor(slot, *successor),

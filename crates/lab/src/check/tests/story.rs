@@ -152,6 +152,7 @@ impl Story {
         self.act(at, peer, Action::Save(CALL, Write::Append(Vec::new())));
         self.moments.push((ms(at + 10), peer, Moment::Synced));
         self.act(at + 10, peer, Action::Event(CALL, Event::View(view.clone())));
+        self.act(at + 10, peer, Action::Event(CALL, Event::Phase(Phase::Live)));
     }
 
     /// The view that `change` would make of the newest.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_node::{CallId, Standing};
+use muster_node::{CallId, Digest, Standing};
 
 use super::{Epoch, State};
 use crate::check::certificate::Count;
@@ -22,8 +22,8 @@ pub fn replay(script: &Script, cast: &Cast, chain: &Chain) -> (Vec<Epoch>, Vec<M
     let turns = turns(script, cast, chain);
     let faults = turns.iter().filter(|(_, turn)| turn.is_fault()).map(|(at, _)| *at).collect();
     let now = Epoch { peers: vec![State::default(); cast.len()], ..Epoch::default() };
-    let (last, gone, ended) = Default::default();
-    let mut builder = Builder { cast, chain, now, last, gone, ended };
+    let (last, gone, ended, doubted) = Default::default();
+    let mut builder = Builder { cast, chain, now, last, gone, ended, doubted };
     let (mut turns, mut epochs, mut at) = (turns.into_iter().peekable(), Vec::new(), 0);
     while at <= script.finished {
         while let Some((at, turn)) = turns.next_if(|(time, _)| *time <= at) {
@@ -47,6 +47,7 @@ enum Turn<'a> {
     Back(Who, CallId),
     /// The peer forgets the call with this id.
     Ended(Who, CallId),
+    Doubt(Digest, Who),
 }
 
 struct Builder<'a> {
@@ -57,6 +58,8 @@ struct Builder<'a> {
     gone: BTreeSet<(Who, CallId)>,
     /// When each peer last forgot each call id.
     ended: BTreeMap<(Who, CallId), Micros>,
+    /// Members of a view whom a proposal for the next bars. They count toward no majority for it.
+    doubted: BTreeSet<(Digest, Who)>,
 }
 
 impl<'a> Builder<'a> {
@@ -75,6 +78,7 @@ impl<'a> Builder<'a> {
                 self.gone.retain(|(who, call)| *call != commit.call || !is_new(who));
             }
             Turn::Ended(who, call) => _ = self.ended.insert((who, call), at),
+            Turn::Doubt(view, who) => _ = self.doubted.insert((view, who)),
             Turn::Gone(who, call) => _ = self.gone.insert((who, call)),
             Turn::Back(who, call) => _ = self.gone.remove(&(who, call)),
         }
@@ -203,7 +207,9 @@ impl<'a> Builder<'a> {
         let ended = self.ended.get(&(who, view.call));
         // A leaver owes its vote until the next view is safe. One that never learned of its seat owes none.
         let released = self.last[&view.call].id != view.id && ended.is_some_and(|at| *at > view.at);
-        let abandoned = !seat.claimed && ended.is_some();
+        let given = self.chain.get(view.call, seat.since).map_or(0, |given| given.at);
+        let returned = self.now.peers[who].wanted && ended.is_some_and(|at| *at > given);
+        let abandoned = returned || (!seat.claimed && ended.is_some());
         let standing =
             if abandoned { Standing::Blank } else { standing(&self.cast[who], view, who, life) };
         // One who has hung up and then lost its record is told of the call by nobody.
@@ -219,7 +225,9 @@ impl<'a> Builder<'a> {
 
     fn has_quorum(&self, view: &Commit, near: &[Who]) -> bool {
         let mut count = Count::default();
-        self.voters(view, near).for_each(|(_, standing)| count.add(standing, false));
+        self.voters(view, near).for_each(|(who, standing)| {
+            count.add(standing, self.doubted.contains(&(view.id.hash, who)))
+        });
         count.is_quorum(view.view.seats.len())
     }
 }
@@ -287,6 +295,7 @@ fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Chain) -> Vec<(Micro
     let mut turns: Vec<_> =
         chain.commits.iter().map(|view| (view.at, Turn::Commit(view))).collect();
     turns.extend(script.splits.iter().map(|(at, zones)| (*at, Turn::Split(zones))));
+    turns.extend(chain.doubts.iter().map(|(&(view, who), &at)| (at, Turn::Doubt(view, who))));
     for (who, witness) in cast.iter().enumerate() {
         turns.extend(witness.part.deeds.iter().map(|(at, deed)| (*at, Turn::Deed(who, deed))));
         let mut left = Vec::new();
