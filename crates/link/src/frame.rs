@@ -18,6 +18,7 @@ pub(crate) enum Frame<'a> {
     Challenge {
         nonce: Nonce,
         moved: bool,
+        worry: Worry,
     },
     /// Comes first in its datagram, because it vouches for the rest.
     Echo(Nonce),
@@ -36,6 +37,16 @@ pub(crate) enum Frame<'a> {
     },
     /// From a relay: a datagram sealed for us.
     Forwarded(#[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+/// What a challenge's sender thinks of the link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Worry {
+    None,
+    /// It waits for a reply, perhaps only because our media has stopped.
+    Waiting,
+    /// It has given up on its route.
+    Failing,
 }
 
 /// A heartbeat, a probe or the reply to one.

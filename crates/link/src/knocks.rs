@@ -22,6 +22,7 @@ const MIN_KNOCK: usize = 1 + size_of::<Reference>() + noise::OVERHEAD + MAX_ANSW
 const REUSE: Duration = ms(4_000);
 const CROWD_MEMORY: Duration = ms(500);
 const MAX_ATTEMPTS: usize = 256;
+const MAX_ANSWERS: usize = 64;
 
 /// A first contact, which [`Links::answer`](crate::Links::answer) may answer once.
 #[derive(Debug)]
@@ -38,25 +39,20 @@ pub struct Knock {
     state: Box<HandshakeState>,
 }
 
-impl Knock {
-    pub(crate) fn answer(mut self, payload: &[u8]) -> Transmit {
-        let mut bytes = [&[Kind::Answer as u8], &self.reference[..]].concat();
-        noise::write(&mut self.state, payload, &mut bytes);
-        Transmit { to: self.from, bytes }
-    }
-}
-
 /// The gates that we keep, and the knocks that we have sent.
 pub(crate) struct Knocks {
     pub gates: Vec<CallId>,
     attempts: VecDeque<Attempt>,
+    /// Our latest answers, oldest first, each under a hash of its knock and its payload.
+    answers: VecDeque<(Digest, Time, Vec<u8>)>,
     limits: Option<Box<Limits>>,
     random: Random,
 }
 
 impl Knocks {
     pub fn new(random: Random) -> Self {
-        Self { gates: Vec::new(), attempts: VecDeque::new(), limits: None, random }
+        let (gates, attempts, answers) = Default::default();
+        Self { gates, attempts, answers, limits: None, random }
     }
 
     pub fn knock(&mut self, now: Time, gate: CallId, to: SocketAddr, payload: &[u8]) -> Transmit {
@@ -76,7 +72,8 @@ impl Knocks {
             self.attempts.pop_front();
         }
         let (payload, answers) = (payload.to_vec(), Bucket::default());
-        let attempt = Attempt { to, gate, payload, seed, datagram, began_at: now, answers };
+        let attempt =
+            Attempt { to, gate, payload, seed, datagram, began_at: now, answers, last: None };
         self.attempts.push_back(attempt);
         Transmit { to, bytes }
     }
@@ -108,6 +105,22 @@ impl Knocks {
         Some(limits.admit(now, from, thin).then_some(LinkEvent::Knock(knock)))
     }
 
+    /// Saying the same again takes the same bytes, and so no key agreement at either end.
+    pub fn answer(&mut self, now: Time, mut knock: Knock, payload: &[u8]) -> Option<Transmit> {
+        self.expire(now);
+        let said = Digest::of("muster answer cache", &(knock.binding, payload));
+        if let Some((.., bytes)) = self.answers.iter().find(|answer| answer.0 == said) {
+            return Some(Transmit { to: knock.from, bytes: bytes.clone() });
+        }
+        let mut bytes = [&[Kind::Answer as u8], &knock.reference[..]].concat();
+        noise::write(&mut knock.state, payload, &mut bytes)?;
+        if self.answers.len() == MAX_ANSWERS {
+            self.answers.pop_front();
+        }
+        self.answers.push_back((said, now, bytes.clone()));
+        Some(Transmit { to: knock.from, bytes })
+    }
+
     pub fn handle_answer(&mut self, now: Time, datagram: &[u8]) -> Option<LinkEvent> {
         self.expire(now);
         let (reference, message): (&Reference, _) = datagram.get(1..)?.split_first_chunk()?;
@@ -116,15 +129,20 @@ impl Knocks {
         if !attempt.answers.take(now, 1) {
             return None;
         }
-        // Reading an answer ends a handshake, so each answer gets a new copy of it.
-        let (mut state, _) = begin(&attempt.gate, &attempt.seed, &attempt.payload);
-        let binding = noise::binding(&state);
-        let payload = noise::read(&mut state, message)?;
+        if attempt.last.as_ref().is_none_or(|last| last.message != message) {
+            // Reading an answer ends a handshake, so each answer gets a new copy of it.
+            let (mut state, _) = begin(&attempt.gate, &attempt.seed, &attempt.payload);
+            let binding = noise::binding(&state);
+            let payload = noise::read(&mut state, message)?;
+            attempt.last = Some(Answer { message: message.to_vec(), binding, payload });
+        }
+        let Answer { binding, payload, .. } = attempt.last.clone()?;
         Some(LinkEvent::Answer { from: attempt.to, binding, payload })
     }
 
     pub fn expire(&mut self, now: Time) {
         while self.attempts.pop_front_if(|attempt| now - attempt.began_at > 2 * REUSE).is_some() {}
+        while self.answers.pop_front_if(|(_, at, _)| now - *at > REUSE).is_some() {}
     }
 }
 
@@ -138,13 +156,22 @@ struct Attempt {
     began_at: Time,
     /// Anybody who saw the knock can make us try a key agreement.
     answers: Bucket<32, 200>,
+    last: Option<Answer>,
+}
+
+/// An answer that was found authentic.
+#[derive(Clone)]
+struct Answer {
+    message: Vec<u8>,
+    binding: Digest,
+    payload: Vec<u8>,
 }
 
 fn begin(gate: &CallId, seed: &Seed, payload: &[u8]) -> (HandshakeState, Vec<u8>) {
     let mut padded = crate::wire::encode(payload);
     padded.resize(padded.len().max(MIN_KNOCK - 1 - noise::OVERHEAD), 0);
     let (mut state, mut datagram) = (noise::initiator(gate, seed), vec![Kind::Knock as u8]);
-    noise::write(&mut state, &padded, &mut datagram);
+    noise::write(&mut state, &padded, &mut datagram).expect("a knock agrees on no key");
     (state, datagram)
 }
 

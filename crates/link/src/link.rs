@@ -36,7 +36,7 @@ const RIDE_AHEAD: Duration = ms(65);
 /// The longest that a member is expected to leave between heartbeats, if ours are no slower.
 const SLOWEST_HEARTBEAT: Duration = ms(400);
 const ESTABLISHED: Duration = ms(1_000);
-const MAX_ERRANDS: usize = 6;
+const MAX_ERRANDS: usize = 8;
 
 /// What all the links of a table have in common.
 pub(crate) struct Common {
@@ -93,6 +93,10 @@ pub(crate) struct Link {
     /// When the latest bulk fragment left.
     bulk_stamp: Option<Stamp>,
     asked_at: Option<Time>,
+    /// When the latest fresh datagram came, by any path.
+    seen_at: Option<Time>,
+    /// Where the search for a relay goes on.
+    pub next_relay: usize,
     heartbeat_at: Option<Time>,
     media_sent_at: Option<Time>,
     /// Cleared when the stream is found to have stalled.
@@ -122,6 +126,8 @@ impl Link {
             errands: Vec::new(),
             bulk_stamp: None,
             asked_at: None,
+            seen_at: None,
+            next_relay: usize::from(peer.0[0]),
             heartbeat_at: None,
             media_sent_at: None,
             media_heard_at: None,
@@ -154,6 +160,11 @@ impl Link {
     }
 
     pub fn set_role(&mut self, now: Time, role: Role) {
+        if let Some(doubt) =
+            self.doubt.as_mut().filter(|_| self.role == Role::Guest && role != Role::Guest)
+        {
+            doubt.restart_search(now);
+        }
         if role != self.role {
             self.role = role;
             self.heartbeat_at = self.tick_after(now);
@@ -220,8 +231,8 @@ impl Link {
         !self.errands.is_empty()
     }
 
-    /// Returns whether a relay should be tried.
-    pub fn handle_timeout(&mut self, now: Time, common: &mut Common) -> bool {
+    /// Returns how many relays should be tried.
+    pub fn handle_timeout(&mut self, now: Time, common: &mut Common) -> usize {
         let conditions = self.conditions(common);
         self.inbox.handle_timeout(now);
         let waiting = self.outbox.handle_timeout(now, conditions);
@@ -235,7 +246,12 @@ impl Link {
         if self.heartbeat_at.is_some_and(|at| now >= at) {
             self.beat(now);
         }
-        self.is_member() && self.doubt.as_mut().is_some_and(|doubt| doubt.poll_search(now))
+        let (member, round_trip) = (self.is_member(), self.round_trip(common));
+        let Some(doubt) = self.doubt.as_mut().filter(|_| member) else { return 0 };
+        if stalled {
+            doubt.handle_stall(now, round_trip);
+        }
+        doubt.poll_search(now, self.seen_at)
     }
 
     /// Stalls and overdue members have no timer here: the table looks for them as it passes.
@@ -252,14 +268,17 @@ impl Link {
 
     fn is_overdue(&self, now: Time, timeout: Duration) -> bool {
         let Role::Member(period) = self.role else { return false };
-        let talking = self.media_sent_at.is_some_and(|at| now - at < STALL);
         let older = |at: Option<Time>, beats: u32| {
             at.is_none_or(|at| now - at > period.max(SLOWEST_HEARTBEAT) * beats + timeout)
         };
         // Being in touch takes a heartbeat each way, unless our media stands in for ours.
-        let beats = if talking { 1 } else { 2 };
+        let beats = if self.is_talking(now) { 1 } else { 2 };
         self.doubt.is_none()
             && (older(self.vitals.heard_at, 1) || older(self.vitals.in_touch_at, beats))
+    }
+
+    fn is_talking(&self, now: Time) -> bool {
+        self.media_sent_at.is_some_and(|at| now - at < STALL)
     }
 
     /// Owes the heartbeat that is due, or nearly so.

@@ -199,9 +199,7 @@ impl Links {
     pub fn send_media(&mut self, now: Time, to: &Incarnation, payload: &[u8]) {
         let Some(slot) = self.table.find(to).filter(|_| payload.len() <= MAX_MEDIA) else { return };
         let paths = &self.table[slot].paths;
-        let route = paths.route();
-        let moving_to = paths.moving_to(now).filter(|&path| Some(path) != route);
-        for path in route.into_iter().chain(moving_to) {
+        for path in paths.route().into_iter().chain(paths.trials(now)) {
             let sealed = self.table[slot].compose_media(now, path, payload, &mut self.common);
             let transmit = sealed.and_then(|bytes| self.address(now, slot, path, bytes));
             self.ready.extend(transmit);
@@ -236,8 +234,10 @@ impl Links {
 
     /// Answers a knock, once.
     pub fn answer(&mut self, now: Time, knock: Knock, payload: &[u8]) {
-        if payload.len() <= MAX_ANSWER {
-            self.send_plain(now, knock.answer(payload));
+        if payload.len() <= MAX_ANSWER
+            && let Some(transmit) = self.knocks.answer(now, knock, payload)
+        {
+            self.send_plain(now, transmit);
         }
     }
 

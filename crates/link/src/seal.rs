@@ -25,10 +25,19 @@ pub(crate) struct Secret {
 
 impl Secret {
     pub fn new(random: &mut Random) -> Self {
-        let seed = Zeroizing::new(random.bytes::<32>());
-        let key = PrivateKey::from_private_key(&X25519, &*seed).expect("any 32 bytes are a key");
+        Self::from_seed(&Zeroizing::new(random.bytes()))
+    }
+
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        let key = PrivateKey::from_private_key(&X25519, seed).expect("any 32 bytes are a key");
         let public = key.compute_public_key().expect("every key has a public half");
         Self { key, incarnation: Incarnation(public.as_ref().try_into().expect("32 bytes")) }
+    }
+
+    /// Shows `derive` the shared secret. `None` for a low-order point.
+    pub fn agree<T>(&self, public: &[u8; 32], derive: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        let public = UnparsedPublicKey::new(&X25519, public);
+        agreement::agree(&self.key, public, (), |shared| Ok(derive(shared))).ok()
     }
 }
 
@@ -47,9 +56,8 @@ impl Seal {
         if peer == own {
             return None;
         }
-        let extract = |shared: &[u8]| Ok(Salt::new(HKDF_SHA256, b"muster link 1").extract(shared));
-        let public = UnparsedPublicKey::new(&X25519, &peer.0);
-        let shared = agreement::agree(&secret.key, public, (), extract).ok()?;
+        let extract = |shared: &[u8]| Salt::new(HKDF_SHA256, b"muster link 1").extract(shared);
+        let shared = secret.agree(&peer.0, extract)?;
         let outward = Direction::derive(&shared, own, peer);
         Some(Self { outward, inward: Direction::derive(&shared, peer, own), counter })
     }
@@ -74,7 +82,8 @@ impl Seal {
         datagram.extend_from_slice(frames);
         let (header, body) = datagram.split_at_mut(start);
         let key = &self.outward.key;
-        let tag = key.seal_in_place_separate_tag(nonce(counter), Aad::from(header), body);
+        let tag =
+            key.seal_in_place_separate_tag(nonce(counter.to_be_bytes()), Aad::from(header), body);
         datagram.extend_from_slice(tag.expect("a datagram is short").as_ref());
         datagram
     }
@@ -84,7 +93,12 @@ impl Seal {
         buffer.clear();
         buffer.extend_from_slice(sealed.body);
         let header = Aad::from(sealed.header);
-        Some(self.inward.key.open_in_place(nonce(sealed.counter), header, buffer).ok()?)
+        Some(
+            self.inward
+                .key
+                .open_in_place(nonce(sealed.counter.to_be_bytes()), header, buffer)
+                .ok()?,
+        )
     }
 }
 
@@ -128,8 +142,8 @@ impl Direction {
     }
 }
 
-fn nonce(counter: u64) -> Nonce {
+pub(crate) fn nonce(counter: [u8; 8]) -> Nonce {
     let mut nonce = [0; 12];
-    nonce[4..].copy_from_slice(&counter.to_be_bytes());
+    nonce[4..].copy_from_slice(&counter);
     Nonce::assume_unique_for_key(nonce)
 }

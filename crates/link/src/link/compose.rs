@@ -3,7 +3,7 @@
 use super::{Common, Link, Path};
 use crate::Time;
 use crate::datagram::{Kind, MAX_DATAGRAM, MAX_FRAMES};
-use crate::frame::{Frame, Nonce, Stamp};
+use crate::frame::{Frame, Nonce, Stamp, Worry};
 
 /// A round with no more fragments left than this is finished before another link gets a turn.
 const SHORT_ROUND: usize = 16;
@@ -27,7 +27,7 @@ impl Link {
             self.pulse = Some(true);
         }
         let pulse = routed && (self.pulse.is_some() || self.is_heartbeat_near(now));
-        self.begin(path, None, common);
+        self.begin(now, path, None, common);
         if pulse {
             self.append_pulse(now, routed, limit, common);
         }
@@ -69,7 +69,7 @@ impl Link {
         let route = self.paths.route();
         let (path, echo) = self.errands.pop().or(route.map(|path| (path, None)))?;
         let routed = route == Some(path);
-        self.begin(path, echo, common);
+        self.begin(now, path, echo, common);
         self.append_pulse(now, routed, MAX_FRAMES, common);
         if routed {
             self.inbox.append_acks(&mut common.frames);
@@ -87,7 +87,7 @@ impl Link {
         common: &mut Common,
     ) -> Option<(Path, Vec<u8>, bool)> {
         let path = self.paths.route()?;
-        self.begin(path, None, common);
+        self.begin(now, path, None, common);
         // One pulse in a burst is enough, and the first fragment is the likeliest to get through.
         if self.bulk_stamp.replace(Stamp::of(now)) != Some(Stamp::of(now)) {
             self.append_pulse(now, true, MAX_FRAMES, common);
@@ -97,9 +97,16 @@ impl Link {
         Some((path, self.finish(now, path, Kind::Control, common)?, keep_turn))
     }
 
-    fn begin(&mut self, path: Path, echo: Option<Nonce>, common: &mut Common) {
+    fn begin(&mut self, now: Time, path: Path, echo: Option<Nonce>, common: &mut Common) {
         common.frames.clear();
-        for frame in [echo.map(Frame::Echo), self.paths.challenge(path)].iter().flatten() {
+        let worry = match self.doubt {
+            _ if self.is_failing(now) => Worry::Failing,
+            Some(_) if echo.is_none() => Worry::Waiting,
+            _ => Worry::None,
+        };
+        let asks = echo.is_none() || worry == Worry::Failing || self.paths.is_in_question(path);
+        let challenge = self.paths.challenge(path, worry).filter(|_| asks);
+        for frame in [echo.map(Frame::Echo), challenge].iter().flatten() {
             frame.append(&mut common.frames, MAX_FRAMES);
         }
     }

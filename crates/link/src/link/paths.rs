@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::bucket::Bucket;
-use crate::frame::{Frame, Nonce};
+use crate::frame::{Frame, Nonce, Worry};
 use crate::table::Slot;
 use crate::{Random, Time, ms};
 
@@ -14,6 +14,9 @@ const RESERVE: usize = 400;
 const SOURCE_LIFETIME: Duration = ms(500);
 /// A direct path that fails again this soon after it came back is left alone for as long.
 const HOLD_DOWN: Duration = ms(4_000);
+/// A relay that the peer has offered gets copies of our media for this long, unless one is proven.
+const OFFER_LIFETIME: Duration = ms(700);
+const MAX_OFFERS: usize = 6;
 
 /// A way to a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +33,8 @@ pub(crate) struct Paths {
     relay: Option<Slot>,
     /// The relay, until the table has taken note of it.
     pub new_relay: Option<Slot>,
+    /// Relays that carry the peer's datagrams to us, and are not yet known to carry ours to it.
+    offers: Vec<(Slot, Time)>,
     relay_nonce: Nonce,
     returned_at: Option<Time>,
     held_until: Time,
@@ -58,6 +63,7 @@ impl Paths {
             source: None,
             relay: None,
             new_relay: None,
+            offers: Vec::new(),
             relay_nonce: random.bytes(),
             returned_at: None,
             held_until: Time::default(),
@@ -120,10 +126,27 @@ impl Paths {
         self.source.take_if(|source| source.counter <= counter);
     }
 
-    /// Where the peer seems to have moved just now.
-    pub fn moving_to(&self, now: Time) -> Option<Path> {
+    /// Where media goes besides the route: where the peer seems to have moved just now, and through
+    /// the relays that it has just offered.
+    pub fn trials(&self, now: Time) -> Vec<Path> {
         let source = self.source.as_ref().filter(|source| now - source.seen_at < SOURCE_LIFETIME);
-        source.map(|source| Path::Direct(source.candidate.address))
+        let offers = self.offers.iter().filter(|&&(_, at)| now - at < OFFER_LIFETIME);
+        let moved = source.map(|source| Path::Direct(source.candidate.address));
+        let paths = moved.into_iter().chain(offers.map(|&(slot, _)| Path::Relay(slot)));
+        paths.filter(|&path| Some(path) != self.route()).collect()
+    }
+
+    /// The peer does not hear us, and says so through `slot`. That may work one way only.
+    pub fn offer(&mut self, now: Time, slot: Slot) {
+        if self.relay == Some(slot) {
+            return;
+        }
+        self.offers.retain(|&(other, _)| other != slot);
+        self.offers.truncate(MAX_OFFERS - 1);
+        self.offers.insert(0, (slot, now));
+        if self.relay.is_none() {
+            self.use_relay(now, slot);
+        }
     }
 
     /// The addresses to challenge besides the route: all if it is `failing`, else the way back
@@ -135,16 +158,16 @@ impl Paths {
     }
 
     /// The challenge that a datagram along `path` should carry.
-    pub fn challenge(&self, path: Path) -> Option<Frame<'static>> {
+    pub fn challenge(&self, path: Path, worry: Worry) -> Option<Frame<'static>> {
         let (nonce, moved) = match path {
             Path::Direct(address) if self.direct() == Some(address) => return None,
-            Path::Relay(slot) if self.relay == Some(slot) => return None,
+            Path::Relay(slot) if self.relay == Some(slot) && !self.is_offered(slot) => return None,
             Path::Direct(address) => {
                 (self.candidate(address)?.nonce, self.proven.is_some() && !self.trusts(path))
             }
             Path::Relay(_) => (self.relay_nonce, false),
         };
-        Some(Frame::Challenge { nonce, moved })
+        Some(Frame::Challenge { nonce, moved, worry })
     }
 
     /// Returns whether the echo is right. If so, its path becomes the route, unless a better one
@@ -157,7 +180,8 @@ impl Paths {
         failing: bool,
         random: &mut Random,
     ) -> bool {
-        if !matches!(self.challenge(path), Some(Frame::Challenge { nonce, .. }) if nonce == echo) {
+        if !matches!(self.challenge(path, Worry::None), Some(Frame::Challenge { nonce, .. }) if nonce == echo)
+        {
             return false;
         }
         match path {
@@ -167,11 +191,14 @@ impl Paths {
                 self.hint.take_if(|hint| hint.address == address);
                 if (failing || now >= self.held_until) && self.relay.take().is_some() {
                     self.returned_at = Some(now);
+                    self.offers.clear();
                 }
             }
             Path::Relay(slot) => {
                 self.relay_nonce = random.bytes();
-                if failing {
+                if failing || self.is_offered(slot) {
+                    self.offers.clear();
+                    self.new_relay = Some(slot);
                     self.use_relay(now, slot);
                 }
             }
@@ -179,8 +206,19 @@ impl Paths {
         true
     }
 
-    pub fn use_relay(&mut self, now: Time, slot: Slot) {
-        self.new_relay = Some(slot);
+    /// Whether a reply along `path` should challenge in its turn. If all did, they would never end.
+    pub fn is_in_question(&self, path: Path) -> bool {
+        match path {
+            Path::Direct(_) => !self.trusts(path),
+            Path::Relay(slot) => self.is_offered(slot),
+        }
+    }
+
+    fn is_offered(&self, slot: Slot) -> bool {
+        self.offers.iter().any(|offer| offer.0 == slot)
+    }
+
+    fn use_relay(&mut self, now: Time, slot: Slot) {
         let was_direct = self.relay.replace(slot).is_none();
         if was_direct && self.returned_at.is_some_and(|at| now - at < HOLD_DOWN) {
             self.held_until = now + HOLD_DOWN;
@@ -189,6 +227,7 @@ impl Paths {
 
     pub fn forget_relay(&mut self, slot: Slot) {
         self.relay.take_if(|relay| *relay == slot);
+        self.offers.retain(|offer| offer.0 != slot);
     }
 
     /// How many bytes of payload may go along `path`.

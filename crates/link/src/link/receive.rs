@@ -6,7 +6,7 @@
 
 use super::vitals::RoundTrip;
 use super::{Common, Link, Path};
-use crate::frame::{Fragment, Frame, Nonce, Pulse};
+use crate::frame::{Fragment, Frame, Nonce, Pulse, Worry};
 use crate::uplink::Gauge;
 use crate::{LinkEvent, MAX_STATUS, Time};
 
@@ -60,9 +60,12 @@ impl Link {
             effects.control |= !matches!(frame, Frame::Media(_));
             match frame {
                 Frame::Pulse(pulse) => self.handle_pulse(arrival, trusted, &pulse, common),
-                Frame::Challenge { nonce, moved } => {
+                Frame::Challenge { nonce, moved, worry } => {
                     effects.moved = moved && trusted;
-                    self.handle_challenge(arrival, trusted, nonce);
+                    let believed = trusted || self.trusted.is_none();
+                    let lost = worry == Worry::Failing
+                        || (worry == Worry::Waiting && self.is_talking(now));
+                    self.handle_challenge(arrival, believed && lost, nonce);
                 }
                 Frame::Echo(_) => {}
                 Frame::Forward { .. } | Frame::Forwarded(_) => effects.relayed = trusted,
@@ -91,6 +94,7 @@ impl Link {
         let advance = (counter + 1).saturating_sub(self.window.next());
         self.vitals.count(if self.trusted.is_some() { advance } else { advance.min(1) });
         self.window.insert(counter);
+        self.seen_at = Some(now);
         // A datagram older than one from the proven address is a straggler from before a move.
         let newest = self.trusted.as_ref().is_none_or(|trusted| counter >= trusted.end);
         if let Path::Direct(from) = path
@@ -142,12 +146,12 @@ impl Link {
         }
     }
 
-    fn handle_challenge(&mut self, arrival: Arrival, trusted: bool, nonce: Nonce) {
+    fn handle_challenge(&mut self, arrival: Arrival, lost: bool, nonce: Nonce) {
         // The peer has lost the direct path, perhaps only from us to it, which we could not see.
         if let Path::Relay(slot) = arrival.path
-            && trusted
+            && lost
         {
-            self.paths.use_relay(arrival.now, slot);
+            self.paths.offer(arrival.now, slot);
             self.try_alternatives(arrival.now);
         }
         self.add_errand(arrival.path, Some(nonce));
@@ -169,8 +173,8 @@ impl Link {
             self.pulse.get_or_insert(false);
         }
         if let Some(report) = pulse.report.filter(|_| trusted) {
-            let sample = self.vitals.handle_report(arrival.now, &report);
-            if self.is_member() {
+            let sample = self.vitals.handle_report(arrival.now, &report, common.round_trip);
+            if let Some(sample) = sample.filter(|_| self.is_member()) {
                 RoundTrip::update(&mut common.round_trip, sample);
             }
             // Guests count here, because a call's founder may have nobody else. One that lies about

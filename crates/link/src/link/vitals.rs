@@ -11,6 +11,8 @@ const MAX_HELD: Duration = ms(20_000);
 const MAX_TIMEOUT: Duration = ms(1_500);
 /// A silence that lost heartbeats do not explain.
 const BREAK: Duration = ms(1_500);
+/// The longest round trip that is believed with nothing to compare it to.
+const MAX_FIRST_TRIP: Duration = ms(700);
 /// Loss is judged over about this many datagrams.
 const LOSS_MEMORY: f32 = 200.0;
 
@@ -20,6 +22,8 @@ pub(crate) struct Vitals {
     pub in_touch_at: Option<Time>,
     /// `None` before the first sample.
     pub round_trip: Option<RoundTrip>,
+    /// When a report showed a round trip far above the estimate, if none since has settled that.
+    surprised_at: Option<Time>,
     /// The newest pulse's counter, stamp and arrival.
     newest: Option<(u64, Stamp, Time)>,
     status: Option<Vec<u8>>,
@@ -35,6 +39,7 @@ impl Vitals {
             unbroken_since: Time::default(),
             in_touch_at: None,
             round_trip: None,
+            surprised_at: None,
             newest: None,
             status: None,
             expected: 0.0,
@@ -94,8 +99,14 @@ impl Vitals {
         news.then(|| self.status.insert(pulse.status.to_vec()).clone())
     }
 
-    /// Believes a report, and returns the round trip that it shows.
-    pub fn handle_report(&mut self, now: Time, report: &Report) -> Duration {
+    /// Believes a report, and returns the round trip that it shows, if that is credible. `others`
+    /// is the estimate over all links.
+    pub fn handle_report(
+        &mut self,
+        now: Time,
+        report: &Report,
+        others: Option<RoundTrip>,
+    ) -> Option<Duration> {
         let age = Stamp::of(now).0.wrapping_sub(report.stamp.0);
         let sample = ms(age.saturating_sub(report.held_ms).into());
         // A report that lay in a queue, as when we were asleep, vouches only for back then.
@@ -105,8 +116,27 @@ impl Vitals {
             self.touch(Time::from_micros(now.as_micros().saturating_sub(silence)));
         }
         self.outward_loss = f32::from(report.loss) / 255.0;
+        self.measure(now, ms(age.into()), sample, others)
+    }
+
+    /// A pause at either end makes every report that crossed it look like a huge round trip. A real
+    /// rise differs in that it also holds up a pulse sent after the first such report came.
+    fn measure(
+        &mut self,
+        now: Time,
+        age: Duration,
+        sample: Duration,
+        others: Option<RoundTrip>,
+    ) -> Option<Duration> {
+        let credible = self.round_trip.or(others).map_or(MAX_FIRST_TRIP, |r| 2 * r.mean + ms(50));
+        let confirmed = self.surprised_at.is_some_and(|at| age <= now - at);
+        if !confirmed && (sample > credible || self.surprised_at.is_some()) {
+            self.surprised_at.get_or_insert(now);
+            return None;
+        }
+        self.surprised_at = (sample > credible).then_some(now);
         RoundTrip::update(&mut self.round_trip, sample);
-        sample
+        Some(sample)
     }
 
     fn inward_loss(&self) -> f32 {
@@ -131,10 +161,11 @@ impl RoundTrip {
             *estimate = Some(Self { mean, deviation: mean / 8 });
             return;
         };
-        // One end's pause looks like one huge round trip. A real rise goes on, and gets through.
-        let sample = sample.min(2 * *mean + ms(50)).min(MAX_TIMEOUT);
+        let sample = sample.min(4 * *mean + ms(100)).min(MAX_TIMEOUT);
+        // A step is followed sooner than jitter is.
+        let memory = if sample > 2 * *mean + ms(50) || sample < *mean / 3 { 3 } else { 8 };
         *deviation = (*deviation * 3 + mean.abs_diff(sample)) / 4;
-        *mean = (*mean * 7 + sample) / 8;
+        *mean = (*mean * (memory - 1) + sample) / memory;
     }
 
     /// How long a reply may take.

@@ -147,7 +147,11 @@ impl Trio {
                     Some(Report { stamp: Stamp(b), counter, held_ms: c, silence_ms: d, loss });
                 Frame::Pulse(Pulse { ask: c % 2 == 0, stamp: Stamp(a), report, status: short })
             }
-            2 => Frame::Challenge { nonce: self.random.bytes(), moved: c % 2 == 0 },
+            2 => Frame::Challenge {
+                nonce: self.random.bytes(),
+                moved: c % 2 == 0,
+                worry: crate::frame::Worry::Failing,
+            },
             3 => Frame::Echo(self.random.bytes()),
             4 => Frame::Ack { id: id % 100, held: short },
             5 => {

@@ -16,7 +16,7 @@ use crate::table::Slot;
 pub(super) struct Search {
     /// The relay that was found last. Whoever bridges one broken link likely bridges the rest.
     favourite: Option<Slot>,
-    tries: Bucket<64, 60>,
+    tries: Bucket<128, 80>,
 }
 
 impl Links {
@@ -43,16 +43,23 @@ impl Links {
         }
     }
 
-    /// Challenges the peer in `slot` through the favourite, and through one member at random.
-    pub(super) fn search(&mut self, now: Time, slot: Slot) {
-        let usable = |&relay: &Slot| self.table.get(relay).is_some_and(|link| link.can_relay(now));
+    /// Challenges the peer in `slot` through the favourite, and through the next `count` members.
+    pub(super) fn search(&mut self, now: Time, slot: Slot, count: usize) {
+        let usable = |&relay: &Slot| {
+            relay != slot && self.table.get(relay).is_some_and(|link| link.can_relay(now))
+        };
+        let favourite = self.search.favourite.filter(usable);
         let relays: Vec<_> = (0..self.table.bound()).filter(usable).collect();
-        if relays.is_empty() || !self.search.tries.take(now, 1) {
+        // When many links fail at once, each gets a little of what is left.
+        let count = count.min(relays.len()).min(self.search.tries.level(now).div_ceil(24));
+        if count == 0 || !self.search.tries.take(now, count) {
             return;
         }
-        let drawn = relays[self.common.random.below(relays.len())];
-        for relay in self.search.favourite.filter(usable).into_iter().chain([drawn]) {
-            self.table[slot].add_errand(Path::Relay(relay), None);
+        let link = &mut self.table[slot];
+        let drawn = relays.iter().cycle().skip(link.next_relay % relays.len()).take(count);
+        link.next_relay += count;
+        for &relay in favourite.iter().chain(drawn) {
+            link.add_errand(Path::Relay(relay), None);
         }
     }
 

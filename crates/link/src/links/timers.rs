@@ -43,8 +43,9 @@ impl Links {
         let first = self.common.random.below(self.table.bound() + 1);
         for slot in (first..self.table.bound()).chain(0..first) {
             let Some(link) = self.table.get_mut(slot) else { continue };
-            if link.handle_timeout(now, &mut self.common) {
-                self.search(now, slot);
+            let relays = link.handle_timeout(now, &mut self.common);
+            if relays > 0 {
+                self.search(now, slot, relays);
             }
             self.settle(now, slot);
         }

@@ -18,7 +18,10 @@ impl Net {
     fn gap(&self, listener: usize) -> Duration {
         let mut sent: Vec<_> = self.frames(listener).map(|(sent_at, _)| sent_at).collect();
         sent.sort();
-        assert!(self.now - *sent.last().expect("a frame") < ms(120), "the stream is still broken");
+        assert!(
+            self.now - *sent.last().expect("a frame") < ms(70) + 2 * self.weather.delay,
+            "the stream is still broken"
+        );
         sent.windows(2).map(|pair| pair[1] - pair[0] - ms(20)).max().expect("two frames")
     }
 

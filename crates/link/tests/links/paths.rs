@@ -3,7 +3,7 @@
 use muster_link::{MAX_MEDIA, Role, is_media, ms};
 
 use crate::message;
-use crate::net::{CALM, FIELD, MEMBER, Net, address};
+use crate::net::{CALM, FIELD, MEMBER, Net, Weather, address};
 
 fn talking(count: usize) -> Net {
     let mut net = Net::call(count, CALM, 1);
@@ -150,4 +150,93 @@ fn guests_are_not_relayed_for() {
     net.run(ms(3_000));
     assert!(net.now - net.health(0, 1).in_touch_at.unwrap() >= ms(2_900));
     assert!(net.now - net.health(1, 0).heard_at.unwrap() >= ms(2_900));
+}
+
+#[test]
+fn a_lone_bridge_is_found_in_time_on_a_slow_network() {
+    for (seed, both_ways) in (0..8).zip([true, false].into_iter().cycle()) {
+        let mut net = Net::call(7, Weather { delay: ms(100), ..CALM }, seed);
+        net.streams.push((0, 1));
+        net.run(ms(500 + 37 * u64::from(seed)));
+        for other in 1..6 {
+            net.cuts.insert((0, other));
+            net.cuts.extend(both_ways.then_some((other, 0)));
+        }
+        net.run(ms(2_000));
+        assert!(net.gap(1) <= ms(460), "seed {seed}: {:?}", net.gap(1));
+    }
+}
+
+#[test]
+fn a_guest_that_is_seated_during_a_one_way_cut_is_relayed() {
+    for cut in [(0, 1), (1, 0)] {
+        let mut net = Net::new(3, CALM, 1);
+        net.cuts.insert(cut);
+        for (role, lasting) in [(Role::Guest, ms(2_500)), (MEMBER, ms(400))] {
+            for (a, b) in [(0, 1), (0, 2), (1, 2)] {
+                net.open(a, b, role);
+                net.open(b, a, role);
+            }
+            net.run(lasting);
+        }
+        assert!(net.health(0, 1).in_touch_at.is_some() && net.health(1, 0).in_touch_at.is_some());
+    }
+}
+
+#[test]
+fn a_speaker_that_stops_is_not_relayed() {
+    let mut net = Net::call(3, Weather { delay: ms(100), ..CALM }, 1);
+    net.streams.push((0, 1));
+    net.run(ms(500));
+    net.streams.clear();
+    for _ in 0..100 {
+        net.run(ms(10));
+        assert!(net.health(0, 1).direct && net.health(1, 0).direct);
+    }
+}
+
+#[test]
+fn a_pause_does_not_pass_for_a_long_round_trip() {
+    let mut net = Net::call(2, CALM, 1);
+    net.cut(0, 1);
+    for _ in 0..100 {
+        let peer = net.id(1);
+        net.peers[0].links.probe(net.now, &peer);
+        net.run(ms(30));
+    }
+    net.cuts.clear();
+    for packet in net.sent_by(0).cloned().collect::<Vec<_>>() {
+        net.inject(1, packet.from, &packet.bytes);
+    }
+    for _ in 0..10 {
+        assert!(net.health(0, 1).round_trip.max(net.health(1, 0).round_trip) < ms(60));
+        net.run(ms(20));
+    }
+}
+
+#[test]
+fn a_long_round_trip_is_followed() {
+    let mut net = Net::call(2, CALM, 1);
+    net.weather.delay = ms(350);
+    net.run(ms(8_000));
+    assert!(net.health(0, 1).round_trip > ms(550), "{:?}", net.health(0, 1));
+}
+
+#[test]
+fn a_relay_that_dies_while_the_direct_path_is_left_alone_is_given_up_quietly() {
+    let mut net = talking(3);
+    net.streams.push((1, 0));
+    for _ in 0..2 {
+        net.cut(0, 1);
+        net.run(ms(500));
+        net.cuts.clear();
+        net.run(ms(700));
+    }
+    assert!(!net.health(0, 1).direct);
+    net.forget();
+    net.run(ms(300));
+    [0, 1].into_iter().for_each(|peer| net.cut(2, peer));
+    net.run(ms(1_700));
+    assert!(net.gap(1) <= ms(400), "{:?}", net.gap(1));
+    assert!(net.sent_by(0).count() < 200, "{}", net.sent_by(0).count());
 }
