@@ -220,7 +220,10 @@ impl<S: Sink> Actor<S> {
             Event::Poll(poll) => self.vote(now, peer, at, id, poll),
             Event::RegroupOffered { .. } if self.roles[at].hung_up => {}
             Event::RegroupOffered { .. } => self.regroup(now, peer, at, id),
-            Event::Moved { successor } => self.follow(now, peer, at, *successor),
+            Event::Moved { successor } => {
+                self.tell(at, News::Moved(*successor));
+                self.adopt(now, peer, at, *successor);
+            }
             Event::Ended(ending) => {
                 // The news may be older than an order to join again.
                 if !peer.status(now).iter().any(|status| status.call == id) {
@@ -264,25 +267,25 @@ impl<S: Sink> Actor<S> {
         }
     }
 
+    /// The peer stays in the old call until it says that it has moved.
     fn regroup(&mut self, now: Time, peer: &mut Peer, at: usize, id: CallId) {
         if let Ok(successor) = peer.regroup(now, id) {
-            self.follow(now, peer, at, successor);
+            self.learn_id(at, successor);
         }
     }
 
-    fn follow(&mut self, now: Time, peer: &Peer, at: usize, successor: CallId) {
-        self.tell(at, News::Moved(successor));
-        self.adopt(now, peer, at, successor);
+    fn learn_id(&mut self, at: usize, id: CallId) {
+        let part = &mut self.roles[at].part;
+        if !part.ids.contains(&id) {
+            part.ids.push(id);
+            self.recorder.bind(id, part.call, part.frame_bytes);
+        }
     }
 
     /// Makes the call's name mean `id`.
     fn adopt(&mut self, now: Time, peer: &Peer, at: usize, id: CallId) {
-        let role = &mut self.roles[at];
-        role.id = Some(id);
-        if !role.part.ids.contains(&id) {
-            role.part.ids.push(id);
-        }
-        self.recorder.bind(id, role.part.call, role.part.frame_bytes);
+        self.roles[at].id = Some(id);
+        self.learn_id(at, id);
         if let Some(status) = peer.status(now).into_iter().find(|status| status.call == id) {
             self.tell(at, News::Phase(id, status.phase));
             if let Some(view) = status.view {
@@ -301,9 +304,7 @@ impl<S: Sink> Actor<S> {
             return None;
         };
         let at = view.charter.ancestors.iter().find_map(|(parent, _)| find(parent))?;
-        let role = &mut self.roles[at];
-        role.part.ids.push(id);
-        self.recorder.bind(id, role.part.call, role.part.frame_bytes);
+        self.learn_id(at, id);
         Some(at)
     }
 
