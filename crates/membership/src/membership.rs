@@ -270,7 +270,7 @@ impl Membership {
         if !self.ended {
             self.write(now);
             self.publish_status(now);
-            self.report_phase();
+            self.report_phase(now);
         }
     }
 
@@ -430,8 +430,8 @@ impl Membership {
         self.status = status;
     }
 
-    fn report_phase(&mut self) {
-        let phase = self.current_phase();
+    fn report_phase(&mut self, now: Time) {
+        let phase = self.current_phase(now);
         if self.phase.replace(phase) != Some(phase) {
             self.emit(Event::Phase(phase));
         }
@@ -454,15 +454,13 @@ impl Membership {
         Status::new(self.number(), flags)
     }
 
-    fn current_phase(&self) -> Phase {
+    fn current_phase(&self, now: Time) -> Phase {
         let seat_is_saved =
             self.saved.as_ref().is_some_and(|saved| saved.seat_of(self.me).is_some());
         match self.intent {
             Intent::Leaving { .. } => Phase::Leaving,
-            Intent::In if seat_is_saved && self.has_key() && self.presence.is_quorate() => {
-                Phase::Live
-            }
-            Intent::In if seat_is_saved && self.has_key() => Phase::CutOff,
+            Intent::In if seat_is_saved && self.has_key() && self.is_stranded(now) => Phase::CutOff,
+            Intent::In if seat_is_saved && self.has_key() => Phase::Live,
             _ if matches!(self.phase, Some(Phase::Joining | Phase::Leaving))
                 || self.saved.is_none() =>
             {

@@ -167,11 +167,11 @@ impl Peer {
     }
 
     /// Every call that the peer is in, or is entering or leaving.
-    pub fn status(&self, _now: Time) -> Vec<CallStatus> {
+    pub fn status(&self, now: Time) -> Vec<CallStatus> {
         self.calls
             .iter()
             .filter(|call| call.is_shown())
-            .map(|call| call.membership.status())
+            .map(|call| call.membership.status(now))
             .collect()
     }
 

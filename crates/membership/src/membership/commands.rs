@@ -15,11 +15,11 @@ use crate::{CallStatus, CommandError, Event, Motion, Name, PollId, Ticket, View}
 
 impl Membership {
     /// The call as this peer sees it.
-    pub fn status(&self) -> CallStatus {
+    pub fn status(&self, now: Time) -> CallStatus {
         let seated = self.view().is_some_and(|view| view.seat_of(self.me).is_some());
         CallStatus {
             call: self.call,
-            phase: self.current_phase(),
+            phase: self.current_phase(now),
             view: self.saved.clone().filter(|saved| seated && saved.seat_of(self.me).is_some()),
             in_touch: self
                 .presence

@@ -152,7 +152,8 @@ impl Membership {
         Ok(Regrouping::Found(Box::new(successor)))
     }
 
-    fn is_stranded(&self, now: Time) -> bool {
+    /// Whether we reach no quorum, and have knocked in vain for a member who does.
+    pub(super) fn is_stranded(&self, now: Time) -> bool {
         !self.presence.is_quorate() && self.seeker.is_stranded(now, self.presence.round_trip())
     }
 

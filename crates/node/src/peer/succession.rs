@@ -172,7 +172,7 @@ impl Peer {
         let barred =
             self.calls[at].membership.view().map(|view| view.barred.clone()).unwrap_or_default();
         let membership = &mut self.calls[trial].membership;
-        let status = membership.status();
+        let status = membership.status(now);
         let Some(view) = status.view.filter(|_| status.phase == Phase::Live) else { return false };
         let ticket = membership.invite(&self.addresses).ok().filter(|_| leads_others);
         match membership.unite_bars(now, &barred) {
@@ -218,7 +218,7 @@ impl Peer {
             self.calls[at].close(&mut self.actions);
             return true;
         };
-        if let Some(view) = self.calls[next].membership.status().view {
+        if let Some(view) = self.calls[next].membership.status(now).view {
             let seated = view.seats.iter().map(|seat| seat.device);
             self.calls[at]
                 .media
