@@ -56,7 +56,7 @@ impl Air {
     /// Also takes the samples of `join_ms` and `merge_ms`, and checks that the waits complete.
     pub fn new(case: &Case, findings: &mut Findings) -> Self {
         let nobody = vec![Spans::default(); case.cast.len()];
-        let split = |epoch: &Epoch| !epoch.bridged && epoch.peers.iter().any(|p| p.zone.is_some());
+        let split = |epoch: &Epoch| epoch.peers.iter().any(|p| p.zone.is_some());
         let splits = case.world.when(0..NEVER, split);
         let mut air = Self { stays: nobody.clone(), waits: nobody, splits };
         // A try that a fault cuts short goes on in the next: it is one sample, from its first start.
@@ -89,12 +89,20 @@ impl Air {
     pub fn pair(&self, case: &Case, a: Who, b: Who) -> Spans {
         let mut parted = Spans::default();
         for split in self.splits.iter() {
-            for span in case.world.when(split, |epoch| epoch.parts(a, b)).iter() {
+            for span in case.world.when(split, |epoch| epoch.splits(a, b)).iter() {
                 let back = |who: Who| self.waits[who].around(span.end).map_or(0, |wait| wait.end);
                 parted.push(span.start..span.end.max(back(a)).max(back(b)));
             }
         }
         self.stays[a].intersect(&self.stays[b]).without(&parted)
+    }
+
+    /// When both stayed on different sides of a split, and a third member could relay between them.
+    pub fn relayed_pair(&self, case: &Case, a: Who, b: Who) -> Spans {
+        let relayed = |epoch: &Epoch| epoch.bridged && epoch.splits(a, b);
+        let spans: Spans =
+            self.splits.iter().flat_map(|split| case.world.when(split, relayed)).collect();
+        spans.intersect(&self.stays[a]).intersect(&self.stays[b])
     }
 
     /// What the waiter still needs of each member who stayed when it began, and until when.
@@ -131,12 +139,18 @@ impl Air {
                     arrival = Arrival { ..*need };
                 }
             }
-            // A call that was regrouped carries audio for a while yet, but is no place to arrive in.
-            if case.chain.has_successor(epoch.span.start) && state.connected {
-                let followed = seated_at(case, wait, epoch);
-                if followed > arrival.at {
-                    arrival = Arrival { at: followed, last: None };
+            // Audio through a seat that is gone, or a call that was regrouped, is about to stop.
+            let ready = match state.connected {
+                true => seated_at(case, wait, epoch),
+                false => {
+                    let me = &case.cast[wait.who];
+                    me.home(arrival.at)
+                        .and_then(|call| me.live_from(call, arrival.at))
+                        .unwrap_or(NEVER)
                 }
+            };
+            if ready > arrival.at {
+                arrival = Arrival { at: ready, last: None };
             }
             // With nobody to hear it, a peer is on the air once it has a seat in a healthy call.
             if first_heard > arrival.at && arrival.at < epoch.span.end {

@@ -14,9 +14,9 @@ use crate::report::Promise;
 
 const FRAME: Micros = FRAME_US as Micros;
 const LONGEST_GAP: Micros = 500 * MS;
-/// A pair is deaf at the end if it misses this many last frames: more than one burst of loss can
-/// take, or on a rough link more than chance would.
-const DEAF_FRAMES: u32 = 12;
+/// A pair is deaf at the end if it misses this many last frames: the longest gap allowed, or on a
+/// rough link more than chance would take.
+const DEAF_FRAMES: u32 = 25;
 const DEAF_FRAMES_IF_ROUGH: u32 = 100;
 
 /// One speaker's frames at one listener.
@@ -24,6 +24,8 @@ struct Pair<'a> {
     case: &'a Case<'a>,
     speaker: Who,
     listener: Who,
+    /// False where only a relay joins the two: that is held to progress, and is in no figure.
+    stays: bool,
     /// Whether any frame was due within the scenario's duration.
     measured: bool,
     /// The frames now being missed, and the longest such run.
@@ -46,20 +48,10 @@ pub fn check(case: &Case, air: &Air, findings: &mut Findings) {
     for a in 0..case.cast.len() {
         check_integrity(case, a, findings);
         for b in 0..a {
-            let stays = air.pair(case, a, b);
+            let (stays, relayed) = (air.pair(case, a, b), air.relayed_pair(case, a, b));
             for (speaker, listener) in [(a, b), (b, a)] {
-                let [run, longest, smooth_run, longest_smooth] = Default::default();
-                Pair {
-                    case,
-                    speaker,
-                    listener,
-                    measured: false,
-                    run,
-                    longest,
-                    smooth_run,
-                    longest_smooth,
-                }
-                .follow(&stays, findings);
+                Pair::new(case, speaker, listener, true).follow(&stays, findings).sample(findings);
+                Pair::new(case, speaker, listener, false).follow(&relayed, findings);
             }
         }
     }
@@ -86,8 +78,14 @@ fn check_integrity(case: &Case, listener: Who, findings: &mut Findings) {
     findings.checked.payloads += me.heard.iter().map(|plays| plays.len() as u64).sum::<u64>();
 }
 
-impl Pair<'_> {
-    fn follow(mut self, stays: &Spans, findings: &mut Findings) {
+impl<'a> Pair<'a> {
+    fn new(case: &'a Case, speaker: Who, listener: Who, stays: bool) -> Self {
+        let [run, longest, smooth_run, longest_smooth] = Default::default();
+        let measured = false;
+        Self { case, speaker, listener, stays, measured, run, longest, smooth_run, longest_smooth }
+    }
+
+    fn follow(mut self, stays: &Spans, findings: &mut Findings) -> Self {
         let Case { script, cast, .. } = self.case;
         for stay in stays.iter() {
             // A frame is due only if the pair stays for as long as it may take.
@@ -96,15 +94,19 @@ impl Pair<'_> {
             for talk in cast[self.speaker].talk.within(window.clone()) {
                 self.listen(overlap(&talk, &window), findings);
             }
-            if stay.end > script.finished {
+            if self.stays && stay.end > script.finished {
                 self.check_end(findings);
             }
             self.end_run(findings);
         }
+        self
+    }
+
+    fn sample(self, findings: &mut Findings) {
         let (at, micros) = (self.longest.from, self.longest.length());
         if self.measured || micros > 0 {
             let detail = if micros > 0 { self.describe(&self.longest) } else { String::new() };
-            let peer = Some(cast[self.listener].peer);
+            let peer = Some(self.case.cast[self.listener].peer);
             findings.samples.push(Sample { field: Field::Gap, micros, peer, at, detail });
         }
         if self.longest_smooth.length() > LONGEST_GAP {
@@ -135,7 +137,7 @@ impl Pair<'_> {
                 Some(_) => self.end_run(findings),
                 None => self.miss(captured..captured + deadline),
             }
-            if captured < script.ended {
+            if self.stays && captured < script.ended {
                 self.measured = true;
                 findings.frames_due += 1;
                 delay.inspect(|delay| count_played(*delay, findings));

@@ -22,7 +22,6 @@ pub struct Chain {
     /// When a vote was first saved for a view that bars a member of the view with this hash.
     pub doubts: BTreeMap<(Digest, Who), Micros>,
     numbered: BTreeMap<(CallId, u32), usize>,
-    regrouped: Option<Micros>,
 }
 
 /// A view that some peer took as committed.
@@ -62,8 +61,7 @@ impl Chain {
         let contents = contents(cast);
         chain.agree(script, cast, &contents, &notes, findings);
         chain.add_doubts(cast, &contents, &notes);
-        let successor = chain.commits.iter().find(|commit| commit.call != chain.commits[0].call);
-        chain.regrouped = successor.map(|commit| commit.at);
+
         chain.add_ballots(&notes);
         chain.add_seats(cast, &notes);
         for commit in &chain.commits {
@@ -98,11 +96,6 @@ impl Chain {
     pub fn last(&self, call: CallId, time: Micros) -> Option<&Commit> {
         let past = &self.commits[..self.commits.partition_point(|commit| commit.at <= time)];
         past.iter().rfind(|commit| commit.call == call)
-    }
-
-    /// Whether the call had been regrouped by `time`.
-    pub fn has_successor(&self, time: Micros) -> bool {
-        self.regrouped.is_some_and(|at| at <= time)
     }
 
     fn position(&self, call: CallId, id: ViewId) -> Option<usize> {

@@ -60,6 +60,15 @@ impl Spans {
     }
 }
 
+impl IntoIterator for Spans {
+    type Item = Range<Micros>;
+    type IntoIter = std::vec::IntoIter<Self::Item>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.into_iter()
+    }
+}
+
 impl FromIterator<Range<Micros>> for Spans {
     fn from_iter<I: IntoIterator<Item = Range<Micros>>>(spans: I) -> Self {
         let mut sorted: Vec<_> = spans.into_iter().collect();

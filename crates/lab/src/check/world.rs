@@ -72,8 +72,7 @@ pub struct State {
 impl World {
     pub fn new(script: &Script, cast: &Cast, chain: &Chain) -> Self {
         let (epochs, faults) = replay(script, cast, chain);
-        let doubtful: Vec<_> = cast.iter().map(|witness| witness.part.doubtful()).collect();
-        let doubtful = doubtful.iter().flat_map(Spans::iter).collect();
+        let doubtful = cast.iter().flat_map(|witness| witness.part.doubtful()).collect();
         Self { epochs, faults, doubtful, round_trips: round_trips(cast) }
     }
 
@@ -128,10 +127,14 @@ impl Epoch {
         self.peers[a].is_up() && self.peers[b].is_up() && !self.parts(a, b)
     }
 
-    /// Whether a split keeps the two apart.
+    /// Whether a split keeps the two apart, with nobody to relay between them.
     pub fn parts(&self, a: Who, b: Who) -> bool {
-        let zones = self.peers[a].zone.zip(self.peers[b].zone);
-        !self.bridged && zones.is_some_and(|(a, b)| a != b)
+        !self.bridged && self.splits(a, b)
+    }
+
+    /// Whether the two are on different sides of a split.
+    pub fn splits(&self, a: Who, b: Who) -> bool {
+        self.peers[a].zone.zip(self.peers[b].zone).is_some_and(|(a, b)| a != b)
     }
 }
 

@@ -149,12 +149,28 @@ fn a_split_counts_only_the_small_side_as_returning_and_leaves_out_its_wait() {
 }
 
 #[test]
+fn a_returner_that_the_newest_view_omits_is_not_yet_on_the_air() {
+    let mut story = Story::new(3, 6000);
+    story.deed(2000, Deed::Pause(2));
+    let proof = story.commit(Change {
+        dropped: vec![2],
+        untold: vec![0, 1],
+        ..change(4000, &[0, 1], &[0, 1])
+    });
+    story.deed(4050, Deed::Resume(2));
+    (0..2).for_each(|peer| story.install(4200, peer, &story.last(), Some(proof.clone())));
+    story.commit(change(4700, &[0, 1], &[0, 1, 2]));
+    assert_about(assert_holds(story).timed.merge_ms, 1, 750.0);
+}
+
+#[test]
 fn a_member_on_no_side_keeps_the_call_whole() {
     let mut story = Story::new(3, 3000);
     story.deed(2000, split(&[0], &[1]));
     story.deed(2300, Deed::Heal);
     let report = assert_holds(story);
-    assert_eq!((report.timed.merge_ms.count, report.timed.gap_ms.max), (0, Some(300.0)));
+    assert_eq!((report.timed.merge_ms.count, report.timed.frozen_ms.count), (0, 0));
+    assert_eq!((report.timed.gap_ms.max, report.played_percent), (Some(0.0), Some(100.0)));
 }
 
 #[test]

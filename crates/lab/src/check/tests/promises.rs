@@ -251,6 +251,14 @@ fn progress_allows_50_round_trips_and_a_run_that_stops_sooner_is_no_pass() {
 }
 
 #[test]
+fn a_pair_that_a_member_could_relay_between_must_come_to_hear_each_other() {
+    let mut story = Story::new(3, 13_000);
+    story.deed(2000, split(&[0], &[1]));
+    let report = story.check();
+    assert!(report.broke(Promise::Progress) && !report.broke(Promise::Time), "{report}");
+}
+
+#[test]
 fn nothing_is_demanded_of_a_call_without_a_quorum() {
     let mut story = joining(13_000);
     [1, 2].into_iter().for_each(|peer| story.deed(1500, Deed::Kill(peer)));
@@ -270,7 +278,7 @@ fn a_view_that_died_with_its_chooser_needs_the_quorum_before_it() {
 #[test]
 fn a_run_must_end_in_one_view_with_all_hearing_each_other() {
     let mut story = Story::new(2, 3000);
-    story.lost.push((0, 1, 3000..4000));
+    story.lost.push((0, 1, 2800..4000));
     assert_breaks(story, Promise::Progress, "to the end");
 
     let mut story = Story::new(3, 5000);

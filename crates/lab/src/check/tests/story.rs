@@ -289,7 +289,8 @@ impl Story {
     fn parted(&self, a: PeerIndex, b: PeerIndex, at: Time) -> bool {
         let split = self.deeds(at).rfind(|deed| matches!(deed, Deed::Split { .. } | Deed::Heal));
         let Some(Deed::Split { sides, .. }) = split else { return false };
-        sides[0].contains(&a) != sides[0].contains(&b)
+        let side = |peer| sides.iter().position(|side| side.contains(&peer));
+        side(a).zip(side(b)).is_some_and(|(a, b)| a != b)
     }
 
     /// The newest view that the peer has saved in this life, if it runs and has not hung up.
