@@ -61,6 +61,11 @@ pub fn invent(seed: u64) -> String {
         draft.now += draft.gap();
     }
     draft.put_right();
+    if draft.chance(0.15) {
+        // The only absence that lasts, so the only one whose drop the checker can demand.
+        let who = draft.some(1);
+        draft.step(1_000, format_args!("do = 'kill', who = '{who}'"));
+    }
     let Draft { peers, end, text, .. } = draft;
     format!("seed = {seed}\nduration_s = {}\npeers = {}\n{text}", seconds(end + 100), peers + 1)
 }
