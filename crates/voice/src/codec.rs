@@ -8,7 +8,8 @@ use crate::{FRAME, RATE};
 pub const FRAME_BYTES: usize = 80;
 /// Sets the share of each frame that goes to the copy.
 const EXPECTED_LOSS_PERCENT: i32 = 10;
-const COMPLEXITY: i32 = 5;
+/// A third of the work of level 5, for under 0.01 of STOI.
+const COMPLEXITY: i32 = 1;
 
 pub struct Encoder(Box<OpusEncoder>);
 
