@@ -79,10 +79,10 @@ def mouth_to_ear(call, pcm, members):
     before = np.cumsum([0] + [len(chunk) // 2 for chunk in chunks[:-1]])
     origin = np.median(np.array(times) - before / RATE)
     heard = np.frombuffer(b"".join(chunks), "<i2")[round((start - origin) * RATE) :]
-    delays, stoi, longest = score(pcm / 32768, heard / 32768)
+    delays, stoi = score(pcm / 32768, heard / 32768)
     p50, p95 = np.percentile(delays, [50, 95])
     print(f"{len(call.peers)} members: delay p50 {p50:.0f} ms, p95 {p95:.0f} ms,", end=" ")
-    print(f"STOI {stoi:.3f}, longest break {longest} ms", flush=True)
+    print(f"STOI {stoi:.3f}", flush=True)
 
 
 def processor(call, speech):

@@ -15,22 +15,22 @@ use muster_lab::scenario::Scenario;
 use muster_lab::sim::{Options, Sim};
 use muster_node::{CallId, FRAME_PERIOD, Frame, Time};
 use muster_voice::file::{Reader, Writer};
-use muster_voice::{BLOCK, Ears, Mouth, RATE};
+use muster_voice::{BLOCK, Ears, Mouth, RATE, Reception};
 
 #[derive(Parser)]
 struct Replay {
-    /// In which each of the first `members` peers talks throughout
+    /// A scenario in which no peer restarts
     scenario: PathBuf,
-    /// Each of these peers is heard by the next
-    members: usize,
     /// A WAV that is at least as long as the scenario
     speech: PathBuf,
-    /// Gets N.wav, which is what peer N hears, from the moment that the speech starts
+    /// Gets N.wav, which is what the Nth pair's listener hears from the start of the speech
     out: PathBuf,
+    /// Pairs of peers that stay throughout: a speaker, then a listener
+    pairs: Vec<usize>,
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let Replay { scenario, members, speech, out } = Replay::parse();
+    let Replay { scenario, speech, out, pairs } = Replay::parse();
     let (mut reader, mut mouth) = (Reader::open(&speech)?, Mouth::default());
     let mut frames = Vec::new();
     while let Some(block) = reader.read()? {
@@ -40,8 +40,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     if !run.log.failures.is_empty() || run.records.len() != run.log.devices.len() {
         return Err(format!("a peer failed or restarted: {:?}", run.log.failures).into());
     }
-    for listener in 0..members {
-        let speaker = run.log.devices[(listener + 1) % members];
+    for (pair, &[speaker, listener]) in pairs.as_chunks().0.iter().enumerate() {
+        let speaker = run.log.devices[speaker];
         let first = next_sequence(&speaker, run.log.started + FRAME_PERIOD);
         let arrival = |(sequence, delay): (u32, Duration)| {
             let (_, frame) = frames.get(sequence.checked_sub(first)? as usize)?;
@@ -52,21 +52,28 @@ fn main() -> Result<(), Box<dyn Error>> {
 
         // A frame is captured when its last sample has been spoken. No two sound cards are in
         // step, so each listener's blocks start at another phase.
-        let phase = BLOCK * (2 * listener + 1) / (2 * members);
+        let phase = BLOCK * (2 * pair + 1) / pairs.len();
         let length = |samples: usize| Duration::from_secs(samples as u64) / RATE;
         let spoken = capture_time(&speaker, first - 1);
         let (mut ears, mut heard) = (Ears::default(), vec![0.0; phase]);
+        let (mut real, mut real_at, mut gap) = (0, None, Duration::ZERO);
         while spoken + length(heard.len()) < run.log.ended {
             let now = spoken + length(heard.len());
             while let Some((_, frame)) = arrivals.pop_front_if(|(at, _)| *at <= now) {
                 ears.handle_frame(speaker, frame);
             }
             heard.extend(ears.play());
+            let got = ears.reception(&speaker).unwrap_or_default();
+            if std::mem::replace(&mut real, got.played + got.recovered) < real {
+                let since = now - real_at.replace(now).unwrap_or(now);
+                gap = gap.max(since.saturating_sub(FRAME_PERIOD));
+            }
         }
-        let mut wav = Writer::create(&out.join(format!("{listener}.wav")), RATE)?;
+        let mut wav = Writer::create(&out.join(format!("{pair}.wav")), RATE)?;
         heard.as_chunks().0.iter().try_for_each(|block| wav.write(block))?;
         let got = ears.reception(&speaker).ok_or("the speaker was not heard to the end")?;
-        println!("{} {} {} {}", got.played, got.recovered, got.concealed, got.stretched);
+        let Reception { played, recovered, concealed, stretched } = got;
+        println!("{played} {recovered} {concealed} {stretched} {}", gap.as_millis());
     }
     Ok(())
 }

@@ -10,11 +10,6 @@ WINDOW = RATE // 2
 MAX_DELAY = RATE * 6 // 10
 
 
-def power(samples):
-    """Of each 10 ms block."""
-    return (samples[: len(samples) // BLOCK * BLOCK].reshape(-1, BLOCK) ** 2).mean(axis=1)
-
-
 def align(said, heard):
     """The delay in ms of each half second that has speech, and `heard` with the delay taken out."""
     delays, aligned, delay = [], [], 0
@@ -28,9 +23,6 @@ def align(said, heard):
 
 
 def score(said, heard):
-    """The delays, STOI, and the longest break in ms: speech that came out 20 dB or more too low."""
+    """The delays, and STOI."""
     delays, aligned = align(said, heard)
-    said = said[: len(aligned)]
-    missing = (power(said) > 1e-4) & (power(aligned) < power(said) / 100)
-    longest = max(map(len, "".join("x" if block else " " for block in missing).split()), default=0)
-    return delays, stoi(said, aligned, RATE), longest * 10
+    return delays, stoi(said[: len(aligned)], aligned, RATE)

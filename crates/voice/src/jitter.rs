@@ -38,8 +38,8 @@ const AUDIBLE: f32 = 3e-5;
 
 pub struct JitterBuffer {
     frames: BTreeMap<u32, Vec<u8>>,
-    /// Newest last.
-    transits: VecDeque<Samples>,
+    /// Sequence numbers and their transits, newest last.
+    transits: VecDeque<(i64, Samples)>,
     /// None between stretches of talk.
     playing: Option<Playing>,
     /// Decoded, and not yet played.
@@ -99,16 +99,20 @@ impl JitterBuffer {
         }
         let sequence = i64::from(frame.sequence);
         let transit = now - sequence * PERIOD;
-        if self.transits.back().is_some_and(|last| (transit - last).abs() > SECOND) {
+        if self.transits.back().is_some_and(|(_, last)| (transit - last).abs() > SECOND) {
             // The speaker has restarted, and counts from another origin.
             self.transits.clear();
             self.frames.clear();
             self.playing = None;
         }
-        if self.transits.len() == HISTORY {
-            self.transits.pop_front();
+        // A frame whose copy came first is not worth waiting for. Most that are sent again are such.
+        let copied = self.transits.iter().any(|(seen, _)| *seen == sequence + 1);
+        if !copied {
+            if self.transits.len() == HISTORY {
+                self.transits.pop_front();
+            }
+            self.transits.push_back((sequence, transit));
         }
-        self.transits.push_back(transit);
         if self.playing.as_ref().is_none_or(|playing| sequence >= playing.next) {
             self.frames.insert(frame.sequence, frame.payload);
         }
@@ -191,8 +195,8 @@ impl JitterBuffer {
 
     /// The lag at which all but `percent` of recent frames came a frame before they were needed.
     fn wanted_lag(&self, percent: usize) -> Samples {
-        let mut transits = Vec::from(self.transits.clone());
-        let fastest = *transits.iter().min().expect("each frame leaves a transit");
+        let mut transits: Vec<_> = self.transits.iter().map(|(_, transit)| *transit).collect();
+        let fastest = *transits.iter().min().expect("the first frame left a transit");
         let rank = transits.len() - 1 - transits.len() * percent / 100;
         (*transits.select_nth_unstable(rank).1 + PERIOD).min(fastest + MAX_WAIT)
     }

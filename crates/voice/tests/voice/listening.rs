@@ -81,6 +81,12 @@ fn reordering_is_absorbed_and_the_delay_given_back_when_it_ends() {
 }
 
 #[test]
+fn frames_sent_again_are_not_waited_for_when_their_copies_serve() {
+    let heard = hear(&encode(&vowel(8)), |n| Some(n * 20 + if n % 10 == 2 { 110 } else { 0 }));
+    assert_eq!(heard.reception, Reception { played: 360, recovered: 40, ..Reception::default() });
+}
+
+#[test]
 fn a_speaker_whose_clock_is_fast_or_slow_is_followed() {
     let frames = encode(&vowel(30));
     // Half a percent, which is 150 ms here: fifty times a poor sound card's drift.
