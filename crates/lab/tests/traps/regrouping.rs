@@ -94,9 +94,8 @@ fn two_successors_become_one_call_with_the_bars_of_both() {
     // The people of the call that goes on are asked about the other's bar.
     call.advance(5_000).heal().listen().within(5_000, |call| {
         for person in 0..6 {
-            let polls = call.status(person).unwrap().polls;
-            if polls.iter().any(|poll| poll.mine.is_none()) {
-                call.vote(&person.to_string(), true);
+            for poll in call.status(person).unwrap().polls {
+                _ = call.command(person, |peer, now, id| peer.vote(now, id, poll.id, true));
             }
         }
         call.is_call_of("0-5")

@@ -50,7 +50,7 @@ fn eventful_day(room: &mut Room, mut pause: impl FnMut(&mut Room, &[usize])) {
     room.advance(5);
     room.peers.remove(&0);
     pause(room, &[1, 2, 3, 6]);
-    if room.at(1).status().phase == crate::Phase::Live {
+    if room.peers[&1].membership.status(room.now).phase == crate::Phase::Live {
         room.move_to_expel(1, 3);
         pause(room, &[1, 2, 6]);
         let now = room.now;
@@ -143,7 +143,7 @@ fn a_mangled_record_is_refused_or_runs_without_a_panic() {
         if room.restart(6, &disk) {
             restored += 1;
             room.advance(30);
-            let status = room.peers.get(&6).map(|peer| peer.membership.status());
+            let status = room.peers.get(&6).map(|peer| peer.membership.status(room.now));
             assert!(
                 status.is_none_or(|status| status.view.is_none()),
                 "a disk alone gives no seat"

@@ -152,7 +152,7 @@ impl Room {
             && members.iter().all(|member| {
                 key(member).is_some()
                     && key(member) == key(&members[0])
-                    && self.peers[member].membership.status().phase == Phase::Live
+                    && self.peers[member].membership.status(self.now).phase == Phase::Live
             })
     }
 
