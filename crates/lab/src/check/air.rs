@@ -158,7 +158,8 @@ impl Air {
                 let at = first_heard.min(seated.unwrap_or(NEVER)).max(arrival.at);
                 arrival = Arrival { at, last: None };
             }
-            (arrival.at < epoch.span.end).then_some(arrival)
+            let doomed = |call| case.chain.is_being_dropped(wait.who, call, arrival.at);
+            (arrival.at < epoch.span.end && !state.home.is_some_and(doomed)).then_some(arrival)
         })
     }
 

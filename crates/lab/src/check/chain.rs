@@ -98,6 +98,12 @@ impl Chain {
         past.iter().rfind(|commit| commit.call == call)
     }
 
+    /// Whether a view of `call` that omits the peer had been proposed by `time`, and went on to win.
+    pub fn is_being_dropped(&self, who: Who, call: CallId, time: Micros) -> bool {
+        let next = self.last(call, time).and_then(|last| self.get(call, last.id.number + 1));
+        next.is_some_and(|next| next.proposed <= time && !next.seats.contains_key(&who))
+    }
+
     fn position(&self, call: CallId, id: ViewId) -> Option<usize> {
         self.numbered.get(&(call, id.number)).copied().filter(|&at| self.commits[at].id == id)
     }

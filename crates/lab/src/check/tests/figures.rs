@@ -164,6 +164,16 @@ fn a_returner_that_the_newest_view_omits_is_not_yet_on_the_air() {
 }
 
 #[test]
+fn nor_is_one_whose_drop_is_already_being_voted_on() {
+    let mut story = Story::new(3, 6000);
+    story.deed(2000, Deed::Pause(2));
+    story.deed(3950, Deed::Resume(2));
+    story.commit(Change { dropped: vec![2], ..change(3975, &[0, 1], &[0, 1]) });
+    story.commit(change(4700, &[0, 1], &[0, 1, 2]));
+    assert_about(assert_holds(story).timed.merge_ms, 1, 850.0);
+}
+
+#[test]
 fn a_member_on_no_side_keeps_the_call_whole() {
     let mut story = Story::new(3, 3000);
     story.deed(2000, split(&[0], &[1]));
