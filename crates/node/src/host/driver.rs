@@ -7,6 +7,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 
 use super::app::{App, Context, Handle, Task};
+use super::pace::Pace;
 use crate::{Action, CallId, Disk, Peer, Store, Time, Transmit, Write};
 
 /// Runs a peer and its application on one thread. A second thread writes to disk, so audio never
@@ -21,11 +22,12 @@ pub struct Driver<S, A> {
     writes: Sender<(CallId, Option<Write>)>,
     writer: JoinHandle<()>,
     outgoing: Vec<Transmit>,
+    pace: Pace,
 }
 
 /// Carries datagrams. The driver sleeps on its descriptor, which may change between wakes.
 pub trait Socket: AsFd {
-    /// Passes on what has arrived, without waiting. Called when the descriptor is `readable`, or
+    /// Passes on what has arrived, without waiting. Called when the descriptor may be `readable`, or
     /// the time of [`Self::poll_timeout`] has come.
     fn receive(&mut self, now: Time, readable: bool, each: &mut dyn FnMut(SocketAddr, &mut [u8]));
     /// Empties `batch` onto the network, without waiting. Called at the end of every wake.
@@ -53,7 +55,8 @@ impl<S: Socket, A: App> Driver<S, A> {
         let driver = handle.clone();
         let writer = thread::Builder::new().name("muster-disk".into());
         let writer = writer.spawn(move || write_all(store, queue, driver))?;
-        Ok(Self { peer, socket, app, handle, tasks, writes, writer, outgoing: Vec::new() })
+        let (outgoing, pace) = Default::default();
+        Ok(Self { peer, socket, app, handle, tasks, writes, writer, outgoing, pace })
     }
 
     /// The way in for other threads.
@@ -73,10 +76,12 @@ impl<S: Socket, A: App> Driver<S, A> {
 
     /// Sleeps once, and does all that is then due. Returns whether to go on.
     fn wake(&mut self) -> io::Result<bool> {
-        let timers =
-            [self.peer.poll_timeout(), self.app.poll_timeout(), self.socket.poll_timeout()];
+        let next_read = self.pace.next_read();
+        let socket_timer = next_read.or(self.socket.poll_timeout());
+        let timers = [self.peer.poll_timeout(), self.app.poll_timeout(), socket_timer];
         let limit = timers.into_iter().flatten().min().map(|due| due - self.app.now());
-        let ready = self.handle.bell().sleep(self.socket.as_fd(), self.app.input(), limit)?;
+        let socket = next_read.is_none().then(|| self.socket.as_fd());
+        let ready = self.handle.bell().sleep(socket, self.app.input(), limit)?;
 
         let now = self.app.now();
         let is_due = |timer: Option<Time>| timer.is_some_and(|due| due <= now);
@@ -84,9 +89,14 @@ impl<S: Socket, A: App> Driver<S, A> {
         if let Some(addresses) = self.socket.poll_addresses(now) {
             cx.peer.set_addresses(addresses);
         }
-        if ready.socket || is_due(self.socket.poll_timeout()) {
-            let mut each = |from, datagram: &mut [u8]| cx.peer.handle_datagram(now, from, datagram);
-            self.socket.receive(now, ready.socket, &mut each);
+        let readable = ready.socket || next_read.is_some();
+        if readable || is_due(self.socket.poll_timeout()) {
+            let mut datagrams = 0;
+            self.socket.receive(now, readable, &mut |from, datagram| {
+                datagrams += 1;
+                cx.peer.handle_datagram(now, from, datagram);
+            });
+            self.pace.handle_read(now, datagrams);
         }
         if ready.bell {
             self.tasks.try_iter().for_each(|task| task(&mut self.app, &mut cx));
@@ -104,6 +114,7 @@ impl<S: Socket, A: App> Driver<S, A> {
             if !self.app.permits(&mut cx, &action) {
                 continue;
             }
+            self.pace.handle_action(now, &action);
             let write = match action {
                 Action::Save(call, write) => (call, Some(write)),
                 Action::Forget(call) => (call, None),

@@ -214,14 +214,17 @@ impl Bell {
     /// Sleeps until the bell rings, a source is readable or `limit` has passed.
     pub fn sleep(
         &self,
-        socket: BorrowedFd,
+        socket: Option<BorrowedFd>,
         input: Option<BorrowedFd>,
         limit: Option<Duration>,
     ) -> io::Result<Ready> {
-        let sources = [self.0.as_fd(), socket, input.unwrap_or(socket)];
-        let mut sources = sources.map(|fd| PollFd::new(fd, PollFlags::POLLIN));
-        let watched = &mut sources[..2 + usize::from(input.is_some())];
-        match ppoll(watched, limit.map(Into::into), None) {
+        let bell = self.0.as_fd();
+        // An absent source is the bell again, with nothing asked of it.
+        let mut sources = [Some(bell), socket, input].map(|source| match source {
+            Some(fd) => PollFd::new(fd, PollFlags::POLLIN),
+            None => PollFd::new(bell, PollFlags::empty()),
+        });
+        match ppoll(&mut sources, limit.map(Into::into), None) {
             Ok(_) | Err(Errno::EINTR) => {}
             Err(error) => return Err(error.into()),
         }

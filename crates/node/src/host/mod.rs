@@ -6,6 +6,7 @@ mod home;
 mod linux;
 mod metronome;
 mod node;
+mod pace;
 
 use zeroize::Zeroizing;
 
