@@ -18,12 +18,17 @@ pub(crate) enum Kind {
     Control = 0x11,
     Knock = 0x12,
     Answer = 0x13,
+    /// Control that holds nothing but a pulse, and asks for no reply.
+    Pulse = 0x14,
 }
+
+/// The first bytes of the datagrams that a busy receiver may leave unread for about a frame.
+pub const UNHURRIED: [u8; 2] = [Kind::Media as u8, Kind::Pulse as u8];
 
 impl Kind {
     pub fn of(datagram: &[u8]) -> Option<Self> {
         let first = *datagram.first().filter(|_| datagram.len() <= MAX_DATAGRAM)?;
-        let kinds = [Self::Media, Self::Control, Self::Knock, Self::Answer];
+        let kinds = [Self::Media, Self::Control, Self::Knock, Self::Answer, Self::Pulse];
         kinds.into_iter().find(|&kind| kind as u8 == first)
     }
 }

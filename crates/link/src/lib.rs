@@ -19,7 +19,7 @@ mod uplink;
 mod window;
 pub mod wire;
 
-pub use datagram::is_media;
+pub use datagram::{UNHURRIED, is_media};
 pub use identity::{Identity, Signature};
 pub use ids::{CallId, DeviceId, Digest, Incarnation};
 pub use knocks::Knock;

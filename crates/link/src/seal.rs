@@ -112,7 +112,8 @@ pub(crate) struct Sealed<'a> {
 
 impl<'a> Sealed<'a> {
     pub fn parse(datagram: &'a [u8]) -> Option<Self> {
-        Kind::of(datagram).filter(|kind| matches!(kind, Kind::Media | Kind::Control))?;
+        Kind::of(datagram)
+            .filter(|kind| matches!(kind, Kind::Media | Kind::Control | Kind::Pulse))?;
         let ((_, tag, counter), body): ((u8, [u8; 4], u64), _) =
             postcard::take_from_bytes(datagram).ok()?;
         let header = &datagram[..datagram.len() - body.len()];

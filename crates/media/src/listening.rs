@@ -9,7 +9,7 @@ use muster_membership::{View, ViewNumber};
 use crate::frame::{Header, PERIOD};
 use crate::keychain::{Keychain, Opening};
 use crate::media::{Context, MediaEvent};
-use crate::packet::Item;
+use crate::packet::{HOLD, Item};
 use crate::seats::Seats;
 use crate::stream::{Feedback, Stream};
 
@@ -23,6 +23,8 @@ const FORWARD_WITHIN: Duration = ms(60);
 const REPEAT_BEHIND: Duration = ms(50);
 /// With this many others talking, bundles save more than half of the packets.
 const CROWD: usize = 12;
+/// How long after its last frame a forwarder expects another that must be passed on at once.
+const HURRY_FOR: Duration = ms(200);
 /// Routine reports go to each speaker this often, and to all together no more often than that.
 const REPORT_EACH: Duration = ms(500);
 const REPORT_ANY: Duration = ms(40);
@@ -37,6 +39,8 @@ pub struct Listening {
     surveyed_at: Time,
     /// No stream's stall is due before this.
     stall_due: Option<Time>,
+    /// When a frame was last passed on at once.
+    forwarded_at: Option<Time>,
     /// Frames that came before their key or certificate, oldest first.
     early: VecDeque<(Arrival, Vec<u8>)>,
     /// The speakers who use a view whose key we lack: that view, and when we last told them.
@@ -135,7 +139,7 @@ impl Listening {
         None
     }
 
-    fn forward(&self, cx: &mut Context, view: &View, onward: Seats, sframe: &[u8]) {
+    fn forward(&mut self, cx: &mut Context, view: &View, onward: Seats, sframe: &[u8]) {
         let bundles = self.crowded || (self.talkers > 1 && cx.backlog() > PERIOD / 2);
         for (_, seat) in onward.of(view) {
             if !cx.keys.may_forward(view.number, &seat.incarnation) {
@@ -144,6 +148,7 @@ impl Listening {
             if bundles {
                 cx.hold(seat.incarnation, Item::Frame(sframe));
             } else {
+                self.forwarded_at = Some(cx.now);
                 cx.send(seat.incarnation, Item::Frame(sframe));
             }
         }
@@ -223,6 +228,21 @@ impl Listening {
     /// Whether so many talk that frames should travel in bundles.
     pub fn is_crowded(&self) -> bool {
         self.crowded
+    }
+
+    /// How long packets may lie unread, or `None` if nobody is heard. A wake costs more than the
+    /// frames that it handles, so a speaker who hears several others reads them on its own beat.
+    pub fn patience(&self, now: Time, talking: bool) -> Option<Duration> {
+        if self.talkers == 0 || now - self.surveyed_at > HURRY_FOR {
+            return None;
+        }
+        let awaited = self.forwarded_at.is_some_and(|at| now - at < HURRY_FOR);
+        Some(match (talking, self.crowded) {
+            _ if awaited || self.talkers == 1 => Duration::ZERO,
+            (true, _) => HOLD,
+            (false, true) => PERIOD / 2,
+            (false, false) => Duration::ZERO,
+        })
     }
 
     /// How often each speaker gets a routine report.

@@ -6,10 +6,10 @@ use std::time::Duration;
 use muster_link::{DeviceId, Incarnation, Links, Time, ms};
 use muster_membership::{KeyEvent, Probe, ViewNumber};
 
-use crate::frame::{Frame, PERIOD};
+use crate::frame::Frame;
 use crate::keychain::Keychain;
 use crate::listening::Listening;
-use crate::packet::{Item, Outbox};
+use crate::packet::{HOLD, Item, Outbox};
 use crate::seats::Seats;
 use crate::speaking::Speaking;
 
@@ -164,6 +164,16 @@ impl Media {
         [*expiry, outbox.due(), self.listening.poll_timeout()].into_iter().flatten().min()
     }
 
+    /// How long packets and timers may wait for the next wake. `None` while nobody is heard.
+    pub fn patience(&self, now: Time) -> Option<Duration> {
+        self.listening.patience(now, self.is_talking(now))
+    }
+
+    /// Whether so many talk that even a hurried listener should read several packets at a time.
+    pub fn is_crowded(&self) -> bool {
+        self.listening.is_crowded()
+    }
+
     /// The next event.
     pub fn poll_event(&mut self) -> Option<MediaEvent> {
         self.shared.events.pop_front()
@@ -179,11 +189,16 @@ impl Media {
         if self.shared.expiry.is_some_and(|at| at <= now) {
             self.expire(now);
         }
-        let talking = self.speaking.silence(now).is_some_and(|silence| silence <= PERIOD);
+        let talking = self.is_talking(now);
         let Shared { probe, keys, outbox, events, .. } = &mut self.shared;
         let mut cx = Context { now, probe: *probe, talking, links, keys, events, outbox };
         work(&mut cx, &mut self.speaking, &mut self.listening);
         outbox.flush_urgent(now, links);
+    }
+
+    /// Whether our own next frame is due within a period, or only just overdue.
+    fn is_talking(&self, now: Time) -> bool {
+        self.speaking.silence(now).is_some_and(|silence| silence <= HOLD)
     }
 
     fn expire(&mut self, now: Time) {

@@ -6,7 +6,9 @@ mod store;
 
 pub use host::*;
 pub use muster_keys::EpochSecret;
-pub use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Random, Time, Transmit};
+pub use muster_link::{
+    CallId, DeviceId, Digest, Identity, Incarnation, Random, Time, Transmit, UNHURRIED,
+};
 pub use muster_media::{Frame, MAX_FRAME, Sealed};
 pub use muster_membership::{
     Ballot, CallStatus, Certificate, CommandError, Ending, Event, Kind, Motion, Name, NameError,

@@ -5,6 +5,7 @@ mod succession;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use muster_link::{CallId, DeviceId, Identity, Random, Time, Transmit};
 use muster_media::{Frame, Sealed};
@@ -163,7 +164,7 @@ impl Peer {
         self.calls
             .iter_mut()
             .filter(|held| held.heard_as() == Some(call))
-            .for_each(|held| held.speak(now, frame));
+            .for_each(|held| held.speak(now, frame, &mut self.actions));
     }
 
     /// Every call that the peer is in, or is entering or leaving.
@@ -180,7 +181,8 @@ impl Peer {
         self.addresses = addresses;
     }
 
-    /// Takes a UDP payload, and may overwrite it.
+    /// Takes a UDP payload, and may overwrite it. For one that has waited within
+    /// [`Self::patience`], `now` is when it arrived, so that the wait is not blamed on the network.
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) {
         if !self
             .calls
@@ -210,6 +212,12 @@ impl Peer {
     /// When the next timer is due.
     pub fn poll_timeout(&self) -> Option<Time> {
         self.calls.iter().map(Call::poll_timeout).min()
+    }
+
+    /// For how long a driver that wants to save wakes may put off the timers, and the datagrams
+    /// that start with one of [`crate::UNHURRIED`].
+    pub fn patience(&self, now: Time) -> Duration {
+        self.calls.iter().filter_map(|call| call.patience(now)).min().unwrap_or_default()
     }
 
     /// The next thing to do.

@@ -2,7 +2,7 @@
 
 use std::net::{SocketAddr, UdpSocket};
 
-use muster_node::{Socket, Time, Transmit, Udp, addresses, bind};
+use muster_node::{Lanes, Socket, Time, Transmit, UNHURRIED, Udp, addresses, bind};
 
 fn open(address: &str) -> (Udp, SocketAddr) {
     let udp = Udp::new(bind(address.parse().unwrap()).unwrap());
@@ -13,7 +13,10 @@ fn open(address: &str) -> (Udp, SocketAddr) {
 fn receive(udp: &mut Udp, count: usize) -> Vec<(SocketAddr, Vec<u8>)> {
     let mut received = Vec::new();
     for _ in 0..1_000 {
-        udp.receive(Time::default(), true, &mut |from, bytes| received.push((from, bytes.into())));
+        let both = Lanes { prompt: true, unhurried: true };
+        udp.receive(Time::default(), both, &mut |_, from, bytes| {
+            received.push((from, bytes.into()))
+        });
         if received.len() >= count {
             break;
         }
@@ -27,7 +30,7 @@ fn a_burst_arrives_whole_past_destinations_that_the_kernel_refuses() {
     let ((mut sender, from), (mut receiver, to)) = (open("127.0.0.1:0"), open("127.0.0.1:0"));
     let refused = SocketAddr::new(to.ip(), 0);
     let destination = |n: u8| if n.is_multiple_of(7) { refused } else { to };
-    let payload = |n: u8| vec![n; 1 + usize::from(n)];
+    let payload = |n: u8| vec![n | 0x80; 1 + usize::from(n)];
     let mut batch = (0..100).map(|n| Transmit { to: destination(n), bytes: payload(n) }).collect();
     sender.send(Time::default(), &mut batch);
 
@@ -46,6 +49,29 @@ fn an_ipv6_socket_knows_an_ipv4_peer_by_its_plain_address() {
     assert_eq!(receive(&mut dual, 1), [(plain_address, vec![1])]);
     dual.send(Time::default(), &mut vec![Transmit { to: plain_address, bytes: vec![2] }]);
     assert_eq!(receive(&mut plain, 1), [(dual_address, vec![2])]);
+}
+
+#[test]
+fn a_port_in_use_is_refused() {
+    let (_held, address) = open("127.0.0.1:0");
+    assert_eq!(bind(address).err().unwrap().kind(), std::io::ErrorKind::AddrInUse);
+}
+
+#[test]
+fn audio_waits_in_a_lane_of_its_own() {
+    let (mut udp, address) = open("127.0.0.1:0");
+    let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
+    for first in [UNHURRIED[0], UNHURRIED[1], 0x11] {
+        sender.send_to(&[first], address).unwrap();
+    }
+    let (mut prompt, lanes) = (Vec::new(), Lanes { prompt: true, unhurried: false });
+    for _ in 0..20 {
+        std::thread::sleep(std::time::Duration::from_millis(5));
+        udp.receive(Time::default(), lanes, &mut |_, _, bytes| prompt.push(bytes[0]));
+    }
+    assert_eq!(prompt, [0x11]);
+    let rest: Vec<_> = receive(&mut udp, 2).iter().map(|(_, bytes)| bytes[0]).collect();
+    assert_eq!(rest, UNHURRIED);
 }
 
 #[test]

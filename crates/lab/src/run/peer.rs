@@ -3,7 +3,7 @@
 //! The lab's fault hooks and its sight of keys are switched on here and nowhere else.
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
@@ -91,7 +91,7 @@ fn live(setup: Setup, lab: Channel<UnixStream>) -> Result<()> {
     Ok(())
 }
 
-fn bind(address: SocketAddr) -> Result<UdpSocket> {
+fn bind(address: SocketAddr) -> Result<muster_node::Port> {
     muster_node::bind(listening(address)).with_context(|| format!("cannot listen at {address}"))
 }
 

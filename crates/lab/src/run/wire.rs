@@ -8,13 +8,13 @@ use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fs::File;
-use std::io::{self, PipeReader, PipeWriter, Read};
-use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::io::{self, Read};
+use std::net::SocketAddr;
+use std::os::fd::BorrowedFd;
 use std::rc::Rc;
 use std::time::Duration;
 
-use muster_node::{Socket, Time, Transmit, Udp};
+use muster_node::{Inlet, Lanes, Port, Socket, Time, Transmit, UNHURRIED, Udp};
 use serde::{Deserialize, Serialize};
 
 use super::channel::decode;
@@ -73,12 +73,10 @@ pub struct Wire {
     /// The lab's log of changes to the network, and the start of one not yet whole.
     changes: (File, Vec<u8>),
     survivors: Vec<Transmit>,
-    held: BinaryHeap<Reverse<Held>>,
+    held: Lanes<BinaryHeap<Reverse<Held>>>,
     received: u64,
     read_at: Time,
     released_at: Time,
-    /// Never readable: the driver sleeps on it while the socket needs no watching.
-    silence: (PipeReader, PipeWriter),
 }
 
 /// A datagram on its way. They sort by time of arrival, and then in the order received.
@@ -88,14 +86,14 @@ type Held = (Time, u64, SocketAddr, Vec<u8>);
 #[derive(Default)]
 pub struct Controls {
     /// The socket of a new address, which is to replace the present one.
-    pub next_socket: Cell<Option<UdpSocket>>,
+    pub next_socket: Cell<Option<Port>>,
     /// Whether all that arrives is lost.
     pub deaf: Cell<bool>,
 }
 
 impl Wire {
     /// Wraps the socket of `peer`.
-    pub fn new(socket: UdpSocket, peer: PeerIndex, site: &Site, dice: Dice) -> io::Result<Self> {
+    pub fn new(socket: Port, peer: PeerIndex, site: &Site, dice: Dice) -> io::Result<Self> {
         let Site { clock, harm, .. } = *site;
         Ok(Self {
             udp: Udp::new(socket),
@@ -108,11 +106,10 @@ impl Wire {
             dice,
             changes: (File::open(site.changes())?, Vec::new()),
             survivors: Vec::new(),
-            held: BinaryHeap::new(),
+            held: Lanes::default(),
             received: 0,
             read_at: Time::default(),
             released_at: Time::default(),
-            silence: io::pipe()?,
         })
     }
 
@@ -134,37 +131,49 @@ impl Wire {
     /// While datagrams are held the peer will wake anyway, and a new one cannot be due for the least
     /// delay of any link. So it need not wake for each as it comes, which no real peer does twice.
     fn next_read(&self) -> Option<Time> {
-        let unwatched = !self.held.is_empty() && self.harm.least_delay >= 4 * LEAST_SLEEP;
+        let holds = !(self.held.prompt.is_empty() && self.held.unhurried.is_empty());
+        let unwatched = holds && self.harm.least_delay >= 4 * LEAST_SLEEP;
         unwatched.then(|| self.read_at + self.harm.least_delay)
     }
 }
 
 impl Socket for Wire {
-    fn receive(&mut self, now: Time, readable: bool, each: &mut dyn FnMut(SocketAddr, &mut [u8])) {
-        let each = if self.controls.deaf.get() { &mut |_, _: &mut [u8]| {} } else { each };
+    fn sources(&self) -> Lanes<Option<BorrowedFd<'_>>> {
+        if self.next_read().is_some() { Lanes::default() } else { self.udp.sources() }
+    }
+
+    fn receive(&mut self, now: Time, readable: Lanes<bool>, each: &mut Inlet) {
+        let each = if self.controls.deaf.get() { &mut |_, _, _: &mut [u8]| {} } else { each };
         if !self.harm.delays {
             return self.udp.receive(now, readable, each);
         }
-        if readable || now - self.read_at >= self.harm.least_delay / 4 {
+        let stale = now - self.read_at >= self.harm.least_delay / 4;
+        if readable.prompt || readable.unhurried || stale {
             self.read_at = now;
-            self.udp.receive(now, true, &mut |from, datagram| {
+            let both = Lanes { prompt: true, unhurried: true };
+            self.udp.receive(now, both, &mut |_, from, datagram| {
                 let Some((payload, due)) = datagram.split_last_chunk() else { return };
                 let due = Time::from_micros(u64::from_le_bytes(*due));
                 self.received += 1;
-                self.held.push(Reverse((due, self.received, from, payload.to_vec())));
+                let unhurried = payload.first().is_some_and(|kind| UNHURRIED.contains(kind));
+                let lane = if unhurried { &mut self.held.unhurried } else { &mut self.held.prompt };
+                lane.push(Reverse((due, self.received, from, payload.to_vec())));
             });
         }
-        while self.held.peek().is_some_and(|Reverse((due, ..))| *due <= now) {
-            let Reverse((_, _, from, mut payload)) = self.held.pop().expect("just seen");
-            self.released_at = now;
-            each(from, &mut payload);
+        for (lane, dated) in [(&mut self.held.unhurried, true), (&mut self.held.prompt, false)] {
+            while lane.peek().is_some_and(|Reverse((due, ..))| *due <= now) {
+                let Reverse((due, _, from, mut payload)) = lane.pop().expect("just seen");
+                self.released_at = now;
+                let believed = dated && now - due < Udp::LONGEST_WAIT;
+                each(if believed { due } else { now }, from, &mut payload);
+            }
         }
     }
 
     fn send(&mut self, now: Time, batch: &mut Vec<Transmit>) {
         if let Some(socket) = self.controls.next_socket.take() {
             self.udp = Udp::new(socket);
-            self.held.clear();
+            self.held = Lanes::default();
         }
         if batch.is_empty() {
             return;
@@ -196,15 +205,12 @@ impl Socket for Wire {
         self.udp.send(now, &mut self.survivors);
     }
 
-    fn poll_timeout(&self) -> Option<Time> {
-        let Reverse((due, ..)) = self.held.peek()?;
-        let due = self.next_read().map_or(*due, |read| read.min(*due));
-        Some(due.max(self.released_at + LEAST_SLEEP))
-    }
-}
-
-impl AsFd for Wire {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        if self.next_read().is_some() { self.silence.0.as_fd() } else { self.udp.as_fd() }
+    fn poll_timeout(&self) -> Lanes<Option<Time>> {
+        let due = |lane: &BinaryHeap<Reverse<Held>>| {
+            let first = lane.peek().map(|Reverse((due, ..))| *due);
+            let due = first.into_iter().chain(self.next_read()).min()?;
+            Some(due.max(self.released_at + LEAST_SLEEP))
+        };
+        Lanes { prompt: due(&self.held.prompt), unhurried: due(&self.held.unhurried) }
     }
 }

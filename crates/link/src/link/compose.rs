@@ -70,14 +70,18 @@ impl Link {
         let (path, echo) = self.errands.pop().or(route.map(|path| (path, None)))?;
         let routed = route == Some(path);
         self.begin(now, path, echo, common);
+        let routine = common.frames.is_empty() && self.doubt.is_none();
         self.append_pulse(now, routed, MAX_FRAMES, common);
+        let pulse_end = common.frames.len();
         if routed {
             self.inbox.append_acks(&mut common.frames);
             if self.has_fragment(now, false) {
                 self.outbox.append_small(now, &mut common.frames, MAX_FRAMES);
             }
         }
-        Some((path, self.finish(now, path, Kind::Control, common)?))
+        let bare = routine && common.frames.len() == pulse_end;
+        let kind = if bare { Kind::Pulse } else { Kind::Control };
+        Some((path, self.finish(now, path, kind, common)?))
     }
 
     /// Seals one bulk fragment, and says whether this link should keep its turn.

@@ -21,7 +21,7 @@ impl Links {
                 self.knocks.handle_knock(now, from, datagram, self.common.uplink.is_thin())
             }
             Some(Kind::Answer) => self.knocks.handle_answer(now, datagram).map(Some),
-            Some(Kind::Media | Kind::Control) => {
+            Some(Kind::Media | Kind::Control | Kind::Pulse) => {
                 let taken = self.handle_sealed(now, Path::Direct(from), datagram);
                 self.sweep_in_passing(now);
                 return taken;

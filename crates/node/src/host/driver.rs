@@ -2,12 +2,12 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::os::fd::BorrowedFd;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 
 use super::app::{App, Context, Handle, Task};
-use super::pace::Pace;
+use super::linux::Ready;
 use crate::{Action, CallId, Disk, Peer, Store, Time, Transmit, Write};
 
 /// Runs a peer and its application on one thread. A second thread writes to disk, so audio never
@@ -22,19 +22,33 @@ pub struct Driver<S, A> {
     writes: Sender<(CallId, Option<Write>)>,
     writer: JoinHandle<()>,
     outgoing: Vec<Transmit>,
-    pace: Pace,
+    woke_at: Time,
 }
 
-/// Carries datagrams. The driver sleeps on its descriptor, which may change between wakes.
-pub trait Socket: AsFd {
-    /// Passes on what has arrived, without waiting. Called when the descriptor may be `readable`, or
-    /// the time of [`Self::poll_timeout`] has come.
-    fn receive(&mut self, now: Time, readable: bool, each: &mut dyn FnMut(SocketAddr, &mut [u8]));
+/// Datagrams arrive in two lanes, so that a vote can wake the driver while audio waits for it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lanes<T> {
+    /// All but the unhurried.
+    pub prompt: T,
+    /// Those that start with one of [`crate::UNHURRIED`].
+    pub unhurried: T,
+}
+
+/// Takes a datagram, with when it arrived and where from.
+pub type Inlet<'a> = dyn FnMut(Time, SocketAddr, &mut [u8]) + 'a;
+
+/// Carries datagrams.
+pub trait Socket {
+    /// What the driver sleeps on. It may change between wakes.
+    fn sources(&self) -> Lanes<Option<BorrowedFd<'_>>>;
+    /// Passes on what has arrived in the lanes that may be `readable`, without waiting. Called at
+    /// the start of every wake.
+    fn receive(&mut self, now: Time, readable: Lanes<bool>, each: &mut Inlet);
     /// Empties `batch` onto the network, without waiting. Called at the end of every wake.
     fn send(&mut self, now: Time, batch: &mut Vec<Transmit>);
     /// When a socket that holds datagrams back needs a wake.
-    fn poll_timeout(&self) -> Option<Time> {
-        None
+    fn poll_timeout(&self) -> Lanes<Option<Time>> {
+        Lanes::default()
     }
     /// Where others can reach the socket, if that has changed. Called in every wake.
     fn poll_addresses(&mut self, _now: Time) -> Option<Vec<SocketAddr>> {
@@ -55,8 +69,8 @@ impl<S: Socket, A: App> Driver<S, A> {
         let driver = handle.clone();
         let writer = thread::Builder::new().name("muster-disk".into());
         let writer = writer.spawn(move || write_all(store, queue, driver))?;
-        let (outgoing, pace) = Default::default();
-        Ok(Self { peer, socket, app, handle, tasks, writes, writer, outgoing, pace })
+        let (outgoing, woke_at) = Default::default();
+        Ok(Self { peer, socket, app, handle, tasks, writes, writer, outgoing, woke_at })
     }
 
     /// The way in for other threads.
@@ -74,30 +88,37 @@ impl<S: Socket, A: App> Driver<S, A> {
         Ok(self.app)
     }
 
+    /// A patient peer is left asleep through its own timers and the unhurried lane, which it
+    /// attends to in the next wake, whatever causes that.
+    fn sleep(&self) -> io::Result<Ready> {
+        let patience = self.peer.patience(self.woke_at);
+        let (mut sources, held) = (self.socket.sources(), self.socket.poll_timeout());
+        let unhurried = if patience.is_zero() {
+            [self.peer.poll_timeout(), held.unhurried]
+        } else {
+            sources.unhurried = None;
+            [Some(self.woke_at + patience), None]
+        };
+        let timers = [self.app.poll_timeout(), held.prompt].into_iter().chain(unhurried);
+        let limit = timers.flatten().min().map(|due| due - self.app.now());
+        let mut ready = self.handle.bell().sleep(sources, self.app.input(), limit)?;
+        ready.socket.unhurried |= !patience.is_zero();
+        Ok(ready)
+    }
+
     /// Sleeps once, and does all that is then due. Returns whether to go on.
     fn wake(&mut self) -> io::Result<bool> {
-        let next_read = self.pace.next_read();
-        let socket_timer = next_read.or(self.socket.poll_timeout());
-        let timers = [self.peer.poll_timeout(), self.app.poll_timeout(), socket_timer];
-        let limit = timers.into_iter().flatten().min().map(|due| due - self.app.now());
-        let socket = next_read.is_none().then(|| self.socket.as_fd());
-        let ready = self.handle.bell().sleep(socket, self.app.input(), limit)?;
-
+        let ready = self.sleep()?;
         let now = self.app.now();
+        self.woke_at = now;
         let is_due = |timer: Option<Time>| timer.is_some_and(|due| due <= now);
         let mut cx = Context::new(now, &mut self.peer);
         if let Some(addresses) = self.socket.poll_addresses(now) {
             cx.peer.set_addresses(addresses);
         }
-        let readable = ready.socket || next_read.is_some();
-        if readable || is_due(self.socket.poll_timeout()) {
-            let mut datagrams = 0;
-            self.socket.receive(now, readable, &mut |from, datagram| {
-                datagrams += 1;
-                cx.peer.handle_datagram(now, from, datagram);
-            });
-            self.pace.handle_read(now, datagrams);
-        }
+        self.socket.receive(now, ready.socket, &mut |arrived, from, datagram| {
+            cx.peer.handle_datagram(arrived, from, datagram);
+        });
         if ready.bell {
             self.tasks.try_iter().for_each(|task| task(&mut self.app, &mut cx));
         }
@@ -114,7 +135,6 @@ impl<S: Socket, A: App> Driver<S, A> {
             if !self.app.permits(&mut cx, &action) {
                 continue;
             }
-            self.pace.handle_action(now, &action);
             let write = match action {
                 Action::Save(call, write) => (call, Some(write)),
                 Action::Forget(call) => (call, None),

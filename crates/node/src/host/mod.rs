@@ -6,16 +6,17 @@ mod home;
 mod linux;
 mod metronome;
 mod node;
-mod pace;
+mod udp;
 
 use zeroize::Zeroizing;
 
 pub use self::app::{App, Context, Handle, Stopped};
-pub use self::driver::{Driver, Socket};
+pub use self::driver::{Driver, Inlet, Lanes, Socket};
 pub use self::home::{Home, HomeError};
-pub use self::linux::{Udp, addresses, bind, now};
+pub use self::linux::{addresses, now};
 pub use self::metronome::{FRAME_PERIOD, Metronome};
 pub use self::node::{Node, StartError};
+pub use self::udp::{Port, Udp, bind};
 use crate::Random;
 
 /// A generator seeded by the operating system.

@@ -1,7 +1,7 @@
 //! A peer on a real home and port, running in the background.
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 
@@ -159,7 +159,7 @@ fn finish(thread: JoinHandle<io::Result<()>>) -> io::Result<()> {
     thread.join().map_err(|_| io::Error::other("the peer's thread panicked"))?
 }
 
-fn open_port(address: SocketAddr, last_port: Option<u16>) -> Result<UdpSocket, StartError> {
+fn open_port(address: SocketAddr, last_port: Option<u16>) -> Result<Port, StartError> {
     let mut again = address;
     let reopened = last_port.filter(|_| address.port() == 0).and_then(|port| {
         again.set_port(port);

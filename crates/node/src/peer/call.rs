@@ -2,13 +2,19 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
-use muster_link::{CallId, DeviceId, LinkEvent, Time};
+use muster_link::{CallId, DeviceId, LinkEvent, Time, ms};
 use muster_media::{Frame, Media, MediaEvent};
 use muster_membership::{Ending, Event, Membership, Output, Who};
 
 use super::Action;
 use super::succession::{Lead, Part};
+
+/// How long a call counts as changing: long enough for a newcomer's first frames to arrive.
+const CHANGE: Duration = ms(400);
+/// The patience of a crowded call while it changes.
+const CROWDED_PATIENCE: Duration = ms(4);
 
 pub(super) struct Call {
     pub membership: Membership,
@@ -20,6 +26,7 @@ pub(super) struct Call {
     pub shut_out: Arc<Vec<DeviceId>>,
     writing: bool,
     over: bool,
+    changing_until: Time,
 }
 
 impl Call {
@@ -33,6 +40,7 @@ impl Call {
             shut_out: Arc::default(),
             writing: false,
             over: false,
+            changing_until: Time::default(),
         }
     }
 
@@ -40,8 +48,10 @@ impl Call {
         self.membership.call()
     }
 
-    pub fn speak(&mut self, now: Time, frame: &Frame) {
-        if self.membership.is_off_hook() {
+    /// What has arrived is handled first, so that the frames to pass on leave with this one.
+    pub fn speak(&mut self, now: Time, frame: &Frame, actions: &mut VecDeque<Action>) {
+        self.work(now, actions);
+        if !self.over && self.membership.is_off_hook() {
             self.media.speak(now, self.membership.links(), frame);
         }
     }
@@ -61,28 +71,46 @@ impl Call {
         self.media.poll_timeout().map_or(membership, |media| media.min(membership))
     }
 
+    /// While the call changes, every wait delays somebody's first word.
+    pub fn patience(&self, now: Time) -> Option<Duration> {
+        match (now < self.changing_until, self.media.is_crowded()) {
+            (false, _) => self.media.patience(now),
+            (true, true) => Some(CROWDED_PATIENCE),
+            (true, false) => Some(Duration::ZERO),
+        }
+    }
+
     /// Lets the three layers work until all are idle. Datagrams come last, so that a trace always
     /// precedes what it announces.
     pub fn pump(&mut self, now: Time, actions: &mut VecDeque<Action>) {
+        self.work(now, actions);
+        actions.extend(
+            std::iter::from_fn(|| self.membership.links().poll_transmit(now)).map(Action::Send),
+        );
+    }
+
+    fn work(&mut self, now: Time, actions: &mut VecDeque<Action>) {
         while !self.over {
             if let Some(event) = self.membership.links().poll_event() {
                 match event {
                     LinkEvent::Media(from, packet) => {
                         self.media.handle_packet(now, self.membership.links(), from, &packet)
                     }
-                    event => self.membership.handle_link(now, event),
+                    event @ LinkEvent::Status(..) => self.membership.handle_link(now, event),
+                    event => {
+                        self.changing_until = now + CHANGE;
+                        self.membership.handle_link(now, event)
+                    }
                 }
             } else if let Some(event) = self.media.poll_event() {
                 self.handle_media(event, actions);
             } else if let Some(output) = self.membership.poll_output(now) {
+                self.changing_until = now + CHANGE;
                 self.handle_output(now, output, actions);
             } else {
                 break;
             }
         }
-        actions.extend(
-            std::iter::from_fn(|| self.membership.links().poll_transmit(now)).map(Action::Send),
-        );
     }
 
     fn handle_media(&mut self, event: MediaEvent, actions: &mut VecDeque<Action>) {
