@@ -44,9 +44,12 @@ MLS forbids a member to commit its own removal, so a leader that hangs up needs 
 propose. With a first phase that is 1 + 2 + 2 + 1 one-way trips. Signing round 0 away, unused, makes
 it 1 + 2 + 1. In `two_people`, where the leader leaves, `remove_ms` is 164 to 194 at 30 ms a trip.
 
-It had a cost that was not foreseen. Two members can now sign a round 0, and the old leader is about
-to be a former member. If its seat number was the higher, its second proposal outranked the heir's in
-a later first phase. Reports of the leader's own round 0 now rank lowest.
+It had a cost that was not foreseen. Round 0 is safe only while its owner signs it once, and here the
+owner is about to be a former member. A leader whose expulsion was chosen at its heir's round 0 could
+use round 0 again, at a member who had missed that, and outrank the heir in a later first phase.
+Ranking the leader's own round 0 lowest stopped that, but not a second handover to another heir. The
+rule that holds is simpler: no step at round 0 may expel the leader. That expulsion takes a first
+phase, and its round outranks anything that the leader can still sign.
 
 ## Wrong guesses
 

@@ -223,9 +223,18 @@ pub(crate) struct Mandate {
 impl Question {
     /// Every member that is knocked at derives the same question, and it admits one incarnation.
     pub fn admit(claim: &Claim) -> Self {
-        let hash = Digest::of("muster admit", &(claim.device, claim.incarnation));
+        Self::new(Motion::Admit, claim.device, claim.name.clone(), &claim.incarnation)
+    }
+
+    /// Members who ask at the same moment ask the same question, so their answers do not split.
+    pub fn expel(subject: DeviceId, name: Name, failed_before: usize) -> Self {
+        Self::new(Motion::Expel, subject, name, &failed_before)
+    }
+
+    fn new(motion: Motion, subject: DeviceId, name: Name, occasion: &impl Serialize) -> Self {
+        let hash = Digest::of("muster question", &(motion, subject, &name, occasion));
         let id = PollId(u64::from_le_bytes(*hash.0.first_chunk().expect("a digest is longer")));
-        Self { id, motion: Motion::Admit, subject: claim.device, name: claim.name.clone() }
+        Self { id, motion, subject, name }
     }
 
     pub fn answer(&self, call: CallId, yes: bool, identity: &Identity) -> Signature {

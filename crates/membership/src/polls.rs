@@ -80,14 +80,12 @@ impl Polls {
             .map(|asked| asked.id)
     }
 
-    /// Whether the people have lately declined to expel `subject`.
-    pub fn has_spared(&self, subject: &DeviceId) -> bool {
-        let about = self
-            .0
-            .values()
-            .map(|tally| &tally.question)
-            .filter(|asked| asked.motion == Motion::Expel && asked.subject == *subject);
-        about.map(|asked| asked.id).any(|id| self.has_failed(id))
+    /// How often the people have lately declined to expel `subject`.
+    pub fn times_spared(&self, subject: &DeviceId) -> usize {
+        let questions = self.0.values().map(|tally| &tally.question);
+        let about =
+            questions.filter(|asked| asked.motion == Motion::Expel && asked.subject == *subject);
+        about.filter(|asked| self.has_failed(asked.id)).count()
     }
 
     pub fn has_failed(&self, id: PollId) -> bool {

@@ -86,6 +86,8 @@ impl Proposal {
     pub fn is_warranted(&self, view: &View, next: &View) -> bool {
         let ballot = self.attempt.ballot;
         match &self.warrant {
+            // Round 0 is safe only while its owner is honest, so it cannot expel its owner.
+            Warrant::Leader | Warrant::Handover(_) if next.barred.contains(&view.leader) => false,
             Warrant::Leader => {
                 ballot == Ballot::zero(ballot.proposer)
                     && view.index(&view.leader) == Some(ballot.proposer)
@@ -138,11 +140,9 @@ impl Promise {
         view.seats[usize::from(self.seat)].device
     }
 
-    /// Orders reports. A leader that has handed over, and is being expelled, could still use round
-    /// 0 itself, so its own round 0 goes below its heir's.
-    pub fn rank(&self, view: &View) -> Option<(bool, Ballot)> {
-        let (ballot, _) = self.accepted?;
-        Some((ballot.round > 0 || view.index(&view.leader) != Some(ballot.proposer), ballot))
+    /// The ballot of the vote that it reports.
+    pub fn rank(&self) -> Option<Ballot> {
+        self.accepted.map(|(ballot, _)| ballot)
     }
 
     pub fn is_signed(&self, device: &DeviceId, view: &View, ballot: Ballot) -> bool {
@@ -161,14 +161,14 @@ impl Promise {
 /// alone would decide the matter, the others must be a quorum without it.
 pub(crate) fn licence(view: &View, promises: &[Promise], doubted: &[DeviceId]) -> Option<Licence> {
     let highest = |heeded: &dyn Fn(&Promise) -> bool| {
-        promises.iter().filter(|promise| heeded(promise)).max_by_key(|promise| promise.rank(view))
+        promises.iter().filter(|promise| heeded(promise)).max_by_key(|promise| promise.rank())
     };
     let value = |promise: Option<&Promise>| {
         promise.and_then(|promise| promise.accepted).map(|(_, hash)| hash)
     };
     let trusted = highest(&|promise| !doubted.contains(&promise.device(view)));
     let overrules = |promise: &Promise| {
-        Some(promise.rank(view)) > trusted.map(|trusted| trusted.rank(view))
+        Some(promise.rank()) > trusted.map(|trusted| trusted.rank())
             && value(Some(promise)) != value(trusted)
     };
     let is_quorum_as = |standing: &dyn Fn(&Promise) -> Standing| {

@@ -11,7 +11,7 @@ use super::regrouping::Offer;
 use crate::evidence::{Act, Notice, Question};
 use crate::message::{Flag, Message};
 use crate::ticket::{Contact, TicketSecret};
-use crate::{CallStatus, CommandError, Event, Motion, Name, PollId, Ticket, View};
+use crate::{CallStatus, CommandError, Event, Name, PollId, Ticket, View};
 
 impl Membership {
     /// The call as this peer sees it.
@@ -98,9 +98,13 @@ impl Membership {
 
     pub(super) fn move_to_expel(&mut self, now: Time, subject: DeviceId, name: Name) -> PollId {
         let id = self.polls.expelling(&subject).unwrap_or_else(|| {
-            let id = PollId(u64::from_le_bytes(self.random.bytes()));
-            self.polls.open(now, &Question { id, motion: Motion::Expel, subject, name });
-            id
+            let mut attempts = (self.polls.times_spared(&subject)..)
+                .map(|failed| Question::expel(subject, name.clone(), failed));
+            let question = attempts
+                .find(|question| !self.polls.has_failed(question.id))
+                .expect("few have failed");
+            self.polls.open(now, &question);
+            question.id
         });
         // An error only says that we have answered this question before.
         _ = self.answer_poll(id, true);

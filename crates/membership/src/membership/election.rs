@@ -20,6 +20,8 @@ pub(super) struct Election {
     pub candidates: Vec<SeatIndex>,
     /// The view's leader cannot use round 0, or should not.
     pub contested: bool,
+    /// The people have voted to expel the leader, which takes a first phase.
+    pub expels_leader: bool,
     /// From when we may start a ballot of our own, if at all.
     pub our_turn: Option<Time>,
 }
@@ -70,13 +72,14 @@ impl Membership {
         let rank =
             candidates.iter().position(|seat| *seat == me).expect("in touch with ourselves") as u32;
         // A leader that is still there hands over or acts by itself, which is quicker than a duel.
-        let courtesy = me != leader && !suspected && (sure(leader) || !sure(me));
+        let expels_leader = expelled.contains(&view.leader);
+        let courtesy = me != leader && !suspected && !expels_leader && (sure(leader) || !sure(me));
         let wait = rank * (ms(200) + 2 * trip) + u32::from(courtesy) * (ms(60) + trip);
         let our_turn = match self.round.contested_since {
             Some(since) => Some(since + wait),
             None => (me == leader && self.presence.is_quorate()).then_some(now),
         };
-        Election { candidates, contested, our_turn }
+        Election { candidates, contested, expels_leader, our_turn }
     }
 
     pub(super) fn being_expelled(&self, view: &View) -> Vec<DeviceId> {

@@ -88,7 +88,7 @@ impl Canvass {
     /// two members who each voted to expel the other do not cancel out.
     fn doubted(&self, view: &View) -> Vec<DeviceId> {
         let mut promises: Vec<_> = self.promises.values().collect();
-        promises.sort_by_key(|promise| promise.rank(view));
+        promises.sort_by_key(|promise| promise.rank());
         let mut doubted = Vec::new();
         for promise in promises {
             if let Some((_, hash)) =
@@ -125,7 +125,7 @@ impl Membership {
                 }
             }
             Campaign::Ready(_, Warrant::Leader)
-                if election.contested && self.has_heir(election) =>
+                if election.contested && !election.expels_leader && self.has_heir(election) =>
             {
                 self.hand_over(now, view, election.candidates[0])
             }

@@ -182,7 +182,7 @@ impl Membership {
         let Some(view) = self.view().cloned() else { return Bars::Asking };
         let mut bars = Bars::United;
         for device in barred.iter().filter(|device| !view.barred.contains(device)) {
-            if self.polls.has_spared(device) {
+            if self.polls.times_spared(device) > 0 {
                 return Bars::Declined;
             }
             let name = view

@@ -13,7 +13,7 @@ use crate::message::Flag;
 use crate::proposal::Warrant;
 use crate::step::{Change, Step, keying_digest};
 use crate::tuning::{PROBE_EVERY, heartbeat};
-use crate::{KeyEvent, Trace, View};
+use crate::{Ballot, KeyEvent, Trace, View};
 
 impl Membership {
     /// Proposes a view if there is anything to change, or a new leader to name.
@@ -24,7 +24,7 @@ impl Membership {
         if key_is_coming || (view.seats.len() == 1 && !self.intent.is_in()) {
             return;
         }
-        let draft = self.draft(now, view);
+        let draft = self.draft(now, view, attempt.ballot);
         let someone_can_invite = self
             .presence
             .seats()
@@ -70,7 +70,7 @@ impl Membership {
         self.propose(now, attempt, warrant, step, next);
     }
 
-    fn draft<'a>(&'a self, now: Time, view: &'a View) -> Draft<'a> {
+    fn draft<'a>(&'a self, now: Time, view: &'a View, ballot: Ballot) -> Draft<'a> {
         let lately = heartbeat(view.seats.len(), false) + PROBE_EVERY + self.presence.round_trip();
         let lately = Time::from_micros(now.as_micros().saturating_sub(lately.as_micros() as u64));
         let mut draft = Draft::new(
@@ -91,7 +91,9 @@ impl Membership {
                 || self.presence.contact(peer).is_some_and(|contact| contact.may_be_deaf);
             !wary || in_touch_at >= Some(lately)
         };
-        self.agenda.fill(&mut draft, self.polls.mandates(view), may_enter);
+        let mut mandates = self.polls.mandates(view);
+        mandates.retain(|mandate| ballot.round > 0 || mandate.question.subject != view.leader);
+        self.agenda.fill(&mut draft, mandates, may_enter);
         draft
     }
 
