@@ -9,7 +9,7 @@ use muster_link::{Digest, Incarnation, wire};
 use super::room::{Room, identity};
 use crate::evidence::{Act, Notice};
 use crate::message::{Message, Paxos};
-use crate::proposal::{Attempt, Promise, Proposal, Warrant};
+use crate::proposal::{Attempt, Promise, Proposal, Warrant, hand_over};
 use crate::step::{Change, Step};
 use crate::{Ballot, Certificate, Standing, View, Vote};
 
@@ -84,7 +84,7 @@ fn a_member_whose_expulsion_is_chosen_cannot_skip_the_first_phase() {
     let posing = |seat| Promise::new(&view, ballot, (seat, Standing::Sure), None, &identity(4));
     let warrants = [
         Warrant::Leader,
-        Warrant::Handover(crate::proposal::hand_over(&view, 4, &identity(4))),
+        Warrant::Handover(hand_over(&view, 4, &identity(4))),
         Warrant::Promises(vec![], vec![]),
         Warrant::Promises(vec![own; 3], vec![]),
         Warrant::Promises(vec![posing(2), posing(3), own], vec![]),
@@ -106,7 +106,7 @@ fn a_member_whose_expulsion_is_chosen_cannot_skip_the_first_phase() {
 }
 
 #[test]
-fn a_leader_that_handed_over_for_its_expulsion_cannot_use_round_zero_after_all() {
+fn a_leader_whose_expulsion_is_chosen_cannot_use_round_zero() {
     // The senior member is away long enough to lose the lead, so a junior leads.
     let mut room = Room::of(6);
     let disk = room.peers.remove(&0).unwrap().disk;
@@ -124,6 +124,20 @@ fn a_leader_that_handed_over_for_its_expulsion_cannot_use_round_zero_after_all()
     room.meddler = None;
     room.settle(&[2, 3, 4, 5]);
     assert_eq!(*room.newest().barred, [identity(1).device()]);
+}
+
+#[test]
+fn a_leader_whose_expulsion_is_chosen_cannot_name_an_heir() {
+    let mut room = Room::of(6);
+    let view = expel_unannounced(&mut room, 0, 5);
+    let expelled = room.incarnation(0);
+    room.peers.remove(&0);
+    let handover = Paxos::Handover(hand_over(&view, 5, &identity(0)));
+    room.meddler = None;
+    room.tell(expelled, 5, &Message::Paxos(view.number, handover));
+
+    room.settle(&[2, 3, 4, 5]);
+    assert_eq!(*room.newest().barred, [identity(0).device()]);
 }
 
 #[test]
