@@ -60,6 +60,8 @@ struct Exile {
     view: ViewNumber,
     /// When we learned of it.
     began_at: Time,
+    /// The companions with whom we have shared no newer key, and who have not left.
+    waiting: Seats,
     /// When we were seated again.
     ended_at: Option<Time>,
 }
@@ -99,6 +101,15 @@ impl Keychain {
         for key in self.keys.iter_mut().filter(|key| Some(key.view.number) < current) {
             key.replaced_at.get_or_insert(now);
         }
+        self.exile = self.exile.map(|exile| Exile { waiting: self.still_waiting(exile), ..exile });
+    }
+
+    fn still_waiting(&self, exile: Exile) -> Seats {
+        let Some(key) = self.key(exile.view) else { return Seats::default() };
+        let reunited =
+            |seat: &Seat| self.current().is_some_and(|key| self.kept_seat(&seat.incarnation, key));
+        let waits = |seat: &Seat| self.is_companion(exile.view, seat) && !reunited(seat);
+        exile.waiting.filter(&key.view, waits)
     }
 
     fn stage(&mut self, view: Arc<View>, secret: &EpochSecret) {
@@ -133,16 +144,12 @@ impl Keychain {
             (Some(_), Some(exile)) => {
                 Some(Exile { ended_at: exile.ended_at.or(Some(now)), ..exile })
             }
-            (Some(seat), None) => last.filter(|&last| last < seat.since).map(|view| Exile {
-                view,
-                began_at: now,
-                ended_at: Some(now),
-            }),
-            (None, _) => last.filter(|_| view.dropped(&self.me.0)).map(|view| Exile {
-                view,
-                began_at: now,
-                ended_at: None,
-            }),
+            (Some(seat), None) => last
+                .filter(|&last| last < seat.since)
+                .map(|view| Exile { ended_at: Some(now), ..Exile::new(now, view) }),
+            (None, _) => {
+                last.filter(|_| view.dropped(&self.me.0)).map(|view| Exile::new(now, view))
+            }
         };
         self.certified = Some(view);
     }
@@ -279,23 +286,17 @@ impl Keychain {
             }
         }
         let current = self.current().filter(|key| self.may_send_to_members(now, key));
-        let gets_current =
-            |seat: &Seat| current.is_some_and(|key| self.kept_seat(&seat.incarnation, key));
-        let waits = |seat: &Seat| !served.contains(&seat.incarnation);
+        let unserved = |seat: &Seat| !served.contains(&seat.incarnation);
         if let Some(key) = current {
-            let seats = Seats::matching(&key.view, |seat| waits(seat) && gets_current(seat));
-            Audience::add(&mut audiences, &key.view, seats);
+            let gets = |seat: &Seat| unserved(seat) && self.kept_seat(&seat.incarnation, key);
+            Audience::add(&mut audiences, &key.view, Seats::matching(&key.view, gets));
         }
         if let Some(exile) = self.exile
             && let Some(key) = self.key(exile.view)
         {
-            let seats = Seats::matching(&key.view, |seat| {
-                waits(seat)
-                    && !gets_current(seat)
-                    && self.is_companion(exile.view, seat)
-                    && exile.reaches(now, links.health(&seat.incarnation))
-            });
-            Audience::add(&mut audiences, &key.view, seats);
+            let gets =
+                |seat: &Seat| unserved(seat) && exile.reaches(now, links.health(&seat.incarnation));
+            Audience::add(&mut audiences, &key.view, exile.waiting.filter(&key.view, gets));
         }
         audiences
     }
@@ -379,6 +380,10 @@ impl Key {
 }
 
 impl Exile {
+    fn new(now: Time, view: ViewNumber) -> Self {
+        Self { view, began_at: now, waiting: Seats::ALL, ended_at: None }
+    }
+
     /// Whether a companion over this link gets our frames unasked. Whoever has left holds the old
     /// key too, so once we are back it is used only for those who were on our side all along.
     fn reaches(&self, now: Time, link: Option<Health>) -> bool {

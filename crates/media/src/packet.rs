@@ -74,6 +74,8 @@ pub struct Outbox {
     due: Option<Time>,
     /// When our share of a capped uplink will have carried all that was added.
     idle_at: Time,
+    /// The capacity that we go by after a flood, and until when.
+    assumed: Option<(u32, Time)>,
 }
 
 impl Outbox {
@@ -93,7 +95,8 @@ impl Outbox {
         let packet = self.packets.entry(to).or_default();
         let before = packet.len();
         postcard::to_io(&item, &mut *packet).expect("a vector takes any item");
-        if let Some(capacity) = links.uplink() {
+        let assumed = self.assumed.filter(|&(_, until)| now < until).map(|(capacity, _)| capacity);
+        if let Some(capacity) = links.uplink().into_iter().chain(assumed).min() {
             let bytes = packet.len() - before + if before == 0 { PACKET_OVERHEAD } else { 0 };
             let micros = bytes as u64 * 800_000_000 / (u64::from(capacity) * SHARE).max(1);
             self.idle_at = self.idle_at.max(now) + Duration::from_micros(micros);
@@ -124,9 +127,9 @@ impl Outbox {
         links.backlog(now).max(self.idle_at - now)
     }
 
-    /// The uplink's queue has overflowed, and must be left to drain.
-    pub fn assume_flooded(&mut self, now: Time) {
-        self.idle_at = now + FULL_QUEUE;
+    /// The uplink's queue has overflowed. It is left to drain, and taken to carry `capacity`.
+    pub fn assume_flooded(&mut self, now: Time, capacity: u32, until: Time) {
+        (self.idle_at, self.assumed) = (now + FULL_QUEUE, Some((capacity, until)));
     }
 
     /// When [`Self::flush`] must be called.

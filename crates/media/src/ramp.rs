@@ -17,7 +17,7 @@ const TRIALS: u32 = 2;
 /// Losses this close together have one cause.
 const TOGETHER: Duration = ms(200);
 /// How long after a flood the next trial comes.
-const RETREAT: Duration = ms(1_500);
+pub const RETREAT: Duration = ms(1_500);
 
 /// How large a mesh has been tried.
 #[derive(Default)]

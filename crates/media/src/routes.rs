@@ -99,13 +99,6 @@ impl Planner<'_> {
             Shape::Tree(_) => audience.len().isqrt(),
         };
         let width = width.min(self.allowance).max(1);
-        let row = match &self.shape {
-            Shape::Grid => my_seat / width,
-            Shape::Tree(talkers) => {
-                let rank = talkers.iter().filter(|&&talker| talker < me).count();
-                rank * self.view.seats.len().div_ceil(width) / (talkers.len() + 1)
-            }
-        };
         let roomy = self.allowance >= audience.len();
         let mut spare = match (roomy, self.strained) {
             (true, _) => usize::MAX,
@@ -122,8 +115,8 @@ impl Planner<'_> {
             }
             column.clear();
             column.extend(seats.map(|(index, seat)| self.candidate(index, seat)));
-            let above = column.partition_point(|other| usize::from(other.index) / width < row);
-            column.rotate_left(above);
+            let first = self.first_choice(&column, my_seat / width * width);
+            column.rotate_left(first);
             match self.forwarder(&column) {
                 Some((forwarder, flaws)) if !roomy || flaws <= Flaws::TOLERABLE => {
                     self.route_column(&mut routes, &column, forwarder, &mut spare);
@@ -137,6 +130,23 @@ impl Planner<'_> {
     fn candidate<'a>(&self, index: SeatIndex, seat: &'a Seat) -> Candidate<'a> {
         let peer = &seat.incarnation;
         Candidate { index, seat, link: self.links.health(peer), listener: self.listeners.get(peer) }
+    }
+
+    /// Where in `column` the search for a forwarder starts. Our row starts at seat `row`.
+    fn first_choice(&self, column: &[Candidate], row: usize) -> usize {
+        let Shape::Tree(talkers) = &self.shape else {
+            return column.partition_point(|other| usize::from(other.index) < row);
+        };
+        // All talkers rank themselves alike, and so choose different members without a word.
+        let rank = talkers.iter().filter(|&&talker| talker < self.links.incarnation()).count();
+        let idle = (0..column.len()).filter(|&at| !self.is_busy(column[at].seat));
+        let turn = rank * idle.clone().count() / (talkers.len() + 1);
+        idle.clone().nth(turn).unwrap_or(0)
+    }
+
+    fn is_busy(&self, seat: &Seat) -> bool {
+        matches!(&self.shape, Shape::Tree(talkers)
+            if seat.device == self.view.leader || talkers.contains(&seat.incarnation))
     }
 
     /// The first of the least flawed.
@@ -171,8 +181,7 @@ impl Planner<'_> {
                 || !self.keys.stays(seat),
             failed_at: listener.failed_at.filter(|_| listener.is_shunned(self.now)),
             poor_link: link.is_none_or(poor),
-            busy: matches!(&self.shape, Shape::Tree(talkers)
-                if seat.device == self.view.leader || talkers.contains(&seat.incarnation)),
+            busy: self.is_busy(seat),
         }
     }
 

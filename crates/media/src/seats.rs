@@ -10,10 +10,16 @@ use serde::{Deserialize, Serialize};
 pub struct Seats(u128);
 
 impl Seats {
+    pub const ALL: Self = Self(u128::MAX);
+
     /// The seats of `view` that pass `test`.
-    pub fn matching(view: &View, mut test: impl FnMut(&Seat) -> bool) -> Self {
-        let seats = (0..=SeatIndex::MAX).zip(&view.seats);
-        seats.filter(|(_, seat)| test(seat)).map(|(index, _)| index).collect()
+    pub fn matching(view: &View, test: impl Fn(&Seat) -> bool) -> Self {
+        Self::ALL.filter(view, test)
+    }
+
+    /// Those of these seats of `view` that pass `test`.
+    pub fn filter(self, view: &View, test: impl Fn(&Seat) -> bool) -> Self {
+        self.of(view).filter(|(_, seat)| test(seat)).map(|(index, _)| index).collect()
     }
 
     pub fn len(self) -> usize {
@@ -47,7 +53,7 @@ impl Seats {
 
     /// Those that `view` has.
     pub fn of(self, view: &View) -> impl Iterator<Item = (SeatIndex, &Arc<Seat>)> {
-        self.iter().filter_map(|index| Some((index, view.seats.get(usize::from(index))?)))
+        self.iter().map_while(|index| Some((index, view.seats.get(usize::from(index))?)))
     }
 }
 

@@ -12,7 +12,7 @@ use crate::listeners::Listeners;
 use crate::listening::Listening;
 use crate::media::Context;
 use crate::packet::{HOLD, PACKET_OVERHEAD, Report};
-use crate::ramp::{Ramp, Step};
+use crate::ramp::{RETREAT, Ramp, Step};
 use crate::routes::{Planner, Routes, Shape};
 use crate::seats::Seats;
 use crate::spoken::Spoken;
@@ -70,7 +70,7 @@ impl Speaking {
         let (step, allowance) = self.allowance(cx, frame, audience);
         self.thin = allowance < audience;
 
-        let mut spoken = Spoken::new(cx.now, frame.clone());
+        let mut spoken = Spoken::new(cx.now, cx.backlog(), frame.clone());
         for Audience { view, seats } in audiences {
             let routes = match step {
                 Step::Trial => Routes::mesh(seats),
@@ -96,9 +96,7 @@ impl Speaking {
         let mut audiences = cx.keys.audiences(cx.now, cx.links, laggards.into_iter());
         if !self.excluded.is_empty() {
             for Audience { view, seats } in &mut audiences {
-                let wanted =
-                    seats.of(view).filter(|(_, seat)| !self.excluded.contains(&seat.device));
-                *seats = wanted.map(|(index, _)| index).collect();
+                *seats = seats.filter(view, |seat| !self.excluded.contains(&seat.device));
             }
         }
         audiences
@@ -109,11 +107,10 @@ impl Speaking {
         if cx.keys.keyed_at().is_some_and(|at| cx.now - at < NEWCOMER) {
             self.ramp.trust(audience);
         }
-        let bytes = frame.payload.len() + FRAME_OVERHEAD + PACKET_OVERHEAD;
-        let bits_a_second = bytes * 8_000 / PERIOD.as_millis() as usize;
-        let cap = cx.links.uplink().map(|bits| bits as usize / 100 * PLANNED_SHARE / bits_a_second);
+        let cap =
+            cx.links.uplink().map(|bits| bits as usize / 100 * PLANNED_SHARE / packet_rate(frame));
         let step = self.ramp.step(cx.now, audience, cap.is_some());
-        let wary = (step != Step::Free).then(|| audience.isqrt() + SPARE);
+        let wary = (step != Step::Free).then(|| tree_size(audience));
         (step, cap.into_iter().chain(wary).min().unwrap_or(usize::MAX))
     }
 
@@ -157,7 +154,8 @@ impl Speaking {
             self.listeners.entry(peer).hearing_at = (!misled).then_some(now);
         }
         // A listener cannot tell a broken route from our silence, or from frames still under way.
-        let overdue = |spoken: &Spoken| now - spoken.at > link.round_trip * 3 / 2 + HOLD;
+        let overdue =
+            |spoken: &Spoken| now - spoken.at > spoken.queued + link.round_trip * 3 / 2 + HOLD;
         let next = self.history.iter().find(|spoken| spoken.frame.sequence > report.newest);
         let broken = report.stalled && next.is_some_and(overdue);
         let skipped = self.history.iter().filter(|spoken| report.skipped(spoken.frame.sequence));
@@ -167,10 +165,12 @@ impl Speaking {
             && let Some(listeners) = last.mesh_size()
             && self.ramp.handle_starved(now, peer, listeners)
         {
-            cx.outbox.assume_flooded(now);
+            let capacity = packet_rate(&last.frame) * tree_size(listeners) / PLANNED_SHARE * 100;
+            cx.outbox.assume_flooded(now, capacity as u32, now + RETREAT);
         }
         for spoken in &mut self.history {
             let (age, sequence) = (now - spoken.at, spoken.frame.sequence);
+            let left_promptly = spoken.queued < NO_REPAIRS;
             let cut_off = broken && sequence > report.newest;
             if !cut_off && !report.skipped(sequence) {
                 continue;
@@ -180,7 +180,7 @@ impl Speaking {
                 continue;
             }
             version.lost.insert(seat);
-            if let Some((forwarder, served)) = version.routes.forwarder_of(seat) {
+            if left_promptly && let Some((forwarder, served)) = version.routes.forwarder_of(seat) {
                 let forwarder = version.view.seats[usize::from(forwarder)].incarnation;
                 self.listeners.blame(now, peer, forwarder, served);
             }
@@ -246,4 +246,14 @@ impl Speaking {
         self.laggards.retain(|_, (_, at)| now - *at < LAGGARD_SILENCE);
         self.listeners.retain(|peer| keys.knows(peer));
     }
+}
+
+/// The bits a second that it takes to send such frames to one peer.
+fn packet_rate(frame: &Frame) -> usize {
+    (frame.payload.len() + FRAME_OVERHEAD + PACKET_OVERHEAD) * 8_000 / PERIOD.as_millis() as usize
+}
+
+/// The packets that each frame may cost while the uplink is in doubt.
+fn tree_size(listeners: usize) -> usize {
+    listeners.isqrt() + SPARE
 }

@@ -1,6 +1,7 @@
 //! A frame that we have spoken, kept for a moment in case a listener needs it again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use muster_link::{Incarnation, Time};
 use muster_membership::{Sabotage, SeatIndex, View};
@@ -14,6 +15,8 @@ use crate::seats::Seats;
 /// A frame, and every form in which it has left.
 pub struct Spoken {
     pub at: Time,
+    /// How long it had to wait for our uplink.
+    pub queued: Duration,
     pub frame: Frame,
     versions: Vec<Version>,
 }
@@ -29,8 +32,8 @@ pub struct Version {
 }
 
 impl Spoken {
-    pub fn new(at: Time, frame: Frame) -> Self {
-        Self { at, frame, versions: Vec::new() }
+    pub fn new(at: Time, queued: Duration, frame: Frame) -> Self {
+        Self { at, queued, frame, versions: Vec::new() }
     }
 
     /// Sends the frame to `seats` along `routes`, under the key of `view`.

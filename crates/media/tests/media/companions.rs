@@ -1,6 +1,7 @@
 //! Members who were dropped together keep hearing each other until all are back.
 
 use muster_link::{Time, ms};
+use muster_membership::KeyEvent;
 
 use crate::call::Call;
 use crate::call::Change::*;
@@ -80,6 +81,19 @@ fn members_who_were_cut_off_separately_do_not_keep_the_old_key_in_use() {
     let (old, back_at) = (call.peers[4].sealed[0].1.view, call.now);
     call.commit([Join(4)]);
     call.run(2_000);
+    assert!(call.last_sealed(4, old).unwrap() < back_at);
+}
+
+#[test]
+fn a_companion_that_leaves_and_joins_again_is_a_companion_no_more() {
+    let mut call = split();
+    let old = call.peers[4].sealed[0].1.view;
+    call.commit((4..7).map(Join));
+    let back_at = call.now;
+    call.commit([Leave(5)]);
+    let view = call.decide([Join(5)]);
+    call.tell(4, KeyEvent::Certified(view.0));
+    call.run(100);
     assert!(call.last_sealed(4, old).unwrap() < back_at);
 }
 
