@@ -13,6 +13,7 @@ mod seats;
 mod speaking;
 mod spoken;
 mod stream;
+mod train;
 
 pub use frame::{Frame, FrameKey, MAX_FRAME, Sealer};
 pub use media::{Hearing, Media, MediaEvent, Sealed};

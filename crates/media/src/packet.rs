@@ -31,6 +31,10 @@ pub enum Item<'a> {
     Forward(#[serde(with = "serde_bytes")] &'a [u8], Seats),
     /// How the listener hears the recipient.
     Report(Report),
+    /// Asks for an [`Item::Pong`] with the same number.
+    Ping(u32),
+    /// Answers an [`Item::Ping`] at once.
+    Pong(u32),
 }
 
 /// What a listener has played of one speaker.
@@ -74,8 +78,8 @@ pub struct Outbox {
     due: Option<Time>,
     /// When our share of a capped uplink will have carried all that was added.
     idle_at: Time,
-    /// The capacity that we go by after a flood, and until when.
-    assumed: Option<(u32, Time)>,
+    /// The most that an uplink is taken to carry which has been found too thin for a mesh.
+    pub assumed: Option<u32>,
 }
 
 impl Outbox {
@@ -95,8 +99,7 @@ impl Outbox {
         let packet = self.packets.entry(to).or_default();
         let before = packet.len();
         postcard::to_io(&item, &mut *packet).expect("a vector takes any item");
-        let assumed = self.assumed.filter(|&(_, until)| now < until).map(|(capacity, _)| capacity);
-        if let Some(capacity) = links.uplink().into_iter().chain(assumed).min() {
+        if let Some(capacity) = links.uplink().into_iter().chain(self.assumed).min() {
             let bytes = packet.len() - before + if before == 0 { PACKET_OVERHEAD } else { 0 };
             let micros = bytes as u64 * 800_000_000 / (u64::from(capacity) * SHARE).max(1);
             self.idle_at = self.idle_at.max(now) + Duration::from_micros(micros);
@@ -115,7 +118,7 @@ impl Outbox {
         }
     }
 
-    /// Sends everything.
+    /// Sends everything, in the order of the recipients' incarnations.
     pub fn flush(&mut self, now: Time, links: &mut Links) {
         self.packets.iter_mut().for_each(|(to, packet)| transmit(now, links, to, packet));
         self.urgent.clear();
@@ -127,9 +130,9 @@ impl Outbox {
         links.backlog(now).max(self.idle_at - now)
     }
 
-    /// The uplink's queue has overflowed. It is left to drain, and taken to carry `capacity`.
-    pub fn assume_flooded(&mut self, now: Time, capacity: u32, until: Time) {
-        (self.idle_at, self.assumed) = (now + FULL_QUEUE, Some((capacity, until)));
+    /// The uplink's queue has overflowed, and must be left to drain.
+    pub fn assume_flooded(&mut self, now: Time) {
+        self.idle_at = now + FULL_QUEUE;
     }
 
     /// When [`Self::flush`] must be called.

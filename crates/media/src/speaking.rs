@@ -11,11 +11,12 @@ use crate::keychain::{Audience, Keychain};
 use crate::listeners::Listeners;
 use crate::listening::Listening;
 use crate::media::Context;
-use crate::packet::{HOLD, PACKET_OVERHEAD, Report};
-use crate::ramp::{RETREAT, Ramp, Step};
+use crate::packet::{HOLD, Item, PACKET_OVERHEAD, Report};
+use crate::ramp::{Ramp, Step};
 use crate::routes::{Planner, Routes, Shape};
 use crate::seats::Seats;
 use crate::spoken::Spoken;
+use crate::train::Train;
 
 /// A frame is worth sending again for this long, plus half a round trip.
 const RESEND_WITHIN: Duration = ms(150);
@@ -69,11 +70,15 @@ impl Speaking {
         self.listeners.fade();
         let (step, allowance) = self.allowance(cx, frame, audience);
         self.thin = allowance < audience;
+        if self.is_in_retreat(cx.now) {
+            let capacity = packet_rate(frame) * tree_size(audience) / PLANNED_SHARE * 100;
+            cx.outbox.assumed = u32::try_from(capacity).ok();
+        }
 
         let mut spoken = Spoken::new(cx.now, cx.backlog(), frame.clone());
         for Audience { view, seats } in audiences {
             let routes = match step {
-                Step::Trial => Routes::mesh(seats),
+                Step::Trial if seats.len() == audience => self.start_trial(cx, frame, &view, seats),
                 _ => self.routes(cx, listening, &view, seats, allowance),
             };
             spoken.send(cx, &view, seats, routes);
@@ -112,6 +117,20 @@ impl Speaking {
         let step = self.ramp.step(cx.now, audience, cap.is_some());
         let wary = (step != Step::Free).then(|| tree_size(audience));
         (step, cap.into_iter().chain(wary).min().unwrap_or(usize::MAX))
+    }
+
+    fn start_trial(
+        &mut self,
+        cx: &mut Context,
+        frame: &Frame,
+        view: &View,
+        seats: Seats,
+    ) -> Routes {
+        let peers = || seats.of(view).map(|(_, seat)| seat.incarnation);
+        let trips = peers().filter_map(|peer| Some((peer, cx.links.health(&peer)?.round_trip)));
+        self.ramp.start(Train::new(cx.now, frame.sequence, trips));
+        peers().for_each(|peer| cx.send(peer, Item::Ping(frame.sequence)));
+        Routes::mesh(seats)
     }
 
     /// The mesh has the least delay and loss, so it is used unless it costs too much.
@@ -165,8 +184,7 @@ impl Speaking {
             && let Some(listeners) = last.mesh_size()
             && self.ramp.handle_starved(now, peer, listeners)
         {
-            let capacity = packet_rate(&last.frame) * tree_size(listeners) / PLANNED_SHARE * 100;
-            cx.outbox.assume_flooded(now, capacity as u32, now + RETREAT);
+            cx.outbox.assume_flooded(now);
         }
         for spoken in &mut self.history {
             let (age, sequence) = (now - spoken.at, spoken.frame.sequence);
@@ -213,6 +231,15 @@ impl Speaking {
                 spoken.send(cx, &view, seats, Routes::mesh(seats));
             }
         }
+    }
+
+    pub fn handle_pong(&mut self, now: Time, peer: &Incarnation, sequence: u32) {
+        self.ramp.handle_pong(now, peer, sequence);
+    }
+
+    /// Whether the uplink has lately been found too thin for a mesh.
+    pub fn is_in_retreat(&self, now: Time) -> bool {
+        self.ramp.is_in_retreat(now)
     }
 
     pub fn handle_caught_up(&mut self, peer: &Incarnation) {
