@@ -44,7 +44,8 @@ pub struct Sealed {
     pub view: ViewNumber,
     /// The frame's sequence number.
     pub sequence: u32,
-    /// Whether any member of the sender's newest certified view is meant to get it.
+    /// Whether any member of the sender's newest certified view is meant to get it as such.
+    /// Companions get frames under the key of a seat that the sender has lost, and don't count.
     pub to_members: bool,
     /// The SFrame ciphertext, header included.
     pub sframe: Vec<u8>,

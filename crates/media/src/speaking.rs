@@ -37,7 +37,7 @@ const SPARE: usize = 2;
 /// With a longer backlog, nothing is sent that the frame can do without.
 const STRAINED: Duration = ms(30);
 /// With a longer backlog, nothing is sent again.
-const NO_REPAIRS: Duration = ms(70);
+const NO_REPAIRS: Duration = ms(95);
 
 /// What we say.
 #[derive(Default)]
