@@ -14,7 +14,7 @@ use crate::seats::Seats;
 use crate::speaking::Speaking;
 
 /// With a longer backlog a frame would come too late, and would only delay the next.
-const OVERLOADED: Duration = ms(110);
+const OVERLOADED: Duration = ms(135);
 
 /// The audio of one incarnation in one call.
 ///

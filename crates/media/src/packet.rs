@@ -13,8 +13,8 @@ use crate::seats::Seats;
 pub const HOLD: Duration = ms(22);
 /// The share of a capped uplink that media may take, in percent. Views and votes need the rest.
 const SHARE: u64 = 75;
-/// How long a radio's queue is taken to be.
-const FULL_QUEUE: Duration = ms(200);
+/// The backlog that a radio's full queue is taken to be.
+const FULL_QUEUE: Duration = ms(230);
 /// The bytes that IP, UDP and the link add to a packet.
 pub const PACKET_OVERHEAD: usize = 56;
 
@@ -46,6 +46,8 @@ pub struct Report {
     pub missing: u16,
     /// Nothing has come for a while: the speaker has stopped, or the route has.
     pub stalled: bool,
+    /// Direct frames have begun to come much later than they did.
+    pub late: bool,
 }
 
 impl<'a> Item<'a> {

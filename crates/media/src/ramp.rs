@@ -28,7 +28,7 @@ pub struct Ramp {
     trial: Option<Train>,
     failures: u32,
     wait_until: Time,
-    /// The listeners of a mesh who have lately lost a run of frames, and when.
+    /// The listeners of a mesh whose frames have lately been late or lost, and when.
     starved: BTreeMap<Incarnation, Time>,
 }
 
@@ -78,8 +78,8 @@ impl Ramp {
         }
     }
 
-    /// Notes that one of a mesh's `listeners` has lost a run of frames. Returns whether so many
-    /// have that the uplink must have shrunk.
+    /// Notes that one of a mesh's `listeners` gets its frames late or not at all. Returns whether
+    /// so many do that the uplink must have shrunk.
     pub fn handle_starved(&mut self, now: Time, listener: Incarnation, listeners: usize) -> bool {
         self.starved.retain(|_, at| now - *at < TOGETHER);
         self.starved.insert(listener, now);

@@ -37,7 +37,7 @@ const SPARE: usize = 2;
 /// With a longer backlog, nothing is sent that the frame can do without.
 const STRAINED: Duration = ms(30);
 /// With a longer backlog, nothing is sent again.
-const NO_REPAIRS: Duration = ms(95);
+const NO_REPAIRS: Duration = ms(90);
 
 /// What we say.
 #[derive(Default)]
@@ -178,7 +178,11 @@ impl Speaking {
         let next = self.history.iter().find(|spoken| spoken.frame.sequence > report.newest);
         let broken = report.stalled && next.is_some_and(overdue);
         let skipped = self.history.iter().filter(|spoken| report.skipped(spoken.frame.sequence));
-        let starved = broken || skipped.count() > 2;
+        let queued = |spoken: &Spoken| {
+            spoken.frame.sequence == report.newest && now - spoken.at > link.round_trip + STRAINED
+        };
+        let starved =
+            broken || skipped.count() > 2 || (report.late && self.history.iter().any(queued));
         if starved
             && !self.laggards.contains_key(&peer)
             && let Some(listeners) = last.mesh_size()
