@@ -158,8 +158,9 @@ impl Air {
                 let at = first_heard.min(seated.unwrap_or(NEVER)).max(arrival.at);
                 arrival = Arrival { at, last: None };
             }
-            let doomed = |call| case.chain.is_being_dropped(wait.who, call, arrival.at);
-            (arrival.at < epoch.span.end && !state.home.is_some_and(doomed)).then_some(arrival)
+            let home = state.home.or_else(|| case.cast[wait.who].home(arrival.at));
+            let keeps_seat = |call| case.chain.keeps_seat(wait.who, call, arrival.at);
+            (arrival.at < epoch.span.end && home.is_some_and(keeps_seat)).then_some(arrival)
         })
     }
 

@@ -98,10 +98,11 @@ impl Chain {
         past.iter().rfind(|commit| commit.call == call)
     }
 
-    /// Whether a view of `call` that omits the peer had been proposed by `time`, and went on to win.
-    pub fn is_being_dropped(&self, who: Who, call: CallId, time: Micros) -> bool {
-        let next = self.last(call, time).and_then(|last| self.get(call, last.id.number + 1));
-        next.is_some_and(|next| next.proposed <= time && !next.seats.contains_key(&who))
+    /// Whether the peer has a seat at `time`, and no winning proposal is yet out to take it away.
+    pub fn keeps_seat(&self, who: Who, call: CallId, time: Micros) -> bool {
+        let Some(last) = self.last(call, time) else { return false };
+        let next = self.get(call, last.id.number + 1).filter(|next| next.proposed <= time);
+        [last].into_iter().chain(next).all(|view| view.seats.contains_key(&who))
     }
 
     fn position(&self, call: CallId, id: ViewId) -> Option<usize> {
