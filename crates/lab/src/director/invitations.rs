@@ -16,6 +16,8 @@ const SEARCH_AGAIN: Duration = Duration::from_millis(100);
 /// How often a peer that has been refused gets a fresh ticket.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 
+/// How many members with the key fail to make a ticket before an old one is tried.
+const HOSTS_TRIED: usize = 3;
 const TICKETS_KEPT: usize = 6;
 
 /// A peer's attempt to get in.
@@ -25,6 +27,7 @@ pub(super) struct Asking {
     /// It has been given a ticket.
     pub handed: bool,
     refused: bool,
+    hosts_failed: usize,
     old_tickets_tried: usize,
     /// When to fetch another.
     due: Option<Time>,
@@ -68,9 +71,16 @@ impl Director {
         }
     }
 
+    /// Has a leader make a ticket that names its newest view's members, in case nobody can later.
+    pub(super) fn fetch_spare_ticket(&mut self, call: CallIndex, peer: PeerIndex) {
+        if self.cast.leader(call) == Some(peer) {
+            self.order(call, peer, Task::Invite(None));
+        }
+    }
+
     pub(super) fn keep_ticket(&mut self, call: CallIndex, ticket: Option<Ticket>) {
-        if let Some(ticket) = ticket {
-            let tickets = &mut self.cast.calls[call].tickets;
+        let tickets = &mut self.cast.calls[call].tickets;
+        if let Some(ticket) = ticket.filter(|ticket| !tickets.contains(ticket)) {
             tickets.push_front(ticket);
             tickets.truncate(TICKETS_KEPT);
         }
@@ -85,13 +95,16 @@ impl Director {
         let Some(asking) = &mut member.asking else { return };
         let ticket = match ticket {
             Some(ticket) => ticket,
-            // When no member has its key back, a person would try the tickets that they have.
-            None if keyless && !tickets.is_empty() => {
+            // When no member can make one, a person would try the tickets that they have.
+            None if (keyless || asking.hosts_failed >= HOSTS_TRIED) && !tickets.is_empty() => {
                 asking.refused = true;
                 asking.old_tickets_tried += 1;
                 tickets[(asking.old_tickets_tried - 1) % tickets.len()].clone()
             }
-            None => return self.ask_after(call, guest, SEARCH_AGAIN),
+            None => {
+                asking.hosts_failed += 1;
+                return self.ask_after(call, guest, SEARCH_AGAIN);
+            }
         };
         asking.handed = true;
         asking.due = asking.due.filter(|_| asking.refused);

@@ -44,12 +44,13 @@ impl Director {
 
     fn news(&mut self, call: CallIndex, peer: PeerIndex, news: News) {
         match news {
-            News::Phase(id, phase) => self.phase(call, peer, id, phase),
+            News::Phase(id, phase) => {
+                self.phase(call, peer, id, phase);
+                self.fetch_spare_ticket(call, peer);
+            }
             News::Seated(view) => {
                 self.cast.member(call, peer).view = view;
-                if self.cast.leader(call) == Some(peer) {
-                    self.order(call, peer, Task::Invite(None));
-                }
+                self.fetch_spare_ticket(call, peer);
             }
             News::Committed(roster) => self.committed(call, roster),
             News::Moved(successor) => {
