@@ -175,6 +175,8 @@ pub struct CallStatus {
     pub refusal: Option<Refusal>,
     /// Whether the call's record can be written.
     pub writable: bool,
+    /// While this peer talks, how many listeners report that they play it. Media fills it in.
+    pub heard_by: Option<usize>,
 }
 
 /// Why a person's command cannot be carried out.

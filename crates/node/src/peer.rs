@@ -172,7 +172,10 @@ impl Peer {
         self.calls
             .iter()
             .filter(|call| call.is_shown())
-            .map(|call| call.membership.status(now))
+            .map(|call| CallStatus {
+                heard_by: call.media.hearing(now).heard_by,
+                ..call.membership.status(now)
+            })
             .collect()
     }
 

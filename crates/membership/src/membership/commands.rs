@@ -32,6 +32,7 @@ impl Membership {
             regroup_offer: self.offer.as_ref().and_then(Offer::shown),
             refusal: self.refusal,
             writable: self.record.as_ref().is_none_or(|record| record.is_writable()),
+            heard_by: None,
         }
     }
 
