@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 use muster_node::{CallId, Ending, Phase, Time};
 
 use super::Director;
-use super::cast::{Person, Process};
+use super::cast::{Member, Person, Process};
 use crate::orders::{News, Notice, Roster, Task};
 use crate::record::{CallIndex, PeerIndex};
 
@@ -92,6 +92,12 @@ impl Director {
             Phase::Returning if member.wait.is_none() => self.begin_wait(call, peer),
             Phase::Leaving if member.asking.is_none() => self.ask_again(call, peer),
             _ => {}
+        }
+        // A successor that everybody has left or lost is no longer what the name means.
+        let state = &mut self.cast.calls[call];
+        let stays = |member: &Member| member.belongs() && member.id == state.id;
+        if phase == Phase::Live && !state.members.values().any(stays) {
+            state.id = Some(id);
         }
         self.review_talk(call);
     }
