@@ -75,7 +75,9 @@ fn is_invited(case: &Case, who: Who, by: Micros) -> bool {
 /// How many voters the chooser had a path to, at any time while the view was being decided. Votes
 /// wait in a paused peer's socket, so a pause breaks no path.
 fn reached(case: &Case, before: &Commit, commit: &Commit) -> usize {
-    let epochs = case.world.during(commit.proposed - STEP_SLACK..commit.at + STEP_SLACK);
+    // Real peers outlive the run for a moment, in the world as it last stood.
+    let from = (commit.proposed - STEP_SLACK).min(case.script.finished);
+    let epochs = case.world.during(from..commit.at + STEP_SLACK);
     let linked = |epoch: &Epoch, who: Who| {
         let cut = [who, commit.by].iter().any(|&end| epoch.peers[end].is_isolated());
         let relays = |&who: &Who| epoch.peers[who].zone.is_none() && !epoch.peers[who].dead;

@@ -193,7 +193,8 @@ impl Changes<'_> {
     fn drop(&self, who: Who, view: &Commit, findings: &mut Findings) {
         let Case { script, cast, world, .. } = self.case;
         let state = world.at(view.at - 1).peers[who];
-        if !view.view.dropped(&cast[who].device) && !state.wanted {
+        // Once the run is over the lab itself ends the peers, and they drop each other rightly.
+        if view.at > script.finished || !view.view.dropped(&cast[who].device) && !state.wanted {
             return;
         }
         let fine =

@@ -203,10 +203,7 @@ impl Conductor {
 
     fn date_late_steps(&mut self) {
         let late = std::mem::take(&mut self.late);
-        for step in &mut self.director.log().steps {
-            let done = subject(&step.deed).and_then(|peer| late.get(&(peer, step.at)));
-            step.at = *done.unwrap_or(&step.at);
-        }
+        date_steps(&mut self.director.log().steps, &late);
     }
 
     fn post_commands(&mut self, now: Time) {
@@ -231,6 +228,22 @@ impl Conductor {
     }
 }
 
+/// Moves each step to the time that `late` gives for it. A join cannot overtake the leave before it.
+fn date_steps(steps: &mut [Applied], late: &BTreeMap<(PeerIndex, Time), Time>) {
+    let mut left = BTreeMap::new();
+    for step in steps {
+        let done = subject(&step.deed).and_then(|peer| late.get(&(peer, step.at)));
+        step.at = *done.unwrap_or(&step.at);
+        match step.deed {
+            Deed::Leave(peer, call) => _ = left.insert((peer, call), step.at),
+            Deed::Join(peer, call) => {
+                step.at = step.at.max(left.remove(&(peer, call)).unwrap_or_default());
+            }
+            _ => {}
+        }
+    }
+}
+
 fn restart(peers: scenario::Peers) -> Step {
     let deed = scenario::Deed::Restart { disk: DiskState::Intact, only_dead: false };
     let (at, over, who) = (Duration::ZERO, Duration::ZERO, Who::Peers(peers));
@@ -251,5 +264,20 @@ fn subject(deed: &Deed) -> Option<PeerIndex> {
         | Deed::Move(peer)
         | Deed::Disk { peer, .. } => Some(peer),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_join_stays_behind_a_leave_that_a_cut_held_up() {
+        let at = Time::from_micros;
+        let step = |time, deed| Applied { at: at(time), due: at(time), deed };
+        let mut steps =
+            [step(1, Deed::Leave(7, 0)), step(2, Deed::Join(7, 0)), step(3, Deed::Join(8, 0))];
+        date_steps(&mut steps, &[((7, at(1)), at(9))].into());
+        assert_eq!(steps.map(|step| step.at), [at(9), at(9), at(3)]);
     }
 }

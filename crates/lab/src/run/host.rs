@@ -206,6 +206,8 @@ impl Host {
                 self.reports.extend(spent.map(HostReport::Cpu));
             }
             Stage::Finished => {
+                // Measuring hundreds takes seconds, in which they would drop the other hosts' peers.
+                self.slots.keys().for_each(|&peer| self.processes.set_stopped(peer, true));
                 self.reports.push_back(HostReport::Finished(self.processes.pss_kb()))
             }
         }

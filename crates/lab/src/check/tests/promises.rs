@@ -165,6 +165,20 @@ fn a_commit_on_the_small_side_breaks_minority() {
 }
 
 #[test]
+fn a_view_just_after_the_run_is_judged_by_how_things_last_stood() {
+    let mut story = Story::new(3, 3000);
+    story.commit(change(3500, &[0, 1], &[0, 1]));
+    let report = story.check();
+    assert!(!report.broke(Promise::Minority));
+    assert_eq!(report.false_evictions, 0);
+
+    let mut story = Story::new(3, 3000);
+    story.deed(1500, split(&[0], &[1, 2]));
+    story.commit(change(3500, &[0, 1], &[0, 1]));
+    assert!(story.check().broke(Promise::Minority));
+}
+
+#[test]
 fn the_uninvited_and_the_barred_stay_out() {
     let mut story = Story::new(3, 3000);
     story.deed(2000, Deed::Intrude(3, 0));
