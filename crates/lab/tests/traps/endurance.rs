@@ -4,7 +4,7 @@ use muster_lab::orders::Briefing;
 use muster_lab::sim::Incident;
 use muster_node::{Peer, Phase};
 
-use crate::{UNNOTICED, churn_views};
+use crate::{UNNOTICED, churn_views, took_path};
 
 const HOUR: u64 = 3_600_000;
 
@@ -12,12 +12,13 @@ const HOUR: u64 = 3_600_000;
 fn a_split_that_lasts_an_hour_merges() {
     let mut call = Incident::with_members(5);
     call.talk("0-4", false).split(&["0-2,5-9", "3,4"]).advance(3_000);
-    // The majority makes more views than anybody keeps, and most of it is replaced.
-    churn_views(&mut call, 0, 600);
-    call.make("5,6", "join").advance(1_000).make("0,1", "leave").talk("5,6", false).advance(HOUR);
+    // Most of the majority is replaced, and it then makes more views than anybody keeps.
+    call.make("5,6", "join").advance(1_000).make("0,1", "leave").advance(1_000).talk("5,6", false);
+    churn_views(&mut call, 2, 600);
+    call.advance(HOUR).take_traces();
     assert_eq!((call.members(2), call.phase(3)), (vec![2, 5, 6], Some(Phase::CutOff)));
     call.talk("2-6", true).advance(100).listen().heal().becomes_call_of("2-6", 3_000);
-    assert!(call.longest_gap("3,4") <= UNNOTICED);
+    assert!(call.longest_gap("3,4") <= UNNOTICED && took_path(&mut call, "view taken on trust"));
     call.finish();
 }
 
