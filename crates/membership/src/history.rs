@@ -13,6 +13,8 @@ use crate::{Certificate, View, ViewNumber};
 /// How many certificates go to a peer whose view we cannot look up. A certificate is a bare
 /// quorum; four together hold the votes of nearly everyone.
 const BLIND_STEPS: usize = 4;
+const SMALL_CALL: usize = 12;
+const SPARE_BYTES: usize = 5_000;
 
 /// Consecutive committed views. Never empty.
 pub(crate) struct History {
@@ -120,6 +122,12 @@ impl History {
                 &self.entries[start].made_by.as_ref().expect("not the oldest").certificate;
             start -= 1;
             endorsers.extend(certificate.voters(&self.entries[start].view));
+        }
+        // In a small call a few more steps cost little, and let the peer serve laggards in its turn.
+        let mut spare = if self.view().seats.len() <= SMALL_CALL { SPARE_BYTES } else { 0 };
+        while start > known.unwrap_or(0) && self.entries[start].bytes <= spare {
+            spare -= self.entries[start].bytes;
+            start -= 1;
         }
         // A long chain goes in batches, and a jump must show its endorsers at once.
         let fits = |start: usize| {

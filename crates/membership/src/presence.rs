@@ -244,8 +244,11 @@ impl Presence {
         }
         let quorate = view.seat(&me.0).is_some() && self.has_quorum(|_| true);
         self.quorate_since = quorate.then(|| self.quorate_since.unwrap_or(now));
-        if let Some(own) = self.seats.iter_mut().find(|seat| seat.device == me.0) {
-            own.status.set(Flag::NoQuorum, !quorate);
+        // Whoever was cut off with us is back with us, though its next heartbeat has yet to say so.
+        let just_back =
+            self.quorate_since.is_some_and(|since| now - since < beat + 2 * self.round_trip);
+        for seat in self.seats.iter_mut().filter(|seat| just_back || seat.device == me.0) {
+            seat.status.set(Flag::NoQuorum, !quorate);
         }
         moved
     }

@@ -31,7 +31,7 @@ pub const WRITE_RETRY: Duration = ms(200);
 /// How long a newcomer knocks before it reports that nobody answers.
 pub const UNREACHABLE_AFTER: Duration = ms(1_500);
 /// How long a peer looks for a chain that it can verify before it takes a view on trust.
-pub const TRUST_AFTER: Duration = ms(1_500);
+pub const TRUST_AFTER: Duration = ms(500);
 /// How long a leaver whose leave is certified waits for a majority to have that view.
 pub const LINGER_FOR: Duration = ms(30_000);
 /// How long a leaver whose leave is not certified keeps its vote.

@@ -24,6 +24,8 @@ pub(super) struct CatchUp {
     fetched_at: Option<Time>,
     /// How often we have asked since we last got further.
     pub tries: u32,
+    /// How many of those tries brought a chain that we could not verify.
+    answered: u32,
     /// Since when the only chains on offer have been ones that we cannot verify.
     unverified_since: Option<Time>,
     pub key_wanted_since: Option<Time>,
@@ -47,7 +49,7 @@ impl CatchUp {
     /// Gives back the messages that waited for view `number` or an earlier one.
     pub fn handle_view(&mut self, number: ViewNumber) -> Vec<(Incarnation, Message)> {
         self.unverified_since = None;
-        (self.behind_since, self.tries) = (None, 0);
+        (self.behind_since, self.tries, self.answered) = (None, 0, 0);
         let (ready, early) = self.early.drain(..).partition(|early| early.needs <= number);
         self.early = early;
         VecDeque::into_iter(ready).map(|early| (early.from, early.message)).collect()
@@ -102,13 +104,13 @@ impl Membership {
             return;
         };
         sources.sort_unstable();
-        let CatchUp { behind_since, fetched_at, tries, .. } = &mut self.catch_up;
+        let CatchUp { behind_since, fetched_at, tries, answered, .. } = &mut self.catch_up;
         // The very next view is usually on its way already.
         let expected = self.presence.is_quorate() && newest <= have.next();
         let grace = if expected { trip / 2 + BUSY_TICK } else { Duration::ZERO };
         let wait = |tries: u32| (BUSY_TICK + trip) * (2 + tries.min(10)) / 2;
         let due = (*behind_since.get_or_insert(now) + grace)
-            .max(fetched_at.map_or(now, |at| at + wait(*tries)));
+            .max(fetched_at.map_or(now, |at| at + wait(tries.saturating_sub(*answered))));
         if now < due {
             return self.wake_by(due);
         }
@@ -248,7 +250,10 @@ impl Membership {
         if contradicted || !(named || view.seat(&sender.0).is_some()) {
             return false;
         }
-        let trusts = now - *self.catch_up.unverified_since.get_or_insert(now) >= TRUST_AFTER;
+        // An answer is no vain try, so the next source is asked without backing off.
+        self.catch_up.answered += 1;
+        let waited = now - *self.catch_up.unverified_since.get_or_insert(now);
+        let trusts = waited >= TRUST_AFTER + 2 * self.presence.round_trip();
         if trusts {
             self.trace(Trace::Rare("view taken on trust"));
         }

@@ -8,7 +8,7 @@ use super::Membership;
 use crate::evidence::{Query, Silence, Testimony};
 use crate::message::Message;
 use crate::presence::Reach;
-use crate::tuning::{DROP_AFTER, DROP_TOGETHER};
+use crate::tuning::{DROP_AFTER, DROP_TOGETHER, PROBE_EVERY};
 use crate::{Trace, View};
 
 /// A query of ours that is still fresh, and the answers so far.
@@ -24,10 +24,16 @@ impl Membership {
         let still_silent = |device: &DeviceId| {
             view.index(device).is_some_and(|seat| !self.presence.reach(seat).in_touch)
         };
-        self.inquiry.take_if(|inquiry| {
-            now - inquiry.asked_at > ms(400) + 3 * trip
-                || !inquiry.query.suspects.iter().all(still_silent)
-        });
+        let in_touch = self.presence.seats().iter().filter(|seat| seat.in_touch).count();
+        let fruitless =
+            |inquiry: &Inquiry| inquiry.answers.len() >= in_touch && self.finding(view).is_none();
+        let is_over = |inquiry: &Inquiry| {
+            let life = if fruitless(inquiry) { PROBE_EVERY + trip } else { ms(400) + 3 * trip };
+            now - inquiry.asked_at > life || !inquiry.query.suspects.iter().all(still_silent)
+        };
+        if self.inquiry.as_ref().is_some_and(is_over) {
+            self.inquiry = None;
+        }
         if self.inquiry.is_some() || !self.round.campaign.is_ours() {
             return;
         }

@@ -169,9 +169,9 @@ impl Membership {
             Some(effort) => effort.outbid_at.is_some_and(|at| now - at > patience / 2),
             None => self.acceptor.promised().is_some_and(|promised| promised > attempt.ballot),
         };
-        let needless = matches!(self.round.campaign, Campaign::Preparing(..))
-            && view.leader != self.me.0
-            && !election.contested;
+        // Once somebody has promised, the ballot has outbid the leader and must be finished.
+        let unanswered = matches!(&self.round.campaign, Campaign::Preparing(_, canvass) if canvass.promises.is_empty());
+        let needless = unanswered && slow && view.leader != self.me.0 && !election.contested;
         short || outbid || needless
     }
 
