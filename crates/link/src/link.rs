@@ -261,6 +261,10 @@ impl Link {
         [self.heartbeat_at, doubt, self.inbox.timeout(), outbox].into_iter().flatten().min()
     }
 
+    pub fn expect_no_media(&mut self) {
+        self.media_run = 0;
+    }
+
     fn hear_media(&mut self, now: Time) {
         let flowing = self.media_heard_at.replace(now).is_some_and(|at| now - at < STALL);
         self.media_run = if flowing { self.media_run.saturating_add(1) } else { 1 };

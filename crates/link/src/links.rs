@@ -209,6 +209,13 @@ impl Links {
         }
     }
 
+    /// The peer's media now comes another way, so that its stopping here says nothing of the link.
+    pub fn expect_no_media(&mut self, peer: &Incarnation) {
+        if let Some(slot) = self.table.find(peer) {
+            self.table[slot].expect_no_media();
+        }
+    }
+
     /// The uplink's capacity in bits a second, once it has been seen to be a limit.
     pub fn uplink(&self) -> Option<u32> {
         self.common.uplink.capacity()

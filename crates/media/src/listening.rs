@@ -125,6 +125,9 @@ impl Listening {
 
         let report_every = self.report_every();
         let stream = self.streams.entry(speaker).or_insert_with(|| Stream::new(seat.device));
+        if !direct && !stream.is_forwarded() {
+            cx.links.expect_no_media(&speaker);
+        }
         let feedback = stream.play(cx.now, frame.sequence, direct, report_every)?;
         cx.events.push_back(MediaEvent::Play(seat.device, frame));
         self.stall_due = self.stall_due.into_iter().chain(stream.stall_due()).min();

@@ -218,12 +218,13 @@ impl Media {
 impl Context<'_> {
     /// How long what is sent now must wait for a capped uplink.
     pub fn backlog(&self) -> Duration {
-        self.outbox.backlog(self.now, self.links)
+        self.outbox.backlog(self.now).max(self.links.backlog(self.now))
     }
 
-    /// Whether the uplink is so far behind that frames and reports are better dropped here.
+    /// Whether media is so far beyond its share that frames and reports are better dropped here.
+    /// Other traffic doesn't count: speech must not fall silent for it.
     pub fn is_overloaded(&self) -> bool {
-        self.backlog() > OVERLOADED
+        self.outbox.backlog(self.now) > OVERLOADED
     }
 
     /// Sends `item` once this input has been handled.

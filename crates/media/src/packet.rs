@@ -127,9 +127,9 @@ impl Outbox {
         self.due = None;
     }
 
-    /// How far media is ahead of what a capped uplink can carry for it.
-    pub fn backlog(&self, now: Time, links: &Links) -> Duration {
-        links.backlog(now).max(self.idle_at - now)
+    /// How far media is ahead of its share of a capped uplink.
+    pub fn backlog(&self, now: Time) -> Duration {
+        self.idle_at - now
     }
 
     /// The uplink's queue has overflowed, and must be left to drain.

@@ -177,12 +177,11 @@ impl Speaking {
             |spoken: &Spoken| now - spoken.at > spoken.queued + link.round_trip * 3 / 2 + HOLD;
         let next = self.history.iter().find(|spoken| spoken.frame.sequence > report.newest);
         let broken = report.stalled && next.is_some_and(overdue);
-        let skipped = self.history.iter().filter(|spoken| report.skipped(spoken.frame.sequence));
+        // Frames that were merely skipped tell of an outage that is over, not of a full queue.
         let queued = |spoken: &Spoken| {
             spoken.frame.sequence == report.newest && now - spoken.at > link.round_trip + STRAINED
         };
-        let starved =
-            broken || skipped.count() > 2 || (report.late && self.history.iter().any(queued));
+        let starved = broken || (report.late && self.history.iter().any(queued));
         if starved
             && !self.laggards.contains_key(&peer)
             && let Some(listeners) = last.mesh_size()

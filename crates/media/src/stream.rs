@@ -27,7 +27,6 @@ pub struct Stream {
     played_at: Option<Time>,
     /// The newest frame that came from the speaker itself, and when.
     anchor: Option<(u32, Time)>,
-    /// Whether the newest frame came through a forwarder.
     forwarded: bool,
     /// A missing frame, and when to give up waiting for it.
     hole: Option<(u32, Time)>,
@@ -119,6 +118,11 @@ impl Stream {
         }
         self.anchor = self.anchor.max(Some((sequence, now)));
         true
+    }
+
+    /// Whether the newest frame came through a forwarder.
+    pub fn is_forwarded(&self) -> bool {
+        self.forwarded
     }
 
     pub fn is_talking(&self, now: Time) -> bool {
