@@ -1,0 +1,77 @@
+# How frames travel
+
+## The problem
+
+In a mesh of 60, a speaker sends 2,950 packets a second, about 3.8 Mbit/s. That is more than a field
+radio has, and with everybody talking it costs a packet for every frame played. But a mesh has the
+least delay and loss, and nobody's death silences anybody else.
+
+## What was built
+
+All three routes are in `crates/media/src/routes.rs`, and all are kept, because each wins somewhere.
+For these runs `Speaking::routes` was edited to force one of them. One run each, seed 1.
+
+Simulated: 60 members, 25 to 35 ms one way, 1% loss, 10 s, and four members killed at 4 s.
+
+| Talking | Route | Delay p50 / p99, ms | Played | Gap p99 / max, ms | Packets, bytes a frame |
+| --- | --- | --- | --- | --- | --- |
+| all | mesh | 30 / 35 | 99.07% | 20 / 40 | 1.04, 162 |
+| all | grid | 67 / 147 | 99.71% | 20 / 160 | 0.390, 129 |
+| all | trees | 61 / 142 | 99.79% | 20 / 140 | 0.395, 130 |
+| two | mesh | 30 / 35 | 99.29% | 20 / 20 | 3.20, 324 |
+| two | grid | 58 / 138 | 99.78% | 20 / 40 | 3.18, 326 |
+| two | trees | 59 / 138 | 99.87% | 20 / 40 | 3.24, 328 |
+
+The p99 of forwarded frames is that of the 2% that are repaired. With two talkers most packets are
+heartbeats, and forwarding saves none: it only moves the speaker's 59 packets a frame down to 7.
+
+`full_call` with real processes, one run each on a shared 32-core host under other load:
+
+| Route | CPU a frame | Packets, bytes a frame | Delay p50 / p99, ms |
+| --- | --- | --- | --- |
+| mesh | 15.1 µs | 1.001, 157 | 11 / 23 |
+| grid | 9.2 µs | 0.286, 120 | 19 / 40 |
+
+`thin_links` without its churn, and with the cap of 1 Mbit/s imposed after the call had formed:
+
+| Route | Played |
+| --- | --- |
+| mesh | 17% |
+| grid | 65% |
+| trees | 82% |
+
+So few talkers on wide links use the mesh, a crowd uses the grid, and thin uplinks use trees. The grid
+fails on thin links because two talkers in one row overload the same forwarders. With everybody
+talking, trees were expected to lose the grid's bundling. They don't, since talkers of similar rank
+pick the same forwarders. The grid stays for crowds because its rows don't move when somebody stops
+talking.
+
+The last table is a miss, and has gaps of over a second. Every speaker there has seen a wide uplink,
+so its first words flood the new cap. The links answer the delay with probes and relay searches, which
+keep the queue full. The closing roll call then has five to seven talking at once.
+
+## Routing around a failure
+
+Routes travel in the frame, so a speaker can change them alone. Listeners report what is missing, and
+not forwarders what they got: one signal then covers a dead, slow, lossy or capped forwarder, and one
+that lacks the key. Reports of a stall come in time for the lost frames to be played after all.
+
+Single losses on a direct route are not repaired. At 1% loss that would put the p99 of delay at the
+repair time, for a frame that concealment hides.
+
+## Finding a thin uplink
+
+| Version | Result |
+| --- | --- |
+| Time the answers to one frame sent to all (9079e23) | found the cap, but had no figure for it, so repairs kept a full queue full |
+| Send that frame twice, and trust the links' estimate (b325f4f) | less code, but the links sometimes missed the cap, and the speaker then flooded it |
+| Both: our timing to enter the mesh, and their estimate for budgets | kept |
+
+## Wrong guesses
+
+- **Loss would show a shrinking uplink.** The queue delays the evidence too: it took 400 ms. Listeners
+  now report growing delay, which comes first.
+- **Skipped frames mean a flood.** They also follow every healed cut. Speakers then paused to drain a
+  queue that they did not have, and `busy_call` played 96.7%.
+- **Reports are free.** The link took each for the start of a stream, and probed when no more came.
+  Ending that took all-talking traffic at 1% loss from 0.43 packets a frame to 0.39.
