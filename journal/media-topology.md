@@ -46,7 +46,8 @@ talking, trees were expected to lose the grid's bundling. They don't, since talk
 pick the same forwarders. The grid stays for crowds because its rows don't move when somebody stops
 talking.
 
-The last table is a miss, and has gaps of over a second. Every speaker there has seen a wide uplink,
+The last table, taken at 46d76d7, is a miss. Later trees played 80 to 89% on three seeds, with gaps
+of up to 3.9 s. Every speaker there has seen a wide uplink,
 so its first words flood the new cap. The links answer the delay with probes and relay searches, which
 keep the queue full. The closing roll call then has five to seven talking at once.
 
