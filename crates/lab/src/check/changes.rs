@@ -41,7 +41,7 @@ pub fn check(case: &Case, air: &Air, findings: &mut Findings) {
         if let Some(before) = case.chain.before(commit) {
             changes.rekey(before, commit, findings);
             let removed = before.seats.keys().filter(|who| !commit.seats.contains_key(who));
-            removed.for_each(|&who| changes.drop(who, commit, findings));
+            removed.for_each(|&who| changes.drop(who, before, commit, findings));
         }
     }
     for who in 0..case.cast.len() {
@@ -190,11 +190,15 @@ impl Changes<'_> {
     }
 
     /// `view` omits a member of the view before it.
-    fn drop(&self, who: Who, view: &Commit, findings: &mut Findings) {
-        let Case { script, cast, world, .. } = self.case;
+    fn drop(&self, who: Who, before: &Commit, view: &Commit, findings: &mut Findings) {
+        let Case { script, cast, world, chain, .. } = self.case;
         let state = world.at(view.at - 1).peers[who];
+        // A leave that was held up is still a leave, though the peer has since asked to rejoin.
+        let seated_at =
+            chain.get(view.call, before.seats[&who].since).map_or(0, |seating| seating.proposed);
+        let gave_up = world.during(seated_at..view.at).iter().any(|epoch| !epoch.peers[who].wanted);
         // Once the run is over the lab itself ends the peers, and they drop each other rightly.
-        if view.at > script.finished || !view.view.dropped(&cast[who].device) && !state.wanted {
+        if view.at > script.finished || !view.view.dropped(&cast[who].device) && gave_up {
             return;
         }
         let fine =
