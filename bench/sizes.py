@@ -1,0 +1,61 @@
+#!/usr/bin/env python3
+"""What one device pays, by the size of its call and by how many talk: plain peers on loopback."""
+import subprocess
+import time
+from statistics import median
+
+from measure import Peers, Table, options
+
+SETTLE_S, SECONDS = 1.5, 3
+SIZES = [4, 8, 16, 32, 60, 128]
+TALKERS = {"silent": 0, "two talk": 2, "all talk": 128}
+
+
+def audio(talks):
+    return "--audio", "synthetic" if talks else "none"
+
+
+def start_call(peers, size, talkers):
+    """The founder is the last to talk. Returns a ticket."""
+    ticket = peers.start("call", *audio(talkers >= size), until="ticket")["ticket"]
+    for n in range(size - 1):
+        peers.start("join", ticket, *audio(n < talkers), until="view")
+    return ticket
+
+
+def by_size(muster, size, talkers):
+    """Enough calls for about 128 peers, since a few light processes cannot be timed well."""
+    with Peers(muster) as peers:
+        for _ in range(128 // size):
+            start_call(peers, size, talkers)
+        time.sleep(SETTLE_S)
+        cpu, pss = zip(*peers.costs(SECONDS))
+        return median(cpu), max(cpu), median(pss)
+
+
+def dispatcher(muster, talkers):
+    """One peer that listens to ten calls of eight others."""
+    with Peers(muster) as peers:
+        first, *tickets = [start_call(peers, 8, talkers) for _ in range(10)]
+        peers.start("join", first, until="view")
+        for ticket in tickets:
+            subprocess.run([muster, "join", ticket, "--add", "--home", peers.home(80)], check=True, capture_output=True)
+        time.sleep(SETTLE_S)
+        cpu, pss = peers.costs(SECONDS)[-1]
+        return cpu, None, pss
+
+
+def main():
+    parser = options(__doc__)
+    parser.add_argument("--sizes", type=int, nargs="*", default=SIZES)
+    args = parser.parse_args()
+    table = Table("% of a core", "busiest peer", "PSS MB")
+    for _ in range(args.runs):
+        for talk, talkers in TALKERS.items():
+            for size in args.sizes:
+                table.add(f"{talk}, {size}", *by_size(args.muster, size, talkers))
+            table.add(f"{talk}, dispatcher", *dispatcher(args.muster, talkers))
+    print(table)
+
+
+main()
