@@ -1,5 +1,6 @@
 //! Fixed-size public names.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use aws_lc_rs::digest;
@@ -13,8 +14,26 @@ macro_rules! id {
         $(#[$doc])*
         ///
         /// Displays as hex. A precision shortens it: `{:.8}`.
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
         pub struct $name(pub [u8; $len]);
+
+        /// The order of the bytes. Maps are searched for every frame, and the first word nearly
+        /// always decides, which spares a call to `memcmp`.
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> Ordering {
+                let head = |id: &Self| id.0.first_chunk().map(|head| u64::from_be_bytes(*head));
+                let rest = || if self == other { Ordering::Equal } else { self.0.cmp(&other.0) };
+                head(self).cmp(&head(other)).then_with(rest)
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

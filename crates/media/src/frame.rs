@@ -75,7 +75,7 @@ impl FrameKey {
             GenericDecryptionKey::derive_from(SUITE, key_id(view, seat), &self.base)
                 .expect("the backend has this suite")
         });
-        let mut payload = Vec::new();
+        let mut payload = Vec::with_capacity(sframe.len());
         EncryptedFrameView::try_new(sframe).ok()?.decrypt_into(&*key, &mut payload).ok()?;
         (payload.len() <= MAX_FRAME).then_some(Frame { sequence, payload })
     }

@@ -209,6 +209,11 @@ impl Keychain {
         self.members.keys().copied()
     }
 
+    /// Whether a view is staged but not certified.
+    pub fn has_proposal(&self) -> bool {
+        self.keys.last().is_some_and(|key| key.view.number > self.certified_number())
+    }
+
     /// Whether the newest proposal that we know of, if any, keeps this member.
     pub fn stays(&self, member: &Seat) -> bool {
         let proposal = self.keys.last().filter(|key| key.view.number > self.certified_number());

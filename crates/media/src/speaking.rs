@@ -20,6 +20,8 @@ use crate::train::Train;
 
 /// A frame is worth sending again for this long, plus half a round trip.
 const RESEND_WITHIN: Duration = ms(150);
+/// How long a grid is used before it is planned again.
+const GRID_LIFE: Duration = ms(110);
 /// The most frames that are remembered.
 const MAX_HISTORY: usize = 24;
 /// A laggard that stops saying so has caught up or died: either way the old key can rest.
@@ -53,6 +55,17 @@ pub struct Speaking {
     ramp: Ramp,
     /// Whether the uplink had no room for a mesh of the last frame.
     thin: bool,
+    /// The last grid that was planned, until a frame is lost.
+    grid: Option<Grid>,
+}
+
+/// Routes that serve the next few frames too. Planning looks at every link, which costs a crowded
+/// call more than sealing does.
+struct Grid {
+    at: Time,
+    /// The view, the audience and the allowance.
+    basis: (ViewNumber, Seats, usize),
+    routes: Routes,
 }
 
 impl Speaking {
@@ -135,7 +148,7 @@ impl Speaking {
 
     /// The mesh has the least delay and loss, so it is used unless it costs too much.
     fn routes(
-        &self,
+        &mut self,
         cx: &Context,
         listening: &Listening,
         view: &View,
@@ -146,6 +159,12 @@ impl Speaking {
         let needless = seats.len() <= SPARE || (seats.len() <= allowance && !crowded);
         if needless || !cx.keys.is_among_members(view.number) {
             return Routes::mesh(seats);
+        }
+        let basis = (view.number, seats, allowance);
+        let steady = crowded && allowance >= seats.len() && !cx.keys.has_proposal();
+        self.grid.take_if(|grid| !steady || grid.basis != basis || cx.now - grid.at >= GRID_LIFE);
+        if let Some(grid) = &self.grid {
+            return grid.routes.clone();
         }
         let talkers = || listening.talkers(cx.now).map(|(talker, _)| talker).collect();
         let planner = Planner {
@@ -160,7 +179,9 @@ impl Speaking {
             spurt_at: self.spurt_at,
             reports_since: self.reports_since(cx.now, listening),
         };
-        planner.plan(seats)
+        let routes = planner.plan(seats);
+        self.grid = steady.then(|| Grid { at: cx.now, basis, routes: routes.clone() });
+        routes
     }
 
     /// Sends again what `peer` has lost, and learns which routes to avoid.
@@ -201,6 +222,7 @@ impl Speaking {
                 continue;
             }
             version.lost.insert(seat);
+            self.grid = None;
             if left_promptly && let Some((forwarder, served)) = version.routes.forwarder_of(seat) {
                 let forwarder = version.view.seats[usize::from(forwarder)].incarnation;
                 self.listeners.blame(now, peer, forwarder, served);
