@@ -44,17 +44,27 @@ class Peers(ExitStack):
         super().__init__()
         self.muster, self.pids = muster, []
         self.homes = self.enter_context(tempfile.TemporaryDirectory())
+        self.dying = self.enter_context(ExitStack())
 
     def start(self, *words, until):
         """Starts the next peer, and returns its first event of kind `until`."""
         command = [self.muster, *words, "--home", self.home(len(self.pids)), "--listen", "127.0.0.1:0", "--json"]
         peer = subprocess.Popen(command, stdout=subprocess.PIPE)
-        self.callback(peer.wait)
+        self.dying.callback(peer.wait)
         self.callback(peer.kill)
         self.pids.append(peer.pid)
         event = next(event for event in map(json.loads, peer.stdout) if event["event"] == until)
         threading.Thread(target=peer.stdout.read, daemon=True).start()
         return event
+
+    def start_call(self, size, talkers):
+        """The founder is the last to talk. Returns a ticket."""
+        def audio(talks):
+            return "--audio", "synthetic" if talks else "none"
+        ticket = self.start("call", *audio(talkers >= size), until="ticket")["ticket"]
+        for n in range(size - 1):
+            self.start("join", ticket, *audio(n < talkers), until="view")
+        return ticket
 
     def home(self, peer):
         return f"{self.homes}/{peer}"

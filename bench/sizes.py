@@ -11,23 +11,11 @@ SIZES = [4, 8, 16, 32, 60, 128]
 TALKERS = {"silent": 0, "two talk": 2, "all talk": 128}
 
 
-def audio(talks):
-    return "--audio", "synthetic" if talks else "none"
-
-
-def start_call(peers, size, talkers):
-    """The founder is the last to talk. Returns a ticket."""
-    ticket = peers.start("call", *audio(talkers >= size), until="ticket")["ticket"]
-    for n in range(size - 1):
-        peers.start("join", ticket, *audio(n < talkers), until="view")
-    return ticket
-
-
 def by_size(muster, size, talkers):
     """Enough calls for about 128 peers, since a few light processes cannot be timed well."""
     with Peers(muster) as peers:
         for _ in range(128 // size):
-            start_call(peers, size, talkers)
+            peers.start_call(size, talkers)
         time.sleep(SETTLE_S)
         cpu, pss = zip(*peers.costs(SECONDS))
         return median(cpu), max(cpu), median(pss)
@@ -36,7 +24,7 @@ def by_size(muster, size, talkers):
 def dispatcher(muster, talkers):
     """One peer that listens to ten calls of eight others."""
     with Peers(muster) as peers:
-        first, *tickets = [start_call(peers, 8, talkers) for _ in range(10)]
+        first, *tickets = [peers.start_call(8, talkers) for _ in range(10)]
         peers.start("join", first, until="view")
         for ticket in tickets:
             subprocess.run([muster, "join", ticket, "--add", "--home", peers.home(80)], check=True, capture_output=True)
