@@ -80,7 +80,8 @@ impl Agenda {
     /// Forgets what `view` has done or made impossible, and what nobody has repeated.
     pub fn prune(&mut self, now: Time, view: &View, round_trip: Duration) {
         self.0.retain(|_, pending| {
-            now - pending.renewed_at < WISH_LIFE + round_trip && pending.wish.applies(view)
+            now - pending.renewed_at < WISH_LIFE + round_trip
+                && (pending.wish.applies(view) || pending.wish.is_dormant(view))
         });
     }
 
@@ -148,6 +149,14 @@ impl Wish {
             Wish::Seat(application, _) => application.request.judge(view).is_ok(),
             Wish::Notice(notice) => notice.applies(view),
         }
+    }
+
+    /// Whether it is from a member who fears that it has been dropped, and would apply if it were.
+    /// A drop that is already being voted on is then undone by the very next view.
+    pub fn is_dormant(&self, view: &View) -> bool {
+        let Wish::Seat(Application { request, .. }, _) = self else { return false };
+        let seat = view.seat_of((request.claim.device, request.claim.incarnation));
+        seat.is_some_and(|seat| (seat.since..=view.number).contains(&request.claim.basis))
     }
 }
 

@@ -455,11 +455,16 @@ impl Membership {
     }
 
     fn current_phase(&self, now: Time) -> Phase {
+        let still_cut_off = self.phase == Some(Phase::CutOff) && self.seeker.is_knocking();
         let seat_is_saved =
             self.saved.as_ref().is_some_and(|saved| saved.seat_of(self.me).is_some());
         match self.intent {
             Intent::Leaving { .. } => Phase::Leaving,
-            Intent::In if seat_is_saved && self.has_key() && self.is_stranded(now) => Phase::CutOff,
+            Intent::In
+                if seat_is_saved && self.has_key() && (still_cut_off || self.is_stranded(now)) =>
+            {
+                Phase::CutOff
+            }
             Intent::In if seat_is_saved && self.has_key() => Phase::Live,
             _ if matches!(self.phase, Some(Phase::Joining | Phase::Leaving))
                 || self.saved.is_none() =>

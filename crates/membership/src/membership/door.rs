@@ -80,6 +80,10 @@ impl Membership {
         }
         self.handle_sign(claim.incarnation, claim.basis);
         self.arrange_links(now, view);
+        if wants_seat && view.leader == self.me.0 && wish.is_dormant(view) && judged.is_err() {
+            self.take_wish(now, view, wish, false);
+            return Some(verdict);
+        }
         let Some(admission) = judged.ok().filter(|_| wants_seat) else { return Some(verdict) };
 
         let question = Question::admit(claim);
@@ -112,7 +116,8 @@ impl Membership {
         wish: Wish,
         sponsored: bool,
     ) -> bool {
-        if !(wish.applies(view) && (self.agenda.holds(&wish) || self.is_genuine(&wish))) {
+        let relevant = wish.applies(view) || wish.is_dormant(view);
+        if !(relevant && (self.agenda.holds(&wish) || self.is_genuine(&wish))) {
             return false;
         }
         if let Wish::Seat(Application { request, .. }, address) = &wish {

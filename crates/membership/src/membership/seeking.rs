@@ -16,6 +16,7 @@ use super::Membership;
 use super::leaving::Intent;
 use crate::evidence::{Claim, Request, key_package_digest};
 use crate::message::{Answer, Application, Verdict};
+use crate::presence::Reach;
 use crate::tuning::{PROBE_EVERY, REPEAT_EVERY, UNREACHABLE_AFTER, knock_every};
 use crate::{Ending, Refusal, Ticket, View, ViewNumber};
 
@@ -59,6 +60,10 @@ impl Seeker {
 
     pub fn ticket_names(&self, device: &DeviceId) -> bool {
         self.ticket.as_ref().is_some_and(|ticket| ticket.names(device))
+    }
+
+    pub fn is_knocking(&self) -> bool {
+        self.bout.is_some()
     }
 
     /// Knocks afresh, with no regard to who has answered so far.
@@ -113,7 +118,10 @@ impl Membership {
     pub(super) fn seek(&mut self, now: Time) {
         let view = self.view().cloned();
         let seated = view.as_ref().is_some_and(|view| view.seat_of(self.me).is_some());
-        let settled = self.presence.is_quorate() && now >= self.seeker.doubt_until;
+        // Members who have dropped us still answer on their links, so to reach them proves little.
+        let level = |seat: &Reach| seat.status.view <= self.number();
+        let back = self.seeker.bout.is_none() || self.presence.has_quorum(level);
+        let settled = self.presence.is_quorate() && back && now >= self.seeker.doubt_until;
         let listed = view.as_ref().is_none_or(|view| view.seat(&self.me.0).is_some());
         if seated && settled {
             (self.seeker.bout, self.seeker.seeking_since) = (None, None);
