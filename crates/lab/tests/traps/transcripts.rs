@@ -9,6 +9,7 @@ use muster_node::Trace;
 const TRIP_MS: u64 = 10;
 
 /// What a call of five does after these steps, with views counted from the present one, N.
+/// The few older views that a joiner is given, to serve laggards with, are left out.
 fn transcript(steps: &[&str]) -> String {
     let mut call = Incident::with_members(5);
     let present = call.view_number(1);
@@ -25,6 +26,7 @@ fn transcript(steps: &[&str]) -> String {
                     format!("vote for N+{} in round {}", view.number.0 - present, ballot.round)
                 }
                 Trace::Chosen(view) => format!("certify N+{}", view.number.0 - present),
+                Trace::Installed(view, _) if view.number.0 < present => continue,
                 Trace::Installed(view, _) => format!("install N+{}", view.number.0 - present),
                 Trace::Rare(path) => path.to_owned(),
                 _ => continue,
