@@ -11,6 +11,10 @@ const MAX_FRAGMENT: usize = 1_100;
 const PARITY: usize = 6;
 /// Messages of more fragments have no parity: decoding is cubic, and nobody is waiting for audio.
 const MAX_CODED: usize = 32;
+/// Shards are short, so that a member soon has one to pass on. They also leave room for names.
+const SHARD: usize = 560;
+const MAX_SHARD: usize = 880;
+const MAX_SHARDS: usize = 48;
 /// The chance of needing a resend that parity aims for. All 59 listeners must get a proposal, so
 /// this makes about one view in a hundred wait.
 const ACCEPTED_RISK: f32 = 2e-4;
@@ -36,6 +40,18 @@ impl Shape {
         Self { length, count, size: length.div_ceil(count), total }
     }
 
+    /// The cut for spreading, unless the message is too long for that.
+    pub fn of_spread(length: usize) -> Option<Self> {
+        let count = length.div_ceil(SHARD).clamp(1, MAX_SHARDS);
+        let shape = Self { length, count, size: length.div_ceil(count), total: 2 * count + 3 };
+        (shape.size <= MAX_SHARD).then_some(shape)
+    }
+
+    /// Whether `bytes` could be the fragment at `index`.
+    pub fn fits(&self, index: usize, bytes: &[u8]) -> bool {
+        index < self.total && bytes.len() == self.size
+    }
+
     /// How many fragments to add to `needed` so that enough very likely arrive.
     pub fn spares(&self, needed: usize, loss: f32) -> usize {
         let loss = loss.clamp(ASSUMED_LOSS, 0.5);
@@ -50,37 +66,55 @@ impl Shape {
         spares
     }
 
-    /// The message, from `total` places of which `count` hold a fragment of `size` bytes.
-    pub fn rebuild(&self, mut fragments: Vec<Option<Vec<u8>>>) -> Vec<u8> {
-        if fragments[..self.count].contains(&None) {
-            self.code().reconstruct_data(&mut fragments).expect("enough equal fragments");
-        }
-        let mut message = Vec::with_capacity(self.count * self.size);
-        fragments[..self.count].iter().flatten().for_each(|bytes| message.extend(bytes));
-        message.truncate(self.length);
-        message
+    fn code(&self) -> ReedSolomon {
+        ReedSolomon::new(self.count, self.total - self.count).expect("fewer than 256 fragments")
+    }
+}
+
+/// The fragments of one message that have come so far.
+pub(crate) struct Pieces {
+    pub shape: Shape,
+    pub held: Indexes,
+    fragments: Vec<Option<Vec<u8>>>,
+}
+
+impl Pieces {
+    pub fn new(shape: Shape) -> Self {
+        Self { shape, held: Indexes::default(), fragments: vec![None; shape.total] }
     }
 
-    fn code(&self) -> ReedSolomon {
-        ReedSolomon::new(self.count, PARITY).expect("fewer than 256 fragments")
+    /// Takes a fragment that fits the shape, and returns whether there are now enough.
+    pub fn add(&mut self, index: usize, bytes: &[u8]) -> bool {
+        self.fragments[index].get_or_insert_with(|| bytes.to_vec());
+        self.held.insert(index);
+        self.held.len() >= self.shape.count
+    }
+
+    /// The message, once there are enough.
+    pub fn rebuild(self) -> Vec<u8> {
+        let Self { shape, mut fragments, .. } = self;
+        if shape.count > 1 && fragments[..shape.count].contains(&None) {
+            shape.code().reconstruct_data(&mut fragments).expect("enough equal fragments");
+        }
+        let mut message = Vec::with_capacity(shape.count * shape.size);
+        fragments.iter().flatten().take(shape.count).for_each(|bytes| message.extend(bytes));
+        message.truncate(shape.length);
+        message
     }
 }
 
 /// A message to send, shared by every link that carries it.
 pub(crate) struct Body {
     pub shape: Shape,
-    /// See [`Fragment::parcel`](crate::frame::Fragment::parcel).
-    pub parcel: bool,
     padded: Vec<u8>,
     parity: OnceLock<Vec<Vec<u8>>>,
 }
 
 impl Body {
-    pub fn new(message: &[u8], parcel: bool) -> Self {
-        let shape = Shape::of(message.len());
+    pub fn new(message: &[u8], shape: Shape) -> Self {
         let mut padded = vec![0; shape.count * shape.size];
         padded[..message.len()].copy_from_slice(message);
-        Self { shape, parcel, padded, parity: OnceLock::new() }
+        Self { shape, padded, parity: OnceLock::new() }
     }
 
     pub fn message(&self) -> &[u8] {
@@ -99,7 +133,7 @@ impl Body {
 
     fn encode(&self) -> Vec<Vec<u8>> {
         let data: Vec<_> = self.padded.chunks(self.shape.size).collect();
-        let mut parity = vec![vec![0; self.shape.size]; PARITY];
+        let mut parity = vec![vec![0; self.shape.size]; self.shape.total - self.shape.count];
         self.shape.code().encode_sep(&data, &mut parity).expect("equal fragments");
         parity
     }
@@ -144,16 +178,15 @@ mod tests {
     #[test]
     fn any_count_of_the_fragments_rebuild_the_message() {
         let mut random = Random::from_seed([1; 32]);
-        for _ in 0..200 {
+        for _ in 0..40 {
             let mut message = vec![0; MAX_FRAGMENT + 1 + random.below(40_000)];
             random.fill(&mut message);
-            let body = Body::new(&message, false);
-            let Shape { count, total, .. } = body.shape;
-            let mut held: Vec<_> = (0..total).map(|i| Some(body.fragment(i).to_vec())).collect();
-            while held.iter().flatten().count() > count {
-                held[random.below(total)] = None;
+            for shape in [Shape::of(message.len()), Shape::of_spread(message.len()).unwrap()] {
+                let (body, mut pieces) = (Body::new(&message, shape), Pieces::new(shape));
+                let mut indexes = std::iter::repeat_with(|| random.below(shape.total));
+                indexes.find(|&index| pieces.add(index, body.fragment(index)));
+                assert!(pieces.rebuild() == message);
             }
-            assert!(body.shape.rebuild(held) == message);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Time;
+use crate::{Incarnation, Time};
 
 /// A challenge's random value.
 pub(crate) type Nonce = [u8; 4];
@@ -37,6 +37,7 @@ pub(crate) enum Frame<'a> {
     },
     /// From a relay: a datagram sealed for us.
     Forwarded(#[serde(with = "serde_bytes")] &'a [u8]),
+    Shard(#[serde(borrow)] Shard<'a>),
 }
 
 /// What a challenge's sender thinks of the link.
@@ -52,13 +53,21 @@ pub(crate) enum Worry {
 /// A heartbeat, a probe or the reply to one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Pulse<'a> {
-    /// Whether a pulse is wanted back at once.
-    pub ask: bool,
+    pub flags: u8,
     /// The sender's clock.
     pub stamp: Stamp,
     pub report: Option<Report>,
     #[serde(with = "serde_bytes")]
     pub status: &'a [u8],
+}
+
+impl Pulse<'_> {
+    /// A pulse is wanted back at once.
+    pub const ASK: u8 = 1;
+    /// The sender takes the receiver for a fellow member.
+    pub const MEMBER: u8 = 2;
+    /// Media takes much of the sender's uplink.
+    pub const BUSY: u8 = 4;
 }
 
 /// What a pulse's sender has seen of its receiver.
@@ -92,11 +101,31 @@ pub(crate) struct Fragment<'a> {
     pub id: u64,
     /// Of the whole message.
     pub length: u32,
-    /// Whether the message comes with a list of members to pass it on to.
-    pub parcel: bool,
     pub index: u8,
     #[serde(with = "serde_bytes")]
     pub bytes: &'a [u8],
+}
+
+/// One piece of a message that members spread, or of its parity.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Shard<'a> {
+    /// A hash of the whole message.
+    pub id: [u8; 8],
+    /// Of the whole message.
+    pub length: u32,
+    pub index: u8,
+    /// The names of those to whom the receiver should pass it on.
+    #[serde(with = "serde_bytes")]
+    pub share: &'a [u8],
+    #[serde(with = "serde_bytes")]
+    pub bytes: &'a [u8],
+}
+
+impl Shard<'_> {
+    /// Two bytes of `peer`. They differ by shard, so a namesake gets too few to be of use.
+    pub fn name_of<'a>(&self, peer: &'a Incarnation) -> &'a [u8] {
+        &peer.0[usize::from(self.id[0].wrapping_add(self.index) % 16) * 2..][..2]
+    }
 }
 
 impl<'a> Frame<'a> {

@@ -9,6 +9,7 @@ mod ids;
 mod knocks;
 mod link;
 mod links;
+mod loss;
 mod noise;
 mod random;
 mod seal;

@@ -20,7 +20,7 @@ use self::paths::Paths;
 pub(crate) use self::receive::Arrival;
 use self::vitals::{RoundTrip, Vitals};
 use crate::coding::Body;
-use crate::frame::{Nonce, Prefix, Stamp};
+use crate::frame::{Nonce, Prefix, Pulse, Stamp};
 use crate::seal::Seal;
 use crate::uplink::{Gauge, Uplink};
 use crate::window::Window;
@@ -35,7 +35,10 @@ const STREAM: u8 = 3;
 const RIDE_AHEAD: Duration = ms(65);
 /// The longest that a member is expected to leave between heartbeats, if ours are no slower.
 const SLOWEST_HEARTBEAT: Duration = ms(400);
-const ESTABLISHED: Duration = ms(1_000);
+/// On a thin uplink, probes of a link that is in doubt wait for the reply, up to this long.
+const THIN_PROBE_SPACING: Duration = ms(150);
+/// The other probes leave time for this many bytes a link, so they take a fifth of the uplink at most.
+const PROBE_ROOM: usize = 400;
 const MAX_ERRANDS: usize = 8;
 
 /// What all the links of a table have in common.
@@ -44,8 +47,6 @@ pub(crate) struct Common {
     pub status: Vec<u8>,
     pub events: VecDeque<LinkEvent>,
     pub uplink: Uplink,
-    /// Broadcasts to pass on, each with the member that sent it, unless we took it back from one.
-    pub parcels: Vec<(Option<Incarnation>, Vec<u8>)>,
     /// Over all links: the first guess for a new one.
     round_trip: Option<RoundTrip>,
     /// Reused for the frames of each datagram that is composed.
@@ -59,7 +60,6 @@ impl Common {
             status: Vec::new(),
             events: VecDeque::new(),
             uplink: Uplink::default(),
-            parcels: Vec::new(),
             round_trip: None,
             frames: Vec::new(),
         }
@@ -93,6 +93,7 @@ pub(crate) struct Link {
     /// When the latest bulk fragment left.
     bulk_stamp: Option<Stamp>,
     asked_at: Option<Time>,
+    tried_direct_at: Time,
     /// When the latest fresh datagram came, by any path.
     seen_at: Option<Time>,
     /// Where the search for a relay goes on.
@@ -126,6 +127,7 @@ impl Link {
             errands: Vec::new(),
             bulk_stamp: None,
             asked_at: None,
+            tried_direct_at: now,
             seen_at: None,
             next_relay: usize::from(peer.0[0]),
             heartbeat_at: None,
@@ -144,15 +146,30 @@ impl Link {
         self.role != Role::Guest
     }
 
-    /// Whether this has been a member for long enough that every other member has a link to it.
-    pub fn is_established(&self, now: Time) -> bool {
-        self.is_member() && now - self.opened_at >= ESTABLISHED
+    /// Whether the peer is a member, knows it, and has missed neither a heartbeat nor a reply.
+    pub fn can_carry(&self, now: Time) -> bool {
+        self.can_relay(now)
+            && self.vitals.flags & Pulse::MEMBER != 0
+            && self.vitals.heard_at.is_some_and(|at| now - at <= SLOWEST_HEARTBEAT + STALL)
     }
 
-    /// Whether the peer has missed neither a heartbeat nor a reply.
-    pub fn is_responsive(&self, now: Time) -> bool {
-        !self.is_failing(now)
-            && self.vitals.heard_at.is_some_and(|at| now - at <= SLOWEST_HEARTBEAT + STALL)
+    /// Whether media takes much of the peer's uplink.
+    pub fn is_busy(&self) -> bool {
+        self.vitals.flags & Pulse::BUSY != 0
+    }
+
+    /// Whether a pulse on this link would tell of the uplink's queue.
+    pub fn can_gauge(&self, now: Time) -> bool {
+        self.paths.direct().is_some() && !self.is_failing(now)
+    }
+
+    /// Asks for a reply, and thinks nothing of it if none comes.
+    pub fn ask(&mut self) {
+        self.pulse = Some(true);
+    }
+
+    pub fn due_bytes(&self) -> usize {
+        self.outbox.due_bytes()
     }
 
     pub fn prefix(&self) -> Prefix {
@@ -164,6 +181,9 @@ impl Link {
             self.doubt.as_mut().filter(|_| self.role == Role::Guest && role != Role::Guest)
         {
             doubt.restart_search(now);
+        }
+        if role == Role::Guest {
+            self.paths.forget_relays();
         }
         if role != self.role {
             self.role = role;
@@ -197,7 +217,7 @@ impl Link {
 
     /// Whether this is a member that we reach directly, as far as we know.
     pub fn can_relay(&self, now: Time) -> bool {
-        self.is_member() && self.paths.direct().is_some() && !self.is_failing(now)
+        self.is_member() && self.can_gauge(now)
     }
 
     pub fn is_failing(&self, now: Time) -> bool {
@@ -205,11 +225,19 @@ impl Link {
     }
 
     pub fn send(&mut self, now: Time, body: &Arc<Body>, common: &Common) {
-        self.outbox.push(now, body, self.conditions(common));
+        let unanswered = |doubt: &Doubt| self.vitals.heard_at.is_some_and(|at| at < doubt.since);
+        let silent = self.is_failing(now) && self.doubt.as_ref().is_some_and(unanswered);
+        self.outbox.push(now, body, self.conditions(common), silent);
     }
 
     pub fn probe(&mut self, now: Time, common: &Common) {
-        if self.asked_at.is_some_and(|at| now - at < PROBE_SPACING) {
+        let uplink = &common.uplink;
+        let spacing = match self.doubt {
+            _ if !uplink.is_thin() => PROBE_SPACING,
+            Some(_) => self.round_trip(common).timeout().min(THIN_PROBE_SPACING),
+            None => uplink.time_to_send(PROBE_ROOM * uplink.links).max(PROBE_SPACING),
+        };
+        if self.asked_at.is_some_and(|at| now - at < spacing) {
             return;
         }
         let (round_trip, proven) = (self.round_trip(common), self.trusted.is_some());
@@ -236,7 +264,6 @@ impl Link {
         let conditions = self.conditions(common);
         self.inbox.handle_timeout(now);
         let waiting = self.outbox.handle_timeout(now, conditions);
-        common.parcels.extend(self.outbox.recall_parcels().map(|parcel| (None, parcel)));
         let stalled = self.media_heard_at.take_if(|at| now - *at >= STALL).is_some()
             && self.media_run >= STREAM;
         let retry = self.doubt.as_mut().is_some_and(|doubt| doubt.poll_retry(now));
@@ -306,7 +333,7 @@ impl Link {
 
     fn try_alternatives(&mut self, now: Time) {
         let failing = self.trusted.is_none() || self.is_failing(now);
-        for path in self.paths.alternatives(now, failing).collect::<Vec<_>>() {
+        for path in self.paths.alternatives(failing).collect::<Vec<_>>() {
             self.add_errand(path, None);
         }
     }

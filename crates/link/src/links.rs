@@ -30,6 +30,8 @@ pub const MAX_KNOCK: usize = 1_100;
 pub const MAX_ANSWER: usize = 320;
 /// The longest reliable message.
 pub const MAX_MESSAGE: usize = 256 * 1024;
+/// An uplink of fewer bits a second is thin: parity costs more time there than it saves.
+pub const THIN: u32 = 6_000_000;
 /// The longest status.
 pub const MAX_STATUS: usize = 24;
 
@@ -60,6 +62,7 @@ pub struct Links {
     stall_at: Option<Time>,
     paced_until: Option<Time>,
     moved_at: Option<Time>,
+    gauge_turn: usize,
 }
 
 /// What a link is for.
@@ -97,6 +100,8 @@ pub struct Health {
 pub enum LinkEvent {
     /// A whole reliable message. Messages come in any order, and rarely twice.
     Message(Incarnation, Vec<u8>),
+    /// A broadcast that members have spread, and the last of them. Any member may have made it up.
+    Spread(Incarnation, Vec<u8>),
     /// A media payload, at most once.
     Media(Incarnation, Vec<u8>),
     /// The peer's status: its first, or one that is newer than the last and differs from it.
@@ -143,6 +148,7 @@ impl Links {
             stall_at: None,
             paced_until: None,
             moved_at: None,
+            gauge_turn: 0,
         }
     }
 
@@ -219,6 +225,12 @@ impl Links {
     /// The uplink's capacity in bits a second, once it has been seen to be a limit.
     pub fn uplink(&self) -> Option<u32> {
         self.common.uplink.capacity()
+    }
+
+    /// Members' radios tend to be alike. Takes a cap that another has found for our own, unless we
+    /// know better. It is then tested and corrected like any other.
+    pub fn suspect_uplink(&mut self, now: Time, bits_a_second: u32) {
+        self.common.uplink.suspect(now, bits_a_second);
     }
 
     /// How long a datagram sent now would wait in the uplink's queue. Zero with no cap seen.

@@ -7,23 +7,28 @@
 
 mod capacity;
 mod gauge;
+mod steering;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use self::capacity::{Capacity, MIN_CAPACITY, Sample};
+use self::capacity::{Capacity, Sample};
 pub(crate) use self::gauge::Gauge;
 use crate::bucket::Bucket;
 use crate::datagram::IP_OVERHEAD;
-use crate::{Time, ms};
+use crate::loss::Loss;
+use crate::{THIN, Time, ms};
 
 /// Bulk leaves only while the uplink's queue is thought to be shorter than this.
 const TARGET_QUEUE: Duration = ms(10);
 /// The share of the capacity that pacing uses, in percent, because the estimate may be high.
 const USE: u64 = 92;
-/// Below this many bits a second, parity costs more time than it saves.
-const THIN: u32 = 6_000_000;
-const BORROWING: Duration = ms(1_000);
+/// Signals may make the queue this long. Their bursts are what keeps the estimate honest.
+const SIGNAL_QUEUE: Duration = ms(45);
+/// Control gets one part in this many of the capacity, however much media there is.
+const CONTROL_PARTS: u32 = 5;
+/// Media that takes more than one part in this many makes the uplink busy.
+const BUSY_PARTS: u32 = 4;
 /// No radio is thought to queue more than this.
 const MAX_BACKLOG: Duration = ms(300);
 /// With fewer bytes than this ahead of it, a datagram is not queued. With more than the second, a
@@ -41,19 +46,30 @@ const HISTORY: Duration = ms(1_000);
 pub(crate) struct Uplink {
     /// How many links share it.
     pub links: usize,
+    /// When there was last only one link that could measure it.
+    pub lone_gauge_at: Option<Time>,
+    /// Over all links.
+    pub inward_loss: Loss,
+    /// Over all links.
+    shortest_trip: Option<Duration>,
     capacity: Capacity,
-    /// Another member's capacity, which stands in for ours until then.
-    borrowed: Option<(u32, Time)>,
     /// Bytes sent so far, with IP and UDP headers.
     total: u64,
     /// Moments, and `total` just before each.
     history: VecDeque<(Time, u64)>,
     /// When the uplink will have sent all that it was given.
     idle_at: Time,
+    /// The same without the margin that pacing keeps: what the cap itself predicts.
+    drained_at: Time,
+    /// When control will have used less than its guaranteed part.
+    control_at: Time,
+    /// When media will have used less than makes the uplink busy.
+    media_at: Time,
     /// The bytes that may still have been in its queue, at worst, and when.
     ahead: (u64, Time),
     gauged_total: u64,
     gauges: Bucket<16, 3>,
+    control_gauges: Bucket<16, 1>,
 }
 
 /// A datagram's place in all that was sent.
@@ -62,6 +78,17 @@ pub(crate) struct Mark {
     at: Time,
     total: u64,
     light: bool,
+    /// Whether there were too few links to tell a slow uplink from a slow peer.
+    lone: bool,
+    /// The wait that the cap of the time predicted.
+    expected: Duration,
+}
+
+/// What waits for the uplink.
+#[derive(Clone, Copy)]
+pub(crate) enum Class {
+    Signal,
+    Bulk,
 }
 
 impl Uplink {
@@ -70,33 +97,45 @@ impl Uplink {
         self.capacity.get()
     }
 
-    /// The capacity that bulk is paced to.
-    pub fn pace(&self) -> Option<u32> {
-        self.capacity().or(self.borrowed.map(|(capacity, _)| capacity))
-    }
-
-    /// Members' radios tend to be alike: if we know no cap, briefly assume one that another found.
-    pub fn borrow_capacity(&mut self, now: Time, capacity: u32) {
-        self.borrowed = Some((capacity.max(MIN_CAPACITY), now + BORROWING));
+    pub fn suspect(&mut self, now: Time, capacity: u32) {
+        self.capacity.suspect(now, capacity);
     }
 
     pub fn is_thin(&self) -> bool {
-        self.pace().is_some_and(|capacity| capacity < THIN)
+        self.capacity().is_some_and(|capacity| capacity < THIN)
+    }
+
+    /// Whether media leaves little room for others' shards.
+    pub fn is_busy(&self, now: Time) -> bool {
+        self.media_at - now > MAX_BACKLOG / 3
+    }
+
+    /// At the pace that is kept. Zero with no cap.
+    pub fn time_to_send(&self, bytes: usize) -> Duration {
+        let micros = |capacity| bytes as u64 * 8_000_000 * 100 / USE / u64::from(capacity);
+        Duration::from_micros(self.capacity().map_or(0, micros))
+    }
+
+    pub fn sent_media(&mut self, now: Time, length: usize) {
+        let takes = self.time_to_send(length + 2 * IP_OVERHEAD) * BUSY_PARTS;
+        self.media_at = (self.media_at.max(now) + takes).min(now + MAX_BACKLOG);
+    }
+
+    pub fn sent_control(&mut self, now: Time, length: usize) {
+        self.control_at = now + self.time_to_send(length + IP_OVERHEAD) * CONTROL_PARTS;
     }
 
     pub fn sent(&mut self, now: Time, length: usize) {
         if self.history.back().is_none_or(|&(at, _)| now - at >= STEP) {
-            self.borrowed.take_if(|(_, until)| now >= *until);
             while self.history.pop_front_if(|(at, _)| now - *at > HISTORY).is_some() {}
             self.history.push_back((now, self.total));
         }
         let bytes = (length + IP_OVERHEAD) as u64;
         self.total += bytes;
         self.ahead = ((self.ahead(now) + bytes).min(MAX_AHEAD), now);
-        if let Some(capacity) = self.pace() {
-            let takes = Duration::from_micros(bytes * 8_000_000 * 100 / USE / u64::from(capacity));
-            self.idle_at = (self.idle_at.max(now) + takes).min(now + MAX_BACKLOG);
-        }
+        let takes = self.time_to_send(length + IP_OVERHEAD);
+        self.idle_at = (self.idle_at.max(now) + takes).min(now + MAX_BACKLOG);
+        self.drained_at = (self.drained_at.max(now) + takes * USE as u32 / 100).min(self.idle_at);
     }
 
     /// How long what has been sent will keep a capped uplink busy.
@@ -104,10 +143,14 @@ impl Uplink {
         self.idle_at - now
     }
 
-    /// When bulk may next leave, if not now.
-    pub fn blocked_until(&self, now: Time) -> Option<Time> {
-        let queue = self.backlog(now);
-        (queue > TARGET_QUEUE).then(|| now + (queue - TARGET_QUEUE))
+    /// When a datagram of this class may next leave, if not now.
+    pub fn blocked_until(&self, now: Time, class: Class) -> Option<Time> {
+        let allowed = match class {
+            Class::Signal => SIGNAL_QUEUE,
+            Class::Bulk => TARGET_QUEUE,
+        };
+        let wait = self.backlog(now).saturating_sub(allowed).min(self.control_at - now);
+        (!wait.is_zero()).then(|| now + wait)
     }
 
     /// Whether the next media datagram should ask for a report. Heartbeats would find a cap too,
@@ -122,13 +165,33 @@ impl Uplink {
         due
     }
 
+    /// Whether a probe should follow the control traffic so far. A founder's queue can fill with
+    /// datagrams to strangers, whose reports show nothing because their links never saw it empty.
+    pub fn poll_control_gauge(&mut self, now: Time) -> bool {
+        let due = self.capacity().is_none()
+            && self.links > 2
+            && self.total - self.gauged_total >= 3 * GAUGE_SPACING
+            && self.ahead(now) >= MAX_AHEAD / 2
+            && self.control_gauges.take(now, 1);
+        if due {
+            self.gauged_total = self.total;
+        }
+        due
+    }
+
     fn ahead(&self, now: Time) -> u64 {
         let micros = (now - self.ahead.1).min(HISTORY).as_micros() as u64;
         self.ahead.0.saturating_sub(micros * u64::from(self.capacity.pessimistic()) / 8_000_000)
     }
 
     fn mark(&self, now: Time) -> Mark {
-        Mark { at: now, total: self.total, light: self.ahead(now) < LIGHT }
+        Mark {
+            at: now,
+            total: self.total,
+            lone: self.links <= 2 || self.lone_gauge_at == Some(now),
+            light: self.ahead(now) < LIGHT,
+            expected: self.drained_at - now,
+        }
     }
 
     /// The least rate, in bits a second, at which all that was sent in the `span` before `mark`
@@ -144,11 +207,11 @@ impl Uplink {
 
     fn handle_sample(&mut self, now: Time, sample: Sample) {
         let mut capacity = std::mem::take(&mut self.capacity);
-        let unknown = capacity.get().is_none();
-        capacity.handle_sample(now, sample, self);
-        if unknown && capacity.get().is_some() {
-            // It was found by filling its queue, which has yet to drain.
-            self.idle_at = now + sample.queued;
+        if let Some(queued) = capacity.handle_sample(now, sample, self) {
+            self.idle_at = self.idle_at.max(now + queued.min(MAX_BACKLOG));
+        }
+        if capacity.get().is_none() {
+            self.idle_at = now;
         }
         self.capacity = capacity;
     }

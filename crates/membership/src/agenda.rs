@@ -11,7 +11,7 @@ use crate::limits::{MAX_BARRED, MAX_MEMBERS, MAX_WISHES};
 use crate::message::{Application, Wish};
 use crate::presence::{Reach, has_quorum};
 use crate::step::Change;
-use crate::tuning::{REPEAT_EVERY, WISH_LIFE};
+use crate::tuning::{REPEAT_EVERY, THIN_FOLLOWERS, WISH_LIFE, request_every};
 use crate::{Motion, View};
 
 /// Checked wishes: the newest of each kind from each device.
@@ -86,10 +86,20 @@ impl Agenda {
     }
 
     /// The wishes that are due to be sent to `proposer`: those that we sponsor, or `all`.
-    pub fn pass_on(&mut self, now: Time, proposer: Incarnation, all: bool) -> Vec<Wish> {
+    pub fn pass_on(
+        &mut self,
+        now: Time,
+        proposer: Incarnation,
+        all: bool,
+        uplink: Option<u32>,
+    ) -> Vec<Wish> {
+        // On a thin uplink, a crowd's requests go a few at a time. Most have reached the leader anyway.
+        let every = request_every(uplink);
+        let mut seats = if every > REPEAT_EVERY { 0..THIN_FOLLOWERS } else { 0..usize::MAX };
         let due = self.0.values_mut().filter(|pending| {
             (all || pending.sponsored)
-                && pending.passed.is_none_or(|(to, at)| to != proposer || now - at >= REPEAT_EVERY)
+                && (matches!(pending.wish, Wish::Notice(_)) || seats.next().is_some())
+                && pending.passed.is_none_or(|(to, at)| to != proposer || now - at >= every)
         });
         due.map(|pending| {
             pending.passed = Some((proposer, now));
@@ -113,11 +123,13 @@ impl Agenda {
         self.0.is_empty()
     }
 
-    /// Adds to `draft` all that it can take: removals first, then seats in order of arrival.
+    /// Adds to `draft` all that it can take: removals first, then seats in order of arrival,
+    /// up to `max_entrants`.
     pub fn fill(
         &self,
         draft: &mut Draft,
         mandates: Vec<Mandate>,
+        max_entrants: usize,
         may_enter: impl Fn(&Incarnation) -> bool,
     ) {
         let (expulsions, admissions): (Vec<_>, Vec<_>) =
@@ -134,7 +146,7 @@ impl Agenda {
                     let claim = &application.request.claim;
                     let mandate =
                         admissions.iter().find(|yes| yes.question == Question::admit(claim));
-                    if may_enter(&claim.incarnation) {
+                    if draft.entrants.len() < max_entrants && may_enter(&claim.incarnation) {
                         draft.seat(application, mandate, *came_at);
                     }
                 }

@@ -203,9 +203,13 @@ impl Membership {
         }
         self.notice_sleep(now);
         match event {
-            LinkEvent::Status(from, status) => return self.handle_status(from, &status),
+            LinkEvent::Status(from, status) => return self.handle_status(now, from, &status),
             LinkEvent::Message(from, message) => {
                 self.inbox.extend(wire::decode(&message).map(|message| (from, message)))
+            }
+            LinkEvent::Spread(from, message) => {
+                let message = wire::decode(&message).filter(Message::proves_its_origin);
+                self.inbox.extend(message.map(|message| (from, message)))
             }
             LinkEvent::Knock(knock) => self.handle_knock(now, knock),
             LinkEvent::Answer { from, binding, payload } => {
@@ -336,13 +340,17 @@ impl Membership {
         }
     }
 
-    fn handle_status(&mut self, from: Incarnation, status: &[u8]) {
+    fn handle_status(&mut self, now: Time, from: Incarnation, status: &[u8]) {
         let number = self.number();
         let (Some(status), Some(contact)) =
             (wire::decode::<Status>(status), self.presence.contact_mut(&from))
         else {
             return;
         };
+        let leads = self.history.as_ref().is_none_or(|all| all.view().leader == contact.device);
+        if leads && status.thin_kbit > 0 {
+            self.links.suspect_uplink(now, u32::from(status.thin_kbit) * 1_000);
+        }
         // In a busy call every heartbeat differs from the last, and nearly all say nothing new.
         self.stirred |= status.view > number
             || status.fitness() != contact.status.fitness()
@@ -451,7 +459,11 @@ impl Membership {
             (Flag::Blank, self.notes.blank),
             (Flag::NoTicket, self.view().is_none_or(|view| self.tickets.open(view).is_none())),
         ];
-        Status::new(self.number(), flags)
+        let mut status = Status::new(self.number(), flags);
+        let leads = self.view().is_some_and(|view| view.leader == self.me.0);
+        let thin = self.links.uplink().filter(|bits| leads && *bits < muster_link::THIN);
+        status.thin_kbit = thin.map_or(0, |bits| (bits / 1_000) as u16);
+        status
     }
 
     fn current_phase(&self, now: Time) -> Phase {

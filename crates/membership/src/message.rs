@@ -46,6 +46,13 @@ pub(crate) enum Message {
     Merge(Ticket),
 }
 
+impl Message {
+    /// Whether it may be taken from whoever passes it on.
+    pub fn proves_its_origin(&self) -> bool {
+        matches!(self, Self::Paxos(_, Paxos::Propose(_) | Paxos::Certified(..)))
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Paxos {
     Prepare(Attempt),
@@ -123,6 +130,8 @@ pub(crate) struct Status {
     pub view: ViewNumber,
     /// The default, all clear, is a member with nothing wrong.
     flags: u8,
+    /// The kbit/s of a leader's uplink if that is thin, or else 0.
+    pub thin_kbit: u16,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -141,7 +150,7 @@ pub(crate) enum Flag {
 
 impl Status {
     pub fn new(view: ViewNumber, flags: impl IntoIterator<Item = (Flag, bool)>) -> Self {
-        let mut status = Self { view, flags: 0 };
+        let mut status = Self { view, flags: 0, thin_kbit: 0 };
         flags.into_iter().for_each(|(flag, set)| status.set(flag, set));
         status
     }

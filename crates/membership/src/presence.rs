@@ -13,7 +13,7 @@ use muster_link::{DeviceId, Incarnation, Links, Role, Time, ms};
 
 use crate::limits::{GUESTS_OF_ONE_DEVICE, MAX_GUESTS, MAX_MEMBERS};
 use crate::message::{Flag, Status};
-use crate::tuning::{GUEST_LIFE, PROBE_EVERY, PROBE_FOR, heartbeat};
+use crate::tuning::{GUEST_LIFE, PROBE_EVERY, PROBE_FOR, heartbeat, slack};
 use crate::{SeatIndex, Standing, View, ViewNumber, Voice, is_quorum};
 
 #[derive(Default)]
@@ -26,6 +26,8 @@ pub(crate) struct Presence {
     pub doubted: Vec<DeviceId>,
     quorate_since: Option<Time>,
     round_trip: Duration,
+    /// What the leader last said of its uplink.
+    thin_kbit: u16,
     probed_at: Time,
 }
 
@@ -145,7 +147,8 @@ impl Presence {
         me: Holder,
         former_side: impl Fn(Holder) -> bool,
     ) {
-        let pace = Role::Member(heartbeat(view.seats.len(), view.leader == me.0));
+        let pace =
+            Role::Member(heartbeat(view.seats.len(), view.leader == me.0 && !self.is_thin()));
         let listed = view.seat(&me.0).is_some();
         self.contacts.retain(|peer, contact| {
             let seat = view.seat(&contact.device);
@@ -231,6 +234,8 @@ impl Presence {
         }
         trips.sort_unstable();
         self.round_trip = trips.get(trips.len() / 2).copied().unwrap_or(self.round_trip);
+        let leader = self.seats.iter().find(|seat| seat.device == view.leader);
+        self.thin_kbit = leader.map_or(0, |leader| leader.status.thin_kbit);
         let patience = self.patience();
         for (reach, seat) in self.seats.iter_mut().zip(&view.seats) {
             reach.in_touch = reach.silence < patience && !reach.status.is(Flag::Retired);
@@ -293,9 +298,19 @@ impl Presence {
         heartbeat(self.seats.len(), false) + ms(300) + 2 * self.round_trip
     }
 
-    /// The median over all links.
+    /// The median over all links, and more if the leader's uplink is thin.
     pub fn round_trip(&self) -> Duration {
-        self.round_trip
+        self.round_trip + self.slack()
+    }
+
+    /// What the leader's thin uplink adds to a round trip.
+    pub fn slack(&self) -> Duration {
+        slack(self.thin_kbit)
+    }
+
+    /// Whether the leader's uplink is thin.
+    pub fn is_thin(&self) -> bool {
+        self.thin_kbit > 0
     }
 
     pub fn seats(&self) -> &[Reach] {

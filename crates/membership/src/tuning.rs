@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_link::ms;
+use muster_link::{THIN, ms};
 
 /// How often the timers run while anything is unsettled.
 pub const BUSY_TICK: Duration = ms(20);
@@ -41,11 +41,30 @@ pub const POLL_LIFE: Duration = ms(300_000);
 /// How often a member repeats its answer, for those who missed it or came later.
 pub const POLL_REPEAT: Duration = ms(1_500);
 
+/// A thin uplink that has this much to send takes on no fetch that can wait.
+pub const CONGESTED: Duration = ms(200);
+/// The most seats that a leader on a thin uplink gives in one view.
+pub const THIN_ENTRANTS: usize = 10;
+/// The most entrants to whom such a leader sends a view. The others fetch it from a member.
+pub const THIN_FOLLOWERS: usize = 3;
+
+/// What a leader's thin uplink adds to a round trip: about the time for a view to be spread.
+pub fn slack(thin_kbit: u16) -> Duration {
+    ms(160_000u64.checked_div(thin_kbit.into()).unwrap_or(0).min(600))
+}
+
+/// How often requests and answered knocks are repeated, on an uplink of this many bits a second.
+pub fn request_every(uplink: Option<u32>) -> Duration {
+    let kbit = uplink.filter(|bits| *bits < THIN).map_or(0, |bits| bits / 1_000);
+    (REPEAT_EVERY + 3 * slack(kbit as u16)).min(WISH_LIFE * 3 / 5)
+}
+
 /// The time between heartbeats, which keeps a silent call within 20 kbit/s up to 8 members and
-/// 100 kbit/s at 60. The leader's are faster, because its death must be noticed soonest.
-pub fn heartbeat(members: usize, leads: bool) -> Duration {
+/// 100 kbit/s at 60. The leader's are faster, because its death must be noticed soonest,
+/// but on a thin uplink it is not `brisk`.
+pub fn heartbeat(members: usize, brisk: bool) -> Duration {
     let members = members as u64;
-    ms(match (members, leads) {
+    ms(match (members, brisk) {
         (..=8, _) => (30 * members.saturating_sub(1)).max(100),
         (_, true) => (members * 3 / 2).max(100),
         (_, false) => (members * 6).clamp(210, 400),

@@ -3,7 +3,7 @@
 use super::{Common, Link, Path};
 use crate::Time;
 use crate::datagram::{Kind, MAX_DATAGRAM, MAX_FRAMES};
-use crate::frame::{Frame, Nonce, Stamp, Worry};
+use crate::frame::{Frame, Nonce, Pulse, Stamp, Worry};
 
 /// A round with no more fragments left than this is finished before another link gets a turn.
 const SHORT_ROUND: usize = 16;
@@ -21,21 +21,26 @@ impl Link {
         if self.paths.room(now, path) < payload.len() {
             return None;
         }
-        let limit = MAX_FRAMES - payload.len() - 3;
-        let routed = self.paths.route() == Some(path);
-        if routed && self.paths.direct().is_some() && common.uplink.poll_gauge(now) {
-            self.pulse = Some(true);
-        }
-        let pulse = routed && (self.pulse.is_some() || self.is_heartbeat_near(now));
-        self.begin(now, path, None, common);
-        if pulse {
-            self.append_pulse(now, routed, limit, common);
-        }
+        common.uplink.sent_media(now, payload.len());
+        self.begin_unreliable(now, path, payload.len() + 3, common);
         Frame::Media(payload).append(&mut common.frames, MAX_FRAMES);
         self.finish(now, path, Kind::Media, common)
     }
 
-    /// Seals a frame that carries somebody else's datagram, if the peer is directly reachable.
+    /// Seals an encoded shard, with whatever is owed and fits.
+    pub fn compose_shard(
+        &mut self,
+        now: Time,
+        frame: &[u8],
+        common: &mut Common,
+    ) -> Option<(Path, Vec<u8>)> {
+        let path = self.paths.route().filter(|&path| self.paths.room(now, path) >= frame.len())?;
+        self.begin_unreliable(now, path, frame.len(), common);
+        common.frames.extend_from_slice(frame);
+        Some((path, self.finish(now, path, Kind::Control, common)?))
+    }
+
+    /// Seals a frame that carries somebody else's datagram. That never takes a second relay.
     pub fn compose_relayed(
         &mut self,
         now: Time,
@@ -43,7 +48,7 @@ impl Link {
         kind: Kind,
         common: &mut Common,
     ) -> Option<crate::Transmit> {
-        let to = self.paths.direct()?;
+        let to = self.paths.proven()?;
         common.frames.clear();
         frame.append(&mut common.frames, MAX_DATAGRAM);
         let bytes = self.seal.seal(kind, &common.frames);
@@ -51,7 +56,7 @@ impl Link {
         (bytes.len() <= MAX_DATAGRAM).then_some(crate::Transmit { to, bytes })
     }
 
-    /// Whether anything small is owed: signals are never paced.
+    /// Whether anything small is owed.
     pub fn has_signal(&self, now: Time) -> bool {
         let routed =
             self.paths.route().is_some() && (self.pulse.is_some() || self.inbox.has_acks());
@@ -101,6 +106,18 @@ impl Link {
         Some((path, self.finish(now, path, Kind::Control, common)?, keep_turn))
     }
 
+    /// Starts a datagram that will end with `length` bytes for which no ack comes.
+    fn begin_unreliable(&mut self, now: Time, path: Path, length: usize, common: &mut Common) {
+        let routed = self.paths.route() == Some(path);
+        if routed && self.paths.direct().is_some() && common.uplink.poll_gauge(now) {
+            self.pulse = Some(true);
+        }
+        self.begin(now, path, None, common);
+        if routed && (self.pulse.is_some() || self.is_heartbeat_near(now)) {
+            self.append_pulse(now, routed, MAX_FRAMES - length, common);
+        }
+    }
+
     fn begin(&mut self, now: Time, path: Path, echo: Option<Nonce>, common: &mut Common) {
         common.frames.clear();
         let worry = match self.doubt {
@@ -120,7 +137,10 @@ impl Link {
         if routed && self.is_heartbeat_near(now) {
             self.beat(now);
         }
-        let pulse = self.vitals.pulse(now, routed && self.pulse == Some(true), &common.status);
+        let flags = (u8::from(routed && self.pulse == Some(true)) * Pulse::ASK)
+            | (u8::from(self.is_member()) * Pulse::MEMBER)
+            | (u8::from(common.uplink.is_busy(now)) * Pulse::BUSY);
+        let pulse = self.vitals.pulse(now, flags, &common.status);
         if Frame::Pulse(pulse).append(&mut common.frames, limit) && routed {
             self.pulse = None;
             if self.paths.direct().is_some() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::coding::{Indexes, Shape};
+use crate::coding::{Pieces, Shape};
 use crate::datagram::MAX_FRAMES;
 use crate::frame::{Fragment, Frame};
 use crate::seal::COUNTER_LIMIT;
@@ -30,9 +30,7 @@ pub(crate) struct Inbox {
 
 struct Partial {
     id: u64,
-    shape: Shape,
-    fragments: Vec<Option<Vec<u8>>>,
-    held: Indexes,
+    pieces: Pieces,
     grew_at: Time,
     reported: bool,
 }
@@ -44,9 +42,9 @@ impl Inbox {
 
     /// Returns the message that this fragment completes.
     pub fn handle_fragment(&mut self, now: Time, fragment: Fragment) -> Option<Vec<u8>> {
-        let Fragment { id, length, index, bytes, .. } = fragment;
+        let Fragment { id, length, index, bytes } = fragment;
         let (shape, index) = (Shape::of(length as usize), usize::from(index));
-        let valid = shape.length <= MAX_MESSAGE && index < shape.total && bytes.len() == shape.size;
+        let valid = shape.length <= MAX_MESSAGE && shape.fits(index, bytes);
         if !valid || id >= COUNTER_LIMIT {
             return None;
         }
@@ -71,7 +69,7 @@ impl Inbox {
     pub fn append_acks(&mut self, frames: &mut Vec<u8>) {
         self.acks.retain(|&id| {
             let held = match self.partials.iter().find(|partial| partial.id == id) {
-                Some(partial) => &partial.held.0[..partial.shape.total.div_ceil(8)],
+                Some(partial) => &partial.pieces.held.0[..partial.pieces.shape.total.div_ceil(8)],
                 None if self.delivered.has_seen(id) => &[],
                 None => return false,
             };
@@ -104,19 +102,23 @@ impl Inbox {
     ) -> Option<Vec<u8>> {
         let place = self.partials.iter().position(|partial| partial.id == id);
         let place = place.unwrap_or_else(|| self.begin(now, id, shape));
-        let partial = Some(&mut self.partials[place]).filter(|partial| partial.shape == shape)?;
-        partial.fragments[index].get_or_insert_with(|| bytes.to_vec());
-        partial.held.insert(index);
+        let partial =
+            Some(&mut self.partials[place]).filter(|partial| partial.pieces.shape == shape)?;
         (partial.grew_at, partial.reported) = (now, false);
-        let whole = partial.held.len() == shape.count;
-        whole.then(|| shape.rebuild(self.partials.remove(place).fragments))
+        let whole = partial.pieces.add(index, bytes);
+        whole.then(|| self.partials.remove(place).pieces.rebuild())
     }
 
     fn begin(&mut self, now: Time, id: u64, shape: Shape) -> usize {
-        let (fragments, held) = (vec![None; shape.total], Indexes::default());
-        self.partials.push(Partial { id, shape, fragments, held, grew_at: now, reported: false });
+        self.partials.push(Partial {
+            id,
+            pieces: Pieces::new(shape),
+            grew_at: now,
+            reported: false,
+        });
         while self.partials.len() > MAX_PARTIALS
-            || self.partials.iter().map(|partial| partial.shape.length).sum::<usize>() > MAX_BYTES
+            || self.partials.iter().map(|partial| partial.pieces.shape.length).sum::<usize>()
+                > MAX_BYTES
         {
             self.partials.remove(0);
         }

@@ -51,8 +51,6 @@ struct Outgoing {
     stalled_at: Option<Time>,
     progress_at: Time,
     blind_rounds: usize,
-    /// Whether this is a parcel whose share still depends on this peer.
-    entrusted: bool,
 }
 
 impl Outbox {
@@ -65,7 +63,8 @@ impl Outbox {
         self.next_id
     }
 
-    pub fn push(&mut self, now: Time, body: &Arc<Body>, link: Conditions) {
+    /// `silent`: the peer was heard once, and has now left our probes unanswered.
+    pub fn push(&mut self, now: Time, body: &Arc<Body>, link: Conditions, silent: bool) {
         if let Some(same) = self.messages.iter_mut().find(|m| m.body.message() == body.message()) {
             same.progress_at = now;
             return;
@@ -79,9 +78,13 @@ impl Outbox {
             stalled_at: None,
             progress_at: now,
             blind_rounds: 0,
-            entrusted: body.parcel,
         };
-        message.begin_round(link);
+        // A peer that has fallen silent is most likely dead. If not, its first word starts the round.
+        if silent && body.shape.length > SMALL {
+            (message.stalled_at, message.blind_rounds) = (Some(now), 1);
+        } else {
+            message.begin_round(link);
+        }
         self.messages.push(message);
         self.next_id += 1;
         while self.messages.len() > MAX_MESSAGES
@@ -138,13 +141,9 @@ impl Outbox {
         }
     }
 
-    /// Gives up the parcels that the peer has let a timeout pass without a word about.
-    pub fn recall_parcels(&mut self) -> impl Iterator<Item = Vec<u8>> {
-        let late = self.messages.iter_mut().filter(|m| m.entrusted && m.blind_rounds > 0);
-        late.map(|message| {
-            message.entrusted = false;
-            message.body.message().to_vec()
-        })
+    /// The bytes of the fragments that are due.
+    pub fn due_bytes(&self) -> usize {
+        self.messages.iter().map(|message| message.due.len() * message.body.shape.size).sum()
     }
 
     /// Returns whether the peer should be probed.
@@ -174,8 +173,7 @@ impl Outgoing {
     fn append(&mut self, now: Time, frames: &mut Vec<u8>, limit: usize) {
         let Some(index) = self.due.first() else { return };
         let (length, bytes) = (self.body.shape.length as u32, self.body.fragment(index));
-        let fragment =
-            Fragment { id: self.id, length, parcel: self.body.parcel, index: index as u8, bytes };
+        let fragment = Fragment { id: self.id, length, index: index as u8, bytes };
         if Frame::Fragment(fragment).append(frames, limit) {
             self.due.remove(index);
             self.sent_at = now;
@@ -188,7 +186,7 @@ impl Outgoing {
         let needed = shape.count.saturating_sub(self.held.len()).max(1);
         let spares = match link.thin {
             false => shape.spares(needed, link.loss),
-            true => usize::from(shape.length <= SMALL || needed > 2 || self.body.parcel),
+            true => usize::from(shape.length <= SMALL || needed > 2),
         };
         self.schedule(0, needed + spares);
     }

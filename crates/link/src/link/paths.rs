@@ -12,8 +12,6 @@ use crate::{Random, Time, ms};
 const RESERVE: usize = 400;
 /// A new source address gets copies of our media for this long after its latest datagram.
 const SOURCE_LIFETIME: Duration = ms(500);
-/// A direct path that fails again this soon after it came back is left alone for as long.
-const HOLD_DOWN: Duration = ms(4_000);
 /// A relay that the peer has offered gets copies of our media for this long, unless one is proven.
 const OFFER_LIFETIME: Duration = ms(700);
 const MAX_OFFERS: usize = 6;
@@ -36,8 +34,6 @@ pub(crate) struct Paths {
     /// Relays that carry the peer's datagrams to us, and are not yet known to carry ours to it.
     offers: Vec<(Slot, Time)>,
     relay_nonce: Nonce,
-    returned_at: Option<Time>,
-    held_until: Time,
     /// Bytes that unproven addresses may be sent, between them.
     allowance: Bucket<4_400, 2_000>,
 }
@@ -65,8 +61,6 @@ impl Paths {
             new_relay: None,
             offers: Vec::new(),
             relay_nonce: random.bytes(),
-            returned_at: None,
-            held_until: Time::default(),
             allowance: Bucket::default(),
         }
     }
@@ -82,9 +76,13 @@ impl Paths {
         self.proven.or(self.hint).map(|candidate| candidate.address)
     }
 
+    pub fn proven(&self) -> Option<SocketAddr> {
+        self.proven.map(|proven| proven.address)
+    }
+
     /// The proven address, if payloads go straight to it.
     pub fn direct(&self) -> Option<SocketAddr> {
-        self.proven.filter(|_| self.relay.is_none()).map(|proven| proven.address)
+        self.proven().filter(|_| self.relay.is_none())
     }
 
     pub fn relay(&self) -> Option<Slot> {
@@ -144,15 +142,13 @@ impl Paths {
         self.offers.retain(|&(other, _)| other != slot);
         self.offers.truncate(MAX_OFFERS - 1);
         self.offers.insert(0, (slot, now));
-        if self.relay.is_none() {
-            self.use_relay(now, slot);
-        }
+        self.relay.get_or_insert(slot);
     }
 
     /// The addresses to challenge besides the route: all if it is `failing`, else the way back
     /// from a relay.
-    pub fn alternatives(&self, now: Time, failing: bool) -> impl Iterator<Item = Path> {
-        let wanted = failing || (self.relay.is_some() && now >= self.held_until);
+    pub fn alternatives(&self, failing: bool) -> impl Iterator<Item = Path> {
+        let wanted = failing || self.relay.is_some();
         let paths = self.candidates().map(|candidate| Path::Direct(candidate.address));
         paths.filter(move |&path| wanted && Some(path) != self.route())
     }
@@ -170,11 +166,10 @@ impl Paths {
         Some(Frame::Challenge { nonce, moved, worry })
     }
 
-    /// Returns whether the echo is right. If so, its path becomes the route, unless a better one
-    /// is in use and not `failing`.
+    /// Returns whether the echo is right. If so, its path becomes the route, but a relay only if
+    /// it was offered, or the route is `failing`.
     pub fn handle_echo(
         &mut self,
-        now: Time,
         path: Path,
         echo: Nonce,
         failing: bool,
@@ -189,17 +184,13 @@ impl Paths {
                 self.proven = Some(Candidate { address, nonce: random.bytes() });
                 self.source = None;
                 self.hint.take_if(|hint| hint.address == address);
-                if (failing || now >= self.held_until) && self.relay.take().is_some() {
-                    self.returned_at = Some(now);
-                    self.offers.clear();
-                }
+                self.forget_relays();
             }
             Path::Relay(slot) => {
                 self.relay_nonce = random.bytes();
                 if failing || self.is_offered(slot) {
                     self.offers.clear();
-                    self.new_relay = Some(slot);
-                    self.use_relay(now, slot);
+                    (self.relay, self.new_relay) = (Some(slot), Some(slot));
                 }
             }
         }
@@ -218,11 +209,9 @@ impl Paths {
         self.offers.iter().any(|offer| offer.0 == slot)
     }
 
-    fn use_relay(&mut self, now: Time, slot: Slot) {
-        let was_direct = self.relay.replace(slot).is_none();
-        if was_direct && self.returned_at.is_some_and(|at| now - at < HOLD_DOWN) {
-            self.held_until = now + HOLD_DOWN;
-        }
+    pub fn forget_relays(&mut self) {
+        self.relay = None;
+        self.offers.clear();
     }
 
     pub fn forget_relay(&mut self, slot: Slot) {

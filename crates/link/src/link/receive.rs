@@ -5,8 +5,8 @@
 //! So a copy that outruns its original neither counts as life nor stops the original from counting.
 
 use super::vitals::RoundTrip;
-use super::{Common, Link, Path};
-use crate::frame::{Fragment, Frame, Nonce, Pulse, Worry};
+use super::{Common, Link, Path, STALL};
+use crate::frame::{Frame, Nonce, Pulse, Worry};
 use crate::uplink::Gauge;
 use crate::{LinkEvent, MAX_STATUS, Time};
 
@@ -24,6 +24,8 @@ pub(crate) struct Arrival {
 pub(crate) struct Effects {
     /// It has frames to relay or unwrap, and may be believed.
     pub relayed: bool,
+    /// It has shards to keep and pass on.
+    pub shards: bool,
     /// It carried media.
     pub media: bool,
     /// It carried anything else, or was the first after a silence: timers and queues may differ.
@@ -56,6 +58,7 @@ impl Link {
         if trusted {
             self.note_life(arrival, common);
         }
+        effects.control |= self.has_errands();
         for frame in frames {
             effects.control |= !matches!(frame, Frame::Media(_));
             match frame {
@@ -76,8 +79,11 @@ impl Link {
                     common.events.push_back(LinkEvent::Media(self.peer, payload.to_vec()));
                 }
                 Frame::Fragment(fragment) => {
-                    self.handle_fragment(now, fragment, common);
+                    let message = self.inbox.handle_fragment(now, fragment);
+                    common.events.extend(message.map(|bytes| LinkEvent::Message(self.peer, bytes)));
                 }
+                // Only members may put us to work.
+                Frame::Shard(_) => effects.shards = self.is_member(),
                 Frame::Ack { id, held } => {
                     self.outbox.handle_ack(now, id, held, self.conditions(common));
                 }
@@ -92,7 +98,9 @@ impl Link {
     fn note_fresh(&mut self, arrival: Arrival, common: &mut Common) {
         let Arrival { now, path, counter, length } = arrival;
         let advance = (counter + 1).saturating_sub(self.window.next());
-        self.vitals.count(if self.trusted.is_some() { advance } else { advance.min(1) });
+        let advance = if self.trusted.is_some() { advance } else { advance.min(1) };
+        self.vitals.inward_loss.count(advance);
+        common.uplink.inward_loss.count(advance);
         self.window.insert(counter);
         self.seen_at = Some(now);
         // A datagram older than one from the proven address is a straggler from before a move.
@@ -112,6 +120,11 @@ impl Link {
         }
         if let Path::Direct(_) = arrival.path {
             self.paths.confirm(arrival.counter);
+            // The direct path works one way, so it may soon work both.
+            if self.paths.relay().is_some() && arrival.now - self.tried_direct_at >= STALL {
+                self.tried_direct_at = arrival.now;
+                self.add_errand(arrival.path, None);
+            }
         }
         self.vitals.hear(arrival.now);
         // A message stalls only by raising a doubt.
@@ -120,23 +133,11 @@ impl Link {
         }
     }
 
-    fn handle_fragment(&mut self, now: Time, fragment: Fragment, common: &mut Common) {
-        // Only members may put us to work. With no ack, the sender takes its parcel back.
-        if fragment.parcel && !self.is_member() {
-            return;
-        }
-        match self.inbox.handle_fragment(now, fragment) {
-            Some(bytes) if fragment.parcel => common.parcels.push((Some(self.peer), bytes)),
-            Some(bytes) => common.events.push_back(LinkEvent::Message(self.peer, bytes)),
-            None => {}
-        }
-    }
-
     fn handle_echo(&mut self, arrival: Arrival, nonce: Nonce, common: &mut Common) {
         let Arrival { now, path, counter, .. } = arrival;
         let (before, unproven) = (self.paths.address(), self.trusted.is_none());
         let failing = unproven || self.is_failing(now);
-        if self.paths.handle_echo(now, path, nonce, failing, &mut common.random) {
+        if self.paths.handle_echo(path, nonce, failing, &mut common.random) {
             self.trusted.get_or_insert(counter..counter);
             self.vitals.touch(now);
             if !unproven && self.paths.address() != before {
@@ -150,6 +151,7 @@ impl Link {
         // The peer has lost the direct path, perhaps only from us to it, which we could not see.
         if let Path::Relay(slot) = arrival.path
             && lost
+            && self.is_member()
         {
             self.paths.offer(arrival.now, slot);
             self.try_alternatives(arrival.now);
@@ -169,7 +171,7 @@ impl Link {
         }
         let status = self.vitals.handle_pulse(arrival.now, arrival.counter, pulse);
         common.events.extend(status.map(|status| LinkEvent::Status(self.peer, status)));
-        if pulse.ask {
+        if pulse.flags & Pulse::ASK != 0 {
             self.pulse.get_or_insert(false);
         }
         if let Some(report) = pulse.report.filter(|_| trusted) {

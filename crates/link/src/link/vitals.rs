@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::frame::{Pulse, Report, Stamp};
+use crate::loss::Loss;
 use crate::{Time, ms};
 
 /// A stamp older than this is not reported, so that a wrapped one can't pass for new.
@@ -13,13 +14,13 @@ const MAX_TIMEOUT: Duration = ms(1_500);
 const BREAK: Duration = ms(1_500);
 /// The longest round trip that is believed with nothing to compare it to.
 const MAX_FIRST_TRIP: Duration = ms(700);
-/// Loss is judged over about this many datagrams.
-const LOSS_MEMORY: f32 = 200.0;
 
 pub(crate) struct Vitals {
     pub heard_at: Option<Time>,
     pub unbroken_since: Time,
     pub in_touch_at: Option<Time>,
+    /// Those of the newest pulse.
+    pub flags: u8,
     /// `None` before the first sample.
     pub round_trip: Option<RoundTrip>,
     /// When a report showed a round trip far above the estimate, if none since has settled that.
@@ -27,8 +28,7 @@ pub(crate) struct Vitals {
     /// The newest pulse's counter, stamp and arrival.
     newest: Option<(u64, Stamp, Time)>,
     status: Option<Vec<u8>>,
-    expected: f32,
-    received: f32,
+    pub inward_loss: Loss,
     outward_loss: f32,
 }
 
@@ -38,29 +38,19 @@ impl Vitals {
             heard_at: None,
             unbroken_since: Time::default(),
             in_touch_at: None,
+            flags: 0,
             round_trip: None,
             surprised_at: None,
             newest: None,
             status: None,
-            expected: 0.0,
-            received: 0.0,
+            inward_loss: Loss::default(),
             outward_loss: 0.0,
-        }
-    }
-
-    /// Counts a datagram that moved the highest counter on by `advance`.
-    pub fn count(&mut self, advance: u64) {
-        // A long gap is an outage or a reopened link, and says nothing of what comes next.
-        self.expected += if advance > 32 { 1.0 } else { advance as f32 };
-        self.received = (self.received + 1.0).min(self.expected);
-        if self.expected > LOSS_MEMORY {
-            (self.expected, self.received) = (self.expected / 2.0, self.received / 2.0);
         }
     }
 
     /// That of the worse direction.
     pub fn loss(&self) -> f32 {
-        self.inward_loss().max(self.outward_loss)
+        self.inward_loss.share().max(self.outward_loss)
     }
 
     pub fn hear(&mut self, now: Time) {
@@ -74,7 +64,7 @@ impl Vitals {
         self.in_touch_at = self.in_touch_at.max(Some(at));
     }
 
-    pub fn pulse<'a>(&self, now: Time, ask: bool, status: &'a [u8]) -> Pulse<'a> {
+    pub fn pulse<'a>(&self, now: Time, flags: u8, status: &'a [u8]) -> Pulse<'a> {
         let age_ms = |at: Time| u16::try_from((now - at).as_millis()).unwrap_or(u16::MAX);
         // Rounded up so as to claim no more than is so, but a reply made at once still says zero.
         let silence_ms = |at: Time| age_ms(at).saturating_add(u16::from(age_ms(at) > 0));
@@ -84,9 +74,9 @@ impl Vitals {
             counter: counter as u8,
             held_ms: age_ms(at),
             silence_ms: self.heard_at.map_or(u16::MAX, silence_ms),
-            loss: (self.inward_loss() * 255.0).round() as u8,
+            loss: (self.inward_loss.share() * 255.0).round() as u8,
         });
-        Pulse { ask, stamp: Stamp::of(now), report, status }
+        Pulse { flags, stamp: Stamp::of(now), report, status }
     }
 
     /// Notes a pulse, and returns its status if that is news.
@@ -95,6 +85,7 @@ impl Vitals {
             return None;
         }
         self.newest = Some((counter, pulse.stamp, now));
+        self.flags = pulse.flags;
         let news = self.status.as_deref() != Some(pulse.status);
         news.then(|| self.status.insert(pulse.status.to_vec()).clone())
     }
@@ -137,10 +128,6 @@ impl Vitals {
         self.surprised_at = (sample > credible).then_some(now);
         RoundTrip::update(&mut self.round_trip, sample);
         Some(sample)
-    }
-
-    fn inward_loss(&self) -> f32 {
-        (self.expected - self.received) / self.expected.max(LOSS_MEMORY / 4.0)
     }
 }
 

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use super::Links;
 use crate::coding::Shape;
 use crate::datagram::{Kind, MAX_FRAMES};
-use crate::frame::{Fragment, Frame, Pulse, Report, Stamp};
+use crate::frame::{Fragment, Frame, Pulse, Report, Shard, Stamp, Worry};
 use crate::{CallId, LinkEvent, MAX_MESSAGE, Random, Role, Time, ms};
 
 const GATE: CallId = CallId([7; 16]);
@@ -139,18 +139,19 @@ impl Trio {
         let [a, b, c, d] = [now, now, 0, 0].map(|usual| self.number(usual) as u16);
         let id = self.number(self.now.as_micros() / 200_000);
         let sample = self.samples[self.random.below(2)].clone();
-        let frame = match self.random.below(9) {
+        let peer = self.peers[self.random.below(3)].incarnation();
+        let frame = match self.random.below(11) {
             0 => Frame::Media(short),
             1 => {
                 let [counter, loss] = self.random.bytes();
                 let report =
                     Some(Report { stamp: Stamp(b), counter, held_ms: c, silence_ms: d, loss });
-                Frame::Pulse(Pulse { ask: c % 2 == 0, stamp: Stamp(a), report, status: short })
+                Frame::Pulse(Pulse { flags: c as u8, stamp: Stamp(a), report, status: short })
             }
             2 => Frame::Challenge {
                 nonce: self.random.bytes(),
                 moved: c % 2 == 0,
-                worry: crate::frame::Worry::Failing,
+                worry: [Worry::None, Worry::Waiting, Worry::Failing][usize::from(d % 3)],
             },
             3 => Frame::Echo(self.random.bytes()),
             4 => Frame::Ack { id: id % 100, held: short },
@@ -159,13 +160,20 @@ impl Trio {
                 Frame::Forward { to: *to.0.first_chunk().unwrap(), datagram: &sample }
             }
             6 => Frame::Forwarded(&sample),
+            7 | 8 => {
+                let length = self.number(1_500) as u32;
+                let bytes = &noise[..Shape::of_spread(length as usize).map_or(0, |cut| cut.size)];
+                let (id, index) = ([id as u8; 8], self.random.below(12) as u8);
+                let share = if c % 2 == 0 { &peer.0[..] } else { short };
+                Frame::Shard(Shard { id, length, index, share, bytes })
+            }
             _ => {
                 let usual = [3_000, MAX_MESSAGE as u64][self.random.below(2)];
                 let length = self.number(usual) as u32;
                 let bytes = &noise[..Shape::of(length as usize).size];
                 let index = self.random.below(10) as u64;
                 let index = self.number(index) as u8;
-                Frame::Fragment(Fragment { id, length, parcel: c % 2 == 1, index, bytes })
+                Frame::Fragment(Fragment { id, length, index, bytes })
             }
         };
         frame.append(frames, MAX_FRAMES);

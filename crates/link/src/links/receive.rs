@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Links;
 use crate::datagram::Kind;
+use crate::frame::Frame;
 use crate::link::{Arrival, Path, STALL};
 use crate::seal::Sealed;
 use crate::{Time, ms};
@@ -52,7 +53,11 @@ impl Links {
             if effects.control {
                 self.note_relay(now, slot);
                 self.settle(now, slot);
-                self.handle_parcels(now);
+            }
+            for frame in Frame::parse(if effects.shards { frames } else { &[] }) {
+                if let Frame::Shard(shard) = frame {
+                    self.handle_shard(now, slot, shard);
+                }
             }
             if effects.relayed && matches!(path, Path::Direct(_)) {
                 self.handle_relayed(now, slot, frames);

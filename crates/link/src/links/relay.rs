@@ -4,12 +4,12 @@
 //! the target, so looking for a dead peer costs one small datagram a try, and no replies.
 
 use super::Links;
-use crate::Time;
 use crate::bucket::Bucket;
 use crate::datagram::Kind;
 use crate::frame::Frame;
-use crate::link::Path;
+use crate::link::{Link, Path};
 use crate::table::Slot;
+use crate::{Time, is_media};
 
 /// The search for relays, over all links.
 #[derive(Default)]
@@ -28,8 +28,11 @@ impl Links {
         for frame in Frame::parse(frames) {
             match frame {
                 Frame::Forward { to, datagram } => {
-                    let target =
-                        self.table.with_prefix(&to).find(|&s| self.table[s].can_relay(now));
+                    // Media is for a route in use, which our own doubts must not break.
+                    let will_do = |link: &Link| {
+                        link.can_relay(now) || (link.is_member() && is_media(datagram))
+                    };
+                    let target = self.table.with_prefix(&to).find(|&s| will_do(&self.table[s]));
                     if let (Some(target), Some(kind)) = (target, Kind::of(datagram)) {
                         let (link, frame) = (&mut self.table[target], Frame::Forwarded(datagram));
                         self.ready.extend(link.compose_relayed(now, frame, kind, &mut self.common));

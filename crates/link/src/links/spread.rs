@@ -1,148 +1,195 @@
-//! Broadcasts, which on a thin uplink are spread along a tree of members.
+//! Broadcasts, which on a thin uplink are spread by members.
 //!
-//! Sending 5 KB to 59 peers takes 2.4 s at 1 Mbit/s. So the sender gives each of a few members the
-//! message and a share of the list, and they do likewise. Every hop is a reliable message, and a
-//! member that doesn't acknowledge its share has it taken back.
+//! Sending 6 KB to 59 peers takes 3 s at 1 Mbit/s. So the message is cut into shards, with parity,
+//! and each shard goes down its own tree: to one member, from it to about seven, and from those to
+//! the rest. Every uplink then carries about one copy. Nothing is acknowledged: a shard that meets
+//! a dead or slow member is made up for by the others.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use super::Links;
-use crate::coding::Body;
-use crate::frame::Prefix;
+use crate::coding::{Body, Pieces, Shape};
+use crate::frame::{Frame, Shard};
 use crate::table::Slot;
-use crate::{Incarnation, LinkEvent, MAX_MESSAGE, Time, ms, wire};
+use crate::{Digest, Incarnation, LinkEvent, MAX_MESSAGE, Time, Transmit, ms, wire};
 
 /// A broadcast that the sender can finish by itself within this long is not spread.
 const SPREAD_ABOVE: Duration = ms(150);
-
+/// So few are reached without another hop.
+const FEW: usize = 9;
+const MIN_CARRIERS: usize = 3;
 /// The most peers that one member is asked to reach.
 const MAX_SHARE: usize = 128;
-const MAX_RECENT: usize = 8;
+/// The share of shards that dead and slow carriers are assumed to cost.
+const CARRIER_LOSS: f32 = 0.03;
+/// A shard that has waited this long for the uplink is of no more use.
+const SHARD_LIFETIME: Duration = ms(1_500);
+const MAX_WAITING: usize = 256;
+const MAX_ASSEMBLIES: usize = 16;
+const ASSEMBLY_LIFETIME: Duration = ms(3_000);
 
-/// A message, and those to whom its receiver should pass it on.
-#[derive(Serialize, Deserialize)]
-struct Parcel<'a> {
-    share: Vec<Prefix>,
-    /// Of the sender's uplink.
-    capacity: u32,
-    #[serde(with = "serde_bytes")]
-    message: &'a [u8],
+/// The shards that pass through here.
+#[derive(Default)]
+pub(super) struct Spreading {
+    /// Encoded frames that wait for the uplink: those to be passed on, and those that end there.
+    waiting: [VecDeque<(Incarnation, Time, Vec<u8>)>; 2],
+    /// Oldest first.
+    assemblies: VecDeque<Assembly>,
 }
 
-/// Our broadcasts that others are probably still spreading, oldest first.
-#[derive(Default)]
-pub(super) struct Spreading(VecDeque<Broadcast>);
+struct Assembly {
+    id: [u8; 8],
+    began_at: Time,
+    /// `None` once the message is whole.
+    pieces: Option<Pieces>,
+}
 
-struct Broadcast {
-    message: Vec<u8>,
-    to: Vec<Incarnation>,
-    until: Time,
+impl Spreading {
+    pub fn is_waiting(&self) -> bool {
+        self.waiting.iter().any(|queue| !queue.is_empty())
+    }
+
+    pub fn waiting_bytes(&self) -> usize {
+        self.waiting.iter().flatten().map(|(.., frame)| frame.len()).sum()
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        while self.assemblies.pop_front_if(|old| now - old.began_at > ASSEMBLY_LIFETIME).is_some() {
+        }
+    }
+
+    /// Returns the message that this shard completes.
+    fn assemble(&mut self, now: Time, shape: Shape, shard: &Shard) -> Option<Vec<u8>> {
+        self.expire(now);
+        if self.assemblies.iter().all(|assembly| assembly.id != shard.id) {
+            if self.assemblies.len() == MAX_ASSEMBLIES {
+                self.assemblies.pop_front();
+            }
+            let pieces = Some(Pieces::new(shape));
+            self.assemblies.push_back(Assembly { id: shard.id, began_at: now, pieces });
+        }
+        let assembly = self.assemblies.iter_mut().find(|assembly| assembly.id == shard.id)?;
+        let pieces = assembly.pieces.take_if(|pieces| {
+            pieces.shape == shape && pieces.add(usize::from(shard.index), shard.bytes)
+        });
+        Some(pieces?.rebuild()).filter(|message| id_of(message) == shard.id)
+    }
 }
 
 impl Links {
     /// Delivers `message`, or gives up after a few seconds. Does nothing if the link is not open,
     /// or the same bytes are still on their way to that peer.
     pub fn send(&mut self, now: Time, to: &Incarnation, message: &[u8]) {
-        self.broadcast(now, std::slice::from_ref(to), message);
+        self.fan_out(now, self.table.find(to).as_slice(), message);
     }
 
-    /// Like [`Self::send`] to each, for a message that proves its own origin: it may be spread by
-    /// other members, and then appears to come from one of them.
+    /// Like [`Self::send`] to each, for a message that proves its own origin. On a thin uplink it
+    /// may be spread by members. It then comes as [`LinkEvent::Spread`], and now and then not at all.
     pub fn broadcast(&mut self, now: Time, to: &[Incarnation], message: &[u8]) {
+        let slots: Vec<_> = to.iter().filter_map(|peer| self.table.find(peer)).collect();
+        let slow = self.common.uplink.time_to_send((message.len() + 100) * slots.len());
+        let wanted = self.common.uplink.is_thin() && slow > SPREAD_ABOVE;
+        let shape = Shape::of_spread(message.len()).filter(|_| wanted && slots.len() <= MAX_SHARE);
+        let carriers = shape.map_or(Vec::new(), |_| self.carriers(now, &slots));
+        let Some(shape) = shape.filter(|_| carriers.len() >= MIN_CARRIERS) else {
+            self.fan_out(now, &slots, message);
+            return self.put_first(&slots);
+        };
+        let losses = carriers.iter().map(|&slot| self.table[slot].health(&self.common).loss);
+        let loss = 3.0 * losses.sum::<f32>() / carriers.len() as f32 + CARRIER_LOSS;
+        let (body, id) = (Body::new(message, shape), id_of(message));
+        let indexes = 0..shape.count + shape.spares(shape.count, loss);
+        for (index, &head) in indexes.zip(carriers.iter().cycle()) {
+            let (length, bytes) = (message.len() as u32, body.fragment(index));
+            let shard = Shard { id, length, index: index as u8, share: &[], bytes };
+            self.queue_shard(now, head, shard, slots.iter().copied().filter(|&slot| slot != head));
+        }
+    }
+
+    /// Passes on a shard that a member sent, and keeps it.
+    pub(super) fn handle_shard(&mut self, now: Time, from: Slot, shard: Shard) {
+        let shape = Shape::of_spread(shard.length as usize);
+        let Some(shape) = shape.filter(|shape| shape.fits(shard.index.into(), shard.bytes)) else {
+            return;
+        };
+        let names: Vec<_> = shard.share.chunks_exact(2).take(MAX_SHARE).collect();
+        let named = |&slot: &Slot| {
+            self.table.get(slot).is_some_and(|link| names.contains(&shard.name_of(&link.peer)))
+        };
+        let mut share: Vec<_> = (0..self.table.bound()).filter(named).collect();
+        let mut carriers = Vec::new();
+        if share.len() > FEW {
+            carriers = self.carriers(now, &share);
+            carriers.truncate(share.len().isqrt());
+            share.retain(|slot| !carriers.contains(slot));
+        }
+        for (place, &carrier) in carriers.iter().enumerate() {
+            let part = share.iter().copied().skip(place).step_by(carriers.len());
+            self.queue_shard(now, carrier, shard, part);
+        }
+        if carriers.is_empty() {
+            let turn = self.common.random.below(share.len() + 1);
+            share.rotate_left(turn);
+            share.into_iter().for_each(|slot| self.queue_shard(now, slot, shard, [].into_iter()));
+        }
+        let message = self.spreading.assemble(now, shape, &shard);
+        let peer = self.table[from].peer;
+        self.common.events.extend(message.map(|message| LinkEvent::Spread(peer, message)));
+    }
+
+    pub(super) fn next_shard(&mut self, now: Time) -> Option<Transmit> {
+        loop {
+            let (to, at, frame) =
+                self.spreading.waiting.iter_mut().find_map(VecDeque::pop_front)?;
+            if let Some(slot) = self.table.find(&to).filter(|_| now - at < SHARD_LIFETIME)
+                && let Some((path, bytes)) =
+                    self.table[slot].compose_shard(now, &frame, &mut self.common)
+                && let Some(transmit) = self.address(now, slot, path, bytes)
+            {
+                return Some(transmit);
+            }
+        }
+    }
+
+    /// Those of `slots` who may be relied on, in a random order, but the busy last.
+    fn carriers(&mut self, now: Time, slots: &[Slot]) -> Vec<Slot> {
+        let mut carriers = slots.to_vec();
+        carriers.retain(|&slot| self.table[slot].can_carry(now));
+        self.common.random.shuffle(&mut carriers);
+        carriers.sort_by_key(|&slot| self.table[slot].is_busy());
+        carriers
+    }
+
+    fn queue_shard(
+        &mut self,
+        now: Time,
+        to: Slot,
+        shard: Shard,
+        share: impl Iterator<Item = Slot>,
+    ) {
+        let share: Vec<u8> =
+            share.flat_map(|slot| shard.name_of(&self.table[slot].peer)).copied().collect();
+        let frame = wire::encode(&Frame::Shard(Shard { share: &share, ..shard }));
+        let queue = &mut self.spreading.waiting[usize::from(share.is_empty())];
+        if queue.len() < MAX_WAITING {
+            queue.push_back((self.table[to].peer, now, frame));
+        }
+    }
+
+    fn fan_out(&mut self, now: Time, slots: &[Slot], message: &[u8]) {
         if message.len() > MAX_MESSAGE {
             return;
         }
-        let recent = &mut self.spreading.0;
-        recent.retain(|broadcast| now < broadcast.until);
-        let same: Vec<_> = recent.iter().filter(|other| other.message == message).collect();
-        let new = to.iter().filter(|peer| !same.iter().any(|other| other.to.contains(peer)));
-        let slots: Vec<_> = new.filter_map(|peer| self.table.find(peer)).collect();
-
-        let copy = self.copy_time(message);
-        let spread = self.common.uplink.is_thin()
-            && slots.len() > 3
-            && copy * slots.len() as u32 > SPREAD_ABOVE
-            && message.len() <= MAX_MESSAGE / 2;
-        if !spread {
-            return self.fan_out(now, &slots, Body::new(message, false));
-        }
-        // Other members may have no link yet to a newcomer.
-        let (mut known, new): (Vec<_>, Vec<_>) =
-            slots.into_iter().partition(|&slot| self.table[slot].is_established(now));
-        let levels = known.len().max(1).ilog2() + 1;
-        let until = now + (copy + self.common.round_trip().mean / 2) * levels * 5 / 4;
-        let to = known.iter().map(|&slot| self.table[slot].peer).collect();
-        if self.spreading.0.len() == MAX_RECENT {
-            self.spreading.0.pop_front();
-        }
-        self.spreading.0.push_back(Broadcast { message: message.to_vec(), to, until });
-        // So that the same few members don't always carry the most.
-        let turn = self.common.random.below(known.len() + 1);
-        known.rotate_left(turn);
-        self.spread(now, known, &new, message);
-    }
-
-    /// Passes on the parcels that came to us, and those that our chosen members did not take.
-    pub(super) fn handle_parcels(&mut self, now: Time) {
-        while let Some((from, bytes)) = self.common.parcels.pop() {
-            let Some(Parcel { share, capacity, message }) = wire::decode(&bytes) else { continue };
-            self.common.uplink.borrow_capacity(now, capacity);
-            let slots = share.iter().take(MAX_SHARE).flat_map(|to| self.table.with_prefix(to));
-            let members = slots.filter(|&slot| self.table[slot].is_member()).collect();
-            self.spread(now, members, &[], message);
-            self.common.events.extend(from.map(|peer| LinkEvent::Message(peer, message.to_vec())));
-        }
-    }
-
-    /// Reaches `slots` along a tree, and `direct` by ourselves.
-    fn spread(&mut self, now: Time, slots: Vec<Slot>, direct: &[Slot], message: &[u8]) {
-        let (mut rest, doubtful): (Vec<_>, Vec<_>) =
-            slots.into_iter().partition(|&slot| self.table[slot].is_responsive(now));
-        // A member starts one hop later than we go on, so it takes less than half of what is left.
-        let (copy, hop) = (self.copy_time(message), self.common.round_trip().mean / 2);
-        let fraction = copy.div_duration_f32(copy + hop).sqrt() / 2.0;
-        // The doubtful are dealt out too, because each costs a copy, but they carry nothing.
-        let mut doubtful = doubtful.into_iter();
-        let mut leaves = direct.to_vec();
-        while let Some(member) = rest.pop() {
-            let count = ((rest.len() + 1) as f32 * fraction).round() as usize;
-            let mut share = rest.split_off((rest.len() + 1).saturating_sub(count.max(1)));
-            let count = (doubtful.len() as f32 * fraction).ceil() as usize;
-            share.extend(doubtful.by_ref().take(count));
-            if share.is_empty() {
-                leaves.push(member);
-                continue;
-            }
-            let share = share.into_iter().map(|slot| self.table[slot].prefix()).collect();
-            self.fan_out(
-                now,
-                &[member],
-                Body::new(&wire::encode(&Parcel { share, capacity: self.pace(), message }), true),
-            );
-        }
-        leaves.extend(doubtful);
-        self.fan_out(now, &leaves, Body::new(message, false));
-    }
-
-    fn fan_out(&mut self, now: Time, slots: &[Slot], body: Body) {
-        let body = Arc::new(body);
+        let body = Arc::new(Body::new(message, Shape::of(message.len())));
         for &slot in slots {
             self.table[slot].send(now, &body, &self.common);
             self.settle(now, slot);
         }
     }
+}
 
-    fn pace(&self) -> u32 {
-        self.common.uplink.pace().unwrap_or(u32::MAX)
-    }
-
-    /// How long one copy of `message` occupies a thin uplink, headers included.
-    fn copy_time(&self, message: &[u8]) -> Duration {
-        let bytes = (message.len() + message.len() / 12 + 80) as u64;
-        Duration::from_micros(bytes * 8_000_000 / u64::from(self.pace()) + 1)
-    }
+fn id_of(message: &[u8]) -> [u8; 8] {
+    *Digest::of("muster spread", message).0.first_chunk().expect("an id is shorter")
 }

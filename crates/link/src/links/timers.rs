@@ -39,6 +39,7 @@ impl Links {
         (self.swept_at, self.wake_at) = (now, None);
         self.strays.expire(now);
         self.knocks.expire(now);
+        self.spreading.expire(now);
         // Each link in turn goes first, and so now and then finds the uplink's queue empty.
         let first = self.common.random.below(self.table.bound() + 1);
         for slot in (first..self.table.bound()).chain(0..first) {
@@ -49,6 +50,5 @@ impl Links {
             }
             self.settle(now, slot);
         }
-        self.handle_parcels(now);
     }
 }

@@ -1,19 +1,75 @@
-//! The order in which datagrams leave: media and all else that is ready, then signals, then bulk.
+//! The order in which datagrams leave: media and all else that is ready, then signals, then shards,
+//! then bulk.
 
 use super::Links;
 use crate::datagram::Kind;
 use crate::frame::Frame;
 use crate::link::Path;
 use crate::table::Slot;
-use crate::{Time, Transmit};
+use crate::uplink::Class;
+use crate::{Time, Transmit, is_media};
 
 const SIGNALS: usize = 0;
 const BULK: usize = 1;
+/// How many links take turns to measure the uplink.
+const GAUGES: usize = 4;
 
 impl Links {
     /// The next datagram that may leave at `now`.
     pub fn poll_transmit(&mut self, now: Time) -> Option<Transmit> {
-        self.ready.pop_front().or_else(|| self.next_signal(now)).or_else(|| self.next_bulk(now))
+        let transmit = self.ready.pop_front().or_else(|| {
+            let transmit = self.next_control(now)?;
+            self.common.uplink.sent_control(now, transmit.bytes.len());
+            Some(transmit)
+        })?;
+        if !is_media(&transmit.bytes) && self.common.uplink.poll_control_gauge(now) {
+            self.gauge(now);
+        }
+        Some(transmit)
+    }
+
+    /// How long the messages and shards that are due will keep a capped uplink busy.
+    pub fn congestion(&self) -> std::time::Duration {
+        let links = self.queues[BULK].iter().filter_map(|&slot| self.table.get(slot));
+        let bytes = links.map(|link| link.due_bytes()).sum::<usize>();
+        self.common.uplink.time_to_send(bytes + self.spreading.waiting_bytes())
+    }
+
+    /// Lets these links send their bulk before the others.
+    pub(super) fn put_first(&mut self, slots: &[Slot]) {
+        self.queues[BULK].make_contiguous().sort_by_key(|slot| !slots.contains(slot));
+    }
+
+    /// Asks for a report on one of the oldest links that work, in turn.
+    fn gauge(&mut self, now: Time) {
+        let usable = |&slot: &Slot| self.table.get(slot).is_some_and(|link| link.can_gauge(now));
+        let slots: Vec<_> = (0..self.table.bound()).filter(usable).take(GAUGES).collect();
+        self.common.uplink.lone_gauge_at = (slots.len() == 1).then_some(now);
+        self.gauge_turn += 1;
+        if let Some(&slot) = slots.get(self.gauge_turn % slots.len().max(1)) {
+            self.table[slot].ask();
+            self.settle(now, slot);
+        }
+    }
+
+    fn next_control(&mut self, now: Time) -> Option<Transmit> {
+        if !self.queues[SIGNALS].is_empty() {
+            self.wait_for_room(now, Class::Signal)?;
+            if let Some(transmit) = self.next_signal(now) {
+                return Some(transmit);
+            }
+        }
+        if self.queues[BULK].is_empty() && !self.spreading.is_waiting() {
+            return None;
+        }
+        self.wait_for_room(now, Class::Bulk)?;
+        self.next_shard(now).or_else(|| self.next_bulk(now))
+    }
+
+    /// `None` if the uplink has no room yet. A timer then runs until it has.
+    fn wait_for_room(&mut self, now: Time, class: Class) -> Option<()> {
+        self.paced_until = self.common.uplink.blocked_until(now, class);
+        self.paced_until.is_none().then_some(())
     }
 
     /// Call after anything that may have changed what a link owes, or its timers.
@@ -69,11 +125,7 @@ impl Links {
     }
 
     fn next_bulk(&mut self, now: Time) -> Option<Transmit> {
-        while !self.queues[BULK].is_empty() {
-            self.paced_until = self.common.uplink.blocked_until(now);
-            if self.paced_until.is_some() {
-                return None;
-            }
+        loop {
             let slot = self.dequeue(BULK)?;
             let link = &mut self.table[slot];
             if link.has_fragment(now, true)
@@ -89,7 +141,6 @@ impl Links {
                 }
             }
         }
-        None
     }
 
     fn dequeue(&mut self, queue: usize) -> Option<Slot> {

@@ -8,9 +8,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::{Mark, Uplink};
+use super::steering::{Steering, Verdict};
+use super::{MAX_BACKLOG, Mark, Uplink};
 use crate::seal::Tag;
-use crate::{Time, ms};
+use crate::{THIN, Time, ms};
 
 /// A datagram queued for less than this was prompt. Its true wait may be longer by as much again.
 const PROMPT: Duration = ms(14);
@@ -18,14 +19,23 @@ const PROMPT: Duration = ms(14);
 const HELD_UP: Duration = ms(18);
 /// The least delay ever seen on a link, from which waits are counted, had about this much jitter.
 const BASE_ERROR: Duration = ms(4);
+/// A datagram with nothing ahead of it that is this late shows that routes have changed, or that a
+/// host is stalling. Links then disagree about their delay for a while, which can look like a queue.
+const UNEXPLAINED: Duration = ms(50);
+const SETTLING: Duration = ms(2_000);
 /// Three samples show a growing queue if each waited this much longer than the last...
 const GROWTH: Duration = ms(8);
 /// ...and two do if the second waited this much longer.
 const STEEP_GROWTH: Duration = ms(60);
-/// A queue is overflowing if it is this long and loses this share, for either pair.
-const OVERFLOW: [(Duration, f32); 2] = [(ms(40), 0.4), (ms(160), 0.06)];
-/// How much the wait in a full queue varies.
-const OVERFLOW_SPREAD: Duration = ms(30);
+/// A queue may be overflowing if this much more is lost on the way out than on the way in.
+const OVERFLOW: f32 = 0.2;
+/// The cap that is then tried first, unless less is getting through.
+const GUESS: u32 = 1_200_000;
+/// A cap that is taken from another member lasts this long untested, and is not taken again for as
+/// long once it is found false.
+const SUSPICION: Duration = ms(20_000);
+/// A cap that had to be raised because nothing waited for it lasts this long, unless something does.
+const UNTESTED: Duration = ms(1_500);
 /// How long a prompt datagram's rate rules out a lower cap.
 const FLOOR_LIFETIME: Duration = ms(1_500);
 /// A cap that nothing has run into for this long is forgotten.
@@ -33,12 +43,12 @@ const CAP_LIFETIME: Duration = ms(60_000);
 /// Samples are compared only with those sent this shortly before or after.
 const TRAIN: Duration = ms(400);
 const MAX_TRAIN: usize = 16;
-/// The same evidence in a row that lowers a cap, or shows an overflow.
-const RUN: usize = 6;
+/// The same evidence in a row that shows an overflow.
+const RUN: usize = 8;
 /// The least bytes between the first and last samples of a growing queue.
 const MIN_SPAN: u64 = 2_000;
 const SLOWEST: u32 = 240_000;
-pub(super) const MIN_CAPACITY: u32 = 64_000;
+const MIN_CAPACITY: u32 = 64_000;
 
 /// What became of one marked datagram.
 #[derive(Clone, Copy)]
@@ -50,13 +60,22 @@ pub(super) struct Sample {
     pub loss: f32,
     /// If not, `queued` may be too short.
     pub calibrated: bool,
+    /// Whether `queued` is at least unlikely to be too short.
+    pub plausible: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Capacity {
     cap: Option<u32>,
     found_at: Time,
-    held_up_at: Time,
+    expires_at: Time,
+    /// No cap is taken from another member before this.
+    trusts_at: Time,
+    /// Until then, waits are no evidence of a cap.
+    unsettled_until: Time,
+    steering: Steering,
+    /// The links of the latest samples, while all show an overflow.
+    dropping: Vec<Tag>,
     /// A rate that the uplink certainly reached, and when.
     floor: (u32, Time),
     /// The mean delay of datagrams that had nothing ahead of them.
@@ -80,32 +99,94 @@ impl Capacity {
 
     /// A rate that the uplink is unlikely to be slower than.
     pub fn pessimistic(&self) -> u32 {
-        self.cap.map_or((self.floor.0 / 4).max(SLOWEST), |cap| cap / 4 * 3)
+        (self.floor.0 / 4).max(self.cap.map_or(0, |cap| cap.min(1_000_000) / 2)).max(SLOWEST)
     }
 
-    pub fn handle_sample(&mut self, now: Time, sample: Sample, uplink: &Uplink) {
+    pub fn suspect(&mut self, now: Time, cap: u32) {
+        if self.cap.is_none() && now >= self.trusts_at && self.floor.0 / 4 * 3 <= cap {
+            (self.cap, self.expires_at) = (Some(cap.max(MIN_CAPACITY)), now + SUSPICION);
+            self.steering.restart(now);
+        }
+    }
+
+    /// Returns the length of a queue that this shows and that pacing did not know of.
+    pub fn handle_sample(
+        &mut self,
+        now: Time,
+        sample: Sample,
+        uplink: &Uplink,
+    ) -> Option<Duration> {
         if now - self.floor.1 > FLOOR_LIFETIME {
             self.floor.0 = 0;
         }
+        let (before, mut queue) = (self.cap, None);
         if sample.mark.light {
+            if sample.queued >= UNEXPLAINED {
+                self.unsettled_until = now + SETTLING;
+                self.cap.take_if(|_| now - self.found_at < TRAIN);
+            }
             // Quick to rise, so that a change of weather is seen here before it is misread.
             let memory = if sample.queued > self.noise + HELD_UP { 4 } else { 16 };
             self.noise =
                 (self.noise * (memory - 1) + sample.queued.min(self.noise + ms(100))) / memory;
-        } else if self.record(sample, uplink) {
-            self.held_up_at = now;
-            self.review(now, uplink.links);
-        } else if sample.queued < PROMPT && sample.calibrated {
-            // A short span, because what was sent earlier may have been dropped and not carried.
-            let rate = uplink.rate(sample.mark, 2 * PROMPT, sample.queued + PROMPT);
-            self.floor = self.floor.max(((rate as f32 * (1.0 - sample.loss)) as u32, now));
+        } else {
+            let (held_up, rate) = self.record(sample, uplink);
+            if held_up
+                && now >= self.unsettled_until
+                && (self.cap.is_none() || now - self.found_at < TRAIN)
+            {
+                self.review(now, sample.mark.lone);
+                // It was found by filling its queue, which has yet to drain.
+                queue = self.cap.filter(|_| before.is_none()).map(|_| sample.queued);
+            } else if let Some(cap) = self.cap {
+                let verdict = self.steering.handle_sample(cap, sample, self.noise, rate);
+                queue = verdict.and_then(|verdict| self.steer(now, verdict));
+            }
+            if self.cap.is_none_or(|cap| cap > 3 * GUESS)
+                && now >= self.trusts_at.max(self.unsettled_until)
+                && let Some(guess) = self.overflowing(sample, rate, uplink.inward_loss.share())
+            {
+                (self.cap, self.expires_at, self.floor.0) = (Some(guess), now + SUSPICION, 0);
+                queue = Some(MAX_BACKLOG / 2);
+            }
+            if sample.queued < PROMPT && sample.calibrated {
+                // A short span, because what was sent earlier may have been dropped and not carried.
+                let rate = uplink.rate(sample.mark, 2 * PROMPT, sample.queued + PROMPT);
+                self.floor = self.floor.max(((rate as f32 * (1.0 - sample.loss)) as u32, now));
+            }
         }
-        let expired = now - self.held_up_at > CAP_LIFETIME;
-        self.cap.take_if(|cap| expired || self.floor.0 / 4 * 3 > *cap);
+        if self.cap.take_if(|cap| self.floor.0 / 2 > *cap || now >= self.expires_at).is_some() {
+            self.trusts_at = now + SUSPICION;
+        }
+        self.cap = self.cap.map(|cap| cap.max(MIN_CAPACITY));
+        if self.cap != before {
+            self.steering.restart(now + queue.unwrap_or_default());
+        }
+        queue
     }
 
-    /// Returns whether the sample was held up.
-    fn record(&mut self, sample: Sample, uplink: &Uplink) -> bool {
+    fn steer(&mut self, now: Time, verdict: Verdict) -> Option<Duration> {
+        let before = self.expires_at;
+        self.expires_at = now + CAP_LIFETIME;
+        match verdict {
+            Verdict::Lower(cap, queue) => {
+                self.cap = Some(cap);
+                return Some(queue);
+            }
+            Verdict::Raise { cap, tested: false } if cap >= THIN / 2 => {
+                (self.cap, self.trusts_at) = (None, now + SUSPICION);
+            }
+            Verdict::Raise { cap, tested: false } => {
+                (self.cap, self.expires_at) = (Some(cap), before.min(now + UNTESTED))
+            }
+            Verdict::Raise { cap, tested: true } => self.cap = Some(cap),
+            Verdict::Holds => {}
+        }
+        None
+    }
+
+    /// Returns whether the sample was held up, and the rate that it implies.
+    fn record(&mut self, sample: Sample, uplink: &Uplink) -> (bool, u32) {
         let held_up = sample.queued >= HELD_UP + 2 * self.noise;
         let wait =
             if held_up { sample.queued + BASE_ERROR - self.noise } else { sample.queued + PROMPT };
@@ -119,31 +200,24 @@ impl Capacity {
             let place = self.train.partition_point(|r| r.sample.mark.total <= sample.mark.total);
             self.train.insert(place, Reading { sample, rate, held_up, telling });
         }
-        held_up
+        (held_up, rate)
     }
 
-    fn review(&mut self, now: Time, links: usize) {
+    /// Looks for a cap, or for a better measure of the one just found.
+    fn review(&mut self, now: Time, lone: bool) {
         // One slow peer must not pass for a slow uplink.
         let mut held_up = self.train.iter().filter(|r| r.held_up).map(|r| r.sample.link);
-        if links > 2 && held_up.next().is_none_or(|first| held_up.all(|link| link == first)) {
+        if !lone && held_up.next().is_none_or(|first| held_up.all(|link| link == first)) {
             return;
         }
-
-        let found = self.growing().or_else(|| self.overflowing()).or_else(|| self.lower());
+        let found = self.growing();
         if let Some(rate) = found.filter(|&rate| rate >= (self.floor.0 / 5 * 4).max(MIN_CAPACITY)) {
             if self.cap.is_none() {
-                self.found_at = now;
+                (self.found_at, self.expires_at) = (now, now + CAP_LIFETIME);
             }
-            self.cap = Some(match self.cap {
-                // Drops inflate a rate. If the cap has really risen so far, the floor will show it.
-                Some(cap) if rate / 3 * 2 > cap => cap,
-                // The longest waits of the first queue are reported last, and are the best measure.
-                Some(_) if now - self.found_at < TRAIN => rate,
-
-                Some(cap) if rate > cap => cap + (rate - cap) / 8,
-                Some(cap) => cap - (cap - rate) / 3,
-                None => rate,
-            });
+            // The longest waits of the first queue are reported last, and are the best measure,
+            // until drops inflate them.
+            self.cap = self.cap.filter(|&cap| rate / 5 * 4 > cap).or(Some(rate));
         }
     }
 
@@ -179,26 +253,17 @@ impl Capacity {
         None
     }
 
-    /// If the queue filled unseen, what gets through is what was sent less what was lost.
-    fn overflowing(&self) -> Option<u32> {
-        let last = self.train.back()?.sample.queued;
-        self.run(|&Reading { sample: Sample { queued, loss, .. }, rate, .. }| {
-            let full = OVERFLOW.iter().any(|&(long, lossy)| queued >= long && loss >= lossy);
-            let steady = queued.abs_diff(last) <= OVERFLOW_SPREAD;
-            (full && steady).then_some((rate as f32 * (1.0 - loss)) as u32)
-        })
-    }
-
-    /// A known cap is too high if datagrams keep waiting longer than it explains.
-    fn lower(&self) -> Option<u32> {
-        let cap = self.cap?;
-        self.run(|reading| (reading.rate < cap - cap / 8).then_some(reading.rate.max(cap / 2)))
-    }
-
-    /// The highest rate that `judge` gives the latest samples, if all were held up and get one.
-    fn run(&self, judge: impl Fn(&Reading) -> Option<u32>) -> Option<u32> {
-        let mut latest = self.train.range(self.train.len().checked_sub(RUN)?..);
-        latest.try_fold(0, |highest, r| Some(judge(r).filter(|_| r.held_up)?.max(highest)))
+    /// A queue that filled unseen, or is too short to see, shows only by dropping on every link.
+    fn overflowing(&mut self, sample: Sample, rate: u32, inward_loss: f32) -> Option<u32> {
+        if sample.loss < 1.5 * inward_loss + OVERFLOW {
+            self.dropping.clear();
+            return None;
+        }
+        self.dropping.push(sample.link);
+        let links = std::mem::take(Some(&mut self.dropping).filter(|links| links.len() == RUN)?);
+        let several = links.iter().any(|&link| link != sample.link);
+        (several && rate > 2 * SLOWEST)
+            .then_some(GUESS.min((rate as f32 * (1.0 - sample.loss)) as u32))
     }
 }
 

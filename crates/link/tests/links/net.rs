@@ -143,7 +143,7 @@ impl Net {
     /// The messages that `peer` got, and when.
     pub fn messages(&self, peer: usize) -> impl Iterator<Item = (Time, &[u8])> {
         self.peers[peer].events.iter().filter_map(|(at, event)| match event {
-            LinkEvent::Message(_, bytes) => Some((*at, &bytes[..])),
+            LinkEvent::Message(_, bytes) | LinkEvent::Spread(_, bytes) => Some((*at, &bytes[..])),
             _ => None,
         })
     }

@@ -223,20 +223,15 @@ fn a_long_round_trip_is_followed() {
 }
 
 #[test]
-fn a_relay_that_dies_while_the_direct_path_is_left_alone_is_given_up_quietly() {
+fn a_direct_path_that_works_wins_however_often_it_has_failed() {
     let mut net = talking(3);
     net.streams.push((1, 0));
-    for _ in 0..2 {
+    for _ in 0..3 {
         net.cut(0, 1);
         net.run(ms(500));
         net.cuts.clear();
-        net.run(ms(700));
+        net.run(ms(600));
+        assert!(net.health(0, 1).direct && net.health(1, 0).direct);
     }
-    assert!(!net.health(0, 1).direct);
-    net.forget();
-    net.run(ms(300));
-    [0, 1].into_iter().for_each(|peer| net.cut(2, peer));
-    net.run(ms(1_700));
-    assert!(net.gap(1) <= ms(400), "{:?}", net.gap(1));
-    assert!(net.sent_by(0).count() < 200, "{}", net.sent_by(0).count());
+    assert!(net.sent_by(0).count() < 300, "{}", net.sent_by(0).count());
 }

@@ -13,7 +13,7 @@ use super::Membership;
 use crate::history::{Certified, Chain, is_endorsed};
 use crate::limits::{MAX_COMMITS_BEHIND, MAX_EARLY};
 use crate::message::{Addresses, Flag, Message};
-use crate::tuning::{BUSY_TICK, KEYING_LIFE, TRUST_AFTER};
+use crate::tuning::{BUSY_TICK, CONGESTED, KEYING_LIFE, TRUST_AFTER};
 use crate::{Trace, View, ViewNumber};
 
 #[derive(Default)]
@@ -92,11 +92,17 @@ impl Membership {
             contact.view > have
                 || (lacks_key && contact.view == have && !contact.status.is(Flag::Keyless))
         });
+        // A leader on a thin uplink has its hands full, and is asked last.
+        let spared = self.view().map(|view| view.leader).filter(|_| self.presence.is_thin());
+        // Only those who were there before us are sure to have our Welcome.
+        let since = |device: &DeviceId| Some(self.view()?.seat(device)?.since);
+        let junior = |device: &DeviceId| lacks_key && since(device) >= since(&self.me.0);
         let mut sources: Vec<_> = useful
             .filter_map(|(peer, contact)| {
                 let health = self.links.health(peer)?;
                 let silence = now - health.heard_at.unwrap_or(health.opened_at).max(contact.met_at);
-                (silence < self.presence.patience()).then_some((silence, *peer, contact.view))
+                let rank = (junior(&contact.device), Some(contact.device) == spared, silence);
+                (silence < self.presence.patience()).then_some((rank, *peer, contact.view))
             })
             .collect();
         let Some(newest) = sources.iter().map(|(.., view)| *view).max() else {
@@ -107,8 +113,14 @@ impl Membership {
         let CatchUp { behind_since, fetched_at, tries, answered, .. } = &mut self.catch_up;
         // The very next view is usually on its way already.
         let expected = self.presence.is_quorate() && newest <= have.next();
-        let grace = if expected { trip / 2 + BUSY_TICK } else { Duration::ZERO };
-        let wait = |tries: u32| (BUSY_TICK + trip) * (2 + tries.min(10)) / 2;
+        let grace = match (expected, spared, sources[0].0) {
+            (false, ..) => Duration::ZERO,
+            (true, None, _) => trip / 2 + BUSY_TICK,
+            (true, Some(_), (_, only_leader, _)) => trip * (1 + u32::from(only_leader)),
+        };
+        // Keyings are large, so on a thin uplink the first answer is given longer.
+        let first = if lacks_key && spared.is_some() { 3 } else { 2 };
+        let wait = |tries: u32| (BUSY_TICK + trip) * (first + tries.min(10)) / 2;
         let due = (*behind_since.get_or_insert(now) + grace)
             .max(fetched_at.map_or(now, |at| at + wait(tries.saturating_sub(*answered))));
         if now < due {
@@ -129,6 +141,11 @@ impl Membership {
         keyed: ViewNumber,
     ) {
         let Some(history) = &self.history else { return };
+        // The asker will try again, or try somebody else. Those with a seat go first.
+        let congestion = self.links.congestion();
+        if congestion > if view.seat(&asker.0).is_some() { CONGESTED * 3 } else { CONGESTED / 4 } {
+            return;
+        }
         let admitted =
             self.presence.contact(&asker.1).is_some_and(|contact| now < contact.admitted_until);
         let until = match admitted && !view.barred.contains(&asker.0) {
@@ -141,7 +158,9 @@ impl Membership {
                 if chain.last() == view.number { self.hints(view, |_| true) } else { Vec::new() };
             self.send(now, asker.1, Message::Chain(chain, hints));
         }
-        keys.into_iter().for_each(|keys| self.send(now, asker.1, keys));
+        if congestion < CONGESTED {
+            keys.into_iter().for_each(|keys| self.send(now, asker.1, keys));
+        }
     }
 
     /// The keyings that take `asker` from the key of view `keyed` toward that of `view`, and the

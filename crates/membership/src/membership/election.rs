@@ -97,7 +97,7 @@ impl Membership {
         let silence = silence
             .min(now - self.round.began_at)
             .max(heard_at.map_or(Duration::ZERO, |at| now - at));
-        let late = heartbeat(self.presence.seats().len(), true) + BUSY_TICK * 2;
+        let late = heartbeat(self.presence.seats().len(), !self.presence.is_thin()) + BUSY_TICK * 2;
         self.wake_by(
             now + if in_touch { late.saturating_sub(silence).max(BUSY_TICK) } else { REPEAT_EVERY },
         );

@@ -160,7 +160,8 @@ impl Membership {
                         self.key_is_late(now) && !self.presence.seats().iter().any(holds_key);
                     self.catch_up.key_lost
                         || hopeless
-                        || now - since > ms(1_000) + 4 * self.presence.round_trip()
+                        || now - since
+                            > ms(1_000) + 4 * self.presence.round_trip() + 8 * self.presence.slack()
                 }
                 Progress::Lost => true,
             };

@@ -17,7 +17,7 @@ use crate::proposal::{
     Attempt, Licence, Promise, Proposal, Warrant, hand_over, is_handed_over, licence,
 };
 use crate::step::{Step, keying_digest};
-use crate::tuning::REPEAT_EVERY;
+use crate::tuning::{REPEAT_EVERY, THIN_FOLLOWERS};
 use crate::{
     Ballot, Certificate, Sabotage, SeatIndex, Standing, Trace, View, Voice, Vote, is_quorum,
 };
@@ -246,7 +246,7 @@ impl Membership {
         let voice = self.presence.reach(heir).voice;
         self.trace(Trace::Rare("handover"));
         self.round.campaign = Campaign::HandedOver(voice, now + self.ballot_patience());
-        for wish in self.agenda.pass_on(now, voice, true) {
+        for wish in self.agenda.pass_on(now, voice, true, self.links.uplink()) {
             self.send(now, voice, Message::Wish(wish));
         }
         self.send(
@@ -275,7 +275,7 @@ impl Membership {
             _ => self.rival(election).unwrap_or(self.presence.reach(election.candidates[0])).voice,
         };
         if proposer != self.me.1 && self.presence.is_quorate() {
-            for wish in self.agenda.pass_on(now, proposer, false) {
+            for wish in self.agenda.pass_on(now, proposer, false, self.links.uplink()) {
                 self.send(now, proposer, Message::Wish(wish));
             }
         }
@@ -371,8 +371,10 @@ impl Membership {
         let message = Message::Paxos(self.number(), Paxos::Propose(proposal.clone()));
         self.broadcast(now, &message);
         self.send(now, self.me.1, message);
-        // The Welcome and the tree are large, so they travel while the members vote.
-        if let Some((keying, tree @ Some(_))) = shelved {
+        // The Welcome and the tree are large, so they travel while the members vote. On a thin
+        // uplink several entrants get them sooner by asking the other members.
+        let affordable = !self.presence.is_thin() || step.requests().count() == 1;
+        if let Some((keying, tree @ Some(_))) = shelved.filter(|_| affordable) {
             let keys = Message::Keys(next.number, keying, tree);
             step.requests()
                 .for_each(|request| self.send(now, request.claim.incarnation, keys.clone()));
@@ -424,6 +426,12 @@ impl Membership {
             .collect();
         followers.sort_unstable();
         followers.dedup();
+        if self.presence.is_thin() && followers.len() > THIN_FOLLOWERS {
+            followers =
+                certified.step.requests().map(|request| request.claim.incarnation).collect();
+            let told = followers.split_off(followers.len().min(THIN_FOLLOWERS));
+            told.iter().for_each(|entrant| self.links.probe(now, entrant));
+        }
         let chain = Chain { after: view.number, base: None, steps: vec![certified.clone()] };
         let chain = wire::encode(&Message::Chain(
             chain,

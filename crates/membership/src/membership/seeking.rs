@@ -17,7 +17,7 @@ use super::leaving::Intent;
 use crate::evidence::{Claim, Request, key_package_digest};
 use crate::message::{Answer, Application, Verdict};
 use crate::presence::Reach;
-use crate::tuning::{PROBE_EVERY, REPEAT_EVERY, UNREACHABLE_AFTER, knock_every};
+use crate::tuning::{PROBE_EVERY, REPEAT_EVERY, UNREACHABLE_AFTER, knock_every, request_every};
 use crate::{Ending, Refusal, Ticket, View, ViewNumber};
 
 #[derive(Default)]
@@ -207,13 +207,17 @@ impl Membership {
         );
         let sponsored = now < bout.sponsored_until;
         let mut others: Vec<_> = others.into_iter().map(|(_, address)| *address).collect();
-        others
-            .retain(|address| due(address) && (!sponsored || bout.answered.contains_key(address)));
-        favoured.retain(due);
-
         // Peers that knock together start at different members.
         let offset = usize::from(self.me.1.0[0]);
         let pick = |from: &[SocketAddr], turn: usize| from.get(turn % from.len().max(1)).copied();
+        // On thin uplinks, the first few members could not look after a whole crowd.
+        let sole = pick(&others, offset).filter(|_| self.presence.is_thin());
+        let looks_after = |address: &SocketAddr| {
+            sole.map_or(bout.answered.contains_key(address), |sole| sole == *address)
+        };
+        others.retain(|address| due(address) && (!sponsored || looks_after(address)));
+        favoured.retain(due);
+
         let targets: Vec<_> = match bout.turn {
             0 => favoured.iter().copied().chain(pick(&others, offset)).collect(),
             turn if turn % 2 == 1 => pick(&favoured, turn / 2)
@@ -286,9 +290,10 @@ impl Membership {
             self.catch_up.tries = 0;
         }
         bout.answered_at = Some(now);
-        bout.answered.insert(from, now + if proceeds { REPEAT_EVERY } else { ms(100) });
+        let again = request_every(self.links.uplink());
+        bout.answered.insert(from, now + if proceeds { again } else { again / 3 });
         if answer.quorate && matches!(answer.verdict, Verdict::Proceed | Verdict::Wait) {
-            bout.sponsored_until = now + if proceeds { 2 * REPEAT_EVERY } else { ms(0) };
+            bout.sponsored_until = now + if proceeds { 2 * again } else { ms(0) };
             self.refusal = self.refusal.filter(|_| !self.intent.is_in());
         }
         let sponsored = now < bout.sponsored_until;

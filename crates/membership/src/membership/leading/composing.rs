@@ -12,7 +12,7 @@ use crate::agenda::Draft;
 use crate::message::Flag;
 use crate::proposal::Warrant;
 use crate::step::{Change, Step, keying_digest};
-use crate::tuning::{PROBE_EVERY, heartbeat};
+use crate::tuning::{CONGESTED, PROBE_EVERY, THIN_ENTRANTS, WISH_LIFE, heartbeat};
 use crate::{Ballot, KeyEvent, Trace, View};
 
 impl Membership {
@@ -23,6 +23,9 @@ impl Membership {
         let key_is_coming = founds && view.seat_of(self.me).is_some() && !self.catch_up.key_lost;
         if key_is_coming || (view.seats.len() == 1 && !self.intent.is_in()) {
             return;
+        }
+        if self.presence.is_thin() && self.is_hasty(now, view) {
+            return self.wake_by(now + PROBE_EVERY);
         }
         let draft = self.draft(now, view, attempt.ballot);
         let someone_can_invite = self
@@ -70,6 +73,15 @@ impl Membership {
         self.propose(now, attempt, warrant, step, next);
     }
 
+    /// On a thin uplink, a proposal that too few can read yet would only delay their catching up.
+    fn is_hasty(&self, now: Time, view: &View) -> bool {
+        let seats = self.presence.seats().iter().zip(&view.seats);
+        let aware = seats.filter(|(reach, seat)| reach.in_touch && reach.status.view >= seat.since);
+        let too_few = aware.count() < view.majority() + view.seats.len() / 10;
+        (too_few || self.links.congestion() > 2 * CONGESTED)
+            && now - self.round.began_at < WISH_LIFE
+    }
+
     fn draft<'a>(&'a self, now: Time, view: &'a View, ballot: Ballot) -> Draft<'a> {
         let lately = heartbeat(view.seats.len(), false) + PROBE_EVERY + self.presence.round_trip();
         let lately = Time::from_micros(now.as_micros().saturating_sub(lately.as_micros() as u64));
@@ -93,7 +105,8 @@ impl Membership {
         };
         let mut mandates = self.polls.mandates(view);
         mandates.retain(|mandate| ballot.round > 0 || mandate.question.subject != view.leader);
-        self.agenda.fill(&mut draft, mandates, may_enter);
+        let max_entrants = if self.presence.is_thin() { THIN_ENTRANTS } else { usize::MAX };
+        self.agenda.fill(&mut draft, mandates, max_entrants, may_enter);
         draft
     }
 
