@@ -1,0 +1,93 @@
+"""Measures a call by this check's own means, and sets the lab's report beside it."""
+
+import json
+import statistics
+import subprocess
+import time
+
+from history import History
+from judges import gaps
+from peer import Peer
+from scene import Scene
+
+MEMBERS = 12
+JOINS = 8
+SECONDS = 10
+SCENARIO = f"""
+duration_s = {SECONDS}
+peers = {MEMBERS + JOINS}
+call = [{{ name = "ops", members = "0-{MEMBERS - 1}" }}]
+step = [{{ at_s = 0.01, do = "join", who = "{MEMBERS}-{MEMBERS + JOINS - 1}", over_s = {JOINS} }}]
+"""
+
+
+def figures(scene: Scene) -> None:
+    """A call of twelve on loopback takes one newcomer a second, with everybody talking."""
+    ours = measure(scene)
+    scene.close()
+    labs = ask_the_lab(scene)
+    for name, value in ours.items():
+        scene.figure(name, f"{value:.1f} outside, {labs[name]:.1f} in the lab")
+    # The two runs differ in their moment and in what they include, so only a gross
+    # disagreement means anything. The lab's newcomers are running before it starts their clock.
+    for name, allowance in (("on the air p50, ms", 50), ("CPU for each frame played, us", 0)):
+        held = labs[name] / 2 - allowance <= ours[name] <= 2 * labs[name] + allowance
+        scene.claim("lab's figures", f"{name} agrees within a factor of two", held)
+
+
+def measure(scene: Scene) -> dict[str, float]:
+    members = scene.call(MEMBERS)
+    ticket = members[0].ticket()
+    began, cpu = time.monotonic(), -sum(member.cpu_seconds() for member in members)
+    frames = -frames_played(members)
+    for n in range(JOINS):
+        members.append(scene.peer(f"newcomer{n}").start("join", ticket))
+        time.sleep(1)
+    time.sleep(began + SECONDS - time.monotonic())
+    cpu += sum(member.cpu_seconds() for member in members)
+    frames += frames_played(members)
+    waits = [on_air_ms(members[n], members[:n]) for n in range(MEMBERS, len(members))]
+    history = History(sorted(scene.record.entries, key=lambda entry: entry.at))
+    return {
+        "on the air p50, ms": statistics.median(waits),
+        "on the air max, ms": max(waits),
+        "longest gap, ms": max(gap for _, _, gap in gaps(history)),
+        "CPU for each frame played, us": cpu * 1e6 / frames,
+    }
+
+
+def frames_played(members: list[Peer]) -> int:
+    calls = [member.command("status").last["calls"][0] for member in members]
+    return sum(speaker["frames"] for call in calls for speaker in call["speakers"])
+
+
+def on_air_ms(newcomer: Peer, others: list[Peer]) -> float:
+    """From the start of the process until it has heard everybody, and everybody has heard it."""
+    both_ways = [(newcomer, other) for other in others] + [(other, newcomer) for other in others]
+    return 1000 * (max(first_heard(*pair) for pair in both_ways) - newcomer.started_at)
+
+
+def first_heard(listener: Peer, speaker: Peer) -> float:
+    """Counts back from a frame count, since loopback loses none. Up to 20 ms too late."""
+    return min(
+        float(entry.at - 0.02 * (heard["frames"] - 1))
+        for entry in listener.events
+        if entry.what == "hearing"
+        for heard in entry.data["speakers"]
+        if heard["device"] == speaker.device and heard["frames"]
+    )
+
+
+def ask_the_lab(scene: Scene) -> dict[str, float]:
+    scenario, out = scene.folder / "same.toml", scene.folder / "lab"
+    scenario.write_text(SCENARIO)
+    line = [str(scene.muster), "lab", "run", str(scenario), "--out", str(out)]
+    done = subprocess.run(line, capture_output=True, text=True, check=False)
+    scene.claim("lab's figures", "the lab passes the same call", done.returncode == 0, done.stdout)
+    report = json.loads((out / "report.json").read_text())
+    return {
+        "on the air p50, ms": report["join_ms"]["p50"],
+        "on the air max, ms": report["join_ms"]["max"],
+        "longest gap, ms": report["gap_ms"]["max"],
+        "CPU for each frame played, us": report["cpu_us_per_frame"],
+    }

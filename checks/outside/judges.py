@@ -1,0 +1,186 @@
+"""The five promises, held against a record. Each judge yields one finding for each thing checked."""
+
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from history import History
+from record import Entry
+
+REKEY_S = 2.0
+GAP_MS = 500
+SLACK_S = 0.25
+"""An event is timed when it is read from a pipe, a little after what it tells of."""
+COMPANIONS_S = 10.0
+"""How long those who were dropped together may keep their old key once they are back."""
+SETTLE_S = 1 + SLACK_S
+"""A `hearing` event this long after a disturbance counts no frame from before it."""
+
+
+class Finding(NamedTuple):
+    held: bool
+    entry: Entry
+    detail: str
+
+
+def same_list(history: History) -> Iterator[Finding]:
+    """Every peer that reports a view reports the same one, and is seated in it."""
+    for view in history.all("view"):
+        first = history.first_reports[view.data["call"], view.data["number"]]
+        held = view.data == first.data and view.who in history.seated(view)
+        yield Finding(held, view, f"view {view.data['number']}, against {first.who}'s")
+
+
+def majority_was_there(history: History) -> Iterator[Finding]:
+    """A view appears only where a majority of the one before has just been running."""
+    for (call, number), view in history.first_reports.items():
+        if before := history.first_reports.get((call, number - 1)):
+            voters = history.seated(before)
+            there = {who for who in voters if history.ran(who, view.at - REKEY_S, view.at)}
+            yield Finding(2 * len(there) > len(voters), view, f"view {number}: only {there}")
+
+
+def only_the_seated_hear(history: History) -> Iterator[Finding]:
+    """A listener plays no more frames than were spoken while the speaker's view seated it."""
+    for began, hearing in history.seconds_heard():
+        # A stopped listener finds older frames waiting in its socket.
+        if history.latest(hearing.who, {"cont"}, hearing.at) > began - SLACK_S:
+            began = min(began, history.latest(hearing.who, {"stop"}, hearing.at))
+        span = hearing.data["call"], began - SLACK_S, hearing.at + SLACK_S
+        for heard in hearing.data["speakers"]:
+            if not heard["recent"]:
+                continue
+            speaker = history.homes.get(heard["device"], "a stranger")
+            spoken = 50 * history.seconds_seating(speaker, hearing.who, *span)
+            listed = history.seconds_seating(hearing.who, speaker, *span) > 0
+            companions = any(
+                {hearing.who, speaker} <= side
+                and split < hearing.at < healed + COMPANIONS_S + SETTLE_S
+                for split, healed, side in history.splits()
+            )
+            # The frame that is being captured at either end of a seat may count or not.
+            held = (listed and spoken > 0 and heard["recent"] <= spoken + 2) or companions
+            yield Finding(held, hearing, f"{heard['recent']} frames of {speaker}'s {spoken:.0f}")
+
+
+def nothing_from_before(history: History) -> Iterator[Finding]:
+    """A newcomer has played no more frames than were spoken since a view first seated it."""
+    for who in set(history.homes.values()):
+        for hearing in history.all("hearing", who)[:1]:
+            seats = [v.at for v in history.all("view") if who in history.seated(v)]
+            spoken = (hearing.at - min(seats, default=hearing.at) + SLACK_S) * 50
+            most = max((heard["frames"] for heard in hearing.data["speakers"]), default=0)
+            yield Finding(most <= spoken, hearing, f"{most} frames of {spoken:.0f}")
+
+
+def never_back(history: History) -> Iterator[Finding]:
+    """No peer reports a view older than one that it has reported, unless its disk was changed."""
+    highest: dict[str, dict[str, int]] = {}
+    for entry in history.entries:
+        if entry.what == "start" and entry.data["disk"] != "intact":
+            highest.pop(entry.who, None)
+        elif entry.what == "view":
+            calls, number = highest.setdefault(entry.who, {}), entry.data["number"]
+            before = calls.get(entry.data["call"], 0)
+            yield Finding(number >= before, entry, f"view {number} after {before}")
+            calls[entry.data["call"]] = max(number, before)
+
+
+def never_live_in_the_past(history: History) -> Iterator[Finding]:
+    """Whatever its disk holds, a restarted peer plays audio only in a view newer than before."""
+    for _, hearing in history.seconds_heard():
+        if any(heard["recent"] for heard in hearing.data["speakers"]):
+            born = history.latest(hearing.who, {"start"}, hearing.at)
+            views = history.views(hearing.who, hearing.data["call"])
+            if before := [view.data["number"] for view in views if view.at < born]:
+                now = [v.data["number"] for v in views if born < v.at < hearing.at + SLACK_S]
+                yield Finding(max(now, default=0) > max(before), hearing, f"in views {now}")
+
+
+def minority_changes_nothing(history: History) -> Iterator[Finding]:
+    """During a split, a side without a majority reports no new view and records no leave."""
+    for began, ended, far in history.splits():
+        last = max((v for v in history.first_reports.values() if v.at < began), key=lambda v: v.at)
+        members = history.seated(last)
+        for who in set(history.homes.values()):
+            side = members & far if who in far else members - far
+            if 2 * len(side) <= len(members):
+                views = [
+                    view
+                    for view in history.views(who, last.data["call"])
+                    if view.data["number"] > last.data["number"]
+                ]
+                leaves = [e for e in history.all("ended", who) if e.data["how"] == "left"]
+                changes = [e for e in views + leaves if began + SLACK_S < e.at < ended]
+                yield Finding(not changes, (changes or [last])[0], f"{who} changed the list")
+
+
+def rekey_in_time(history: History) -> Iterator[Finding]:
+    """Each undisturbed member has a view within 2 s of the first peer that has it."""
+    for (call, number), first in history.first_reports.items():
+        due = first.at + REKEY_S
+        for who in history.seated(first):
+            if history.calm_since(who, who, due) > first.at or any(
+                began < due and first.at < ended and (who in side) != (first.who in side)
+                for began, ended, side in history.splits()
+            ):
+                continue
+            views = history.views(who, call)
+            # `call --new` takes a seat in each saved call only to hang it up, and reports neither.
+            start = [entry for entry in history.all("start", who) if entry.at < due][-1]
+            if "--new" in start.data["line"] and views and views[0].at < start.at:
+                continue
+            held = any(view.data["number"] >= number and view.at <= due for view in views)
+            yield Finding(held, first, f"{who} lacks view {number} after 2 s")
+
+
+def gaps(history: History) -> Iterator[tuple[Entry, str, int]]:
+    """The longest gap, in ms, of each second of each pair that stays.
+
+    A pair stays from when the listener is seen to hear the speaker, until either is disturbed.
+    A second with few frames counts as the gap that they add up to.
+    """
+    heard_at: dict[tuple[str, str, str], float] = {}
+    for began, hearing in history.seconds_heard():
+        speakers = {history.homes.get(s["device"]): s for s in hearing.data["speakers"]}
+        for speaker in set(history.homes.values()) - {hearing.who}:
+            pair = hearing.who, speaker, hearing.data["call"]
+            settled = history.calm_since(hearing.who, speaker, hearing.at) + SETTLE_S
+            heard = speakers.get(speaker, {"recent": 0, "gap_ms": 0})
+            if heard_at.get(pair, -1) >= settled:
+                missing = round((hearing.at - began) * 1000) - 20 * heard["recent"]
+                yield hearing, speaker, max(heard["gap_ms"], missing if missing > GAP_MS else 0)
+            if heard["recent"]:
+                heard_at[pair] = hearing.at
+
+
+def no_long_gap(history: History) -> Iterator[Finding]:
+    """No pair that stays has a gap over 500 ms."""
+    for hearing, speaker, gap_ms in gaps(history):
+        yield Finding(gap_ms <= GAP_MS, hearing, f"{gap_ms} ms without {speaker}")
+
+
+def no_crash(history: History) -> Iterator[Finding]:
+    """Every line is an event, and every exit has a documented status or was a kill."""
+    documented = {0, 1, 2, 3, *range(10, 17), *range(20, 25), 130, 143}
+    for entry in history.all("exit"):
+        killed = history.latest(entry.who, {"kill"}, entry.at)
+        was_killed = killed > history.latest(entry.who, {"start"}, entry.at)
+        yield Finding(entry.data["status"] in documented or was_killed, entry, str(entry.data))
+    for entry in history.all("garbled"):
+        yield Finding(False, entry, entry.data["line"])
+
+
+Judge = Callable[[History], Iterator[Finding]]
+
+JUDGES: dict[Judge, str] = {
+    same_list: "one view",
+    majority_was_there: "one view",
+    only_the_seated_hear: "secrecy",
+    nothing_from_before: "secrecy",
+    never_back: "disk",
+    never_live_in_the_past: "disk",
+    minority_changes_nothing: "minority",
+    rekey_in_time: "time",
+    no_long_gap: "time",
+    no_crash: "commands",
+}

@@ -1,0 +1,151 @@
+"""One device: a home, and the `muster` process that runs on it."""
+
+import json
+import signal
+import subprocess
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from record import Entry, Json, Record
+
+
+@dataclass
+class Reply:
+    """What a short command gave."""
+
+    status: int
+    out: str
+    error: str
+    seconds: float
+
+    @property
+    def last(self) -> Json:
+        """The last event, or nothing if there was none."""
+        lines = self.out.splitlines()
+        return dict(json.loads(lines[-1])) if lines else {}
+
+
+class Peer:
+    """Starts, signals and commands one device, and records all of it."""
+
+    def __init__(self, muster: Path, record: Record, home: Path, address: str) -> None:
+        self.muster = muster
+        self.record = record
+        self.home = home
+        self.name = home.name
+        self.listen = f"{address}:0"
+        self.prefix: list[str] = []
+        """A command that wraps the peer's, and becomes it."""
+        self.events: list[Entry] = []
+        """Those of the present life."""
+        self.process: subprocess.Popen[bytes] | None = None
+        self.reader: threading.Thread | None = None
+        self.started_at = 0.0
+
+    def start(self, *words: str, disk: str = "intact", name: str | None = None) -> "Peer":
+        """Runs `call` or `join`. `disk` says what was done to the home since the last life."""
+        self.kill()
+        line = [*words, "--json", "--audio", "synthetic", "--home", str(self.home)]
+        line += ["--listen", self.listen, "--name", name or self.name]
+        self.events = []
+        self.started_at = self.record.add(self.name, "start", {"line": line, "disk": disk}).at
+        with self.home.with_suffix(".stderr").open("ab") as errors:
+            self.process = subprocess.Popen(
+                [*self.prefix, str(self.muster), *line],
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                stderr=errors,
+            )
+        self.reader = threading.Thread(target=self._read, args=(self.process,))
+        self.reader.start()
+        return self
+
+    def _read(self, process: subprocess.Popen[bytes]) -> None:
+        for line in process.stdout or []:
+            try:
+                event = json.loads(line)
+                self.events.append(self.record.add(self.name, event.pop("event"), event))
+            except (ValueError, KeyError):
+                self.record.add(self.name, "garbled", {"line": repr(line)})
+        self.record.add(self.name, "exit", {"status": process.wait()})
+
+    def command(self, *words: str, given: str = "") -> Reply:
+        """Runs a command on this home to its end, with `given` on standard input."""
+        began = time.monotonic()
+        line = [str(self.muster), *words, "--json", "--home", str(self.home)]
+        try:
+            done = subprocess.run(
+                line, input=given, capture_output=True, text=True, timeout=15, check=False
+            )
+            reply = Reply(done.returncode, done.stdout, done.stderr, time.monotonic() - began)
+        except subprocess.TimeoutExpired:
+            reply = Reply(-1, "", "still running after 15 s", 15)
+        self.record.add(self.name, "command", {"line": words, **vars(reply)})
+        return reply
+
+    def ticket(self) -> str:
+        return str(self.command("invite").last["ticket"])
+
+    def kill(self) -> None:
+        self._signal("kill", signal.SIGKILL)
+        if self.reader:
+            self.reader.join()
+
+    def stop(self) -> None:
+        self._signal("stop", signal.SIGSTOP)
+
+    def cont(self) -> None:
+        self._signal("cont", signal.SIGCONT)
+
+    def hang_up(self) -> None:
+        self._signal("hang_up", signal.SIGINT)
+
+    def _signal(self, what: str, number: signal.Signals) -> None:
+        if self.process and self.running:
+            self.record.add(self.name, what)
+            self.process.send_signal(number)
+
+    @property
+    def running(self) -> bool:
+        return self.reader is not None and self.reader.is_alive()
+
+    @property
+    def status(self) -> int | None:
+        """The exit status, once all output has been read."""
+        return self.process.returncode if self.process and not self.running else None
+
+    def last(self, event: str) -> Json:
+        """The latest such event of this life, or nothing."""
+        return next((e.data for e in reversed(self.events) if e.what == event), {})
+
+    @property
+    def device(self) -> str:
+        return str(self.last("started").get("device"))
+
+    @property
+    def address(self) -> tuple[str, int]:
+        host, port = self.last("started")["listen"].split(":")
+        return host, int(port)
+
+    @property
+    def seated(self) -> set[str]:
+        """The devices in the latest view."""
+        return set(self.last("view").get("devices", []))
+
+    def hears(self, others: list["Peer"], since: float) -> bool:
+        """Whether a whole second after `since` had frames from each of `others`."""
+        call = self.last("view").get("call")
+        for entry in reversed(self.events):
+            if entry.what == "hearing" and entry.data["call"] == call:
+                heard = {s["device"] for s in entry.data["speakers"] if s["recent"]}
+                wanted = {other.device for other in others if other is not self}
+                return entry.at > since + 1 and wanted <= heard
+        return False
+
+    def cpu_seconds(self) -> float:
+        """Time on a core, as the scheduler counts it, over all threads."""
+        assert self.process
+        threads = Path(f"/proc/{self.process.pid}/task").iterdir()
+        return sum(int((t / "schedstat").read_text().split()[0]) for t in threads) / 1e9

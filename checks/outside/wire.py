@@ -1,0 +1,58 @@
+"""What an eavesdropper can check, by the formats in docs/transport.md."""
+
+from itertools import pairwise
+
+from network import Datagram
+from scene import Scene
+
+MEDIA = b"\x10"
+SEALED = (MEDIA, b"\x11", b"\x14")
+
+
+def check_wire(scene: Scene, datagrams: list[Datagram]) -> None:
+    scene.figure("datagrams tapped", len(datagrams))
+    scene.claim("wire", "the tap sees the call", len(datagrams) > 1000)
+    longest = max(len(datagram.payload) for datagram in datagrams) + 48
+    scene.claim("wire", "no packet would pass 1,280 bytes with IPv6", longest <= 1280, longest)
+
+    secrets = [peer.name.encode() for peer in scene.peers]
+    secrets += [bytes.fromhex(peer.device) for peer in scene.peers if peer.last("started")]
+    secrets += [bytes.fromhex(scene.peers[0].last("view")["call"])]
+    shown = in_the_clear(datagrams, secrets)
+    scene.claim("secrecy", "the wire shows no name, device key or call id", not shown, shown)
+    reused = reused_nonces(datagrams)
+    scene.claim("disk", "no link reuses a nonce, across restarts too", not reused, reused)
+
+    sealed = next(datagram for datagram in datagrams if datagram.payload[:1] == MEDIA)
+    forged = [sealed, sealed._replace(payload=sealed.payload + secrets[0])]
+    scene.claim("forged records", "a name on the wire is seen", bool(in_the_clear(forged, secrets)))
+    scene.claim("forged records", "a reused nonce is seen", bool(reused_nonces(forged)))
+
+
+def in_the_clear(datagrams: list[Datagram], secrets: list[bytes]) -> list[bytes]:
+    everything = b"".join(datagram.payload for datagram in datagrams)
+    return [secret for secret in secrets if secret in everything]
+
+
+def reused_nonces(datagrams: list[Datagram]) -> int:
+    """How many sealed datagrams have the tag and counter of another one, and other bytes."""
+    seen: dict[bytes, bytes] = {}
+    reused = 0
+    for *_, payload in datagrams:
+        if payload[:1] in SEALED:
+            counter_end = next(n for n in range(5, len(payload)) if payload[n] < 0x80)
+            reused += seen.setdefault(payload[1 : counter_end + 1], payload) != payload
+    return reused
+
+
+def media(datagrams: list[Datagram], since: float, until: float) -> list[Datagram]:
+    return [d for d in datagrams if since < d.at < until and d.payload[:1] == MEDIA]
+
+
+def longest_pause_ms(datagrams: list[Datagram], names: set[str]) -> int:
+    """The longest time between two of these datagrams, on any link among `names`."""
+    links: dict[tuple[str, str], list[float]] = {}
+    for at, sender, receiver, _ in datagrams:
+        if {sender, receiver} <= names:
+            links.setdefault((sender, receiver), []).append(at)
+    return round(1000 * max(b - a for times in links.values() for a, b in pairwise(times)))
