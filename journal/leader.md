@@ -38,6 +38,33 @@ trip in every real takeover. Here the first phase is the pre-vote. A member hold
 answers it only once it suspects the leader too, and the candidate makes its own promise last. A false
 suspicion then changes no acceptor's state at all.
 
+## How fast to suspect
+
+A takeover after a busy leader's death is detection plus four round trips: a first phase and a vote to
+finish its last proposal, then the same again for a view that names the heir. Detection was 345 ms of
+the 630.
+
+| Design | Detection |
+| --- | --- |
+| Everybody alike (`adc3fcc`) | Wait for a heartbeat and 40 ms, probe, suspect a round trip and 100 ms later |
+| **Three watchers** | For a second after each view the three most senior members probe after a 50 ms lull, and suspect a round trip and 60 ms later. The rest agree if they too have missed a heartbeat when they are asked |
+
+Making all 59 that quick was ruled out on paper: every lull would bring the leader 180 probes. Both
+designs were run in the simulator. The lossy call is `busy_call` at 30 members, 3 changes a second
+and 5% loss in runs of four, with a leader that never fails.
+
+| | everybody alike | three watchers |
+| --- | --- | --- |
+| `leader_lost`, on the air p99, seeds 11 and 12 | 635, 653 ms | 508, 540 ms |
+| the same, remove p99 | 595, 576 ms | 450, 463 ms |
+| lossy call, first phases begun in 30 s, three seeds | 18, 14, 17 | 20, 16, 18 |
+| lossy call, slowest on the air | 357, 378, 1,359 ms | 488, 429, 527 ms |
+| false evictions, in any run | 0 | 0 |
+
+The watchers were kept. The expected price, false evictions, did not appear, and cannot: suspecting a
+leader evicts nobody. That takes 2 s of silence and a majority's word. The lossy call's slowest sample
+may be a little worse, but three seeds of about 70 samples each cannot show that.
+
 ## Handing over
 
 MLS forbids a member to commit its own removal, so a leader that hangs up needs somebody else to

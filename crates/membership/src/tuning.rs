@@ -6,6 +6,12 @@ use muster_link::{THIN, ms};
 
 /// How often the timers run while anything is unsettled.
 pub const BUSY_TICK: Duration = ms(20);
+/// How many of the most senior members watch the leader closely, and for how long after each view.
+pub const WATCHERS: usize = 3;
+/// See [`WATCHERS`].
+pub const BUSY_FOR: Duration = ms(1_000);
+/// The silence after which they probe it.
+pub const LULL: Duration = ms(50);
 /// How often a silent member is probed.
 pub const PROBE_EVERY: Duration = ms(60);
 /// After this much silence, heartbeats and knocks take over from probes.

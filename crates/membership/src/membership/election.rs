@@ -11,7 +11,7 @@ use muster_link::{DeviceId, Time, ms};
 use super::Membership;
 use crate::message::{Flag, Message, Paxos};
 use crate::presence::Reach;
-use crate::tuning::{BUSY_TICK, PROBE_EVERY, REPEAT_EVERY, heartbeat};
+use crate::tuning::{BUSY_FOR, BUSY_TICK, LULL, PROBE_EVERY, REPEAT_EVERY, WATCHERS, heartbeat};
 use crate::{Motion, SeatIndex, Standing, View};
 
 /// How the leadership looks from here.
@@ -20,6 +20,8 @@ pub(super) struct Election {
     pub candidates: Vec<SeatIndex>,
     /// The view's leader cannot use round 0, or should not.
     pub contested: bool,
+    /// The leader has missed a heartbeat.
+    pub overdue: bool,
     /// The people have voted to expel the leader, which takes a first phase.
     pub expels_leader: bool,
     /// From when we may start a ballot of our own, if at all.
@@ -52,7 +54,7 @@ impl Membership {
             (view.index(&self.me.0).expect("listed"), view.index(&view.leader).expect("listed"));
         let trip = self.presence.round_trip();
         let suspected =
-            me != leader && (self.is_silent(now, leader) | self.is_stuck(now, view, leader));
+            me != leader && (self.is_silent(now, me, leader) | self.is_stuck(now, view, leader));
         let expelled = self.being_expelled(view);
         // Whoever has missed a heartbeat and its probes may have died with the leader.
         let lately = heartbeat(view.seats.len(), false) + 2 * PROBE_EVERY + trip;
@@ -79,7 +81,8 @@ impl Membership {
             Some(since) => Some(since + wait),
             None => (me == leader && self.presence.is_quorate()).then_some(now),
         };
-        Election { candidates, contested, expels_leader, our_turn }
+        let overdue = self.leader_silence(now, leader) >= self.leader_overdue_after();
+        Election { candidates, contested, overdue, expels_leader, our_turn }
     }
 
     pub(super) fn being_expelled(&self, view: &View) -> Vec<DeviceId> {
@@ -91,22 +94,38 @@ impl Membership {
             .collect()
     }
 
-    /// Probes a leader whose heartbeat is late, and gives it a round trip and several tries.
-    fn is_silent(&mut self, now: Time, leader: SeatIndex) -> bool {
-        let Reach { voice, silence, heard_at, loss, in_touch, .. } = *self.presence.reach(leader);
-        let silence = silence
-            .min(now - self.round.began_at)
-            .max(heard_at.map_or(Duration::ZERO, |at| now - at));
-        let late = heartbeat(self.presence.seats().len(), !self.presence.is_thin()) + BUSY_TICK * 2;
-        self.wake_by(
-            now + if in_touch { late.saturating_sub(silence).max(BUSY_TICK) } else { REPEAT_EVERY },
-        );
+    /// Probes a leader that is late, and gives it a round trip and several tries.
+    ///
+    /// While views follow each other, the first few in line take any lull as late. The rest need no
+    /// probes of their own: they only have to have missed a heartbeat when they are asked.
+    fn is_silent(&mut self, now: Time, me: SeatIndex, leader: SeatIndex) -> bool {
+        let Reach { voice, loss, in_touch, .. } = *self.presence.reach(leader);
+        let seniors = self.presence.seats()[..usize::from(me)].iter().filter(|seat| seat.in_touch);
+        let watchful = !self.presence.is_thin()
+            && now - self.round.began_at < BUSY_FOR
+            && seniors.count() < WATCHERS;
+        let late = if watchful { LULL } else { self.leader_overdue_after() };
+        let silence = self.leader_silence(now, leader);
+        let next =
+            if in_touch { late.saturating_sub(silence).max(BUSY_TICK) } else { REPEAT_EVERY };
+        self.wake_by(now + next);
         if in_touch && silence >= late {
             self.links.probe(now, &voice);
         }
-        !in_touch
-            || silence
-                >= late + self.presence.round_trip() + ms(100) + ms(1_000).mul_f32(loss.min(0.3))
+        let tries = 3 * BUSY_TICK + ms(1_000).mul_f32(loss.min(0.3));
+        let suspect_at =
+            (late + self.presence.round_trip() + tries).max(self.leader_overdue_after());
+        !in_touch || silence >= suspect_at
+    }
+
+    fn leader_silence(&self, now: Time, leader: SeatIndex) -> Duration {
+        let Reach { silence, heard_at, .. } = *self.presence.reach(leader);
+        // A new leader has had no time to be deaf, but it may have been dead all along.
+        silence.min(now - self.round.began_at).max(heard_at.map_or(Duration::ZERO, |at| now - at))
+    }
+
+    fn leader_overdue_after(&self) -> Duration {
+        heartbeat(self.presence.seats().len(), !self.presence.is_thin()) + 2 * BUSY_TICK
     }
 
     /// A ballot that we answered may have been chosen, so it must not be left open. The leader is

@@ -14,6 +14,7 @@ use crate::message::{Message, Paxos};
 use crate::proposal::{Attempt, Promise, Proposal};
 use crate::record::{Held, Item};
 use crate::step::{Step, keying_digest};
+use crate::tuning::PROBE_EVERY;
 use crate::{Certificate, KeyEvent, Sabotage, SeatIndex, Standing, Trace, View, ViewNumber, Vote};
 
 /// How many different proposals for one view are remembered.
@@ -35,8 +36,8 @@ pub(super) struct Round {
     pub held_back: bool,
     /// The leader handed us round 0. It can be used once, however often that message arrives.
     pub inherited: bool,
-    /// The highest first phase that we have yet to agree to.
-    prepare: Option<Attempt>,
+    /// The highest first phase that we have yet to agree to, and when it came.
+    prepare: Option<(Attempt, Time)>,
     proposals: Vec<(Arc<View>, Arc<Step>)>,
     /// A certificate that overtook its proposal.
     certificate: Option<(Digest, Certificate)>,
@@ -103,13 +104,10 @@ impl Membership {
                 if attempt.ballot.proposer == seat && attempt.proposer == sender.1 =>
             {
                 self.round.highest = self.round.highest.max(attempt.ballot.round);
-                if self
-                    .round
-                    .prepare
-                    .as_ref()
-                    .is_none_or(|held| held.ballot.proposer == seat || held.ballot < attempt.ballot)
-                {
-                    self.round.prepare = Some(attempt);
+                if self.round.prepare.as_ref().is_none_or(|(held, _)| {
+                    held.ballot.proposer == seat || held.ballot < attempt.ballot
+                }) {
+                    self.round.prepare = Some((attempt, now));
                 }
             }
             (Paxos::Promise(ballot, promise, accepted), Some(seat)) if promise.seat == seat => {
@@ -140,11 +138,13 @@ impl Membership {
     /// Promises only if we agree that a takeover is called for. So the first phase is also the
     /// question whether the others agree, and one member with a bad link disturbs nobody.
     pub(super) fn answer_prepare(&mut self, now: Time, view: &View, election: &Election) {
-        let agrees = |attempt: &mut Attempt| {
-            election.contested || view.index(&view.leader) == Some(attempt.ballot.proposer)
-        };
         let joined_in = self.acceptor.promised().is_some_and(|ballot| ballot.round > 0);
-        if let Some(attempt) = self.round.prepare.take_if(|attempt| joined_in || agrees(attempt)) {
+        let agrees = |(attempt, came_at): &mut (Attempt, Time)| {
+            let from_leader = view.index(&view.leader) == Some(attempt.ballot.proposer);
+            let bears_out = election.overdue && now - *came_at < PROBE_EVERY;
+            joined_in || from_leader || election.contested || bears_out
+        };
+        if let Some((attempt, _)) = self.round.prepare.take_if(agrees) {
             self.promise(now, view, &attempt);
         }
     }
