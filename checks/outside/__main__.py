@@ -23,14 +23,16 @@ Story = Callable[[Scene], None]
 # Longest first. Three at a time make about 30 processes.
 SHARING: list[Story] = [
     crashes.churn,
+    crashes.blackouts,
     splits.uneven_split,
     decisions.regrouping,
     inputs.bad_input,
     splits.even_split,
     inputs.saved_calls,
-    crashes.blackouts,
     decisions.expulsions,
     splits.relay,
+    splits.deaf_leader,
+    inputs.two_people,
     crashes.slow_disk,
     decisions.admissions,
 ]

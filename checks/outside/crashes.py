@@ -15,9 +15,7 @@ def churn(scene: Scene) -> None:
     members = scene.call(10)
     ticket = members[0].ticket()
     for member in members:
-        member.stop()
-        shutil.copytree(member.home / "calls", member.home.with_suffix(".old"))
-        member.cont()
+        snapshot(member)
     done = threading.Event()
     visitors = [
         threading.Thread(target=visit, args=(scene, n, members, done, scene.random.random()))
@@ -86,6 +84,18 @@ def hit(scene: Scene, victim: Peer, fault: str, ticket: str, members: list[Peer]
         )
     elif fault != "quick":
         time.sleep(scene.random.uniform(0, 1))
+    fresh = next(member for member in members if member is not victim).ticket()
+    restart(scene, victim, fault, scene.random.choice([ticket, fresh]))
+
+
+def snapshot(member: Peer) -> None:
+    member.stop()
+    shutil.copytree(member.home / "calls", member.home.with_suffix(".old"))
+    member.cont()
+
+
+def restart(scene: Scene, victim: Peer, fault: str, ticket: str) -> None:
+    """Harms the disk of a dead peer and starts it, with the ticket if its record is lost."""
     calls = victim.home / "calls"
     if fault in ("intact", "quick"):
         victim.start("join")
@@ -101,8 +111,7 @@ def hit(scene: Scene, victim: Peer, fault: str, ticket: str, members: list[Peer]
                 file.write_bytes(scene.random.randbytes(file.stat().st_size))
             else:
                 file.write_bytes(file.read_bytes()[: file.stat().st_size // 2])
-        fresh = next(m for m in members if m is not victim).ticket()
-        victim.start("join", scene.random.choice([ticket, fresh]), disk=fault)
+        victim.start("join", ticket, disk=fault)
 
 
 def back_on_the_air(scene: Scene, victim: Peer, fault: str, members: list[Peer]) -> None:
@@ -139,11 +148,14 @@ def storms(scene: Scene) -> None:
 
 
 def blackouts(scene: Scene) -> None:
-    """Everybody dies at once, three times, and at last one comes back as a new device."""
+    """Everybody dies at once, six times. In the last three, two of the five disks are bad."""
     members = scene.call(5)
     call = members[0].last("view")["call"]
-    for command in ("join", "call", "join"):
-        visitor = scene.peer(f"visitor{len(scene.peers)}").start("join", members[1].ticket())
+    for member in members:
+        snapshot(member)
+    for kind in ("join", "call", "join", "old", "forgetful", "damaged"):
+        ticket = members[1].ticket()
+        visitor = scene.peer(f"visitor{len(scene.peers)}").start("join", ticket)
         scene.whole("progress", "a call admits a newcomer", [*members, visitor])
         # The lights go out while the hang-up is being voted on.
         visitor.hang_up()
@@ -152,10 +164,14 @@ def blackouts(scene: Scene) -> None:
             member.stop()
         for member in members:
             member.kill()
+        unlucky = scene.random.sample(members, 2) if kind in FAULTS else []
         for member in scene.random.sample(members, len(members)):
-            member.start(command)
+            if member in unlucky:
+                restart(scene, member, kind, ticket)
+            else:
+                member.start("join" if unlucky else kind)
             time.sleep(scene.random.uniform(0, 0.3))
-        scene.whole("disk", f"`{command}` brings a call back after a blackout", members)
+        scene.whole("disk", f"a call comes back after a blackout ({kind})", members)
         same = all(member.last("view").get("call") == call for member in members)
         scene.claim("disk", "a blackout keeps the call's id", same)
         scene.exits("commands", "Ctrl-C ends a peer within 3 s", visitor, 0)

@@ -24,16 +24,21 @@ def floods(scene: Scene) -> None:
     for kind, packets in {
         "random bytes": junk(scene.random, b""),
         "false media": junk(scene.random, b"\x10"),
+        "false control": junk(scene.random, b"\x11"),
+        "false pulses": junk(scene.random, b"\x14"),
         "false knocks": junk(scene.random, b"\x12"),
         "a copied knock": [knock],
     }.items():
         began = time.monotonic()
+        cpu = members[0].cpu_seconds()
         sent, received = send(scene, members[0], packets, FLOOD_S)
+        cpu = members[0].cpu_seconds() - cpu
         seconds = [e for m in members for e in m.events if e.what == "hearing" and e.at > began]
         heard = [speaker for entry in seconds for speaker in entry.data["speakers"]]
         names = {member.name for member in members}
         gap = max(s["gap_ms"] if s["recent"] else 1000 for s in heard if s["name"] in names)
-        scene.figure(kind, f"{sent / 1e6:.0f} MB sent, {received} bytes back, gap {gap} ms")
+        cost = f"gap {gap} ms, {cpu / FLOOD_S:.0%} of a core"
+        scene.figure(kind, f"{sent / 1e6:.0f} MB sent, {received} bytes back, {cost}")
         scene.claim("junk", f"{kind}: no gap over 100 ms", gap <= GAP_MS, gap)
         scene.claim("junk", f"{kind}: no more bytes come back", received <= sent, received)
     scene.claim("junk", "junk changes no view", all(m.last("view") == view for m in members))

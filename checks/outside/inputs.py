@@ -1,5 +1,6 @@
 """Stories in which the user makes mistakes."""
 
+import signal
 import subprocess
 import textwrap
 
@@ -123,6 +124,33 @@ def saved_calls(scene: Scene) -> None:
         lambda: members[0].last("ticket").get("call") not in (None, first),
         1,
     )
+
+
+def two_people(scene: Scene) -> None:
+    """The smallest call, in which one crash takes the majority."""
+    ana, ben = scene.call(2)
+    for member in (ana, ben):
+        member.start("join")
+        scene.whole("disk", "a call of two survives a restart", [ana, ben])
+    first = call_of(ana)
+    ben.hang_up(signal.SIGTERM)
+    scene.exits("commands", "SIGTERM hangs up", ben, 0, limit=3.5)
+    scene.soon("commands", "the other of two goes on alone", lambda: len(ana.seated) == 1)
+    ticket = ana.ticket()
+    ana.start("call")
+    scene.soon("regroup", "a lone member regroups as it restarts", lambda: bool(ana.last("ticket")))
+    ben.start("join", ticket)
+    scene.whole("regroup", "an old ticket leads to the successor", [ana, ben])
+    scene.claim("regroup", "a successor has a new id", call_of(ana) != first)
+
+    ben.kill()
+    scene.soon("minority", "a frozen call says so", lambda: ana.last("phase")["phase"] != "live")
+    ana.hang_up()
+    scene.soon("commands", "a leaver says so", lambda: ana.last("phase")["phase"] == "leaving", 1)
+    ana.hang_up()
+    wait(lambda: not ana.running, 1)
+    scene.claim("commands", "a second Ctrl-C exits at once", ana.status == 130, ana.status)
+    scene.exits("commands", "a call that was hung up is not resumed", ana.start("join"), 3)
 
 
 def call_of(peer: Peer) -> str:

@@ -71,6 +71,17 @@ class Network:
         state = "on" if parted else "off"
         ip(self.hub, [f"link set port{n} type bridge_slave isolated {state}" for n in ports])
 
+    def deafen(self, peer: Peer, deaf: bool) -> None:
+        """Loses all that is sent to this peer, and nothing that it sends."""
+        address = next(address for address, host in self.hosts.items() if host is peer)
+        if deaf:
+            self.scene.record.add("", "split", {"side": [peer.name]})
+        else:
+            self.scene.record.add("", "heal")
+        hardware = mac("10.0.0.254" if deaf else address)
+        for namespace in self.namespaces[1:]:
+            ip(namespace, [f"neigh replace {address} lladdr {hardware} dev eth0"])
+
     def _build(self) -> None:
         self._add_namespace(self.hub)
         lines = ["link add name cable-near type veth peer name cable-far"]

@@ -99,8 +99,8 @@ class Peer:
     def cont(self) -> None:
         self._signal("cont", signal.SIGCONT)
 
-    def hang_up(self) -> None:
-        self._signal("hang_up", signal.SIGINT)
+    def hang_up(self, number: signal.Signals = signal.SIGINT) -> None:
+        self._signal("hang_up", number)
 
     def _signal(self, what: str, number: signal.Signals) -> None:
         if self.process and self.running:

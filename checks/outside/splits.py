@@ -111,6 +111,27 @@ def relay(scene: Scene) -> None:
         check_wire(scene, list(network.datagrams))
 
 
+def deaf_leader(scene: Scene) -> None:
+    """The leader is heard but hears nobody, as a newcomer knocks. Then one member moves."""
+    leader, *rest = (scene.peer(f"member{n}") for n in range(5))
+    guest = scene.peer("newcomer")
+    with Network(scene, [leader, *rest, guest], []) as network:
+        scene.form([leader, *rest])
+        ticket = leader.ticket()
+        network.deafen(leader, True)
+        rest.append(guest.start("join", ticket))
+        scene.whole("progress", "a deaf leader is replaced and dropped", rest)
+        network.deafen(leader, False)
+        scene.whole("minority", "the sides merge unaided", [leader, *rest])
+        address = leader.listen
+        leader.listen = "10.0.0.200:7000"
+        scene.exits("bad input", "an address that is not this machine's", leader.start("join"), 24)
+        leader.listen = address.replace(":7000", ":7001")
+        leader.start("join")
+        scene.whole("progress", "a member returns on another port", [leader, *rest])
+        check_wire(scene, list(network.datagrams))
+
+
 def refuses_a_join(scene: Scene, guest: Peer, side: list[Peer]) -> None:
     guest.start("join", side[0].ticket())
     scene.soon("minority", "the minority refuses a join", lambda: bool(guest.last("refused")), 2)
