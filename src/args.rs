@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use muster_lab::cli::LabCommand;
-use muster_node::{Name, Ticket};
+use muster_node::{Kind, Name, Ticket};
 
 use crate::failure::{Failure, Reason};
 use crate::session::{Audio, Order, Request};
@@ -90,6 +90,8 @@ pub enum PeerCommand {
     Regroup(Target),
     /// Follow what happens, until the peer stops
     Events(Common),
+    /// Print the secret address of the running peer's page
+    Page(Common),
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -122,6 +124,12 @@ pub struct Start {
     pub audio: Audio,
     #[command(flatten)]
     pub sound: SoundOptions,
+    /// Do not open the page in a browser
+    #[arg(long)]
+    no_page: bool,
+    /// Print plain lines in a terminal too, and read no keys
+    #[arg(long)]
+    plain: bool,
     /// Add the call to the peer that is already running
     #[arg(long, conflicts_with_all = ["name", "listen", "audio"])]
     add: bool,
@@ -147,6 +155,19 @@ pub struct Plan {
     pub start: Option<Start>,
 }
 
+impl Start {
+    /// Whether somebody is there to talk and listen through a browser.
+    pub fn wants_page(&self) -> bool {
+        let person = self.audio == Audio::Voice && self.sound.kind() == Kind::Person;
+        person && !self.no_page && !self.common.json
+    }
+
+    /// Whether a terminal, if there is one, is free for the live screen.
+    pub fn wants_terminal(&self) -> bool {
+        !(self.plain || self.common.json || self.sound.takes_stdin() || self.sound.takes_stdout())
+    }
+}
+
 impl PeerCommand {
     pub fn common(&self) -> &Common {
         match self {
@@ -157,7 +178,7 @@ impl PeerCommand {
             | Self::Invite { target, .. }
             | Self::Expel { target, .. }
             | Self::Vote { target, .. } => &target.common,
-            Self::Events(common) => common,
+            Self::Events(common) | Self::Page(common) => common,
         }
     }
 
@@ -180,6 +201,7 @@ impl PeerCommand {
             }
             Self::Join { ticket, start } => (Request::Join(read_ticket(&ticket)?), Some(start)),
             Self::Events(_) => (Request::Events, None),
+            Self::Page(_) => (Request::Page, None),
             Self::Status(target) => (Request::Status { call: target.call }, None),
             Self::Invite { cancel: false, target } => order(target, Order::Invite),
             Self::Invite { cancel: true, target } => order(target, Order::CancelTickets),

@@ -8,7 +8,7 @@ use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
@@ -17,10 +17,11 @@ use muster_node::{Folder, Handle, Home, Stopped};
 use crate::failure::{Failure, Reason};
 use crate::output::Output;
 use crate::report::Report;
+use crate::screen::Screens;
 use crate::session::{Request, Session, Sink};
 
 /// Only the owner can enter this folder, whatever the mode of the home around it.
-const FOLDER: &str = "run";
+pub const FOLDER: &str = "run";
 const SOCKET: &str = "control";
 const MAX_REQUEST: u64 = 64 * 1024;
 /// How long either end waits for the other's first line.
@@ -80,30 +81,39 @@ pub fn close(home: &Home) {
 pub fn accept<T: Send + Sync + 'static>(
     listener: UnixListener,
     session: Handle<Session>,
+    screens: Arc<Screens>,
     busy: Weak<T>,
 ) {
-    for stream in listener.incoming() {
-        let Ok(stream) = stream else {
-            // Out of descriptors, most likely: trying again at once would only spin.
-            thread::sleep(Duration::from_millis(100));
-            continue;
-        };
-        let (session, busy) = (session.clone(), busy.upgrade());
+    for stream in connections(listener.incoming()) {
+        let (session, screens, busy) = (session.clone(), screens.clone(), busy.upgrade());
         // Without a thread the stream closes, and the client says so.
-        let _ = thread::Builder::new().spawn(move || (answer(stream, &session), busy).0);
+        let _ = thread::Builder::new().spawn(move || (answer(stream, &session, &screens), busy).0);
     }
 }
 
-fn answer(mut stream: UnixStream, session: &Handle<Session>) -> io::Result<()> {
+/// The connections that could be accepted.
+pub fn connections<S>(incoming: impl Iterator<Item = io::Result<S>>) -> impl Iterator<Item = S> {
+    // Out of descriptors, most likely: trying again at once would only spin.
+    let pause = |_: &io::Error| thread::sleep(Duration::from_millis(100));
+    incoming.filter_map(move |stream| stream.inspect_err(pause).ok())
+}
+
+fn answer(
+    mut stream: UnixStream,
+    session: &Handle<Session>,
+    screens: &Arc<Screens>,
+) -> io::Result<()> {
     stream.set_read_timeout(Some(PATIENCE))?;
     let mut line = String::new();
     BufReader::new((&stream).take(MAX_REQUEST)).read_line(&mut line)?;
     // This fails if the client has given up, and its command must then not be carried out.
     stream.write_all(b"\n")?;
-    let (sink, reports) = Sink::new();
-    let outcome = serde_json::from_str(&line)
-        .map_err(|_| other_version())
-        .and_then(move |request| session.call(|session, cx| session.serve(cx, request, sink))?);
+    let (mut sink, reports) = Sink::new();
+    let request = serde_json::from_str(&line).map_err(|_| other_version());
+    let outcome = request.and_then(move |request| match request {
+        Request::Page => screens.address().map(|address| _ = sink.send(Report::Page { address })),
+        request => session.call(|session, cx| session.serve(cx, request, sink))?,
+    });
     for report in reports.iter().chain(outcome.err().map(|failure| Report::Error(failure).into())) {
         stream.write_all((serde_json::to_string(&*report)? + "\n").as_bytes())?;
     }

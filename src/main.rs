@@ -6,6 +6,7 @@ mod failure;
 mod output;
 mod report;
 mod roster;
+mod screen;
 mod serve;
 mod session;
 mod sound;

@@ -78,6 +78,12 @@ pub enum Report {
         calls: Vec<CallState>,
         sound: Vec<SoundState>,
     },
+    /// The reply to `page`. Whoever has the address can talk and listen as this device.
+    Page {
+        address: String,
+    },
+    /// No browser could be started.
+    NoPage(Failure),
     /// The reader fell behind, and this many reports were left out.
     Missed {
         count: u64,
@@ -168,10 +174,30 @@ pub struct CallState {
     /// Those lately dropped, who may return.
     pub dropped: Vec<String>,
     pub speakers: Vec<Speaker>,
+    /// The devices whose frames are being played at this moment.
+    pub playing: Vec<String>,
+    /// While this peer talks, how many listeners report that they play it.
+    pub heard_by: Option<usize>,
+    /// The current view's first.
+    pub safety_codes: Vec<SafetyCode>,
     pub polls: Vec<Question>,
     pub regroup_offer: Option<String>,
     pub refusal: Option<Failure>,
     pub writable: bool,
+}
+
+/// How many listeners play this peer's sound, out of how many other members.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Heard {
+    pub by: usize,
+    pub of: usize,
+}
+
+/// Digits that are the same for everybody who has this view of this call.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SafetyCode {
+    pub view: u32,
+    pub code: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -207,6 +233,14 @@ impl From<Phase> for Standing {
             Phase::CutOff => Self::CutOff,
             Phase::Leaving => Self::Leaving,
         }
+    }
+}
+
+impl CallState {
+    /// None unless frames are going out.
+    pub fn heard(&self) -> Option<Heard> {
+        // Those who were dropped together still hear each other, though no view lists them.
+        self.heard_by.map(|by| Heard { by, of: self.view.members.len().saturating_sub(1).max(by) })
     }
 }
 

@@ -38,8 +38,8 @@ pub fn members(view: &View) -> Members {
     }
 }
 
-/// The one candidate that `query` means: by tag, by name in any letter case, or by the start of
-/// its id. It never guesses between two.
+/// The one candidate that `query` means: by tag or whole id, by name in any letter case, or by the
+/// start of its id. It never guesses between two.
 pub fn find<Id: Display + Copy>(
     kind: &str,
     query: &str,
@@ -51,7 +51,7 @@ pub fn find<Id: Display + Copy>(
     };
     let all: Vec<_> = candidates.iter().collect();
     let mut matches = all.clone();
-    matches.retain(|(name, id)| tag(name, id).to_lowercase() == wanted);
+    matches.retain(|(name, id)| tag(name, id).to_lowercase() == wanted || id.to_string() == wanted);
     if matches.is_empty() {
         matches.extend(all.iter().filter(|(name, id)| {
             name.to_lowercase() == wanted
@@ -87,6 +87,12 @@ mod tests {
         assert_eq!(member(" åsa berg "), Ok("c3c3c3c3ff"));
         assert_eq!(member("B2B2"), Ok("b2b2b2b2ff"));
         assert!(member("b2").unwrap_err().starts_with("no member is named"));
+    }
+
+    #[test]
+    fn a_name_that_imitates_an_id_does_not_shield_its_owner() {
+        let people = [("Eve", "e5e5e5e5ff"), ("e5e5e5e5ff", "f6f6f6f6ff")];
+        assert_eq!(find("member", "e5e5e5e5ff", &people).unwrap(), "e5e5e5e5ff");
     }
 
     #[test]

@@ -14,6 +14,8 @@ use crate::args::Start;
 use crate::control;
 use crate::failure::{Failure, Reason};
 use crate::output::Output;
+use crate::report::Report;
+use crate::screen::{Screens, terminal};
 use crate::session::{Audio, HANG_UP, Request, Session, Sink};
 use crate::sound::Sound;
 
@@ -30,6 +32,7 @@ pub fn serve(
     mut output: Output,
 ) -> Result<(), Failure> {
     start.sound.check(start.audio)?;
+    let (wants_page, wants_terminal) = (start.wants_page(), start.wants_terminal());
     let signals = Signals::new([SIGINT, SIGTERM])?;
     let mut home = Home::open(home)?;
     let listener = control::listen(&home).map_err(|error| {
@@ -50,26 +53,36 @@ pub fn serve(
     let (busy, idle) = mpsc::channel::<Infallible>();
     let busy = Arc::new(busy);
     let (sink, reports) = Sink::new();
-    let printing = busy.clone();
-    thread::spawn(move || {
-        // The call goes on if standard output is closed.
-        reports.iter().for_each(|report| drop(output.print(&report)));
-        drop(printing);
-    });
     let (address, lost) = (node.address(), node.lost_calls().to_vec());
     node.handle().call(move |session, cx| session.begin(cx, address, &lost, request, sink))?;
     sound.iter().for_each(|sound| sound.start(node.handle().clone()));
-    let (session, serving) = (node.handle().clone(), Arc::downgrade(&busy));
-    thread::spawn(move || control::accept(listener, session, serving));
+    let screens = Screens::new(node.handle().clone(), sound.clone(), node.home().path());
+    if wants_page && let Err(failure) = screens.open_page() {
+        node.handle().post(|session, _| session.announce(Report::NoPage(failure)));
+    }
+    if wants_terminal && terminal::is_attended() {
+        terminal::show(screens.clone());
+    }
+    let printing = busy.clone();
+    thread::spawn(move || {
+        // The call goes on if standard output is closed.
+        let plain = reports.iter().filter(|_| !terminal::is_shown());
+        plain.for_each(|report| drop(output.print(&report)));
+        drop(printing);
+    });
+    let (session, shown, serving) = (node.handle().clone(), screens.clone(), Arc::downgrade(&busy));
+    thread::spawn(move || control::accept(listener, session, shown, serving));
     let session = node.handle().clone();
     thread::spawn(move || hang_up_on_signal(signals, session));
 
     let farewell = farewell.recv();
+    terminal::close();
     sound.iter().for_each(|sound| sound.finish());
     control::close(node.home());
     node.wait()?;
     // The home is free before any client hears that its command has finished.
     let failure = farewell.ok().and_then(|farewell| farewell.failure);
+    screens.end(failure.as_ref());
     drop(busy);
     let _ = idle.recv_timeout(LINGER);
     failure.map_or(Ok(()), Err)
@@ -78,6 +91,7 @@ pub fn serve(
 fn hang_up_on_signal(mut signals: Signals, session: Handle<Session>) {
     let mut signals = signals.forever();
     signals.next();
+    terminal::close();
     session.post(Session::hang_up_all);
     thread::spawn(|| {
         // Only a stalled disk keeps the process this long.

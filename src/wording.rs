@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 
 use muster_node::Kind;
 
-use crate::report::{CallState, Members, Parting, Proposal, Question, Report, Speaker, Standing};
+use crate::report::{
+    CallState, Heard, Members, Parting, Proposal, Question, Report, Speaker, Standing,
+};
 use crate::roster::tag;
 
 /// A longer list of names is cut short.
 const MAX_NAMES: usize = 8;
 const OFFER: &str =
     "Another member has regrouped. `muster regroup` follows them into the new call.";
-const UNWRITABLE: &str =
+pub const UNWRITABLE: &str =
     "Cannot write to the home folder: is the disk full? This device takes no part in votes.";
 
 /// Remembers what it has said, so that it tells only what is new.
@@ -46,6 +48,8 @@ impl Narrator {
             }
             Report::Missed { count } => return Some(format!("({count} lines were left out.)")),
             Report::Sound(state) => return Some(state.message.clone()),
+            Report::Page { address } => return Some(address.clone()),
+            Report::NoPage(why) => return Some(sentence(&why.message)),
             Report::Error(_) => return None,
             Report::Ticket { ticket, call } => {
                 (call, format!("To let somebody in, send them this:\n  muster join {ticket}"))
@@ -142,16 +146,26 @@ fn question(poll: &Question) -> String {
         Proposal::Admit => "admit",
         Proposal::Expel => "expel",
     };
-    let Question { yes, no, needed, .. } = poll;
-    let tally = format!("Vote to {verb} {subject}: {yes} yes, {no} no, {needed} needed.");
-    match (poll.carried, poll.mine) {
-        (Some(true), _) => format!("The vote to {verb} {subject} is carried."),
-        (Some(false), _) => format!("The vote to {verb} {subject} has failed."),
-        (None, Some(mine)) => format!("{tally} You said {}.", if mine { "yes" } else { "no" }),
-        (None, None) if poll.about_me => tally,
+    let tally = format!("Vote to {verb} {subject}: {}", tally(poll));
+    match poll.carried {
+        Some(true) => format!("The vote to {verb} {subject} is carried."),
+        Some(false) => format!("The vote to {verb} {subject} has failed."),
+        None if poll.about_me || poll.mine.is_some() => tally,
         // The id, unlike the name, is safe to paste into a shell.
-        (None, None) => format!("{tally} To answer: muster vote yes|no {:.8}", poll.device),
+        None => format!("{tally} To answer: muster vote yes|no {:.8}", poll.device),
     }
+}
+
+pub fn tally(poll: &Question) -> String {
+    let Question { yes, no, needed, .. } = poll;
+    let mine = poll.mine.map_or("", |yes| if yes { " You said yes." } else { " You said no." });
+    format!("{yes} yes, {no} no, {needed} needed.{mine}")
+}
+
+/// A failure's message, to stand by itself.
+pub fn sentence(message: &str) -> String {
+    let mut letters = message.chars();
+    letters.next().into_iter().flat_map(char::to_uppercase).chain(letters).chain(['.']).collect()
 }
 
 fn state(call: &CallState) -> String {
@@ -161,6 +175,8 @@ fn state(call: &CallState) -> String {
         let (reached, count) = (call.in_touch.len(), view.members.len());
         lines.push(format!("View {}. In touch with {reached} of {count}.", view.number));
     }
+    lines.extend(call.heard().map(|Heard { by, of }| format!("Heard by {by} of {of}.")));
+    lines.extend(call.safety_codes.first().map(|code| format!("Safety code: {}", code.code)));
     let heard = heard(&call.speakers);
     let width = view.members.iter().map(|name| name.chars().count()).max().unwrap_or(0);
     for ((name, device), kind) in view.members.iter().zip(&view.devices).zip(&view.kinds) {

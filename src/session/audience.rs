@@ -1,7 +1,9 @@
 //! Those who read the reports. None of them can hold up audio.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
+use std::time::Duration;
 
 use muster_node::{CallId, DeviceId, Time};
 
@@ -10,6 +12,9 @@ use crate::report::{Parting, Report};
 
 /// Reports that may wait for one slow reader.
 const BACKLOG: usize = 1_024;
+/// How much news the screens show, and for how long.
+const MAX_NEWS: usize = 3;
+const NEWS_LIFE: Duration = Duration::from_secs(15);
 
 /// The readers who follow everything, and the commands that wait for one thing.
 #[derive(Default)]
@@ -18,6 +23,8 @@ pub struct Audience {
     waiters: Vec<Waiter>,
     /// Waiters that have had their answer, and are let go once it is known whether the peer stays.
     answered: Vec<Sink>,
+    /// For the screens, which may open only after it has happened.
+    news: VecDeque<(Time, Arc<Report>)>,
 }
 
 /// A command that has not finished.
@@ -60,7 +67,17 @@ impl Audience {
     /// Tells the followers.
     pub fn announce(&mut self, report: impl Into<Arc<Report>>) {
         let report = report.into();
+        if is_news(&report) {
+            self.news.push_front((muster_node::now(), report.clone()));
+            self.news.truncate(MAX_NEWS);
+        }
         self.followers.retain_mut(|sink| sink.send(report.clone()));
+    }
+
+    /// The latest reports of things that a call's state does not show.
+    pub fn news(&self) -> Vec<Arc<Report>> {
+        let fresh = self.news.iter().filter(|(at, _)| muster_node::now() < *at + NEWS_LIFE);
+        fresh.map(|(_, report)| report.clone()).collect()
     }
 
     /// Tells the followers, and the commands that wait for this news of `call`.
@@ -133,6 +150,17 @@ impl Sink {
             Err(TrySendError::Disconnected(_)) => return false,
         }
         true
+    }
+}
+
+fn is_news(report: &Report) -> bool {
+    match report {
+        Report::Ended { why, .. } => why.is_some(),
+        Report::Poll(poll) => poll.carried.is_some(),
+        _ => matches!(
+            report,
+            Report::NoPage(_) | Report::RecordLost { .. } | Report::NoAnswer { .. }
+        ),
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use muster_node::{CallId, CallStatus, DeviceId, Phase, Refusal, Time, View};
 
 use super::hearing::Hearing;
+use super::safety::Milestones;
 use crate::failure::Failure;
 use crate::report::{CallState, Members, Question};
 use crate::roster::{self, label};
@@ -22,6 +23,7 @@ pub struct Call {
     /// The last view that seated this peer.
     pub view: Option<Arc<View>>,
     pub hearing: Hearing,
+    pub milestones: Milestones,
     /// Whether a ticket is to be printed as soon as there is one.
     pub owes_ticket: bool,
     /// The call that it has moved to, and that its last frames count towards.
@@ -45,7 +47,14 @@ pub enum Stage {
 
 impl Call {
     pub fn new(stage: Stage) -> Self {
-        Self { stage, view: None, hearing: Hearing::default(), owes_ticket: false, successor: None }
+        Self {
+            stage,
+            view: None,
+            hearing: Hearing::default(),
+            milestones: Milestones::default(),
+            owes_ticket: false,
+            successor: None,
+        }
     }
 
     /// Whether the person has not hung up.
@@ -67,6 +76,7 @@ impl Call {
         if self.is_shown() || self.stage == Stage::Spare && view.seats.len() > 1 {
             self.stage = Stage::Wanted;
         }
+        self.milestones.pass(&view);
         self.view = Some(view);
     }
 
@@ -82,7 +92,7 @@ impl Call {
         status.refusal.filter(|_| now - since >= patience)
     }
 
-    pub fn state(&self, status: &CallStatus, me: DeviceId) -> CallState {
+    pub fn state(&self, now: Time, status: &CallStatus, me: DeviceId) -> CallState {
         let view = status.view.as_deref();
         let unseated = || Members {
             call: status.call.to_string(),
@@ -101,6 +111,9 @@ impl Call {
             in_touch: view.map(|view| names(view, &mut status.in_touch.iter())).unwrap_or_default(),
             dropped: view.map(dropped).unwrap_or_default(),
             speakers: self.hearing.speakers(),
+            playing: self.hearing.playing(now),
+            heard_by: status.heard_by,
+            safety_codes: view.map(|_| self.milestones.codes()).unwrap_or_default(),
             polls: status.polls.iter().map(|poll| Question::new(status.call, poll, me)).collect(),
             regroup_offer: status.regroup_offer.map(|call| call.to_string()),
             refusal: status.refusal.map(Failure::from),

@@ -8,6 +8,9 @@ use muster_node::{DeviceId, Time, View};
 use crate::report::Speaker;
 use crate::roster::{label, tag};
 
+/// How long after a frame its speaker counts as being played.
+const LATELY: Duration = Duration::from_millis(500);
+
 /// The speakers of one call.
 #[derive(Default)]
 pub struct Hearing(BTreeMap<DeviceId, Count>);
@@ -52,6 +55,11 @@ impl Hearing {
             }
             seated || count.last_second.frames > 0
         });
+    }
+
+    pub fn playing(&self, now: Time) -> Vec<String> {
+        let playing = self.0.iter().filter(|(_, count)| now < count.last_frame + LATELY);
+        playing.map(|(device, _)| device.to_string()).collect()
     }
 
     pub fn speakers(&self) -> Vec<Speaker> {

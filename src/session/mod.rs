@@ -5,6 +5,7 @@ mod audience;
 mod call;
 mod hearing;
 mod requests;
+mod safety;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -21,7 +22,7 @@ use self::audience::Audience;
 pub use self::audience::Sink;
 pub use self::call::HANG_UP;
 use self::call::{Call, Stage};
-pub use self::requests::{Order, Request};
+pub use self::requests::{Glance, Order, Request};
 use crate::failure::{Failure, Reason};
 use crate::report::{Parting, Question, Report};
 use crate::roster;

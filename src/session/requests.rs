@@ -1,5 +1,6 @@
 //! What the commands ask of a running peer.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use muster_node::{CallId, CallStatus, CommandError, Context, Name, Poll, Ticket};
@@ -9,7 +10,7 @@ use super::audience::{Until, Waiter};
 use super::call::{Call, Stage};
 use super::{Session, Sink, moved};
 use crate::failure::{Failure, Reason};
-use crate::report::{Question, Report};
+use crate::report::{CallState, Question, Report};
 use crate::roster::{self, find, tag};
 
 /// How long a command waits for a new ticket or for its vote to be counted.
@@ -17,15 +18,27 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    Call { title: Option<Name>, ask: bool, new: bool },
+    Call {
+        title: Option<Name>,
+        ask: bool,
+        new: bool,
+    },
     Join(Option<Ticket>),
     Events,
-    Status { call: Option<String> },
-    Order { call: Option<String>, order: Order },
+    /// Never reaches the session: the screens answer it.
+    Page,
+    Status {
+        call: Option<String>,
+    },
+    Order {
+        call: Option<String>,
+        order: Order,
+    },
 }
 
 /// A request that concerns exactly one call.
 #[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Order {
     Invite,
     CancelTickets,
@@ -34,6 +47,16 @@ pub enum Order {
     Vote { yes: bool, about: Option<String> },
     Leave,
     Regroup,
+}
+
+/// What the screens are drawn from.
+pub struct Glance {
+    pub name: String,
+    pub device: String,
+    /// The calls that the person is in or asks to be.
+    pub calls: Vec<(CallId, CallState)>,
+    /// What has lately happened and left no trace in `calls`.
+    pub news: Vec<Arc<Report>>,
 }
 
 enum Reply {
@@ -71,6 +94,7 @@ impl Session {
                 self.audience.follow(sink);
                 return Ok(());
             }
+            Request::Page => return Ok(()),
             Request::Status { call } => Reply::Now(self.status(cx, call)?),
             Request::Order { call, order } => {
                 let status = self.pick(cx, call)?;
@@ -82,6 +106,19 @@ impl Session {
             Reply::Later(call, until) => self.audience.wait(Waiter { call, until, sink }),
         }
         Ok(())
+    }
+
+    pub fn glance(&mut self, cx: &mut Context) -> Glance {
+        let state = |status: &CallStatus| {
+            let call = self.calls.get(&status.call).filter(|call| call.is_shown())?;
+            Some((status.call, call.state(cx.now, status, self.device)))
+        };
+        Glance {
+            name: self.name.to_string(),
+            device: self.device.to_string(),
+            calls: cx.peer.status(cx.now).iter().filter_map(state).collect(),
+            news: self.audience.news(),
+        }
     }
 
     pub(super) fn start_call(
@@ -170,7 +207,7 @@ impl Session {
             sound: self.sound.iter().flat_map(|sound| sound.states()).collect(),
             calls: calls
                 .iter()
-                .map(|status| self.calls[&status.call].state(status, self.device))
+                .map(|status| self.calls[&status.call].state(cx.now, status, self.device))
                 .collect(),
         })
     }

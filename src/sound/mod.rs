@@ -39,6 +39,8 @@ pub struct Sound {
     recording: Mutex<Option<Writer>>,
     /// The page that has the sound, and when it last exchanged any.
     lease: Mutex<Option<(u64, Time)>>,
+    /// Whether that page has a microphone.
+    page_microphone: AtomicBool,
     headsets: AtomicU64,
     /// Whether somebody is there to hear the call that is talked on.
     company: AtomicBool,
@@ -73,6 +75,7 @@ impl Sound {
             echo: Mutex::default(),
             recording: Mutex::default(),
             lease: Mutex::default(),
+            page_microphone: AtomicBool::new(false),
             headsets: AtomicU64::new(0),
             company: AtomicBool::new(false),
             states: Mutex::default(),
@@ -146,7 +149,6 @@ impl Sound {
 
     /// Those who made a sound in the last half second. Not for the peer's thread: it waits for
     /// the decoders.
-    #[allow(dead_code, reason = "for the screens")]
     pub fn speaking(&self) -> Vec<DeviceId> {
         lock(&self.ears).0.speaking().collect()
     }
@@ -156,8 +158,23 @@ impl Sound {
         lock(&self.states).clone()
     }
 
+    /// What is wrong with the files and devices in use. A page makes the devices moot.
+    pub fn faults(&self) -> Vec<SoundState> {
+        let mut states = self.states();
+        states.retain(|state| state.condition != Condition::Working && !self.lends(state.part));
+        states.sort_by_key(|state| state.part as u8);
+        states
+    }
+
+    /// False if talking is known to send nothing, or only silence.
+    pub fn has_microphone(&self) -> bool {
+        match self.lends(Part::Microphone) {
+            true => self.page_microphone.load(Ordering::Relaxed),
+            false => self.faults().iter().all(|fault| fault.part != Part::Microphone),
+        }
+    }
+
     /// For a page. Of several that exchange sound, the newest has it.
-    #[allow(dead_code, reason = "for the screens")]
     pub fn headset(self: &Arc<Self>) -> Headset {
         Headset { sound: self.clone(), number: self.headsets.fetch_add(1, Ordering::Relaxed) }
     }
@@ -165,6 +182,11 @@ impl Sound {
     /// Whether a page has the sound.
     pub fn is_lent(&self) -> bool {
         lock(&self.lease).is_some_and(|(_, at)| muster_node::now() < at + LEASE)
+    }
+
+    fn lends(&self, part: Part) -> bool {
+        let file = if part == Part::Microphone { &self.options.mic } else { &self.options.speaker };
+        file.is_none() && self.is_lent()
     }
 
     fn capture(&self, block: &Block) {
@@ -205,10 +227,13 @@ impl Sound {
 
 impl Headset {
     /// Takes a block from the page's microphone, and returns one for its loudspeaker. None while
-    /// a newer page has the sound.
-    #[allow(dead_code, reason = "for the screens")]
-    pub fn exchange(&self, microphone: &Block) -> Option<Block> {
+    /// a newer page has the sound, or this one has no microphone and the system's devices work.
+    pub fn exchange(&self, microphone: Option<&Block>) -> Option<Block> {
         let (sound, now) = (&self.sound, muster_node::now());
+        let works = |state: &&SoundState| state.condition == Condition::Working;
+        if microphone.is_none() && lock(&sound.states).iter().filter(works).count() == 2 {
+            return None;
+        }
         {
             let mut lease = lock(&sound.lease);
             if lease.is_some_and(|(holder, at)| holder > self.number && now < at + LEASE) {
@@ -216,8 +241,9 @@ impl Headset {
             }
             *lease = Some((self.number, now));
         }
-        if sound.options.mic.is_none() {
-            sound.capture(microphone);
+        sound.page_microphone.store(microphone.is_some(), Ordering::Relaxed);
+        if let Some(block) = microphone.filter(|_| sound.options.mic.is_none()) {
+            sound.capture(block);
         }
         Some(if sound.options.speaker.is_none() { sound.play() } else { [0.0; BLOCK] })
     }
@@ -234,6 +260,6 @@ impl Drop for Headset {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
 }

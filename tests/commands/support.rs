@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 /// Only a test that has already failed waits this long.
-const PATIENCE: Duration = Duration::from_secs(45);
+pub const PATIENCE: Duration = Duration::from_secs(45);
 
 /// A person and their home.
 pub struct Device {
@@ -201,4 +201,16 @@ pub fn call_of<const N: usize>(devices: &[Device; N]) -> [Process; N] {
     let names = devices.each_ref().map(|device| device.name);
     processes[..N - 1].iter_mut().for_each(|process| drop(process.view_of(&names)));
     processes.try_into().ok().unwrap()
+}
+
+/// Waits until `look` finds something.
+pub fn eventually<T>(mut look: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(found) = look() {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "it never happened");
+        thread::sleep(Duration::from_millis(50));
+    }
 }

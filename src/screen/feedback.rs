@@ -1,0 +1,71 @@
+//! Whether anybody hears the person who is talking. Only listeners' own reports count.
+
+use std::time::Duration;
+
+use muster_node::{CallId, Time};
+
+use crate::report::{CallState, Heard};
+
+/// How long listeners have to report, before their silence means that nobody hears.
+const GRACE: Duration = Duration::from_secs(1);
+/// How long the last count stays up after the button is let go.
+const RECALL: Duration = Duration::from_secs(8);
+
+/// Follows one stretch of talk after another.
+#[derive(Default)]
+pub struct Feedback {
+    call: Option<CallId>,
+    /// While talking: since when nobody has reported hearing it.
+    unheard_since: Option<Time>,
+    alarmed: bool,
+    last: Option<(Time, Heard)>,
+}
+
+impl Feedback {
+    /// The count for the talk that goes on or has just ended, and whether to sound the alarm.
+    pub fn update(
+        &mut self,
+        now: Time,
+        call: Option<CallId>,
+        state: Option<&CallState>,
+        talking: bool,
+    ) -> (Option<Heard>, bool) {
+        let heard = state.and_then(CallState::heard).unwrap_or(Heard { by: 0, of: 0 });
+        if std::mem::replace(&mut self.call, call) != call {
+            self.last = None;
+        }
+        self.follow(now, talking.then_some(heard))
+    }
+
+    fn follow(&mut self, now: Time, talk: Option<Heard>) -> (Option<Heard>, bool) {
+        let unheard = talk.is_some_and(|heard| heard.by == 0);
+        self.unheard_since = unheard.then(|| self.unheard_since.unwrap_or(now));
+        let overdue = self.unheard_since.is_some_and(|since| now >= since + GRACE);
+        if talk.is_some() {
+            self.last = talk.filter(|_| overdue || !unheard).map(|heard| (now, heard));
+        }
+        let alarm = overdue && !self.alarmed;
+        self.alarmed = overdue;
+        (self.last.filter(|(at, _)| now < *at + RECALL).map(|(_, heard)| heard), alarm)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silence_from_the_listeners_is_an_alarm_once_they_have_had_time_to_report() {
+        let at = |ms| Time::default() + Duration::from_millis(ms);
+        let by = |by| Some(Heard { by, of: 12 });
+        let mut feedback = Feedback::default();
+        assert_eq!(feedback.follow(at(0), by(0)), (None, false));
+        assert_eq!(feedback.follow(at(100), by(11)), (by(11), false));
+        // The old count must not outlive the reports that it came from.
+        assert_eq!(feedback.follow(at(200), by(0)), (None, false));
+        assert_eq!(feedback.follow(at(1_200), by(0)), (by(0), true));
+        assert_eq!(feedback.follow(at(1_300), by(0)), (by(0), false));
+        assert_eq!(feedback.follow(at(1_400), None), (by(0), false));
+        assert_eq!(feedback.follow(at(9_400), None), (None, false));
+    }
+}

@@ -1,0 +1,184 @@
+//! The screens: the page and the terminal. Both draw one [`Scene`] and send the same [`Act`]s, from
+//! threads of their own, so neither decides anything and neither can hold up the peer.
+
+mod feedback;
+mod page;
+mod scene;
+pub mod terminal;
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use muster_node::Handle;
+use muster_voice::{Talk, Tone};
+use qrcode::{Color, EcLevel, QrCode};
+use serde::{Deserialize, Serialize};
+
+use self::feedback::Feedback;
+use self::page::Page;
+use self::scene::{Button, Scene};
+use crate::failure::{Failure, Reason};
+use crate::report::Report;
+use crate::session::{Order, Request, Session, Sink};
+use crate::sound::{Sound, lock};
+
+/// How often a screen looks at the peer, besides after each act.
+const REFRESH: Duration = Duration::from_millis(100);
+
+/// What the screens of one peer share. It starts no thread and opens nothing until one is wanted.
+pub struct Screens {
+    session: Handle<Session>,
+    sound: Option<Arc<Sound>>,
+    home: PathBuf,
+    page: Mutex<Option<Arc<Page>>>,
+    feedback: Mutex<Feedback>,
+    /// What the screens are left showing once the session is over.
+    ending: OnceLock<Scene>,
+}
+
+/// What a person can do on a screen.
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Act {
+    Press,
+    Release,
+    Open,
+    Mute,
+    /// Talk on the call with this id.
+    Choose(String),
+    Order(String, Order),
+}
+
+/// A ticket, as text and as a QR code.
+#[derive(Serialize)]
+struct Invitation {
+    ticket: String,
+    /// Rows of modules, true where dark, with the light margin that scanners need.
+    modules: Vec<Vec<bool>>,
+}
+
+impl Screens {
+    pub fn new(session: Handle<Session>, sound: Option<Arc<Sound>>, home: &Path) -> Arc<Self> {
+        Arc::new(Self {
+            session,
+            sound,
+            home: home.to_owned(),
+            page: Mutex::default(),
+            feedback: Mutex::default(),
+            ending: OnceLock::new(),
+        })
+    }
+
+    /// The page's secret address. The first call starts to serve it.
+    pub fn address(self: &Arc<Self>) -> Result<String, Failure> {
+        Ok(self.page()?.address())
+    }
+
+    /// Has the desktop open the page.
+    pub fn open_page(self: &Arc<Self>) -> Result<(), Failure> {
+        let trouble = |cause: &dyn Display| {
+            let advice = "`muster page` prints its address";
+            Reason::Other.because(format!("cannot open the page ({cause}): {advice}"))
+        };
+        let browser = page::browser().ok_or_else(|| trouble(&"there is no desktop"))?;
+        let launch = self.page()?.launch(&browser, &self.home);
+        launch.map_err(|error| trouble(&format_args!("{}: {error}", browser.display())))
+    }
+
+    /// Shows why the session is over, and returns once the pages have been told.
+    pub fn end(&self, failure: Option<&Failure>) {
+        self.ending.get_or_init(|| Scene::ending(failure));
+        let page = lock(&self.page).clone();
+        page.iter().for_each(|page| page.linger(failure.is_some()));
+    }
+
+    fn page(self: &Arc<Self>) -> Result<Arc<Page>, Failure> {
+        let mut page = lock(&self.page);
+        let page = match &mut *page {
+            Some(page) => page,
+            none => none.insert(Page::serve(self.clone())?),
+        };
+        Ok(page.clone())
+    }
+
+    /// None between the peer's last moment and [`Self::end`].
+    fn scene(&self) -> Option<Scene> {
+        if let Some(ending) = self.ending.get() {
+            return Some(ending.clone());
+        }
+        let glance = self.session.call(Session::glance).ok()?;
+        let Some(sound) = &self.sound else {
+            return Some(Scene::new(&glance, Button::without_sound(), None, None, Vec::new()));
+        };
+        let (microphone, chosen, target) = {
+            let talk = sound.talk();
+            (talk.microphone(), talk.selected(), talk.target())
+        };
+        let call = glance.calls.iter().find(|(id, _)| Some(*id) == chosen).map(|call| &call.1);
+        let (heard, alarm) =
+            lock(&self.feedback).update(muster_node::now(), chosen, call, target.is_some());
+        if alarm {
+            sound.sound(Tone::Unheard);
+        }
+        let mut button = Button::new(microphone, heard, call.filter(|_| glance.calls.len() > 1));
+        if !sound.has_microphone() {
+            button = Button::without_microphone();
+        } else if call.is_none() {
+            button = Button::without_call();
+        }
+        let speaking: Vec<_> = sound.speaking().iter().map(ToString::to_string).collect();
+        let faults = sound.faults().into_iter().map(|fault| fault.message).collect();
+        Some(Scene::new(&glance, button, chosen, Some(&speaking), faults))
+    }
+
+    fn act(&self, act: Act) -> Result<Option<Invitation>, Failure> {
+        let now = muster_node::now();
+        match act {
+            Act::Press => self.talk(|talk| talk.press(now)),
+            Act::Release => self.talk(Talk::release),
+            Act::Open => self.talk(|talk| talk.open(now)),
+            Act::Mute => self.talk(Talk::mute),
+            Act::Choose(call) => {
+                let calls = self.session.call(Session::glance)?.calls;
+                if let Some((id, _)) = calls.iter().find(|(_, state)| state.view.call == call) {
+                    self.talk(|talk| talk.select(*id));
+                }
+            }
+            Act::Order(call, order) => return self.order(call, order),
+        }
+        Ok(None)
+    }
+
+    fn talk(&self, change: impl FnOnce(&mut Talk)) {
+        if let Some(sound) = &self.sound {
+            change(&mut sound.talk());
+        }
+    }
+
+    /// Does not wait for the members: what they make of it shows in later scenes.
+    fn order(&self, call: String, order: Order) -> Result<Option<Invitation>, Failure> {
+        let (sink, reports) = Sink::new();
+        let request = Request::Order { call: Some(call), order };
+        self.session.call(|session, cx| session.serve(cx, request, sink))??;
+        match reports.try_recv().as_deref() {
+            Ok(Report::Ticket { ticket, .. }) => Invitation::new(ticket).map(Some),
+            _ => Ok(None),
+        }
+    }
+}
+
+impl Invitation {
+    fn new(ticket: &str) -> Result<Self, Failure> {
+        const MARGIN: usize = 4;
+        // Capitals pack into two thirds of the modules, and tickets are read in any letter case.
+        let code = QrCode::with_error_correction_level(ticket.to_uppercase(), EcLevel::L)
+            .map_err(|error| Reason::Other.because(error))?;
+        let inside = |at: usize| at.checked_sub(MARGIN).filter(|at| *at < code.width());
+        let dark = |x, y| inside(x).zip(inside(y)).is_some_and(|at| code[at] == Color::Dark);
+        let side = 0..code.width() + 2 * MARGIN;
+        let modules = side.clone().map(|y| side.clone().map(|x| dark(x, y)).collect()).collect();
+        Ok(Self { ticket: ticket.to_owned(), modules })
+    }
+}

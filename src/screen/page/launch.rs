@@ -1,0 +1,77 @@
+//! Opening the page in a browser, and seeing that it learns how the session ended.
+
+use std::ffi::{OsStr, OsString};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::process::CommandExt;
+use std::path::{self, Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use super::Page;
+use crate::control;
+use crate::screen::REFRESH;
+use crate::sound::lock;
+
+/// How long after its launch a browser is waited for, to tell it of a refusal.
+const ARRIVAL: Duration = Duration::from_secs(8);
+/// How long an exit waits for the open pages to take the last scene.
+const FAREWELL: Duration = Duration::from_millis(200);
+
+/// A browser that was asked to open the page.
+pub struct Launch {
+    opener: Child,
+    at: Instant,
+    file: PathBuf,
+}
+
+/// The program that opens pages. With no desktop, `xdg-open` would take over the terminal.
+pub fn browser() -> Option<OsString> {
+    let set = |name| env::var_os(name).filter(|value| !value.is_empty());
+    set("BROWSER").or_else(|| set("WAYLAND_DISPLAY").or(set("DISPLAY")).map(|_| "xdg-open".into()))
+}
+
+impl Page {
+    /// Every user can read a program's arguments, so the browser gets a private file that leads on.
+    pub fn launch(&self, browser: &OsStr, home: &Path) -> io::Result<()> {
+        let file = path::absolute(home)?.join(control::FOLDER).join("page.html");
+        let lead = format!(
+            "<!doctype html><title>Muster</title><meta http-equiv=refresh content=\"0;url={}\">",
+            self.address()
+        );
+        let mut options = File::options();
+        options.write(true).create(true).truncate(true).mode(0o600);
+        options.open(&file)?.write_all(lead.as_bytes())?;
+        let mut command = Command::new(browser);
+        command.arg(&file).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
+        // Ctrl-C is for the call, and must not close the person's browser.
+        let opener = command.process_group(0).spawn()?;
+        *lock(&self.launch) = Some(Launch { opener, at: Instant::now(), file });
+        Ok(())
+    }
+
+    /// Waits until the last scene has gone out. A joiner can be refused before its browser has
+    /// started, so if there is `bad_news`, this waits for the browser too.
+    pub fn linger(&self, bad_news: bool) {
+        if let Some(mut launch) = lock(&self.launch).take() {
+            while bad_news && !self.watched.load(Ordering::SeqCst) && launch.is_under_way() {
+                thread::sleep(REFRESH);
+            }
+            let _ = fs::remove_file(launch.file);
+        }
+        let since = Instant::now();
+        while self.watchers.load(Ordering::SeqCst) > 0 && since.elapsed() < FAREWELL {
+            thread::sleep(REFRESH / 10);
+        }
+    }
+}
+
+impl Launch {
+    fn is_under_way(&mut self) -> bool {
+        let failed = matches!(self.opener.try_wait(), Ok(Some(status)) if !status.success());
+        !failed && self.at.elapsed() < ARRIVAL
+    }
+}

@@ -1,0 +1,343 @@
+//! All that a screen shows, in the words that it shows. Every string is plain text.
+
+use muster_node::{CallId, Kind};
+use muster_voice::Microphone;
+use serde::Serialize;
+
+use crate::failure::Failure;
+use crate::report::{CallState, Heard, Proposal, Question, Report, SafetyCode, Standing};
+use crate::roster::tag;
+use crate::session::Glance;
+use crate::wording::{self, sentence};
+
+/// `web/scene.d.ts` gives the same types to the page.
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Scene {
+    pub me: String,
+    pub button: Button,
+    pub calls: Vec<CallScene>,
+    pub notices: Vec<String>,
+    /// Once the peer is in no call: why. No scene follows this one.
+    pub ending: Option<Banner>,
+}
+
+/// The talk button.
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Button {
+    pub state: Switch,
+    #[serde(flatten)]
+    pub banner: Banner,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Switch {
+    Muted,
+    Pressed,
+    Open,
+    /// A file talks, and no button is needed.
+    Unattended,
+    /// There is nothing to talk with, or on.
+    Useless,
+}
+
+/// A state in words. Its colour only repeats them.
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Banner {
+    pub mood: Mood,
+    pub headline: String,
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mood {
+    Calm,
+    Good,
+    Doubtful,
+    Bad,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+pub struct CallScene {
+    pub id: String,
+    pub name: String,
+    /// Whether the button talks on this call.
+    pub chosen: bool,
+    pub banner: Banner,
+    /// The members, then those who were lately dropped and can still be expelled.
+    pub people: Vec<Person>,
+    pub questions: Vec<Ask>,
+    /// What regrouping would do, if it is possible.
+    pub regroup: Option<&'static str>,
+    pub seated: bool,
+    pub safety_codes: Vec<SafetyCode>,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Person {
+    /// What to give to `Order::Expel`.
+    pub id: String,
+    pub name: String,
+    pub marks: Vec<&'static str>,
+    pub me: bool,
+    pub speaking: bool,
+    pub away: bool,
+}
+
+/// An open vote.
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Ask {
+    /// What to give to `Order::Vote`.
+    pub id: String,
+    pub question: String,
+    pub tally: String,
+    pub answerable: bool,
+}
+
+impl Scene {
+    /// `speaking` holds the ids of those who make a sound; with no decoder, every frame counts.
+    /// `faults` are the first notices.
+    pub fn new(
+        glance: &Glance,
+        button: Button,
+        chosen: Option<CallId>,
+        speaking: Option<&[String]>,
+        mut faults: Vec<String>,
+    ) -> Self {
+        let call = |(id, state): &(CallId, CallState)| {
+            let talk = (Some(*id) == chosen && button.is_live()).then_some(button.banner.mood);
+            CallScene {
+                id: state.view.call.clone(),
+                name: title(state),
+                chosen: Some(*id) == chosen,
+                banner: standing(state, talk == Some(Mood::Bad)),
+                people: people(state, &glance.device, speaking, talk.is_some()),
+                questions: state.polls.iter().map(ask).collect(),
+                regroup: regroup(state),
+                seated: state.view.number > 0,
+                safety_codes: state.safety_codes.clone(),
+            }
+        };
+        let calls = glance.calls.iter().map(call).collect();
+        let unwritable = glance.calls.iter().any(|(_, call)| !call.writable);
+        faults.extend(unwritable.then(|| wording::UNWRITABLE.to_owned()));
+        faults.extend(glance.news.iter().filter_map(|report| news(report)));
+        Self { me: glance.name.clone(), button, calls, notices: faults, ending: None }
+    }
+
+    pub fn ending(failure: Option<&Failure>) -> Self {
+        let ending = match failure {
+            Some(why) => Banner::new(Mood::Bad, "Not in the call", sentence(&why.message)),
+            None => Banner::new(Mood::Calm, "Hung up", "Your microphone is off."),
+        };
+        Self {
+            me: String::new(),
+            button: Button::without_call(),
+            calls: Vec::new(),
+            notices: Vec::new(),
+            ending: Some(ending),
+        }
+    }
+}
+
+impl Button {
+    /// `among` is the call that it talks on, if there are others.
+    pub fn new(microphone: Microphone, heard: Option<Heard>, among: Option<&CallState>) -> Self {
+        let (state, verb) = match microphone {
+            Microphone::Muted => (Switch::Muted, "Hold to talk"),
+            Microphone::Stuck => (Switch::Muted, "Let go, then hold to talk"),
+            Microphone::Pressed(_) => (Switch::Pressed, "Talking"),
+            Microphone::Open => (Switch::Open, "Open microphone"),
+            Microphone::Unattended => (Switch::Unattended, "Sending from --mic"),
+        };
+        let (mood, detail) = match (state, heard) {
+            _ if microphone == Microphone::Stuck => (Mood::Doubtful, "Muted".into()),
+            (Switch::Muted, None) => (Mood::Calm, "Muted".into()),
+            (Switch::Muted, Some(Heard { by: 0, .. })) => {
+                (Mood::Doubtful, "Muted. Nobody heard that".into())
+            }
+            (Switch::Muted, Some(Heard { by, of })) => {
+                (Mood::Calm, format!("Muted. Last heard by {by} of {of}"))
+            }
+            (_, None) => (Mood::Doubtful, "Waiting for listeners".into()),
+            (_, Some(Heard { by: 0, .. })) => (Mood::Bad, "Nobody hears you".into()),
+            (_, Some(Heard { by, of })) => (Mood::Good, format!("Heard by {by} of {of}")),
+        };
+        let headline = among.map_or(verb.into(), |call| format!("{verb} on {}", title(call)));
+        Self { state, banner: Banner::new(mood, headline, detail) }
+    }
+
+    pub fn without_sound() -> Self {
+        Self::useless(Mood::Calm, "No voice", "This peer was started with --audio")
+    }
+
+    pub fn without_microphone() -> Self {
+        Self::useless(Mood::Doubtful, "No microphone", "Nobody can hear you")
+    }
+
+    pub fn without_call() -> Self {
+        Self::useless(Mood::Calm, "In no call", "Muted")
+    }
+
+    fn useless(mood: Mood, headline: &str, detail: &str) -> Self {
+        Self { state: Switch::Useless, banner: Banner::new(mood, headline, detail) }
+    }
+
+    fn is_live(&self) -> bool {
+        !matches!(self.state, Switch::Muted | Switch::Useless)
+    }
+}
+
+impl Banner {
+    fn new(mood: Mood, headline: impl Into<String>, detail: impl Into<String>) -> Self {
+        Self { mood, headline: headline.into(), detail: detail.into() }
+    }
+}
+
+fn title(call: &CallState) -> String {
+    // A ticket does not say what its call is named.
+    Some(&call.view.call_name).filter(|name| !name.is_empty()).map_or("New call", |n| n).to_owned()
+}
+
+/// It is good news only if somebody is there, and `unheard` does not say otherwise.
+fn standing(call: &CallState, unheard: bool) -> Banner {
+    const FROZEN: &str = "Nobody can join or be removed.";
+    const ALONE: &str = "Nobody can hear you.";
+    let (reached, count) = (call.in_touch.len(), call.view.members.len());
+    let why = call.refusal.as_ref().map(|why| format!("Waiting: {}.", why.message));
+    let (mood, headline, detail) = match call.phase {
+        Standing::Joining => {
+            (Mood::Doubtful, "Asking to join".into(), why.unwrap_or("Nobody hears you yet.".into()))
+        }
+        Standing::Leaving => (Mood::Calm, "Hanging up".into(), String::new()),
+        _ if call.phase == Standing::Returning || count == 0 => {
+            (Mood::Bad, "Off the air".into(), why.unwrap_or("Going back into the call.".into()))
+        }
+        Standing::CutOff if reached > 1 && !unheard => {
+            let headline = format!("Cut off: {reached} of {count}");
+            (Mood::Doubtful, headline, format!("You can talk. {FROZEN}"))
+        }
+        Standing::CutOff => {
+            (Mood::Bad, format!("Cut off: {reached} of {count}"), format!("{ALONE} {FROZEN}"))
+        }
+        _ if count == 1 => (Mood::Doubtful, "Alone in the call".into(), ALONE.into()),
+        _ if reached <= 1 => (Mood::Bad, "Out of touch".into(), ALONE.into()),
+        _ if unheard => (Mood::Bad, "Not heard".into(), "No listener reports your sound.".into()),
+        _ => (Mood::Good, "On the air".into(), company(call)),
+    };
+    Banner { mood, headline, detail }
+}
+
+/// Recorders and gateways are counted here too, because a long list can hide their marks.
+fn company(call: &CallState) -> String {
+    let mut text = match (call.in_touch.len(), call.view.members.len()) {
+        (reached, count) if reached == count => format!("{count} in the call."),
+        (reached, count) => format!("{reached} of {count} in touch."),
+    };
+    for (kind, word) in [(Kind::Recorder, "recorder"), (Kind::Gateway, "gateway")] {
+        match call.view.kinds.iter().filter(|other| **other == kind).count() {
+            0 => {}
+            1 => text += &format!(" 1 {word}."),
+            count => text += &format!(" {count} {word}s."),
+        }
+    }
+    text
+}
+
+fn people(call: &CallState, me: &str, speaking: Option<&[String]>, talking: bool) -> Vec<Person> {
+    let view = &call.view;
+    let member = |((name, id), kind): ((&String, &String), &Kind)| {
+        let (me, away) = (id == me, !call.in_touch.contains(name));
+        // One device can share several calls with this one, and talks on only one of them.
+        let here = call.playing.contains(id);
+        let speaking =
+            if me { talking } else { here && speaking.is_none_or(|all| all.contains(id)) };
+        let marks = [
+            (me, "you"),
+            (*kind == Kind::Recorder, "recorder"),
+            (*kind == Kind::Gateway, "gateway"),
+            (speaking, "speaking"),
+            (away, "out of touch"),
+        ];
+        let marks = marks.iter().filter(|mark| mark.0).map(|mark| mark.1).collect();
+        Person { id: id.clone(), name: name.clone(), marks, me, speaking, away }
+    };
+    let dropped = |tag: &String| Person {
+        id: tag.clone(),
+        name: tag.clone(),
+        marks: vec!["dropped"],
+        me: false,
+        speaking: false,
+        away: true,
+    };
+    let members = view.members.iter().zip(&view.devices).zip(&view.kinds).map(member);
+    members.chain(call.dropped.iter().map(dropped)).collect()
+}
+
+fn ask(poll: &Question) -> Ask {
+    let subject = tag(&poll.name, &poll.device);
+    let question = match poll.motion {
+        _ if poll.about_me => "The others are voting on expelling you".into(),
+        Proposal::Admit => format!("Let {subject} in?"),
+        Proposal::Expel => format!("Expel {subject}?"),
+    };
+    let answerable = poll.mine.is_none() && !poll.about_me;
+    Ask { id: poll.device.clone(), question, tally: wording::tally(poll), answerable }
+}
+
+fn regroup(call: &CallState) -> Option<&'static str> {
+    let afresh = "If the others are gone for good, regroup: those still here go on in a new call.";
+    let follow = "Another member has regrouped. Regroup to follow them into the new call.";
+    let stranded = call.phase == Standing::CutOff
+        || call.phase == Standing::Returning && call.refusal.is_some();
+    call.regroup_offer.as_ref().map(|_| follow).or(stranded.then_some(afresh))
+}
+
+fn news(report: &Report) -> Option<String> {
+    match report {
+        Report::Ended { why, .. } => Some(format!("Out of a call: {}.", why.as_ref()?.message)),
+        _ => wording::Narrator::default().tell(report),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::report::Members;
+
+    fn words(phase: Standing, reached: usize, count: usize, unheard: bool) -> (Mood, String) {
+        let names = |count| vec![String::new(); count];
+        let call = CallState {
+            view: Members { members: names(count), ..Members::default() },
+            phase,
+            in_touch: names(reached),
+            dropped: Vec::new(),
+            speakers: Vec::new(),
+            playing: Vec::new(),
+            heard_by: None,
+            safety_codes: Vec::new(),
+            polls: Vec::new(),
+            regroup_offer: None,
+            refusal: None,
+            writable: true,
+        };
+        let Banner { mood, headline, detail } = standing(&call, unheard);
+        (mood, format!("{headline}. {detail}"))
+    }
+
+    #[test]
+    fn nothing_reassures_somebody_whom_nobody_can_hear() {
+        use Standing::*;
+        for phase in [Joining, Returning, Live, CutOff, Leaving] {
+            for (reached, count, unheard) in
+                [(0, 0, false), (1, 1, false), (1, 4, false), (4, 4, true)]
+            {
+                let (mood, text) = words(phase, reached, count, unheard);
+                assert_ne!(mood, Mood::Good, "{text}");
+                assert!(!text.contains("On the air") && !text.contains("can talk"), "{text}");
+            }
+        }
+        assert_eq!(words(Live, 3, 4, false), (Mood::Good, "On the air. 3 of 4 in touch.".into()));
+    }
+}

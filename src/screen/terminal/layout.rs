@@ -1,0 +1,229 @@
+//! A view as rows of text that fit the terminal.
+
+use crossterm::style::{Color, ContentStyle, Stylize};
+use crossterm::terminal::{Clear, ClearType};
+use crossterm::{cursor::MoveTo, style::StyledContent};
+use textwrap::core::display_width;
+
+use super::view::{Sheet, View};
+use crate::screen::Invitation;
+use crate::screen::scene::{Banner, CallScene, Mood, Person, Scene};
+
+const KEYS: [&str; 2] = [
+    "Hold Space: talk   o: open microphone, or mute   h: hang up",
+    "i: invite   s: safety code   ↑↓ then x: expel   p: open the page",
+];
+/// The columns that one person takes, if the terminal has them.
+const CELL: usize = 38;
+
+/// Styled rows, each of which fits the width.
+struct Rows {
+    width: usize,
+    rows: Vec<String>,
+}
+
+/// What to write to redraw the whole terminal.
+pub fn frame(view: &View, (width, height): (u16, u16)) -> String {
+    // A serial line may not know its size.
+    let (width, height) = if width == 0 { (80, 24) } else { (width.into(), usize::from(height)) };
+    let [mut body, mut foot] = [(); 2].map(|()| Rows { width, rows: Vec::new() });
+    if let Some(scene) = &view.scene {
+        foot.foot(view, scene);
+        body.body(view, scene, height.saturating_sub(foot.rows.len()));
+    }
+    body.rows.resize(height.saturating_sub(foot.rows.len()), String::new());
+    let rows = body.rows.iter().chain(&foot.rows).take(height).zip(0..);
+    let mut frame = String::new();
+    let is_plain = |row: &str| row.bytes().all(|b| b == b' ' || b.is_ascii_alphanumeric());
+    let mut runs_on = false;
+    for (row, y) in rows {
+        runs_on &= !row.is_empty() && is_plain(row);
+        if !runs_on {
+            frame += &format!("{}{}", MoveTo(0, y), Clear(ClearType::CurrentLine));
+        }
+        frame += row;
+        if runs_on && row.len() < width {
+            frame += &Clear(ClearType::UntilNewLine).to_string();
+        }
+        // A full row of a ticket is left to wrap, so that the ticket is copied as one line.
+        runs_on = row.len() == width && is_plain(row);
+    }
+    frame
+}
+
+impl Rows {
+    fn body(&mut self, view: &View, scene: &Scene, height: usize) {
+        match &view.sheet {
+            Sheet::Invitation(invitation) => self.invitation(invitation, height),
+            Sheet::SafetyCodes(call) => self.safety_codes(call),
+            Sheet::None | Sheet::Confirm(..) => {
+                scene.notices.iter().for_each(|notice| self.text(&format!("! {notice}"), bold()));
+                // The other calls come first, without their people, so a long list hides none.
+                let acted_on = view.call().map(|call| &call.id);
+                for call in scene.calls.iter().filter(|call| Some(&call.id) != acted_on) {
+                    self.call(view, call, " (listening)");
+                    self.clipped(&speakers(call));
+                    self.gap();
+                }
+                if let Some(call) = view.call() {
+                    self.call(view, call, "");
+                    self.people(call, view.picked(), height.saturating_sub(self.rows.len()));
+                }
+                if let Some((_, invitation)) = &view.first_invitation {
+                    self.gap();
+                    self.ticket(invitation);
+                }
+            }
+        }
+    }
+
+    fn foot(&mut self, view: &View, scene: &Scene) {
+        let several = if scene.calls.len() > 1 { "   Tab: next call" } else { "" };
+        if !view.message.is_empty() {
+            self.text(&view.message, bold());
+        }
+        self.banner(&scene.button.banner);
+        match &view.sheet {
+            Sheet::None => {
+                self.text(&format!("{}{several}\n{}", KEYS[0], KEYS[1]), ContentStyle::new())
+            }
+            Sheet::Confirm(question, _) => {
+                self.text(&format!("{question}   y: yes   any other key: no"), bold().reverse());
+            }
+            _ => self.text("Hold Space: talk   any other key: back", ContentStyle::new()),
+        }
+    }
+
+    fn call(&mut self, view: &View, call: &CallScene, part: &str) {
+        self.text(&format!("{}{part}", call.name), bold());
+        self.banner(&call.banner);
+        if let Some(regroup) = call.regroup {
+            let key = if part.is_empty() { "r" } else { "Tab, then r" };
+            self.text(&format!("{regroup}   {key}: regroup"), bold());
+        }
+        // More than a few would leave no room for the people.
+        let current = view.question().map(|(_, ask)| ask);
+        let is_current = |ask| current.is_some_and(|current| std::ptr::eq(current, ask));
+        for (at, ask) in call.questions.iter().enumerate() {
+            let keys = if is_current(ask) { "   y: yes   n: no" } else { "" };
+            if at < 3 || is_current(ask) {
+                self.text(&format!("{} {}{keys}", ask.question, ask.tally), bold());
+            }
+        }
+    }
+
+    /// In columns. Of a list that is too long, it shows the part with the picked person.
+    fn people(&mut self, call: &CallScene, picked: Option<&Person>, height: usize) {
+        let columns = (self.width / CELL).max(1);
+        let cell = self.width / columns;
+        let mut people = &call.people[..];
+        let room = columns * height.saturating_sub(1).max(1);
+        if people.len() > room {
+            let at = people.iter().position(|person| Some(person) == picked).unwrap_or(0);
+            let first = at / room * room;
+            people = &people[first..people.len().min(first + room)];
+            let (last, count) = (first + people.len(), call.people.len());
+            let part = format!("{} to {last} of {count}", first + 1);
+            self.clipped(&format!("{part}. {}", speakers(call)));
+        } else {
+            self.gap();
+        }
+        let height = people.len().div_ceil(columns).max(people.len().min(height / 2));
+        for row in 0..height {
+            let people = people.iter().skip(row).step_by(height);
+            let cells = people.map(|one| person(one, Some(one) == picked, cell).to_string());
+            self.rows.push(cells.collect());
+        }
+    }
+
+    fn invitation(&mut self, invitation: &Invitation, height: usize) {
+        self.ticket(invitation);
+        let side = invitation.modules.len();
+        let needed = self.rows.len() + side.div_ceil(2);
+        if side > self.width || needed > height {
+            let advice = format!("For a QR code, make the window {side} by {}.", needed + 2);
+            return self.text(&advice, ContentStyle::new());
+        }
+        for pair in invitation.modules.chunks(2) {
+            let dark = |y: usize, x: usize| usize::from(pair.get(y).is_some_and(|row| row[x]));
+            let row: String =
+                (0..side).map(|x| [' ', '▄', '▀', '█'][dark(0, x) * 2 + dark(1, x)]).collect();
+            self.rows.push(row.with(Color::AnsiValue(16)).on(Color::AnsiValue(231)).to_string());
+        }
+    }
+
+    fn ticket(&mut self, invitation: &Invitation) {
+        self.text("To let somebody in, send them this:", bold());
+        let command: Vec<_> = format!("muster join {}", invitation.ticket).chars().collect();
+        self.rows.extend(command.chunks(self.width).map(String::from_iter));
+    }
+
+    fn safety_codes(&mut self, call: &CallScene) {
+        self.text(&format!("Safety code of {}", call.name), bold());
+        let how = "Read out a list's number and its code. If somebody has another code for that \
+                   list, hang up: you are not in the same call.";
+        self.text(how, ContentStyle::new());
+        self.gap();
+        for code in &call.safety_codes {
+            self.text(&format!("List {:<6} {}", code.view, code.code), bold());
+        }
+    }
+
+    fn banner(&mut self, banner: &Banner) {
+        let (sign, ink, ground) = match banner.mood {
+            Mood::Calm => ("-", Color::White, Color::DarkBlue),
+            Mood::Good => ("+", Color::Black, Color::Green),
+            Mood::Doubtful => ("!", Color::Black, Color::Yellow),
+            Mood::Bad => ("X", Color::White, Color::DarkRed),
+        };
+        let text = format!("{sign} {}. {}", banner.headline, banner.detail);
+        for line in textwrap::wrap(&text, self.width) {
+            self.rows.push(fit(&line, self.width).with(ink).on(ground).to_string());
+        }
+    }
+
+    fn text(&mut self, text: &str, style: ContentStyle) {
+        let lines = textwrap::wrap(text, self.width);
+        self.rows.extend(lines.iter().map(|line| style.apply(line).to_string()));
+    }
+
+    fn clipped(&mut self, text: &str) {
+        self.rows.push(fit(text, self.width));
+    }
+
+    fn gap(&mut self) {
+        self.rows.push(String::new());
+    }
+}
+
+fn speakers(call: &CallScene) -> String {
+    let speakers = call.people.iter().filter(|person| person.speaking);
+    let names: Vec<_> = speakers.map(|person| person.name.as_str()).collect();
+    if names.is_empty() {
+        "Nobody is speaking".into()
+    } else {
+        format!("Speaking: {}", names.join(", "))
+    }
+}
+
+/// The marks come first and the name gives way, so that no name can hide or imitate a mark.
+fn person(person: &Person, picked: bool, width: usize) -> StyledContent<String> {
+    let pointer = if picked { '>' } else { ' ' };
+    let text = format!("{pointer}{:>13}| {}", person.marks.join(", ") + " ", person.name);
+    let text = fit(&text, width);
+    if person.speaking { text.bold().reverse() } else { text.stylize() }
+}
+
+/// `text`, cut or padded to `width` columns.
+fn fit(text: &str, width: usize) -> String {
+    let mut text = text.to_owned();
+    while display_width(&text) > width {
+        text.pop();
+    }
+    let padding = " ".repeat(width - display_width(&text));
+    text + &padding
+}
+
+fn bold() -> ContentStyle {
+    ContentStyle::new().bold()
+}

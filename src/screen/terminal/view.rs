@@ -1,0 +1,173 @@
+//! What the terminal is showing, and what its keys do.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crossterm::event::KeyCode;
+
+use crate::screen::scene::{Ask, CallScene, Person, Scene, Switch};
+use crate::screen::{Act, Invitation, Screens};
+use crate::session::Order;
+use crate::wording::sentence;
+
+/// A terminal does not say when a key comes up, but a held key repeats. These are how long the
+/// first repeat, and each later one, may take before the key counts as let go.
+const FIRST_REPEAT: Duration = Duration::from_millis(750);
+const NEXT_REPEAT: Duration = Duration::from_millis(250);
+/// A question that has just come up takes no answer: the key was meant for the one before.
+const READING: Duration = Duration::from_millis(700);
+
+pub struct View {
+    screens: Arc<Screens>,
+    pub scene: Option<Scene>,
+    pub sheet: Sheet,
+    /// The id of the person whom the arrow keys have picked.
+    picked: Option<String>,
+    /// What became of the last key, until the next.
+    pub message: String,
+    /// The invitation to a call that has nobody else in it yet.
+    pub first_invitation: Option<(String, Invitation)>,
+    held_until: Option<Instant>,
+    /// The question that `y` and `n` answer, and since when.
+    asked: Option<(String, Instant)>,
+}
+
+/// What covers the calls.
+pub enum Sheet {
+    None,
+    Invitation(Invitation),
+    SafetyCodes(CallScene),
+    /// A question, and what `y` does.
+    Confirm(String, Act),
+}
+
+impl View {
+    pub fn new(screens: Arc<Screens>) -> Self {
+        Self {
+            screens,
+            scene: None,
+            sheet: Sheet::None,
+            picked: None,
+            message: String::new(),
+            first_invitation: None,
+            held_until: None,
+            asked: None,
+        }
+    }
+
+    pub fn refresh(&mut self, now: Instant) {
+        if self.held_until.is_some_and(|until| until <= now) {
+            self.let_go();
+        }
+        self.scene = self.screens.scene().or(self.scene.take());
+        let question = self.question().map(|(_, ask)| ask.question.clone());
+        if question.as_ref() != self.asked.as_ref().map(|asked| &asked.0) {
+            self.asked = question.map(|question| (question, now));
+        }
+        let lonely = self.call().filter(|call| call.people.len() == 1).map(|call| call.id.clone());
+        self.first_invitation.take_if(|(call, _)| Some(&*call) != lonely.as_ref());
+        if let Some(call) = lonely.filter(|_| self.first_invitation.is_none()) {
+            let invitation = self.screens.act(Act::Order(call.clone(), Order::Invite));
+            self.first_invitation = invitation.ok().flatten().map(|invitation| (call, invitation));
+        }
+    }
+
+    pub fn handle_key(&mut self, now: Instant, key: KeyCode) {
+        // Caps Lock must not keep anybody from answering.
+        let key = key.as_char().map_or(key, |letter| KeyCode::Char(letter.to_ascii_lowercase()));
+        if key == KeyCode::Char(' ') {
+            let wait = if self.held_until.is_some() { NEXT_REPEAT } else { FIRST_REPEAT };
+            self.held_until = Some(now + wait);
+            return self.act(if self.is_open() { Act::Mute } else { Act::Press });
+        }
+        self.message.clear();
+        match std::mem::replace(&mut self.sheet, Sheet::None) {
+            Sheet::None => self.handle_command(now, key),
+            Sheet::Confirm(_, act) if key == KeyCode::Char('y') => self.act(act),
+            _ => {}
+        }
+    }
+
+    pub fn let_go(&mut self) {
+        if self.held_until.take().is_some() {
+            self.act(Act::Release);
+        }
+    }
+
+    /// The call that the keys act on.
+    pub fn call(&self) -> Option<&CallScene> {
+        let calls = &self.scene.as_ref()?.calls;
+        calls.iter().find(|call| call.chosen).or(calls.first())
+    }
+
+    /// The question that `y` and `n` answer, in whichever call it is.
+    pub fn question(&self) -> Option<(&CallScene, &Ask)> {
+        let calls = self.scene.as_ref()?.calls.iter();
+        let mut asks = calls.flat_map(|call| call.questions.iter().map(move |ask| (call, ask)));
+        asks.find(|(_, ask)| ask.answerable)
+    }
+
+    pub fn picked(&self) -> Option<&Person> {
+        self.call()?.people.iter().find(|person| Some(&person.id) == self.picked.as_ref())
+    }
+
+    fn handle_command(&mut self, now: Instant, key: KeyCode) {
+        let Some(call) = self.call().cloned() else { return };
+        let order = |order| Act::Order(call.id.clone(), order);
+        match key {
+            KeyCode::Char('o') => self.act(if self.is_open() { Act::Mute } else { Act::Open }),
+            KeyCode::Tab => {
+                let calls = self.scene.iter().flat_map(|scene| &scene.calls);
+                let next = calls.cycle().skip_while(|other| other.id != call.id).nth(1);
+                next.map(|next| Act::Choose(next.id.clone())).into_iter().for_each(|a| self.act(a));
+            }
+            KeyCode::Up | KeyCode::Down => {
+                let count = call.people.len().max(1);
+                let at = call.people.iter().position(|one| Some(&one.id) == self.picked.as_ref());
+                let step = if key == KeyCode::Up { count - 1 } else { 1 };
+                let next = at.map_or(0, |at| (at + step) % count);
+                self.picked = call.people.get(next).map(|person| person.id.clone());
+            }
+            KeyCode::Char(answer @ ('y' | 'n')) => {
+                let read = self.asked.as_ref().is_some_and(|(_, since)| now >= *since + READING);
+                if let Some((call, ask)) = self.question().filter(|_| read) {
+                    let vote = Order::Vote { yes: answer == 'y', about: Some(ask.id.clone()) };
+                    self.act(Act::Order(call.id.clone(), vote));
+                }
+            }
+            KeyCode::Char('x') => match self.picked() {
+                Some(person) => {
+                    let question = format!("Ask the members to expel {} for good?", person.name);
+                    self.sheet = Sheet::Confirm(question, order(Order::Expel(person.id.clone())));
+                }
+                None => self.message = "First pick somebody with the arrow keys.".into(),
+            },
+            KeyCode::Char('r') => {
+                let question = format!("Regroup {} in a new call?", call.name);
+                self.sheet = Sheet::Confirm(question, order(Order::Regroup));
+            }
+            KeyCode::Char('h') => {
+                self.sheet = Sheet::Confirm(format!("Hang up {}?", call.name), order(Order::Leave));
+            }
+            KeyCode::Char('i') => self.act(order(Order::Invite)),
+            KeyCode::Char('s') => self.sheet = Sheet::SafetyCodes(call),
+            KeyCode::Char('p') => {
+                let opened = self.screens.open_page().map(|()| "Opening the page.".into());
+                self.message = opened.unwrap_or_else(|failure| sentence(&failure.message));
+            }
+            _ => {}
+        }
+    }
+
+    fn is_open(&self) -> bool {
+        self.scene.as_ref().is_some_and(|scene| scene.button.state == Switch::Open)
+    }
+
+    fn act(&mut self, act: Act) {
+        match self.screens.act(act) {
+            Ok(None) => {}
+            Ok(Some(invitation)) => self.sheet = Sheet::Invitation(invitation),
+            Err(failure) => self.message = sentence(&failure.message),
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The page's server, as other programs on the machine meet it. Browsers are in `web/tests`.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use serde_json::{Value, json};
+use tungstenite::{ClientRequestBuilder, WebSocket};
+
+use crate::support::{Device, Process, call_of, eventually};
+
+struct Page {
+    host: String,
+    key: String,
+    proof: String,
+}
+
+impl Page {
+    fn of(device: &Device) -> Self {
+        Self::at(device.ask(&["page"])["address"].as_str().unwrap())
+    }
+
+    fn at(address: &str) -> Self {
+        let (host, secret) = address.strip_prefix("http://").unwrap().split_once("/#").unwrap();
+        let (key, proof) = secret.split_once('.').unwrap();
+        Self { host: host.into(), key: key.into(), proof: proof.into() }
+    }
+
+    /// The head of the response to a request with these headers.
+    fn get(&self, path: &str, headers: &str) -> String {
+        let mut stream = TcpStream::connect(&self.host).unwrap();
+        stream.write_all(format!("GET {path} HTTP/1.1\r\n{headers}\r\n").as_bytes()).unwrap();
+        let lines = BufReader::new(stream).lines().map(Result::unwrap);
+        lines.take_while(|line| !line.is_empty()).collect::<Vec<_>>().join("\n")
+    }
+
+    fn watch(&self) -> WebSocket<TcpStream> {
+        let request =
+            ClientRequestBuilder::new(format!("ws://{}/scene", self.host).parse().unwrap())
+                .with_header("Origin", format!("http://{}", self.host))
+                .with_sub_protocol(&self.key);
+        let stream = TcpStream::connect(&self.host).unwrap();
+        stream.set_read_timeout(Some(crate::support::PATIENCE)).unwrap();
+        let mut socket = tungstenite::client(request, stream).unwrap().0;
+        assert_eq!(socket.read().unwrap().to_text().unwrap(), self.proof);
+        socket
+    }
+}
+
+fn scene(socket: &mut WebSocket<TcpStream>, test: impl Fn(&Value) -> bool) -> Value {
+    let read = || serde_json::from_slice::<Value>(&socket.read().unwrap().into_data()).unwrap();
+    std::iter::repeat_with(read).map(|word| word["scene"].clone()).find(test).unwrap()
+}
+
+/// A person's `call` or `join`, whose browser only notes its arguments in the file returned.
+fn with_browser(device: &Device, args: &[&str]) -> (Command, PathBuf) {
+    let (script, noted) = (device.home.with_file_name("b"), device.home.with_file_name("noted"));
+    let mut command = device.command(args);
+    command.args(["--name", device.name, "--listen", "127.0.0.1:0"]);
+    // Written by another process: a file that this one had open could not be run just yet.
+    let write = r#"printf '#!/bin/sh\necho "$@" > %s\n' "$1" > "$0" && chmod +x "$0""#;
+    assert!(
+        Command::new("sh").args(["-c", write]).args([&script, &noted]).status().unwrap().success()
+    );
+    command.env("BROWSER", script).env("ALSA_CONFIG_PATH", "/dev/null");
+    (command, noted)
+}
+
+/// The file that the browser was given, and the page that it leads to.
+fn opened(noted: &PathBuf) -> (String, Page) {
+    let argument =
+        eventually(|| Some(fs::read_to_string(noted).ok()?.strip_suffix('\n')?.to_owned()));
+    let lead = fs::read_to_string(&argument).unwrap();
+    (argument, Page::at(lead.split_once("url=").unwrap().1.split_once('"').unwrap().0))
+}
+
+#[test]
+fn a_socket_needs_the_key_and_the_page_s_own_host_and_origin() {
+    let ann = Device::new("Ann");
+    let _caller = ann.call(&[]);
+    let page = Page::of(&ann);
+    assert!(page.host.starts_with("127.0.0.1:"));
+    let host = format!("Host: {}\r\n", page.host);
+    let origin = format!("Origin: http://{}\r\n", page.host);
+    let key = |key: &str| format!("Sec-WebSocket-Protocol: {key}\r\n");
+    let rebound = host.replace("127.0.0.1", "rebound.example");
+    for path in ["/scene", "/sound"] {
+        let status = |headers: [&str; 3]| {
+            let upgrade = "Upgrade: websocket\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n";
+            page.get(path, &(headers.concat() + upgrade))[9..12].to_owned()
+        };
+        assert_eq!(status([&host, &origin, &key(&page.key)]), "101");
+        for wrong in [String::new(), key(""), key(&page.key[..31]), key(&page.proof)] {
+            assert_eq!(status([&host, &origin, &wrong]), "403");
+        }
+        for wrong in ["", "Origin: null\r\n", "Origin: http://127.0.0.1:1\r\n"] {
+            assert_eq!(status([&host, wrong, &key(&page.key)]), "403");
+        }
+        for wrong in ["", &rebound] {
+            assert_eq!(status([wrong, &origin, &key(&page.key)]), "403");
+        }
+        assert!(page.get(path, &host).contains("404"));
+    }
+    assert!(page.get("/", &rebound).contains("403"));
+    assert!(page.get("/../identity", &host).contains("404"));
+    let head = page.get("/", &host);
+    assert!(head.contains("default-src 'none'") && head.contains("frame-ancestors 'none'"));
+}
+
+#[test]
+fn idle_and_garbled_connections_keep_nobody_out() {
+    let ann = Device::new("Ann");
+    let _caller = ann.call(&[]);
+    let page = Page::of(&ann);
+    let mut watching = page.watch();
+    let _idle: Vec<_> = (0..100).map(|_| TcpStream::connect(&page.host).unwrap()).collect();
+    for junk in [vec![0xff; 100], b"GET /".repeat(20_000)] {
+        let mut stream = TcpStream::connect(&page.host).unwrap();
+        let _ = (stream.write_all(&junk), stream.read_to_end(&mut Vec::new()));
+    }
+    assert_eq!(scene(&mut page.watch(), |_| true)["me"], "Ann");
+    ann.ask(&["leave"]);
+    assert_eq!(scene(&mut watching, |s| !s["ending"].is_null())["ending"]["headline"], "Hung up");
+}
+
+#[test]
+fn the_browser_is_given_a_private_file_and_never_the_key() {
+    let ann = Device::new("Ann");
+    let (command, noted) = with_browser(&ann, &["call"]);
+    let mut caller = Process::unread(command);
+    let (argument, page) = opened(&noted);
+    assert!(!argument.contains(&page.key));
+    assert_eq!(fs::metadata(&argument).unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(scene(&mut page.watch(), |_| true)["me"], "Ann");
+    ann.ask(&["leave"]);
+    assert_eq!(caller.exit(), 0);
+    let printed = std::io::read_to_string(caller.child.stdout.take().unwrap()).unwrap();
+    assert!(printed.contains("muster join") && !printed.contains(&page.key));
+    assert!(!fs::exists(argument).unwrap());
+}
+
+#[test]
+fn a_script_s_peer_opens_no_window() {
+    let ann = Device::new("Ann");
+    let (command, noted) = with_browser(&ann, &["call"]);
+    let mut caller = Process::spawn(command);
+    caller.ticket();
+    caller.next("hearing");
+    assert!(!noted.exists() && !ann.home.join("run/page.html").exists());
+}
+
+#[test]
+fn status_counts_only_the_listeners_who_report_hearing() {
+    let devices = ["Ann", "Bob", "Cy"].map(Device::new);
+    let [_ann, bob, cy] = call_of(&devices);
+    let call = |at: usize| devices[at].ask(&["status"])["calls"][0].clone();
+    eventually(|| devices[0].words(&["status"]).contains("Heard by 2 of 2.").then_some(()));
+    eventually(|| (call(0)["safety_codes"][0] == call(1)["safety_codes"][0]).then_some(()));
+    assert_eq!(call(0)["safety_codes"][0]["code"].as_str().unwrap().len(), 35);
+    drop((bob, cy));
+    eventually(|| (call(0)["heard_by"] == json!(0)).then_some(()));
+}

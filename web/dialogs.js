@@ -1,0 +1,89 @@
+// What covers the page: a question before a step that cannot be undone, a ticket, a safety code.
+
+import { drawList, find, findAs, write } from "./draw.js";
+
+/** @import { Call, Invitation } from "./scene.js" */
+
+/** How long something new on the page ignores taps, which were meant for what was there before. */
+export const READING_MS = 700;
+
+const [confirmation, invitation, safety] = [
+  findAs(document, "#confirm", HTMLDialogElement),
+  findAs(document, "#invitation", HTMLDialogElement),
+  findAs(document, "#safety", HTMLDialogElement),
+];
+/** The call whose codes are up, as it was then. @type {Call | undefined} */
+let compared;
+
+/** Where the keyboard goes back to. @type {Element | null} */
+let opener = null;
+
+for (const dialog of [confirmation, invitation, safety]) {
+  dialog.onclose = () => opener instanceof HTMLElement && opener.focus();
+  addEventListener("keydown", ({ key }) => key === "Escape" && dialog.close());
+}
+
+/** Not as a modal, which would put the talk button out of reach. @param {HTMLDialogElement} dialog */
+function show(dialog) {
+  if (document.querySelector("dialog[open]")) return;
+  // After a tap, Space must talk again, and not press the same button.
+  opener = document.querySelector("button:focus-visible") ?? find(document, "#talk");
+  dialog.show();
+}
+
+/** @param {string} question @param {string} detail @param {string} verb @param {() => void} act */
+export function confirm(question, detail, verb, act) {
+  write(find(confirmation, "h2"), question);
+  write(find(confirmation, "p"), detail);
+  const yes = findAs(confirmation, ".danger", HTMLButtonElement);
+  write(yes, verb);
+  yes.onclick = act;
+  yes.disabled = true;
+  setTimeout(() => {
+    yes.disabled = false;
+  }, READING_MS);
+  show(confirmation);
+}
+
+/** @param {Invitation} invitation */
+export function showInvitation({ ticket, modules }) {
+  const canvas = findAs(invitation, "canvas", HTMLCanvasElement);
+  canvas.width = canvas.height = modules.length;
+  const pixels = modules.flat().flatMap((dark) => (dark ? [0, 0, 0, 255] : [255, 255, 255, 255]));
+  const image = new ImageData(Uint8ClampedArray.from(pixels), modules.length);
+  canvas.getContext("2d")?.putImageData(image, 0, 0);
+  const copy = find(invitation, ".copy");
+  write(copy, "Copy the ticket");
+  copy.onclick = () =>
+    navigator.clipboard.writeText(ticket).then(
+      () => write(copy, "Copied"),
+      () => write(copy, "The browser will not copy"),
+    );
+  show(invitation);
+}
+
+/**
+ * The codes hold still while they are read out, however fast the list changes.
+ * @param {Call} call
+ */
+export function showSafetyCodes(call) {
+  compared = call;
+  const key = (/** @type {{code: string}} */ { code }) => code;
+  drawList(find(safety, "dl"), "code", call.safety_codes, key, (row, { view, code }) => {
+    const newest = view === call.safety_codes[0]?.view;
+    write(find(row, "dt"), newest ? `List ${view}` : `If they have another list, try ${view}`);
+    write(find(row, "dd"), code);
+  });
+  find(safety, ".newer").hidden = true;
+  show(safety);
+}
+
+/** Offers newer codes, and takes down what the end of a call has made void. @param {Call[]} calls */
+export function updateDialogs(calls) {
+  const call = calls.find(({ id }) => id === compared?.id);
+  if (calls.length === 0) for (const dialog of [confirmation, invitation]) dialog.close();
+  if (!call) return safety.close();
+  const newer = find(safety, ".newer");
+  newer.hidden = call.safety_codes[0]?.view === compared?.safety_codes[0]?.view;
+  newer.onclick = () => showSafetyCodes(call);
+}

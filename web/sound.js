@@ -1,0 +1,114 @@
+// The browser's microphone and loudspeaker. The peer decides whether anybody hears the former.
+
+const RATE = 16000;
+const ASKING = "Allow the microphone, so that you can talk.";
+/** @type {Record<string, string>} */
+const CAUSES = {
+  NotAllowedError: "The microphone was refused. Allow it in the browser's site settings.",
+  NotFoundError: "No microphone was found. Plug one in.",
+  NotReadableError: "The microphone cannot be read. Another program may have it.",
+};
+
+export class Sound {
+  #context = new AudioContext({ sampleRate: RATE, latencyHint: "interactive" });
+  #secret;
+  #onTrouble;
+  /** @type {AudioWorkletNode | undefined} */
+  #headset;
+  /** @type {Worker | undefined} */
+  #worker;
+  /** @type {MediaStreamAudioSourceNode | undefined} */
+  #microphone;
+  /** Why there is no microphone. */
+  #cause = "";
+  #elsewhere = false;
+  #stopped = false;
+
+  /** @param {string} secret @param {(trouble: string) => void} onTrouble Gets "" for none. */
+  constructor(secret, onTrouble) {
+    this.#secret = secret;
+    this.#onTrouble = onTrouble;
+    this.#context.onstatechange = () => this.#report();
+    // A browser may play nothing until the page has been touched.
+    for (const touch of ["pointerup", "keydown"]) {
+      addEventListener(touch, () => this.#context.resume());
+    }
+    navigator.mediaDevices.ondevicechange = () => this.#stopped || this.#listen();
+  }
+
+  /** Starts the sound, or takes it back from another window. */
+  async start() {
+    this.#stopped = false;
+    await this.#context.audioWorklet.addModule("/worklet.js");
+    if (this.#stopped) return;
+    if (!this.#headset) {
+      const mono = /** @type {const} */ ({ channelCount: 1, channelCountMode: "explicit" });
+      this.#headset = new AudioWorkletNode(this.#context, "headset", mono);
+      this.#headset.connect(this.#context.destination);
+    }
+    const { port1, port2 } = new MessageChannel();
+    this.#headset.port.postMessage(null, [port1]);
+    this.#worker?.terminate();
+    this.#worker = new Worker("/worker.js", { type: "module" });
+    this.#worker.postMessage(this.#secret, [port2]);
+    this.#elsewhere = false;
+    this.#worker.onmessage = ({ data }) => {
+      this.#elsewhere = data;
+      this.#report();
+    };
+    await this.#listen();
+  }
+
+  /** Gives up the microphone, with a falling tone: the peer is not there to play one. */
+  stop() {
+    if (this.#stopped) return;
+    this.#stopped = true;
+    this.#worker?.terminate();
+    this.#drop("");
+    const now = this.#context.currentTime;
+    const tone = new OscillatorNode(this.#context);
+    tone.frequency.setValueAtTime(880, now).exponentialRampToValueAtTime(330, now + 0.5);
+    tone.connect(new GainNode(this.#context, { gain: 0.2 })).connect(this.#context.destination);
+    tone.start(now);
+    tone.stop(now + 0.5);
+  }
+
+  async #listen() {
+    if (this.#microphone) return this.#report();
+    this.#drop(ASKING);
+    try {
+      const audio = { echoCancellation: true, noiseSuppression: true, autoGainControl: true };
+      const mediaStream = await navigator.mediaDevices.getUserMedia({ audio });
+      this.#drop("");
+      this.#microphone = new MediaStreamAudioSourceNode(this.#context, { mediaStream });
+      if (this.#stopped || !this.#headset) return this.#drop("");
+      this.#microphone.connect(this.#headset);
+      for (const track of mediaStream.getTracks()) {
+        track.onended = () => {
+          this.#drop("");
+          this.#listen();
+        };
+      }
+      this.#context.resume();
+    } catch (error) {
+      const cause = error instanceof Error && CAUSES[error.name];
+      this.#drop(`${cause || `The microphone does not work: ${error}.`} You can still listen.`);
+    }
+  }
+
+  /** @param {string} cause */
+  #drop(cause) {
+    for (const track of this.#microphone?.mediaStream.getTracks() ?? []) track.stop();
+    this.#microphone?.disconnect();
+    this.#microphone = undefined;
+    this.#cause = cause;
+    this.#report();
+  }
+
+  #report() {
+    const silent = this.#context.state !== "running" && "This window is silent until you tap it.";
+    const elsewhere = this.#elsewhere && !this.#cause && "Another window has the sound.";
+    const troubles = [this.#cause, silent, elsewhere].filter(Boolean);
+    this.#onTrouble(this.#stopped ? "" : troubles.join(" "));
+  }
+}

@@ -1,0 +1,172 @@
+// Real peers on loopback, and their pages in Chromium with a file as the microphone.
+
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdirSync, mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { delimiter, join } from "node:path";
+import { after } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { chromium } from "playwright-core";
+import { recordOutput, synthesize } from "./speech.js";
+
+/** @import { TestContext } from "node:test" */
+/** @import { Page } from "playwright-core" */
+
+/** Only a test that has already failed waits this long. */
+const PATIENCE_MS = 60_000;
+export const TABLET = { width: 1180, height: 820 };
+export const PHONE = { width: 390, height: 844 };
+export const MUSTER =
+  process.env.MUSTER ?? fileURLToPath(new URL("../../target/debug/muster", import.meta.url));
+/** No peer or browser may reach this machine's sound card. */
+export const ENV = {
+  ...process.env,
+  ALSA_CONFIG_PATH: "/dev/null",
+  PULSE_SERVER: "unix:/dev/null",
+};
+
+export const folder = mkdtempSync(join(tmpdir(), "muster-"));
+after(() => rmSync(folder, { recursive: true, force: true, maxRetries: 5 }));
+export const SPEECH = join(folder, "speech.wav");
+synthesize(SPEECH);
+
+/** @template T @param {string} what @param {() => T | Promise<T>} look */
+export async function eventually(what, look) {
+  const deadline = Date.now() + PATIENCE_MS;
+  while (Date.now() < deadline) {
+    const found = await look();
+    if (found) return found;
+    await sleep(100);
+  }
+  throw new Error(`never happened: ${what}`);
+}
+
+/** A device and its home. */
+export class Peer {
+  home = mkdtempSync(join(folder, "home-"));
+
+  /** @param {TestContext} test @param {string} name */
+  constructor(test, name) {
+    this.test = test;
+    this.name = name;
+  }
+
+  /** @param {string[]} args */
+  options(...args) {
+    return [...args, `--name=${this.name}`, "--listen=127.0.0.1:0", `--home=${this.home}`];
+  }
+
+  /** Runs `call` or `join`, and waits until the peer is up. @param {string[]} args */
+  async start(...args) {
+    const child = spawn(MUSTER, this.options(...args, "--json"), { env: ENV });
+    this.child = child;
+    this.test.after(() => child.kill("SIGKILL"));
+    await once(child.stdout, "data");
+    child.stdout.resume();
+    return this;
+  }
+
+  /** The last event of a command. @param {string[]} args */
+  ask(...args) {
+    const printed = execFileSync(MUSTER, [...args, "--json", `--home=${this.home}`]);
+    return JSON.parse(String(printed).trim().split("\n").at(-1) ?? "");
+  }
+
+  /** Has a new device join, and waits for its seat. @param {string} name @param {string[]} args */
+  async admit(name, ...args) {
+    const peer = await this.invite(name, ...args);
+    await eventually(`${name} is seated`, () => peer.ask("status").calls[0]?.phase === "live");
+    return peer;
+  }
+
+  /** @param {string} name @param {string[]} args */
+  invite(name, ...args) {
+    return new Peer(this.test, name).start("join", this.ask("invite").ticket, ...args);
+  }
+
+  /** @param {Parameters<typeof browse>[2]} [options] */
+  page(options) {
+    return browse(this.test, this.ask("page").address, options);
+  }
+}
+
+/**
+ * Opens `address` in a browser of its own. An error in the page's code fails the test.
+ * @param {TestContext} test @param {string} address
+ * @param {{microphone?: "file" | "refused" | "missing"}} [options]
+ */
+export async function browse(test, address, { microphone = "file" } = {}) {
+  const folders = (process.env.PATH ?? "").split(delimiter);
+  const found = folders.map((folder) => join(folder, "chromium")).find(existsSync);
+  const device = [
+    "--use-fake-device-for-media-stream",
+    `--use-file-for-fake-audio-capture=${SPEECH}`,
+  ];
+  const flags = {
+    file: [...device, "--use-fake-ui-for-media-stream"],
+    refused: [...device, "--deny-permission-prompts"],
+    missing: ["--use-fake-ui-for-media-stream"],
+  };
+  const browser = await chromium.launch({
+    executablePath: process.env.CHROMIUM ?? found,
+    env: ENV,
+    args: ["--disable-gpu", "--disable-quic", ...flags[microphone]],
+  });
+  const context = await browser.newContext({ viewport: TABLET, hasTouch: true });
+  context.setDefaultTimeout(PATIENCE_MS);
+  await context.addInitScript(recordOutput);
+  const page = await context.newPage();
+  /** @type {Error[]} */
+  const errors = [];
+  page.on("pageerror", (error) => errors.push(error));
+  test.after(async () => {
+    await browser.close();
+    if (errors[0]) throw errors[0];
+  });
+  await page.goto(address);
+  return page;
+}
+
+/** Waits until `text` can be seen. @param {Page} page @param {string | RegExp} text */
+export async function sees(page, text) {
+  const shown = page.locator("body > :not(#announcer)").getByText(text).filter({ visible: true });
+  await shown
+    .first()
+    .waitFor()
+    .catch(async () => {
+      throw new Error(`no ${text} in:\n${await page.innerText("body")}`);
+    });
+}
+
+/** @param {Page} page @param {string | RegExp} name */
+export const button = (page, name) => page.getByRole("button", { name });
+
+/** @param {Page} page @param {string} verb */
+export const confirm = (page, verb) =>
+  page.getByRole("dialog").getByRole("button", { name: verb }).click();
+
+/** Taps until the vote counts: a new question ignores taps at first. @param {Page} page @param {"Yes" | "No"} answer */
+export async function vote(page, answer) {
+  const choice = page.getByRole("button", { name: answer, exact: true });
+  await choice.waitFor();
+  await sleep(800);
+  await choice.tap();
+}
+
+/** Puts a finger on the talk button, and leaves it there. @param {Page} page */
+export async function hold(page) {
+  await button(page, /Hold to talk/).hover();
+  await page.mouse.down();
+}
+
+/** Saves the page at both sizes, if `$SHOTS` names a folder. @param {Page} page @param {string} name */
+export async function shoot(page, name) {
+  if (!process.env.SHOTS) return;
+  mkdirSync(process.env.SHOTS, { recursive: true });
+  for (const [size, viewport] of Object.entries({ phone: PHONE, tablet: TABLET })) {
+    await page.setViewportSize(viewport);
+    await page.screenshot({ path: join(process.env.SHOTS, `${name}-${size}.png`) });
+  }
+}

@@ -1,0 +1,84 @@
+// Telling whether what a page plays is the sentence that another page's microphone was given.
+
+import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+
+/** @import { Page } from "playwright-core" */
+
+const SENTENCE =
+  "Team two, the bridge is out. Take six stretchers to the school, by the north path.";
+/** Loudness is measured in steps of 10 ms, and compared over 1.5 s. */
+const WINDOW = 150;
+
+/** @param {string} path */
+export function synthesize(path) {
+  execFileSync("espeak-ng", ["-w", path, SENTENCE]);
+}
+
+/** Runs in the page before its own code, and keeps all that goes to the loudspeaker. */
+export function recordOutput() {
+  /** @type {number[]} */
+  const played = [];
+  const connect = AudioNode.prototype.connect;
+  /** @this {AudioNode} @param {AudioNode} to */
+  function tapped(to) {
+    if (to instanceof AudioDestinationNode) {
+      const tap = this.context.createScriptProcessor(4096, 1, 1);
+      tap.onaudioprocess = ({ inputBuffer }) => played.push(...inputBuffer.getChannelData(0));
+      Reflect.apply(connect, this, [tap]);
+      Reflect.apply(connect, tap, [to]);
+    }
+    return Reflect.apply(connect, this, [to]);
+  }
+  Object.assign(AudioNode.prototype, { connect: tapped });
+  Object.assign(window, { played });
+}
+
+/** The next two seconds that `page` plays, at 16 kHz. @param {Page} page @returns {Promise<number[]>} */
+export function listen(page) {
+  return page.evaluate(async () => {
+    const played = Reflect.get(window, "played");
+    played.length = 0;
+    while (played.length < 32000) await new Promise((wake) => setTimeout(wake, 50));
+    return played.slice(0, 32000);
+  });
+}
+
+/**
+ * How closely the loudness of `played` follows the sentence somewhere, from -1 to 1, and how
+ * closely it follows the sentence run backwards, which is what chance can do.
+ * @param {number[]} played @param {string} path
+ */
+export function likeness(played, path) {
+  const wav = readFileSync(path);
+  const samples = Array.from({ length: (wav.length - 44) >> 1 }, (_, at) =>
+    wav.readInt16LE(44 + 2 * at),
+  );
+  const once = loudness(samples, wav.readUInt32LE(24));
+  const heard = loudness(played, 16000).slice(-WINDOW);
+  /** @param {number[]} said The microphone plays it over and over. */
+  const best = (said) =>
+    Math.max(...said.map((_, at) => correlation(heard, [...said, ...said].slice(at, at + WINDOW))));
+  return { forwards: best(once), backwards: best(once.toReversed()) };
+}
+
+/** @param {number[]} samples @param {number} rate */
+function loudness(samples, rate) {
+  const step = rate / 100;
+  return Array.from({ length: Math.floor(samples.length / step) - 1 }, (_, at) =>
+    Math.sqrt(Math.hypot(...samples.slice(at * step, (at + 2) * step))),
+  );
+}
+
+/** @param {number[]} a @param {number[]} b */
+function correlation(a, b) {
+  const [x, y] = [centred(a), centred(b)];
+  const product = x.reduce((sum, value, at) => sum + value * (y[at] ?? 0), 0);
+  return product / (Math.hypot(...x) * Math.hypot(...y)) || 0;
+}
+
+/** @param {number[]} values */
+function centred(values) {
+  const mean = values.reduce((sum, value) => sum + value) / values.length;
+  return values.map((value) => value - mean);
+}

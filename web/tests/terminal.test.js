@@ -1,0 +1,92 @@
+// The terminal's screen, in tmux.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { ENV, eventually, MUSTER, Peer } from "./rig.js";
+
+/** Runs a peer in a terminal, which then says whether its settings are as before. @param {Peer} peer @param {string[]} args */
+function inTerminal(peer, ...args) {
+  /** @param {string[]} words */
+  const tmux = (...words) =>
+    String(
+      execFileSync("tmux", ["-u", "-f", "/dev/null", "-S", join(peer.home, "tmux"), ...words], {
+        env: ENV,
+      }),
+    );
+  const script = `trap : INT; old=$(stty -g); "$@"; echo "status $?"
+    [ "$old" = "$(stty -g)" ] && echo restored; read -r _`;
+  const command = ["sh", "-c", script, "sh", MUSTER, ...peer.options(...args, "--no-page")];
+  tmux("new-session", "-d", "-x", "80", "-y", "24", ...command);
+  peer.test.after(() => tmux("kill-server"));
+  let screen = "";
+  return {
+    /** @param {string[]} keys */
+    type: (...keys) => tmux("send-keys", ...keys),
+    modes: () => tmux("display", "-p", "alternate #{alternate_on}, cursor #{cursor_flag}").trim(),
+    /** @param {RegExp} pattern */
+    async shows(pattern) {
+      const found = await eventually(String(pattern), () => {
+        screen = tmux("capture-pane", "-p", "-J");
+        return pattern.exec(screen);
+      }).catch(() => assert.fail(`no ${pattern} in:\n${screen}`));
+      return found;
+    },
+  };
+}
+
+test("the terminal shows the call, takes its keys, and is restored by Ctrl-C", async (t) => {
+  const ana = new Peer(t, "Ana");
+  const terminal = inTerminal(ana, "call", "--ask");
+  const [ticket] = await terminal.shows(/muster1\w+/);
+  assert.equal(ticket, ana.ask("invite").ticket);
+  await terminal.shows(/No microphone/);
+  assert.equal(terminal.modes(), "alternate 1, cursor 0");
+
+  const ben = await new Peer(t, "Ben").start("join", ticket, "--audio=synthetic");
+  await terminal.shows(/Let Ben#\w+ in\? .* y: yes/);
+  await sleep(800);
+  terminal.type("Y");
+  await terminal.shows(/On the air\. 2 in the call/);
+  terminal.type("s");
+  await terminal.shows(new RegExp(ben.ask("status").calls[0].safety_codes[0].code));
+  terminal.type("q", "Down", "Down", "x");
+  await terminal.shows(/expel Ben for good\?/);
+  terminal.type("y");
+  await terminal.shows(/A call of two cannot expel/);
+
+  ben.child?.kill("SIGKILL");
+  await terminal.shows(/Cut off: 1 of 2\. Nobody can hear you/);
+  terminal.type("r", "y");
+  await terminal.shows(/Alone in the call/);
+  terminal.type("C-c");
+  await terminal.shows(/status 0\s+restored/);
+  assert.equal(terminal.modes(), "alternate 0, cursor 1");
+});
+
+test("holding Space talks, and letting go stops", async (t) => {
+  const ana = new Peer(t, "Ana");
+  const terminal = inTerminal(ana, "call");
+  await terminal.shows(/Alone/);
+  await ana.admit("Ben", "--audio=none");
+  // The page is only the microphone here.
+  await ana.page();
+  await terminal.shows(/Hold to talk\. Muted/);
+  const repeating = setInterval(() => terminal.type("Space"), 50);
+  await terminal.shows(/Talking\. Heard by 1 of 1/).finally(() => clearInterval(repeating));
+  await terminal.shows(/Hold to talk\. Muted/);
+  terminal.type("o");
+  await terminal.shows(/Open microphone\. Heard by 1 of 1/);
+  terminal.type("h", "y");
+  await terminal.shows(/status 0\s+restored/);
+});
+
+test("a refusal outlasts the screen", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  const { ticket } = ana.ask("invite");
+  ana.ask("invite", "--cancel");
+  const terminal = inTerminal(new Peer(t, "Ben"), "join", ticket);
+  await terminal.shows(/the ticket has been cancelled.*\s+status 11\s+restored/);
+});
