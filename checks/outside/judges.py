@@ -12,6 +12,8 @@ SLACK_S = 0.25
 """An event is timed when it is read from a pipe, a little after what it tells of."""
 COMPANIONS_S = 10.0
 """How long those who were dropped together may keep their old key once they are back."""
+OVERLAP_S = 3.0
+"""How long a peer that has regrouped goes on hearing the old call."""
 SETTLE_S = 1 + SLACK_S
 """A `hearing` event this long after a disturbance counts no frame from before it."""
 
@@ -45,13 +47,19 @@ def only_the_seated_hear(history: History) -> Iterator[Finding]:
         # A stopped listener finds older frames waiting in its socket.
         if history.latest(hearing.who, {"cont"}, hearing.at) > began - SLACK_S:
             began = min(began, history.latest(hearing.who, {"stop"}, hearing.at))
-        span = hearing.data["call"], began - SLACK_S, hearing.at + SLACK_S
+        since, until = began - SLACK_S, hearing.at + SLACK_S
+        # What is still heard of a call that was regrouped is told under its successor's id.
+        spans = [(hearing.data["call"], since, until)] + [
+            (move.data["call"], since, min(until, move.at + OVERLAP_S + SLACK_S))
+            for move in history.all("moved", hearing.who)
+            if move.data["successor"] == hearing.data["call"]
+        ]
         for heard in hearing.data["speakers"]:
             if not heard["recent"]:
                 continue
             speaker = history.homes.get(heard["device"], "a stranger")
-            spoken = 50 * history.seconds_seating(speaker, hearing.who, *span)
-            listed = history.seconds_seating(hearing.who, speaker, *span) > 0
+            spoken = sum(50 * history.seconds_seating(speaker, hearing.who, *s) for s in spans)
+            listed = any(history.seconds_seating(hearing.who, speaker, *s) for s in spans)
             companions = any(
                 {hearing.who, speaker} <= side
                 and split < hearing.at < healed + COMPANIONS_S + SETTLE_S
