@@ -30,6 +30,10 @@ pub(crate) struct GroupKey {
     staged: Vec<(Digest, Epoch)>,
     /// Public material of recent and proposed views, oldest first.
     shelf: VecDeque<Shelved>,
+    /// Since when we have waited for the next keying.
+    pub wanted_since: Option<Time>,
+    /// Only a new seat can give us the key.
+    pub lost: bool,
 }
 
 pub(crate) struct Shelved {
@@ -53,7 +57,15 @@ pub(crate) enum Progress {
 
 impl GroupKey {
     pub fn new(me: Holder, keyring: Keyring) -> Self {
-        Self { me, keyring, current: None, staged: Vec::new(), shelf: VecDeque::new() }
+        Self {
+            me,
+            keyring,
+            current: None,
+            staged: Vec::new(),
+            shelf: VecDeque::new(),
+            wanted_since: None,
+            lost: false,
+        }
     }
 
     /// The newest view whose key we hold, or 0.

@@ -5,10 +5,12 @@
 
 mod acceptor;
 mod agenda;
+mod campaign;
 mod certificate;
 mod evidence;
 mod group_key;
 mod history;
+mod knocking;
 mod limits;
 mod membership;
 mod message;
@@ -19,6 +21,7 @@ mod presence;
 mod proposal;
 mod quorum;
 mod record;
+mod round;
 mod step;
 #[cfg(test)]
 mod tests;

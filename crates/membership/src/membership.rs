@@ -10,9 +10,12 @@ mod door;
 mod dropping;
 mod election;
 mod installing;
+mod keying;
 mod leading;
 mod leaving;
 mod regrouping;
+mod reporting;
+mod saving;
 mod seeking;
 mod voting;
 
@@ -29,22 +32,19 @@ use self::leaving::Intent;
 use self::regrouping::Offer;
 pub use self::regrouping::{Bars, Regrouping};
 use self::seeking::Seeker;
-use self::voting::Round;
 use crate::acceptor::Acceptor;
 use crate::agenda::Agenda;
 use crate::evidence::Notice;
 use crate::group_key::GroupKey;
 use crate::history::History;
-use crate::message::{Flag, Message, Status};
+use crate::message::{Message, Status};
 use crate::polls::Polls;
 use crate::presence::Presence;
-use crate::record::{Held, Item, Notes, Record, Restored};
+use crate::record::{Notes, Record, Restored};
+use crate::round::Round;
 use crate::ticket_book::TicketBook;
 use crate::tuning::{BUSY_TICK, REPEAT_EVERY};
-use crate::{
-    Ending, Event, KeyEvent, Name, Output, Phase, Probe, Refusal, Sabotage, Ticket, Trace, View,
-    ViewNumber,
-};
+use crate::{Ending, Event, Name, Output, Phase, Probe, Refusal, Ticket, Trace, View, ViewNumber};
 
 /// The membership of one call, as one incarnation takes part in it.
 ///
@@ -220,17 +220,6 @@ impl Membership {
         self.stirred = true;
     }
 
-    /// Takes the result of an [`Output::Write`].
-    pub fn handle_saved(&mut self, now: Time, saved: bool) {
-        let Some(record) = &mut self.record else { return };
-        let changed = record.is_writable() != saved;
-        let released = record.handle_saved(now, saved);
-        if changed {
-            self.emit(Event::Writable(saved));
-        }
-        self.release(now, released);
-    }
-
     /// When the next timer of the membership or its links is due.
     pub fn poll_timeout(&self) -> Time {
         self.links.poll_timeout().map_or(self.wake_at, |links| links.min(self.wake_at))
@@ -340,27 +329,6 @@ impl Membership {
         }
     }
 
-    fn handle_status(&mut self, now: Time, from: Incarnation, status: &[u8]) {
-        let number = self.number();
-        let (Some(status), Some(contact)) =
-            (wire::decode::<Status>(status), self.presence.contact_mut(&from))
-        else {
-            return;
-        };
-        let leads = self.history.as_ref().is_none_or(|all| all.view().leader == contact.device);
-        if leads && status.thin_kbit > 0 {
-            self.links.suspect_uplink(now, u32::from(status.thin_kbit) * 1_000);
-        }
-        // In a busy call every heartbeat differs from the last, and nearly all say nothing new.
-        self.stirred |= status.view > number
-            || status.fitness() != contact.status.fitness()
-            || !self.intent.is_in();
-        self.stirred |= !self.presence.is_quorate();
-        if let Some(contact) = self.presence.contact_mut(&from) {
-            (contact.status, contact.view) = (status, status.view);
-        }
-    }
-
     /// A process that was stopped reads stale packets as if they were fresh, so it asks around.
     fn notice_sleep(&mut self, now: Time) {
         if now - self.wake_at > REPEAT_EVERY {
@@ -390,109 +358,6 @@ impl Membership {
         }
     }
 
-    fn write(&mut self, now: Time) {
-        let (Some(record), Some(history)) = (&mut self.record, &self.history) else { return };
-        let write =
-            record.poll_write(now, || Restored::items(history, &self.acceptor, &self.notes));
-        let released =
-            self.who.probe.breaks(Sabotage::ReportSaveEarly).then(|| record.release_early());
-        if !record.is_idle() {
-            self.wake_by(now + ms(100));
-        }
-        self.outputs.extend(write.map(Output::Write));
-        if let Some(released) = released.filter(|released| !released.is_empty()) {
-            self.release(now, released);
-        }
-    }
-
-    fn release(&mut self, now: Time, released: VecDeque<Held>) {
-        self.stirred = true;
-        for held in released {
-            match held {
-                Held::Send(to, message) => self.send(now, to, message),
-                Held::Voted(view, ballot) => self.trace(Trace::VoteSaved(view, ballot)),
-                Held::Saved(view) => {
-                    self.outputs.push_back(Output::Key(KeyEvent::Saved(view.number)));
-                    if view.seat_of(self.me).is_some() {
-                        self.emit(Event::View(view.clone()));
-                    }
-                    self.saved = Some(view);
-                }
-            }
-        }
-    }
-
-    fn publish_status(&mut self, now: Time) {
-        let status = self.own_status(now);
-        if status == self.status {
-            return;
-        }
-        self.links.set_status(&wire::encode(&status));
-        // Who can lead and vote must not wait for a heartbeat, where it can change the answer.
-        let follows =
-            |view: &Arc<View>| view.leader != self.me.0 && view.seat_of(self.me).is_some();
-        let matters = self.retired || !self.view().is_some_and(follows);
-        if matters && status.fitness() != self.status.fitness() {
-            self.presence.seats().iter().for_each(|seat| self.links.probe(now, &seat.voice));
-        }
-        self.status = status;
-    }
-
-    fn report_phase(&mut self, now: Time) {
-        let phase = self.current_phase(now);
-        if self.phase.replace(phase) != Some(phase) {
-            self.emit(Event::Phase(phase));
-        }
-        if phase == Phase::Live {
-            self.refusal = None;
-        }
-    }
-
-    fn own_status(&self, now: Time) -> Status {
-        let flags = [
-            (Flag::Unsaved, self.saved.as_ref().is_none_or(|saved| saved.number < self.number())),
-            (Flag::Keyless, !self.has_key() || self.key_is_late(now)),
-            (Flag::NoQuorum, !self.presence.is_quorate()),
-            (Flag::Leaving, !self.intent.is_in()),
-            (Flag::DiskTrouble, self.record.as_ref().is_some_and(|record| record.is_troubled(now))),
-            (Flag::Retired, self.retired),
-            (Flag::Blank, self.notes.blank),
-            (Flag::NoTicket, self.view().is_none_or(|view| self.tickets.open(view).is_none())),
-        ];
-        let mut status = Status::new(self.number(), flags);
-        let leads = self.view().is_some_and(|view| view.leader == self.me.0);
-        let thin = self.links.uplink().filter(|bits| leads && *bits < muster_link::THIN);
-        status.thin_kbit = thin.map_or(0, |bits| (bits / 1_000) as u16);
-        status
-    }
-
-    fn current_phase(&self, now: Time) -> Phase {
-        let still_cut_off = self.phase == Some(Phase::CutOff) && self.seeker.is_knocking();
-        let seat_is_saved =
-            self.saved.as_ref().is_some_and(|saved| saved.seat_of(self.me).is_some());
-        match self.intent {
-            Intent::Leaving { .. } => Phase::Leaving,
-            Intent::In
-                if seat_is_saved && self.has_key() && (still_cut_off || self.is_stranded(now)) =>
-            {
-                Phase::CutOff
-            }
-            Intent::In if seat_is_saved && self.has_key() => Phase::Live,
-            _ if matches!(self.phase, Some(Phase::Joining | Phase::Leaving))
-                || self.saved.is_none() =>
-            {
-                Phase::Joining
-            }
-            _ => Phase::Returning,
-        }
-    }
-
-    /// Whether we have a seat, and a key from which we expect to reach the newest.
-    fn has_key(&self) -> bool {
-        let seat = self.view().and_then(|view| view.seat_of(self.me));
-        seat.is_some_and(|seat| self.key.keyed() >= seat.since) && !self.catch_up.key_lost
-    }
-
     fn number(&self) -> ViewNumber {
         self.view().map(|view| view.number).unwrap_or_default()
     }
@@ -514,18 +379,6 @@ impl Membership {
     fn send_to_members(&mut self, now: Time, message: &Message) {
         let message = wire::encode(message);
         self.presence.seats().iter().for_each(|seat| self.links.send(now, &seat.voice, &message));
-    }
-
-    /// Writes `item`, and lets `held` happen only once it is on disk.
-    fn save(&mut self, item: Item, held: impl IntoIterator<Item = Held>) {
-        if let Some(record) = &mut self.record {
-            record.push(item);
-            held.into_iter().for_each(|held| record.hold(held));
-        }
-    }
-
-    fn save_notes(&mut self) {
-        self.save(Item::Notes(self.notes.clone()), None);
     }
 
     fn wake_by(&mut self, at: Time) {

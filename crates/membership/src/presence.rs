@@ -28,7 +28,7 @@ pub(crate) struct Presence {
     round_trip: Duration,
     /// What the leader last said of its uplink.
     thin_kbit: u16,
-    probed_at: Time,
+    own_since: ViewNumber,
 }
 
 pub(crate) struct Contact {
@@ -46,6 +46,7 @@ pub(crate) struct Contact {
     /// When it and we last came to be seated together. Nobody is expected to be heard before.
     seated_at: Option<Time>,
     used_at: Time,
+    probed_at: Option<Time>,
     role: Role,
 }
 
@@ -110,16 +111,17 @@ impl Presence {
         true
     }
 
-    /// Opens the links that a new view calls for. `fresh` says that our own seat is new.
+    /// Opens the links that a new view calls for. `own_since` is the view that gave our seat.
     pub fn seat(
         &mut self,
         now: Time,
         links: &mut Links,
         view: &View,
-        fresh: bool,
+        own_since: ViewNumber,
         addresses: &BTreeMap<DeviceId, SocketAddr>,
     ) {
         let me = links.incarnation();
+        let fresh = std::mem::replace(&mut self.own_since, own_since) != own_since;
         for seat in view.seats.iter().filter(|seat| seat.incarnation != me) {
             let contact =
                 self.contacts.entry(seat.incarnation).or_insert(Contact::new(now, seat.device));
@@ -261,17 +263,42 @@ impl Presence {
     /// Probes the members whose heartbeat is overdue, and returns when to look again.
     pub fn probe_overdue(&mut self, now: Time, links: &mut Links) -> Time {
         let overdue = heartbeat(self.seats.len(), false) + PROBE_EVERY;
-        let due = now - self.probed_at >= PROBE_EVERY;
         let regained = self.quorate_since.is_some_and(|since| now - since < PROBE_FOR);
         let mut next = overdue;
-        for seat in self.seats.iter().filter(|seat| regained || seat.silence < PROBE_FOR) {
-            next = next.min(overdue.saturating_sub(seat.silence));
-            if due && seat.silence >= overdue {
-                links.probe(now, &seat.voice);
-                self.probed_at = now;
+        for at in 0..self.seats.len() {
+            let Reach { voice, silence, .. } = self.seats[at];
+            if regained || silence < PROBE_FOR {
+                next = next.min(overdue.saturating_sub(silence));
+                if let Some(late) = self.doubted_for(now, silence).checked_sub(overdue) {
+                    self.probe(now, links, &voice, PROBE_EVERY.max(late / 3));
+                }
             }
         }
         now + next.max(PROBE_EVERY)
+    }
+
+    /// Silence from before a quorum came back is no reason to probe less often now.
+    fn doubted_for(&self, now: Time, silence: Duration) -> Duration {
+        let overdue = heartbeat(self.seats.len(), false) + PROBE_EVERY;
+        self.quorate_since.map_or(silence, |since| silence.min(overdue + (now - since)))
+    }
+
+    /// Asks `peer` for a reply, at most once `every` so often. Queues lengthen the round trip, and
+    /// probes must not feed them, so the pace slows with it.
+    pub fn probe(&mut self, now: Time, links: &mut Links, peer: &Incarnation, every: Duration) {
+        let every = every.max(self.round_trip / 3);
+        let due = |contact: &&mut Contact| contact.probed_at.is_none_or(|at| now - at >= every);
+        if let Some(contact) = self.contacts.get_mut(peer).filter(due) {
+            contact.probed_at = Some(now);
+            links.probe(now, peer);
+        }
+    }
+
+    /// Probes the members that pass `wanted`.
+    pub fn probe_seats(&mut self, now: Time, links: &mut Links, wanted: impl Fn(&Reach) -> bool) {
+        let voices: Vec<_> =
+            self.seats.iter().filter(|seat| wanted(seat)).map(|seat| seat.voice).collect();
+        voices.iter().for_each(|voice| self.probe(now, links, voice, PROBE_EVERY));
     }
 
     /// Whether the members in touch that pass `counts` are a quorum.
@@ -346,6 +373,13 @@ pub(crate) fn has_quorum(
     is_quorum(seats.len(), present.map(voice))
 }
 
+impl Reach {
+    /// Whether it is there, and says that it has the key.
+    pub fn holds_key(&self) -> bool {
+        self.in_touch && self.standing == Standing::Sure && !self.status.is(Flag::Keyless)
+    }
+}
+
 impl Contact {
     fn new(now: Time, device: DeviceId) -> Self {
         let (status, view, admitted_until) = Default::default();
@@ -358,6 +392,7 @@ impl Contact {
             may_be_deaf: false,
             seated_at: None,
             used_at: now,
+            probed_at: None,
             role: Role::Guest,
         }
     }

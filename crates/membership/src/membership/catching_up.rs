@@ -28,10 +28,6 @@ pub(super) struct CatchUp {
     answered: u32,
     /// Since when the only chains on offer have been ones that we cannot verify.
     unverified_since: Option<Time>,
-    pub key_wanted_since: Option<Time>,
-    /// Only a new seat can give us the key.
-    pub key_lost: bool,
-    pub newly_seated: bool,
 }
 
 struct Early {
@@ -42,10 +38,6 @@ struct Early {
 }
 
 impl CatchUp {
-    pub fn handle_new_seat(&mut self, seated: bool) {
-        (self.key_wanted_since, self.key_lost, self.newly_seated) = (None, false, seated);
-    }
-
     /// Gives back the messages that waited for view `number` or an earlier one.
     pub fn handle_view(&mut self, number: ViewNumber) -> Vec<(Incarnation, Message)> {
         self.unverified_since = None;
@@ -87,7 +79,7 @@ impl Membership {
     /// Asks for the views and keyings that we know we lack.
     pub(super) fn fetch(&mut self, now: Time) {
         let (have, trip) = (self.number(), self.presence.round_trip());
-        let lacks_key = self.catch_up.key_wanted_since.is_some() && !self.catch_up.key_lost;
+        let lacks_key = self.key.wanted_since.is_some() && !self.key.lost;
         let useful = self.presence.contacts().filter(|(_, contact)| {
             contact.view > have
                 || (lacks_key && contact.view == have && !contact.status.is(Flag::Keyless))

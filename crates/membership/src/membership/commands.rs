@@ -7,35 +7,12 @@ use muster_keys::Holder;
 use muster_link::{DeviceId, Signature, Time};
 
 use super::Membership;
-use super::regrouping::Offer;
 use crate::evidence::{Act, Notice, Question};
 use crate::message::{Flag, Message};
 use crate::ticket::{Contact, TicketSecret};
-use crate::{CallStatus, CommandError, Event, Name, PollId, Ticket, View};
+use crate::{CommandError, Event, Name, PollId, Ticket, View};
 
 impl Membership {
-    /// The call as this peer sees it.
-    pub fn status(&self, now: Time) -> CallStatus {
-        let seated = self.view().is_some_and(|view| view.seat_of(self.me).is_some());
-        CallStatus {
-            call: self.call,
-            phase: self.current_phase(now),
-            view: self.saved.clone().filter(|saved| seated && saved.seat_of(self.me).is_some()),
-            in_touch: self
-                .presence
-                .seats()
-                .iter()
-                .filter(|seat| seat.in_touch)
-                .map(|seat| seat.device)
-                .collect(),
-            polls: self.polls.list(),
-            regroup_offer: self.offer.as_ref().and_then(Offer::shown),
-            refusal: self.refusal,
-            writable: self.record.as_ref().is_none_or(|record| record.is_writable()),
-            heard_by: None,
-        }
-    }
-
     /// A ticket that leads to the leader, to us at `addresses`, and to other members if they fit.
     pub fn invite(&self, addresses: &[SocketAddr]) -> Result<Ticket, CommandError> {
         let view = self

@@ -104,17 +104,21 @@ impl Membership {
         let watchful = !self.presence.is_thin()
             && now - self.round.began_at < BUSY_FOR
             && seniors.count() < WATCHERS;
-        let late = if watchful { LULL } else { self.leader_overdue_after() };
+        let late = if watchful {
+            LULL.max(self.presence.round_trip() / 2).min(self.leader_overdue_after())
+        } else {
+            self.leader_overdue_after()
+        };
         let silence = self.leader_silence(now, leader);
         let next =
             if in_touch { late.saturating_sub(silence).max(BUSY_TICK) } else { REPEAT_EVERY };
         self.wake_by(now + next);
-        if in_touch && silence >= late {
-            self.links.probe(now, &voice);
-        }
         let tries = 3 * BUSY_TICK + ms(1_000).mul_f32(loss.min(0.3));
         let suspect_at =
             (late + self.presence.round_trip() + tries).max(self.leader_overdue_after());
+        if in_touch && (late..suspect_at).contains(&silence) {
+            self.presence.probe(now, &mut self.links, &voice, BUSY_TICK);
+        }
         !in_touch || silence >= suspect_at
     }
 

@@ -1,20 +1,17 @@
-//! What happens when a view becomes known as committed, and how its key follows.
+//! What happens when a view becomes known as committed.
 
 use std::sync::Arc;
 
-use muster_keys::EpochSecret;
-use muster_link::{Time, ms};
+use muster_link::Time;
 
 use super::Membership;
-use super::voting::Round;
 use crate::acceptor::Acceptor;
-use crate::group_key::Progress;
 use crate::history::{Certified, History};
-use crate::message::{Addresses, Flag};
-use crate::presence::Reach;
+use crate::message::Addresses;
 use crate::record::{Held, Item, Record};
-use crate::tuning::{BUSY_TICK, FORMER_SIDE_LIFE};
-use crate::{Ending, KeyEvent, Output, Sabotage, Standing, Trace, View};
+use crate::round::Round;
+use crate::tuning::FORMER_SIDE_LIFE;
+use crate::{Ending, KeyEvent, Output, Trace, View};
 
 impl Membership {
     /// Installs the view after the newest, which `certified` has been checked to certify.
@@ -40,7 +37,7 @@ impl Membership {
         let seat = view.seat_of(self.me);
         let old_seat = previous.as_ref().and_then(|previous| previous.seat_of(self.me));
         if seat != old_seat {
-            self.catch_up.handle_new_seat(seat.is_some());
+            (self.key.wanted_since, self.key.lost) = (None, false);
             self.seeker.start_over();
             if old_seat.is_some() {
                 self.former_side = previous.clone().map(|previous| (previous, now));
@@ -72,9 +69,8 @@ impl Membership {
         self.notes
             .addresses
             .retain(|device, _| view.seat(device).is_some() || view.dropped(device));
-        if view.seat_of(self.me).is_some() {
-            let fresh = std::mem::take(&mut self.catch_up.newly_seated);
-            self.presence.seat(now, &mut self.links, &view, fresh, &self.notes.addresses);
+        if let Some(seat) = view.seat_of(self.me) {
+            self.presence.seat(now, &mut self.links, &view, seat.since, &self.notes.addresses);
         } else if let Some(leader) = view.seat(&view.leader) {
             // The leader is who will send us our seat.
             let address = self.notes.addresses.get(&leader.device).copied();
@@ -133,63 +129,5 @@ impl Membership {
     pub(super) fn open_gates(&mut self, view: &View) {
         let ancestors = view.charter.ancestors.iter().map(|(call, _)| *call);
         self.links.set_gates(&[self.call].into_iter().chain(ancestors).collect::<Vec<_>>());
-    }
-
-    /// Follows the commits up to the newest view, or concludes that only a new seat will help.
-    pub(super) fn follow_keys(&mut self, now: Time) {
-        while let Some(history) = &self.history {
-            let lost = match self.key.advance(history) {
-                Progress::Keyed(view, secret) => {
-                    self.catch_up.key_wanted_since = None;
-                    self.emit_key(KeyEvent::Keyed, view, secret);
-                    continue;
-                }
-                Progress::Done => {
-                    self.catch_up.key_wanted_since = None;
-                    false
-                }
-                Progress::Waiting => {
-                    let since = *self.catch_up.key_wanted_since.get_or_insert(now);
-                    self.wake_by(now + BUSY_TICK);
-                    let holds_key = |seat: &Reach| {
-                        seat.in_touch
-                            && seat.standing == Standing::Sure
-                            && !seat.status.is(Flag::Keyless)
-                    };
-                    let hopeless =
-                        self.key_is_late(now) && !self.presence.seats().iter().any(holds_key);
-                    self.catch_up.key_lost
-                        || hopeless
-                        || now - since
-                            > ms(1_000) + 4 * self.presence.round_trip() + 8 * self.presence.slack()
-                }
-                Progress::Lost => true,
-            };
-            if lost && !self.catch_up.key_lost {
-                self.trace(Trace::Rare("key lost"));
-            }
-            self.catch_up.key_lost = lost;
-            return;
-        }
-    }
-
-    /// Whether a keying that we wait for has had time to arrive.
-    pub(super) fn key_is_late(&self, now: Time) -> bool {
-        self.catch_up
-            .key_wanted_since
-            .is_some_and(|since| now - since > ms(60) + self.presence.round_trip())
-    }
-
-    pub(super) fn emit_key(
-        &mut self,
-        event: fn(Arc<View>, EpochSecret) -> KeyEvent,
-        view: Arc<View>,
-        mut secret: EpochSecret,
-    ) {
-        if self.who.probe.breaks(Sabotage::KeepOldKey) {
-            secret.0.fill(0);
-        }
-        self.trace(Trace::Secret(view.clone(), secret.clone()));
-        self.outputs.push_back(Output::Key(event(view, secret)));
     }
 }

@@ -5,6 +5,7 @@ use muster_link::{Time, ms};
 use super::Membership;
 use crate::evidence::{Act, Notice, Objection};
 use crate::message::Flag;
+use crate::presence::Reach;
 use crate::tuning::{LEAVE_FOR, LINGER_FOR, PROBE_EVERY, WISH_LIFE};
 use crate::{Ending, Refusal, View};
 
@@ -96,8 +97,8 @@ impl Membership {
             if matches!(request.judge(view), Err(Objection::Stale | Objection::Barred)) {
                 return false;
             }
-            let leader = self.presence.reach(view.index(&view.leader).expect("listed"));
-            self.links.probe(now, &leader.voice);
+            let leader = *self.presence.reach(view.index(&view.leader).expect("listed"));
+            self.presence.probe(now, &mut self.links, &leader.voice, PROBE_EVERY);
             if !leader.in_touch || leader.status.is(Flag::NoQuorum) {
                 *chance_at = now;
             }
@@ -113,23 +114,14 @@ impl Membership {
             return !self.round.campaign.is_under_way()
                 && (view.number.0 == 1 || waited > ms(150) + 2 * self.presence.round_trip());
         }
-        let mut informed = 0;
-        for seat in self.presence.seats() {
-            let (has, unsaved) = (seat.status.view, seat.status.is(Flag::Unsaved));
-            if has > view.number {
-                return true;
-            } else if has == view.number && !unsaved {
-                informed += 1;
-            } else if now - self.round.complained_at >= PROBE_EVERY || waited.is_zero() {
-                self.links.probe(now, &seat.voice);
-            }
-        }
-        if now - self.round.complained_at >= PROBE_EVERY {
-            self.round.complained_at = now;
-        }
+        let has_it =
+            |seat: &Reach| seat.status.view == view.number && !seat.status.is(Flag::Unsaved);
+        let informed = self.presence.seats().iter().filter(|seat| has_it(seat)).count();
+        let moved_on = self.presence.seats().iter().any(|seat| seat.status.view > view.number);
+        self.presence.probe_seats(now, &mut self.links, |seat| !has_it(seat));
         let was_voter = view
             .absentee(&self.me.0)
             .is_some_and(|gone| !gone.dropped && gone.since == view.number);
-        informed >= view.majority() || !was_voter || waited > LINGER_FOR
+        informed >= view.majority() || moved_on || !was_voter || waited > LINGER_FOR
     }
 }

@@ -4,20 +4,20 @@
 //! starts the vote. A cut-off member asks even before it knows that it was dropped. If it was not,
 //! the request changes nothing.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_link::{DeviceId, Digest, Time, ms, wire};
+use muster_link::{DeviceId, Digest, Time, wire};
 use serde_bytes::ByteBuf;
 
 use super::Membership;
 use super::leaving::Intent;
 use crate::evidence::{Claim, Request, key_package_digest};
+use crate::knocking::{Bout, Doors};
 use crate::message::{Answer, Application, Verdict};
 use crate::presence::Reach;
-use crate::tuning::{PROBE_EVERY, REPEAT_EVERY, UNREACHABLE_AFTER, knock_every, request_every};
+use crate::tuning::{REPEAT_EVERY, UNREACHABLE_AFTER, request_every};
 use crate::{Ending, Refusal, Ticket, View, ViewNumber};
 
 #[derive(Default)]
@@ -34,19 +34,6 @@ pub(super) struct Seeker {
     /// The last request for a seat that left, and when it last had a chance of being taken up.
     pub outstanding: Option<(Arc<Request>, Time)>,
     pub scouting: (Time, usize),
-}
-
-/// One stretch of knocking.
-#[derive(Default)]
-struct Bout {
-    began_at: Time,
-    next_at: Time,
-    turn: usize,
-    /// Who has answered, and when to knock there again.
-    answered: BTreeMap<SocketAddr, Time>,
-    answered_at: Option<Time>,
-    /// Until when a member with a quorum is looking after us, so that others need not be asked.
-    sponsored_until: Time,
 }
 
 impl Seeker {
@@ -73,15 +60,14 @@ impl Seeker {
 
     /// Whether we have knocked for long enough to say that no member with a quorum answers.
     pub fn is_stranded(&self, now: Time, round_trip: Duration) -> bool {
-        self.bout.as_ref().is_some_and(|bout| now >= bout.sponsored_until)
+        self.bout.as_ref().is_some_and(|bout| !bout.is_sponsored(now))
             && self.seeking_since.is_some_and(|since| now - since > REPEAT_EVERY + 2 * round_trip)
     }
 
     /// Notes an answer from another call.
     pub fn handle_heard(&mut self, now: Time, from: SocketAddr) {
         if let Some(bout) = &mut self.bout {
-            bout.answered_at = Some(now);
-            bout.answered.insert(from, now + REPEAT_EVERY);
+            bout.handle_answer(now, from, REPEAT_EVERY);
         }
     }
 
@@ -127,7 +113,7 @@ impl Membership {
             (self.seeker.bout, self.seeker.seeking_since) = (None, None);
             (self.seeker.ticket, self.seeker.basis) =
                 (self.seeker.ticket.take().filter(|_| !self.intent.is_in()), ViewNumber::default());
-            match self.catch_up.key_lost {
+            match self.key.lost {
                 true => self.renew_application(view.as_deref()),
                 false => self.seeker.application = None,
             }
@@ -144,7 +130,7 @@ impl Membership {
     fn renew_application(&mut self, view: Option<&View>) {
         // A leaver that must lead after a restart needs a seat and the key to do it with.
         let wants_seat = self.intent.is_in() || (self.round.campaign.is_ours() && !self.has_key());
-        let rekey = self.catch_up.key_lost;
+        let rekey = self.key.lost;
         let seat = view.and_then(|view| {
             view.seat(&self.me.0)
                 .map(|seat| seat.since)
@@ -177,73 +163,46 @@ impl Membership {
         self.seeker.start_over();
     }
 
-    /// Knocks first at all who are likely to lead. After that, each turn is one knock: at one of
-    /// them, or at one of everybody else whose address we know.
     fn knock(&mut self, now: Time, view: Option<&View>, seated: bool) {
-        let bout =
-            self.seeker.bout.get_or_insert(Bout { began_at: now, next_at: now, ..Bout::default() });
-        if now < bout.next_at {
-            self.wake_at = self.wake_at.min(bout.next_at);
-            return;
-        }
-        let linked = |device: &DeviceId| {
-            seated
-                && !self.presence.is_quorate()
-                && self.presence.seats().iter().any(|seat| seat.device == *device && seat.in_touch)
-        };
-        let due =
-            |address: &SocketAddr| bout.answered.get(address).is_none_or(|again| now >= *again);
-        let known = self.notes.addresses.iter().filter(|(device, _)| !linked(device));
-        let (leader, others): (Vec<_>, Vec<_>) =
-            known.partition(|(device, _)| view.is_some_and(|view| view.leader == **device));
-        let mut favoured: Vec<_> = leader.into_iter().map(|(_, address)| *address).collect();
-        favoured.extend(
-            self.seeker
-                .ticket
-                .iter()
-                .flat_map(Ticket::addresses)
-                .filter(|address| !favoured.contains(address))
-                .collect::<Vec<_>>(),
-        );
-        let sponsored = now < bout.sponsored_until;
-        let mut others: Vec<_> = others.into_iter().map(|(_, address)| *address).collect();
-        // Peers that knock together start at different members.
-        let offset = usize::from(self.me.1.0[0]);
-        let pick = |from: &[SocketAddr], turn: usize| from.get(turn % from.len().max(1)).copied();
-        // On thin uplinks, the first few members could not look after a whole crowd.
-        let sole = pick(&others, offset).filter(|_| self.presence.is_thin());
-        let looks_after = |address: &SocketAddr| {
-            sole.map_or(bout.answered.contains_key(address), |sole| sole == *address)
-        };
-        others.retain(|address| due(address) && (!sponsored || looks_after(address)));
-        favoured.retain(due);
-
-        let targets: Vec<_> = match bout.turn {
-            0 => favoured.iter().copied().chain(pick(&others, offset)).collect(),
-            turn if turn % 2 == 1 => pick(&favoured, turn / 2)
-                .or(pick(&others, offset + others.len() / 2 + turn / 2))
-                .into_iter()
-                .collect(),
-            turn => pick(&others, offset + turn / 2).into_iter().collect(),
-        };
-        for target in &targets {
-            // One that has answered before gets time to answer again.
-            bout.answered
-                .entry(*target)
-                .and_modify(|again| *again = now + PROBE_EVERY + self.presence.round_trip());
-        }
-        bout.turn += 1;
-        bout.next_at = now + knock_every(now - bout.began_at);
-        self.wake_at = self.wake_at.min(bout.next_at);
-        let unheard = now - bout.answered_at.unwrap_or(bout.began_at) > UNREACHABLE_AFTER;
-        let payload = wire::encode(&self.seeker.application);
-        targets.into_iter().for_each(|to| self.links.knock(now, self.call, to, &payload));
-        if self.intent.is_in() {
-            self.seeker.outstanding =
-                self.seeker.application.as_ref().map(|sent| (sent.request.clone(), now));
-            if unheard && !seated {
-                self.refuse(Refusal::Unreachable);
+        let bout = self.seeker.bout.get_or_insert_with(|| Bout::new(now, self.me.1));
+        if bout.is_due(now) {
+            // A cut-off member has nothing to ask of those on its own side.
+            let cut_off = seated && !self.presence.is_quorate();
+            let beside_us = |device| {
+                cut_off
+                    && self
+                        .presence
+                        .seats()
+                        .iter()
+                        .any(|seat| seat.device == device && seat.in_touch)
+            };
+            let named = self.seeker.ticket.iter().flat_map(Ticket::addresses);
+            let mut doors = Doors {
+                likely: Vec::new(),
+                others: Vec::new(),
+                spare_the_rest: self.presence.is_thin(),
+            };
+            for (device, address) in
+                self.notes.addresses.iter().filter(|(device, _)| !beside_us(**device))
+            {
+                let leads = view.is_some_and(|view| view.leader == *device);
+                if leads { &mut doors.likely } else { &mut doors.others }.push(*address);
             }
+            let leader = doors.likely.first().copied();
+            doors.likely.extend(named.filter(|address| Some(*address) != leader));
+            let payload = wire::encode(&self.seeker.application);
+            for to in bout.take_turn(now, doors, self.presence.round_trip()) {
+                self.links.knock(now, self.call, to, &payload);
+            }
+            if self.intent.is_in() {
+                self.seeker.outstanding =
+                    self.seeker.application.as_ref().map(|sent| (sent.request.clone(), now));
+            }
+        }
+        let (next_at, unheard) = (bout.next_at(), bout.unanswered_for(now) > UNREACHABLE_AFTER);
+        self.wake_by(next_at);
+        if unheard && !seated && self.intent.is_in() {
+            self.refuse(Refusal::Unreachable);
         }
     }
 
@@ -270,44 +229,55 @@ impl Membership {
             }
             return;
         }
-        if answer.verdict == Verdict::Proceed && trusted
-            || view.is_some() && (trusted || answer.view > self.number())
-        {
-            if self.presence.meet(
+        // Any member may have news that we can verify. A newcomer can verify nothing.
+        let useful = match view {
+            Some(_) => trusted || answer.view > self.number(),
+            None => trusted && answer.verdict == Verdict::Proceed,
+        };
+        if useful
+            && self.presence.meet(
                 now,
                 &mut self.links,
                 (answer.device, answer.incarnation),
                 Some(from),
-            ) {
-                self.handle_sign(answer.incarnation, answer.view);
-                self.links.probe(now, &answer.incarnation);
-            }
+            )
+        {
+            self.handle_sign(answer.incarnation, answer.view);
+            self.links.probe(now, &answer.incarnation);
             view.iter().for_each(|view| self.arrange_links(now, view));
         }
-        let Some(bout) = self.seeker.bout.as_mut().filter(|_| trusted) else { return };
-        let proceeds = answer.verdict == Verdict::Proceed;
-        if proceeds && now >= bout.sponsored_until {
+        if trusted {
+            self.handle_verdict(now, view.as_deref(), from, &answer);
+        }
+    }
+
+    fn handle_verdict(
+        &mut self,
+        now: Time,
+        view: Option<&View>,
+        from: SocketAddr,
+        answer: &Answer,
+    ) {
+        let Some(bout) = &mut self.seeker.bout else { return };
+        let (proceeds, again) =
+            (answer.verdict == Verdict::Proceed, request_every(self.links.uplink()));
+        let sponsored = bout.is_sponsored(now);
+        bout.handle_answer(now, from, if proceeds { again } else { again / 3 });
+        if proceeds && !sponsored {
+            // Our fetches so far may have been turned away.
             self.catch_up.tries = 0;
         }
-        bout.answered_at = Some(now);
-        let again = request_every(self.links.uplink());
-        bout.answered.insert(from, now + if proceeds { again } else { again / 3 });
-        if answer.quorate && matches!(answer.verdict, Verdict::Proceed | Verdict::Wait) {
-            bout.sponsored_until = now + if proceeds { 2 * again } else { ms(0) };
-            self.refusal = self.refusal.filter(|_| !self.intent.is_in());
-        }
-        let sponsored = now < bout.sponsored_until;
+        let outdated = |ours: &Application| ours.request.claim.basis < answer.view;
         match answer.verdict {
-            Verdict::Stale
-                if self
-                    .seeker
-                    .application()
-                    .is_some_and(|ours| ours.request.claim.basis < answer.view) =>
-            {
+            Verdict::Proceed | Verdict::Wait if answer.quorate => {
+                bout.sponsored_until = if proceeds { now + 2 * again } else { now };
+                self.refusal.take_if(|_| self.intent.is_in());
+            }
+            Verdict::Stale if self.seeker.application().is_some_and(outdated) => {
                 (self.seeker.basis, self.seeker.application) = (answer.view, None);
             }
             Verdict::Refused(refusal) if self.intent.is_in() && !sponsored => {
-                self.handle_refusal(view.as_deref(), refusal, answer.quorate)
+                self.handle_refusal(view, refusal, answer.quorate)
             }
             _ => {}
         }

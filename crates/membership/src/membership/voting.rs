@@ -3,78 +3,21 @@
 use std::sync::Arc;
 
 use muster_keys::Holder;
-use muster_link::{Digest, Time};
+use muster_link::Time;
 
 use super::Membership;
 use super::election::Election;
-use super::leading::Campaign;
 use crate::acceptor::Accepted;
 use crate::history::Certified;
 use crate::message::{Message, Paxos};
 use crate::proposal::{Attempt, Promise, Proposal};
 use crate::record::{Held, Item};
-use crate::step::{Step, keying_digest};
+use crate::step::Step;
 use crate::tuning::PROBE_EVERY;
-use crate::{Certificate, KeyEvent, Sabotage, SeatIndex, Standing, Trace, View, ViewNumber, Vote};
+use crate::{Certificate, Sabotage, SeatIndex, Standing, Trace, View, ViewNumber, Vote};
 
 /// How many different proposals for one view are remembered.
 const MAX_PROPOSALS: usize = 8;
-
-/// All that is known of the vote on the next view and need not survive a restart.
-pub(super) struct Round {
-    pub began_at: Time,
-    pub campaign: Campaign,
-    /// The highest round that we have heard of.
-    pub highest: u32,
-    /// Since when the leader has been unfit, while we had a quorum.
-    pub contested_since: Option<Time>,
-    /// When we last promised or voted.
-    pub answered_at: Option<Time>,
-    /// When we last told the leader that the vote is stuck.
-    pub complained_at: Time,
-    /// A change waits until more members have been heard, or the silent dropped.
-    pub held_back: bool,
-    /// The leader handed us round 0. It can be used once, however often that message arrives.
-    pub inherited: bool,
-    /// The highest first phase that we have yet to agree to, and when it came.
-    prepare: Option<(Attempt, Time)>,
-    proposals: Vec<(Arc<View>, Arc<Step>)>,
-    /// A certificate that overtook its proposal.
-    certificate: Option<(Digest, Certificate)>,
-}
-
-impl Round {
-    pub fn new(now: Time) -> Self {
-        Self {
-            began_at: now,
-            campaign: Campaign::Idle { until: now },
-            highest: 0,
-            contested_since: None,
-            answered_at: None,
-            complained_at: now,
-            held_back: false,
-            inherited: false,
-            prepare: None,
-            proposals: Vec::new(),
-            certificate: None,
-        }
-    }
-
-    /// The round that `view` opens. Only the leader's seated incarnation may use round 0, because
-    /// only it knows that it has not used it already.
-    pub fn after(now: Time, view: &View, me: Holder) -> Self {
-        let seat = view.index(&me.0).filter(|_| view.leader == me.0 && view.seat_of(me).is_some());
-        let round = Self::new(now);
-        match seat {
-            Some(seat) => Self { campaign: Campaign::by_right(seat, me.1), ..round },
-            None => round,
-        }
-    }
-
-    pub fn is_unsettled(&self) -> bool {
-        self.contested_since.is_some() || self.answered_at.is_some() || self.campaign.is_under_way()
-    }
-}
 
 impl Membership {
     pub(super) fn handle_paxos(
@@ -240,27 +183,6 @@ impl Membership {
         self.round.answered_at = Some(now);
         let answer = Held::Send(attempt.proposer, Message::Paxos(view.number, answer));
         self.save(Item::Acceptor(self.acceptor.clone()), also.into_iter().chain([answer]));
-    }
-
-    fn shelve_keying(&mut self, now: Time, number: ViewNumber, proposal: &Proposal) {
-        if let Some(keying) =
-            proposal.keying.clone().filter(|keying| keying_digest(keying) == proposal.step.keying)
-        {
-            self.key.shelve(now, number.next(), keying, None);
-        }
-    }
-
-    /// Gets the key of a proposed view ready, and its tree for the entrants who may ask for it.
-    pub(super) fn stage(&mut self, now: Time, next: &Arc<View>, step: &Step) {
-        let Some(keying) = self.key.shelved(&step.keying).map(|shelved| shelved.keying.clone())
-        else {
-            return;
-        };
-        if let Some(epoch) = self.key.follow(next, &keying)
-            && let Some(secret) = self.key.stage(now, next, epoch, keying)
-        {
-            self.emit_key(KeyEvent::Staged, next.clone(), secret);
-        }
     }
 
     fn try_certificate(&mut self, now: Time, view: &View) {

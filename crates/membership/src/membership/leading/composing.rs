@@ -7,9 +7,10 @@ use muster_link::{DeviceId, Incarnation, Time};
 
 use super::super::Membership;
 use super::super::election::{Election, Handicap};
-use super::Campaign;
 use crate::agenda::Draft;
+use crate::campaign::Campaign;
 use crate::message::Flag;
+use crate::presence::Reach;
 use crate::proposal::Warrant;
 use crate::step::{Change, Step, keying_digest};
 use crate::tuning::{CONGESTED, PROBE_EVERY, THIN_ENTRANTS, WISH_LIFE, heartbeat};
@@ -20,8 +21,11 @@ impl Membership {
     pub(super) fn propose_changes(&mut self, now: Time, view: &Arc<View>, election: &Election) {
         let Campaign::Ready(attempt, warrant) = &self.round.campaign else { return };
         let founds = self.key.keyed() < view.number;
-        let key_is_coming = founds && view.seat_of(self.me).is_some() && !self.catch_up.key_lost;
-        if key_is_coming || (view.seats.len() == 1 && !self.intent.is_in()) {
+        let key_is_coming = founds && view.seat_of(self.me).is_some() && !self.key.lost;
+        // A new group leaves out all who have not asked, so whoever has the key gets a chance first.
+        let just_won = self.round.answered_at.is_some_and(|at| now - at < self.ballot_patience());
+        let defers = founds && just_won && self.presence.seats().iter().any(Reach::holds_key);
+        if key_is_coming || defers || (view.seats.len() == 1 && !self.intent.is_in()) {
             return;
         }
         if self.presence.is_thin() && self.is_hasty(now, view) {
@@ -47,7 +51,7 @@ impl Membership {
         let (attempt, warrant) = (attempt.clone(), warrant.clone());
         self.round.held_back = held_back;
         if held_back {
-            self.presence.seats().iter().for_each(|seat| self.links.probe(now, &seat.voice));
+            self.presence.probe_seats(now, &mut self.links, |seat| seat.in_touch);
         }
         if idle {
             return;

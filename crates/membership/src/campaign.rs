@@ -1,0 +1,96 @@
+//! A proposer's state: how far its ballot has come, and what it has collected.
+
+use crate::presence::Reach;
+use crate::proposal::{Attempt, Promise, Proposal, Warrant};
+use crate::step::Step;
+use crate::{Ballot, Certificate, SeatIndex, Standing, View};
+use muster_link::{DeviceId, Digest, Incarnation, Time};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// How far our own ballot has come.
+pub(crate) enum Campaign {
+    /// We have no ballot, and start none before this time.
+    Idle {
+        until: Time,
+    },
+    Preparing(Effort, Canvass),
+    /// We may propose whatever we like, once.
+    Ready(Attempt, Warrant),
+    Proposing(Effort, Count),
+    /// We gave round 0 to this heir, and start no ballot before this time.
+    HandedOver(Incarnation, Time),
+}
+
+/// What both phases keep.
+pub(crate) struct Effort {
+    pub attempt: Attempt,
+    pub began_at: Time,
+    pub sent_at: Time,
+    pub outbid_at: Option<Time>,
+}
+
+#[derive(Default)]
+pub(crate) struct Canvass {
+    pub promises: BTreeMap<SeatIndex, Promise>,
+    /// The steps that the promises report, by the hash of their view.
+    pub reported: BTreeMap<Digest, Arc<Step>>,
+    pub asked_ourselves: bool,
+}
+
+pub(crate) struct Count {
+    pub proposal: Arc<Proposal>,
+    pub next: Arc<View>,
+    pub certificate: Certificate,
+}
+
+impl Campaign {
+    pub fn by_right(seat: SeatIndex, me: Incarnation) -> Self {
+        Campaign::Ready(Attempt::zero(seat, me), Warrant::Leader)
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        !matches!(self, Campaign::Idle { .. } | Campaign::Ready(_, Warrant::Leader))
+    }
+
+    /// Whether the next view is ours to compose.
+    pub fn is_ours(&self) -> bool {
+        !matches!(self, Campaign::Idle { .. } | Campaign::HandedOver(..))
+    }
+}
+
+impl Attempt {
+    pub fn zero(seat: SeatIndex, proposer: Incarnation) -> Self {
+        Self { ballot: Ballot::zero(seat), proposer, roll: Vec::new() }
+    }
+
+    pub fn includes(&self, seat: &Reach) -> bool {
+        seat.standing == Standing::Sure || self.roll.contains(&seat.voice)
+    }
+}
+
+impl Canvass {
+    /// Those whom a reported step expels. Whoever an earlier step expels casts no doubt itself, so
+    /// two members who each voted to expel the other do not cancel out.
+    pub fn doubted(&self, view: &View) -> Vec<DeviceId> {
+        let mut promises: Vec<_> = self.promises.values().collect();
+        promises.sort_by_key(|promise| promise.rank());
+        let mut doubted = Vec::new();
+        for promise in promises {
+            if let Some((_, hash)) =
+                promise.accepted.filter(|_| !doubted.contains(&promise.device(view)))
+            {
+                doubted.extend(self.reported[&hash].expelled());
+            }
+        }
+        doubted.sort_unstable();
+        doubted.dedup();
+        doubted
+    }
+}
+
+impl Effort {
+    pub fn new(now: Time, attempt: Attempt) -> Self {
+        Self { attempt, began_at: now, sent_at: now, outbid_at: None }
+    }
+}

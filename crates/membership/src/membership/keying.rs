@@ -1,0 +1,93 @@
+//! Getting each view's key: staging it early, following commits late, or giving up.
+
+use super::Membership;
+use crate::ViewNumber;
+use crate::group_key::Progress;
+use crate::presence::Reach;
+use crate::proposal::Proposal;
+use crate::step::{Step, keying_digest};
+use crate::tuning::BUSY_TICK;
+use crate::{KeyEvent, Output, Sabotage, Trace, View};
+use muster_keys::EpochSecret;
+use muster_link::{Time, ms};
+use std::sync::Arc;
+
+impl Membership {
+    pub(super) fn shelve_keying(&mut self, now: Time, number: ViewNumber, proposal: &Proposal) {
+        if let Some(keying) =
+            proposal.keying.clone().filter(|keying| keying_digest(keying) == proposal.step.keying)
+        {
+            self.key.shelve(now, number.next(), keying, None);
+        }
+    }
+
+    /// Gets the key of a proposed view ready, and its tree for the entrants who may ask for it.
+    pub(super) fn stage(&mut self, now: Time, next: &Arc<View>, step: &Step) {
+        let Some(keying) = self.key.shelved(&step.keying).map(|shelved| shelved.keying.clone())
+        else {
+            return;
+        };
+        if let Some(epoch) = self.key.follow(next, &keying)
+            && let Some(secret) = self.key.stage(now, next, epoch, keying)
+        {
+            self.emit_key(KeyEvent::Staged, next.clone(), secret);
+        }
+    }
+
+    /// Follows the commits up to the newest view, or concludes that only a new seat will help.
+    pub(super) fn follow_keys(&mut self, now: Time) {
+        while let Some(history) = &self.history {
+            let lost = match self.key.advance(history) {
+                Progress::Keyed(view, secret) => {
+                    self.key.wanted_since = None;
+                    self.emit_key(KeyEvent::Keyed, view, secret);
+                    continue;
+                }
+                Progress::Done => {
+                    self.key.wanted_since = None;
+                    false
+                }
+                Progress::Waiting => {
+                    let since = *self.key.wanted_since.get_or_insert(now);
+                    self.wake_by(now + BUSY_TICK);
+                    let hopeless = self.key_is_late(now)
+                        && !self.presence.seats().iter().any(Reach::holds_key);
+                    self.key.lost
+                        || hopeless
+                        || now - since
+                            > ms(1_000) + 4 * self.presence.round_trip() + 8 * self.presence.slack()
+                }
+                Progress::Lost => true,
+            };
+            if lost && !self.key.lost {
+                self.trace(Trace::Rare("key lost"));
+            }
+            self.key.lost = lost;
+            return;
+        }
+    }
+
+    /// Whether a keying that we wait for has had time to arrive.
+    pub(super) fn key_is_late(&self, now: Time) -> bool {
+        self.key.wanted_since.is_some_and(|since| now - since > ms(60) + self.presence.round_trip())
+    }
+
+    /// Whether we have a seat, and a key from which we expect to reach the newest.
+    pub(super) fn has_key(&self) -> bool {
+        let seat = self.view().and_then(|view| view.seat_of(self.me));
+        seat.is_some_and(|seat| self.key.keyed() >= seat.since) && !self.key.lost
+    }
+
+    pub(super) fn emit_key(
+        &mut self,
+        event: fn(Arc<View>, EpochSecret) -> KeyEvent,
+        view: Arc<View>,
+        mut secret: EpochSecret,
+    ) {
+        if self.who.probe.breaks(Sabotage::KeepOldKey) {
+            secret.0.fill(0);
+        }
+        self.trace(Trace::Secret(view.clone(), secret.clone()));
+        self.outputs.push_back(Output::Key(event(view, secret)));
+    }
+}

@@ -1,0 +1,122 @@
+//! The second phase: sending a proposal, counting its votes, and announcing the result.
+
+use crate::campaign::{Campaign, Count, Effort};
+use crate::history::{Certified, Chain};
+use crate::membership::Membership;
+use crate::message::{Message, Paxos};
+use crate::proposal::{Attempt, Proposal, Warrant};
+use crate::step::Step;
+use crate::tuning::THIN_FOLLOWERS;
+use crate::{Ballot, Certificate, Sabotage, Trace, View, Vote};
+use muster_link::{Time, wire};
+use std::sync::Arc;
+
+impl Membership {
+    pub(super) fn propose(
+        &mut self,
+        now: Time,
+        attempt: Attempt,
+        warrant: Warrant,
+        step: Arc<Step>,
+        next: Arc<View>,
+    ) {
+        self.trace(Trace::Proposed(next.clone()));
+        let shelved = self
+            .key
+            .shelved(&step.keying)
+            .map(|shelved| (shelved.keying.clone(), shelved.tree.clone()));
+        let proposal = Arc::new(Proposal {
+            signature: Proposal::sign(&attempt, &next, &self.who.identity),
+            attempt: attempt.clone(),
+            warrant,
+            keying: shelved.clone().map(|(keying, _)| keying),
+            addresses: self.hints(&next, |seat| seat.since == next.number),
+            step: step.clone(),
+        });
+        let message = Message::Paxos(self.number(), Paxos::Propose(proposal.clone()));
+        self.broadcast(now, &message);
+        self.send(now, self.me.1, message);
+        // The Welcome and the tree are large, so they travel while the members vote. On a thin
+        // uplink several entrants get them sooner by asking the other members.
+        let affordable = !self.presence.is_thin() || step.requests().count() == 1;
+        if let Some((keying, tree @ Some(_))) = shelved.filter(|_| affordable) {
+            let keys = Message::Keys(next.number, keying, tree);
+            step.requests()
+                .for_each(|request| self.send(now, request.claim.incarnation, keys.clone()));
+        }
+        let certificate = Certificate { ballot: attempt.ballot, votes: Vec::new() };
+        self.round.campaign =
+            Campaign::Proposing(Effort::new(now, attempt), Count { proposal, next, certificate });
+    }
+
+    pub(in crate::membership) fn count_vote(
+        &mut self,
+        now: Time,
+        view: &View,
+        ballot: Ballot,
+        vote: Vote,
+    ) {
+        let Campaign::Proposing(_, Count { proposal, next, certificate }) =
+            &mut self.round.campaign
+        else {
+            return;
+        };
+        let Err(at) = certificate.votes.binary_search_by_key(&vote.seat, |counted| counted.seat)
+        else {
+            return;
+        };
+        if ballot != certificate.ballot
+            || !vote.is_signed(&view.seats[usize::from(vote.seat)].device, next, ballot)
+        {
+            return;
+        }
+        certificate.votes.insert(at, vote);
+        if certificate.is_quorum(view, next) || self.who.probe.breaks(Sabotage::SkipVote) {
+            let certified =
+                Certified { step: proposal.step.clone(), certificate: certificate.clone() };
+            let next = next.clone();
+            self.announce(now, view, next, Arc::new(certified));
+        }
+    }
+
+    fn announce(&mut self, now: Time, view: &View, next: Arc<View>, certified: Arc<Certified>) {
+        self.trace(Trace::Chosen(next.clone()));
+        self.broadcast(
+            now,
+            &Message::Paxos(
+                view.number,
+                Paxos::Certified(next.hash(), certified.certificate.clone()),
+            ),
+        );
+        // Those who wait for a seat follow the chain, so that nothing is missing when theirs comes.
+        let waiting = self.agenda.applications().map(|application| &*application.request);
+        let mut followers: Vec<_> = waiting
+            .filter(|request| self.is_admitted(view, request))
+            .chain(certified.step.requests())
+            .map(|request| request.claim.incarnation)
+            .collect();
+        followers.sort_unstable();
+        followers.dedup();
+        if self.presence.is_thin() && followers.len() > THIN_FOLLOWERS {
+            followers =
+                certified.step.requests().map(|request| request.claim.incarnation).collect();
+            let told = followers.split_off(followers.len().min(THIN_FOLLOWERS));
+            told.iter().for_each(|entrant| self.links.probe(now, entrant));
+        }
+        let chain = Chain { after: view.number, base: None, steps: vec![certified.clone()] };
+        let chain = wire::encode(&Message::Chain(
+            chain,
+            self.hints(&next, |seat| seat.since == next.number),
+        ));
+        followers.iter().for_each(|follower| self.links.send(now, follower, &chain));
+        self.install(now, next, certified);
+        self.settle(now, &Vec::new());
+    }
+
+    /// Sends the other members something that proves its own origin.
+    fn broadcast(&mut self, now: Time, message: &Message) {
+        let others =
+            self.presence.seats().iter().map(|seat| seat.voice).filter(|voice| *voice != self.me.1);
+        self.links.broadcast(now, &others.collect::<Vec<_>>(), &wire::encode(message));
+    }
+}

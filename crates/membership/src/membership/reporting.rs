@@ -1,0 +1,120 @@
+//! How this peer stands, as told to the other members and to its own person.
+
+use super::Membership;
+use super::leaving::Intent;
+use super::regrouping::Offer;
+use crate::CallStatus;
+use crate::message::{Flag, Status};
+use crate::{Event, Phase, View};
+use muster_link::{Incarnation, Time, wire};
+use std::sync::Arc;
+
+impl Membership {
+    /// The call as this peer sees it.
+    pub fn status(&self, now: Time) -> CallStatus {
+        let seated = self.view().is_some_and(|view| view.seat_of(self.me).is_some());
+        CallStatus {
+            call: self.call,
+            phase: self.current_phase(now),
+            view: self.saved.clone().filter(|saved| seated && saved.seat_of(self.me).is_some()),
+            in_touch: self
+                .presence
+                .seats()
+                .iter()
+                .filter(|seat| seat.in_touch)
+                .map(|seat| seat.device)
+                .collect(),
+            polls: self.polls.list(),
+            regroup_offer: self.offer.as_ref().and_then(Offer::shown),
+            refusal: self.refusal,
+            writable: self.record.as_ref().is_none_or(|record| record.is_writable()),
+            heard_by: None,
+        }
+    }
+
+    pub(super) fn report_phase(&mut self, now: Time) {
+        let phase = self.current_phase(now);
+        if self.phase.replace(phase) != Some(phase) {
+            self.emit(Event::Phase(phase));
+        }
+        if phase == Phase::Live {
+            self.refusal = None;
+        }
+    }
+
+    fn current_phase(&self, now: Time) -> Phase {
+        let still_cut_off = self.phase == Some(Phase::CutOff) && self.seeker.is_knocking();
+        let seat_is_saved =
+            self.saved.as_ref().is_some_and(|saved| saved.seat_of(self.me).is_some());
+        match self.intent {
+            Intent::Leaving { .. } => Phase::Leaving,
+            Intent::In
+                if seat_is_saved && self.has_key() && (still_cut_off || self.is_stranded(now)) =>
+            {
+                Phase::CutOff
+            }
+            Intent::In if seat_is_saved && self.has_key() => Phase::Live,
+            _ if matches!(self.phase, Some(Phase::Joining | Phase::Leaving))
+                || self.saved.is_none() =>
+            {
+                Phase::Joining
+            }
+            _ => Phase::Returning,
+        }
+    }
+
+    pub(super) fn publish_status(&mut self, now: Time) {
+        let status = self.own_status(now);
+        if status == self.status {
+            return;
+        }
+        self.links.set_status(&wire::encode(&status));
+        // Who can lead and vote must not wait for a heartbeat, where it can change the answer.
+        let follows =
+            |view: &Arc<View>| view.leader != self.me.0 && view.seat_of(self.me).is_some();
+        let matters = self.retired || !self.view().is_some_and(follows);
+        if matters && status.fitness() != self.status.fitness() {
+            self.presence.seats().iter().for_each(|seat| self.links.probe(now, &seat.voice));
+        }
+        self.status = status;
+    }
+
+    pub(super) fn own_status(&self, now: Time) -> Status {
+        let flags = [
+            (Flag::Unsaved, self.saved.as_ref().is_none_or(|saved| saved.number < self.number())),
+            (Flag::Keyless, !self.has_key() || self.key_is_late(now)),
+            (Flag::NoQuorum, !self.presence.is_quorate()),
+            (Flag::Leaving, !self.intent.is_in()),
+            (Flag::DiskTrouble, self.record.as_ref().is_some_and(|record| record.is_troubled(now))),
+            (Flag::Retired, self.retired),
+            (Flag::Blank, self.notes.blank),
+            (Flag::NoTicket, self.view().is_none_or(|view| self.tickets.open(view).is_none())),
+        ];
+        let mut status = Status::new(self.number(), flags);
+        let leads = self.view().is_some_and(|view| view.leader == self.me.0);
+        let thin = self.links.uplink().filter(|bits| leads && *bits < muster_link::THIN);
+        status.thin_kbit = thin.map_or(0, |bits| (bits / 1_000) as u16);
+        status
+    }
+
+    pub(super) fn handle_status(&mut self, now: Time, from: Incarnation, status: &[u8]) {
+        let number = self.number();
+        let (Some(status), Some(contact)) =
+            (wire::decode::<Status>(status), self.presence.contact_mut(&from))
+        else {
+            return;
+        };
+        let leads = self.history.as_ref().is_none_or(|all| all.view().leader == contact.device);
+        if leads && status.thin_kbit > 0 {
+            self.links.suspect_uplink(now, u32::from(status.thin_kbit) * 1_000);
+        }
+        // In a busy call every heartbeat differs from the last, and nearly all say nothing new.
+        self.stirred |= status.view > number
+            || status.fitness() != contact.status.fitness()
+            || !self.intent.is_in();
+        self.stirred |= !self.presence.is_quorate();
+        if let Some(contact) = self.presence.contact_mut(&from) {
+            (contact.status, contact.view) = (status, status.view);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Save, then speak: what is written, and what each write releases.
+
+use super::Membership;
+use crate::record::{Held, Item, Restored};
+use crate::{Event, KeyEvent, Output, Sabotage, Trace};
+use muster_link::{Time, ms};
+use std::collections::VecDeque;
+
+impl Membership {
+    /// Writes `item`, and lets `held` happen only once it is on disk.
+    pub(super) fn save(&mut self, item: Item, held: impl IntoIterator<Item = Held>) {
+        if let Some(record) = &mut self.record {
+            record.push(item);
+            held.into_iter().for_each(|held| record.hold(held));
+        }
+    }
+
+    pub(super) fn save_notes(&mut self) {
+        self.save(Item::Notes(self.notes.clone()), None);
+    }
+
+    pub(super) fn write(&mut self, now: Time) {
+        let (Some(record), Some(history)) = (&mut self.record, &self.history) else { return };
+        let write =
+            record.poll_write(now, || Restored::items(history, &self.acceptor, &self.notes));
+        let released =
+            self.who.probe.breaks(Sabotage::ReportSaveEarly).then(|| record.release_early());
+        if !record.is_idle() {
+            self.wake_by(now + ms(100));
+        }
+        self.outputs.extend(write.map(Output::Write));
+        if let Some(released) = released.filter(|released| !released.is_empty()) {
+            self.release(now, released);
+        }
+    }
+
+    /// Takes the result of an [`Output::Write`].
+    pub fn handle_saved(&mut self, now: Time, saved: bool) {
+        let Some(record) = &mut self.record else { return };
+        let changed = record.is_writable() != saved;
+        let released = record.handle_saved(now, saved);
+        if changed {
+            self.emit(Event::Writable(saved));
+        }
+        self.release(now, released);
+    }
+
+    fn release(&mut self, now: Time, released: VecDeque<Held>) {
+        self.stirred = true;
+        for held in released {
+            match held {
+                Held::Send(to, message) => self.send(now, to, message),
+                Held::Voted(view, ballot) => self.trace(Trace::VoteSaved(view, ballot)),
+                Held::Saved(view) => {
+                    self.outputs.push_back(Output::Key(KeyEvent::Saved(view.number)));
+                    if view.seat_of(self.me).is_some() {
+                        self.emit(Event::View(view.clone()));
+                    }
+                    self.saved = Some(view);
+                }
+            }
+        }
+    }
+}

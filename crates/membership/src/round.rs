@@ -1,0 +1,65 @@
+//! The state of the vote on the next view. It starts afresh with every view.
+
+use crate::campaign::Campaign;
+use crate::proposal::Attempt;
+use crate::step::Step;
+use crate::{Certificate, View};
+use muster_keys::Holder;
+use muster_link::{Digest, Time};
+use std::sync::Arc;
+
+/// All that is known of the vote on the next view and need not survive a restart.
+pub(crate) struct Round {
+    pub began_at: Time,
+    pub campaign: Campaign,
+    /// The highest round that we have heard of.
+    pub highest: u32,
+    /// Since when the leader has been unfit, while we had a quorum.
+    pub contested_since: Option<Time>,
+    /// When we last promised or voted.
+    pub answered_at: Option<Time>,
+    /// When we last told the leader that the vote is stuck.
+    pub complained_at: Time,
+    /// A change waits until more members have been heard, or the silent dropped.
+    pub held_back: bool,
+    /// The leader handed us round 0. It can be used once, however often that message arrives.
+    pub inherited: bool,
+    /// The highest first phase that we have yet to agree to, and when it came.
+    pub prepare: Option<(Attempt, Time)>,
+    pub proposals: Vec<(Arc<View>, Arc<Step>)>,
+    /// A certificate that overtook its proposal.
+    pub certificate: Option<(Digest, Certificate)>,
+}
+
+impl Round {
+    pub fn new(now: Time) -> Self {
+        Self {
+            began_at: now,
+            campaign: Campaign::Idle { until: now },
+            highest: 0,
+            contested_since: None,
+            answered_at: None,
+            complained_at: now,
+            held_back: false,
+            inherited: false,
+            prepare: None,
+            proposals: Vec::new(),
+            certificate: None,
+        }
+    }
+
+    /// The round that `view` opens. Only the leader's seated incarnation may use round 0, because
+    /// only it knows that it has not used it already.
+    pub fn after(now: Time, view: &View, me: Holder) -> Self {
+        let seat = view.index(&me.0).filter(|_| view.leader == me.0 && view.seat_of(me).is_some());
+        let round = Self::new(now);
+        match seat {
+            Some(seat) => Self { campaign: Campaign::by_right(seat, me.1), ..round },
+            None => round,
+        }
+    }
+
+    pub fn is_unsettled(&self) -> bool {
+        self.contested_since.is_some() || self.answered_at.is_some() || self.campaign.is_under_way()
+    }
+}
