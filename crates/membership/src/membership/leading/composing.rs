@@ -114,7 +114,7 @@ impl Membership {
         draft
     }
 
-    /// The fittest who stays: ourselves, or after a removal the next in the list.
+    /// Ourselves, unless somebody who stays is fitter.
     fn next_leader(&self, view: &View, draft: &Draft, election: &Election) -> DeviceId {
         let expelled = self.being_expelled(view);
         let candidates = election.candidates.iter().map(|seat| self.presence.reach(*seat));
@@ -123,11 +123,7 @@ impl Membership {
             let other = seat.device != self.me.0;
             let mut handicap = Handicap::of(seat, &expelled);
             handicap.keyless &= other && !draft.changes_seat_of(&seat.device);
-            // A commit that removes somebody warms the committer's path, so then it is the next one's turn.
-            let (index, own) = (view.index(&seat.device), view.index(&self.me.0));
-            let turn =
-                if draft.removed.is_empty() { (other, index) } else { (index <= own, index) };
-            (handicap, turn)
+            (handicap, other)
         });
         fittest.expect("a proposer stays").device
     }
