@@ -62,6 +62,11 @@ export function showInvitation({ ticket, modules }) {
   show(invitation);
 }
 
+/** Whoever has scanned it may now be waiting for a vote that it covers. */
+export function hideInvitation() {
+  invitation.close();
+}
+
 /**
  * The codes hold still while they are read out, however fast the list changes.
  * @param {Call} call

@@ -1,7 +1,14 @@
 // Draws each scene that the peer sends, and sends back what the person does.
 
 import { wireButton } from "./button.js";
-import { confirm, READING_MS, showInvitation, showSafetyCodes, updateDialogs } from "./dialogs.js";
+import {
+  confirm,
+  hideInvitation,
+  READING_MS,
+  showInvitation,
+  showSafetyCodes,
+  updateDialogs,
+} from "./dialogs.js";
 import { drawBanner, drawList, find, findButton, write } from "./draw.js";
 import { connect } from "./line.js";
 import { Sound } from "./sound.js";
@@ -119,7 +126,10 @@ function draw({ me, button, calls, notices, ending }) {
     drawCall(section, call, calls.length > 1);
   });
   const asking = document.querySelector(".yes:not([hidden])")?.parentElement;
-  if (asking !== asked) asking?.scrollIntoView({ block: "nearest" });
+  if (asking && asking !== asked) {
+    hideInvitation();
+    asking.scrollIntoView({ block: "nearest" });
+  }
   asked = asking;
   updateDialogs(calls);
 }

@@ -101,7 +101,6 @@ test("the QR code lets a newcomer ask, the members vote, and their codes agree",
     [...photograph],
   );
   const ticket = jsQR.default(Uint8ClampedArray.from(pixels), width, height)?.data ?? "";
-  await button(anas, "Back").tap();
 
   const eves = await (await new Peer(t, "Eve").start("join", ticket)).page();
   await sees(eves, "Asking to join");

@@ -8,7 +8,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 use std::{env, panic, thread};
 
-use crossterm::event::{self, DisableFocusChange, EnableFocusChange, Event, KeyCode, KeyModifiers};
+use crossterm::event::{
+    self, DisableFocusChange, EnableFocusChange, Event, KeyCode, KeyEvent, KeyModifiers,
+};
 use crossterm::terminal::{self, EnterAlternateScreen, LeaveAlternateScreen};
 use crossterm::{SynchronizedUpdate, cursor, execute};
 use rustix::process::getpgrp;
@@ -18,6 +20,9 @@ use signal_hook::consts::SIGINT;
 use self::view::View;
 use super::{REFRESH, Screens};
 use crate::sound::lock;
+
+/// In raw mode it is only a key.
+const CTRL_C: KeyEvent = KeyEvent::new(KeyCode::Char('c'), KeyModifiers::CONTROL);
 
 /// Whether the screen has the terminal. Held while drawing, so nothing is drawn after [`close`].
 static SHOWN: Mutex<bool> = Mutex::new(false);
@@ -84,11 +89,8 @@ fn run(view: &mut View) -> io::Result<()> {
             continue;
         }
         match event::read()? {
-            Event::Key(key) if key.modifiers.contains(KeyModifiers::CONTROL) => {
-                if key.code == KeyCode::Char('c') {
-                    signal_hook::low_level::raise(SIGINT)?;
-                }
-            }
+            Event::Key(key) if key == CTRL_C => signal_hook::low_level::raise(SIGINT)?,
+            Event::Key(key) if key.modifiers.contains(KeyModifiers::CONTROL) => {}
             Event::Key(key) => view.handle_key(Instant::now(), key.code),
             Event::FocusLost => view.let_go(),
             Event::Resize(..) => drawn.clear(),
