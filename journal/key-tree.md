@@ -82,8 +82,28 @@ view's list. And it is a standard that others have analysed and implemented: in
 `crates/media/tests/outside.rs`, `openmls` takes a seat, follows our commits, makes one of its own
 and decrypts our frames until it is removed.
 
-Warming the tree was set aside on these figures. It takes a view for each member, and at 60 a third
-of the gain is gone after ten replacements, which is a second or two of a busy call.
+### A fixed committer against a warm tree
+
+The tree warms if the committer changes, and each view names its leader, so that was cheap to try:
+`01e8685` passes the lead to the next member after every commit that has a path. Both ran in the
+simulator.
+
+| | one leader | rotating |
+| --- | --- | --- |
+| `busy_call`, on the air p50 / p99 ms, seed 21 | 186 / 266 | 231 / 643 |
+| the same, seed 22 | 184 / 305 | 227 / 648 |
+| remove p99 ms, those two seeds | 402, 302 | 626, 727 |
+| bytes sent by all, for each frame played | 1,762, 1,707 | 1,750, 1,698 |
+| uplink of the median and the busiest member, kbit/s, seed 21 | 437, 34,800 | 976, 2,520 |
+| `thin_links`, on the air p50 / p99 ms, seed 21 | 992 / 3,142 | 1,187 / 2,367 |
+
+One leader was kept. The guess was that rotation would shrink the commits. Total bytes did not move:
+churn blanks the tree as fast as the commits warm it. What rotation does is share the sending, which
+is real. It pays for that twice. Tickets and saved views name a leader that has moved on, which adds
+a trip to nearly every join. And the lead is sometimes passed to a member that has just died, which
+adds a takeover. The bias runs one way here, since `busy_call` spares whoever leads at the time. The
+one `thin_links` run, of some 30 samples, favours neither. Spreading a view through members shares the
+sending without moving the lead.
 
 The exported secret has the label of RFC 9605, but is 32 bytes rather than the cipher's 16, and is
 mixed with the view's hash before SFrame sees it.
