@@ -137,3 +137,19 @@ fn a_slice_of_the_fault_search_finds_nothing() {
         assert!(findings.rare.contains_key(path), "no seed ran {path}:\n{findings}");
     }
 }
+
+#[test]
+fn a_majority_that_was_no_quorum_talks_after_the_heal() {
+    let text = "
+        duration_s = 8
+        peers = 5
+        media = { talk = 'turns', talkers = 1, spurt_s = 1000 }
+        call = [{ name = 'ops', members = '0-4' }]
+        step = [
+            { at_s = 1, do = 'split', sides = ['0-1', '2-4'] },
+            { at_s = 1, do = 'restart', who = 4 },
+            { at_s = 4, do = 'heal' },
+        ]";
+    let merges = play(text, 1, None).check().timed.merge_ms;
+    assert!(merges.count >= 5 && merges.max < Some(1_000.0), "{merges:?}");
+}

@@ -150,10 +150,19 @@ impl Cast {
 
     /// Whether `peer` reaches a majority of the newest view that is able to vote.
     pub fn reaches_majority(&self, call: CallIndex, peer: PeerIndex) -> bool {
-        let seats = self.calls[call].seats();
-        let votes =
-            |&&voter: &&PeerIndex| self.peers[voter].can_vote() && self.reaches(call, peer, voter);
-        2 * seats.iter().filter(votes).count() > seats.len()
+        2 * self.voters_in_reach(call, peer).count() > self.calls[call].seats().len()
+    }
+
+    /// Whether that majority is also a quorum, which takes enough members that have not restarted.
+    pub fn reaches_quorum(&self, call: CallIndex, peer: PeerIndex) -> bool {
+        let is_sure = |&voter: &PeerIndex| self.is(call, voter, |member| member.seated);
+        let sure = self.voters_in_reach(call, peer).filter(is_sure).count();
+        self.reaches_majority(call, peer) && 2 * sure >= self.calls[call].seats().len()
+    }
+
+    fn voters_in_reach(&self, call: CallIndex, peer: PeerIndex) -> impl Iterator<Item = PeerIndex> {
+        let seats = self.calls[call].seats().iter().copied();
+        seats.filter(move |&voter| self.peers[voter].can_vote() && self.reaches(call, peer, voter))
     }
 
     /// Whether `seats` without `gone` are sure to be a quorum of them all.

@@ -271,7 +271,7 @@ impl Director {
         for &peer in &members {
             let mut lost = members.clone();
             lost.retain(|&other| !self.cast.reaches(call, peer, other));
-            if !lost.is_empty() && !self.cast.reaches_majority(call, peer) {
+            if !lost.is_empty() && !self.cast.reaches_quorum(call, peer) {
                 stranded.push((peer, lost));
             }
         }
