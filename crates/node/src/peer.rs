@@ -15,6 +15,9 @@ use muster_membership::{
 
 use self::call::Call;
 
+/// How long a datagram that no call takes keeps the peer from being patient.
+const WARY_FOR: Duration = Duration::from_millis(250);
+
 /// One device in all its calls: events in, actions out. It has no socket, disk, clock or thread.
 ///
 /// A driver creates it, gives it each saved record with [`Self::restore`], and then loops:
@@ -34,6 +37,8 @@ pub struct Peer {
     /// Writes still under way for calls that have ended. Their results must not be credited to a
     /// later life in the same call.
     orphaned_writes: Vec<CallId>,
+    /// Junk has come lately, and left unread it could crowd audio out of the socket's buffer.
+    wary_until: Time,
 }
 
 /// What a peer starts with.
@@ -87,6 +92,7 @@ impl Peer {
             calls,
             actions,
             orphaned_writes,
+            wary_until: Time::default(),
         }
     }
 
@@ -192,6 +198,7 @@ impl Peer {
             .iter_mut()
             .any(|call| call.membership.links().handle_datagram(now, from, datagram))
         {
+            self.wary_until = now + WARY_FOR;
             self.calls
                 .iter_mut()
                 .for_each(|call| call.membership.links().handle_stray(now, from, datagram));
@@ -220,7 +227,8 @@ impl Peer {
     /// For how long a driver that wants to save wakes may put off the timers, and the datagrams
     /// that start with one of [`crate::UNHURRIED`].
     pub fn patience(&self, now: Time) -> Duration {
-        self.calls.iter().filter_map(|call| call.patience(now)).min().unwrap_or_default()
+        let least = self.calls.iter().filter_map(|call| call.patience(now)).min();
+        least.filter(|_| now >= self.wary_until).unwrap_or_default()
     }
 
     /// The next thing to do.

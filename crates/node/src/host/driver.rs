@@ -5,10 +5,14 @@ use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use super::app::{App, Context, Handle, Task};
 use super::linux::Ready;
 use crate::{Action, CallId, Disk, Peer, Store, Time, Transmit, Write};
+
+/// The datagrams that one sleep may gather. A socket buffer of the usual size holds twice as many.
+const PLENTY: u32 = 96;
 
 /// Runs a peer and its application on one thread. A second thread writes to disk, so audio never
 /// waits for a sync. [`crate::Node`] sets one up in the usual way.
@@ -23,6 +27,8 @@ pub struct Driver<S, A> {
     writer: JoinHandle<()>,
     outgoing: Vec<Transmit>,
     woke_at: Time,
+    /// How long [`PLENTY`] would take to arrive, at the rate of the last wake.
+    fills_in: Duration,
 }
 
 /// Datagrams arrive in two lanes, so that a vote can wake the driver while audio waits for it.
@@ -69,8 +75,8 @@ impl<S: Socket, A: App> Driver<S, A> {
         let driver = handle.clone();
         let writer = thread::Builder::new().name("muster-disk".into());
         let writer = writer.spawn(move || write_all(store, queue, driver))?;
-        let (outgoing, woke_at) = Default::default();
-        Ok(Self { peer, socket, app, handle, tasks, writes, writer, outgoing, woke_at })
+        let (outgoing, woke_at, fills_in) = Default::default();
+        Ok(Self { peer, socket, app, handle, tasks, writes, writer, outgoing, woke_at, fills_in })
     }
 
     /// The way in for other threads.
@@ -91,7 +97,7 @@ impl<S: Socket, A: App> Driver<S, A> {
     /// A patient peer is left asleep through its own timers and the unhurried lane, which it
     /// attends to in the next wake, whatever causes that.
     fn sleep(&self) -> io::Result<Ready> {
-        let patience = self.peer.patience(self.woke_at);
+        let patience = self.peer.patience(self.woke_at).min(self.fills_in);
         let (mut sources, held) = (self.socket.sources(), self.socket.poll_timeout());
         let unhurried = if patience.is_zero() {
             [self.peer.poll_timeout(), held.unhurried]
@@ -110,15 +116,18 @@ impl<S: Socket, A: App> Driver<S, A> {
     fn wake(&mut self) -> io::Result<bool> {
         let ready = self.sleep()?;
         let now = self.app.now();
-        self.woke_at = now;
+        let slept = now - std::mem::replace(&mut self.woke_at, now);
         let is_due = |timer: Option<Time>| timer.is_some_and(|due| due <= now);
         let mut cx = Context::new(now, &mut self.peer);
         if let Some(addresses) = self.socket.poll_addresses(now) {
             cx.peer.set_addresses(addresses);
         }
+        let mut datagrams = 0;
         self.socket.receive(now, ready.socket, &mut |arrived, from, datagram| {
             cx.peer.handle_datagram(arrived, from, datagram);
+            datagrams += 1;
         });
+        self.fills_in = (slept * PLENTY).checked_div(datagrams).unwrap_or(Duration::MAX);
         if ready.bell {
             self.tasks.try_iter().for_each(|task| task(&mut self.app, &mut cx));
         }
