@@ -162,6 +162,9 @@ impl Links {
     /// open nothing.
     pub fn open(&mut self, now: Time, peer: Incarnation, role: Role, hint: Option<SocketAddr>) {
         let Some(slot) = self.table.find(&peer).or_else(|| self.create(now, peer)) else { return };
+        if role == Role::Guest && self.table[slot].is_member() {
+            self.table.forget_relay(slot);
+        }
         let link = &mut self.table[slot];
         link.set_role(now, role);
         if let Some(hint) = hint {

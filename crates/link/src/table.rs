@@ -54,6 +54,11 @@ impl Table {
         self.closed.push_back((*peer, received));
         self.by_tag.retain(|entry| entry.1 != slot);
         self.slots[slot] = None;
+        self.forget_relay(slot);
+    }
+
+    /// Takes every link off the relay in `slot`.
+    pub fn forget_relay(&mut self, slot: Slot) {
         self.slots.iter_mut().flatten().for_each(|link| link.paths.forget_relay(slot));
     }
 

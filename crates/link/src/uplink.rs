@@ -8,6 +8,7 @@
 mod capacity;
 mod gauge;
 mod steering;
+mod train;
 
 use std::collections::VecDeque;
 use std::time::Duration;

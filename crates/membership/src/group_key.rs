@@ -153,7 +153,13 @@ impl GroupKey {
             None => return Progress::Waiting,
         };
         match epoch.filter(|epoch| fits(epoch, view)) {
-            Some(epoch) => Progress::Keyed(view.clone(), self.adopt(view, epoch)),
+            Some(epoch) => {
+                // The view's entrants may ask us for it.
+                if tree.is_none() && !keying.welcome.is_empty() {
+                    self.shelf[at].tree = Some(Arc::new(ByteBuf::from(epoch.tree())));
+                }
+                Progress::Keyed(view.clone(), self.adopt(view, epoch))
+            }
             None => {
                 self.shelf.remove(at);
                 Progress::Lost

@@ -9,6 +9,7 @@ mod commands;
 mod door;
 mod dropping;
 mod election;
+mod escorting;
 mod installing;
 mod keying;
 mod leading;
@@ -304,6 +305,7 @@ impl Membership {
             (Message::Fetch { have, keyed }, Some(view)) => {
                 self.handle_fetch(now, &view, sender, have, keyed)
             }
+            (Message::TryAt(address), _) => self.handle_referral(now, from, address),
             (Message::Wish(wish), Some(view)) => _ = self.take_wish(now, &view, wish, false),
             (Message::Ticket(secret), Some(view)) => self.tickets.learn_if_open(secret, &view),
             (message, Some(view)) if view.seat(&sender.0).is_some() => {

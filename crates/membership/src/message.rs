@@ -34,6 +34,8 @@ pub(crate) enum Message {
         have: ViewNumber,
         keyed: ViewNumber,
     },
+    /// The sender's uplink is too busy to answer a fetch. The member at this address may not be.
+    TryAt(SocketAddr),
     /// Committed views. The addresses are of seats in the last.
     Chain(Chain, Addresses),
     /// A view's keying, with the tree for a peer that it welcomes.
@@ -130,7 +132,7 @@ pub(crate) struct Status {
     pub view: ViewNumber,
     /// The default, all clear, is a member with nothing wrong.
     flags: u8,
-    /// The kbit/s of a leader's uplink if that is thin, or else 0.
+    /// The kbit/s of its uplink if that is thin, or else 0.
     pub thin_kbit: u16,
 }
 

@@ -41,6 +41,10 @@ pub(crate) struct Contact {
     pub met_at: Time,
     /// Until when it may fetch views without being listed.
     pub admitted_until: Time,
+    /// Until when it is too busy to be asked for views, if another can be.
+    pub busy_until: Time,
+    /// If we escort it to its seat.
+    pub escort: Option<Escort>,
     /// We still heard it when it lost its seat, so its knocks are no sign that it hears us.
     pub may_be_deaf: bool,
     /// When it and we last came to be seated together. Nobody is expected to be heard before.
@@ -48,6 +52,15 @@ pub(crate) struct Contact {
     used_at: Time,
     probed_at: Option<Time>,
     role: Role,
+}
+
+/// What we have sent a peer that waits for a seat.
+#[derive(Clone, Copy)]
+pub(crate) struct Escort {
+    pub view: ViewNumber,
+    /// The view whose Welcome it has had.
+    pub welcome: Option<ViewNumber>,
+    pub until: Time,
 }
 
 /// How one seat is reached.
@@ -389,6 +402,8 @@ impl Contact {
             view,
             admitted_until,
             met_at: now,
+            busy_until: now,
+            escort: None,
             may_be_deaf: false,
             seated_at: None,
             used_at: now,

@@ -49,6 +49,8 @@ pub const POLL_REPEAT: Duration = ms(1_500);
 
 /// A thin uplink that has this much to send takes on no fetch that can wait.
 pub const CONGESTED: Duration = ms(200);
+/// How long a member sends new views to a joiner that has fetched from it on a thin uplink.
+pub const ESCORT_FOR: Duration = ms(2_500);
 /// The most seats that a leader on a thin uplink gives in one view.
 pub const THIN_ENTRANTS: usize = 10;
 /// The most entrants to whom such a leader sends a view. The others fetch it from a member.

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::steering::{Steering, Verdict};
+use super::train::Train;
 use super::{MAX_BACKLOG, Mark, Uplink};
 use crate::seal::Tag;
 use crate::{THIN, Time, ms};
@@ -23,10 +24,15 @@ const BASE_ERROR: Duration = ms(4);
 /// host is stalling. Links then disagree about their delay for a while, which can look like a queue.
 const UNEXPLAINED: Duration = ms(50);
 const SETTLING: Duration = ms(2_000);
-/// Three samples show a growing queue if each waited this much longer than the last...
+/// Samples show a growing queue if each waited this much longer than the last...
 const GROWTH: Duration = ms(8);
-/// ...and two do if the second waited this much longer.
+/// ...or the last this much longer than the first.
 const STEEP_GROWTH: Duration = ms(60);
+/// Until the noise has been sampled this often, or if it is above the second, it takes more of them.
+const KNOWN_NOISE: u32 = 12;
+const CALM: Duration = ms(8);
+/// It then also takes a wait this long.
+const BEYOND_JITTER: Duration = ms(80);
 /// A queue may be overflowing if this much more is lost on the way out than on the way in.
 const OVERFLOW: f32 = 0.2;
 /// The cap that is then tried first, unless less is getting through.
@@ -68,20 +74,25 @@ pub(super) struct Sample {
 pub(super) struct Capacity {
     cap: Option<u32>,
     found_at: Time,
+    /// The cap before it was first lowered, and when to try that again: the queue that lowered it
+    /// may have been left over from before it was found.
+    retry: Option<(u32, Time)>,
     expires_at: Time,
     /// No cap is taken from another member before this.
     trusts_at: Time,
     /// Until then, waits are no evidence of a cap.
     unsettled_until: Time,
     steering: Steering,
+    train: Train,
     /// The links of the latest samples, while all show an overflow.
     dropping: Vec<Tag>,
     /// A rate that the uplink certainly reached, and when.
     floor: (u32, Time),
     /// The mean delay of datagrams that had nothing ahead of them.
     noise: Duration,
+    noise_samples: u32,
     /// Recent samples that had something ahead of them, in the order sent.
-    train: VecDeque<Reading>,
+    readings: VecDeque<Reading>,
 }
 
 struct Reading {
@@ -127,6 +138,12 @@ impl Capacity {
             }
             // Quick to rise, so that a change of weather is seen here before it is misread.
             let memory = if sample.queued > self.noise + HELD_UP { 4 } else { 16 };
+            self.noise_samples = (self.noise_samples + 1).min(KNOWN_NOISE);
+            let memory = if self.noise_samples < KNOWN_NOISE {
+                memory.min(self.noise_samples)
+            } else {
+                memory
+            };
             self.noise =
                 (self.noise * (memory - 1) + sample.queued.min(self.noise + ms(100))) / memory;
         } else {
@@ -142,6 +159,14 @@ impl Capacity {
                 let verdict = self.steering.handle_sample(cap, sample, self.noise, rate);
                 queue = verdict.and_then(|verdict| self.steer(now, verdict));
             }
+            if self.cap.is_none()
+                && sample.mark.lone
+                && let Some(rate) = self.train.handle_sample(sample)
+                && rate >= self.floor.0
+            {
+                (self.cap, self.found_at, self.expires_at) = (Some(rate), now, now + CAP_LIFETIME);
+                queue = Some(sample.queued);
+            }
             if self.cap.is_none_or(|cap| cap > 3 * GUESS)
                 && now >= self.trusts_at.max(self.unsettled_until)
                 && let Some(guess) = self.overflowing(sample, rate, uplink.inward_loss.share())
@@ -155,10 +180,12 @@ impl Capacity {
                 self.floor = self.floor.max(((rate as f32 * (1.0 - sample.loss)) as u32, now));
             }
         }
-        if self.cap.take_if(|cap| self.floor.0 / 2 > *cap || now >= self.expires_at).is_some() {
+        if self.cap.take_if(|cap| self.floor.0 / 2 > *cap).is_some() {
             self.trusts_at = now + SUSPICION;
         }
-        self.cap = self.cap.map(|cap| cap.max(MIN_CAPACITY));
+        let retry = self.retry.take_if(|(_, at)| now >= *at).map_or(0, |(cap, _)| cap / 20 * 19);
+        self.cap =
+            self.cap.filter(|_| now < self.expires_at).map(|cap| cap.max(retry).max(MIN_CAPACITY));
         if self.cap != before {
             self.steering.restart(now + queue.unwrap_or_default());
         }
@@ -170,14 +197,17 @@ impl Capacity {
         self.expires_at = now + CAP_LIFETIME;
         match verdict {
             Verdict::Lower(cap, queue) => {
-                self.cap = Some(cap);
+                let early = now - self.found_at < SETTLING && self.retry.is_none();
+                self.retry =
+                    self.cap.replace(cap).filter(|_| early).map(|old| (old, now + SETTLING / 2));
                 return Some(queue);
             }
             Verdict::Raise { cap, tested: false } if cap >= THIN / 2 => {
                 (self.cap, self.trusts_at) = (None, now + SUSPICION);
             }
             Verdict::Raise { cap, tested: false } => {
-                (self.cap, self.expires_at) = (Some(cap), before.min(now + UNTESTED))
+                (self.cap, self.expires_at) = (Some(cap), before.min(now + UNTESTED));
+                self.trusts_at = now + SUSPICION;
             }
             Verdict::Raise { cap, tested: true } => self.cap = Some(cap),
             Verdict::Holds => {}
@@ -192,13 +222,13 @@ impl Capacity {
             if held_up { sample.queued + BASE_ERROR - self.noise } else { sample.queued + PROMPT };
         let rate = uplink.rate(sample.mark, TRAIN, wait);
         let telling = held_up && uplink.rate(sample.mark, TRAIN, wait / 2) / 5 * 4 > rate;
-        self.train.retain(|other| sample.mark.at - other.sample.mark.at <= TRAIN);
-        if self.train.len() == MAX_TRAIN {
-            self.train.pop_front();
+        self.readings.retain(|other| sample.mark.at - other.sample.mark.at <= TRAIN);
+        if self.readings.len() == MAX_TRAIN {
+            self.readings.pop_front();
         }
         if held_up || sample.calibrated {
-            let place = self.train.partition_point(|r| r.sample.mark.total <= sample.mark.total);
-            self.train.insert(place, Reading { sample, rate, held_up, telling });
+            let place = self.readings.partition_point(|r| r.sample.mark.total <= sample.mark.total);
+            self.readings.insert(place, Reading { sample, rate, held_up, telling });
         }
         (held_up, rate)
     }
@@ -206,7 +236,7 @@ impl Capacity {
     /// Looks for a cap, or for a better measure of the one just found.
     fn review(&mut self, now: Time, lone: bool) {
         // One slow peer must not pass for a slow uplink.
-        let mut held_up = self.train.iter().filter(|r| r.held_up).map(|r| r.sample.link);
+        let mut held_up = self.readings.iter().filter(|r| r.held_up).map(|r| r.sample.link);
         if !lone && held_up.next().is_none_or(|first| held_up.all(|link| link == first)) {
             return;
         }
@@ -223,23 +253,28 @@ impl Capacity {
 
     /// The rate of some samples that show one queue growing.
     fn growing(&self) -> Option<u32> {
-        let telling: Vec<_> = self.train.iter().filter(|reading| reading.telling).collect();
+        let telling: Vec<_> = self.readings.iter().filter(|reading| reading.telling).collect();
+        let calm = self.noise_samples == KNOWN_NOISE && self.noise <= CALM;
         let grows = |a: &Reading, b: &Reading, step: Duration| {
             b.sample.queued >= a.sample.queued + step.max(self.noise)
         };
         for (start, &first) in telling.iter().enumerate() {
             for (end, &last) in telling.iter().enumerate().skip(start + 1).rev() {
                 let apart = last.sample.mark.total - first.sample.mark.total >= MIN_SPAN;
-                let steep = grows(first, last, STEEP_GROWTH) && first.agrees(last, 10);
-                let between = |r: &&Reading| {
-                    grows(first, r, GROWTH)
-                        && grows(r, last, GROWTH)
-                        && r.agrees(first, 4)
-                        && r.agrees(last, 4)
-                };
-                let steady =
-                    || first.agrees(last, 4) && telling[start + 1..end].iter().any(between);
-                if apart && (steep || steady()) && !self.train.iter().any(|r| r.belies(last)) {
+                let agreeing = telling[start..=end].iter().filter(|r| r.agrees(last, 4));
+                let (steps, _) = agreeing.clone().fold((1, first), |(steps, top), &reading| {
+                    if grows(top, reading, GROWTH) { (steps + 1, reading) } else { (steps, top) }
+                });
+                let steep = calm && grows(first, last, STEEP_GROWTH) && first.agrees(last, 10);
+                // Among many samples, jitter alone lines up a few.
+                let steady = first.agrees(last, 4)
+                    && if calm {
+                        steps >= 3
+                    } else {
+                        steps >= 5 && last.sample.queued >= BEYOND_JITTER
+                    }
+                    && 3 * agreeing.count() >= 2 * (end + 1 - start);
+                if apart && (steep || steady) && !self.readings.iter().any(|r| r.belies(last)) {
                     // The longer the wait, the less of it is jitter.
                     let long = telling[..=end]
                         .iter()

@@ -56,6 +56,8 @@ impl Gauge {
         let (_, mark) = self.marks[place];
         self.marks.drain(..=place);
         let difference = sent.0.wrapping_sub(report.held_ms).wrapping_sub(report.stamp.0);
+        // The first sample only sets the base, and must not pass for a lack of noise.
+        let tells = self.base.is_some() || !mark.light;
         let (base, rose_at) = self.base.get_or_insert((difference, now));
         if now - *rose_at >= DRIFT {
             (*base, *rose_at) = (base.wrapping_add(1), now);
@@ -71,7 +73,9 @@ impl Gauge {
         let shortest = *uplink.shortest_trip.insert(own.min(uplink.shortest_trip.unwrap_or(own)));
         let (calibrated, plausible) =
             (self.calibrated, self.calibrated || own <= shortest + SAME_TRIP);
-        uplink.handle_sample(now, Sample { link, mark, queued, loss, calibrated, plausible });
+        if tells {
+            uplink.handle_sample(now, Sample { link, mark, queued, loss, calibrated, plausible });
+        }
         if mark.light {
             // With no queue to blame, a long delay means that the route itself has become longer.
             self.calibrated = queued < LONGER_ROUTE;

@@ -32,7 +32,7 @@ pub(super) struct Steering {
 pub(super) enum Verdict {
     /// The cap should be this, and there is a queue this long to drain.
     Lower(u32, Duration),
-    /// The cap should be this, or is at least this if `tested` is false.
+    /// The cap should be this. It is not `tested` if again nothing has waited for it at all.
     Raise {
         cap: u32,
         tested: bool,
@@ -110,7 +110,7 @@ impl Steering {
         shares.sort_unstable();
         Some(match shares[shares.len() / 2] {
             ..30 if self.trend > 1 => Verdict::Raise { cap: cap.saturating_mul(2), tested: false },
-            ..30 => Verdict::Raise { cap: cap + cap / 4, tested: false },
+            ..30 => Verdict::Raise { cap: cap + cap / 4, tested: self.trend < 1 },
             share @ ..85 => Verdict::Raise { cap: cap + cap / 260 * (95 - share), tested: true },
             _ => Verdict::Holds,
         })

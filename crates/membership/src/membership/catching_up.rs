@@ -3,18 +3,22 @@
 //! The laggard asks, one source at a time, so nobody gets the same views from 59 members at once.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use muster_keys::Holder;
-use muster_link::{DeviceId, Incarnation, Time};
+use muster_link::{DeviceId, Incarnation, Time, wire};
 
 use super::Membership;
 use crate::history::{Certified, Chain, is_endorsed};
 use crate::limits::{MAX_COMMITS_BEHIND, MAX_EARLY};
 use crate::message::{Addresses, Flag, Message};
-use crate::tuning::{BUSY_TICK, CONGESTED, KEYING_LIFE, TRUST_AFTER};
+use crate::tuning::{BUSY_TICK, CONGESTED, KEYING_LIFE, REPEAT_EVERY, TRUST_AFTER, request_every};
 use crate::{Trace, View, ViewNumber};
+
+/// Somebody is likely to have the commits of the last this many views.
+const RECENT_VIEWS: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct CatchUp {
@@ -22,6 +26,9 @@ pub(super) struct CatchUp {
     early: VecDeque<Early>,
     behind_since: Option<Time>,
     fetched_at: Option<Time>,
+    /// Whom we last asked, until it refers us to another.
+    source: Option<Incarnation>,
+    referred: bool,
     /// How often we have asked since we last got further.
     pub tries: u32,
     /// How many of those tries brought a chain that we could not verify.
@@ -79,6 +86,8 @@ impl Membership {
     /// Asks for the views and keyings that we know we lack.
     pub(super) fn fetch(&mut self, now: Time) {
         let (have, trip) = (self.number(), self.presence.round_trip());
+        // A newcomer has no view to tell it whose uplink is thin, but has been told of the cap.
+        let trip = trip.max(request_every(self.links.uplink()).saturating_sub(REPEAT_EVERY) / 2);
         let lacks_key = self.key.wanted_since.is_some() && !self.key.lost;
         let useful = self.presence.contacts().filter(|(_, contact)| {
             contact.view > have
@@ -93,7 +102,8 @@ impl Membership {
             .filter_map(|(peer, contact)| {
                 let health = self.links.health(peer)?;
                 let silence = now - health.heard_at.unwrap_or(health.opened_at).max(contact.met_at);
-                let rank = (junior(&contact.device), Some(contact.device) == spared, silence);
+                let spared = Some(contact.device) == spared || now < contact.busy_until;
+                let rank = (junior(&contact.device), spared, silence);
                 (silence < self.presence.patience()).then_some((rank, *peer, contact.view))
             })
             .collect();
@@ -102,11 +112,15 @@ impl Membership {
             return;
         };
         sources.sort_unstable();
-        let CatchUp { behind_since, fetched_at, tries, answered, .. } = &mut self.catch_up;
+        let own_since = since(&self.me.0).unwrap_or_default();
+        let CatchUp { behind_since, fetched_at, tries, answered, referred, .. } =
+            &mut self.catch_up;
         // The very next view is usually on its way already.
         let expected = self.presence.is_quorate() && newest <= have.next();
         let grace = match (expected, spared, sources[0].0) {
+            (false, _, (_, true, _)) if *referred => trip,
             (false, ..) => Duration::ZERO,
+            (true, Some(_), (_, false, _)) if self.key.keyed() < own_since => Duration::ZERO,
             (true, None, _) => trip / 2 + BUSY_TICK,
             (true, Some(_), (_, only_leader, _)) => trip * (1 + u32::from(only_leader)),
         };
@@ -120,6 +134,7 @@ impl Membership {
         }
         let (_, source, _) = sources[*tries as usize % sources.len()];
         (*fetched_at, *tries) = (Some(now), *tries + 1);
+        (self.catch_up.source, self.catch_up.referred) = (Some(source), false);
         self.wake_by(now + BUSY_TICK);
         self.send(now, source, Message::Fetch { have, keyed: self.key.keyed() });
     }
@@ -133,25 +148,55 @@ impl Membership {
         keyed: ViewNumber,
     ) {
         let Some(history) = &self.history else { return };
-        // The asker will try again, or try somebody else. Those with a seat go first.
+        // On a thin uplink, those with a seat go first.
         let congestion = self.links.congestion();
-        if congestion > if view.seat(&asker.0).is_some() { CONGESTED * 3 } else { CONGESTED / 4 } {
-            return;
-        }
         let admitted =
             self.presence.contact(&asker.1).is_some_and(|contact| now < contact.admitted_until);
         let until = match admitted && !view.barred.contains(&asker.0) {
             true => Some(view.number),
             false => history.departure(&asker.0),
         };
+        let seated = view.seat(&asker.0).is_some();
+        if congestion > if seated { CONGESTED } else { CONGESTED / 4 } {
+            return self.refer(now, view, asker.1, until == Some(view.number));
+        }
         let (needed, keys) = self.keys_for(view, asker, keyed);
+        let waits = admitted && until == Some(view.number) && view.seat_of(asker).is_none();
         if let Some(chain) = until.and_then(|until| history.plan(have, needed, until)) {
             let hints =
                 if chain.last() == view.number { self.hints(view, |_| true) } else { Vec::new() };
             self.send(now, asker.1, Message::Chain(chain, hints));
         }
-        if congestion < CONGESTED {
-            keys.into_iter().for_each(|keys| self.send(now, asker.1, keys));
+        keys.into_iter().for_each(|keys| self.send(now, asker.1, keys));
+        if waits {
+            self.escort(now, asker.1, view.number);
+        }
+    }
+
+    /// Tells `asker` of another member at random, if it `may_see` the list.
+    fn refer(&mut self, now: Time, view: &View, asker: Incarnation, may_see: bool) {
+        let able = self.presence.seats().iter().filter(|seat| {
+            seat.in_touch && seat.device != view.leader && !seat.status.is(Flag::Keyless)
+        });
+        let addresses: Vec<_> = able.filter_map(|seat| self.address_of(&seat.voice)).collect();
+        if may_see && !addresses.is_empty() {
+            let address = addresses[self.random.below(addresses.len())];
+            self.send(now, asker, Message::TryAt(address));
+        }
+    }
+
+    /// Gets in touch with the member at `address` unless we are, and soon asks somebody again.
+    pub(super) fn handle_referral(&mut self, now: Time, from: Incarnation, address: SocketAddr) {
+        if self.catch_up.source.take_if(|source| *source == from).is_none() {
+            return;
+        }
+        if let Some(application) = self.seeker.application() {
+            self.links.knock(now, self.call, address, &wire::encode(&Some(application)));
+        }
+        let CatchUp { tries, referred, fetched_at, behind_since, .. } = &mut self.catch_up;
+        (*tries, *referred, *fetched_at, *behind_since) = (0, true, None, Some(now));
+        if let Some(contact) = self.presence.contact_mut(&from) {
+            contact.busy_until = now + 5 * CONGESTED;
         }
     }
 
@@ -176,8 +221,9 @@ impl Membership {
             Some(Message::Keys(number, shelved.keying.clone(), tree))
         });
         let keys: Vec<_> = keys.collect();
-        // A Welcome may still come from the proposer.
-        ((!keys.is_empty() || first == seat.since).then_some(first), keys)
+        // A Welcome may still come from the proposer, and a recent commit from another member.
+        let recent = view.number.0.saturating_sub(first.0) < RECENT_VIEWS;
+        ((!keys.is_empty() || first == seat.since || recent).then_some(first), keys)
     }
 
     pub(super) fn handle_chain(
@@ -224,6 +270,11 @@ impl Membership {
             }
         }
         if self.number() > have {
+            // Nothing more is on its way, unless this answers our fetch and keyings follow.
+            let seated = self.view().is_some_and(|view| view.seat_of(self.me).is_some());
+            if self.presence.is_thin() && !(seated && self.catch_up.source == Some(sender.1)) {
+                self.catch_up.fetched_at = None;
+            }
             self.settle(now, &if self.number() == last { hints } else { Vec::new() });
         } else if let Some(view) = self
             .view()

@@ -78,6 +78,7 @@ impl Membership {
         }
         self.arrange_links(now, &view);
         self.survey(now);
+        self.update_escorted(now, &view);
         self.inbox.extend(self.catch_up.handle_view(view.number));
         self.stirred = true;
     }

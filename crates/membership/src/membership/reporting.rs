@@ -91,8 +91,7 @@ impl Membership {
             (Flag::NoTicket, self.view().is_none_or(|view| self.tickets.open(view).is_none())),
         ];
         let mut status = Status::new(self.number(), flags);
-        let leads = self.view().is_some_and(|view| view.leader == self.me.0);
-        let thin = self.links.uplink().filter(|bits| leads && *bits < muster_link::THIN);
+        let thin = self.links.uplink().filter(|bits| *bits < muster_link::THIN);
         status.thin_kbit = thin.map_or(0, |bits| (bits / 1_000) as u16);
         status
     }

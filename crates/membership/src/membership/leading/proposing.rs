@@ -37,7 +37,7 @@ impl Membership {
         self.broadcast(now, &message);
         self.send(now, self.me.1, message);
         // The Welcome and the tree are large, so they travel while the members vote. On a thin
-        // uplink several entrants get them sooner by asking the other members.
+        // uplink several entrants get them sooner from the members who escort them.
         let affordable = !self.presence.is_thin() || step.requests().count() == 1;
         if let Some((keying, tree @ Some(_))) = shelved.filter(|_| affordable) {
             let keys = Message::Keys(next.number, keying, tree);
@@ -97,7 +97,7 @@ impl Membership {
             .collect();
         followers.sort_unstable();
         followers.dedup();
-        if self.presence.is_thin() && followers.len() > THIN_FOLLOWERS {
+        if self.presence.is_thin() {
             followers =
                 certified.step.requests().map(|request| request.claim.incarnation).collect();
             let told = followers.split_off(followers.len().min(THIN_FOLLOWERS));
