@@ -64,6 +64,9 @@ pub struct Places {
     #[arg(long, value_name = "SET/SET/..", value_delimiter = '/', requires = "hosts")]
     #[arg(value_parser = peers_or_none)]
     place: Vec<Peers>,
+    /// Deal no peers to the first host: directing thousands takes a core of its own
+    #[arg(long, requires = "hosts", conflicts_with = "place")]
+    spare_first: bool,
     /// The first of the ports to use on each host
     #[arg(long, default_value_t = 6000, requires = "hosts")]
     port: u16,
@@ -183,7 +186,8 @@ impl Places {
             hosts.iter().all(|ip| kind(ip) == kind(&hosts[0])),
             "the hosts' addresses {hosts:?} cannot all reach each other: give others in --hosts"
         );
-        Layout::across(hosts, self.place.clone(), scenario.peers, moves, self.port)
+        let layout = Layout::across(hosts, self.place.clone(), scenario.peers, moves, self.port)?;
+        if self.spare_first { layout.sparing_first() } else { Ok(layout) }
     }
 }
 

@@ -14,6 +14,8 @@ const REVIEW_EVERY: Duration = Duration::from_millis(20);
 /// Calls are founded, and their members sent in, this far apart.
 const CALL_SPACING: Duration = Duration::from_millis(2);
 const JOIN_SPACING: Duration = Duration::from_millis(10);
+/// A roll call doubles a call's audio. In a whole fleet at once, that would be the run's peak load.
+const ROLL_CALLS_AT_ONCE: usize = 128;
 /// The `progress` promise allows the longer of these.
 const PROGRESS: Duration = Duration::from_secs(10);
 const PROGRESS_ROUND_TRIPS: u32 = 50;
@@ -85,9 +87,10 @@ impl Director {
         self.finish();
     }
 
-    /// Asks every call, since asking moves its roll call on.
+    /// Goes on past a call that is not done, since asking moves its roll call on.
     fn every_call(&mut self, is_done: fn(&mut Self, CallIndex) -> bool) -> bool {
-        (0..self.cast.calls.len()).filter(|&call| !is_done(self, call)).count() == 0
+        let undone = (0..self.cast.calls.len()).filter(|&call| !is_done(self, call));
+        undone.take(ROLL_CALLS_AT_ONCE).count() == 0
     }
 
     fn enter(&mut self, stage: Stage) {

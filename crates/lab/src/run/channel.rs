@@ -29,8 +29,13 @@ impl<S: Read + Write> Channel<S> {
 
     /// Sends what the stream takes at once, and keeps the rest for [`Self::flush`].
     pub fn send<T: Serialize>(&mut self, message: &T) {
-        self.unsent.extend(encode(message));
+        self.queue(message);
         self.flush();
+    }
+
+    /// Keeps a message for [`Self::flush`], so that many can go in one write.
+    pub fn queue<T: Serialize>(&mut self, message: &T) {
+        self.unsent.extend(encode(message));
     }
 
     /// Sends more of what is kept. A broken stream shows up in [`Self::receive`].

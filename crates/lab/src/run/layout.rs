@@ -20,6 +20,8 @@ pub struct Layout {
     hosts: Vec<IpAddr>,
     /// Each host's peers. If empty, they are dealt in turn.
     places: Vec<Peers>,
+    /// The first host to be dealt any.
+    first_dealt: usize,
     peers: usize,
     first_port: u16,
     /// How many ports each peer can move through.
@@ -69,7 +71,13 @@ impl Layout {
             "{peers} peers need {} ports, and there are not so many from {first_port} to {end}",
             peers * needed
         );
-        Ok(Self { hosts, places, peers, first_port, rounds })
+        Ok(Self { hosts, places, first_dealt: 0, peers, first_port, rounds })
+    }
+
+    /// Deals no peers to the first host, which then has all its cores for directing.
+    pub fn sparing_first(self) -> Result<Self> {
+        ensure!(self.hosts.len() > 1, "--spare-first needs a second host to run the peers");
+        Ok(Self { first_dealt: 1, ..self })
     }
 
     /// How many hosts there are.
@@ -80,7 +88,7 @@ impl Layout {
     /// The host that runs `peer`.
     pub fn host(&self, peer: PeerIndex) -> usize {
         let placed = self.places.iter().position(|place| place.contains(peer));
-        placed.unwrap_or(peer % self.hosts.len())
+        placed.unwrap_or(self.first_dealt + peer % (self.hosts.len() - self.first_dealt))
     }
 
     /// The peers that `host` runs.
@@ -140,6 +148,12 @@ mod tests {
             assert!(address.port() < END_OF_HOST_PORTS);
             assert_eq!(layout.peer(address), Some(peer));
         }
+    }
+
+    #[test]
+    fn a_spared_first_host_runs_no_peers() {
+        let layout = across(&[]).unwrap().sparing_first().unwrap();
+        assert_eq!([0, 1].map(|host| layout.peers_on(host).count()), [0, 60]);
     }
 
     #[test]

@@ -82,11 +82,11 @@ impl Link {
     pub fn send<Out: Serialize>(&mut self, now: Time, outbox: &Outbox<Out>, received: u64) {
         if now - self.beat_at >= BEAT_EVERY {
             self.beat_at = now;
-            self.channel.send(&Packet::<&Out>::Beat(received));
+            self.channel.queue(&Packet::<&Out>::Beat(received));
         }
         if let Some(next) = &mut self.next {
             for message in outbox.messages.iter().skip(next.saturating_sub(outbox.first) as usize) {
-                self.channel.send(&Packet::Message(message));
+                self.channel.queue(&Packet::Message(message));
                 *next += 1;
             }
         }

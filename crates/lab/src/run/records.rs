@@ -6,14 +6,14 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use muster_node::Time;
 use serde::{Deserialize, Serialize};
 
 use super::layout::Layout;
 use super::outside::Outside;
 use crate::check::check;
-use crate::record::{Deed, Log, PeerIndex, Record, RecordFile};
+use crate::record::{Log, PeerIndex, Record, RecordFile};
 use crate::report::Report;
 
 /// The name of the folder of records, inside a run's folder.
@@ -58,12 +58,13 @@ pub fn check_folders(folders: &[PathBuf], outside: Option<&Path>) -> Result<Repo
     }
 
     let records = read(&of_records)?;
-    let mut unrecorded = (0..account.log.devices.len())
-        .filter(|&peer| !records.contains_key(&RecordName { peer, life: 0 }))
-        .filter(|&peer| !account.log.steps.iter().any(|step| step.deed == Deed::Blackout(peer)));
-    if let Some(peer) = unrecorded.next() {
+    // Without a peer's record, the views that it made would look like forks.
+    let is_unrecorded = |&peer: &PeerIndex| !records.contains_key(&RecordName { peer, life: 0 });
+    if let Some(peer) = (0..account.log.devices.len()).find(is_unrecorded) {
         let host = account.layout.host(peer);
-        account.log.failures.push(format!("there is no record of peer {peer}, of host {host}"));
+        let advice = "give every host's folder to `muster lab check`";
+        let why = account.log.failures.first().map_or(advice, String::as_str);
+        bail!("there is no record of peer {peer}, of host {host}: {why}");
     }
     let report = check(&account.log, &records.into_values().collect::<Vec<_>>());
     report.write(first).with_context(|| format!("cannot write in {}", first.display()))?;
