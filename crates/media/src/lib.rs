@@ -7,13 +7,11 @@ mod listeners;
 mod listening;
 mod media;
 mod packet;
-mod ramp;
 mod routes;
 mod seats;
 mod speaking;
 mod spoken;
 mod stream;
-mod train;
 
 pub use frame::{Frame, FrameKey, MAX_FRAME, Sealer};
 pub use media::{Hearing, Media, MediaEvent, Sealed};

@@ -122,8 +122,6 @@ impl Media {
                     }
                     Item::Holds(view) => speaking.handle_holds(cx, from, view),
                     Item::CaughtUp => speaking.handle_caught_up(&from),
-                    Item::Ping(number) => cx.send(from, Item::Pong(number)),
-                    Item::Pong(number) => speaking.handle_pong(now, &from, number),
                     Item::Report(report) => speaking.handle_report(cx, from, report),
                 }
             }
@@ -194,7 +192,6 @@ impl Media {
         }
         let talking = self.is_talking(now);
         let Shared { probe, keys, outbox, events, .. } = &mut self.shared;
-        outbox.assumed.take_if(|_| !self.speaking.is_in_retreat(now));
         let mut cx = Context { now, probe: *probe, talking, links, keys, events, outbox };
         work(&mut cx, &mut self.speaking, &mut self.listening);
         outbox.flush_urgent(now, links);

@@ -13,8 +13,6 @@ use crate::seats::Seats;
 pub const HOLD: Duration = ms(22);
 /// The share of a capped uplink that media may take, in percent. Views and votes need the rest.
 const SHARE: u64 = 75;
-/// The backlog that a radio's full queue is taken to be.
-const FULL_QUEUE: Duration = ms(230);
 /// The bytes that IP, UDP and the link add to a packet.
 pub const PACKET_OVERHEAD: usize = 56;
 
@@ -31,10 +29,6 @@ pub enum Item<'a> {
     Forward(#[serde(with = "serde_bytes")] &'a [u8], Seats),
     /// How the listener hears the recipient.
     Report(Report),
-    /// Asks for an [`Item::Pong`] with the same number.
-    Ping(u32),
-    /// Answers an [`Item::Ping`] at once.
-    Pong(u32),
 }
 
 /// What a listener has played of one speaker.
@@ -46,8 +40,6 @@ pub struct Report {
     pub missing: u16,
     /// Nothing has come for a while: the speaker has stopped, or the route has.
     pub stalled: bool,
-    /// Direct frames have begun to come much later than they did.
-    pub late: bool,
 }
 
 impl<'a> Item<'a> {
@@ -80,8 +72,6 @@ pub struct Outbox {
     due: Option<Time>,
     /// When our share of a capped uplink will have carried all that was added.
     idle_at: Time,
-    /// The most that an uplink is taken to carry which has been found too thin for a mesh.
-    pub assumed: Option<u32>,
 }
 
 impl Outbox {
@@ -101,7 +91,7 @@ impl Outbox {
         let packet = self.packets.entry(to).or_default();
         let before = packet.len();
         postcard::to_io(&item, &mut *packet).expect("a vector takes any item");
-        if let Some(capacity) = links.uplink().into_iter().chain(self.assumed).min() {
+        if let Some(capacity) = links.uplink() {
             let bytes = packet.len() - before + if before == 0 { PACKET_OVERHEAD } else { 0 };
             let micros = bytes as u64 * 800_000_000 / (u64::from(capacity) * SHARE).max(1);
             self.idle_at = self.idle_at.max(now) + Duration::from_micros(micros);
@@ -130,11 +120,6 @@ impl Outbox {
     /// How far media is ahead of its share of a capped uplink.
     pub fn backlog(&self, now: Time) -> Duration {
         self.idle_at - now
-    }
-
-    /// The uplink's queue has overflowed, and must be left to drain.
-    pub fn assume_flooded(&mut self, now: Time) {
-        self.idle_at = now + FULL_QUEUE;
     }
 
     /// When [`Self::flush`] must be called.

@@ -11,12 +11,10 @@ use crate::keychain::{Audience, Keychain};
 use crate::listeners::Listeners;
 use crate::listening::Listening;
 use crate::media::Context;
-use crate::packet::{HOLD, Item, PACKET_OVERHEAD, Report};
-use crate::ramp::{Ramp, Step};
+use crate::packet::{HOLD, PACKET_OVERHEAD, Report};
 use crate::routes::{Planner, Routes, Shape};
 use crate::seats::Seats;
 use crate::spoken::Spoken;
-use crate::train::Train;
 
 /// A frame is worth sending again for this long, plus half a round trip.
 const RESEND_WITHIN: Duration = ms(150);
@@ -28,8 +26,6 @@ const MAX_HISTORY: usize = 24;
 const LAGGARD_SILENCE: Duration = ms(160);
 /// After a pause this long, listeners have stopped watching for our frames.
 const PAUSE: Duration = ms(300);
-/// A newcomer takes its uplink to be wide for this long, to be heard as soon as it can be.
-const NEWCOMER: Duration = ms(300);
 /// The bytes that SFrame and a route add to a frame.
 const FRAME_OVERHEAD: usize = 28;
 /// The share of a capped uplink that routes are planned for, in percent. Repairs come on top.
@@ -52,7 +48,6 @@ pub struct Speaking {
     /// When we began to talk after the last pause.
     spurt_at: Time,
     listeners: Listeners,
-    ramp: Ramp,
     /// Whether the uplink had no room for a mesh of the last frame.
     thin: bool,
     /// The last grid that was planned, until a frame is lost.
@@ -81,19 +76,12 @@ impl Speaking {
             return;
         }
         self.listeners.fade();
-        let (step, allowance) = self.allowance(cx, frame, audience);
+        let allowance = allowance(cx, frame);
         self.thin = allowance < audience;
-        if self.is_in_retreat(cx.now) {
-            let capacity = packet_rate(frame) * tree_size(audience) / PLANNED_SHARE * 100;
-            cx.outbox.assumed = u32::try_from(capacity).ok();
-        }
 
         let mut spoken = Spoken::new(cx.now, cx.backlog(), frame.clone());
         for Audience { view, seats } in audiences {
-            let routes = match step {
-                Step::Trial if seats.len() == audience => self.start_trial(cx, frame, &view, seats),
-                _ => self.routes(cx, listening, &view, seats, allowance),
-            };
+            let routes = self.routes(cx, listening, &view, seats, allowance);
             spoken.send(cx, &view, seats, routes);
         }
         if self.history.len() == MAX_HISTORY {
@@ -118,32 +106,6 @@ impl Speaking {
             }
         }
         audiences
-    }
-
-    /// Where the ramp stands, and how many packets the uplink carries for each frame.
-    fn allowance(&mut self, cx: &Context, frame: &Frame, audience: usize) -> (Step, usize) {
-        if cx.keys.keyed_at().is_some_and(|at| cx.now - at < NEWCOMER) {
-            self.ramp.trust(audience);
-        }
-        let cap =
-            cx.links.uplink().map(|bits| bits as usize / 100 * PLANNED_SHARE / packet_rate(frame));
-        let step = self.ramp.step(cx.now, audience, cap.is_some());
-        let wary = (step != Step::Free).then(|| tree_size(audience));
-        (step, cap.into_iter().chain(wary).min().unwrap_or(usize::MAX))
-    }
-
-    fn start_trial(
-        &mut self,
-        cx: &mut Context,
-        frame: &Frame,
-        view: &View,
-        seats: Seats,
-    ) -> Routes {
-        let peers = || seats.of(view).map(|(_, seat)| seat.incarnation);
-        let trips = peers().filter_map(|peer| Some((peer, cx.links.health(&peer)?.round_trip)));
-        self.ramp.start(Train::new(cx.now, frame.sequence, trips));
-        peers().for_each(|peer| cx.send(peer, Item::Ping(frame.sequence)));
-        Routes::mesh(seats)
     }
 
     /// The mesh has the least delay and loss, so it is used unless it costs too much.
@@ -198,18 +160,6 @@ impl Speaking {
             |spoken: &Spoken| now - spoken.at > spoken.queued + link.round_trip * 3 / 2 + HOLD;
         let next = self.history.iter().find(|spoken| spoken.frame.sequence > report.newest);
         let broken = report.stalled && next.is_some_and(overdue);
-        // Frames that were merely skipped tell of an outage that is over, not of a full queue.
-        let queued = |spoken: &Spoken| {
-            spoken.frame.sequence == report.newest && now - spoken.at > link.round_trip + STRAINED
-        };
-        let starved = broken || (report.late && self.history.iter().any(queued));
-        if starved
-            && !self.laggards.contains_key(&peer)
-            && let Some(listeners) = last.mesh_size()
-            && self.ramp.handle_starved(now, peer, listeners)
-        {
-            cx.outbox.assume_flooded(now);
-        }
         for spoken in &mut self.history {
             let (age, sequence) = (now - spoken.at, spoken.frame.sequence);
             let left_promptly = spoken.queued < NO_REPAIRS;
@@ -258,15 +208,6 @@ impl Speaking {
         }
     }
 
-    pub fn handle_pong(&mut self, now: Time, peer: &Incarnation, sequence: u32) {
-        self.ramp.handle_pong(now, peer, sequence);
-    }
-
-    /// Whether the uplink has lately been found too thin for a mesh.
-    pub fn is_in_retreat(&self, now: Time) -> bool {
-        self.ramp.is_in_retreat(now)
-    }
-
     pub fn handle_caught_up(&mut self, peer: &Incarnation) {
         self.laggards.remove(peer);
     }
@@ -300,12 +241,9 @@ impl Speaking {
     }
 }
 
-/// The bits a second that it takes to send such frames to one peer.
-fn packet_rate(frame: &Frame) -> usize {
-    (frame.payload.len() + FRAME_OVERHEAD + PACKET_OVERHEAD) * 8_000 / PERIOD.as_millis() as usize
-}
-
-/// The packets that each frame may cost while the uplink is in doubt.
-fn tree_size(listeners: usize) -> usize {
-    listeners.isqrt() + SPARE
+/// How many packets the uplink carries for each such frame. Only the links estimate its capacity.
+fn allowance(cx: &Context, frame: &Frame) -> usize {
+    let bytes = frame.payload.len() + FRAME_OVERHEAD + PACKET_OVERHEAD;
+    let bits_a_second = bytes * 8_000 / PERIOD.as_millis() as usize;
+    cx.links.uplink().map_or(usize::MAX, |cap| cap as usize / 100 * PLANNED_SHARE / bits_a_second)
 }

@@ -50,13 +50,6 @@ impl Spoken {
         version.routes.forwarded.extend(routes.forwarded);
     }
 
-    /// How many listeners it was sent to, if none of them through a forwarder.
-    pub fn mesh_size(&self) -> Option<usize> {
-        let size =
-            |version: &Version| version.routes.forwarded.is_empty().then(|| version.sent.len());
-        self.versions.iter().map(size).sum()
-    }
-
     /// The version under the oldest key that `peer` was sent, and its seat there.
     pub fn sent_to(&mut self, peer: &Incarnation) -> Option<(&mut Version, SeatIndex)> {
         let sent = self.versions.iter_mut().filter_map(|version| {

@@ -15,8 +15,6 @@ const STALL_REPORTS: u32 = 4;
 const QUIET: Duration = ms(200);
 /// How long a forwarded frame is awaited after a later one has come directly.
 const OVERTAKE: Duration = ms(30);
-/// A lag that tells of a queue filling up at the speaker, sooner than its losses can.
-const LATE: Duration = ms(60);
 /// How far a forwarded frame may be ahead of the speaker's own clock.
 const MAX_LEAD: u32 = 50;
 
@@ -30,8 +28,6 @@ pub struct Stream {
     forwarded: bool,
     /// A missing frame, and when to give up waiting for it.
     hole: Option<(u32, Time)>,
-    /// How much later than usual direct frames come. It fades, as a new delay becomes usual.
-    lag: Duration,
     reported_at: Time,
     /// How often the present silence has been reported.
     stalls: u32,
@@ -43,13 +39,13 @@ pub enum Feedback {
     Nothing,
     /// A report, when convenient.
     Routine,
-    /// A report now: the speaker waits to hear that we hear it, or frames are late or missing.
+    /// A report now: the speaker waits to hear that we hear it, or frames are missing.
     Urgent,
 }
 
 impl Stream {
     pub fn new(device: DeviceId) -> Self {
-        let (played_at, anchor, forwarded, hole, lag, reported_at) = Default::default();
+        let (played_at, anchor, forwarded, hole, reported_at) = Default::default();
         Self {
             device,
             played: Window::new(0),
@@ -57,7 +53,6 @@ impl Stream {
             anchor,
             forwarded,
             hole,
-            lag,
             reported_at,
             stalls: 0,
         }
@@ -71,7 +66,6 @@ impl Stream {
         direct: bool,
         report_every: Duration,
     ) -> Option<Feedback> {
-        let previous = self.anchor;
         if !self.believes(now, sequence, direct) || self.played.has_seen(sequence.into()) {
             return None;
         }
@@ -86,16 +80,8 @@ impl Stream {
             self.forwarded = !direct;
         }
         (self.played_at, self.stalls) = (Some(now), 0);
-        let was_late = self.lag > LATE;
-        self.lag = match previous {
-            Some((before, at)) if direct && !resumes && sequence > before => {
-                (self.lag * 15 / 16 + (now - at)).saturating_sub(PERIOD * (sequence - before))
-            }
-            _ => Duration::ZERO,
-        };
-        let news = resumes || (self.lag > LATE && !was_late);
         let hole = self.hole.take_if(|(_, due)| *due <= now);
-        Some(if news || hole.is_some_and(|(missing, _)| !self.played.has_seen(missing.into())) {
+        Some(if resumes || hole.is_some_and(|(missing, _)| !self.played.has_seen(missing.into())) {
             Feedback::Urgent
         } else if now - self.reported_at >= report_every {
             Feedback::Routine
@@ -144,7 +130,7 @@ impl Stream {
         let newest = self.newest();
         let lacks = |age: &u32| !self.played.has_seen(newest.saturating_sub(*age).into());
         let missing = (1..u16::BITS).filter(lacks).map(|age| 1 << age).sum();
-        Report { newest, missing, stalled, late: self.lag > LATE }
+        Report { newest, missing, stalled }
     }
 
     fn newest(&self) -> u32 {
