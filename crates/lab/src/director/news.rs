@@ -89,7 +89,8 @@ impl Director {
         (member.id, member.phase) = (Some(id), Some(phase));
         match phase {
             Phase::Live | Phase::CutOff => (member.seated, member.asking) = (true, None),
-            Phase::Returning if member.wait.is_none() => self.begin_wait(call, peer),
+            // What was heard before the drop took effect does not put a returner on the air.
+            Phase::Returning => self.begin_wait(call, peer),
             Phase::Leaving if member.asking.is_none() => self.ask_again(call, peer),
             _ => {}
         }
