@@ -25,6 +25,8 @@ const KEEP_OUTDATED: Duration = ms(3_000);
 const KEEP_FOR_COMPANIONS: Duration = ms(10_000);
 /// A companion on our side is never this silent, and was heard this long before we knew of our drop.
 const SAME_SIDE: Duration = ms(1_000);
+/// How long a new seat counts as new: three frames.
+const JUST_MET: Duration = ms(60);
 /// The most keys of proposed views that are kept.
 const MAX_STAGED: usize = 8;
 
@@ -38,7 +40,6 @@ pub struct Keychain {
     /// In order of view number. Only staged keys can share one.
     keys: Vec<Key>,
     exile: Option<Exile>,
-    keyed_at: Option<Time>,
 }
 
 struct Key {
@@ -47,6 +48,8 @@ struct Key {
     /// Our seat, once the view is known to be certified and this to be its key. Staged until then.
     seat: Option<SeatIndex>,
     sealer: Option<Sealer>,
+    /// When it became fit to send under.
+    saved_at: Option<Time>,
     /// When a newer view was first known to be certified.
     outdated_at: Option<Time>,
     /// When a newer key became fit to send under.
@@ -87,7 +90,7 @@ pub enum Opening {
 impl Keychain {
     pub fn new(me: Holder) -> Self {
         let (members, saved) = Default::default();
-        Self { me, certified: None, members, saved, keys: Vec::new(), exile: None, keyed_at: None }
+        Self { me, certified: None, members, saved, keys: Vec::new(), exile: None }
     }
 
     pub fn handle(&mut self, now: Time, event: KeyEvent) {
@@ -97,9 +100,12 @@ impl Keychain {
             KeyEvent::Keyed(view, secret) => self.adopt(now, view, &secret),
             KeyEvent::Saved(number) => self.saved = self.saved.max(number),
         }
-        let current = self.current().map(|key| key.view.number);
-        for key in self.keys.iter_mut().filter(|key| Some(key.view.number) < current) {
-            key.replaced_at.get_or_insert(now);
+        let current = self.current_view();
+        for key in self.keys.iter_mut().filter(|key| Some(key.view.number) <= current) {
+            key.saved_at.get_or_insert(now);
+            if Some(key.view.number) < current {
+                key.replaced_at.get_or_insert(now);
+            }
         }
         self.exile = self.exile.map(|exile| Exile { waiting: self.still_waiting(exile), ..exile });
     }
@@ -138,7 +144,7 @@ impl Keychain {
             }
         }
         self.members = view.seats.iter().map(|seat| (seat.incarnation, seat.clone())).collect();
-        let last = self.current().map(|key| key.view.number);
+        let last = self.current_view();
         // Certificates can skip, so a new seat may be the first news that the old one was lost.
         self.exile = match (self.members.get(&self.me.1), self.exile) {
             (Some(_), Some(exile)) => {
@@ -163,7 +169,6 @@ impl Keychain {
         self.keys.retain(|key| key.view.number != view.number);
         let seat = Seats::matching(&view, |seat| seat.incarnation == self.me.1).iter().next();
         let outdated_at = (view.number < self.certified_number()).then_some(now);
-        self.keyed_at.get_or_insert(now);
         self.insert(Key { seat, outdated_at, ..Key::new(view, secret) });
     }
 
@@ -190,8 +195,14 @@ impl Keychain {
     }
 
     /// The newest certified view whose key we hold.
-    pub fn newest_key(&self) -> Option<ViewNumber> {
+    fn newest_key(&self) -> Option<ViewNumber> {
         self.keys.iter().rfind(|key| !key.is_staged()).map(|key| key.view.number)
+    }
+
+    /// The same, among those before `view`.
+    pub fn newest_key_before(&self, view: ViewNumber) -> Option<ViewNumber> {
+        let certified = self.keys.iter().filter(|key| !key.is_staged());
+        certified.map(|key| key.view.number).rfind(|&number| number < view)
     }
 
     /// The newest view, certified or not, whose key we hold.
@@ -199,9 +210,14 @@ impl Keychain {
         self.keys.last().map(|key| key.view.number)
     }
 
-    /// When we got our first key.
-    pub fn keyed_at(&self) -> Option<Time> {
-        self.keyed_at
+    /// Whether we hold a key of `view`, certified or not.
+    pub fn has(&self, view: ViewNumber) -> bool {
+        self.keys.iter().any(|key| key.view.number == view)
+    }
+
+    /// The view under whose key we talk.
+    pub fn current_view(&self) -> Option<ViewNumber> {
+        self.current().map(|key| key.view.number)
     }
 
     /// Everybody in the newest certified view.
@@ -285,7 +301,7 @@ impl Keychain {
         let mut audiences = Vec::new();
         let mut served = vec![self.me.1];
         for (laggard, holds) in laggards {
-            if let Some((view, seat)) = self.older_key_for(now, &laggard, holds) {
+            if let Some((view, seat)) = self.older_key_for(now, links, &laggard, holds) {
                 Audience::add(&mut audiences, view, Seats::from_iter([seat]));
                 served.push(laggard);
             }
@@ -296,7 +312,7 @@ impl Keychain {
             let gets = |seat: &Seat| unserved(seat) && self.kept_seat(&seat.incarnation, key);
             Audience::add(&mut audiences, &key.view, Seats::matching(&key.view, gets));
         }
-        if let Some(exile) = self.exile
+        if let Some(exile) = self.exile.filter(|_| !self.is_back())
             && let Some(key) = self.key(exile.view)
         {
             let gets =
@@ -306,18 +322,46 @@ impl Keychain {
         audiences
     }
 
+    /// Those of `seats` of `view` who have only just come to share a key with us.
+    pub fn just_met(&self, now: Time, view: &View, seats: Seats) -> Seats {
+        let fresh = |key: &&Key| key.saved_at.is_some_and(|at| now - at < JUST_MET);
+        let first = self.saved_keys().take_while(fresh).last().map(|key| key.view.number);
+        match (first, self.members.get(&self.me.1)) {
+            (Some(first), Some(mine)) if mine.since <= view.number => {
+                seats.filter(view, |seat| seat.since.max(mine.since) >= first)
+            }
+            _ => Seats::default(),
+        }
+    }
+
+    /// The companions who may still need the old key, though we have a newer one.
+    pub fn left_behind(&self, now: Time, links: &Links) -> Vec<Incarnation> {
+        let exile = self.exile.filter(|_| self.is_back());
+        let Some((exile, key)) = exile.and_then(|e| Some((e, self.key(e.view)?))) else {
+            return Vec::new();
+        };
+        let waiting = exile.waiting.of(&key.view).map(|(_, seat)| seat.incarnation);
+        waiting
+            .filter(|peer| *peer != self.me.1 && exile.reaches(now, links.health(peer)))
+            .collect()
+    }
+
     /// The view that `laggard` holds and its seat there, if it may be served under that key.
     pub fn older_key_for(
         &self,
         now: Time,
+        links: &Links,
         laggard: &Incarnation,
         holds: ViewNumber,
     ) -> Option<(&Arc<View>, SeatIndex)> {
         let key = self.key(holds)?;
         let index = key.view.seats.iter().position(|seat| seat.incarnation == *laggard)?;
         let as_member = self.may_send_to_members(now, key) && self.kept_seat(laggard, key);
-        let as_companion = self.exile.is_some_and(|exile| exile.view == holds)
-            && self.is_companion(holds, &key.view.seats[index]);
+        let as_companion = self.exile.is_some_and(|exile| {
+            exile.view == holds
+                && exile.waiting.contains(index as SeatIndex)
+                && exile.reaches(now, links.health(laggard))
+        });
         (as_member || as_companion).then_some((&key.view, index as SeatIndex))
     }
 
@@ -346,6 +390,11 @@ impl Keychain {
         self.saved_keys().find(|key| key.view.number == view)
     }
 
+    /// Whether our key is one of our present seat.
+    fn is_back(&self) -> bool {
+        self.current().is_some_and(|key| self.kept_seat(&self.me.1, key))
+    }
+
     fn may_send_to_members(&self, now: Time, key: &Key) -> bool {
         self.kept_seat(&self.me.1, key)
             && key.outdated_at.is_none_or(|at| now - at < SEND_OUTDATED)
@@ -369,7 +418,8 @@ impl Keychain {
 impl Key {
     fn new(view: Arc<View>, secret: &EpochSecret) -> Self {
         let frames = FrameKey::new(&view, secret);
-        Self { view, frames, seat: None, sealer: None, outdated_at: None, replaced_at: None }
+        let (saved_at, outdated_at, replaced_at) = Default::default();
+        Self { view, frames, seat: None, sealer: None, saved_at, outdated_at, replaced_at }
     }
 
     fn is_staged(&self) -> bool {
@@ -389,7 +439,7 @@ impl Exile {
         Self { view, began_at: now, waiting: Seats::ALL, ended_at: None }
     }
 
-    /// Whether a companion over this link gets our frames unasked. Whoever has left holds the old
+    /// Whether a companion over this link may get our frames. Whoever has left holds the old
     /// key too, so once we are back it is used only for those who were on our side all along.
     fn reaches(&self, now: Time, link: Option<Health>) -> bool {
         let on_our_side = |link: Health| {

@@ -32,6 +32,8 @@ const REPORT_ANY: Duration = ms(40);
 /// What we hear.
 #[derive(Default)]
 pub struct Listening {
+    /// Nobody listens here, though frames are still passed on.
+    pub on_hook: bool,
     streams: BTreeMap<Incarnation, Stream>,
     /// How many streams were talking at the last [`Self::survey`].
     talkers: usize,
@@ -92,6 +94,17 @@ impl Listening {
             for speaker in self.talkers(cx.now).map(|(peer, _)| peer).collect::<Vec<_>>() {
                 self.ask_for_older_key(cx, speaker, header.view);
             }
+        }
+    }
+
+    /// Answers a speaker who serves us under an older key than that of `view`, or offers to.
+    pub fn handle_uses(&mut self, cx: &mut Context, speaker: Incarnation, view: ViewNumber) {
+        if self.on_hook || cx.keys.has(view) {
+            self.lacking.remove(&speaker);
+            cx.send(speaker, Item::CaughtUp);
+        } else {
+            self.report_behind(cx, speaker, view);
+            self.ask_for_older_key(cx, speaker, view);
         }
     }
 
@@ -157,8 +170,7 @@ impl Listening {
         }
     }
 
-    /// A frame that plays can still show that we are behind: it is under a key that is only staged,
-    /// or under the older key that we asked for.
+    /// A frame that plays can still show that we are behind: its key is only staged.
     fn check_lag(&mut self, cx: &mut Context, speaker: Incarnation, view: ViewNumber) {
         if view > cx.keys.certified_number() {
             self.uncertified.take_if(|(staged, _)| *staged <= cx.keys.certified_number());
@@ -166,10 +178,6 @@ impl Listening {
             if cx.now - self.uncertified.get_or_insert((view, cx.now)).1 >= REPEAT_BEHIND {
                 self.report_behind(cx, speaker, view);
             }
-        }
-        if let Some(&(lacked, _)) = self.lacking.get(&speaker) {
-            self.report_behind(cx, speaker, lacked);
-            self.ask_for_older_key(cx, speaker, lacked);
         }
     }
 
@@ -182,9 +190,10 @@ impl Listening {
 
     /// Returns whether it was time to ask.
     fn ask_for_older_key(&mut self, cx: &mut Context, peer: Incarnation, view: ViewNumber) -> bool {
-        let Some(holds) = cx.keys.newest_key() else { return false };
+        let Some(holds) = cx.keys.newest_key_before(view) else { return false };
         let due = self.lacking.get(&peer).is_none_or(|&(_, at)| cx.now - at >= REPEAT_BEHIND)
-            && cx.keys.knows(&peer);
+            && cx.keys.knows(&peer)
+            && !self.on_hook;
         if due {
             self.lacking.insert(peer, (view, cx.now));
             cx.send(peer, Item::Holds(holds));

@@ -122,6 +122,7 @@ impl Media {
                     }
                     Item::Holds(view) => speaking.handle_holds(cx, from, view),
                     Item::CaughtUp => speaking.handle_caught_up(&from),
+                    Item::Uses(view) => listening.handle_uses(cx, from, view),
                     Item::Report(report) => speaking.handle_report(cx, from, report),
                 }
             }
@@ -134,6 +135,11 @@ impl Media {
             speaking.speak(cx, listening, frame);
             cx.outbox.flush(now, cx.links);
         });
+    }
+
+    /// Says whether anybody listens here. One who has hung up keeps no old key in use.
+    pub fn set_off_hook(&mut self, off_hook: bool) {
+        self.listening.on_hook = !off_hook;
     }
 
     /// Sends no more of our own frames to these devices, which hear us in another call.
@@ -227,6 +233,11 @@ impl Context<'_> {
     /// Sends `item` once this input has been handled.
     pub fn send(&mut self, to: Incarnation, item: Item) {
         self.outbox.send(self.now, self.links, to, item);
+    }
+
+    /// Sends what may not wait now, so that the next item for the same peer gets its own packet.
+    pub fn end_packets(&mut self) {
+        self.outbox.flush_urgent(self.now, self.links);
     }
 
     /// Sends `item` with our next frame, or within a period.

@@ -21,7 +21,7 @@ pub const PACKET_OVERHEAD: usize = 56;
 pub enum Item<'a> {
     /// An encrypted frame.
     Frame(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// The listener cannot decrypt what it gets, and this is the newest view whose key it has.
+    /// The listener cannot decrypt what the recipient says, and asks for the key of this view.
     Holds(ViewNumber),
     /// The listener has the key that it lacked.
     CaughtUp,
@@ -29,6 +29,8 @@ pub enum Item<'a> {
     Forward(#[serde(with = "serde_bytes")] &'a [u8], Seats),
     /// How the listener hears the recipient.
     Report(Report),
+    /// The speaker's key is that of this view. A listener that needs an older one must say so.
+    Uses(ViewNumber),
 }
 
 /// What a listener has played of one speaker.

@@ -11,7 +11,7 @@ use crate::keychain::{Audience, Keychain};
 use crate::listeners::Listeners;
 use crate::listening::Listening;
 use crate::media::Context;
-use crate::packet::{HOLD, PACKET_OVERHEAD, Report};
+use crate::packet::{HOLD, Item, PACKET_OVERHEAD, Report};
 use crate::routes::{Planner, Routes, Shape};
 use crate::seats::Seats;
 use crate::spoken::Spoken;
@@ -83,11 +83,28 @@ impl Speaking {
         for Audience { view, seats } in audiences {
             let routes = self.routes(cx, listening, &view, seats, allowance);
             spoken.send(cx, &view, seats, routes);
+            // Somebody in a large call loses nearly every frame, and a newcomer waits for them all.
+            let fresh = cx.keys.just_met(cx.now, &view, seats);
+            if !fresh.is_empty() && allowance / 2 >= seats.len() {
+                cx.end_packets();
+                spoken.send(cx, &view, fresh, Routes::mesh(fresh));
+            }
         }
+        self.offer_older_keys(cx);
         if self.history.len() == MAX_HISTORY {
             self.history.pop_front();
         }
         self.history.push_back(spoken);
+    }
+
+    /// Asks all who get an older key, or might need one, whether they do.
+    fn offer_older_keys(&self, cx: &mut Context) {
+        let Some(view) = cx.keys.current_view() else { return };
+        let mut companions = cx.keys.left_behind(cx.now, cx.links);
+        companions.retain(|peer| !self.laggards.contains_key(peer));
+        for &peer in self.laggards.keys().chain(&companions) {
+            cx.send(peer, Item::Uses(view));
+        }
     }
 
     fn audiences(&mut self, cx: &Context) -> Vec<Audience> {
@@ -188,7 +205,12 @@ impl Speaking {
 
     /// Serves `peer` under the key that it holds, starting with the frames that it missed.
     pub fn handle_holds(&mut self, cx: &mut Context, peer: Incarnation, holds: ViewNumber) {
-        let Some((view, seat)) = cx.keys.older_key_for(cx.now, &peer, holds) else { return };
+        let Some((view, seat)) = cx.keys.older_key_for(cx.now, cx.links, &peer, holds) else {
+            return;
+        };
+        if self.excluded.contains(&view.seats[usize::from(seat)].device) {
+            return;
+        }
         // One who asks only long after the switch has been away, and is about to catch up anyway.
         let round_trip = cx.links.health(&peer).map(|link| link.round_trip).unwrap_or_default();
         if cx.keys.replaced_at(holds).is_some_and(|at| cx.now - at > round_trip + LAGGARD_SILENCE)
@@ -199,8 +221,8 @@ impl Speaking {
         let (view, seats) = (view.clone(), Seats::from_iter([seat]));
         self.laggards.insert(peer, (holds, cx.now));
         for spoken in &mut self.history {
-            if cx.now - spoken.at < RESEND_WITHIN
-                && spoken.sent_to(&peer).is_some_and(|(version, _)| version.view.number > holds)
+            if cx.now - spoken.at < RESEND_WITHIN + round_trip / 2
+                && spoken.sent_to(&peer).is_none_or(|(version, _)| version.view.number > holds)
                 && cx.backlog() < NO_REPAIRS
             {
                 spoken.send(cx, &view, seats, Routes::mesh(seats));

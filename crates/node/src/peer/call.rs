@@ -94,6 +94,7 @@ impl Call {
             if let Some(event) = self.membership.links().poll_event() {
                 match event {
                     LinkEvent::Media(from, packet) => {
+                        self.media.set_off_hook(self.membership.is_off_hook());
                         self.media.handle_packet(now, self.membership.links(), from, &packet)
                     }
                     event @ LinkEvent::Status(..) => self.membership.handle_link(now, event),
