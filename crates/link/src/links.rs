@@ -236,6 +236,12 @@ impl Links {
         self.common.uplink.suspect(now, bits_a_second);
     }
 
+    /// Most receivers say that our media comes later and later: the uplink has shrunk, whatever it
+    /// carried a moment ago. A low cap is assumed, and then tested and corrected like any other.
+    pub fn handle_flood(&mut self, now: Time) {
+        self.common.uplink.handle_flood(now);
+    }
+
     /// How long a datagram sent now would wait in the uplink's queue. Zero with no cap seen.
     pub fn backlog(&self, now: Time) -> Duration {
         self.common.uplink.backlog(now)

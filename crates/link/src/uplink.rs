@@ -102,6 +102,12 @@ impl Uplink {
         self.capacity.suspect(now, capacity);
     }
 
+    pub fn handle_flood(&mut self, now: Time) {
+        if let Some(queue) = self.capacity.handle_flood(now) {
+            self.idle_at = self.idle_at.max(now + queue);
+        }
+    }
+
     pub fn is_thin(&self) -> bool {
         self.capacity().is_some_and(|capacity| capacity < THIN)
     }

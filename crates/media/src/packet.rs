@@ -42,6 +42,8 @@ pub struct Report {
     pub missing: u16,
     /// Nothing has come for a while: the speaker has stopped, or the route has.
     pub stalled: bool,
+    /// Direct frames come later and later.
+    pub slowing: bool,
 }
 
 impl<'a> Item<'a> {

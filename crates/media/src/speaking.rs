@@ -6,6 +6,7 @@ use std::time::Duration;
 use muster_link::{DeviceId, Incarnation, Time, ms};
 use muster_membership::{View, ViewNumber};
 
+use crate::flood::Witnesses;
 use crate::frame::{Frame, PERIOD};
 use crate::keychain::{Audience, Keychain};
 use crate::listeners::Listeners;
@@ -48,6 +49,7 @@ pub struct Speaking {
     /// When we began to talk after the last pause.
     spurt_at: Time,
     listeners: Listeners,
+    witnesses: Witnesses,
     /// Whether the uplink had no room for a mesh of the last frame.
     thin: bool,
     /// The last grid that was planned, until a frame is lost.
@@ -177,6 +179,17 @@ impl Speaking {
             |spoken: &Spoken| now - spoken.at > spoken.queued + link.round_trip * 3 / 2 + HOLD;
         let next = self.history.iter().find(|spoken| spoken.frame.sequence > report.newest);
         let broken = report.stalled && next.is_some_and(overdue);
+        // Frames that we spoke late, or queued knowingly, are no sign of a flood.
+        let held_up = |spoken: &&Spoken| {
+            spoken.frame.sequence == report.newest && now - spoken.at > link.round_trip + STRAINED
+        };
+        if report.slowing
+            && !self.thin
+            && let Some(spoken) = self.history.iter().find(held_up)
+            && self.witnesses.add(now, peer, spoken.packets)
+        {
+            cx.links.handle_flood(now);
+        }
         for spoken in &mut self.history {
             let (age, sequence) = (now - spoken.at, spoken.frame.sequence);
             let left_promptly = spoken.queued < NO_REPAIRS;

@@ -18,6 +18,8 @@ pub struct Spoken {
     /// How long it had to wait for our uplink.
     pub queued: Duration,
     pub frame: Frame,
+    /// How many packets it took, repairs aside.
+    pub packets: usize,
     versions: Vec<Version>,
 }
 
@@ -33,11 +35,12 @@ pub struct Version {
 
 impl Spoken {
     pub fn new(at: Time, queued: Duration, frame: Frame) -> Self {
-        Self { at, queued, frame, versions: Vec::new() }
+        Self { at, queued, frame, packets: 0, versions: Vec::new() }
     }
 
     /// Sends the frame to `seats` along `routes`, under the key of `view`.
     pub fn send(&mut self, cx: &mut Context, view: &Arc<View>, seats: Seats, routes: Routes) {
+        self.packets += routes.direct.len() + routes.forwarded.len();
         let Some(version) = self.version(cx, view, seats) else { return };
         let peer = |seat: SeatIndex| view.seats[usize::from(seat)].incarnation;
         for seat in routes.direct.iter() {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use muster_link::{DeviceId, Time, Window, ms};
 
+use crate::flood::Lag;
 use crate::frame::PERIOD;
 use crate::packet::Report;
 
@@ -28,6 +29,7 @@ pub struct Stream {
     forwarded: bool,
     /// A missing frame, and when to give up waiting for it.
     hole: Option<(u32, Time)>,
+    lag: Lag,
     reported_at: Time,
     /// How often the present silence has been reported.
     stalls: u32,
@@ -39,13 +41,13 @@ pub enum Feedback {
     Nothing,
     /// A report, when convenient.
     Routine,
-    /// A report now: the speaker waits to hear that we hear it, or frames are missing.
+    /// A report now: the speaker waits to hear that we hear it, or frames are late or missing.
     Urgent,
 }
 
 impl Stream {
     pub fn new(device: DeviceId) -> Self {
-        let (played_at, anchor, forwarded, hole, reported_at) = Default::default();
+        let (played_at, anchor, forwarded, hole, lag, reported_at) = Default::default();
         Self {
             device,
             played: Window::new(0),
@@ -53,6 +55,7 @@ impl Stream {
             anchor,
             forwarded,
             hole,
+            lag,
             reported_at,
             stalls: 0,
         }
@@ -66,6 +69,7 @@ impl Stream {
         direct: bool,
         report_every: Duration,
     ) -> Option<Feedback> {
+        let previous = self.anchor;
         if !self.believes(now, sequence, direct) || self.played.has_seen(sequence.into()) {
             return None;
         }
@@ -80,8 +84,16 @@ impl Stream {
             self.forwarded = !direct;
         }
         (self.played_at, self.stalls) = (Some(now), 0);
+        let was_slowing = self.lag.is_growing();
+        self.lag = match previous {
+            Some((before, at)) if direct && !resumes && sequence > before => {
+                self.lag.after(sequence - before, now - at)
+            }
+            _ => Lag::default(),
+        };
+        let news = resumes || (self.lag.is_growing() && !was_slowing);
         let hole = self.hole.take_if(|(_, due)| *due <= now);
-        Some(if resumes || hole.is_some_and(|(missing, _)| !self.played.has_seen(missing.into())) {
+        Some(if news || hole.is_some_and(|(missing, _)| !self.played.has_seen(missing.into())) {
             Feedback::Urgent
         } else if now - self.reported_at >= report_every {
             Feedback::Routine
@@ -130,7 +142,7 @@ impl Stream {
         let newest = self.newest();
         let lacks = |age: &u32| !self.played.has_seen(newest.saturating_sub(*age).into());
         let missing = (1..u16::BITS).filter(lacks).map(|age| 1 << age).sum();
-        Report { newest, missing, stalled }
+        Report { newest, missing, stalled, slowing: self.lag.is_growing() }
     }
 
     fn newest(&self) -> u32 {

@@ -120,6 +120,16 @@ impl Capacity {
         }
     }
 
+    /// Returns the queue to expect, unless a cap that low is known already.
+    pub fn handle_flood(&mut self, now: Time) -> Option<Duration> {
+        if self.cap.is_some_and(|cap| cap <= GUESS) {
+            return None;
+        }
+        (self.cap, self.expires_at, self.floor.0) = (Some(GUESS), now + SUSPICION, 0);
+        self.steering.restart(now + MAX_BACKLOG / 2);
+        Some(MAX_BACKLOG / 2)
+    }
+
     /// Returns the length of a queue that this shows and that pacing did not know of.
     pub fn handle_sample(
         &mut self,
