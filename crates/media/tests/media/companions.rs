@@ -72,6 +72,17 @@ fn a_member_that_is_back_does_not_use_the_old_key_for_the_dead() {
 }
 
 #[test]
+fn a_member_that_is_back_does_not_use_the_old_key_for_those_who_have_hung_up() {
+    let mut call = split();
+    call.talk([4]);
+    (5..7).for_each(|gone| call.peers[gone].media.set_off_hook(false));
+    let (old, back_at) = (call.peers[4].sealed[0].1.view, call.now);
+    call.commit([Join(4)]);
+    call.run(500);
+    assert!(call.last_sealed(4, old).unwrap() < back_at);
+}
+
+#[test]
 fn members_who_were_cut_off_separately_do_not_keep_the_old_key_in_use() {
     let mut call = split();
     call.network.ports[4].side = 1;

@@ -18,10 +18,17 @@ fn crowd() -> Call {
 }
 
 /// Peer 1 talks, and nobody's uplink carries a mesh.
-fn thin() -> Call {
+fn thin_unawares() -> Call {
     let mut call = Call::silent(MEMBERS, MEMBERS);
     call.network.ports.iter_mut().for_each(|port| port.uplink_kbit = Some(700));
     call.talk([1]);
+    call
+}
+
+/// The same, and the links have been told, as a leader tells them.
+fn thin() -> Call {
+    let mut call = thin_unawares();
+    call.peers.iter_mut().for_each(|peer| peer.links.suspect_uplink(call.now, 700_000));
     call
 }
 
@@ -42,10 +49,12 @@ fn all_but(absent: usize) -> impl Iterator<Item = usize> {
 fn few_talkers_on_wide_links_use_the_mesh() {
     let mut call = Call::silent(MEMBERS, MEMBERS);
     call.talk([3, 20]);
-    let start = call.run(200).start;
+    let first = call.run(60);
     let frames = call.listen(1_000);
-    assert_eq!(served_directly(&call, 3, &frames).len(), MEMBERS - 1);
-    assert_eq!(call.gap_ms(0..MEMBERS, &(start..frames.end)), 0);
+    for frames in [&first, &frames] {
+        assert_eq!(served_directly(&call, 3, frames).len(), MEMBERS - 1);
+    }
+    assert_eq!(call.gap_ms(0..MEMBERS, &(first.start..frames.end)), 0);
 }
 
 #[test]
@@ -126,11 +135,47 @@ fn a_newcomer_to_a_crowd_hears_and_is_heard_after_one_hop() {
 }
 
 #[test]
-fn a_thin_uplink_is_found_without_losing_a_frame() {
+fn a_thin_uplink_that_is_known_loses_no_frame() {
     let mut call = thin();
     let frames = call.listen(3_000);
     assert_eq!(call.gap_ms(0..MEMBERS, &frames), 0);
     assert!(served_directly(&call, 1, &frames).len() <= 8);
+}
+
+#[test]
+fn a_thin_uplink_that_is_not_known_costs_one_gap() {
+    let mut call = thin_unawares();
+    let frames = call.listen(3_000);
+    assert!(call.gap_ms(0..MEMBERS, &frames) <= 500);
+    assert_eq!(call.gap_ms(0..MEMBERS, &(frames.start + 50..frames.end)), 0);
+}
+
+#[test]
+fn a_pause_or_a_longer_route_is_not_taken_for_a_thin_uplink() {
+    let mut call = Call::silent(MEMBERS, MEMBERS);
+    call.talk([1]);
+    call.run(1_000);
+    call.peers[1].running = false;
+    call.run(300);
+    call.peers[1].running = true;
+    let resumed = call.listen(500);
+    assert_eq!(call.gap_ms(0..MEMBERS, &resumed), 0);
+    assert_eq!(served_directly(&call, 1, &resumed).len(), MEMBERS - 1);
+
+    call.network.ports[1].delay_ms = 150;
+    let slow = call.listen(1_000);
+    assert_eq!((call.gap_ms(0..MEMBERS, &slow), call.peers[1].links.uplink()), (0, None));
+}
+
+#[test]
+fn a_newcomer_is_heard_at_once_though_packets_are_lost() {
+    let mut call = Call::silent(MEMBERS, MEMBERS + 1);
+    call.network.ports[MEMBERS].loss_percent = 20;
+    call.commit([Join(MEMBERS)]);
+    call.talk([MEMBERS]);
+    let first = call.listen(60);
+    let heard: usize = (0..MEMBERS).map(|listener| call.heard(MEMBERS, listener, &first)).sum();
+    assert!(heard * 100 >= first.len() * MEMBERS * 92, "{heard} frames");
 }
 
 #[test]

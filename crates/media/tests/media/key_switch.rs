@@ -56,6 +56,17 @@ fn a_laggard_is_served_under_its_key_until_it_catches_up() {
 }
 
 #[test]
+fn a_request_that_comes_after_its_withdrawal_keeps_the_old_key_for_one_round_trip() {
+    const HOLDS: u8 = 1;
+    let mut call = Call::new(2, 2);
+    let (old, asked_at) = (call.view.0.number, call.now);
+    call.commit([]);
+    call.deliver(1, 0, &[HOLDS, old.0 as u8]);
+    call.run(500);
+    assert!((asked_at..asked_at + ms(90)).contains(&call.last_sealed(0, old).unwrap()));
+}
+
+#[test]
 fn a_laggard_holds_the_old_key_in_use_for_one_second_at_most() {
     let mut call = Call::new(3, 3);
     let (old, new, saved_at) = (call.view.0.number, call.decide([]), call.now);
