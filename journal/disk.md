@@ -70,3 +70,12 @@ checksums fail and the record counts as lost.
 
 `crates/node/tests/store.rs` cuts the power at random steps of 1,600 seeded runs, flips every bit of a
 record, and cuts it at every length.
+
+## Slow disks
+
+A busy call writes twice for each view: the vote, and then the certified view. The next proposal
+leaves the leader right behind the certificate, so at each member the vote queued behind a sync that
+had just begun, and a view took two syncs. Where the last write took 25 ms or more, a write that no
+answer waits for now gathers for up to 20 ms. In a simulated call of 40 with 240 ms syncs and three
+changes a second (one seed), time to be on the air fell from 1,600 to 933 ms at the median, and from
+3,620 to 1,828 ms at worst. Fast disks never wait.

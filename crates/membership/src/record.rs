@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use muster_link::{DeviceId, Incarnation, Time, wire};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use crate::acceptor::Acceptor;
 use crate::history::{Certified, History};
 use crate::limits::{HISTORY_VIEWS, RECORD_BYTES};
 use crate::message::Message;
-use crate::tuning::{SLOW_WRITE, WRITE_RETRY};
+use crate::tuning::{GATHER_WRITES, SLOW_SYNC, SLOW_WRITE, WRITE_RETRY};
 use crate::{Ballot, View, Write};
 
 /// The writes of one call: one is under way, and all that comes meanwhile goes into the next.
@@ -24,12 +25,15 @@ pub(crate) struct Record {
     /// Bytes appended since the last rewrite; `None` if the next write must be one.
     appended: Option<usize>,
     failed_at: Option<Time>,
+    /// How long the last write took.
+    took: Duration,
 }
 
 #[derive(Default)]
 struct Batch {
     items: Vec<Item>,
     held: VecDeque<Held>,
+    since: Option<Time>,
 }
 
 /// One write is a list of these. Replaying them in order gives the saved state.
@@ -86,14 +90,11 @@ impl Record {
 
     /// The next write. `whole` gives the entire state, for a rewrite.
     pub fn poll_write(&mut self, now: Time, whole: impl FnOnce() -> Vec<Item>) -> Option<Write> {
-        let due = match self.failed_at {
-            Some(failed_at) => now - failed_at >= WRITE_RETRY,
-            None => !self.queued.items.is_empty() || !self.queued.held.is_empty(),
-        };
-        if self.writing.is_some() || !due {
-            return None;
+        if !self.queued.items.is_empty() || !self.queued.held.is_empty() {
+            self.queued.since.get_or_insert(now);
         }
-        let Batch { items, held } = std::mem::take(&mut self.queued);
+        self.next_write().filter(|due| now >= *due)?;
+        let Batch { items, held, .. } = std::mem::take(&mut self.queued);
         self.writing = Some((now, held));
         match self.appended.filter(|appended| *appended < RECORD_BYTES) {
             Some(appended) => {
@@ -108,9 +109,28 @@ impl Record {
         }
     }
 
+    /// When the next write is due, if none is under way.
+    ///
+    /// In a busy call the next proposal is just behind each certificate. On a slow disk, a view waits
+    /// a moment for that vote, which would otherwise queue behind it for a whole sync.
+    pub fn next_write(&self) -> Option<Time> {
+        let urgent = self.queued.held.iter().any(|held| matches!(held, Held::Send(..)));
+        let gather = if urgent || self.took < SLOW_SYNC {
+            Duration::ZERO
+        } else {
+            (self.took / 4).min(GATHER_WRITES)
+        };
+        let due = self
+            .failed_at
+            .map(|at| at + WRITE_RETRY)
+            .or(self.queued.since.map(|since| since + gather));
+        due.filter(|_| self.writing.is_none())
+    }
+
     /// Ends the write under way, and gives back what it releases.
     pub fn handle_saved(&mut self, now: Time, saved: bool) -> VecDeque<Held> {
-        let (_, mut held) = self.writing.take().unwrap_or_default();
+        let (began_at, mut held) = self.writing.take().unwrap_or_default();
+        self.took = now - began_at;
         self.failed_at = (!saved).then_some(now);
         if !saved {
             self.appended = None;
@@ -134,8 +154,8 @@ impl Record {
             || self.writing.as_ref().is_some_and(|(since, _)| now - *since > SLOW_WRITE)
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.is_writable() && self.writing.is_none()
+    pub fn is_writing(&self) -> bool {
+        self.writing.is_some()
     }
 }
 

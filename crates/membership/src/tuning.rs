@@ -32,6 +32,10 @@ pub const REPEAT_EVERY: Duration = ms(300);
 pub const KEYING_LIFE: Duration = ms(5_000);
 /// A write that takes this long makes its peer unfit to lead.
 pub const SLOW_WRITE: Duration = ms(600);
+/// A disk whose writes take this long is worth sparing one.
+pub const SLOW_SYNC: Duration = ms(25);
+/// The longest that a write then waits for more.
+pub const GATHER_WRITES: Duration = ms(20);
 /// How soon a failed write is tried again.
 pub const WRITE_RETRY: Duration = ms(200);
 /// How long a newcomer knocks before it reports that nobody answers.

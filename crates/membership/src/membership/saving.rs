@@ -25,8 +25,9 @@ impl Membership {
             record.poll_write(now, || Restored::items(history, &self.acceptor, &self.notes));
         let released =
             self.who.probe.breaks(Sabotage::ReportSaveEarly).then(|| record.release_early());
-        if !record.is_idle() {
-            self.wake_by(now + ms(100));
+        // A write that hangs is news too.
+        if let Some(at) = record.next_write().or(record.is_writing().then(|| now + ms(100))) {
+            self.wake_by(at);
         }
         self.outputs.extend(write.map(Output::Write));
         if let Some(released) = released.filter(|released| !released.is_empty()) {
