@@ -33,7 +33,8 @@ const KNOWN_NOISE: u32 = 12;
 const CALM: Duration = ms(8);
 /// It then also takes a wait this long.
 const BEYOND_JITTER: Duration = ms(80);
-/// A queue may be overflowing if this much more is lost on the way out than on the way in.
+/// A queue may be overflowing if this much more is lost on the way out than on the way in, or
+/// far less if the wait is long too.
 const OVERFLOW: f32 = 0.2;
 /// The cap that is then tried first, unless less is getting through.
 const GUESS: u32 = 1_200_000;
@@ -300,7 +301,8 @@ impl Capacity {
 
     /// A queue that filled unseen, or is too short to see, shows only by dropping on every link.
     fn overflowing(&mut self, sample: Sample, rate: u32, inward_loss: f32) -> Option<u32> {
-        if sample.loss < 1.5 * inward_loss + OVERFLOW {
+        let full = sample.calibrated && sample.queued >= BEYOND_JITTER + 2 * self.noise;
+        if sample.loss < 1.5 * inward_loss + if full { OVERFLOW / 8.0 } else { OVERFLOW } {
             self.dropping.clear();
             return None;
         }

@@ -275,6 +275,7 @@ impl Membership {
             if self.presence.is_thin() && !(seated && self.catch_up.source == Some(sender.1)) {
                 self.catch_up.fetched_at = None;
             }
+            self.find_escort(now, sender.0);
             self.settle(now, &if self.number() == last { hints } else { Vec::new() });
         } else if let Some(view) = self
             .view()

@@ -2,7 +2,7 @@
 //!
 //! The leader has no room to do so, and a joiner that asked for each view would stay one behind.
 
-use muster_link::{Incarnation, Time};
+use muster_link::{DeviceId, Incarnation, Time};
 
 use super::Membership;
 use crate::message::Message;
@@ -12,6 +12,22 @@ use crate::tuning::{CONGESTED, ESCORT_FOR};
 use crate::{View, ViewNumber};
 
 impl Membership {
+    /// The leader escorts nobody. So a joiner that `source` has served fetches from another too, if
+    /// that was the leader.
+    pub(super) fn find_escort(&mut self, now: Time, source: DeviceId) {
+        let Some(view) = self.view().filter(|view| view.leader == source) else { return };
+        if view.seat_of(self.me).is_some() || self.links.uplink().is_none() || !self.intent.is_in()
+        {
+            return;
+        }
+        let members = self.presence.contacts().filter(|(peer, contact)| {
+            contact.device != source && view.seat_of((contact.device, **peer)).is_some()
+        });
+        if let Some((&member, _)) = members.max_by_key(|(_, contact)| contact.met_at) {
+            self.send(now, member, Message::Fetch { have: view.number, keyed: self.key.keyed() });
+        }
+    }
+
     /// Notes that `peer`, which waits for a seat, has been sent view `view`.
     pub(super) fn escort(&mut self, now: Time, peer: Incarnation, view: ViewNumber) {
         let thin = self.presence.is_thin() && self.view().is_some_and(|v| v.leader != self.me.0);

@@ -13,7 +13,7 @@ use crate::message::Flag;
 use crate::presence::Reach;
 use crate::proposal::Warrant;
 use crate::step::{Change, Step, keying_digest};
-use crate::tuning::{CONGESTED, PROBE_EVERY, THIN_ENTRANTS, WISH_LIFE, heartbeat};
+use crate::tuning::{PROBE_EVERY, THIN_ENTRANTS, WISH_LIFE, heartbeat};
 use crate::{Ballot, KeyEvent, Trace, View};
 
 impl Membership {
@@ -82,8 +82,7 @@ impl Membership {
         let seats = self.presence.seats().iter().zip(&view.seats);
         let aware = seats.filter(|(reach, seat)| reach.in_touch && reach.status.view >= seat.since);
         let too_few = aware.count() < view.majority() + view.seats.len() / 10;
-        (too_few || self.links.congestion() > 2 * CONGESTED)
-            && now - self.round.began_at < WISH_LIFE
+        too_few && now - self.round.began_at < WISH_LIFE
     }
 
     fn draft<'a>(&'a self, now: Time, view: &'a View, ballot: Ballot) -> Draft<'a> {
