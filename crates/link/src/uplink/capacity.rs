@@ -109,9 +109,9 @@ impl Capacity {
         self.cap
     }
 
-    /// A rate that the uplink is unlikely to be slower than.
+    /// A rate that the uplink is unlikely to be slower than, even if a cap has just appeared.
     pub fn pessimistic(&self) -> u32 {
-        (self.floor.0 / 4).max(self.cap.map_or(0, |cap| cap.min(1_000_000) / 2)).max(SLOWEST)
+        (self.floor.0 / 4).max(self.cap.unwrap_or(0) / 2).clamp(SLOWEST, 2 * SLOWEST)
     }
 
     pub fn suspect(&mut self, now: Time, cap: u32) {
