@@ -36,7 +36,7 @@ const MAX_BACKLOG: Duration = ms(300);
 /// queue would be worth measuring. More than the third are not counted.
 const LIGHT: u64 = 600;
 const LOADED: u64 = 1_800;
-const MAX_AHEAD: u64 = 24_000;
+const MAX_AHEAD: u64 = 14_000;
 /// Under load, media asks for a report once in this many bytes.
 const GAUGE_SPACING: u64 = 700;
 /// The history has an entry for each step in which anything was sent.

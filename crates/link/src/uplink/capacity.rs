@@ -28,7 +28,7 @@ const SETTLING: Duration = ms(2_000);
 const GROWTH: Duration = ms(8);
 /// ...or the last this much longer than the first.
 const STEEP_GROWTH: Duration = ms(60);
-/// Until the noise has been sampled this often, or if it is above the second, it takes more of them.
+/// Until the noise has been sampled this often and lately, or if it is above the second, it takes more of them.
 const KNOWN_NOISE: u32 = 12;
 const CALM: Duration = ms(8);
 /// It then also takes a wait this long.
@@ -92,6 +92,7 @@ pub(super) struct Capacity {
     /// The mean delay of datagrams that had nothing ahead of them.
     noise: Duration,
     noise_samples: u32,
+    noise_at: Time,
     /// Recent samples that had something ahead of them, in the order sent.
     readings: VecDeque<Reading>,
 }
@@ -149,6 +150,7 @@ impl Capacity {
             }
             // Quick to rise, so that a change of weather is seen here before it is misread.
             let memory = if sample.queued > self.noise + HELD_UP { 4 } else { 16 };
+            self.noise_at = now;
             self.noise_samples = (self.noise_samples + 1).min(KNOWN_NOISE);
             let memory = if self.noise_samples < KNOWN_NOISE {
                 memory.min(self.noise_samples)
@@ -173,7 +175,7 @@ impl Capacity {
             if self.cap.is_none()
                 && sample.mark.lone
                 && let Some(rate) = self.train.handle_sample(sample)
-                && rate >= self.floor.0
+                && (self.floor.0..THIN).contains(&rate)
             {
                 (self.cap, self.found_at, self.expires_at) = (Some(rate), now, now + CAP_LIFETIME);
                 queue = Some(sample.queued);
@@ -191,7 +193,9 @@ impl Capacity {
                 self.floor = self.floor.max(((rate as f32 * (1.0 - sample.loss)) as u32, now));
             }
         }
-        if self.cap.take_if(|cap| self.floor.0 / 2 > *cap).is_some() {
+        // A cap that is already in doubt takes less to refute.
+        let beaten = if now < self.trusts_at { self.floor.0 } else { self.floor.0 / 2 };
+        if self.cap.take_if(|cap| beaten > *cap).is_some() {
             self.trusts_at = now + SUSPICION;
         }
         let retry = self.retry.take_if(|(_, at)| now >= *at).map_or(0, |(cap, _)| cap / 20 * 19);
@@ -251,7 +255,7 @@ impl Capacity {
         if !lone && held_up.next().is_none_or(|first| held_up.all(|link| link == first)) {
             return;
         }
-        let found = self.growing();
+        let found = self.growing(now);
         if let Some(rate) = found.filter(|&rate| rate >= (self.floor.0 / 5 * 4).max(MIN_CAPACITY)) {
             if self.cap.is_none() {
                 (self.found_at, self.expires_at) = (now, now + CAP_LIFETIME);
@@ -263,9 +267,11 @@ impl Capacity {
     }
 
     /// The rate of some samples that show one queue growing.
-    fn growing(&self) -> Option<u32> {
+    fn growing(&self, now: Time) -> Option<u32> {
         let telling: Vec<_> = self.readings.iter().filter(|reading| reading.telling).collect();
-        let calm = self.noise_samples == KNOWN_NOISE && self.noise <= CALM;
+        let calm = self.noise_samples == KNOWN_NOISE
+            && self.noise <= CALM
+            && now - self.noise_at < SETTLING;
         let grows = |a: &Reading, b: &Reading, step: Duration| {
             b.sample.queued >= a.sample.queued + step.max(self.noise)
         };
@@ -282,7 +288,7 @@ impl Capacity {
                     && if calm {
                         steps >= 3
                     } else {
-                        steps >= 5 && last.sample.queued >= BEYOND_JITTER
+                        steps >= 5 && last.sample.queued >= BEYOND_JITTER && last.rate < THIN
                     }
                     && 3 * agreeing.count() >= 2 * (end + 1 - start);
                 if apart && (steep || steady) && !self.readings.iter().any(|r| r.belies(last)) {
