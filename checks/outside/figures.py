@@ -47,6 +47,8 @@ def measure(scene: Scene) -> dict[str, float]:
     cpu += sum(member.cpu_seconds() for member in members)
     frames += frames_played(members)
     waits = [on_air_ms(members[n], members[:n]) for n in range(MEMBERS, len(members))]
+    launches = [1000 * (m.events[0].at - m.started_at) for m in members[MEMBERS:]]
+    scene.figure("from launch until the port is open p50, ms", round(statistics.median(launches)))
     history = History(sorted(scene.record.entries, key=lambda entry: entry.at))
     return {
         "on the air p50, ms": statistics.median(waits),

@@ -10,6 +10,7 @@ from scene import Scene
 
 FLOOD_S = 4
 GAP_MS = 100
+BURSTS = "false media in bursts"
 
 
 def floods(scene: Scene) -> None:
@@ -28,10 +29,12 @@ def floods(scene: Scene) -> None:
         "false pulses": junk(scene.random, b"\x14"),
         "false knocks": junk(scene.random, b"\x12"),
         "a copied knock": [knock],
+        BURSTS: junk(scene.random, b"\x10") * 20,
     }.items():
         began = time.monotonic()
         cpu = members[0].cpu_seconds()
-        sent, received = send(scene, members[0], packets, FLOOD_S)
+        rest = 1.1 if kind == BURSTS else 0
+        sent, received = send(scene, members[0], packets, FLOOD_S, rest)
         cpu = members[0].cpu_seconds() - cpu
         seconds = [e for m in members for e in m.events if e.what == "hearing" and e.at > began]
         heard = [speaker for entry in seconds for speaker in entry.data["speakers"]]
@@ -73,8 +76,10 @@ def junk(dice: random.Random, first_byte: bytes) -> list[bytes]:
     return [first_byte + dice.randbytes(size) for size in sizes]
 
 
-def send(scene: Scene, target: Peer, packets: list[bytes], seconds: float) -> tuple[int, int]:
-    """Sends the packets at least once, as fast as one thread can. Counts bytes out and back."""
+def send(
+    scene: Scene, target: Peer, packets: list[bytes], seconds: float, rest: float = 0
+) -> tuple[int, int]:
+    """Sends the packets at full speed, rests, and repeats. Counts the bytes out and back."""
     sent = received = 0
     address = target.address
     with socket.socket(type=socket.SOCK_DGRAM) as stranger:
@@ -83,6 +88,8 @@ def send(scene: Scene, target: Peer, packets: list[bytes], seconds: float) -> tu
         until = time.monotonic() + seconds
         while not sent or time.monotonic() < until:
             sent += sum(stranger.sendto(packet, address) for packet in packets)
+            if rest:
+                time.sleep(rest)
         stranger.settimeout(1.2)
         until = time.monotonic() + 5
         try:

@@ -42,6 +42,19 @@ class History:
         spans = ((max(v.at, since), min(end, until), v) for v, end in zip(views, ends))
         return sum(b - a for a, b, view in spans if a < b and other in self.seated(view))
 
+    def is_saving(self, hearing: Entry, speaker: str) -> bool:
+        """Whether a committed view that the listener has yet to report seats both.
+
+        A listener plays a newcomer once it has the certificate, which may be before its own sync.
+        """
+        call = hearing.data["call"]
+        own = [v.data["number"] for v in self.views(hearing.who, call) if v.at < hearing.at]
+        return any(
+            view.at < hearing.at and {hearing.who, speaker} <= self.seated(view)
+            for (of_call, number), view in self.first_reports.items()
+            if of_call == call and number > max(own, default=0)
+        )
+
     def latest(self, who: str, kinds: set[str], at: float) -> float:
         times = (e.at for kind in kinds for e in self.all(kind, who) if e.at <= at)
         return max(times, default=-math.inf)

@@ -60,6 +60,7 @@ def only_the_seated_hear(history: History) -> Iterator[Finding]:
             speaker = history.homes.get(heard["device"], "a stranger")
             spoken = sum(50 * history.seconds_seating(speaker, hearing.who, *s) for s in spans)
             listed = any(history.seconds_seating(hearing.who, speaker, *s) for s in spans)
+            listed = listed or history.is_saving(hearing, speaker)
             companions = any(
                 {hearing.who, speaker} <= side
                 and split < hearing.at < healed + COMPANIONS_S + SETTLE_S
