@@ -8,7 +8,7 @@ how to run it.
 
 **Commit checked: `4f6563e`.** Everything held in a whole run with seed 2. The build was
 `--release` without LTO, on one shared 32-core machine with a load average near 65, at `nice -10`.
-A whole run takes about 185 s.
+A whole run takes about 185 s. The run before it, with seed 1, raised one alarm: the slow disk below.
 
 ## What is promised, and the result
 
@@ -20,18 +20,18 @@ A whole run takes about 185 s.
 | A joiner hears nothing earlier | Its first frame counts fit the time since it was seated | held |
 | The expelled stay out | With a new ticket and name, an old disk, or expelled while asleep or cut off: status 15. Old tickets: status 11 | held |
 | An eavesdropper gets no name, device key or call id | Searched for in 170,000 tapped datagrams | held |
-| **Disk:** saved before reported | With each sync delayed 0.4 s by `strace`, each `view` line is at least that late | held, 3,221 checks in all |
+| **Disk:** saved before reported | With each sync delayed 0.4 s by `strace`, three `view` lines each come at least that late | held, 3,221 checks in all |
 | Never an older view | None is reported after an intact restart. With any disk, audio resumes only in a newer view | held |
 | No nonce is reused | No tag and counter on the wire come twice with different bytes, across restarts too | held for links |
 | A call survives a blackout | Six in a row, three of them with two of five disks old, wiped or garbled | held |
 | **Minority:** talks on, changes nothing | 5 from 4 with the leader among the 4, 3 from 3, and a leader that hears nobody. Joins are refused and leaves go unrecorded | held, 57 checks in all |
-| The sides merge unaided | After splits of 0.3 s to about 12 s, and after both halves have regrouped | held |
+| The sides merge unaided | After splits of 0.3 to 9 s, and after both halves have regrouped | held |
 | **Time:** a new key within 2 s | Each undisturbed member reports a view within 2 s of the first who does | held, 12,788 checks with the next row |
 | No gap over 500 ms | Each second of each staying pair | held: 181 ms at worst, as a link went over to a relay |
 | Joins, leaves, drops and returns end within 10 s | Under steady churn, the leader and another member each suffer SIGKILL, SIGSTOP, and intact, old, garbled, truncated and missing records. Also storms in a call of 20 | held, 182 checks |
 | Expulsions and `--ask` go to the people, and can fail | Three of six cannot expel, four can; a denied guest gets status 16 | held, 30 checks |
 | Regrouping | Refused with a quorum; nobody follows unasked; old tickets and latecomers find the successor; a lone member regroups itself | held, 16 checks |
-| Junk changes nothing, and a stranger gets no more than it sent | Seven kinds of flood at up to 100 MB/s, and one copied knock (646 bytes earn 201) | held: 44 ms at worst, against 100 |
+| Junk changes nothing, and a stranger gets no more than it sent | Seven kinds of flood at up to 106 MB/s, and one copied knock (646 bytes earn 201) | held: 44 ms at worst, against 100 |
 | No packet is over 1,280 bytes | The tap | held |
 | Bad input gets its status and a message, and loses nothing | Damaged, cancelled and pasted tickets; a ticket whose issuer left; nobody reachable (8.0 s); a frozen call (30 s); a port or home in use; a bad address, home, identity, name or scenario; no peer; unknown and ambiguous names | held, 33 checks |
 | The commands do as documented | Ctrl-C, SIGTERM, a second Ctrl-C, `leave`, `call --new`, `join --add`, saved calls, no resuming after a hang-up, no undocumented exit status | held, 406 checks |
@@ -49,7 +49,7 @@ was sleeping while its socket overflowed: the driver lets media and pulses wait 
 
 Seen, and within the promises:
 
-- In one storm at `205a3a8`, twelve listeners lost the same living speaker for 230 to 340 ms after
+- In one storm at `205a3a8`, over ten listeners lost the same living speaker for 227 to 340 ms after
   the leader and another member were killed. The cause was not traced.
 - A member whose syncs take 0.4 s hears a newcomer at once, but is heard by it only 0.8 s later. In
   between, `hearing` names the newcomer by a short device id, as `#285d9dc1`.
