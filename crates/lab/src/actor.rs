@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use muster_node::{
-    Action, CallId, CommandError, DeviceId, Event, Motion, Peer, Poll, Time, Trace, View,
+    Action, CallId, CommandError, DeviceId, Event, Motion, Peer, Phase, Poll, Time, Trace, View,
 };
 
 use self::gate::Gate;
@@ -48,7 +48,9 @@ impl<S: Sink> Actor<S> {
     /// Starts a life, and its record.
     pub fn new(now: Time, briefing: &Briefing, peer: &Peer, sink: S) -> Self {
         let device = identity(briefing.seed, briefing.peer).device();
-        let held: Vec<_> = peer.status(now).iter().map(|status| status.call).collect();
+        let mut held = peer.status(now);
+        held.sort_by_key(|status| status.phase == Phase::Leaving);
+        let held: Vec<_> = held.iter().map(|status| status.call).collect();
         let mut actor = Self {
             peer: briefing.peer,
             device,
@@ -60,7 +62,7 @@ impl<S: Sink> Actor<S> {
         };
         for (role, part) in briefing.parts.iter().enumerate() {
             actor.attend(part.clone());
-            if let Some(&id) = part.ids.iter().rfind(|id| held.contains(id)) {
+            if let Some(&id) = held.iter().find(|id| part.ids.contains(id)) {
                 actor.adopt(now, peer, role, id);
             }
         }

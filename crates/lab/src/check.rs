@@ -13,6 +13,7 @@ mod chain;
 mod changes;
 mod disk;
 mod findings;
+mod keyless;
 mod script;
 mod secrecy;
 mod sframe;

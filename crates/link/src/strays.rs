@@ -15,6 +15,8 @@ const MAX_BYTES: usize = 96 * 1024;
 pub(crate) struct Strays {
     queue: VecDeque<Stray>,
     bytes: usize,
+    /// When and from where the last one came, sealed or not.
+    source: Option<(Time, SocketAddr)>,
 }
 
 pub(crate) struct Stray {
@@ -26,6 +28,7 @@ pub(crate) struct Stray {
 
 impl Strays {
     pub fn keep(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
+        self.source = Some((now, from));
         let Some(Sealed { tag, .. }) = Sealed::parse(datagram) else { return };
         let stray = Stray { tag, at: now, from, datagram: datagram.to_vec() };
         self.bytes += stray.size();
@@ -40,6 +43,10 @@ impl Strays {
         self.queue = rest;
         self.bytes = self.queue.iter().map(Stray::size).sum();
         claimed
+    }
+
+    pub fn take_source(&mut self, now: Time) -> Option<SocketAddr> {
+        self.source.take().filter(|(at, _)| now - *at < 2 * LIFETIME).map(|(_, from)| from)
     }
 
     pub fn expire(&mut self, now: Time) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use muster_link::{Incarnation, Time};
 
-use crate::tuning::{PROBE_EVERY, knock_every};
+use crate::tuning::{PROBE_EVERY, REPEAT_EVERY, knock_every};
 
 /// One stretch of knocking.
 pub(crate) struct Bout {
@@ -22,6 +22,7 @@ pub(crate) struct Bout {
     /// Who has answered, and when to knock there again.
     answered: BTreeMap<SocketAddr, Time>,
     answered_at: Option<Time>,
+    followed_at: Time,
     /// Until when a member with a quorum is looking after us, so that others need not be asked.
     pub sponsored_until: Time,
 }
@@ -46,6 +47,7 @@ impl Bout {
             offset: usize::from(me.0[0]),
             answered,
             answered_at,
+            followed_at: now,
             sponsored_until,
         }
     }
@@ -64,6 +66,21 @@ impl Bout {
 
     pub fn unanswered_for(&self, now: Time) -> Duration {
         now - self.answered_at.unwrap_or(self.began_at)
+    }
+
+    /// For how long no member with a quorum has taken our request.
+    pub fn unsponsored_for(&self, now: Time) -> Duration {
+        now - self.sponsored_until.max(self.began_at)
+    }
+
+    /// Whether it is time to try where a stray datagram came from. That is kept rare, because its
+    /// source can be forged.
+    pub fn may_follow_stray(&mut self, now: Time) -> bool {
+        let due = self.unsponsored_for(now).min(now - self.followed_at) > REPEAT_EVERY;
+        if due {
+            self.followed_at = now;
+        }
+        due
     }
 
     /// Notes an answer, after which `from` is left alone for `rest`.

@@ -14,6 +14,8 @@ pub(crate) const MAX_TICKETS: usize = 8;
 pub(crate) const SILENCE_VIEWS: u32 = 32;
 /// How many regroups back a call's tickets and members can still find it.
 pub(crate) const MAX_ANCESTORS: usize = 4;
+/// Past this many addresses, a successor forgets those of devices that its view does not name.
+pub(crate) const MAX_ADDRESSES: usize = 256;
 
 /// The most links to peers that hold no seat.
 pub(crate) const MAX_GUESTS: usize = 256;

@@ -30,8 +30,8 @@ use muster_link::{CallId, Identity, Incarnation, LinkEvent, Links, Random, Time,
 use self::catching_up::CatchUp;
 use self::dropping::Inquiry;
 use self::leaving::Intent;
-use self::regrouping::Offer;
 pub use self::regrouping::{Bars, Regrouping};
+use self::regrouping::{Offer, Scout};
 use self::seeking::Seeker;
 use crate::acceptor::Acceptor;
 use crate::agenda::Agenda;
@@ -83,6 +83,7 @@ pub struct Membership {
     former_side: Option<(Arc<View>, Time)>,
     /// What regrouping would follow.
     offer: Option<Offer>,
+    scout: Scout,
     /// The person has gone on to a successor. Only audio still passes here.
     retired: bool,
 
@@ -133,12 +134,14 @@ impl Membership {
         let Restored { history, acceptor, notes } = Restored::read(entries)?;
         let view = Some(history.view().clone()).filter(|view| view.call() == call)?;
         let mut restored = Self::new(now, who, random, call);
+        notes.tickets.iter().for_each(|secret| restored.tickets.learn(secret.clone()));
         restored.intent = if notes.leaving { Intent::leaving(now) } else { Intent::In };
         (restored.history, restored.acceptor, restored.notes) = (Some(history), acceptor, notes);
         (restored.record, restored.saved) = (Some(Record::default()), Some(view.clone()));
         restored.open_gates(&view);
         restored.survey(now);
         restored.trace(Trace::Restored(view));
+        restored.trace(Trace::Incarnation(restored.me.1));
         Some(restored)
     }
 
@@ -169,6 +172,7 @@ impl Membership {
             notices: Vec::new(),
             former_side: None,
             offer: None,
+            scout: Scout::default(),
             retired: false,
             status: Status::default(),
             phase: None,
@@ -254,6 +258,7 @@ impl Membership {
         if let Some(view) = self.view().cloned().filter(|_| !self.ended) {
             self.tidy(now, &view);
             self.update_polls(now, &view);
+            self.scout(now, &view);
             if view.seats.len() == 1 && view.leader == self.me.0 && view.seat_of(self.me).is_none()
             {
                 self.outputs.extend(self.intent.is_in().then_some(Output::Orphaned));
@@ -278,7 +283,6 @@ impl Membership {
         self.inquire(now, view);
         self.lead(now, view, &election);
         self.want_ticket(now, view);
-        self.scout(now, view);
         if self.presence.is_quorate() && (!self.agenda.is_empty() || self.round.is_unsettled()) {
             self.wake_by(now + BUSY_TICK);
         }
@@ -325,6 +329,7 @@ impl Membership {
             Message::WantTicket => self.give_ticket(now, view, sender),
             Message::Regrouped(ticket) => self.handle_offer(now, ticket),
             Message::Merge(ticket) if !view.charter.ancestors.is_empty() => {
+                self.tickets.learn(ticket.secret.clone());
                 self.outputs.push_back(Output::Merge(ticket))
             }
             _ => {}

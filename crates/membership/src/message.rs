@@ -10,6 +10,7 @@ use serde_bytes::ByteBuf;
 
 use crate::evidence::{Notice, Query, Question, Request, Testimony};
 use crate::history::Chain;
+use crate::limits::MAX_TICKETS;
 use crate::proposal::{Attempt, Promise, Proposal};
 use crate::step::Step;
 use crate::ticket::TicketSecret;
@@ -96,6 +97,19 @@ pub(crate) struct Answer {
     pub view: ViewNumber,
     pub quorate: bool,
     pub verdict: Verdict,
+    /// For a knocker that may be in another call of the same descent.
+    pub kin: Option<Kin>,
+}
+
+/// What a relative needs in order to trust the answerer, and to get into its call.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Kin {
+    /// The knock's binding, signed with the oldest open ticket that the answerer holds.
+    pub voucher: Option<Signature>,
+    /// How each open ticket's public half begins.
+    pub tickets: [[u8; 2]; MAX_TICKETS],
+    /// The knocker has a seat here that it may not know of, and its vote is missed.
+    pub misses_you: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

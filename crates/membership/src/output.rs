@@ -233,6 +233,8 @@ pub enum Trace {
     Restored(Arc<View>),
     /// This peer holds a key of a view, certified or only proposed.
     Secret(Arc<View>, EpochSecret),
+    /// Which incarnation this peer is. It follows the first view that the peer has.
+    Incarnation(muster_link::Incarnation),
     /// A rare path ran.
     Rare(&'static str),
 }

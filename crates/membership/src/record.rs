@@ -14,6 +14,7 @@ use crate::acceptor::Acceptor;
 use crate::history::{Certified, History};
 use crate::limits::{HISTORY_VIEWS, RECORD_BYTES};
 use crate::message::Message;
+use crate::ticket::TicketSecret;
 use crate::tuning::{GATHER_WRITES, SLOW_SYNC, SLOW_WRITE, WRITE_RETRY};
 use crate::{Ballot, View, Write};
 
@@ -54,6 +55,8 @@ pub(crate) struct Notes {
     /// The person hung up.
     pub leaving: bool,
     pub addresses: BTreeMap<DeviceId, SocketAddr>,
+    /// After a blackout, a member who has lost its record can only be invited with one of these.
+    pub tickets: Vec<TicketSecret>,
 }
 
 /// What may happen only after a write.

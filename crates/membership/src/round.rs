@@ -24,6 +24,8 @@ pub(crate) struct Round {
     pub held_back: bool,
     /// The leader handed us round 0. It can be used once, however often that message arrives.
     pub inherited: bool,
+    /// Since when we have been ready to found a new MLS group.
+    pub founding_since: Option<Time>,
     /// The highest first phase that we have yet to agree to, and when it came.
     pub prepare: Option<(Attempt, Time)>,
     pub proposals: Vec<(Arc<View>, Arc<Step>)>,
@@ -42,6 +44,7 @@ impl Round {
             complained_at: now,
             held_back: false,
             inherited: false,
+            founding_since: None,
             prepare: None,
             proposals: Vec::new(),
             certificate: None,

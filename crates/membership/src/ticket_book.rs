@@ -47,9 +47,24 @@ impl TicketBook {
             .for_each(|secret| self.learn_if_open(secret, view));
     }
 
-    /// The secret of a ticket that `view` has open.
+    /// The secret of a ticket that `view` has open. A successor hands out an inherited one, so that
+    /// its newcomers can get into a relative too.
     pub fn open(&self, view: &View) -> Option<&TicketSecret> {
-        self.open_secrets(view).next_back()
+        match view.charter.ancestors.is_empty() {
+            true => self.open_secrets(view).next_back(),
+            false => self.oldest_open(view),
+        }
+    }
+
+    /// Every secret, oldest first.
+    pub fn secrets(&self) -> impl Iterator<Item = &TicketSecret> {
+        self.held.iter().map(|(secret, _)| secret)
+    }
+
+    /// A secret whose public half begins like one of `open`.
+    pub fn like(&self, open: &[[u8; 2]]) -> Option<&TicketSecret> {
+        let fits = |key: &Identity| open.iter().any(|start| key.device().0.starts_with(start));
+        self.held.iter().rfind(|(_, key)| fits(key)).map(|(secret, _)| secret)
     }
 
     /// The one that a relative of the call is most likely to have open too.

@@ -10,7 +10,8 @@ use std::time::Duration;
 use muster_link::{CallId, DeviceId, Identity, Random, Time, Transmit};
 use muster_media::{Frame, Sealed};
 use muster_membership::{
-    CallStatus, CommandError, Event, Membership, Name, PollId, Probe, Ticket, Trace, Who, Write,
+    CallStatus, CommandError, Event, Membership, Name, Phase, PollId, Probe, Ticket, Trace, Who,
+    Write,
 };
 
 use self::call::Call;
@@ -39,6 +40,9 @@ pub struct Peer {
     orphaned_writes: Vec<CallId>,
     /// Junk has come lately, and left unread it could crowd audio out of the socket's buffer.
     wary_until: Time,
+    /// Which call is offered the next datagram first. Relatives share gates, and a knock must get
+    /// its turn with each.
+    first_offer: usize,
 }
 
 /// What a peer starts with.
@@ -93,6 +97,7 @@ impl Peer {
             actions,
             orphaned_writes,
             wary_until: Time::default(),
+            first_offer: 0,
         }
     }
 
@@ -107,6 +112,7 @@ impl Peer {
             Membership::restore(now, self.who.clone(), self.random.fork(), call, entries)
                 .ok_or(DamagedRecord)?;
         self.add(restored);
+        self.keep_one_relative();
         Ok(())
     }
 
@@ -119,11 +125,13 @@ impl Peer {
     /// Asks to join, until it is in, is refused for good or hangs up. For a call that the peer
     /// already has, the ticket replaces the one that it asks with.
     pub fn join(&mut self, now: Time, ticket: &Ticket) -> CallId {
-        let call = self.successor_of(ticket.call()).unwrap_or(ticket.call());
-        if call == ticket.call() {
-            self.enter(now, ticket);
-        }
-        call
+        self.join_through_relative(now, ticket).unwrap_or_else(|| {
+            let at = self.enter(now, ticket);
+            if !self.calls[at].is_shown() {
+                self.calls[at].part = Default::default();
+            }
+            ticket.call()
+        })
     }
 
     /// Hangs up. [`Event::Ended`] follows once the others have recorded it.
@@ -193,11 +201,10 @@ impl Peer {
     /// Takes a UDP payload, and may overwrite it. For one that has waited within
     /// [`Self::patience`], `now` is when it arrived, so that the wait is not blamed on the network.
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) {
-        if !self
-            .calls
-            .iter_mut()
-            .any(|call| call.membership.links().handle_datagram(now, from, datagram))
-        {
+        self.first_offer = (self.first_offer + 1) % self.calls.len().max(1);
+        let (later, first) = self.calls.split_at_mut(self.first_offer);
+        let mut calls = first.iter_mut().chain(later);
+        if !calls.any(|call| call.membership.links().handle_datagram(now, from, datagram)) {
             self.wary_until = now + WARY_FOR;
             self.calls
                 .iter_mut()
@@ -239,7 +246,11 @@ impl Peer {
                 break;
             }
         }
-        self.actions.pop_front()
+        let action = self.actions.pop_front()?;
+        if let Action::Event(call, Event::Phase(Phase::Live)) = &action {
+            self.position(*call).inspect(|at| self.inherit_from_relatives(*at));
+        }
+        Some(action)
     }
 
     fn add(&mut self, membership: Membership) -> CallId {

@@ -1,9 +1,11 @@
 //! Follows every frame that a staying speaker owed a staying listener.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
 use super::air::Air;
 use super::findings::{Field, Findings, Sample};
+use super::keyless::without_common_key;
 use super::spans::{Spans, overlap};
 use super::witness::Who;
 use super::world::Epoch;
@@ -34,6 +36,8 @@ struct Pair<'a> {
     /// The same, counting only frames that the promise of time covers.
     smooth_run: Run,
     longest_smooth: Run,
+    /// Worked out only for a pair that misses a frame.
+    keyless: OnceCell<Spans>,
 }
 
 /// Due frames in a row that were not played. The speaker's pauses do not end it.
@@ -81,8 +85,19 @@ fn check_integrity(case: &Case, listener: Who, findings: &mut Findings) {
 impl<'a> Pair<'a> {
     fn new(case: &'a Case, speaker: Who, listener: Who, stays: bool) -> Self {
         let [run, longest, smooth_run, longest_smooth] = Default::default();
-        let measured = false;
-        Self { case, speaker, listener, stays, measured, run, longest, smooth_run, longest_smooth }
+        let (measured, keyless) = Default::default();
+        Self {
+            case,
+            speaker,
+            listener,
+            stays,
+            measured,
+            run,
+            longest,
+            smooth_run,
+            longest_smooth,
+            keyless,
+        }
     }
 
     fn follow(mut self, stays: &Spans, findings: &mut Findings) -> Self {
@@ -147,7 +162,10 @@ impl<'a> Pair<'a> {
 
     fn miss(&mut self, flight: Range<Micros>) {
         self.run.extend(flight.start, &mut self.longest);
-        match self.is_rough(flight.clone()) {
+        let keyless = || without_common_key(self.case, self.speaker, self.listener);
+        match self.is_rough(flight.clone())
+            || self.keyless.get_or_init(keyless).touches(flight.start..flight.start + 1)
+        {
             true => self.smooth_run = Run::default(),
             false => self.smooth_run.extend(flight.start, &mut self.longest_smooth),
         }

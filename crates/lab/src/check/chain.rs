@@ -176,12 +176,16 @@ impl Chain {
         self.commits.iter_mut().for_each(|commit| commit.proposed = commit.proposed.min(commit.at));
     }
 
-    /// Only the seated incarnation saves a view or gets its key, which shows what life it is. One
+    /// An incarnation shows what life it is by saying so, by saving a view or by getting a key. One
     /// that never got so far is the life that ran when it was proposed, unless that one is another.
     fn add_seats(&mut self, cast: &Cast, notes: &[(Who, &Noted)]) {
         let mut lives: BTreeMap<Incarnation, usize> = BTreeMap::new();
         let (mut claims, mut claimed) = (BTreeSet::new(), BTreeSet::new());
         for &(who, &Noted { life, call, note, .. }) in notes {
+            if let Note::Incarnation(incarnation) = note {
+                lives.insert(incarnation, life);
+                claims.insert((who, life, call));
+            }
             if let Note::Saved(id) | Note::Secret(id, _) = note
                 && let Some(at) = self.position(call, id)
                 && let Some(seat) = self.commits[at].view.seat(&cast[who].device)

@@ -75,7 +75,9 @@ impl Changes<'_> {
         for (who, done) in members.into_iter().filter(|(_, done)| done - at > LONGEST_REKEY) {
             let window = self.covered_from(before, view, at)..done.min(end);
             let longest = self.between_faults(window).map(|stretch| {
-                let served = world.when(stretch.clone(), |epoch| epoch.peers[who].served);
+                let served = world.when(stretch.clone(), |epoch| {
+                    epoch.peers[who].served && epoch.healthy_ids.contains(&view.call)
+                });
                 (served.without(&cast[who].rough).length(), stretch.start)
             });
             if let Some((micros, from)) =

@@ -32,6 +32,8 @@ pub struct Witness<'a> {
     pub part: &'a Part<'a>,
     /// In order of time.
     pub notes: Vec<Noted>,
+    /// Each time that its [`Self::home`] changed.
+    pub moves: Vec<(Micros, CallId)>,
     /// The lives in which it had each call id.
     pub bound: Vec<(usize, CallId)>,
     /// When each life's record ends.
@@ -130,7 +132,9 @@ impl<'a> Cast<'a> {
         };
         for (who, &peer) in peers.iter().enumerate() {
             lives[peer].iter().for_each(|life| cast.read_life(who, life));
-            let heard = &mut cast.witnesses[who].heard;
+            let Witness { heard, notes, moves, .. } = &mut cast.witnesses[who];
+            moves.extend(notes.iter().filter_map(|noted| Some((noted.at, noted.home()?))));
+            moves.dedup_by_key(|(_, call)| *call);
             heard.iter_mut().for_each(|plays| plays.sort_by_key(|play| play.sequence));
         }
         cast
@@ -275,6 +279,7 @@ impl<'a> Witness<'a> {
             device,
             part,
             notes: Vec::new(),
+            moves: Vec::new(),
             bound: Vec::new(),
             recorded_until: BTreeMap::new(),
             heard: vec![Vec::new(); speakers],
@@ -305,9 +310,9 @@ impl<'a> Witness<'a> {
         &self.notes[..self.notes.partition_point(|noted| noted.at <= time)]
     }
 
-    /// The id of the call in which it had last saved a view by `time`, or to which it had moved.
+    /// The id of the call in which it had last been live by `time`, or to which it had moved.
     pub fn home(&self, time: Micros) -> Option<CallId> {
-        self.notes_until(time).iter().rev().find_map(Noted::home)
+        self.moves.iter().rfind(|(at, _)| *at <= time).map(|(_, call)| *call)
     }
 
     /// The first moment from `time` at which it says that it has a seat and a key in `call`.
@@ -339,7 +344,7 @@ impl Noted {
     pub fn home(&self) -> Option<CallId> {
         match self.note {
             Note::Moved(successor) => Some(successor),
-            Note::Saved(_) => Some(self.call),
+            Note::Live(true) => Some(self.call),
             _ => None,
         }
     }

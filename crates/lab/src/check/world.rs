@@ -33,6 +33,8 @@ pub struct World {
 pub struct Epoch {
     pub span: Range<Micros>,
     pub healthy: bool,
+    /// Which of the call and its successors are.
+    pub healthy_ids: Vec<CallId>,
     /// The call has started, and its last member has not hung up.
     pub open: bool,
     /// A running member is in no zone, and so relays between all of them.

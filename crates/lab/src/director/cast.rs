@@ -29,6 +29,7 @@ pub(super) struct Person {
     pub out_of_reach: bool,
     pub disk: DiskSetting,
     pub has_snapshot: bool,
+    pub moved_at: Option<Time>,
     /// How, from which call and when churn took it away.
     pub absence: Option<(Absence, CallIndex, Time)>,
     /// Every call that it has ever been sent to.
@@ -86,6 +87,8 @@ pub(super) struct Member {
     pub view: u32,
     /// It has had a seat in this life, since it last joined. So its vote is sure.
     pub seated: bool,
+    /// When it last stopped being live.
+    pub lost_at: Time,
     pub talking: bool,
     pub talks_until: Time,
     pub wait: Option<Wait>,
@@ -102,6 +105,7 @@ impl Cast {
             out_of_reach: false,
             disk: DiskSetting::default(),
             has_snapshot: false,
+            moved_at: None,
             absence: None,
             calls: Vec::new(),
         };
@@ -215,6 +219,12 @@ impl Call {
 }
 
 impl Member {
+    pub fn leave_phase(&mut self, now: Time) {
+        if self.phase == Some(Phase::Live) {
+            self.lost_at = now;
+        }
+    }
+
     /// It should be in the call.
     pub fn belongs(&self) -> bool {
         self.wanted && !self.intruder && !self.barred

@@ -47,6 +47,7 @@ impl Director {
             Resume => self.resume(peer),
             Network(patch) => self.tune(Peers::from_iter([peer]), *patch),
             Move => {
+                self.cast.peers[peer].moved_at = Some(self.now);
                 self.note(Deed::Move(peer));
                 self.command(Command::Move(peer));
             }
@@ -172,6 +173,7 @@ impl Director {
         (person.process, person.paused) = (Process::Down, false);
         for call in person.calls.clone() {
             let member = self.cast.member(call, peer);
+            member.leave_phase(self.now);
             (member.phase, member.seated, member.view) = (None, false, 0);
             member.regrouping = false;
         }

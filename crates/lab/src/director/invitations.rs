@@ -16,6 +16,9 @@ const SEARCH_AGAIN: Duration = Duration::from_millis(100);
 /// How often a peer that has been refused gets a fresh ticket.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 
+/// How long a peer may stay live after it was cut off.
+const NOTICES_A_CUT: Duration = Duration::from_millis(1_500);
+
 /// How many members with the key fail to make a ticket before an old one is tried.
 const HOSTS_TRIED: usize = 3;
 const TICKETS_KEPT: usize = 6;
@@ -48,6 +51,18 @@ impl Director {
             member.asking.get_or_insert_default();
             self.refused(call, peer);
         }
+    }
+
+    /// Whether `peer` and another member have both moved since they were last in touch. Neither
+    /// knows where the other is, so only a person with a ticket can bring them together.
+    pub(super) fn has_lost_the_way(&self, call: CallIndex, peer: PeerIndex) -> bool {
+        let members = &self.cast.calls[call].members;
+        let moved = |who: &PeerIndex| {
+            self.cast.peers[*who]
+                .moved_at
+                .is_some_and(|at| at + NOTICES_A_CUT > members[&peer].lost_at)
+        };
+        moved(&peer) && members.keys().filter(|other| **other != peer).any(moved)
     }
 
     pub(super) fn refused(&mut self, call: CallIndex, peer: PeerIndex) {
@@ -90,7 +105,11 @@ impl Director {
         let is_up = self.cast.peers[guest].is_up();
         let keyless = self.cast.present(call, Member::has_key).is_empty();
         let Call { members, tickets, id, .. } = &mut self.cast.calls[call];
-        tickets.retain(|ticket| Some(ticket.call()) == *id);
+        // A successor can vanish with the disks that held it.
+        let is_held = |call| members.values().any(|m| m.id == Some(call) && m.asking.is_none());
+        let named = id.filter(|id| is_held(*id));
+        let mut tickets: Vec<_> = tickets.iter().collect();
+        tickets.retain(|ticket| named.is_none_or(|id| ticket.call() == id));
         let Some(member) = members.get_mut(&guest).filter(|_| is_up) else { return };
         let Some(asking) = &mut member.asking else { return };
         let ticket = match ticket {

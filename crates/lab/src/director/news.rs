@@ -59,6 +59,7 @@ impl Director {
                 let member = self.cast.member(call, peer);
                 (member.view, member.regrouping) = (0, false);
             }
+            News::Refused if self.has_lost_the_way(call, peer) => self.ask_again(call, peer),
             News::Refused => self.refused(call, peer),
             News::Ended(ending) => {
                 let member = self.cast.member(call, peer);
@@ -86,6 +87,7 @@ impl Director {
             // It has yet to hear that it must hang up.
             return;
         }
+        member.leave_phase(self.now);
         (member.id, member.phase) = (Some(id), Some(phase));
         match phase {
             Phase::Live | Phase::CutOff => (member.seated, member.asking) = (true, None),

@@ -255,6 +255,7 @@ impl<S: Sink> Recorder<S> {
                 Note::Installed(id(view), Some(self.certified(slot, view, certificate)))
             }
             Trace::Restored(view) => Note::Restored(self.write_view(slot, view)),
+            Trace::Incarnation(incarnation) => Note::Incarnation(*incarnation),
             Trace::Secret(view, secret) => Note::Secret(id(view), *secret.0),
             Trace::Rare(path) => return self.out.put(&Entry::Rare(path)),
         };

@@ -193,6 +193,7 @@ fn describe_trace(trace: &Trace) -> (Detail, String) {
             let (round, seat) = (ballot.round, ballot.proposer);
             (Detail::Peers, format!("voted for {} in round {round} of seat {seat}", short(view)))
         }
+        Trace::Incarnation(it) => (Detail::Peers, format!("is incarnation {it:.8}")),
         Trace::Secret(view, _) => (Detail::Peers, format!("has the key of {}", short(view))),
     }
 }

@@ -36,6 +36,11 @@ impl Links {
         self.strays.keep(now, from, datagram);
     }
 
+    /// Where the last stray came from, if it is recent. Each is given once.
+    pub fn stray_source(&mut self, now: Time) -> Option<SocketAddr> {
+        self.strays.take_source(now)
+    }
+
     pub(super) fn handle_sealed(&mut self, now: Time, path: Path, datagram: &[u8]) -> bool {
         let Some(sealed) = Sealed::parse(datagram) else { return false };
         let mut buffer = std::mem::take(&mut self.buffer);

@@ -20,7 +20,14 @@ impl Membership {
         };
         self.survey(now);
         let ancestors = &view.charter.ancestors;
-        let verdict = match (ancestors.iter().find(|(call, _)| *call == knock.gate), application) {
+        let ancestor = ancestors.iter().find(|(call, _)| *call == knock.gate);
+        let knocker = Option::as_ref(&application).map(|it: &Application| it.request.claim.device);
+        if knocker.is_none() {
+            self.scout.lead = Some(knock.from);
+        }
+        let verdict = match (ancestor, application) {
+            // Somebody who has hung up leads nobody here.
+            (Some(_), _) if !self.intent.is_in() => None,
             (Some((_, parted_at)), _) => {
                 Some(Verdict::Regrouped { parted_at: *parted_at, depth: ancestors.len() as u8 })
             }
@@ -36,6 +43,8 @@ impl Membership {
                 view: view.number,
                 quorate: self.presence.is_quorate(),
                 verdict,
+                kin: (knocker.is_none() || ancestor.is_some())
+                    .then(|| self.kin(&view, knock.binding, knocker)),
             };
             let answer = answer.seal(knock.binding, &self.who.identity);
             self.links.answer(now, knock, &answer);

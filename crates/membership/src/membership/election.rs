@@ -38,6 +38,11 @@ pub(super) struct Handicap {
 }
 
 impl Handicap {
+    /// Whether the member could make the next view's key from this one's.
+    pub fn can_commit(self) -> bool {
+        !(self.no_quorum || self.keyless || self.disk_trouble)
+    }
+
     pub fn of(seat: &Reach, expelled: &[DeviceId]) -> Self {
         Self {
             no_quorum: seat.status.is(Flag::NoQuorum),
@@ -138,7 +143,8 @@ impl Membership {
         let Some(promised) = self.acceptor.promised() else { return false };
         let waited = now - *self.round.answered_at.get_or_insert(now);
         let patience = self.ballot_patience();
-        if waited > patience && now - self.round.complained_at > REPEAT_EVERY {
+        let orphaned = promised.round > 0 && !self.presence.reach(promised.proposer).in_touch;
+        if (orphaned || waited > patience) && now - self.round.complained_at > REPEAT_EVERY {
             self.round.complained_at = now;
             let leader = self.presence.reach(leader).voice;
             self.send(now, leader, Message::Paxos(view.number, Paxos::Busy(promised)));

@@ -7,6 +7,7 @@ use muster_link::Time;
 use super::Membership;
 use crate::acceptor::Acceptor;
 use crate::history::{Certified, History};
+use crate::limits::MAX_ADDRESSES;
 use crate::message::Addresses;
 use crate::record::{Held, Item, Record};
 use crate::round::Round;
@@ -29,6 +30,7 @@ impl Membership {
             self.history.replace(History::new(base.clone())).map(|old| old.view().clone());
         self.open_gates(&base);
         self.trace(Trace::Installed(base.clone(), None));
+        self.trace(Trace::Incarnation(self.me.1));
         self.enter(now, previous, Item::Base(base));
     }
 
@@ -66,9 +68,12 @@ impl Membership {
     pub(super) fn settle(&mut self, now: Time, hints: &Addresses) {
         let Some(view) = self.view().cloned() else { return };
         self.note_addresses(&view, hints);
-        self.notes
-            .addresses
-            .retain(|device, _| view.seat(device).is_some() || view.dropped(device));
+        // A successor keeps even the addresses of those it does not list: a relative may be there.
+        if view.charter.ancestors.is_empty() || self.notes.addresses.len() > MAX_ADDRESSES {
+            let listed =
+                |device: &_| view.seat(device).is_some() || view.absentee(device).is_some();
+            self.notes.addresses.retain(|device, _| listed(device));
+        }
         if let Some(seat) = view.seat_of(self.me) {
             self.presence.seat(now, &mut self.links, &view, seat.since, &self.notes.addresses);
         } else if let Some(leader) = view.seat(&view.leader) {

@@ -13,14 +13,16 @@ use muster_link::{CallId, DeviceId, Digest, Random, Time, ms, wire};
 
 use super::{Membership, Who};
 use crate::limits::{MAX_ANCESTORS, MAX_DROPPED};
-use crate::message::{Answer, Application, Message, Verdict};
+use crate::message::{Answer, Application, Kin, Message, Verdict};
 use crate::step::forget_oldest;
 use crate::ticket::{Contact, TicketSecret};
-use crate::tuning::GUEST_LIFE;
+use crate::tuning::{GUEST_LIFE, REPEAT_EVERY};
 use crate::{
-    Absentee, Charter, CommandError, Content, Event, KeyEvent, Name, Output, Seat, Ticket, Trace,
-    View, ViewNumber,
+    Absentee, Charter, CommandError, Content, Event, KeyEvent, Name, Output, Refusal, Seat, Ticket,
+    Trace, View, ViewNumber,
 };
+
+const VOUCHER: &str = "muster relative";
 
 /// Where a person who regroups goes.
 pub enum Regrouping {
@@ -46,6 +48,15 @@ pub(super) struct Offer {
     ticket: Ticket,
     heard_at: Time,
     shown: bool,
+}
+
+/// The search for relatives.
+#[derive(Default)]
+pub(super) struct Scout {
+    due: Time,
+    turn: usize,
+    /// Where a relative's knock, or else a datagram that we could not open, came from.
+    pub lead: Option<SocketAddr>,
 }
 
 impl Offer {
@@ -74,11 +85,11 @@ impl Membership {
         let mut charter = Charter { call, name, ask, ancestors: Vec::new() };
         let (mut barred, mut absent, mut tickets) = (Arc::default(), Vec::new(), Vec::new());
         if let Some((parent, old)) = parent.and_then(|parent| Some((parent, parent.view()?))) {
-            charter.ancestors = [(old.call(), old.number)]
-                .into_iter()
-                .chain(old.charter.ancestors.iter().copied())
-                .take(MAX_ANCESTORS)
-                .collect();
+            charter.ancestors = [&[(old.call(), old.number)], &old.charter.ancestors[..]].concat();
+            // The original is never forgotten: its gate is where all relatives meet.
+            if charter.ancestors.len() > MAX_ANCESTORS {
+                charter.ancestors.remove(MAX_ANCESTORS - 1);
+            }
             let dropped =
                 old.absent.iter().filter(|gone| gone.dropped).map(|gone| (gone.device, &gone.name));
             let missing = dropped
@@ -157,6 +168,25 @@ impl Membership {
         !self.presence.is_quorate() && self.seeker.is_stranded(now, self.presence.round_trip())
     }
 
+    /// Whether a quorum was in touch when we last looked.
+    pub fn has_quorum(&self) -> bool {
+        self.presence.is_quorate()
+    }
+
+    /// Tells the person again of a successor that they could not get into, if it still answers.
+    pub fn renew_offer(&mut self) {
+        self.offer = None;
+    }
+
+    /// Asks through whoever last offered this call to `relative`, if we are getting nowhere.
+    pub fn renew_ticket(&mut self, now: Time, relative: &Self) {
+        let offered = relative.offer.as_ref().map(|offer| &offer.ticket);
+        let fresh = offered.filter(|it| it.call() == self.call && self.seeker.ticket() != Some(it));
+        if let Some(ticket) = fresh.filter(|_| self.refusal.is_some()) {
+            self.rejoin(now, ticket);
+        }
+    }
+
     /// Takes over what `relative` knows of people's addresses and of tickets, to find the missing
     /// again and be let in by them.
     pub fn inherit(&mut self, relative: &Self) {
@@ -204,8 +234,8 @@ impl Membership {
             Some(offer) if offer.ticket.call() == ticket.call() => {
                 (offer.ticket, offer.heard_at) = (ticket, now)
             }
-            Some(_) => {}
-            None => self.offer = Some(Offer { ticket, heard_at: now, shown: false }),
+            Some(offer) if now - offer.heard_at < 3 * REPEAT_EVERY => {}
+            _ => self.offer = Some(Offer { ticket, heard_at: now, shown: false }),
         }
     }
 
@@ -220,34 +250,61 @@ impl Membership {
         }
     }
 
-    /// Knocks at the gate of our oldest ancestor, where one of its members who never followed was.
+    /// Knocks at the gate of our oldest ancestor, where anybody who is not with us was.
     pub(super) fn scout(&mut self, now: Time, view: &View) {
         let Some((root, _)) = view.charter.ancestors.last() else { return };
-        let (due, turn) = self.seeker.scouting;
-        if now >= due {
-            let missing = view.absent.iter().filter(|gone| gone.since == ViewNumber::default());
-            let addresses: Vec<_> =
-                missing.filter_map(|gone| self.notes.addresses.get(&gone.device)).collect();
-            self.seeker.scouting = (now + ms(400), turn + 1);
-            if let Some(address) =
-                addresses.get((turn + usize::from(self.me.1.0[0])) % addresses.len().max(1))
-            {
-                self.links.knock(now, *root, **address, &wire::encode(&None::<Application>));
-            }
+        if now < self.scout.due || !self.intent.is_in() || self.record.is_none() {
+            return;
         }
+        let here = |device: &DeviceId| {
+            self.presence.seats().iter().any(|seat| seat.device == *device && seat.in_touch)
+        };
+        let missing = self.notes.addresses.iter().filter(|(device, _)| !here(device));
+        let mut missing: Vec<_> = missing.map(|(_, address)| *address).collect();
+        self.scout.lead = self.scout.lead.or(self.links.stray_source(now));
+        missing.extend(self.scout.lead.filter(|lead| !missing.contains(lead)));
+        (self.scout.due, self.scout.turn) = (now + ms(200), self.scout.turn + 1);
+        let turn = self.scout.turn + usize::from(self.me.1.0[0]);
+        if let Some(address) = missing.get(turn % missing.len().max(1)) {
+            self.links.knock(now, *root, *address, &wire::encode(&None::<Application>));
+        }
+    }
+
+    /// What we tell a possible relative that has knocked.
+    pub(super) fn kin(&self, view: &View, binding: Digest, knocker: Option<DeviceId>) -> Kin {
+        let start = |at: usize| view.tickets.get(at).and_then(|key| key.0.first_chunk().copied());
+        let seat = knocker.and_then(|knocker| view.index(&knocker));
+        Kin {
+            voucher: self.tickets.oldest_open(view).map(|it| it.key().sign(VOUCHER, &binding)),
+            tickets: std::array::from_fn(|at| start(at).or(start(0)).unwrap_or_default()),
+            misses_you: seat.is_some_and(|seat| !self.presence.reach(seat).in_touch),
+        }
+    }
+
+    /// Whether a stranger holds one of our tickets. It could then have a seat here for the asking,
+    /// so its word is as good as a member's.
+    pub(super) fn is_vouched_for(&self, binding: Digest, answer: &Answer) -> bool {
+        self.view().zip(answer.kin.and_then(|kin| kin.voucher)).is_some_and(|(view, voucher)| {
+            !view.charter.ask
+                && !view.barred.contains(&answer.device)
+                && view.tickets.iter().any(|ticket| ticket.signed(VOUCHER, &binding, &voucher))
+        })
     }
 
     /// A member whom we trust has answered from another call of the same descent.
     pub(super) fn handle_relative(&mut self, now: Time, from: SocketAddr, answer: &Answer) {
         self.seeker.handle_heard(now, from);
-        let secret = self.view().and_then(|view| self.tickets.oldest_open(view));
+        let secret = answer.kin.and_then(|kin| self.tickets.like(&kin.tickets));
+        let can_seat_us = answer.quorate || answer.kin.is_some_and(|kin| kin.misses_you);
         let secret = secret.or(self.seeker.ticket().map(|ticket| &ticket.secret)).cloned();
         let secret = secret.unwrap_or_else(|| TicketSecret::new(&mut self.random));
         let ticket =
             Ticket::new(answer.call, secret, answer.view, [Contact::new(&answer.device, from)]);
         let Some(view) = self.view().filter(|_| self.record.is_some()).cloned() else {
-            if self.intent.is_in() {
-                self.outputs.push_back(Output::Redirect(ticket));
+            match can_seat_us {
+                _ if !self.intent.is_in() || self.seeker.is_sponsored(now) => {}
+                true => self.outputs.push_back(Output::Redirect(ticket)),
+                false => self.refuse(Refusal::CutOff),
             }
             return;
         };
@@ -266,7 +323,7 @@ impl Membership {
             if wins && answer.quorate && self.intent.is_in() {
                 self.outputs.push_back(Output::Merge(ticket));
             }
-        } else if answer.quorate {
+        } else if can_seat_us {
             self.handle_offer(now, ticket);
         }
     }

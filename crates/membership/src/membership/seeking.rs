@@ -33,7 +33,6 @@ pub(super) struct Seeker {
     seeking_since: Option<Time>,
     /// The last request for a seat that left, and when it last had a chance of being taken up.
     pub outstanding: Option<(Arc<Request>, Time)>,
-    pub scouting: (Time, usize),
 }
 
 impl Seeker {
@@ -62,6 +61,11 @@ impl Seeker {
     pub fn is_stranded(&self, now: Time, round_trip: Duration) -> bool {
         self.bout.as_ref().is_some_and(|bout| !bout.is_sponsored(now))
             && self.seeking_since.is_some_and(|since| now - since > REPEAT_EVERY + 2 * round_trip)
+    }
+
+    /// Whether a member with a quorum is looking after our request.
+    pub fn is_sponsored(&self, now: Time) -> bool {
+        self.bout.as_ref().is_some_and(|bout| bout.is_sponsored(now))
     }
 
     /// Notes an answer from another call.
@@ -182,16 +186,19 @@ impl Membership {
                 others: Vec::new(),
                 spare_the_rest: self.presence.is_thin(),
             };
-            for (device, address) in
-                self.notes.addresses.iter().filter(|(device, _)| !beside_us(**device))
-            {
+            let belongs = |who| view.is_none_or(|it| it.seat(who).is_some() || it.dropped(who));
+            let known = self.notes.addresses.iter();
+            for (device, address) in known.filter(|(who, _)| belongs(*who) && !beside_us(**who)) {
                 let leads = view.is_some_and(|view| view.leader == *device);
                 if leads { &mut doors.likely } else { &mut doors.others }.push(*address);
             }
             let leader = doors.likely.first().copied();
             doors.likely.extend(named.filter(|address| Some(*address) != leader));
             let payload = wire::encode(&self.seeker.application);
-            for to in bout.take_turn(now, doors, self.presence.round_trip()) {
+            // Members who have moved still send to us, which shows where they are.
+            let stray = bout.may_follow_stray(now).then(|| self.links.stray_source(now)).flatten();
+            let turn = bout.take_turn(now, doors, self.presence.round_trip());
+            for to in turn.into_iter().chain(stray) {
                 self.links.knock(now, self.call, to, &payload);
             }
             if self.intent.is_in() {
@@ -200,9 +207,14 @@ impl Membership {
             }
         }
         let (next_at, unheard) = (bout.next_at(), bout.unanswered_for(now) > UNREACHABLE_AFTER);
+        let in_vain = bout.unsponsored_for(now) > UNREACHABLE_AFTER
+            && !self.presence.is_quorate()
+            && self.seeker.ticket.is_some();
         self.wake_by(next_at);
-        if unheard && !seated && self.intent.is_in() {
-            self.refuse(Refusal::Unreachable);
+        match !seated && self.intent.is_in() {
+            true if unheard => self.refuse(Refusal::Unreachable),
+            true if in_vain && self.refusal.is_none() => self.refuse(Refusal::CutOff),
+            _ => {}
         }
     }
 
@@ -224,7 +236,7 @@ impl Membership {
         });
         let trusted = familiar || self.seeker.ticket_names(&answer.device);
         if answer.call != self.call {
-            if trusted {
+            if trusted || self.is_vouched_for(binding, &answer) {
                 self.handle_relative(now, from, &answer);
             }
             return;

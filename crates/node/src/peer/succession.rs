@@ -15,6 +15,8 @@ use super::{Action, Peer};
 const OVERLAP: Duration = ms(3_000);
 /// How long the peer tries to get into the new call while it keeps the old one.
 const PATIENCE: Duration = ms(15_000);
+/// How long a merge rests when the peer could not get into the other call.
+const REST: Duration = ms(1_000);
 /// How long a merge rests when the other call will not bar somebody whom ours bars.
 const REBUFFED: Duration = ms(600_000);
 
@@ -53,6 +55,27 @@ impl Call {
         matches!(self.part, Part::Retired { .. })
     }
 
+    fn moves_to(&self, relative: CallId) -> bool {
+        matches!(self.part, Part::Merging { into, .. } if into == relative)
+    }
+
+    fn descends_from(&self, ancestor: CallId) -> bool {
+        let view = self.membership.view();
+        view.is_some_and(|view| view.charter.ancestors.iter().any(|(id, _)| *id == ancestor))
+    }
+
+    /// The original call, which all relatives have in common.
+    fn root(&self) -> Option<CallId> {
+        Some(self.membership.view()?.charter.ancestors.last().map_or(self.id(), |(root, _)| *root))
+    }
+
+    /// For a call that the person is in: the original, and how many regroups ago that was.
+    fn descent(&self) -> Option<(CallId, usize)> {
+        let view =
+            self.membership.view().filter(|_| self.is_shown() && self.membership.is_off_hook());
+        self.root().zip(view.map(|view| view.charter.ancestors.len()))
+    }
+
     /// The call whose audio this one carries, as the application knows it.
     pub fn heard_as(&self) -> Option<CallId> {
         match self.part {
@@ -85,24 +108,47 @@ impl Peer {
         let trial = self.enter(now, ticket);
         self.calls[trial].part = Part::Trial;
         let own = self.position(call).expect("a call that the peer is in");
-        if !matches!(self.calls[own].part, Part::Merging { into, .. } if into == ticket.call()) {
+        if !self.calls[own].moves_to(ticket.call()) {
             self.calls[own].part =
                 Part::Merging { into: ticket.call(), until: now + PATIENCE, leads_others };
         }
     }
 
-    /// Our own call that regroups `ancestor`.
-    pub(super) fn successor_of(&self, ancestor: CallId) -> Option<CallId> {
-        let descends = |call: &&Call| {
-            call.membership
-                .view()
-                .is_some_and(|view| view.charter.ancestors.iter().any(|(id, _)| *id == ancestor))
-        };
-        self.calls
-            .iter()
-            .filter(|call| call.is_shown() && call.membership.is_off_hook())
-            .find(descends)
-            .map(Call::id)
+    /// Takes a ticket for a call that our own descends from or is moving to, and gives our own.
+    pub(super) fn join_through_relative(&mut self, now: Time, ticket: &Ticket) -> Option<CallId> {
+        let mut own =
+            self.calls.iter().filter(|call| call.is_shown() && call.membership.is_off_hook());
+        let own =
+            own.find(|call| call.moves_to(ticket.call()) || call.descends_from(ticket.call()))?;
+        let (call, has_quorum) = (own.id(), own.membership.has_quorum());
+        if !has_quorum {
+            self.try_out(now, call, ticket, false);
+        }
+        Some(call)
+    }
+
+    /// A restart in the middle of a move finds the records of both calls. The peer goes on in the
+    /// one with more regroups behind it, and leaves the other, whose vote it keeps until then.
+    pub(super) fn keep_one_relative(&mut self) {
+        let Some((new, earlier)) = self.calls.split_last_mut() else { return };
+        let Some((root, depth)) = new.descent() else { return };
+        let related = |call: &&mut Call| call.descent().is_some_and(|(other, _)| other == root);
+        if let Some(old) = earlier.iter_mut().find(related) {
+            let deeper = old.descent() > Some((root, depth)) && !new.descends_from(old.id());
+            let given_up = if deeper || old.descends_from(new.id()) { new } else { old };
+            given_up.part = Part::Trial;
+        }
+    }
+
+    /// A person who hung up in one call and joined its relative still knows where its people were.
+    pub(super) fn inherit_from_relatives(&mut self, at: usize) {
+        let Some(root) = self.calls[at].root() else { return };
+        for other in (0..self.calls.len()).filter(|other| *other != at) {
+            let [own, other] = self.calls.get_disjoint_mut([at, other]).expect("two calls");
+            if other.root() == Some(root) {
+                own.membership.inherit(&other.membership);
+            }
+        }
     }
 
     /// Hanging up ends a move that is under way, too.
@@ -129,7 +175,8 @@ impl Peer {
 
     fn step(&mut self, now: Time, call: CallId) -> bool {
         let Some(at) = self.position(call) else { return false };
-        match (self.calls[at].lead.take(), &self.calls[at].part) {
+        let lead = self.calls[at].lead.take().filter(|_| self.calls[at].membership.is_off_hook());
+        match (lead, &self.calls[at].part) {
             (Some(Lead::Orphaned), Part::Own { .. }) => return self.regroup(now, call).is_ok(),
             (Some(Lead::Redirect(ticket)), Part::Own { .. }) => {
                 self.actions
@@ -140,7 +187,9 @@ impl Peer {
             (Some(Lead::Merge(ticket)), Part::Own { merge_after }) if now >= *merge_after => {
                 self.try_out(now, call, &ticket, true);
             }
-            (Some(Lead::Merge(ticket)), Part::Merging { into, .. }) if *into == ticket.call() => {
+            (Some(Lead::Merge(ticket)), &Part::Merging { into, .. })
+                if into == ticket.call() || self.is_turned_away(now, into) =>
+            {
                 self.try_out(now, call, &ticket, true);
             }
             (_, Part::Merging { .. }) => return self.pursue_merge(now, at),
@@ -148,10 +197,7 @@ impl Peer {
                 return self.wind_down(now, at, successor, until);
             }
             (_, Part::Trial) => {
-                let wanted = self
-                    .calls
-                    .iter()
-                    .any(|own| matches!(own.part, Part::Merging { into, .. } if into == call));
+                let wanted = self.calls.iter().any(|own| own.moves_to(call));
                 let abandoned = !wanted && self.calls[at].membership.is_off_hook();
                 if abandoned {
                     self.calls[at].membership.leave(now);
@@ -163,15 +209,23 @@ impl Peer {
         true
     }
 
+    fn is_turned_away(&self, now: Time, trial: CallId) -> bool {
+        self.position(trial)
+            .is_none_or(|at| self.calls[at].membership.status(now).refusal.is_some())
+    }
+
     fn pursue_merge(&mut self, now: Time, at: usize) -> bool {
         let Part::Merging { into, until, leads_others } = self.calls[at].part else { return false };
         let Some(trial) = self.position(into).filter(|_| now < until) else {
-            self.calls[at].part = Part::Own { merge_after: now + OVERLAP };
+            self.calls[at].membership.renew_offer();
+            let rest = if leads_others { REST } else { Duration::ZERO };
+            self.calls[at].part = Part::Own { merge_after: now + rest };
             return true;
         };
-        let barred =
-            self.calls[at].membership.view().map(|view| view.barred.clone()).unwrap_or_default();
-        let membership = &mut self.calls[trial].membership;
+        let [own, other] = self.calls.get_disjoint_mut([at, trial]).expect("two calls");
+        let barred = own.membership.view().map(|view| view.barred.clone()).unwrap_or_default();
+        let membership = &mut other.membership;
+        membership.renew_ticket(now, &own.membership);
         let status = membership.status(now);
         let Some(view) = status.view.filter(|_| status.phase == Phase::Live) else { return false };
         let ticket = membership.invite(&self.addresses).ok().filter(|_| leads_others);

@@ -215,6 +215,35 @@ fn a_gap_over_500_ms_breaks_time_unless_a_link_is_rough() {
 }
 
 #[test]
+fn a_dropped_member_is_owed_audio_unless_no_quorum_can_seat_it_again() {
+    let dropped = |frozen: bool| {
+        let mut story = Story::new(3, 4000);
+        story.commit(Change { dropped: vec![2], ..change(2000, &[0, 1], &[0, 1]) });
+        story.deed(2100, if frozen { Deed::Kill(1) } else { Deed::Other });
+        story.check()
+    };
+    assert!(dropped(false).broke(Promise::Time));
+    let report = dropped(true);
+    assert!(!report.broke(Promise::Time) && report.timed.gap_ms.max > Some(1900.0), "{report}");
+}
+
+#[test]
+fn one_who_regroups_is_owed_audio_until_the_old_call_goes_on_without_it() {
+    let regrouped = |goes_on: bool| {
+        let mut story = Story::new(3, 4000);
+        let moved = Event::Moved { successor: muster_node::CallId([8; 16]) };
+        story.act(2000, 2, Action::Event(CALL, moved));
+        story.lost.push((0, 2, 2000..3000));
+        if goes_on {
+            story.commit(Change { untold: vec![2], ..change(2100, &[0, 1], &[0, 1, 2]) });
+        }
+        story.check()
+    };
+    assert!(regrouped(false).broke(Promise::Time));
+    assert!(!regrouped(true).broke(Promise::Time));
+}
+
+#[test]
 fn a_rekey_over_2_s_breaks_time_unless_a_second_fault_falls_in_it() {
     let late = |fault: Option<Deed>| {
         let mut story = Story::new(3, 5000);

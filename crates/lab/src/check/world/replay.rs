@@ -48,6 +48,8 @@ enum Turn<'a> {
     /// The peer forgets the call with this id.
     Ended(Who, CallId),
     Doubt(Digest, Who),
+    /// A peer goes on under another id.
+    Move,
 }
 
 struct Builder<'a> {
@@ -79,6 +81,7 @@ impl<'a> Builder<'a> {
             }
             Turn::Ended(who, call) => _ = self.ended.insert((who, call), at),
             Turn::Doubt(view, who) => _ = self.doubted.insert((view, who)),
+            Turn::Move => {}
             Turn::Gone(who, call) => _ = self.gone.insert((who, call)),
             Turn::Back(who, call) => _ = self.gone.remove(&(who, call)),
         }
@@ -120,6 +123,7 @@ impl<'a> Builder<'a> {
         self.now.bridged = views.iter().any(|(last, members)| self.has_bridge(last, members));
         self.now.open = views.iter().any(|(_, members)| !members.is_empty());
         self.now.healthy = false;
+        self.now.healthy_ids.clear();
         let mut news = NEVER;
         for (last, mut members) in views {
             members.retain(|&who| self.now.peers[who].runs());
@@ -181,11 +185,16 @@ impl<'a> Builder<'a> {
             state.served |= healthy && room && state.writes();
         }
         if healthy {
+            self.now.healthy_ids.push(last.call);
             last.seats.keys().for_each(|&who| self.now.peers[who].seated = true);
             for (who, standing) in self.voters(last, near).collect::<Vec<_>>() {
                 self.now.peers[who].vote = Some(standing);
             }
-            group.iter().for_each(|&who| self.now.peers[who].home = Some(last.call));
+            for &who in group {
+                // A leaver may still have a seat in a relative of the call that it has gone on in.
+                let (home, went_on_in) = (&mut self.now.peers[who].home, self.cast[who].home(at));
+                *home = home.filter(|call| Some(*call) == went_on_in).or(Some(last.call));
+            }
         }
         let learns = |&who: &Who| {
             let mut notes = self.cast[who].notes_from(at + 1).iter();
@@ -298,6 +307,7 @@ fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Chain) -> Vec<(Micro
     turns.extend(chain.doubts.iter().map(|(&(view, who), &at)| (at, Turn::Doubt(view, who))));
     for (who, witness) in cast.iter().enumerate() {
         turns.extend(witness.part.deeds.iter().map(|(at, deed)| (*at, Turn::Deed(who, deed))));
+        turns.extend(witness.moves.iter().skip(1).map(|(at, _)| (*at, Turn::Move)));
         let mut left = Vec::new();
         for noted in &witness.notes {
             let alone = || {
@@ -306,7 +316,7 @@ fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Chain) -> Vec<(Micro
             let (gone, back) = match noted.note {
                 Note::Moved(successor) => (true, Some(successor)),
 
-                Note::Ended => {
+                Note::Ended | Note::Forgot => {
                     turns.push((noted.at, Turn::Ended(who, noted.call)));
                     (alone(), None)
                 }

@@ -31,7 +31,30 @@ impl Membership {
         if self.presence.is_thin() && self.is_hasty(now, view) {
             return self.wake_by(now + PROBE_EVERY);
         }
+        // A member who has the key can seat the rest without being made deaf itself.
+        let holds_key = |seat: &Reach| {
+            seat.in_touch && seat.status.view == view.number && Handicap::of(seat, &[]).can_commit()
+        };
+        if founds && self.presence.seats().iter().any(holds_key) {
+            self.round.campaign = Campaign::Idle { until: now + 2 * self.ballot_patience() };
+            return;
+        }
+        let waited = now - if founds { *self.round.founding_since.get_or_insert(now) } else { now };
         let draft = self.draft(now, view, attempt.ballot);
+        // A member left out of a new group would be deaf until the view after, so it gets a moment
+        // to ask. Meanwhile all go on under the old key.
+        let has_yet_to_ask = |seat: &Reach| {
+            seat.in_touch
+                && seat.device != self.me.0
+                && !seat.status.is(Flag::Leaving)
+                && !draft.changes_seat_of(&seat.device)
+        };
+        if founds
+            && waited < 2 * (PROBE_EVERY + self.presence.round_trip())
+            && self.presence.seats().iter().any(has_yet_to_ask)
+        {
+            return;
+        }
         let someone_can_invite = self
             .presence
             .seats()
