@@ -55,7 +55,7 @@ pub(crate) struct Notes {
     /// The person hung up.
     pub leaving: bool,
     pub addresses: BTreeMap<DeviceId, SocketAddr>,
-    /// After a blackout, a member who has lost its record can only be invited with one of these.
+    /// With these, a restarted peer can still prove itself to a relative of the call.
     pub tickets: Vec<TicketSecret>,
 }
 

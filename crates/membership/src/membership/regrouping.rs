@@ -194,6 +194,7 @@ impl Membership {
         for (device, address) in &relative.notes.addresses {
             self.notes.addresses.entry(*device).or_insert(*address);
         }
+        self.save_notes();
     }
 
     /// Stops taking part, because the person has gone on to another call. If that is a relative

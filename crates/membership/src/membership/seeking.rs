@@ -244,6 +244,7 @@ impl Membership {
         // Any member may have news that we can verify. A newcomer can verify nothing.
         let useful = match view {
             Some(_) => trusted || answer.view > self.number(),
+            // Nor does it vote with a member who is behind its ticket: that may be an old disk.
             None => trusted && answer.verdict == Verdict::Proceed,
         };
         if useful

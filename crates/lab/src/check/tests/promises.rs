@@ -309,6 +309,19 @@ fn nothing_is_demanded_of_a_call_without_a_quorum() {
 }
 
 #[test]
+fn a_device_that_never_learned_of_its_first_seat_is_blank_after_a_restart() {
+    let restarted = |untold: Vec<usize>| {
+        let mut story = Story::new(1, 14_000);
+        [1, 2].into_iter().for_each(|peer| story.deed(1000, Deed::Join(peer, 0)));
+        story.commit(Change { untold, ..change(1000, &[0], &[0, 1, 2]) });
+        [1, 2].into_iter().for_each(|peer| story.restart(1500, peer));
+        story.check().broke(Promise::Progress)
+    };
+    assert!(restarted(vec![1]), "one blank of three leaves a quorum");
+    assert!(!restarted(vec![1, 2]));
+}
+
+#[test]
 fn a_view_that_died_with_its_chooser_needs_the_quorum_before_it() {
     let mut story = Story::new(5, 14_000);
     [3, 4].into_iter().for_each(|peer| story.deed(1100, Deed::Kill(peer)));

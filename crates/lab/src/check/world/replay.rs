@@ -218,7 +218,8 @@ impl<'a> Builder<'a> {
         let released = self.last[&view.call].id != view.id && ended.is_some_and(|at| *at > view.at);
         let given = self.chain.get(view.call, seat.since).map_or(0, |given| given.at);
         let returned = self.now.peers[who].wanted && ended.is_some_and(|at| *at > given);
-        let abandoned = returned || (!seat.claimed && ended.is_some());
+        let restarted_unaware = || life > seat.life && has_had_no_seat(&self.cast[who], view);
+        let abandoned = returned || (!seat.claimed && (ended.is_some() || restarted_unaware()));
         let standing =
             if abandoned { Standing::Blank } else { standing(&self.cast[who], view, who, life) };
         // One who has hung up and then lost its record is told of the call by nobody.
@@ -277,6 +278,15 @@ pub fn standing(witness: &Witness, view: &Commit, who: Who, life: usize) -> Stan
         false if since_seated.any(lost_record) => Standing::Blank,
         false => Standing::Restarted,
     }
+}
+
+/// Whether the peer had saved no view of the call by `view`, since its disk was last emptied.
+fn has_had_no_seat(witness: &Witness, view: &Commit) -> bool {
+    let mut restarts = witness.part.restarts.iter();
+    let emptied = restarts.rfind(|(at, disk)| *at <= view.at && *disk == DiskState::Empty);
+    let notes = witness.notes_from(emptied.map_or(0, |(at, _)| *at)).iter();
+    let mut notes = notes.take_while(|noted| noted.at <= view.at);
+    !notes.any(|noted| noted.call == view.call && matches!(noted.note, Note::Saved(_)))
 }
 
 /// When the step was applied that got the peer barred. An expulsion that fails takes nobody away.
