@@ -233,7 +233,9 @@ impl Speaking {
         }
         let (view, seats) = (view.clone(), Seats::from_iter([seat]));
         self.laggards.insert(peer, (holds, cx.now));
-        for spoken in &mut self.history {
+        // What was said before its seat is not for it, and an earlier life may have played it.
+        let since = view.seats[usize::from(seat)].since;
+        for spoken in self.history.iter_mut().filter(|spoken| spoken.is_from(since)) {
             if cx.now - spoken.at < RESEND_WITHIN + round_trip / 2
                 && spoken.sent_to(&peer).is_none_or(|(version, _)| version.view.number > holds)
                 && cx.backlog() < NO_REPAIRS

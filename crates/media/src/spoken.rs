@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_link::{Incarnation, Time};
-use muster_membership::{Sabotage, SeatIndex, View};
+use muster_membership::{Sabotage, SeatIndex, View, ViewNumber};
 
 use crate::frame::Frame;
 use crate::media::{Context, MediaEvent, Sealed};
@@ -34,6 +34,11 @@ pub struct Version {
 }
 
 impl Spoken {
+    /// Whether it was spoken in `view` or a later one.
+    pub fn is_from(&self, view: ViewNumber) -> bool {
+        self.versions.iter().any(|version| version.view.number >= view)
+    }
+
     pub fn new(at: Time, queued: Duration, frame: Frame) -> Self {
         Self { at, queued, frame, packets: 0, versions: Vec::new() }
     }

@@ -10,14 +10,17 @@ use std::time::Duration;
 use muster_link::{CallId, DeviceId, Identity, Random, Time, Transmit};
 use muster_media::{Frame, Sealed};
 use muster_membership::{
-    CallStatus, CommandError, Event, Membership, Name, Phase, PollId, Probe, Ticket, Trace, Who,
-    Write,
+    CallStatus, CommandError, Event, Membership, Name, Phase, PollId, Probe, Ticket, Trace,
+    ViewNumber, Who, Write,
 };
 
 use self::call::Call;
 
 /// How long a datagram that no call takes keeps the peer from being patient.
 const WARY_FOR: Duration = Duration::from_millis(250);
+
+/// How many calls that have ended are remembered by their last view's number.
+const CALLS_RECALLED: usize = 64;
 
 /// One device in all its calls: events in, actions out. It has no socket, disk, clock or thread.
 ///
@@ -43,6 +46,8 @@ pub struct Peer {
     /// Which call is offered the next datagram first. Relatives share gates, and a knock must get
     /// its turn with each.
     first_offer: usize,
+    /// The last view of each call that has ended here, newest first.
+    last_seen: VecDeque<(CallId, ViewNumber)>,
 }
 
 /// What a peer starts with.
@@ -98,6 +103,7 @@ impl Peer {
             orphaned_writes,
             wary_until: Time::default(),
             first_offer: 0,
+            last_seen: VecDeque::new(),
         }
     }
 
@@ -271,7 +277,10 @@ impl Peer {
                 at
             }
             None => {
-                let joining = Membership::join(now, self.who.clone(), self.random.fork(), ticket);
+                let mut joining =
+                    Membership::join(now, self.who.clone(), self.random.fork(), ticket);
+                let seen = self.last_seen.iter().filter(|(call, _)| *call == ticket.call());
+                seen.for_each(|(_, view)| joining.recall(*view));
                 self.add(joining);
                 self.calls.len() - 1
             }
@@ -281,8 +290,13 @@ impl Peer {
     /// Erases the calls that are over, keys and all. True if there was one.
     fn remove_ended(&mut self) -> bool {
         let before = self.calls.len();
-        let ended = self.calls.extract_if(.., |call| call.is_over());
-        self.orphaned_writes.extend(ended.filter(Call::is_writing).map(|call| call.id()));
+        for ended in self.calls.extract_if(.., |call| call.is_over()) {
+            self.orphaned_writes.extend(ended.is_writing().then_some(ended.id()));
+            if let Some(view) = ended.membership.view() {
+                self.last_seen.truncate(CALLS_RECALLED - 1);
+                self.last_seen.push_front((ended.id(), view.number));
+            }
+        }
         self.calls.len() < before
     }
 

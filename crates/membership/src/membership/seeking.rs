@@ -82,6 +82,12 @@ impl Seeker {
 }
 
 impl Membership {
+    /// Says that this device saw `view` before it forgot the call. Its vote is then of no use to
+    /// members who are behind that, and who would decide those views again.
+    pub fn recall(&mut self, view: ViewNumber) {
+        self.seeker.basis = self.seeker.basis.max(view);
+    }
+
     /// Asks for a seat with `ticket`, also after hanging up.
     pub fn rejoin(&mut self, now: Time, ticket: &Ticket) {
         self.notice_sleep(now);
