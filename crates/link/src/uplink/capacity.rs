@@ -69,6 +69,8 @@ pub(super) struct Sample {
     pub calibrated: bool,
     /// Whether `queued` is at least unlikely to be too short.
     pub plausible: bool,
+    /// Whether the way back was not held up as well.
+    pub outward: bool,
 }
 
 #[derive(Default)]
@@ -85,6 +87,8 @@ pub(super) struct Capacity {
     unsettled_until: Time,
     steering: Steering,
     train: Train,
+    /// When, and on which link, a wait began that no sample since has been spared.
+    standing: Option<(Time, Tag)>,
     /// The links of the latest samples, while all show an overflow.
     dropping: Vec<Tag>,
     /// A rate that the uplink certainly reached, and when.
@@ -178,6 +182,10 @@ impl Capacity {
                 && (self.floor.0..THIN).contains(&rate)
             {
                 (self.cap, self.found_at, self.expires_at) = (Some(rate), now, now + CAP_LIFETIME);
+                queue = Some(sample.queued);
+            }
+            if self.cap.is_none() && self.is_standing(sample) && rate > GUESS {
+                (self.cap, self.expires_at, self.floor.0) = (Some(GUESS), now + SUSPICION, 0);
                 queue = Some(sample.queued);
             }
             if self.cap.is_none_or(|cap| cap > 3 * GUESS)
@@ -303,6 +311,19 @@ impl Capacity {
             }
         }
         None
+    }
+
+    /// A speaker's full queue passes the same few datagrams of each frame, so the links that report
+    /// lose nothing. But they all go on waiting, and only on the way out.
+    fn is_standing(&mut self, sample: Sample) -> bool {
+        if sample.queued >= BEYOND_JITTER && sample.outward {
+            let (since, link) = *self.standing.get_or_insert((sample.mark.at, sample.link));
+            let lasted = sample.mark.at - since;
+            self.standing.take_if(|_| lasted > TRAIN * 3);
+            return (TRAIN / 2..=TRAIN * 3).contains(&lasted) && link != sample.link;
+        }
+        self.standing.take_if(|(since, _)| sample.plausible && sample.mark.at > *since);
+        false
     }
 
     /// A queue that filled unseen, or is too short to see, shows only by dropping on every link.

@@ -73,8 +73,12 @@ impl Gauge {
         let shortest = *uplink.shortest_trip.insert(own.min(uplink.shortest_trip.unwrap_or(own)));
         let (calibrated, plausible) =
             (self.calibrated, self.calibrated || own <= shortest + SAME_TRIP);
+        let outward = (trip - own).saturating_sub(queued) < queued / 2;
         if tells {
-            uplink.handle_sample(now, Sample { link, mark, queued, loss, calibrated, plausible });
+            uplink.handle_sample(
+                now,
+                Sample { link, mark, queued, loss, calibrated, plausible, outward },
+            );
         }
         if mark.light {
             // With no queue to blame, a long delay means that the route itself has become longer.
