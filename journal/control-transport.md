@@ -46,7 +46,8 @@ peer in a small call should fit in 3 MB. `reed-solomon-erasure` works in GF(256)
 | 2,300 B | 1,989 / 1,995 / 2,004 | 439 / 454 / 467 |
 | 9,000 B | never: copies expire in the queue | 1,002 / 1,052 / 1,790 |
 
-The tree is kept for thin uplinks only, since with no cap its extra hops would be pure delay.
+The tree was used for thin uplinks only, since with no cap its extra hops would be pure delay.
+[Shards](thin-links.md) have since replaced it.
 
 Finding the cap took the most wrong guesses.
 
