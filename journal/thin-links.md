@@ -81,3 +81,5 @@ One seed each, a few changes before the last. Nobody was falsely evicted.
   3 s, which breaks the promise of 500 ms. The rest of that time has not been traced.
 - **500 kbit/s at 60 members** does not form in 30 s. The cap is found, but entrants fall seconds
   behind, lose the key, and need new seats.
+- **With real processes** (`lab run`), the last build had a worst time to be on the air of 1,597 ms,
+  and one gap of 540 ms. In 20 s of uncapped `busy_call`, loss passed for a cap twice.
