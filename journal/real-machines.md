@@ -1,0 +1,78 @@
+# Real machines, and the fleet
+
+All hosts here were virtual machines (AMD EPYC, Linux) joined by tunnels, with 1,500-byte packets. A
+tunnel runs on its host's own cores and carried about 125,000 packets a second each way at most. The
+machines shared physical hosts, which at times took a third of their CPU away.
+
+## Every run of the fleet
+
+"Hosts" is their number times their cores. Times are in ms. The runs in `docs/performance.md` follow
+these.
+
+| # | Scenario | Hosts | On the air p99 | Longest gap | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 1 | `fleet_2000` | 4 × 8 | 1,597 | 1,580 | `time` broken on saturated hosts; `minority` and false evictions, of which those that were read were the lab's (a) |
+| 2 | `fleet` | 12 × 8 | | | Never formed: the tunnel that was examined had dropped 31% of packets |
+| 3 | `fleet` | 24 × 8 | | | Collapsed after the heal at 50 s, and was stopped by hand (c) |
+| 4 | `fleet_all_talking` | 24 × 8 | 269 | 80 | Held; two false evictions while the calls formed, cause not found |
+| 5 | `fleet_all_talking` | 12 × 8 | 282 | 120 | Held, with every bound |
+| 6 | `fleet_600` | 3 × 8 | 2,407 | 80 | Held; one call was slow for 30 s, with one false eviction (f) |
+| 7 | `fleet_2000` | 8 × 8 | 902 | 680 | `time` broken at the heal (g); a 15.6 s sample (e) |
+| 8 | `fleet` | 60 × 4 | | | Played its 90 s, and then the lab lost its hosts (c, d) |
+| 9 | `fleet` | 60 × 4 | | | Stopped within a minute: peers of run 8 were still running |
+| 10 | `fleet` | 60 × 4 | 768 | 560 | `time` broken by five gaps at the heal (g); a 31 s sample (e) |
+
+Runs 5 to 7 were made at the same time, on different machines.
+
+## What was wrong in the lab
+
+Each of these needed either real delays between hosts or thousands of calls, which is why neither the
+simulator nor one machine had shown it.
+
+- **(a) Views after the end.** Reading 500 processes' memory takes seconds. Peers ran on meanwhile,
+  and dropped those whom faster hosts had already killed. The checker's world ended with the run, so
+  it saw views "chosen by 1 of 7". Peers are now stopped first, and a later view is judged by how
+  things last stood.
+- **(b) A join before its leave.** In the first 33/27 cut, two leaves were ordered just as the cut
+  began, and were rightly dated at the heal. The joins that followed them kept their earlier dates.
+  The log then ended with a leave, and `progress` was broken by members who had properly come back.
+- **(c) The director fed the overload.** It shared a host with 100 to 250 peers, and wrote each
+  command to its socket apart. Once it was a second behind, it took hosts for lost. When they "came
+  back" it had all their peers talk, which made more load. It now batches, can have a host to itself,
+  and calls the roll in 128 calls at a time, since that doubles a call's audio.
+- **(d) Missing records looked like forks.** With hosts' records absent, the checker reported
+  thousands of views that "nobody made". It now refuses to judge.
+- **(e) Returners who were not asked to talk.** The director took a majority with one restarted
+  member for a quorum, and the checker rightly did not. So the checker timed a return that nobody had
+  been told to make. The 31 s sample, after a pause of 1.93 s, fits a sister bug: a peer that was
+  dropped just after it had been heard again.
+
+## What it showed of Muster
+
+- **Packets grow when the network is in trouble.** In the simulator, 48 peers in ten calls with no
+  churn sent 185 packets a second each at 1% loss, 356 at 35% loss, and 399 with 300 ms of jitter. By
+  their sizes, the extra ones were relay searches and relayed frames. On a shared bottleneck that is
+  positive feedback.
+- **(f) A busy host can pass for a thin uplink.** For 30 s a call of about 50 took 1 to 2 s to choose a
+  view, which is what a leader on 1 Mbit/s takes. A cap inferred during the burst of forming is the
+  likely cause; it was not confirmed.
+- **(g) A heal is the peak.** A member who returns to a call of 50 after 10 s spends about 45 ms of
+  CPU on catching up, on the thread that also sends its audio. When 800 do so at once and the hosts
+  saturate, some fall silent for over half a second. In run 10 one speaker did so in two calls at the
+  same instant, which points to its process and away from any link.
+
+## Wrong guesses
+
+- Twelve hosts of eight cores looked enough, going by bare UDP. They are for `fleet_all_talking`,
+  whose peers wake together with their own frames. In `fleet` most peers only listen, so nearly every
+  packet is a wake, and a played frame costs more than twice as much.
+- Run 3 was first blamed on the protocol alone, because hosts offered three times their usual packets
+  long after the churn had ended. Run 8 showed the director doing the same with no tunnel full. How
+  much of run 3 was the protocol's is not known.
+- Many small hosts were chosen over few large ones, since each brings a tunnel of its own.
+
+## The soak
+
+The first soak ended after 20 minutes, when other work filled the machine's disk and the lab could
+not write its records. Memory looked like a leak at first: it doubled in seven minutes. It then
+stopped, as the bounded history of views would.
