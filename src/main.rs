@@ -30,5 +30,6 @@ fn main() -> ExitCode {
         Some(start) => serve::serve(&plan.home, start, plan.request, output.clone()),
         None => control::ask(&plan.home, &plan.request, &mut output),
     });
+    screen::terminal::close();
     result.map_or_else(|failure| output.fail(failure), |()| ExitCode::SUCCESS)
 }

@@ -53,13 +53,7 @@ pub fn serve(
     let (busy, idle) = mpsc::channel::<Infallible>();
     let busy = Arc::new(busy);
     let (sink, reports) = Sink::new();
-    let (address, lost) = (node.address(), node.lost_calls().to_vec());
-    node.handle().call(move |session, cx| session.begin(cx, address, &lost, request, sink))?;
-    sound.iter().for_each(|sound| sound.start(node.handle().clone()));
     let screens = Screens::new(node.handle().clone(), sound.clone(), node.home().path());
-    if wants_page && let Err(failure) = screens.open_page() {
-        node.handle().post(|session, _| session.announce(Report::NoPage(failure)));
-    }
     if wants_terminal && terminal::is_attended() {
         terminal::show(screens.clone());
     }
@@ -70,6 +64,12 @@ pub fn serve(
         plain.for_each(|report| drop(output.print(&report)));
         drop(printing);
     });
+    let (address, lost) = (node.address(), node.lost_calls().to_vec());
+    node.handle().call(move |session, cx| session.begin(cx, address, &lost, request, sink))?;
+    sound.iter().for_each(|sound| sound.start(node.handle().clone()));
+    if wants_page && let Err(failure) = screens.open_page() {
+        node.handle().post(|session, _| session.announce(Report::NoPage(failure)));
+    }
     let (session, shown, serving) = (node.handle().clone(), screens.clone(), Arc::downgrade(&busy));
     thread::spawn(move || control::accept(listener, session, shown, serving));
     let session = node.handle().clone();

@@ -60,7 +60,10 @@ impl Page {
             while bad_news && !self.watched.load(Ordering::SeqCst) && launch.is_under_way() {
                 thread::sleep(REFRESH);
             }
-            let _ = fs::remove_file(launch.file);
+            // The home is free by now, so the file may be the next peer's.
+            if fs::read_to_string(&launch.file).is_ok_and(|lead| lead.contains(&self.address())) {
+                let _ = fs::remove_file(launch.file);
+            }
         }
         let since = Instant::now();
         while self.watchers.load(Ordering::SeqCst) > 0 && since.elapsed() < FAREWELL {
