@@ -64,13 +64,13 @@ export function wireButton(send) {
   return (button) => {
     state = button.state;
     drawBanner(talk, button);
-    talk.disabled = open.disabled = state === "useless" || state === "unattended";
-    talk.ariaPressed = String(state !== "muted" && state !== "useless");
+    const live = ["pressed", "open", "unattended"].includes(state);
+    talk.disabled = open.disabled = ["unattended", "missing", "useless"].includes(state);
+    talk.ariaPressed = String(live);
     open.ariaPressed = String(state === "open");
     write(open, state === "open" ? "Mute" : "Keep microphone open");
     if (talk.disabled) release();
     // Anything more would be read out over the person's own voice.
-    const urgent = button.mood === "bad" || state === "useless" || state === "muted";
-    write(find(document, "#announcer"), urgent ? button.detail : "");
+    write(find(document, "#announcer"), !live || button.mood === "bad" ? button.detail : "");
   };
 }

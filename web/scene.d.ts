@@ -15,7 +15,7 @@ export interface Banner {
 }
 
 export interface TalkButton extends Banner {
-  state: "muted" | "pressed" | "open" | "unattended" | "useless";
+  state: "muted" | "pressed" | "open" | "unattended" | "missing" | "useless";
 }
 
 export interface Call {

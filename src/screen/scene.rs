@@ -37,7 +37,9 @@ pub enum Switch {
     Open,
     /// A file talks, and no button is needed.
     Unattended,
-    /// There is nothing to talk with, or on.
+    /// There is no working microphone.
+    Missing,
+    /// There is no call to talk on, or no real sound.
     Useless,
 }
 
@@ -95,6 +97,14 @@ pub struct Ask {
     pub answerable: bool,
 }
 
+/// What is known against this device being heard in one call, whoever is there.
+#[derive(Clone, Copy, PartialEq)]
+enum Voice {
+    Unquestioned,
+    Unheard,
+    Missing,
+}
+
 impl Scene {
     /// `speaking` holds the ids of those who make a sound; with no decoder, every frame counts.
     /// `faults` are the first notices.
@@ -106,13 +116,18 @@ impl Scene {
         mut faults: Vec<String>,
     ) -> Self {
         let call = |(id, state): &(CallId, CallState)| {
-            let talk = (Some(*id) == chosen && button.is_live()).then_some(button.banner.mood);
+            let talking = Some(*id) == chosen && button.is_live();
+            let voice = match button.state {
+                Switch::Missing => Voice::Missing,
+                _ if talking && button.banner.mood == Mood::Bad => Voice::Unheard,
+                _ => Voice::Unquestioned,
+            };
             CallScene {
                 id: state.view.call.clone(),
                 name: title(state),
                 chosen: Some(*id) == chosen,
-                banner: standing(state, talk == Some(Mood::Bad)),
-                people: people(state, &glance.device, speaking, talk.is_some()),
+                banner: standing(state, voice),
+                people: people(state, &glance.device, speaking, talking),
                 questions: state.polls.iter().map(ask).collect(),
                 regroup: regroup(state),
                 seated: state.view.number > 0,
@@ -169,23 +184,24 @@ impl Button {
     }
 
     pub fn without_sound() -> Self {
-        Self::useless(Mood::Calm, "No voice", "This peer was started with --audio")
+        Self::useless("No voice", "This peer was started with --audio")
     }
 
     pub fn without_microphone() -> Self {
-        Self::useless(Mood::Doubtful, "No microphone", "Nobody can hear you")
+        let banner = Banner::new(Mood::Doubtful, "No microphone", "Nobody can hear you");
+        Self { state: Switch::Missing, banner }
     }
 
     pub fn without_call() -> Self {
-        Self::useless(Mood::Calm, "In no call", "Muted")
+        Self::useless("In no call", "Muted")
     }
 
-    fn useless(mood: Mood, headline: &str, detail: &str) -> Self {
-        Self { state: Switch::Useless, banner: Banner::new(mood, headline, detail) }
+    fn useless(headline: &str, detail: &str) -> Self {
+        Self { state: Switch::Useless, banner: Banner::new(Mood::Calm, headline, detail) }
     }
 
     fn is_live(&self) -> bool {
-        !matches!(self.state, Switch::Muted | Switch::Useless)
+        matches!(self.state, Switch::Pressed | Switch::Open | Switch::Unattended)
     }
 }
 
@@ -200,8 +216,8 @@ fn title(call: &CallState) -> String {
     Some(&call.view.call_name).filter(|name| !name.is_empty()).map_or("New call", |n| n).to_owned()
 }
 
-/// It is good news only if somebody is there, and `unheard` does not say otherwise.
-fn standing(call: &CallState, unheard: bool) -> Banner {
+/// It is good news only if somebody is there, and could hear.
+fn standing(call: &CallState, voice: Voice) -> Banner {
     const FROZEN: &str = "Nobody can join or be removed.";
     const ALONE: &str = "Nobody can hear you.";
     let (reached, count) = (call.in_touch.len(), call.view.members.len());
@@ -214,7 +230,7 @@ fn standing(call: &CallState, unheard: bool) -> Banner {
         _ if call.phase == Standing::Returning || count == 0 => {
             (Mood::Bad, "Off the air".into(), why.unwrap_or("Going back into the call.".into()))
         }
-        Standing::CutOff if reached > 1 && !unheard => {
+        Standing::CutOff if reached > 1 && voice == Voice::Unquestioned => {
             let headline = format!("Cut off: {reached} of {count}");
             (Mood::Doubtful, headline, format!("You can talk. {FROZEN}"))
         }
@@ -223,7 +239,10 @@ fn standing(call: &CallState, unheard: bool) -> Banner {
         }
         _ if count == 1 => (Mood::Doubtful, "Alone in the call".into(), ALONE.into()),
         _ if reached <= 1 => (Mood::Bad, "Out of touch".into(), ALONE.into()),
-        _ if unheard => (Mood::Bad, "Not heard".into(), "No listener reports your sound.".into()),
+        _ if voice == Voice::Missing => (Mood::Doubtful, "Listening only".into(), company(call)),
+        _ if voice == Voice::Unheard => {
+            (Mood::Bad, "Not heard".into(), "No listener reports your sound.".into())
+        }
         _ => (Mood::Good, "On the air".into(), company(call)),
     };
     Banner { mood, headline, detail }
@@ -306,7 +325,7 @@ mod tests {
     use super::*;
     use crate::report::Members;
 
-    fn words(phase: Standing, reached: usize, count: usize, unheard: bool) -> (Mood, String) {
+    fn words(phase: Standing, reached: usize, count: usize, voice: Voice) -> (Mood, String) {
         let names = |count| vec![String::new(); count];
         let call = CallState {
             view: Members { members: names(count), ..Members::default() },
@@ -322,22 +341,31 @@ mod tests {
             refusal: None,
             writable: true,
         };
-        let Banner { mood, headline, detail } = standing(&call, unheard);
+        let Banner { mood, headline, detail } = standing(&call, voice);
         (mood, format!("{headline}. {detail}"))
     }
 
     #[test]
     fn nothing_reassures_somebody_whom_nobody_can_hear() {
         use Standing::*;
+        use Voice::*;
+        let hopeless = [
+            (0, 0, Unquestioned),
+            (1, 1, Unquestioned),
+            (1, 4, Unquestioned),
+            (4, 4, Unheard),
+            (4, 4, Missing),
+        ];
         for phase in [Joining, Returning, Live, CutOff, Leaving] {
-            for (reached, count, unheard) in
-                [(0, 0, false), (1, 1, false), (1, 4, false), (4, 4, true)]
-            {
-                let (mood, text) = words(phase, reached, count, unheard);
+            for (reached, count, voice) in hopeless {
+                let (mood, text) = words(phase, reached, count, voice);
                 assert_ne!(mood, Mood::Good, "{text}");
                 assert!(!text.contains("On the air") && !text.contains("can talk"), "{text}");
             }
         }
-        assert_eq!(words(Live, 3, 4, false), (Mood::Good, "On the air. 3 of 4 in touch.".into()));
+        assert_eq!(
+            words(Live, 3, 4, Unquestioned),
+            (Mood::Good, "On the air. 3 of 4 in touch.".into())
+        );
     }
 }

@@ -142,6 +142,7 @@ for (const [microphone, words] of /** @type {const} */ ([
     await hold(anas);
     await hearsSpeech(bens);
     assert(await button(bens, /No microphone/).isDisabled());
+    await sees(bens, "Listening only");
     await shoot(bens, microphone);
   });
 }

@@ -49,7 +49,7 @@ test("the terminal shows the call, takes its keys, and is restored by Ctrl-C", a
   await terminal.shows(/Let Ben#\w+ in\? .* y: yes/);
   await sleep(800);
   terminal.type("Y");
-  await terminal.shows(/On the air\. 2 in the call/);
+  await terminal.shows(/Listening only\. 2 in the call/);
   terminal.type("s");
   await terminal.shows(new RegExp(ben.ask("status").calls[0].safety_codes[0].code));
   terminal.type("q", "Down", "Down", "x");
