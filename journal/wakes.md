@@ -1,31 +1,64 @@
 # How often to wake
 
-A driver that wakes for every datagram spends more CPU on waking than on anything that it then does.
-The alternative stops watching the socket while traffic is steady, and reads it at its next timer or
-after a bounded wait: 21 ms in calls of up to eight, 7 ms in larger ones, and 2 ms for 300 ms after a
-write or an event. The eager driver is the parent of the commit that adds `host/pace.rs`.
+At the baseline a peer woke for every datagram. Bare UDP shows what that costs: the same mesh is
+several times cheaper when it reads its socket once in 20 ms. But a vote that waits 20 ms at each hop
+makes every join slower.
 
-## CPU
+## Three drivers
 
-Real `muster` processes on loopback, all talking, with no injected delay. CPU is the scheduler's time
-for all their threads over 4 s, in µs for each frame played. The two drivers ran alternately, three
-times each, on a shared 32-core host with a load of 40 to 50.
-
-| | Eager | Gathering |
+| Design | Commit | Idea |
 | --- | --- | --- |
-| 25 calls of four | 94.5, 98.9, 81.8 | 50.6, 45.0, 43.4 |
-| One call of 60 | 27.3, 42.2, 32.6 | 17.1, 16.7, 15.7 |
+| Eager | `7717458` | Wake for every datagram |
+| Gathering | `ca40063` | The driver watches the rate of traffic. While it is steady, everything waits: 21 ms in small calls, 7 ms in large ones, 2 ms just after a write or an event |
+| Lanes | `9838958` | Two sockets share the port, and five BPF instructions sort datagrams by their first byte. Control wakes the peer at once. Audio, bare pulses and timers wait for as long as the core allows |
 
-## What it costs
+They ran in turn, on seeds 201, 202 and 203, on a shared 32-core machine with a load of 12 to 42. The
+two CPU scenarios were cut to 5 s. One round of gathering was lost to a full disk.
 
-`lab run scenarios/small_calls.toml`, with the two drivers side by side. Each cell is eager / gathering.
+| | Eager | Gathering | Lanes |
+| --- | --- | --- | --- |
+| `full_call`, µs a frame | 19.0, 17.9, 22.6 | 10.9, 11.8, 13.3 | 8.1, 7.6, 10.8 |
+| its frame delay p99, ms | 21 | 31 | 38 |
+| `many_small_calls`, µs a frame | 95, 90, 104 | 45, 45, 53 | 43, 43, 51 |
+| its frame delay p99, ms | under 1 | 20 | 20 |
+| `small_calls`, on the air p50 | 190, 194, 190 | 196, 192 | 191, 183, 204 |
+| `small_calls`, on the air p99 | 962, 1,174, 1,495 | 1,019, 1,203 | 1,347, 808, 1,424 |
+| `busy_call`, on the air p99 | 324, 643, 419 | 441, 418 | 423, 324, 515 |
+| `busy_call`, longest gap | 300, 280, 260 | 300, 400 | 140, 520, 460 |
 
-| Seed | µs a frame | Frame delay p99, ms | On the air p50, ms | On the air p99, ms | Violations |
-| --- | --- | --- | --- | --- | --- |
-| 2 | 173 / 123 | 36 / 53 | 191 / 191 | 1,149 / 1,906 | 0 / 2 |
-| 3 | 165 / 110 | 35 / 53 | 186 / 191 | 1,183 / 1,226 | 0 / 0 |
-| 4 | 156 / 103 | 35 / 53 | 188 / 197 | 956 / 1,240 | 0 / 0 |
-| 5 | 179 / 134 | 37 / 53 | 181 / 189 | 1,261 / 1,269 | 0 / 0 |
+Seed 202 of `busy_call` broke a promise under gathering (a wait of 10.8 s) and under lanes (the gap of
+520 ms). Neither cause was found. That call is always changing, so lanes are eager in it.
 
-Seed 1 ran while the host's load was over 1,000, and gave 3 and 16 violations. The two of seed 2 are
-one pair that lost each other for 740 ms; the cause was not found.
+Lanes stayed. On time to be on the air the three differ by less than two seeds do. Lanes cost a third
+less than gathering at 60, because they can afford a whole frame's wait there, and control never
+waits by construction and not by a guess from the traffic. The price is up to 20 ms of delay for each
+hop while several people talk, and a simulator that is more eager than the program.
+
+## What it took
+
+- **Heartbeats needed a kind of their own.** As control, those from members outside a peer's row and
+  column would wake it more often than its own beat does.
+- **A datagram that waited carries its arrival time**, from the kernel. The links find an uplink's cap
+  from one-way delays of 14 ms and up, and would take the reader's wait for a queue.
+- **Read, then speak.** At first the frames to pass on were handled just after the peer's own frame
+  had left, and so waited a second beat. The median delay at 60 was 36 ms, and then 18.
+- **Sharing a port must not hide that it is in use.** The first socket binds without `SO_REUSEPORT`,
+  and sets it afterwards.
+- **Patience made a flood deafening.** Junk that began like audio overflowed the sleeping lane, and
+  half of the frames were lost. Now a datagram that no call takes ends patience for 250 ms, and no
+  sleep is longer than 96 datagrams take to arrive.
+
+## Wrong guesses about what is left
+
+A talking member of four now wakes 50 times a second and makes three system calls each time. That
+takes about 120 µs, half of it in the kernel, where the floor takes 57 in all. The other half has a
+flat profile, with no function over about 3%: it looks like cold caches, though the virtual machine
+has no counters to prove it.
+
+| Tried | µs a frame in fours | Kept |
+| --- | --- | --- |
+| Whole-program optimisation in one unit | 46.2 to 43.3, for a build three times as long | No |
+| The hot functions linked side by side, to spare address translations | 44.2 and 46.3 to 45.8 and 43.2 | No |
+
+A profile of a build without link-time optimisation misled too. It read 56 µs, and blamed small
+functions that the real build inlines.
