@@ -62,3 +62,25 @@ has no counters to prove it.
 
 A profile of a build without link-time optimisation misled too. It read 56 µs, and blamed small
 functions that the real build inlines.
+
+## Did people wait longer?
+
+The baseline, `c6a225d`, and `4f6563e` ran alternately on an otherwise idle machine, on seeds 311, 312
+and 313, with `bench/changes.py` and all four scenarios at once. Much besides the driver had changed.
+
+| | On the air p99: baseline | `4f6563e` | Longest gap: baseline | `4f6563e` |
+| --- | --- | --- | --- | --- |
+| `busy_call` | 1,150, 1,699, 530 | 419, 305, 901 | 180, 780, 1,520 | 60, 80, 2,280 |
+| `leader_lost` | 615, 614, 717 | 506, 541, 592 | 60, 40, 60 | 40, 40, 40 |
+| `small_calls` | 1,761, 1,637, 1,856 | 833, 1,018, 1,000 | 840, 160, 260 | 80, 140, 40 |
+| `split_33_27` | 528, 521, 546 | 617, 1,018, 1,544 | 60, 60, 60 | 440, 600, 1,400 |
+
+Each gap over 500 ms broke a promise. The one of 2,280 ms was not explained.
+
+The split had got worse, and did so again on a second machine. So `4e52afe`, which has later work on
+old keys and on finding caps, was run with patience and without, on seeds 312 and 313. Neither broke
+a promise. With patience the merge took 497 and 625 ms at worst, and the longest gap was 160 and
+180 ms. Without, the merge took 572 and 452 ms, and the gap was 140 ms, for 60% more CPU.
+
+The baseline's merge of 900 to 1,900 ms had been blamed on the leader's CPU. On an idle machine the
+same commit takes about 530, so most of that was the busy machine.
