@@ -89,6 +89,8 @@ pub(super) struct Member {
     pub seated: bool,
     /// When it last stopped being live.
     pub lost_at: Time,
+    /// Who was seated then.
+    pub knew: Vec<PeerIndex>,
     pub talking: bool,
     pub talks_until: Time,
     pub wait: Option<Wait>,
@@ -209,6 +211,15 @@ impl Person {
 }
 
 impl Call {
+    /// Notes what `peer` knows of the others, if it is live and about to be something else.
+    pub fn leave_phase(&mut self, now: Time, peer: PeerIndex) {
+        let seats = self.seats().to_vec();
+        if let Some(member) = self.members.get_mut(&peer).filter(|it| it.phase == Some(Phase::Live))
+        {
+            (member.lost_at, member.knew) = (now, seats);
+        }
+    }
+
     pub fn roster(&self) -> Option<&Roster> {
         self.rosters.get(&self.id?)
     }
@@ -219,12 +230,6 @@ impl Call {
 }
 
 impl Member {
-    pub fn leave_phase(&mut self, now: Time) {
-        if self.phase == Some(Phase::Live) {
-            self.lost_at = now;
-        }
-    }
-
     /// It should be in the call.
     pub fn belongs(&self) -> bool {
         self.wanted && !self.intruder && !self.barred

@@ -172,8 +172,8 @@ impl Director {
         let person = &mut self.cast.peers[peer];
         (person.process, person.paused) = (Process::Down, false);
         for call in person.calls.clone() {
+            self.cast.calls[call].leave_phase(self.now, peer);
             let member = self.cast.member(call, peer);
-            member.leave_phase(self.now);
             (member.phase, member.seated, member.view) = (None, false, 0);
             member.regrouping = false;
         }

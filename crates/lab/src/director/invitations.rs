@@ -53,8 +53,8 @@ impl Director {
         }
     }
 
-    /// Whether `peer` and another member have both moved since they were last in touch. Neither
-    /// knows where the other is, so only a person with a ticket can bring them together.
+    /// Whether, since `peer` was last in touch, it and another member have both moved, or all whom
+    /// it knew have gone. Then only a person with a ticket can show it where the call is.
     pub(super) fn has_lost_the_way(&self, call: CallIndex, peer: PeerIndex) -> bool {
         let members = &self.cast.calls[call].members;
         let moved = |who: &PeerIndex| {
@@ -62,7 +62,9 @@ impl Director {
                 .moved_at
                 .is_some_and(|at| at + NOTICES_A_CUT > members[&peer].lost_at)
         };
-        moved(&peer) && members.keys().filter(|other| **other != peer).any(moved)
+        let (knew, seats) = (&members[&peer].knew, self.cast.calls[call].seats());
+        let all_gone = !knew.is_empty() && !seats.iter().any(|seat| knew.contains(seat));
+        all_gone || moved(&peer) && members.keys().filter(|other| **other != peer).any(moved)
     }
 
     pub(super) fn refused(&mut self, call: CallIndex, peer: PeerIndex) {

@@ -81,13 +81,13 @@ impl Director {
 
     fn phase(&mut self, call: CallIndex, peer: PeerIndex, id: CallId, phase: Phase) {
         self.learn_id(call, id);
+        self.cast.calls[call].leave_phase(self.now, peer);
         let member = self.cast.member(call, peer);
         let rejoins = member.asking.is_some_and(|asking| asking.handed);
         if member.phase == Some(Phase::Leaving) && !rejoins && phase != Phase::Leaving {
             // It has yet to hear that it must hang up.
             return;
         }
-        member.leave_phase(self.now);
         (member.id, member.phase) = (Some(id), Some(phase));
         match phase {
             Phase::Live | Phase::CutOff => (member.seated, member.asking) = (true, None),

@@ -198,6 +198,30 @@ fn shifting_majority(draft: &mut Draft) {
     draft.step(0, format_args!("do = 'heal'"));
 }
 
+/// While one member is away, nearly all whom it knew leave, and the one who is left has joined anew
+/// and so keeps no chain that reaches back. The returner must take a view on trust.
+pub(super) fn turnover(draft: &mut Draft) {
+    let (away, link, guest) = (draft.members - 1, 0, draft.members);
+    let (deed, undo) = stoppage(draft);
+    let pace = draft.range(250..450);
+    let then = |draft: &mut Draft, deed: &str, who: &dyn std::fmt::Display| {
+        draft.step(0, format_args!("do = '{deed}', call = 'ops', who = '{who}'"));
+        draft.now += pace;
+    };
+    then(draft, deed, &away);
+    then(draft, "join", &guest);
+    then(draft, "leave", &(1..away).collect::<Peers>());
+    for _ in 0..draft.range(5..9) {
+        then(draft, "leave", &link);
+        draft.now += pace;
+        then(draft, "join", &link);
+    }
+    draft.step(0, format_args!("do = 'restart', who = {guest}, disk = 'empty'"));
+    draft.now += pace;
+    draft.step(0, format_args!("{undo}, who = {away}"));
+    draft.now += draft.gap() + 1_000;
+}
+
 /// Sometimes the peer is in a minority and its press works, and sometimes it is refused.
 fn regroup(draft: &mut Draft) {
     let (keys, who, after) =

@@ -11,7 +11,7 @@ use rand::RngExt;
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::faults::{ANYWHERE, BAD_DISKS, DUELS, Fault, STEADY};
+use super::faults::{ANYWHERE, BAD_DISKS, DUELS, Fault, STEADY, turnover};
 use crate::dice::{self, Dice};
 use crate::record::PeerIndex;
 use crate::scenario::Peers;
@@ -55,6 +55,10 @@ pub fn invent(seed: u64) -> String {
     let duels = dice::new(seed, "duels", 0).random_bool(0.15);
     let faults = draft.choose_faults(duels);
     draft.write_calls();
+    let may_shrink = draft.members >= 3 && matches!(draft.bad_disks, BadDisks::Empty);
+    if may_shrink && dice::new(seed, "turnover", 0).random_bool(0.1) {
+        turnover(&mut draft);
+    }
     for _ in 0..draft.range(3..16) {
         let fault = *faults.choose(&mut draft.dice).expect("some faults are chosen");
         fault(&mut draft);

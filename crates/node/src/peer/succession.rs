@@ -108,6 +108,8 @@ impl Peer {
         let trial = self.enter(now, ticket);
         self.calls[trial].part = Part::Trial;
         let own = self.position(call).expect("a call that the peer is in");
+        // Now, so that it is in the first write: a restart may leave us only the new call.
+        self.inherit_from(trial, own);
         if !self.calls[own].moves_to(ticket.call()) {
             self.calls[own].part =
                 Part::Merging { into: ticket.call(), until: now + PATIENCE, leads_others };
@@ -144,11 +146,15 @@ impl Peer {
     pub(super) fn inherit_from_relatives(&mut self, at: usize) {
         let Some(root) = self.calls[at].root() else { return };
         for other in (0..self.calls.len()).filter(|other| *other != at) {
-            let [own, other] = self.calls.get_disjoint_mut([at, other]).expect("two calls");
-            if other.root() == Some(root) {
-                own.membership.inherit(&other.membership);
+            if self.calls[other].root() == Some(root) {
+                self.inherit_from(at, other);
             }
         }
+    }
+
+    fn inherit_from(&mut self, heir: usize, relative: usize) {
+        let [heir, relative] = self.calls.get_disjoint_mut([heir, relative]).expect("two calls");
+        heir.membership.inherit(&relative.membership);
     }
 
     /// Hanging up ends a move that is under way, too.
@@ -251,9 +257,8 @@ impl Peer {
     fn retire(&mut self, now: Time, call: CallId, successor: CallId, merge: Option<Ticket>) {
         let at = self.position(call).expect("a call that the peer is in");
         let next = self.position(successor).expect("entered before the old call is left");
-        let [old, next] = self.calls.get_disjoint_mut([at, next]).expect("two calls");
-        next.membership.inherit(&old.membership);
-        old.membership.retire(now, merge);
+        self.inherit_from(next, at);
+        self.calls[at].membership.retire(now, merge);
         self.calls[at].part = Part::Retired { successor, until: now + PATIENCE };
         for earlier in &mut self.calls {
             if let Part::Retired { successor: next, .. } = &mut earlier.part
