@@ -138,6 +138,33 @@ fn a_slice_of_the_fault_search_finds_nothing() {
     }
 }
 
+/// Plays `steps` in a call of three, with one peer to spare.
+fn assert_recovers(steps: &str) {
+    let text = format!(
+        "duration_s = 9\npeers = 4\ncall = [{{ name = 'ops', members = '0-2' }}]\nstep = [{steps}]"
+    );
+    let report = play(&text, 1, None).check();
+    assert_eq!(report.exit_status(), 0, "{report}");
+}
+
+#[test]
+fn a_lone_member_that_restarts_six_times_is_still_found() {
+    let restarts = (0..6).map(|n| format!("{{ at_s = 4.{n}, do = 'restart', who = 0 }},"));
+    assert_recovers(&format!(
+        "{{ at_s = 0, do = 'kill', who = 2 }}, {{ at_s = 3, do = 'leave', who = 1 }}, {}
+        {{ at_s = 6, do = 'restart', who = 2 }}",
+        restarts.collect::<String>()
+    ));
+}
+
+#[test]
+fn an_old_disk_finds_members_who_have_all_moved() {
+    assert_recovers(
+        "{ at_s = 0, do = 'snapshot', who = 2 }, { at_s = 1, do = 'move', who = 0 },
+        { at_s = 3, do = 'move', who = 1 }, { at_s = 5, do = 'restart', who = 2, disk = 'old' }",
+    );
+}
+
 #[test]
 fn a_majority_that_was_no_quorum_talks_after_the_heal() {
     let text = "
