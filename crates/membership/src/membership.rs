@@ -134,7 +134,6 @@ impl Membership {
         let Restored { history, acceptor, notes } = Restored::read(entries)?;
         let view = Some(history.view().clone()).filter(|view| view.call() == call)?;
         let mut restored = Self::new(now, who, random, call);
-        notes.tickets.iter().for_each(|secret| restored.tickets.learn(secret.clone()));
         restored.intent = if notes.leaving { Intent::leaving(now) } else { Intent::In };
         (restored.history, restored.acceptor, restored.notes) = (Some(history), acceptor, notes);
         (restored.record, restored.saved) = (Some(Record::default()), Some(view.clone()));

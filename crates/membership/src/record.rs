@@ -14,7 +14,6 @@ use crate::acceptor::Acceptor;
 use crate::history::{Certified, History};
 use crate::limits::{HISTORY_VIEWS, RECORD_BYTES};
 use crate::message::Message;
-use crate::ticket::TicketSecret;
 use crate::tuning::{GATHER_WRITES, SLOW_SYNC, SLOW_WRITE, WRITE_RETRY};
 use crate::{Ballot, View, Write};
 
@@ -55,8 +54,6 @@ pub(crate) struct Notes {
     /// The person hung up.
     pub leaving: bool,
     pub addresses: BTreeMap<DeviceId, SocketAddr>,
-    /// With these, a restarted peer can still prove itself to a relative of the call.
-    pub tickets: Vec<TicketSecret>,
 }
 
 /// What may happen only after a write.

@@ -56,11 +56,6 @@ impl TicketBook {
         }
     }
 
-    /// Every secret, oldest first.
-    pub fn secrets(&self) -> impl Iterator<Item = &TicketSecret> {
-        self.held.iter().map(|(secret, _)| secret)
-    }
-
     /// A secret whose public half begins like one of `open`.
     pub fn like(&self, open: &[[u8; 2]]) -> Option<&TicketSecret> {
         let fits = |key: &Identity| open.iter().any(|start| key.device().0.starts_with(start));

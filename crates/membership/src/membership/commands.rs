@@ -19,9 +19,7 @@ impl Membership {
             .view()
             .filter(|view| view.seat(&self.me.0).is_some())
             .ok_or(CommandError::NotSeated)?;
-        // What a restart found on disk may be old, and a blank vote could then decide a view twice.
-        let current = view.seat_of(self.me).is_some() || self.seeker.ticket().is_some();
-        let secret = self.tickets.open(view).filter(|_| current).ok_or(CommandError::NotSeated)?;
+        let secret = self.tickets.open(view).ok_or(CommandError::NotSeated)?;
         Ok(self.ticket(view, secret.clone(), addresses))
     }
 

@@ -7,7 +7,7 @@ use crate::evidence::{Act, Notice, Objection};
 use crate::message::Flag;
 use crate::presence::Reach;
 use crate::tuning::{LEAVE_FOR, LINGER_FOR, PROBE_EVERY, WISH_LIFE};
-use crate::{Ending, Refusal, View, ViewNumber};
+use crate::{Ending, Refusal, View};
 
 /// What the person wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,10 +60,7 @@ impl Membership {
                 let gone = view.is_some_and(|view| {
                     view.seat(&self.me.0).is_none() && !view.dropped(&self.me.0)
                 });
-                if gone
-                    && self.seeker.ticket().is_none()
-                    && self.key.keyed() == ViewNumber::default()
-                {
+                if gone && self.seeker.ticket().is_none() && self.tickets.newest().is_none() {
                     self.end(Ending::Left);
                 }
             }

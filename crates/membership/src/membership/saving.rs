@@ -20,10 +20,6 @@ impl Membership {
     }
 
     pub(super) fn write(&mut self, now: Time) {
-        if !self.tickets.secrets().eq(&self.notes.tickets) {
-            self.notes.tickets = self.tickets.secrets().cloned().collect();
-            self.save_notes();
-        }
         let (Some(record), Some(history)) = (&mut self.record, &self.history) else { return };
         let write =
             record.poll_write(now, || Restored::items(history, &self.acceptor, &self.notes));
