@@ -73,6 +73,8 @@ repeats, which fails toward silence.
   needed to read it out. They now cover only the calls, and the QR code gives way to a vote.
 - A closed socket was taken as the only sign of a lost peer. A stopped process closes nothing, and
   its page would have said "On the air" for ever. The scene is now repeated each second.
+- Notices stood above the calls. They come and go while the microphone opens, so every button jumped,
+  and a test's tap was lost. In a loop, 2 first taps of 60 were lost; with the notices below, none.
 - The first page said "On the air" beside "No microphone".
 - Screens name people to the peer by device id, and the lookup also matched names. A member named
   after another's id would have made expelling that one ambiguous.

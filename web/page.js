@@ -55,7 +55,7 @@ let scene;
 let problem = "";
 let problemTimer = 0;
 let staleTimer = 0;
-/** Which questions are on the page, below how many notices, and since when. */
+/** Which questions are on the page, and since when. */
 let questions = { ids: "", since: 0 };
 /** The first one that waits for an answer. @type {Element | null | undefined} */
 let asked;
@@ -71,8 +71,7 @@ function handle(data) {
   if ("problem" in word) {
     clearTimeout(problemTimer);
     problemTimer = window.setTimeout(tellProblem, PROBLEM_MS, "");
-    tellProblem(word.problem);
-    return find(document, "main").scrollTo(0, 0);
+    return tellProblem(word.problem);
   }
   if (word.scene.ending) {
     line?.close();
@@ -120,7 +119,7 @@ function draw({ me, button, calls, notices, ending }) {
   drawButton(button);
   const texts = [...new Set([problem, ...notices])].filter(Boolean);
   drawList(find(document, "#notices"), "notice", texts, String, write);
-  const ids = [texts.length, ...calls.flatMap((call) => call.questions.map(idOf))].join();
+  const ids = calls.flatMap((call) => call.questions.map(idOf)).join();
   if (ids !== questions.ids) questions = { ids, since: performance.now() };
   drawList(find(document, "#calls"), "call", calls, idOf, (section, call) => {
     drawCall(section, call, calls.length > 1);

@@ -88,7 +88,8 @@ test("the QR code lets a newcomer ask, the members vote, and their codes agree",
   await sees(anas, "Scan to join");
   await shoot(anas, "invite");
   await isUsable(anas);
-  // From the screen, as a camera would see it.
+  // From the screen, as a camera would see it, once the microphone's notices have made room.
+  await sees(anas, "Hold to talk");
   const photograph = await anas.getByRole("img", { name: "QR code" }).screenshot();
   const { pixels, width, height } = await anas.evaluate(
     async (bytes) => {

@@ -124,8 +124,10 @@ test("a newer window takes the sound, and the older one can take it back", async
   const ana = await new Peer(t, "Ana").start("call");
   const older = await ana.page();
   await sees(older, "Hold to talk");
+  const place = await button(older, "Invite").boundingBox();
   const newer = await ana.page();
   await sees(older, "Another window has the sound.");
+  assert.deepEqual(await button(older, "Invite").boundingBox(), place, "a notice moved a button");
   await button(older, "Turn on sound here").tap();
   await sees(newer, "Another window has the sound.");
 });
