@@ -19,6 +19,8 @@ const MAX_EARLY: usize = 1_024;
 const KEEP_EARLY: Duration = ms(2_000);
 /// A frame that waited longer is not passed on: its listeners have asked the speaker by now.
 const FORWARD_WITHIN: Duration = ms(60);
+/// A missing key usually comes within this time, and then nobody need go back to an older one.
+const CATCH_UP: Duration = ms(90);
 /// How often a speaker is told, and our owner too, that we are behind.
 const REPEAT_BEHIND: Duration = ms(50);
 /// With this many others talking, bundles save more than half of the packets.
@@ -89,7 +91,8 @@ impl Listening {
         }
         self.early.push_back((arrival, sframe.to_vec()));
         self.report_behind(cx, from, header.view);
-        if wait == Wait::Key && self.ask_for_older_key(cx, from, header.view) {
+        let overdue = self.early.front().is_some_and(|(first, _)| cx.now - first.at >= CATCH_UP);
+        if wait == Wait::Key && overdue && self.ask_for_older_key(cx, from, header.view) {
             // Without its view a forwarded frame could be anybody's, and all are about to switch.
             for speaker in self.talkers(cx.now).map(|(peer, _)| peer).collect::<Vec<_>>() {
                 self.ask_for_older_key(cx, speaker, header.view);
