@@ -5,7 +5,7 @@
 //! So a copy that outruns its original neither counts as life nor stops the original from counting.
 
 use super::vitals::RoundTrip;
-use super::{Common, Link, Path, STALL};
+use super::{Common, Link, Path, SLOWEST_HEARTBEAT, STALL};
 use crate::frame::{Frame, Nonce, Pulse, Worry};
 use crate::uplink::Gauge;
 use crate::{LinkEvent, MAX_STATUS, Time};
@@ -98,7 +98,9 @@ impl Link {
     fn note_fresh(&mut self, arrival: Arrival, common: &mut Common) {
         let Arrival { now, path, counter, length } = arrival;
         let advance = (counter + 1).saturating_sub(self.window.next());
-        let advance = if self.trusted.is_some() { advance } else { advance.min(1) };
+        // What an outage took must not pass for the drops of a full uplink, long after it is over.
+        let outage = advance > 3 && self.seen_at.is_some_and(|at| now - at > SLOWEST_HEARTBEAT);
+        let advance = if self.trusted.is_some() && !outage { advance } else { advance.min(1) };
         self.vitals.inward_loss.count(advance);
         common.uplink.inward_loss.count(advance);
         self.window.insert(counter);
