@@ -359,7 +359,7 @@ impl Keychain {
         let as_member = self.may_send_to_members(now, key) && self.kept_seat(laggard, key);
         let as_companion = self.exile.is_some_and(|exile| {
             exile.view == holds
-                && exile.waiting.contains(index as SeatIndex)
+                && self.is_companion(holds, &key.view.seats[index])
                 && exile.reaches(now, links.health(laggard))
         });
         (as_member || as_companion).then_some((&key.view, index as SeatIndex))
