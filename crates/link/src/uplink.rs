@@ -112,6 +112,11 @@ impl Uplink {
         self.capacity().is_some_and(|capacity| capacity < THIN)
     }
 
+    /// Whether the queue is longer than pacing ever makes it.
+    pub fn is_congested(&self, now: Time) -> bool {
+        self.backlog(now) > SIGNAL_QUEUE + TARGET_QUEUE
+    }
+
     /// Whether media leaves little room for others' shards.
     pub fn is_busy(&self, now: Time) -> bool {
         self.media_at - now > MAX_BACKLOG / 3

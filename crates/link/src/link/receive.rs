@@ -63,6 +63,9 @@ impl Link {
             effects.control |= !matches!(frame, Frame::Media(_));
             match frame {
                 Frame::Pulse(pulse) => self.handle_pulse(arrival, trusted, &pulse, common),
+                // A relay is no way around our own queue, and would only add to it.
+                Frame::Challenge { .. }
+                    if matches!(path, Path::Relay(_)) && common.uplink.is_congested(now) => {}
                 Frame::Challenge { nonce, moved, worry } => {
                     effects.moved = moved && trusted;
                     let believed = trusted || self.trusted.is_none();

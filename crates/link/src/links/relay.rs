@@ -48,6 +48,9 @@ impl Links {
 
     /// Challenges the peer in `slot` through the favourite, and through the next `count` members.
     pub(super) fn search(&mut self, now: Time, slot: Slot, count: usize) {
+        if self.common.uplink.is_congested(now) {
+            return;
+        }
         let usable = |&relay: &Slot| {
             relay != slot && self.table.get(relay).is_some_and(|link| link.can_relay(now))
         };
