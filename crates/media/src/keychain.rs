@@ -334,6 +334,11 @@ impl Keychain {
         }
     }
 
+    /// The view whose key we share with companions, once we have a newer one.
+    pub fn returned_from(&self) -> Option<ViewNumber> {
+        self.exile.filter(|_| self.is_back()).map(|exile| exile.view)
+    }
+
     /// The companions who may still need the old key, though we have a newer one.
     pub fn left_behind(&self, now: Time, links: &Links) -> Vec<Incarnation> {
         let exile = self.exile.filter(|_| self.is_back());

@@ -147,7 +147,7 @@ impl Listening {
         let feedback = stream.play(cx.now, frame.sequence, direct, report_every)?;
         cx.events.push_back(MediaEvent::Play(seat.device, frame));
         self.stall_due = self.stall_due.into_iter().chain(stream.stall_due()).min();
-        if feedback != Feedback::Nothing && !cx.is_overloaded() {
+        if feedback != Feedback::Nothing && !self.on_hook && !cx.is_overloaded() {
             let report = Item::Report(stream.report(cx.now, false));
             if feedback == Feedback::Routine && cx.talking {
                 cx.hold(speaker, report);
@@ -210,7 +210,7 @@ impl Listening {
             for (&speaker, stream) in &mut self.streams {
                 if stream.stall_due().is_some_and(|due| due <= cx.now) {
                     let report = stream.report(cx.now, true);
-                    if !cx.is_overloaded() {
+                    if !self.on_hook && !cx.is_overloaded() {
                         cx.send(speaker, Item::Report(report));
                     }
                 }

@@ -67,6 +67,7 @@ struct Grid {
 
 impl Speaking {
     pub fn speak(&mut self, cx: &mut Context, listening: &Listening, frame: &Frame) {
+        self.carry_companions(cx, listening);
         let audiences = self.audiences(cx);
         let Some(audience) = audiences.iter().map(|audience| audience.seats.len()).max() else {
             return;
@@ -99,12 +100,30 @@ impl Speaking {
         self.history.push_back(spoken);
     }
 
+    /// Companions who were listening as we came back keep the old key until they can answer
+    /// whether they need it, so that they notice nothing.
+    fn carry_companions(&mut self, cx: &Context, listening: &Listening) {
+        let Some(old) = cx.keys.returned_from() else { return };
+        let last = self.history.back().filter(|last| cx.now - last.at < PAUSE);
+        if last.is_none_or(|last| last.is_from(old.next())) {
+            return;
+        }
+        let since = self.reports_since(cx.now, listening);
+        for peer in cx.keys.left_behind(cx.now, cx.links) {
+            if self.listeners.get(&peer).hearing_at >= Some(since) {
+                self.laggards.insert(peer, (old, cx.now));
+            }
+        }
+    }
+
     /// Asks all who get an older key, or might need one, whether they do.
     fn offer_older_keys(&self, cx: &mut Context) {
         let Some(view) = cx.keys.current_view() else { return };
         let mut companions = cx.keys.left_behind(cx.now, cx.links);
         companions.retain(|peer| !self.laggards.contains_key(peer));
-        for &peer in self.laggards.keys().chain(&companions) {
+        // One who holds our present key and lacks another's is about to lack ours too.
+        let served = self.laggards.iter().filter(|(_, (holds, _))| *holds < view);
+        for &peer in served.map(|(peer, _)| peer).chain(&companions) {
             cx.send(peer, Item::Uses(view));
         }
     }

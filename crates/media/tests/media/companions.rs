@@ -76,6 +76,7 @@ fn a_member_that_is_back_does_not_use_the_old_key_for_those_who_have_hung_up() {
     let mut call = split();
     call.talk([4]);
     (5..7).for_each(|gone| call.peers[gone].media.set_off_hook(false));
+    call.run(2_000);
     let (old, back_at) = (call.peers[4].sealed[0].1.view, call.now);
     call.commit([Join(4)]);
     call.run(500);
