@@ -38,6 +38,27 @@ Other parts of the protocol changed between the two runs too.
   request must now come soon after the switch.
 - **A companion could come back.** One that left and joined again looked as if it had been reseated,
   and got a frame under the old key. The fault search found it. The set of companions now only shrinks.
+- **Whoever lacks a key should ask at once.** Most laggards have only lost a proposal, and have the
+  key 60 to 90 ms later. Asking kept the old key in use for that long and a round trip more, to
+  deliver frames that were waiting in the listener's buffer anyway. With a wait of 90 ms, `rekey_ms`
+  p99 in `busy_call` fell from about 200 to about 110. A companion that is hundreds of views behind
+  must not wait, though: the test of an hour's split caught that.
+- **One "I have caught up" is enough.** If it was lost, or overtook the last request, the speaker
+  served on for 160 ms. That was the tail of `remove_ms`, at 425 ms. Every frame under an old key now
+  asks whether it is still needed.
+- **A working link means a listener.** A companion that had hung up, with its leave unrecorded, was
+  still listed as dropped and still sent heartbeats. `remove_ms` in `split_33_27` was 2,468 ms. The
+  scenario has no bound on that figure, so nothing failed. Companions now answer the same question.
+- **Resending all recent frames to whoever asks is harmless.** It included frames from before the
+  listener's seat, which a restarted listener played twice. The fault search found it.
+
+## A newcomer's first frames
+
+At 1% loss, one of 50 listeners loses a given frame 40% of the time, and a newcomer is on the air
+only when the last has heard it. So frames from and to a new seat go twice for 60 ms. The slowest
+samples of `busy_call` then spent 40 to 65 ms between saving their view and being on the air, of
+which 55 can be the wait for the next frame and its trip. Sending the last frame again under the new
+key would save some of that wait, and was not built: it hands a joiner speech from before its view.
 
 ## Smaller choices
 

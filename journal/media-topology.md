@@ -66,7 +66,32 @@ repair time, for a frame that concealment hides.
 | --- | --- |
 | Time the answers to one frame sent to all (9079e23) | found the cap, but had no figure for it, so repairs kept a full queue full |
 | Send that frame twice, and trust the links' estimate (b325f4f) | less code, but the links sometimes missed the cap, and the speaker then flooded it |
-| Both: our timing to enter the mesh, and their estimate for budgets | kept |
+| Both: our timing to enter the mesh, and their estimate for budgets (d536f9a) | harmed calls with no cap: see below |
+| Only the links estimate, and media assumes no cap (f1df930) | no harm to those, but a cap in mid-call took 1.2 s to find |
+| The same, and listeners testify that frames come later and later (42c6ee5) | kept: found in 160 ms |
+
+The trial had one merit: a speaker on a thin uplink that nobody knew of lost no frame, where it now
+has one gap. But every speaker began through forwarders, in calls in which several members are dead
+at any moment, and two estimators could each be wrong. A call that forms on thin links learns its cap
+from its own control traffic, before anybody talks.
+
+A cap of 1 Mbit/s imposed on a formed call of 60 is still a miss: 92 to 94% played, and gaps of up to
+920 ms, one run each with and without churn. Every speaker has to flood its own queue once.
+
+### What went wrong with no cap
+
+`busy_call` had gaps of 260 to 500 ms, and once an on-air sample of 8 s. Forwarding was the suspect,
+and a log of every frame's routes cleared it. There were four other causes:
+
+| Cause | Why it was missed | Fix |
+| --- | --- | --- |
+| Links stayed on a relay that had died or left | the figures do not say which path a frame took | in the links |
+| A speaker that woke from a pause read old reports of stalls as a flood, and fell silent | no test paused a speaker | only a lag that grows over several frames counts |
+| A healed member counted its outage as loss, took that for a full queue, and assumed a cap | it costs one hop and breaks no bound | an outage is not loss |
+| The lab silenced a returner on the strength of frames from before its drop | it takes a drop within a round trip of the return, and a lost burst | the returner talks on |
+
+A flood also put nearly all of the speaker's links on relays, whose packets kept the queue full. No
+relay is now sought or accepted behind a backlog.
 
 ## Wrong guesses
 
