@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use muster_lab::sim::Incident;
 
-use crate::{TAKING_TURNS, UNNOTICED};
+use crate::{PROMISED_GAP, TAKING_TURNS, UNNOTICED};
 
 #[test]
 fn copies_of_packets_from_elsewhere_move_no_stream_and_keep_nobody_alive() {
@@ -88,5 +88,26 @@ fn the_others_notice_nothing_of_a_member_whose_link_flaps() {
         assert!(call.longest_gap(others) <= UNNOTICED);
         call.becomes_call_of("0-4", 1_000);
         assert_eq!(call.finish().false_evictions, 0);
+    }
+}
+
+#[test]
+fn the_others_notice_nothing_of_a_member_that_loses_most_packets_one_way() {
+    for seed in 0..16 {
+        let (victim, others) = [(4, "0-3"), (0, "1-4")][usize::from(seed % 2)];
+        let inward = seed < 4;
+        let mut call = Incident::with_settings(5, &format!("seed = {seed}"));
+        let mut dice = muster_node::Random::from_seed([seed; 32]);
+        call.drop_datagrams(move |from, to, _| {
+            victim == if inward { to } else { from } && dice.below(5) > 0
+        });
+        call.listen().advance(10_000).step("do = 'join', who = '5', via = 1");
+        call.within(2_000, |call| call.all_hear(&format!("{others},5")));
+        call.advance(10_000);
+        assert!(call.longest_gap(others) <= UNNOTICED, "seed {seed}");
+        let dropped_others = call.members(1).into_iter().filter(|&peer| peer != victim).count() < 5;
+        assert!(!dropped_others);
+        call.drop_nothing().becomes_call_of("0-5", 1_000).listen().advance(1_000);
+        assert!(call.longest_gap("0-5") <= PROMISED_GAP);
     }
 }
