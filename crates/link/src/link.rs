@@ -39,6 +39,10 @@ const SLOWEST_HEARTBEAT: Duration = ms(400);
 const THIN_PROBE_SPACING: Duration = ms(150);
 /// The other probes leave time for this many bytes a link, so they take a fifth of the uplink at most.
 const PROBE_ROOM: usize = 400;
+/// With this much loss over all links, or erratic round trips, the network itself is poor.
+const POOR_LOSS: f32 = 0.15;
+/// On a poor network, a link that was in touch this lately is no worse than a relay would be.
+const POOR_PATIENCE: Duration = ms(1_200);
 const MAX_ERRANDS: usize = 8;
 
 /// What all the links of a table have in common.
@@ -218,6 +222,15 @@ impl Link {
     /// Whether this is a member that we reach directly, as far as we know.
     pub fn can_relay(&self, now: Time) -> bool {
         self.is_member() && self.can_gauge(now)
+    }
+
+    /// Whether its troubles are only those of every path. A relay would double its packets, and
+    /// so make a crowded radio worse.
+    pub fn is_no_worse_than_others(&self, now: Time, common: &Common) -> bool {
+        let poor =
+            common.uplink.inward_loss.share() > POOR_LOSS || common.round_trip().is_erratic();
+        poor && self.paths.direct().is_some()
+            && self.vitals.in_touch_at.is_some_and(|at| now - at < POOR_PATIENCE)
     }
 
     pub fn is_failing(&self, now: Time) -> bool {

@@ -14,6 +14,7 @@ const MAX_TIMEOUT: Duration = ms(1_500);
 const BREAK: Duration = ms(1_500);
 /// The longest round trip that is believed with nothing to compare it to.
 const MAX_FIRST_TRIP: Duration = ms(700);
+const ERRATIC: Duration = ms(40);
 
 pub(crate) struct Vitals {
     pub heard_at: Option<Time>,
@@ -153,6 +154,11 @@ impl RoundTrip {
         let memory = if sample > 2 * *mean + ms(50) || sample < *mean / 3 { 3 } else { 8 };
         *deviation = (*deviation * 3 + mean.abs_diff(sample)) / 4;
         *mean = (*mean * (memory - 1) + sample) / memory;
+    }
+
+    /// Whether replies often come so late that they pass for lost.
+    pub fn is_erratic(&self) -> bool {
+        self.deviation > ERRATIC
     }
 
     /// How long a reply may take.

@@ -48,7 +48,9 @@ impl Links {
 
     /// Challenges the peer in `slot` through the favourite, and through the next `count` members.
     pub(super) fn search(&mut self, now: Time, slot: Slot, count: usize) {
-        if self.common.uplink.is_congested(now) {
+        if self.common.uplink.is_congested(now)
+            || self.table[slot].is_no_worse_than_others(now, &self.common)
+        {
             return;
         }
         let usable = |&relay: &Slot| {
@@ -79,6 +81,7 @@ impl Links {
             if let Some(link) = self.table.get_mut(other)
                 && link.is_member()
                 && link.is_failing(now)
+                && !link.is_no_worse_than_others(now, &self.common)
                 && self.search.tries.take(now, 1)
             {
                 link.add_errand(Path::Relay(relay), None);
