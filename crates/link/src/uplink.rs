@@ -103,8 +103,8 @@ impl Uplink {
     }
 
     pub fn handle_flood(&mut self, now: Time) {
-        if let Some(queue) = self.capacity.handle_flood(now) {
-            self.idle_at = self.idle_at.max(now + queue);
+        if self.capacity.handle_flood(now) {
+            self.recount_backlog(now);
         }
     }
 
@@ -218,6 +218,7 @@ impl Uplink {
     }
 
     fn handle_sample(&mut self, now: Time, sample: Sample) {
+        let was_thin = self.is_thin();
         let mut capacity = std::mem::take(&mut self.capacity);
         if let Some(queued) = capacity.handle_sample(now, sample, self) {
             self.idle_at = self.idle_at.max(now + queued.min(MAX_BACKLOG));
@@ -226,5 +227,21 @@ impl Uplink {
             self.idle_at = now;
         }
         self.capacity = capacity;
+        if self.is_thin() && !was_thin {
+            self.recount_backlog(now);
+        }
+    }
+
+    /// Runs what was lately sent through the cap that has just been found. The reports that showed
+    /// the cap are a round trip old, and the queue has grown since. Sending at the cap would keep
+    /// it full, and dropping.
+    fn recount_backlog(&mut self, now: Time) {
+        let recent = self.history.iter().filter(|&&(at, _)| now - at <= MAX_BACKLOG * 2);
+        let left = recent.map(|&(at, total)| {
+            self.time_to_send((self.total - total) as usize).saturating_sub(now - at)
+        });
+        let backlog = left.max().unwrap_or_default().min(MAX_BACKLOG);
+        self.idle_at = self.idle_at.max(now + backlog);
+        self.drained_at = self.drained_at.max(now + backlog * 2 / 3);
     }
 }

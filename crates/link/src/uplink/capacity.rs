@@ -41,6 +41,8 @@ const GUESS: u32 = 1_200_000;
 /// A cap that is taken from another member lasts this long untested, and is not taken again for as
 /// long once it is found false.
 const SUSPICION: Duration = ms(20_000);
+/// No lower cap is taken on another member's word: its own may come from a lossy radio.
+const LEAST_SUSPICION: u32 = 800_000;
 /// A cap that had to be raised because nothing waited for it lasts this long, unless something does.
 const UNTESTED: Duration = ms(1_500);
 /// How long a prompt datagram's rate rules out a lower cap.
@@ -77,6 +79,8 @@ pub(super) struct Sample {
 pub(super) struct Capacity {
     cap: Option<u32>,
     found_at: Time,
+    /// What was sent before this may have left before the uplink shrank.
+    flooded_at: Time,
     /// The cap before it was first lowered, and when to try that again: the queue that lowered it
     /// may have been left over from before it was found.
     retry: Option<(u32, Time)>,
@@ -120,20 +124,22 @@ impl Capacity {
     }
 
     pub fn suspect(&mut self, now: Time, cap: u32) {
+        let cap = cap.max(LEAST_SUSPICION);
         if self.cap.is_none() && now >= self.trusts_at && self.floor.0 / 4 * 3 <= cap {
-            (self.cap, self.expires_at) = (Some(cap.max(MIN_CAPACITY)), now + SUSPICION);
+            (self.cap, self.expires_at) = (Some(cap), now + SUSPICION);
             self.steering.restart(now);
         }
     }
 
-    /// Returns the queue to expect, unless a cap that low is known already.
-    pub fn handle_flood(&mut self, now: Time) -> Option<Duration> {
+    /// Returns false if a cap that low is known already.
+    pub fn handle_flood(&mut self, now: Time) -> bool {
         if self.cap.is_some_and(|cap| cap <= GUESS) {
-            return None;
+            return false;
         }
         (self.cap, self.expires_at, self.floor.0) = (Some(GUESS), now + SUSPICION, 0);
         self.steering.restart(now + MAX_BACKLOG / 2);
-        Some(MAX_BACKLOG / 2)
+        self.flooded_at = now;
+        true
     }
 
     /// Returns the length of a queue that this shows and that pacing did not know of.
@@ -195,7 +201,7 @@ impl Capacity {
                 (self.cap, self.expires_at, self.floor.0) = (Some(guess), now + SUSPICION, 0);
                 queue = Some(MAX_BACKLOG / 2);
             }
-            if sample.queued < PROMPT && sample.calibrated {
+            if sample.queued < PROMPT && sample.calibrated && sample.mark.at >= self.flooded_at {
                 // A short span, because what was sent earlier may have been dropped and not carried.
                 let rate = uplink.rate(sample.mark, 2 * PROMPT, sample.queued + PROMPT);
                 self.floor = self.floor.max(((rate as f32 * (1.0 - sample.loss)) as u32, now));
@@ -331,6 +337,11 @@ impl Capacity {
         let full = sample.calibrated && sample.queued >= BEYOND_JITTER + 2 * self.noise;
         if sample.loss < 1.5 * inward_loss + if full { OVERFLOW / 8.0 } else { OVERFLOW } {
             self.dropping.clear();
+            return None;
+        }
+        // A lossy radio drops as much, but what it passes has not waited at all.
+        if sample.plausible && sample.queued < self.noise + BASE_ERROR {
+            self.dropping.pop();
             return None;
         }
         self.dropping.push(sample.link);
