@@ -21,6 +21,8 @@ const KEEP_EARLY: Duration = ms(2_000);
 const FORWARD_WITHIN: Duration = ms(60);
 /// A missing key usually comes within this time, and then nobody need go back to an older one.
 const CATCH_UP: Duration = ms(90);
+/// In a call this small an older key costs the speakers little, so it is asked for at once.
+const SMALL_CALL: usize = 8;
 /// Whoever is more views behind than this has been away, and may need longer.
 const NEAR: u32 = 3;
 /// How often a speaker is told, and our owner too, that we are behind.
@@ -93,7 +95,8 @@ impl Listening {
         }
         self.early.push_back((arrival, sframe.to_vec()));
         self.report_behind(cx, from, header.view);
-        let overdue = self.early.front().is_some_and(|(first, _)| cx.now - first.at >= CATCH_UP);
+        let overdue = self.early.front().is_some_and(|(first, _)| cx.now - first.at >= CATCH_UP)
+            || cx.keys.members().nth(SMALL_CALL).is_none();
         let far =
             cx.keys.newest_usable().is_some_and(|held| header.view.0.saturating_sub(held.0) > NEAR);
         if wait == Wait::Key && (overdue || far) && self.ask_for_older_key(cx, from, header.view) {
