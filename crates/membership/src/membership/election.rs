@@ -143,7 +143,9 @@ impl Membership {
         let Some(promised) = self.acceptor.promised() else { return false };
         let waited = now - *self.round.answered_at.get_or_insert(now);
         let patience = self.ballot_patience();
-        let orphaned = promised.round > 0 && !self.presence.reach(promised.proposer).in_touch;
+        // A promise that was read from a faulty record may name no seat.
+        let proposer = self.presence.seats().get(usize::from(promised.proposer));
+        let orphaned = promised.round > 0 && proposer.is_none_or(|seat| !seat.in_touch);
         if (orphaned || waited > patience) && now - self.round.complained_at > REPEAT_EVERY {
             self.round.complained_at = now;
             let leader = self.presence.reach(leader).voice;
