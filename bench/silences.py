@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Dates a cut between machines, independently of Muster, for `muster lab check --outside`.
 
-    benches/silences.py alpha,bravo,charlie,delta SECONDS    # on every machine
+    bench/silences.py alpha,bravo,charlie,delta SECONDS    # on every machine
 
 Each machine sends every other a datagram every 5 ms, and prints each silence by its wall clock.
 """

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Follows the memory, descriptors and disk use of every peer of a running `muster lab run`.
 
-    benches/soak.py sample LAB_PID OUT > samples.csv    # until the lab exits
-    benches/soak.py summary samples.csv
+    bench/soak.py sample LAB_PID OUT > samples.csv    # until the lab exits
+    bench/soak.py summary samples.csv
 """
 
 import csv
