@@ -6,8 +6,8 @@ machines shared physical hosts, which at times took a third of their CPU away.
 
 ## Every run of the fleet
 
-"Hosts" is their number times their cores. Times are in ms. The runs in `docs/performance.md` follow
-these.
+"Hosts" is their number times their cores. Times are in ms. The runs in `docs/performance.md` came
+after these.
 
 | # | Scenario | Hosts | On the air p99 | Longest gap | Verdict |
 | --- | --- | --- | --- | --- | --- |
@@ -22,7 +22,23 @@ these.
 | 9 | `fleet` | 60 × 4 | | | Stopped within a minute: peers of run 8 were still running |
 | 10 | `fleet` | 60 × 4 | 768 | 560 | `time` broken by five gaps at the heal (g); a 31 s sample (e) |
 
-Runs 5 to 7 were made at the same time, on different machines.
+Runs 5 to 7 were made at the same time, on different machines. The final runs, one of each, had both
+a newer build and a third more hosts than run 10, so it is not known which of the two mended it. In
+the one with a host lost, all 56 long gaps touched peers whose numbers were alike modulo the number
+of hosts. That led to the host, whose `vmstat` showed 49 to 54% of its time stolen.
+
+In the simulator, at `b0c9786`, `fleet_600` and `fleet_all_talking` held every promise. In the whole
+`fleet`, peer 84 of `net-7` kept an old key for 5 s after the heal. Commit `9dbe8e4`, which stopped
+counting frames for companions as frames for members, may be the cure. But 162 seeds of one such call
+through a split showed nothing in either the old build or a new one, so that is a guess.
+
+## Every run of the call of 60
+
+Before the three in `docs/testing.md`, four were made on 8-core hosts. A first cut broke `progress`,
+through (b) below. A second cut and the two power losses held every promise, with nobody over 830 ms
+from the air. The 11.8 s waits after a heal from outside, seen earlier in network namespaces, did
+not come back. Hosts' links were cut and healed up to 110 ms apart, so for the final run the checker
+was told the earliest time, which errs against the protocol.
 
 ## What was wrong in the lab
 
@@ -52,7 +68,7 @@ simulator nor one machine had shown it.
 - **Packets grow when the network is in trouble.** In the simulator, 48 peers in ten calls with no
   churn sent 185 packets a second each at 1% loss, 356 at 35% loss, and 399 with 300 ms of jitter. By
   their sizes, the extra ones were relay searches and relayed frames. On a shared bottleneck that is
-  positive feedback.
+  positive feedback. At `93077f4`, with probes that back off, the last two were 299 and 332.
 - **(f) A busy host can pass for a thin uplink.** For 30 s a call of about 50 took 1 to 2 s to choose a
   view, which is what a leader on 1 Mbit/s takes. A cap inferred during the burst of forming is the
   likely cause; it was not confirmed.
