@@ -69,8 +69,10 @@ struct Candidate<'a> {
 /// Why a member would make a poor forwarder. The first field matters most.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Flaws {
-    /// It may be dead, or unable to open our frames, or about to be removed.
+    /// It may be dead, or about to be removed.
     absent: bool,
+    /// It is not known to hear us. Nor is anybody else in a column whose forwarder is dead.
+    unheard: bool,
     /// When it failed us, if lately.
     failed_at: Option<Time>,
     poor_link: bool,
@@ -176,9 +178,9 @@ impl Planner<'_> {
         };
         Flaws {
             absent: !self.is_alive(candidate)
-                || self.is_overdue(candidate)
                 || link.and_then(|link| link.heard_at) < shaken_at
                 || !self.keys.stays(seat),
+            unheard: self.is_overdue(candidate),
             failed_at: listener.failed_at.filter(|_| listener.is_shunned(self.now)),
             poor_link: link.is_none_or(poor),
             busy: self.is_busy(seat),
@@ -231,5 +233,6 @@ impl Planner<'_> {
 
 impl Flaws {
     /// Anything worse is used only where the uplink leaves no choice.
-    const TOLERABLE: Self = Self { absent: false, failed_at: None, poor_link: false, busy: true };
+    const TOLERABLE: Self =
+        Self { absent: false, unheard: false, failed_at: None, poor_link: false, busy: true };
 }

@@ -190,6 +190,18 @@ fn a_tree_survives_the_death_of_any_forwarder() {
 }
 
 #[test]
+fn a_tree_does_not_keep_a_forwarder_that_was_dead_before_the_first_word() {
+    let mut call = thin();
+    let before = call.listen(200);
+    let forwarders = served_directly(&call, 1, &before);
+    let mut call = thin();
+    forwarders.iter().for_each(|&dead| call.peers[dead].running = false);
+    call.run(800);
+    let frames = call.listen(500);
+    assert_eq!(call.gap_ms((0..MEMBERS).filter(|at| !forwarders.contains(at)), &frames), 0);
+}
+
+#[test]
 fn an_uplink_that_shrinks_in_mid_sentence_is_noticed_and_so_is_its_recovery() {
     let mut call = Call::silent(MEMBERS, MEMBERS);
     call.talk([1]);
