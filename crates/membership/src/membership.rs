@@ -38,7 +38,7 @@ use crate::agenda::Agenda;
 use crate::evidence::Notice;
 use crate::group_key::GroupKey;
 use crate::history::History;
-use crate::message::{Message, Status};
+use crate::message::{Message, Paxos, Status};
 use crate::polls::Polls;
 use crate::presence::Presence;
 use crate::record::{Notes, Record, Restored};
@@ -290,8 +290,12 @@ impl Membership {
     fn handle_message(&mut self, now: Time, from: Incarnation, message: Message) {
         let sender = self.presence.contact(&from).map(|contact| contact.device);
         let sender = sender.or((from == self.me.1).then_some(self.me.0));
-        let Some(sender) =
-            sender.filter(|_| !self.retired && !self.ended).map(|device| (device, from))
+        // One who has moved on still needs the keys in which those who stay behind talk.
+        let follows =
+            matches!(message, Message::Paxos(_, Paxos::Propose(_) | Paxos::Certified(..)));
+        let Some(sender) = sender
+            .filter(|_| (follows || !self.retired) && !self.ended)
+            .map(|device| (device, from))
         else {
             return;
         };

@@ -298,7 +298,8 @@ impl Membership {
         base: &View,
         endorsers: &BTreeSet<DeviceId>,
     ) -> bool {
-        let named = self.seeker.ticket_names(&sender.0);
+        // A peer with no view has links only to those whom a ticket named, if not its latest one.
+        let named = self.view().is_none() || self.seeker.ticket_names(&sender.0);
         let Some(view) = self.view().filter(|_| !(named && self.record.is_none())).cloned() else {
             return named;
         };

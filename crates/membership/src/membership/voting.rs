@@ -157,9 +157,9 @@ impl Membership {
         view: &View,
         attempt: &Attempt,
     ) -> Option<(SeatIndex, Standing)> {
-        let seat = view
-            .index(&self.me.0)
-            .filter(|_| self.record.as_ref().is_some_and(|record| record.is_writable()))?;
+        let seat = view.index(&self.me.0).filter(|_| {
+            !self.retired && self.record.as_ref().is_some_and(|record| record.is_writable())
+        })?;
         if let Some(higher) = self.acceptor.outbids(attempt.ballot) {
             self.send(now, attempt.proposer, Message::Paxos(view.number, Paxos::Busy(higher)));
             return None;

@@ -118,7 +118,7 @@ impl Call {
         match event {
             MediaEvent::Play(speaker, frame) => {
                 let call = self
-                    .heard_as()
+                    .played_as(&speaker)
                     .filter(|_| self.membership.is_off_hook() && !self.shut_out.contains(&speaker));
                 actions.extend(call.map(|call| Action::Play(call, speaker, frame)));
             }
@@ -153,7 +153,7 @@ impl Call {
     fn end(&mut self, ending: Ending, actions: &mut VecDeque<Action>) {
         self.over = true;
         actions.push_back(Action::Forget(self.id()));
-        if !matches!(self.part, Part::Trial) {
+        if !matches!(self.part, Part::Trial(_)) {
             actions.push_back(Action::Event(self.id(), Event::Ended(ending)));
         }
     }

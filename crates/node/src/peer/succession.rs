@@ -3,10 +3,11 @@
 //! For a few seconds the peer is in both. Each listener gets a frame through just one of them: the
 //! new call once it is seated there, and the old one until then.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use muster_link::{CallId, Time, ms};
-use muster_membership::{Bars, CommandError, Event, Phase, Regrouping, Ticket};
+use muster_link::{CallId, DeviceId, Time, ms};
+use muster_membership::{Bars, CommandError, Event, Phase, Regrouping, Ticket, View};
 
 use super::call::Call;
 use super::{Action, Peer};
@@ -27,8 +28,10 @@ pub(super) enum Part {
     /// The person's call, while the peer tries to get into a relative. In a merge it then
     /// leads the others there; after a regroup each follows on their own person's word.
     Merging { into: CallId, until: Time, leads_others: bool },
-    /// That relative. It is neither shown nor heard until it bars all whom our own call bars.
-    Trial,
+    /// That relative. It is neither shown nor spoken in until it bars all whom our own call bars.
+    ///
+    /// Members of our own call, whose view this is, are heard through it if they have moved first.
+    Trial(Option<Arc<View>>),
     /// The person has moved on.
     Retired { successor: CallId, until: Time },
 }
@@ -76,11 +79,21 @@ impl Call {
         self.root().zip(view.map(|view| view.charter.ancestors.len()))
     }
 
+    /// The call in which to play `speaker`, if at all.
+    pub fn played_as(&self, speaker: &DeviceId) -> Option<CallId> {
+        match &self.part {
+            Part::Trial(own) => {
+                own.as_ref().filter(|own| own.seat(speaker).is_some()).map(|own| own.call())
+            }
+            _ => self.heard_as(),
+        }
+    }
+
     /// The call whose audio this one carries, as the application knows it.
     pub fn heard_as(&self) -> Option<CallId> {
         match self.part {
             Part::Own { .. } | Part::Merging { .. } => Some(self.id()),
-            Part::Trial => None,
+            Part::Trial(_) => None,
             Part::Retired { successor, .. } => Some(successor),
         }
     }
@@ -106,8 +119,8 @@ impl Peer {
     /// Starts to enter a relative of `call`. The person stays in `call` until that has worked.
     fn try_out(&mut self, now: Time, call: CallId, ticket: &Ticket, leads_others: bool) {
         let trial = self.enter(now, ticket);
-        self.calls[trial].part = Part::Trial;
         let own = self.position(call).expect("a call that the peer is in");
+        self.calls[trial].part = Part::Trial(self.calls[own].membership.view().cloned());
         // Now, so that it is in the first write: a restart may leave us only the new call.
         self.inherit_from(trial, own);
         if !self.calls[own].moves_to(ticket.call()) {
@@ -138,7 +151,7 @@ impl Peer {
         if let Some(old) = earlier.iter_mut().find(related) {
             let deeper = old.descent() > Some((root, depth)) && !new.descends_from(old.id());
             let given_up = if deeper || old.descends_from(new.id()) { new } else { old };
-            given_up.part = Part::Trial;
+            given_up.part = Part::Trial(None);
         }
     }
 
@@ -202,7 +215,7 @@ impl Peer {
             (_, &Part::Retired { successor, until }) => {
                 return self.wind_down(now, at, successor, until);
             }
-            (_, Part::Trial) => {
+            (_, Part::Trial(_)) => {
                 let wanted = self.calls.iter().any(|own| own.moves_to(call));
                 let abandoned = !wanted && self.calls[at].membership.is_off_hook();
                 if abandoned {
