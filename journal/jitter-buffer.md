@@ -14,7 +14,7 @@ or a pitch period. In the tests that follows a drift of 0.5% without losing a fr
 
 ## How long to wait
 
-Each rule below is a one-line change to `wanted_lag`, run through `benches/voice/simulated.py`. Cells
+Each rule below is a one-line change to `wanted_lag`, run through `bench/voice/simulated.py`. Cells
 give the median delay in ms, and STOI. The pairs were fewer than in today's benchmark.
 
 | rule | 1% loss | 10% loss | 10% in runs of 3 | 80 ms of jitter |
