@@ -16,7 +16,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-ROOT = Path(__file__).resolve().parent.parent
+from measure import ROOT
+
 WAVES = [
     "busy_call,leader_lost,thin_links,small_calls,two_people,restarts",
     "rekey_storm,leader_dies,split_33_27",

@@ -66,7 +66,7 @@ functions that the real build inlines.
 ## Did people wait longer?
 
 The baseline, `c6a225d`, and `4f6563e` ran alternately on an otherwise idle machine, on seeds 311, 312
-and 313, with `bench/changes.py` and all four scenarios at once. Much besides the driver had changed.
+and 313, with all four scenarios at once. Much besides the driver had changed.
 
 | | On the air p99: baseline | `4f6563e` | Longest gap: baseline | `4f6563e` |
 | --- | --- | --- | --- | --- |
