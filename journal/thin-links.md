@@ -72,14 +72,64 @@ One seed each, a few changes before the last. Nobody was falsely evicted.
 | 20 of 60 capped | 634 / 1,407 | 180 | 99.4% |
 | only the leader capped | 556 / 2,492 | 20 | 99.3% |
 
+## A cap that appears in mid-call
+
+Listeners lost 2 s, of which finding the cap took 0.2 to 0.4. A log of each peer's cap, backlog and
+bytes per 100 ms showed the rest. Runs are of 60 members with no churn, capped at 5 s.
+
+| step | longest gap, ms | played |
+| --- | --- | --- |
+| before | 2,120 | 87.8% |
+| no relays while our uplink is congested | 860 | 91.8% |
+| the backlog is recounted when a cap is found (seeds 1 to 4) | 340 to 680 | 96.2 to 97.7% |
+
+The speaker took the queue to be as long as its last report, some 60 ms, when it was full at 200.
+Repairs then filled all the room that it believed it had, so the queue never drained, and dropped
+the same forwarders of every frame. In one trace the new cap also vanished for 100 ms. Late reports
+of prompt datagrams from before the flood could do that, and now don't count.
+
+With churn, four runs had longest gaps of 320 to 800 ms, two of them on earlier builds. Letting any
+member's cap warn the others might remove the rest. It was not tried, because one member's false cap
+would then slow a whole call.
+
+## A lossy radio is not a thin one
+
+The test of a member that loses 80% one way was expected to fail on nested relays. That part was
+already mended, yet 44 seeds of 121 failed, all with the leader as the victim.
+
+| change | seeds that fail, of 121 |
+| --- | --- |
+| none: the leader infers 230 to 380 kbit/s from its loss, and everybody adopts that | 44 |
+| no cap under 800 kbit/s is taken on the leader's word | 25 |
+| loss counts as overflow only if what passes has waited | 19 |
+| in a small call, a member that missed a proposal asks for the old key at once | 0 |
+
+The third did nothing while it applied only to calibrated links: a steady speaker never sends a
+pulse that is certainly unqueued.
+
+## When every path is poor
+
+Packets a second from each of 48 peers, in calls of 4 to 20. It is 184 on a good network.
+
+| network | relays sought at once | after 1.2 s out of touch |
+| --- | --- | --- |
+| 300 ms of jitter | 304 | 224 |
+| 35% loss | 298 | 255 |
+
+The share of frames played did not change (99.2% and 76%).
+
 ## Still missed
 
-- **The worst time to be on the air** was over 1,500 ms in four seeds of six. The slow joins that
-  were traced waited for a view in flight and then their own, at 300 to 600 ms each, or for a
-  takeover, which suspects later on thin uplinks.
-- **A cap that appears in mid-call** is found by a speaker in about 0.8 s, but listeners lose up to
-  3 s, which breaks the promise of 500 ms. The rest of that time has not been traced.
+- **The worst time to be on the air** is 1,332 to 2,027 ms over seeds 1 to 6, and over 1,500 in three.
+  A view that is proposed just after another takes 400 to 530 ms, not 170, and a joiner may wait for
+  two. A dead leader costs 750 ms to suspect and 460 to replace. One joiner took 1 s to get its first
+  view. Having the senior members watch a thin leader closely, and referring only to members that
+  were just heard, gave 1,239 to 1,993 with four seeds over, and was not kept.
+- **Forming** took 5.9 to 12.1 s over 16 seeds. A straggler with no view believes only the members
+  that its ticket names, and those are the busiest, so their referrals are no use to it. Serving it
+  despite congestion gave 5.9 to 13.3 s, and was not kept.
 - **500 kbit/s at 60 members** does not form in 30 s. The cap is found, but entrants fall seconds
   behind, lose the key, and need new seats.
-- **With real processes** (`lab run`), the last build had a worst time to be on the air of 1,597 ms,
-  and one gap of 540 ms. In 20 s of uncapped `busy_call`, loss passed for a cap twice.
+- **With real processes** (`lab run`), on 32 cores with a load of 50 to 100, two runs had worst times
+  to be on the air of 2,149 and 1,985 ms, and longest gaps of 1,100 and 320 ms. The long one was not
+  traced: the second run logged every change of cap, and nobody lost theirs.

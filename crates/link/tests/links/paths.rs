@@ -235,3 +235,22 @@ fn a_direct_path_that_works_wins_however_often_it_has_failed() {
     }
     assert!(net.sent_by(0).count() < 300, "{}", net.sent_by(0).count());
 }
+
+#[test]
+fn a_network_that_is_poor_everywhere_is_seldom_relayed_but_a_cut_in_it_is() {
+    for weather in [Weather { loss: 0.35, ..CALM }, Weather { jitter: ms(300), ..CALM }] {
+        let mut net = Net::call(8, CALM, 1);
+        net.weather = weather;
+        net.streams.extend((1..8).map(|listener| (0, listener)));
+        net.run(ms(5_000));
+        let mut relayed = 0;
+        for _ in 0..100 {
+            net.run(ms(100));
+            relayed += (1..8).filter(|&listener| !net.health(0, listener).direct).count();
+        }
+        assert!(relayed <= 7, "{relayed} of 700");
+        net.cut(0, 1);
+        net.run(ms(4_000));
+        assert!(net.frames(1).last().is_some_and(|(_, at)| net.now - at < ms(1_000)));
+    }
+}
