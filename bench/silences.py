@@ -21,7 +21,7 @@ hosts = [socket.gethostbyname(name) for name in sys.argv[1].split(",")]
 end = time.time() + float(sys.argv[2])
 udp = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
 udp.bind(("", PORT))
-heard = {}
+heard: dict[str, float] = {}
 while time.time() < end:
     for host in hosts:
         udp.sendto(b"", (host, PORT))
@@ -30,5 +30,7 @@ while time.time() < end:
         _, (host, _) = udp.recvfrom(1)
         now = time.time()
         if host in hosts and now - heard.get(host, now) > SILENCE_S:
-            print(f"host {hosts.index(host)} silent from {heard[host]:.3f} to {now:.3f}", flush=True)
+            print(
+                f"host {hosts.index(host)} silent from {heard[host]:.3f} to {now:.3f}", flush=True
+            )
         heard[host] = now

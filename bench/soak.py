@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Follows the memory, descriptors and disk use of every peer of a running `muster lab run`.
 
-    bench/soak.py sample LAB_PID OUT > samples.csv    # until the lab exits
-    bench/soak.py summary samples.csv
+bench/soak.py sample LAB_PID OUT > samples.csv    # until the lab exits
+bench/soak.py summary samples.csv
 """
 
 import csv
@@ -16,9 +16,9 @@ WINDOW_S = 600
 FIGURES = ["anonymous_kb", "pss_kb", "descriptors", "home_kb"]
 
 
-def measure(process, out):
+def measure(process: Path, out: Path) -> list[str | int]:
     """A peer maps its record, whose name gives its number and life."""
-    peer, life = re.search(r"/peer-(\d+)\.(\d+)$", (process / "maps").read_text(), re.M).groups()
+    peer, life = re.findall(r"/peer-(\d+)\.(\d+)$", (process / "maps").read_text(), re.MULTILINE)[0]
     memory = dict(re.findall(r"(\w+): +(\d+) kB", (process / "smaps_rollup").read_text()))
     files = [path for path in (out / "homes" / f"peer-{peer}").rglob("*") if path.is_file()]
     home_kb = sum(path.stat().st_size for path in files) // 1024
@@ -26,7 +26,7 @@ def measure(process, out):
     return [peer, life, memory["Anonymous"], memory["Pss"], descriptors, home_kb]
 
 
-def sample(lab_pid, out):
+def sample(lab_pid: str, out: str) -> None:
     began = time.monotonic()
     rows = csv.writer(sys.stdout)
     rows.writerow(["at_s", "peer", "life", *FIGURES])
@@ -36,13 +36,13 @@ def sample(lab_pid, out):
                 if f"\nPPid:\t{lab_pid}\n" in status.read_text():
                     at_s = round(time.monotonic() - began)
                     rows.writerow([at_s, *measure(status.parent, Path(out))])
-            except (OSError, AttributeError, KeyError):
+            except (OSError, IndexError, KeyError):
                 pass  # The process is only starting, or has just been killed.
         sys.stdout.flush()
         time.sleep(EVERY_S)
 
 
-def summary(path):
+def summary(path: str) -> None:
     with open(path, newline="") as file:
         rows = [{name: int(value) for name, value in row.items()} for row in csv.DictReader(file)]
     killed = {row["peer"] for row in rows if row["life"] > 0}

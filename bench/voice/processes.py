@@ -7,14 +7,18 @@ import sys
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import IO, Any
 
 import numpy as np
 import soundfile
+from numpy.typing import NDArray
 from score import BLOCK, RATE, score
 
 MUSTER = Path(__file__).resolve().parents[2] / "target/release/muster"
 SECONDS = 30
+Peer = subprocess.Popen[bytes]
 # A sound card made of files, so that a member runs the echo canceller as a person's peer does.
 CARD = """
 pcm.null {{ type null }}
@@ -27,47 +31,64 @@ pcm.default {{
 
 
 class Call:
-    def __init__(self, folder):
-        self.folder, self.peers, self.ticket = folder, [], None
+    def __init__(self, folder: str) -> None:
+        self.folder = folder
+        self.peers: list[Peer] = []
+        self.ticket: str | None = None
 
-    def add(self, *options, **pipes):
+    def add(self, *options: str, **pipes: int) -> Peer:
         """Starts a peer, and waits until it is in."""
         home = f"{self.folder}/{len(self.peers)}"
         verb = ["join", self.ticket] if self.ticket else ["call"]
-        command = [MUSTER, *verb, "--home", home, "--listen", "127.0.0.1:0", "--json", *options]
+        command = [
+            str(MUSTER),
+            *verb,
+            "--home",
+            home,
+            "--listen",
+            "127.0.0.1:0",
+            "--json",
+            *options,
+        ]
         environment = {**os.environ, "ALSA_CONFIG_PATH": f"{self.folder}/card"}
         with open(f"{home}.log", "w") as log:
-            streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log, **pipes}
+            streams: dict[str, Any] = {
+                "stdin": subprocess.DEVNULL,
+                "stdout": log,
+                "stderr": log,
+                **pipes,
+            }
             self.peers.append(subprocess.Popen(command, env=environment, bufsize=0, **streams))
-        invite = [MUSTER, "invite", "--home", home, "--json"]
-        while (asked := subprocess.run(invite, capture_output=True)).returncode:
+        invite = [str(MUSTER), "invite", "--home", home, "--json"]
+        while (asked := subprocess.run(invite, capture_output=True, check=False)).returncode:
             assert self.peers[-1].poll() is None, Path(f"{home}.log").read_text()
         self.ticket = self.ticket or json.loads(asked.stdout)["ticket"]
         return self.peers[-1]
 
-    def fill(self, count):
+    def fill(self, count: int) -> None:
         while len(self.peers) < count:
             self.add("--audio", "none")
 
 
-def cpu_seconds(peer):
+def cpu_seconds(peer: Peer) -> float:
     fields = Path(f"/proc/{peer.pid}/stat").read_text().split()
     return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
 
 
-def mouth_to_ear(call, pcm, members):
+def mouth_to_ear(call: Call, pcm: NDArray[np.int16], members: int) -> None:
     """Speaks into one peer's pipe in real time, and lays what leaves another's on the same clock."""
     call.fill(members - 2)
     pipes = ["--rate", str(RATE), "--speaker"]
     mouth = call.add(*pipes, f"{call.folder}/unused.wav", "--mic", "-", stdin=subprocess.PIPE)
     ear = call.add(*pipes, "-", stdout=subprocess.PIPE)
-    reads = []
+    assert mouth.stdin and ear.stdout
+    reads: list[tuple[float, bytes]] = []
 
-    def listen():
-        while data := ear.stdout.read(1 << 16):
+    def listen(speaker: IO[bytes]) -> None:
+        while data := speaker.read(1 << 16):
             reads.append((time.monotonic(), data))
 
-    threading.Thread(target=listen, daemon=True).start()
+    threading.Thread(target=listen, args=[ear.stdout], daemon=True).start()
     time.sleep(1)
     start = time.monotonic()
     for at in range(0, SECONDS * RATE, BLOCK):
@@ -85,12 +106,13 @@ def mouth_to_ear(call, pcm, members):
     print(f"STOI {stoi:.3f}", flush=True)
 
 
-def processor(call, speech):
+def processor(call: Call, speech: str) -> None:
     """Three speak, and the rest of 60 listen."""
     members = {"listening on a sound card, with echo cancelling": call.add()}
     members["recording"] = call.add("--speaker", f"{call.folder}/all.wav")
     call.fill(57)
-    members["speaking from a file"] = [call.add("--mic", speech) for _ in range(3)][0]
+    speakers = [call.add("--mic", speech) for _ in range(3)]
+    members["speaking from a file"] = speakers[0]
     before = {what: cpu_seconds(peer) for what, peer in members.items()}
     time.sleep(SECONDS)
     for what, peer in members.items():
@@ -98,14 +120,15 @@ def processor(call, speech):
     assert '"failed"' not in Path(call.folder, "0.log").read_text(), "is libasound installed?"
 
 
-def main(speech):
+def main(speech: str) -> None:
     pcm, rate = soundfile.read(speech, dtype="int16")
     assert rate == RATE and pcm.ndim == 1 and len(pcm) >= 60 * rate, "a minute, 16 kHz mono"
-    for measure in [
+    measures: list[Callable[[Call], None]] = [
         lambda call: mouth_to_ear(call, pcm, 2),
         lambda call: mouth_to_ear(call, pcm, 60),
         lambda call: processor(call, speech),
-    ]:
+    ]
+    for measure in measures:
         with tempfile.TemporaryDirectory() as folder:
             pcm.tofile(f"{folder}/room.raw")
             Path(folder, "card").write_text(CARD.format(f"{folder}/room.raw"))

@@ -1,6 +1,9 @@
 """Compares what was heard with what was said. Both are at 16 kHz, and start at the same moment."""
 
+from typing import TypeAlias
+
 import numpy as np
+from numpy.typing import NDArray
 from pystoi import stoi
 from scipy.signal import correlate
 
@@ -8,9 +11,10 @@ RATE = 16_000
 BLOCK = RATE // 100
 WINDOW = RATE // 2
 MAX_DELAY = RATE * 6 // 10
+Samples: TypeAlias = NDArray[np.float64]
 
 
-def align(said, heard):
+def align(said: Samples, heard: Samples) -> tuple[list[float], Samples]:
     """The delay in ms of each half second that has speech, and `heard` with the delay taken out."""
     delays, aligned, delay = [], [], 0
     for start in range(0, min(len(said), len(heard) - MAX_DELAY) - WINDOW, WINDOW):
@@ -22,7 +26,7 @@ def align(said, heard):
     return delays, np.concatenate(aligned)
 
 
-def score(said, heard):
+def score(said: Samples, heard: Samples) -> tuple[list[float], float]:
     """The delays, and STOI."""
     delays, aligned = align(said, heard)
     return delays, stoi(said[: len(aligned)], aligned, RATE)

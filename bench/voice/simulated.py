@@ -15,7 +15,7 @@ ROOT = Path(__file__).resolve().parents[2]
 STORM = (ROOT / "scenarios/rekey_storm.toml").read_text()
 
 
-def call(members, seconds, network):
+def call(members: int, seconds: int, network: str) -> str:
     return f"""
         seed = 1
         duration_s = {seconds}
@@ -45,10 +45,12 @@ CASES = [
 ]
 
 
-def main(speech, *only):
+def main(speech: str, *only: str) -> None:
     said, rate = soundfile.read(speech)
     assert rate == 16_000 and said.ndim == 1 and len(said) >= 60 * rate, "a minute, 16 kHz mono"
-    print("| | delay p50, ms | p95 | STOI, mean | worst | longest gap, ms | concealed | stretched |")
+    print(
+        "| | delay p50, ms | p95 | STOI, mean | worst | longest gap, ms | concealed | stretched |"
+    )
     for name, peers, scenario in CASES:
         if only and not any(word in name for word in only):
             continue
@@ -56,14 +58,14 @@ def main(speech, *only):
         pairs = random.Random(1).sample(pairs, min(PAIRS, len(pairs)))
         with tempfile.TemporaryDirectory() as out:
             Path(out, "scenario.toml").write_text(scenario)
-            replay = [f"{out}/scenario.toml", Path(speech).resolve(), out]
+            replay = [f"{out}/scenario.toml", str(Path(speech).resolve()), out]
             replay += [str(peer) for pair in pairs for peer in pair]
             cargo = ["cargo", "run", "-q", "--release", "--example", "voice-replay", "--"]
-            counts = subprocess.check_output(cargo + replay, cwd=ROOT, text=True).splitlines()
+            lines = subprocess.check_output(cargo + replay, cwd=ROOT, text=True).splitlines()
             heard = [soundfile.read(f"{out}/{n}.wav")[0] for n in range(len(pairs))]
         delays, stois = zip(*(score(said, one) for one in heard))
         p50, p95 = np.percentile(np.concatenate(delays), [50, 95])
-        counts = np.loadtxt(counts)
+        counts = np.loadtxt(lines)
         played, recovered, concealed, stretched, _ = counts.sum(axis=0)
         frames = played + recovered + concealed
         print(
