@@ -332,8 +332,7 @@ impl Membership {
             Message::WantTicket => self.give_ticket(now, view, sender),
             Message::Regrouped(ticket) => self.handle_offer(now, ticket),
             Message::Merge(ticket) if !view.charter.ancestors.is_empty() => {
-                self.tickets.learn(ticket.secret.clone());
-                self.outputs.push_back(Output::Merge(ticket))
+                self.handle_merge(now, ticket)
             }
             _ => {}
         }

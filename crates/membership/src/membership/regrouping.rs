@@ -12,6 +12,7 @@ use std::sync::Arc;
 use muster_link::{CallId, DeviceId, Digest, Random, Time, ms, wire};
 
 use super::{Membership, Who};
+use crate::campaign::Campaign;
 use crate::limits::{MAX_ANCESTORS, MAX_DROPPED};
 use crate::message::{Answer, Application, Kin, Message, Verdict};
 use crate::step::forget_oldest;
@@ -227,6 +228,16 @@ impl Membership {
             bars = Bars::Asking;
         }
         bars
+    }
+
+    /// A member has gone on to a relative, and says to follow. It can take no further key here, so
+    /// a takeover, which would make it deaf to us, waits until we have had time to get there.
+    pub(super) fn handle_merge(&mut self, now: Time, ticket: Ticket) {
+        if let Campaign::Idle { until } = &mut self.round.campaign {
+            *until = (*until).max(now + 2 * REPEAT_EVERY);
+        }
+        self.tickets.learn(ticket.secret.clone());
+        self.outputs.push_back(Output::Merge(ticket));
     }
 
     /// Keeps the first successor on offer, for as long as it goes on answering.
