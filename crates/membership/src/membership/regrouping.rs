@@ -183,7 +183,9 @@ impl Membership {
     pub fn renew_ticket(&mut self, now: Time, relative: &Self) {
         let offered = relative.offer.as_ref().map(|offer| &offer.ticket);
         let fresh = offered.filter(|it| it.call() == self.call && self.seeker.ticket() != Some(it));
-        if let Some(ticket) = fresh.filter(|_| self.refusal.is_some()) {
+        // A seated peer drops its ticket, and would take the same one up again without end.
+        let stuck = self.refusal.is_some() && self.seeker.ticket().is_some();
+        if let Some(ticket) = fresh.filter(|_| stuck) {
             self.rejoin(now, ticket);
         }
     }
