@@ -30,7 +30,9 @@ of hosts. That led to the host, whose `vmstat` showed 49 to 54% of its time stol
 In the simulator, at `b0c9786`, `fleet_600` and `fleet_all_talking` held every promise. In the whole
 `fleet`, peer 84 of `net-7` kept an old key for 5 s after the heal. Commit `9dbe8e4`, which stopped
 counting frames for companions as frames for members, may be the cure. But 162 seeds of one such call
-through a split showed nothing in either the old build or a new one, so that is a guess.
+through a split showed nothing in either the old build or a new one, so that is a guess. At `438d1b6`
+`fleet_2000` and `fleet_all_talking` held every promise in the simulator; the whole `fleet` was not
+simulated again.
 
 ## Every run of the call of 60
 
