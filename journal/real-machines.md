@@ -94,3 +94,8 @@ simulator nor one machine had shown it.
 The first soak ended after 20 minutes, when other work filled the machine's disk and the lab could
 not write its records. Memory looked like a leak at first: it doubled in seven minutes. It then
 stopped, as the bounded history of views would.
+
+The second was cut to 44 minutes, and broke `time` once. In call `field`, peer 14 was cut off from
+307.57 to 309.61 s and was then on the air, yet peer 18 missed 660 ms of its frames between 309.88
+and 311.74 s. Peer 18 had itself been cut off until 306.60 s. Peers 19, 8 and 12 were paused, killed or
+cut during the gap, so a link left on a relay is a suspect. It was not traced.
