@@ -11,6 +11,7 @@ use crate::{KeyEvent, Output, Sabotage, Trace, View};
 use muster_keys::EpochSecret;
 use muster_link::{Time, ms};
 use std::sync::Arc;
+use std::time::Duration;
 
 impl Membership {
     pub(super) fn shelve_keying(&mut self, now: Time, number: ViewNumber, proposal: &Proposal) {
@@ -52,10 +53,7 @@ impl Membership {
                     self.wake_by(now + BUSY_TICK);
                     let hopeless = self.key_is_late(now)
                         && !self.presence.seats().iter().any(Reach::holds_key);
-                    self.key.lost
-                        || hopeless
-                        || now - since
-                            > ms(1_000) + 4 * self.presence.round_trip() + 8 * self.presence.slack()
+                    self.key.lost || hopeless || now - since > self.key_patience()
                 }
                 Progress::Lost => true,
             };
@@ -64,6 +62,17 @@ impl Membership {
             }
             self.key.lost = lost;
             return;
+        }
+    }
+
+    /// How long to wait for a keying before asking for a new seat. Those who have the key may all
+    /// have come in after the commit that we lack. A needless seat costs one view, which is dear
+    /// only on thin uplinks.
+    fn key_patience(&self) -> Duration {
+        let trip = self.presence.round_trip();
+        match self.presence.is_thin() || self.links.uplink().is_some() {
+            true => ms(1_000) + 4 * trip + 8 * self.presence.slack(),
+            false => ms(150) + 3 * trip,
         }
     }
 
