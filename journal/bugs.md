@@ -42,6 +42,7 @@ models the quorum rule and not the messages.
 | Only a successor's founder knew where to look for the original call | Followers bring their addresses and tickets | trap test |
 | A link that had once found a relay kept it, though the direct path worked, and went deaf when the relay left | A direct path that answers always wins | search, `small_calls` |
 | A member back from a long pause waited a second for a commit that had expired everywhere, because others did have the key | Give up after 150 ms and three round trips, unless uplinks are thin | `small_calls`, in one real run |
+| A restarted member that was seated and named leader in one view still ranked itself as keyless, and handed over to a paused member whom it had never heard. Every change then waited half a second | It looks again once it has the key, and an heir must have been heard | the same place in `small_calls`, in one run of three |
 | A stranger's junk filled the socket that audio waits in between beats | Audio stops waiting during a flood | the check from outside |
 | A newcomer threw away the view that it had fetched if its ticket was replaced meanwhile | It believes all whom any of its tickets named | trap test |
 | In a small call with churn, nobody still held a laggard's view, and it waited 2 s to take one on trust | Joiners get a few older steps, and the wait is shorter | `small_calls` |

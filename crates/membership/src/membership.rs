@@ -248,7 +248,12 @@ impl Membership {
             self.wake_at = now + REPEAT_EVERY;
             return self.publish_status(now);
         }
+        let had_key = self.has_key();
         self.follow_keys(now);
+        // The election ranks us by the survey, which must not still say that we lack the key.
+        if self.has_key() != had_key {
+            self.survey(now);
+        }
         self.wake_at = self.presence.probe_overdue(now, &mut self.links);
         self.seek(now);
         self.fetch(now);

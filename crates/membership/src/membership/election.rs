@@ -65,7 +65,9 @@ impl Membership {
         let lately = heartbeat(view.seats.len(), false) + 2 * PROBE_EVERY + trip;
         let present = |seat: &SeatIndex| {
             let reach = self.presence.reach(*seat);
-            reach.in_touch && if *seat == leader { !suspected } else { reach.silence < lately }
+            let heard =
+                reach.heard_at.is_some_and(|at| now - at < lately) && reach.silence < lately;
+            reach.in_touch && if *seat == leader { !suspected } else { heard }
         };
         let mut candidates: Vec<_> = (0..view.seats.len() as SeatIndex).filter(present).collect();
         candidates.sort_by_key(|seat| {
