@@ -10,6 +10,13 @@ An earlier build, `4f6563e`, had left gaps of 2,280 ms in `busy_call` and 1,400 
 ([wakes](wakes.md#did-people-wait-longer)). Neither came back here, but the first was never
 explained, and these are other seeds.
 
+Only `0d83c5b` was alternated with the baseline. The machine's CPUs waited for their host 1 to 5 s in
+each run of `0d83c5b` and `a2859f9`, 21 to 60 s in those of `18a6688`, and 4 to 28 s in the baseline's.
+
+Both violations in `thin_links` (seeds 7203 and 7303) were of `progress`, while the call formed: the
+founder did not hear a joiner for 15,304 and 13,026 ms. Three clean runs of `0d83c5b` had hidden this,
+or it came in afterwards; nine runs cannot tell which.
+
 Each block starts with its commit and seed.
 
 ```text
@@ -73,4 +80,64 @@ restarts 0 air 305/348/348 by 182/275/305 rm 149 drop - rekey 63/63 gap 20/40 99
 rekey_storm 0 air 180/196/196 by 31/94/136 rm 202 drop - rekey 74/74 gap 40/60 99.71% ev 0 v 0
 leader_dies 0 air 537/607/607 by 34/95/490 rm - drop 2185 rekey 489/489 gap 40/160 99.70% ev 0 v 0
 split_33_27 0 air 295/471/471 by 119/208/251 rm 254 drop 2106 rekey 90/90 gap 40/100 99.68% ev 0 v 0
+a2859f9 7201
+busy_call 0 air 210/293/338 by 53/119/165 rm 219 drop 2325 rekey 112/332 gap 20/80 99.36% ev 0 v 0
+leader_lost 0 air 209/870/975 by 53/122/164 rm 669 drop 2251 rekey 381/605 gap 20/40 99.37% ev 0 v 0
+thin_links 3 air 786/2068/2068 by 45/264/518 rm 965 drop 3565 rekey 1348/1348 gap 80/180 99.57% ev 0 v 0
+small_calls 0 air 184/887/1085 by 84/117/149 rm 597 drop 2339 rekey 66/445 gap 20/20 99.22% ev 0 v 0
+two_people 0 air 161/173/173 by 28/88/119 rm 173 drop - rekey 57/57 gap 20/20 99.39% ev 0 v 0
+restarts 0 air 296/337/337 by 198/267/296 rm 152 drop - rekey 71/71 gap 20/40 99.20% ev 0 v 0
+rekey_storm 0 air 176/216/216 by 28/90/132 rm 200 drop - rekey 72/72 gap 40/60 99.71% ev 0 v 0
+leader_dies 0 air 519/627/627 by 28/91/472 rm - drop 2211 rekey 510/510 gap 40/160 99.71% ev 0 v 0
+split_33_27 0 air 290/474/474 by 118/203/246 rm 357 drop 1833 rekey 89/89 gap 40/160 99.68% ev 0 v 0
+a2859f9 7202
+busy_call 0 air 201/277/285 by 54/120/162 rm 324 drop 2296 rekey 128/329 gap 20/80 99.36% ev 0 v 0
+leader_lost 0 air 207/469/585 by 56/123/163 rm 513 drop 2243 rekey 165/355 gap 20/40 99.37% ev 0 v 0
+thin_links 0 air 852/1272/1272 by 112/314/541 rm 1010 drop 2964 rekey 729/729 gap 100/220 99.46% ev 0 v 0
+small_calls 0 air 180/978/1291 by 94/114/145 rm 429 drop 2281 rekey 66/845 gap 20/40 99.21% ev 0 v 0
+two_people 0 air 153/173/173 by 28/86/118 rm 163 drop - rekey 55/55 gap 20/20 99.17% ev 0 v 0
+restarts 0 air 288/332/332 by 190/259/288 rm 150 drop - rekey 66/66 gap 20/20 99.26% ev 0 v 0
+rekey_storm 0 air 180/192/192 by 30/91/139 rm 201 drop - rekey 71/71 gap 40/60 99.72% ev 0 v 0
+leader_dies 0 air 524/623/623 by 30/95/475 rm - drop 2194 rekey 506/506 gap 40/60 99.71% ev 0 v 0
+split_33_27 0 air 266/489/489 by 93/176/222 rm 411 drop 2078 rekey 101/101 gap 40/160 99.68% ev 0 v 0
+a2859f9 7203
+busy_call 0 air 201/325/399 by 52/119/161 rm 224 drop 2287 rekey 108/165 gap 20/60 99.41% ev 0 v 0
+leader_lost 0 air 207/562/618 by 53/120/161 rm 481 drop 2271 rekey 350/414 gap 20/40 99.37% ev 0 v 0
+thin_links 1 air 911/1456/1456 by 137/461/639 rm 1104 drop 3169 rekey 600/600 gap 140/300 99.48% ev 0 v 10
+small_calls 0 air 183/815/912 by 68/115/146 rm 579 drop 3058 rekey 65/278 gap 20/40 99.22% ev 0 v 0
+two_people 0 air 165/171/171 by 27/91/125 rm 173 drop - rekey 57/57 gap 20/20 99.50% ev 0 v 0
+restarts 0 air 311/339/339 by 213/282/311 rm 148 drop - rekey 68/68 gap 20/40 99.28% ev 0 v 0
+rekey_storm 0 air 177/207/207 by 29/91/131 rm 202 drop - rekey 74/74 gap 40/60 99.71% ev 0 v 0
+leader_dies 0 air 550/592/592 by 31/91/496 rm - drop 2201 rekey 477/477 gap 40/40 99.70% ev 0 v 0
+split_33_27 0 air 270/475/475 by 91/175/223 rm 366 drop 2162 rekey 91/91 gap 40/80 99.69% ev 0 v 0
+18a6688 7301
+busy_call 0 air 203/278/295 by 50/118/162 rm 238 drop 2247 rekey 137/206 gap 20/40 99.38% ev 0 v 0
+leader_lost 0 air 206/554/586 by 52/119/161 rm 570 drop 2246 rekey 355/408 gap 20/40 99.38% ev 0 v 0
+thin_links 0 air 811/1300/1300 by 104/385/602 rm 1032 drop 3005 rekey 403/403 gap 60/280 99.49% ev 0 v 0
+small_calls 3 air 185/764/831 by 79/119/151 rm 640 drop 2227 rekey 66/211 gap 20/40 99.22% ev 2 v 0
+two_people 0 air 146/166/166 by 30/90/117 rm 183 drop - rekey 61/61 gap 20/20 99.50% ev 0 v 0
+restarts 0 air 286/322/322 by 186/257/286 rm 150 drop - rekey 64/64 gap 20/60 99.24% ev 0 v 0
+rekey_storm 0 air 189/212/212 by 32/94/141 rm 199 drop - rekey 71/71 gap 40/60 99.71% ev 0 v 0
+leader_dies 0 air 540/618/618 by 32/102/491 rm - drop 2194 rekey 501/501 gap 40/80 99.70% ev 0 v 0
+split_33_27 0 air 372/610/610 by 116/243/320 rm 436 drop 2111 rekey 134/134 gap 40/80 99.69% ev 0 v 0
+18a6688 7302
+busy_call 0 air 206/287/294 by 52/120/166 rm 380 drop 2282 rekey 210/282 gap 20/20 99.37% ev 0 v 0
+leader_lost 0 air 214/550/716 by 55/127/171 rm 480 drop 2375 rekey 350/394 gap 20/60 99.36% ev 0 v 0
+thin_links 0 air 822/1443/1443 by 84/357/617 rm 1077 drop 2943 rekey 407/407 gap 40/180 99.60% ev 0 v 0
+small_calls 0 air 186/853/1008 by 92/119/152 rm 519 drop 2330 rekey 73/294 gap 20/20 99.21% ev 0 v 0
+two_people 0 air 162/176/176 by 36/93/129 rm 176 drop - rekey 59/59 gap 20/20 99.00% ev 0 v 0
+restarts 0 air 317/359/359 by 218/288/317 rm 164 drop - rekey 67/67 gap 20/40 99.25% ev 0 v 0
+rekey_storm 0 air 181/188/188 by 31/93/136 rm 203 drop - rekey 70/70 gap 40/40 99.71% ev 0 v 0
+leader_dies 0 air 572/629/629 by 32/97/523 rm - drop 2207 rekey 508/508 gap 40/160 99.71% ev 0 v 0
+split_33_27 0 air 295/413/413 by 112/203/249 rm 355 drop 1967 rekey 94/94 gap 40/80 99.69% ev 0 v 0
+18a6688 7303
+busy_call 0 air 210/304/423 by 55/124/168 rm 225 drop 2323 rekey 107/326 gap 20/60 99.39% ev 0 v 0
+leader_lost 0 air 216/561/633 by 59/126/170 rm 474 drop 2227 rekey 349/413 gap 20/20 99.40% ev 0 v 0
+thin_links 1 air 853/1677/1677 by 77/399/668 rm 1301 drop 3318 rekey 675/675 gap 60/200 99.57% ev 0 v 1
+small_calls 0 air 186/790/1684 by 69/116/149 rm 607 drop 2688 rekey 67/169 gap 20/20 99.22% ev 0 v 0
+two_people 0 air 170/189/189 by 34/93/126 rm 179 drop - rekey 60/60 gap 20/20 99.50% ev 0 v 0
+restarts 0 air 303/337/337 by 203/272/303 rm 150 drop - rekey 66/66 gap 20/20 99.21% ev 0 v 0
+rekey_storm 0 air 184/191/191 by 32/94/136 rm 206 drop - rekey 75/75 gap 40/60 99.72% ev 0 v 0
+leader_dies 0 air 537/623/623 by 32/97/489 rm - drop 2195 rekey 505/505 gap 40/160 99.71% ev 0 v 0
+split_33_27 0 air 303/475/475 by 120/212/259 rm 375 drop 2051 rekey 96/96 gap 40/160 99.69% ev 0 v 0
 ```
