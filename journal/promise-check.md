@@ -6,38 +6,37 @@ README, `docs/` and `muster --help`. It drives real processes with `--json --aud
 what each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says
 how to run it.
 
-**Commit checked: `0a49cc1`.** Everything held in one whole run with a new seed, 3. It was a release
-build, on one shared 32-core machine with a load average of 11 to 14, at `nice -10`, and took 181 s.
-`1615132`, a fix to the leader's handover, came after that build and is not covered.
+**Commit checked: `1615132`.** Everything held in one whole run with a new seed, 4. It was a release
+build, on one shared 32-core machine with a load average of 5 to 14, at `nice -10`, and took 182 s.
 
-Everything also held at `4f6563e` with seed 2, without LTO and at a load near 65. The run before
-that, with seed 1, raised one alarm: the slow disk below.
+Earlier, everything held at `0a49cc1` (seed 3, load 11 to 14) and at `4f6563e` (seed 2, no LTO, load
+near 65). The run before those, with seed 1, raised one alarm: the slow disk below.
 
 ## What is promised, and the result
 
 | Promise | How it is checked | Result |
 | --- | --- | --- |
-| **One view:** one list for each number | Every `view` line of one call and number is equal, and seats its reporter | held, 3,240 checks with the next row |
+| **One view:** one list for each number | Every `view` line of one call and number is equal, and seats its reporter | held, 3,284 checks with the next row |
 | A majority chose it | A majority of the view before ran within 2 s of its first report; a frozen call keeps its view for 30 s | held |
-| **Secrecy:** the removed hear nothing | No listener plays more frames than were spoken while the speaker's view seated it. No media leaves for the dropped | held, 19,764 checks in all |
+| **Secrecy:** the removed hear nothing | No listener plays more frames than were spoken while the speaker's view seated it. No media leaves for the dropped | held, 19,501 checks in all |
 | A joiner hears nothing earlier | Its first frame counts fit the time since it was seated | held |
 | The expelled stay out | With a new ticket and name, an old disk, or expelled while asleep or cut off: status 15. Old tickets: status 11 | held |
-| An eavesdropper gets no name, device key or call id | Searched for in 164,000 tapped datagrams | held |
-| **Disk:** saved before reported | With each sync delayed 0.4 s by `strace`, three `view` lines each come at least that late | held, 3,366 checks in all |
+| An eavesdropper gets no name, device key or call id | Searched for in 163,000 tapped datagrams | held |
+| **Disk:** saved before reported | With each sync delayed 0.4 s by `strace`, three `view` lines each come at least that late | held, 3,448 checks in all |
 | Never an older view | None is reported after an intact restart. With any disk, audio resumes only in a newer view | held |
 | No nonce is reused | No tag and counter on the wire come twice with different bytes, across restarts too | held for links |
 | A call survives a blackout | Six in a row, three of them with two of five disks old, wiped or garbled | held |
 | **Minority:** talks on, changes nothing | 5 from 4 with the leader among the 4, 3 from 3, and a leader that hears nobody. Joins are refused and leaves go unrecorded | held, 57 checks in all |
 | The sides merge unaided | After splits of 0.3 to 9 s, and after both halves have regrouped | held |
-| **Time:** a new key within 2 s | Each undisturbed member reports a view within 2 s of the first who does | held, 12,651 checks with the next row |
+| **Time:** a new key within 2 s | Each undisturbed member reports a view within 2 s of the first who does | held, 12,518 checks with the next row |
 | No gap over 500 ms | Each second of each staying pair | held: 200 ms at worst, in the story of a link that goes over to a relay |
-| Joins, leaves, drops and returns end within 10 s | Under steady churn, the leader and another member each suffer SIGKILL, SIGSTOP, and intact, old, garbled, truncated and missing records. Also storms in a call of 20 | held, 198 checks |
+| Joins, leaves, drops and returns end within 10 s | Under steady churn, the leader and another member each suffer SIGKILL, SIGSTOP, and intact, old, garbled, truncated and missing records. Also storms in a call of 20 | held, 202 checks |
 | Expulsions and `--ask` go to the people, and can fail | Three of six cannot expel, four can; a denied guest gets status 16 | held, 30 checks |
 | Regrouping | Refused with a quorum; nobody follows unasked; old tickets and latecomers find the successor; a lone member regroups itself | held, 16 checks |
-| Junk changes nothing, and a stranger gets no more than it sent | Seven kinds of flood at up to 118 MB/s, and one copied knock (646 bytes earn 202) | held: 40 ms at worst, against 100 |
+| Junk changes nothing, and a stranger gets no more than it sent | Seven kinds of flood at up to 108 MB/s, and one copied knock (646 bytes earn 202) | held: 40 ms at worst, against 100 |
 | No packet is over 1,280 bytes | The tap | held |
 | Bad input gets its status and a message, and loses nothing | Damaged, cancelled and pasted tickets; a ticket whose issuer left; nobody reachable (8 s); a frozen call (30 s); a port or home in use; a bad address, home, identity, name or scenario; no peer; unknown and ambiguous names | held, 33 checks |
-| The commands do as documented | Ctrl-C, SIGTERM, a second Ctrl-C, `leave`, `call --new`, `join --add`, saved calls, no resuming after a hang-up, no undocumented exit status | held, 422 checks |
+| The commands do as documented | Ctrl-C, SIGTERM, a second Ctrl-C, `leave`, `call --new`, `join --add`, saved calls, no resuming after a hang-up, no undocumented exit status | held, 426 checks |
 
 Each of the ten judges, and both rules about the wire, must also object to a doctored copy of the
 run's own record. All did.
@@ -82,10 +81,10 @@ plays the same. These are single runs on a busy machine.
 
 | | outside | lab | outside, `4f6563e` | lab, `4f6563e` |
 | --- | --- | --- | --- | --- |
-| On the air p50, ms | 67 | 27 | 85 | 31 |
-| On the air max, ms | 70 | 31 | 98 | 38 |
-| Longest gap, ms | 59 | 0 | 55 | 0 |
-| CPU for each frame played, µs | 22.8 | 22.0 | 34.6 | 34.6 |
+| On the air p50, ms | 67 | 28 | 85 | 31 |
+| On the air max, ms | 69 | 31 | 98 | 38 |
+| Longest gap, ms | 42 | 0 | 55 | 0 |
+| CPU for each frame played, µs | 28.7 | 27.5 | 34.6 | 34.6 |
 
 - **CPU agrees.** Outside it is the scheduler's own count, over the frames in `status`.
 - **The lab's time to be on the air is lower than a user's.** Its newcomer is already running. Here
@@ -94,7 +93,7 @@ plays the same. These are single runs on a busy machine.
   10 ms unexplained. The check demands only a factor of two plus 50 ms.
 - **The gaps are different things.** `hearing` gives the longest wait between two frames, at least
   20 ms. The lab counts frames that missed their deadline, so its 0 allows waits of up to 150 ms.
-  The tap supports `hearing`: in the uneven split, the majority's longest pause on the wire was 62 ms
+  The tap supports `hearing`: in the uneven split, the majority's longest pause on the wire was 56 ms
   by Python's clock, and the longest gap that anybody reported 40 ms.
 
 ## What it cannot see
