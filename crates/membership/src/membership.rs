@@ -10,11 +10,13 @@ mod door;
 mod dropping;
 mod election;
 mod escorting;
+mod founding;
 mod installing;
 mod keying;
 mod leading;
 mod leaving;
 mod regrouping;
+mod relatives;
 mod reporting;
 mod saving;
 mod seeking;
@@ -30,8 +32,10 @@ use muster_link::{CallId, Identity, Incarnation, LinkEvent, Links, Random, Time,
 use self::catching_up::CatchUp;
 use self::dropping::Inquiry;
 use self::leaving::Intent;
-pub use self::regrouping::{Bars, Regrouping};
-use self::regrouping::{Offer, Scout};
+use self::regrouping::Offer;
+pub use self::regrouping::Regrouping;
+pub use self::relatives::Bars;
+use self::relatives::Scout;
 use self::seeking::Seeker;
 use crate::acceptor::Acceptor;
 use crate::agenda::Agenda;
@@ -263,8 +267,7 @@ impl Membership {
             self.tidy(now, &view);
             self.update_polls(now, &view);
             self.scout(now, &view);
-            if view.seats.len() == 1 && view.leader == self.me.0 && view.seat_of(self.me).is_none()
-            {
+            if self.is_orphaned(&view) {
                 self.outputs.extend(self.intent.is_in().then_some(Output::Orphaned));
             } else if view.seat(&self.me.0).is_some() {
                 self.take_part(now, &view);

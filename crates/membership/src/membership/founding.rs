@@ -1,0 +1,83 @@
+//! The first view of a call, be it new or the successor of another.
+//!
+//! A successor lists the old members as dropped, which lets them follow on their own signatures.
+
+use std::sync::Arc;
+
+use muster_link::{CallId, Digest, Random, Time};
+
+use super::{Membership, Who};
+use crate::limits::{MAX_ANCESTORS, MAX_DROPPED};
+use crate::step::forget_oldest;
+use crate::{Absentee, Charter, Content, KeyEvent, Name, Seat, View, ViewNumber};
+
+impl Membership {
+    /// Starts a call, as its only member.
+    pub fn start(now: Time, who: Who, random: Random, name: Name, ask: bool) -> Self {
+        Self::found(now, who, random, (name, ask), None)
+    }
+
+    pub(super) fn found(
+        now: Time,
+        who: Who,
+        mut random: Random,
+        (name, ask): (Name, bool),
+        parent: Option<&Self>,
+    ) -> Self {
+        let call = CallId(random.bytes());
+        let mut founder = Self::new(now, who, random, call);
+        let (device, incarnation) = founder.me;
+        let number = ViewNumber(1);
+        let mut charter = Charter { call, name, ask, ancestors: Vec::new() };
+        let (mut barred, mut absent, mut tickets) = (Arc::default(), Vec::new(), Vec::new());
+        if let Some((parent, old)) = parent.and_then(|parent| Some((parent, parent.view()?))) {
+            charter.ancestors = [&[(old.call(), old.number)], &old.charter.ancestors[..]].concat();
+            // The original is never forgotten: its gate is where all relatives meet.
+            if charter.ancestors.len() > MAX_ANCESTORS {
+                charter.ancestors.remove(MAX_ANCESTORS - 1);
+            }
+            let dropped =
+                old.absent.iter().filter(|gone| gone.dropped).map(|gone| (gone.device, &gone.name));
+            let missing = dropped
+                .chain(old.seats.iter().map(|seat| (seat.device, &seat.name)))
+                .filter(|(other, _)| *other != device);
+            absent.extend(missing.map(|(device, name)| {
+                Arc::new(Absentee {
+                    device,
+                    name: name.clone(),
+                    since: ViewNumber::default(),
+                    dropped: true,
+                })
+            }));
+            forget_oldest(&mut absent, true, MAX_DROPPED);
+            (barred, tickets) = (old.barred.clone(), old.tickets.clone());
+            founder.inherit(parent);
+        }
+        tickets.push(founder.tickets.propose(&mut founder.random));
+        let view = Arc::new(View::from(Content {
+            charter: Arc::new(charter),
+            number,
+            previous: Digest([0; 32]),
+            seats: vec![Arc::new(Seat {
+                device,
+                incarnation,
+                name: founder.who.name.clone(),
+                kind: founder.who.kind,
+                since: number,
+            })],
+            leader: device,
+            barred,
+            absent,
+            tickets,
+            step: Digest([0; 32]),
+        }));
+        let (epoch, keying) =
+            founder.key.keyring.found(&[]).expect("a group of one needs nobody's key package");
+        let secret =
+            founder.key.stage(now, &view, epoch, Arc::new(keying)).expect("the founder is seated");
+        founder.emit_key(KeyEvent::Staged, view.clone(), secret);
+        founder.rebase(now, view);
+        founder.settle(now, &Vec::new());
+        founder
+    }
+}

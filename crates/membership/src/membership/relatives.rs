@@ -1,0 +1,150 @@
+//! Finding the other calls of the same descent, and merging with them.
+//!
+//! The members of a successor keep knocking where the missing were. When two relatives meet, one
+//! total order says which goes on, and the members of the other join it by its ordinary vote.
+
+use std::cmp::Reverse;
+use std::net::SocketAddr;
+
+use muster_link::{DeviceId, Digest, Time, ms, wire};
+
+use super::Membership;
+use crate::campaign::Campaign;
+use crate::message::{Answer, Application, Kin, Verdict};
+use crate::ticket::{Contact, TicketSecret};
+use crate::tuning::REPEAT_EVERY;
+use crate::{Output, Refusal, Ticket, View, ViewNumber};
+
+const VOUCHER: &str = "muster relative";
+
+/// Whether a call bars all whom a relative bars.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bars {
+    /// It does.
+    United,
+    /// Its people are being asked.
+    Asking,
+    /// Its people have said no.
+    Declined,
+}
+
+/// The search for relatives.
+#[derive(Default)]
+pub(super) struct Scout {
+    due: Time,
+    turn: usize,
+    /// Where a relative's knock, or else a datagram that we could not open, came from.
+    pub lead: Option<SocketAddr>,
+}
+
+impl Membership {
+    /// Knocks at the gate of our oldest ancestor, where anybody who is not with us was.
+    pub(super) fn scout(&mut self, now: Time, view: &View) {
+        let Some((root, _)) = view.charter.ancestors.last() else { return };
+        if now < self.scout.due || !self.intent.is_in() || self.record.is_none() {
+            return;
+        }
+        let here = |device: &DeviceId| {
+            self.presence.seats().iter().any(|seat| seat.device == *device && seat.in_touch)
+        };
+        let missing = self.notes.addresses.iter().filter(|(device, _)| !here(device));
+        let mut missing: Vec<_> = missing.map(|(_, address)| *address).collect();
+        self.scout.lead = self.scout.lead.or(self.links.stray_source(now));
+        missing.extend(self.scout.lead.filter(|lead| !missing.contains(lead)));
+        (self.scout.due, self.scout.turn) = (now + ms(200), self.scout.turn + 1);
+        let turn = self.scout.turn + usize::from(self.me.1.0[0]);
+        if let Some(address) = missing.get(turn % missing.len().max(1)) {
+            self.links.knock(now, *root, *address, &wire::encode(&None::<Application>));
+        }
+    }
+
+    /// What we tell a possible relative that has knocked.
+    pub(super) fn kin(&self, view: &View, binding: Digest, knocker: Option<DeviceId>) -> Kin {
+        let start = |at: usize| view.tickets.get(at).and_then(|key| key.0.first_chunk().copied());
+        let seat = knocker.and_then(|knocker| view.index(&knocker));
+        Kin {
+            voucher: self.tickets.oldest_open(view).map(|it| it.key().sign(VOUCHER, &binding)),
+            tickets: std::array::from_fn(|at| start(at).or(start(0)).unwrap_or_default()),
+            misses_you: seat.is_some_and(|seat| !self.presence.reach(seat).in_touch),
+        }
+    }
+
+    /// Whether a stranger holds one of our tickets. It could then have a seat here for the asking,
+    /// so its word is as good as a member's.
+    pub(super) fn is_vouched_for(&self, binding: Digest, answer: &Answer) -> bool {
+        self.view().zip(answer.kin.and_then(|kin| kin.voucher)).is_some_and(|(view, voucher)| {
+            !view.charter.ask
+                && !view.barred.contains(&answer.device)
+                && view.tickets.iter().any(|ticket| ticket.signed(VOUCHER, &binding, &voucher))
+        })
+    }
+
+    /// A member whom we trust has answered from another call of the same descent.
+    pub(super) fn handle_relative(&mut self, now: Time, from: SocketAddr, answer: &Answer) {
+        self.seeker.handle_heard(now, from);
+        let secret = answer.kin.and_then(|kin| self.tickets.like(&kin.tickets));
+        let can_seat_us = answer.quorate || answer.kin.is_some_and(|kin| kin.misses_you);
+        let secret = secret.or(self.seeker.ticket().map(|ticket| &ticket.secret)).cloned();
+        let secret = secret.unwrap_or_else(|| TicketSecret::new(&mut self.random));
+        let ticket =
+            Ticket::new(answer.call, secret, answer.view, [Contact::new(&answer.device, from)]);
+        let Some(view) = self.view().filter(|_| self.record.is_some()).cloned() else {
+            match can_seat_us {
+                _ if !self.intent.is_in() || self.seeker.is_sponsored(now) => {}
+                true => self.outputs.push_back(Output::Redirect(ticket)),
+                false => self.refuse(Refusal::CutOff),
+            }
+            return;
+        };
+        // The original goes before all successors; then the later parting, the nearer, the lower id.
+        let theirs = match answer.verdict {
+            Verdict::Regrouped { parted_at, depth } => {
+                (Reverse(parted_at), usize::from(depth), answer.call)
+            }
+            _ => (Reverse(ViewNumber(u32::MAX)), 0, answer.call),
+        };
+        let ancestors = &view.charter.ancestors;
+        let wins = ancestors.last().is_some_and(|(_, parted_at)| {
+            theirs < (Reverse(*parted_at), ancestors.len(), self.call)
+        });
+        if self.presence.is_quorate() {
+            if wins && answer.quorate && self.intent.is_in() {
+                self.outputs.push_back(Output::Merge(ticket));
+            }
+        } else if can_seat_us {
+            self.handle_offer(now, ticket);
+        }
+    }
+
+    /// Asks this call's people to expel those of `barred` that it does not bar yet. They are asked,
+    /// not told: else anyone could evict a member by regrouping alone and coming back.
+    pub fn unite_bars(&mut self, now: Time, barred: &[DeviceId]) -> Bars {
+        let Some(view) = self.view().cloned() else { return Bars::Asking };
+        let mut bars = Bars::United;
+        for device in barred.iter().filter(|device| !view.barred.contains(device)) {
+            if self.polls.times_spared(device) > 0 {
+                return Bars::Declined;
+            }
+            let name = view
+                .seat(device)
+                .map(|seat| &seat.name)
+                .or(view.absentee(device).map(|gone| &gone.name));
+            let name = name
+                .cloned()
+                .unwrap_or_else(|| format!("{device:.8}").parse().expect("hex is a name"));
+            self.move_to_expel(now, *device, name);
+            bars = Bars::Asking;
+        }
+        bars
+    }
+
+    /// A member has gone on to a relative, and says to follow. It can take no further key here, so
+    /// a takeover, which would make it deaf to us, waits until we have had time to get there.
+    pub(super) fn handle_merge(&mut self, now: Time, ticket: Ticket) {
+        if let Campaign::Idle { until } = &mut self.round.campaign {
+            *until = (*until).max(now + 2 * REPEAT_EVERY);
+        }
+        self.tickets.learn(ticket.secret.clone());
+        self.outputs.push_back(Output::Merge(ticket));
+    }
+}
