@@ -10,6 +10,7 @@ mod door;
 mod dropping;
 mod election;
 mod escorting;
+mod finding;
 mod founding;
 mod installing;
 mod keying;
@@ -49,7 +50,9 @@ use crate::record::{Notes, Record, Restored};
 use crate::round::Round;
 use crate::ticket_book::TicketBook;
 use crate::tuning::{BUSY_TICK, REPEAT_EVERY};
-use crate::{Ending, Event, Name, Output, Phase, Probe, Refusal, Ticket, Trace, View, ViewNumber};
+use crate::{
+    Ending, Event, Name, Neighbours, Output, Phase, Probe, Refusal, Ticket, Trace, View, ViewNumber,
+};
 
 /// The membership of one call, as one incarnation takes part in it.
 ///
@@ -80,6 +83,7 @@ pub struct Membership {
     inquiry: Option<Inquiry>,
     catch_up: CatchUp,
     seeker: Seeker,
+    neighbours: Neighbours,
     intent: Intent,
     /// What we have signed and wish for, until a view makes it void.
     notices: Vec<Notice>,
@@ -171,6 +175,7 @@ impl Membership {
             inquiry: None,
             catch_up: CatchUp::default(),
             seeker: Seeker::default(),
+            neighbours: Neighbours::default(),
             intent: Intent::In,
             notices: Vec::new(),
             former_side: None,

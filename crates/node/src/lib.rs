@@ -12,8 +12,8 @@ pub use muster_link::{
 pub use muster_media::{Frame, MAX_FRAME, Sealed};
 pub use muster_membership::{
     Ballot, CallStatus, Certificate, CommandError, Ending, Event, Kind, Motion, Name, NameError,
-    Phase, Poll, PollId, Probe, Refusal, Sabotage, Seat, Standing, Ticket, TicketError, Trace,
-    View, ViewNumber, Vote, Write,
+    Neighbours, Phase, Poll, PollId, Probe, Refusal, Sabotage, Seat, Standing, Ticket, TicketError,
+    Trace, View, ViewNumber, Vote, Write,
 };
 pub use peer::{Action, Config, DamagedRecord, Peer};
 pub use store::{Disk, Folder, Record, Store, StoreError};

@@ -1,6 +1,7 @@
 //! The whole protocol as one state machine.
 
 mod call;
+mod neighbours;
 mod succession;
 
 use std::collections::VecDeque;
@@ -10,8 +11,8 @@ use std::time::Duration;
 use muster_link::{CallId, DeviceId, Identity, Random, Time, Transmit};
 use muster_media::{Frame, Sealed};
 use muster_membership::{
-    CallStatus, CommandError, Event, Membership, Name, Phase, PollId, Probe, Ticket, Trace,
-    ViewNumber, Who, Write,
+    CallStatus, CommandError, Event, Membership, Name, Neighbours, Phase, PollId, Probe, Ticket,
+    Trace, ViewNumber, Who, Write,
 };
 
 use self::call::Call;
@@ -36,6 +37,9 @@ pub struct Peer {
     who: Who,
     random: Random,
     addresses: Vec<SocketAddr>,
+    neighbours: Neighbours,
+    /// When the calls are next asked whom they have met.
+    remember_at: Time,
     calls: Vec<Call>,
     actions: VecDeque<Action>,
     /// Writes still under way for calls that have ended. Their results must not be credited to a
@@ -94,10 +98,14 @@ impl Peer {
     /// A peer in no call.
     pub fn new(Config { identity, name, kind, random, addresses, probe }: Config) -> Self {
         let (calls, actions, orphaned_writes) = Default::default();
+        let mut neighbours = Neighbours::default();
+        neighbours.set_own(&addresses);
         Self {
             who: Who { identity, name, kind, probe },
             random,
             addresses,
+            neighbours,
+            remember_at: Time::default(),
             calls,
             actions,
             orphaned_writes,
@@ -199,11 +207,6 @@ impl Peer {
             .collect()
     }
 
-    /// Changes [`Config::addresses`].
-    pub fn set_addresses(&mut self, addresses: Vec<SocketAddr>) {
-        self.addresses = addresses;
-    }
-
     /// Takes a UDP payload, and may overwrite it. For one that has waited within
     /// [`Self::patience`], `now` is when it arrived, so that the wait is not blamed on the network.
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) {
@@ -230,6 +233,7 @@ impl Peer {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Time) {
         self.calls.iter_mut().for_each(|call| call.handle_timeout(now));
+        self.remember_members(now);
     }
 
     /// When the next timer is due.
@@ -259,7 +263,8 @@ impl Peer {
         Some(action)
     }
 
-    fn add(&mut self, membership: Membership) -> CallId {
+    fn add(&mut self, mut membership: Membership) -> CallId {
+        membership.set_neighbours(&self.neighbours);
         let call = membership.call();
         self.calls.push(Call::new(membership, &self.who));
         call
