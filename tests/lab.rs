@@ -83,6 +83,21 @@ fn a_key_that_outlives_its_view_is_caught() {
 }
 
 #[test]
+fn a_search_outlives_a_seed_that_runs_too_long_and_its_shares_add_up() {
+    let out = tempdir().unwrap();
+    let files = ["a.json", "b.json"].map(|name| out.path().join(name));
+    let [a, b] = files.each_ref().map(|file| file.to_str().unwrap());
+    // Seed 505 has 53 peers, and needs several seconds.
+    let limits = ["--threads=1", "--hang-after=1"];
+    let first = [&["search", "--from=505", "--seeds=2", "--json", a][..], &limits].concat();
+    let said = Lab::start(&first).ends_with(1);
+    assert!(said.contains("seed 505: hang, 53 peers") && said.contains("--seed 505"), "{said}");
+    Lab::start(&["search", "--seeds=1", "--json", b]).ends_with(0);
+    let said = Lab::start(&["search", "--sum", a, b]).ends_with(1);
+    assert!(said.starts_with("3 seeds") && said.contains("like seed 505"), "{said}");
+}
+
+#[test]
 fn ctrl_c_leaves_no_process() {
     let out = tempdir().unwrap();
     let lab = Lab::run(ONE_PAUSED, out.path(), &[]);

@@ -3,7 +3,7 @@
 use muster_lab::record::Deed;
 use muster_lab::report::Promise;
 use muster_lab::scenario::Scenario;
-use muster_lab::search::Search;
+use muster_lab::search::{self, Search};
 use muster_lab::sim::{Incident, Options, Outcome, Sim};
 use muster_node::{Sabotage, Trace};
 
@@ -124,14 +124,8 @@ fn two_people_meets_its_bounds() {
 
 #[test]
 fn a_slice_of_the_fault_search_finds_nothing() {
-    let search = Search {
-        seeds: 0..100,
-        max_peers: 10,
-        threads: 2,
-        max_failures: 5,
-        options: Options::default(),
-    };
-    let findings = search.run(|_, _| {});
+    let search = Search { seeds: 0..100, max_peers: 10, threads: 2, max_failures: 5 };
+    let findings = search.run(|seed| search::play(seed, Options::default()), |_, _| {});
     assert!(findings.failures.is_empty(), "{findings}");
     for path in ["adoption", "all-members quorum", "new group", "catch-up"] {
         assert!(findings.rare.contains_key(path), "no seed ran {path}:\n{findings}");

@@ -1,22 +1,17 @@
 //! `muster lab search`.
 
-use std::cell::Cell;
+use std::fs;
 use std::num::NonZero;
-use std::panic;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use anyhow::Context;
 use clap::Args;
 
-use super::{Findings, Search, invent, play, scenario};
-use crate::sim::Options;
+use super::{Findings, Search, invent, scenario, watchdog};
+use crate::sim::{Options, Sim};
 
 const PROGRESS_EVERY: u64 = 5_000;
-
-thread_local! {
-    /// The seed that this thread is playing. A release build cannot catch a panic, so the panic
-    /// hook must name it.
-    pub(super) static PLAYING: Cell<Option<u64>> = const { Cell::new(None) };
-}
 
 /// The options of `search`.
 #[derive(Debug, Args)]
@@ -42,6 +37,18 @@ pub struct SearchArgs {
     /// Stop after this many seeds have failed
     #[arg(long, value_name = "N", default_value_t = NonZero::new(20).unwrap())]
     max_failures: NonZero<usize>,
+    /// Report a seed as hung once it has used this much processor time
+    #[arg(long, value_name = "SECONDS", default_value_t = NonZero::new(120).unwrap())]
+    hang_after: NonZero<u32>,
+    /// Also write the findings, with every failing seed, to this file
+    #[arg(long, value_name = "FILE", conflicts_with = "seed")]
+    json: Option<PathBuf>,
+    /// Play nothing, but add up the --json files of searches over different seeds
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["seed", "seeds", "from"])]
+    sum: Vec<PathBuf>,
+    /// One seed of a search, which starts it
+    #[arg(long, hide = true, requires = "seed")]
+    confined: bool,
     #[command(flatten)]
     options: Options,
 }
@@ -49,50 +56,72 @@ pub struct SearchArgs {
 impl SearchArgs {
     /// Gives the exit status.
     pub fn run(self) -> anyhow::Result<u8> {
-        let Some(seed) = self.seed else { return self.search() };
-        if self.toml {
-            print!("{}", invent(seed));
-            return Ok(0);
+        if let Some(seed) = self.seed {
+            return self.replay(seed);
         }
-        let (report, _) = play(scenario(seed), self.options);
-        println!("{report}");
-        Ok(report.exit_status())
+        anyhow::ensure!(self.options.timeline.is_none(), "--timeline needs --seed");
+        let findings = if self.sum.is_empty() { self.search()? } else { sum(&self.sum)? };
+        print!("{findings}");
+        self.save(&findings)?;
+        Ok(u8::from(!findings.failures.is_empty()))
     }
 
-    fn search(self) -> anyhow::Result<u8> {
-        anyhow::ensure!(self.options.timeline.is_none(), "--timeline needs --seed");
-        let sabotage = self.options.sabotage.map(|name| format!(" --sabotage {name:?}"));
-        let flags = sabotage.unwrap_or_default();
-        let replay =
-            move |seed| format!("  replay: muster lab search --seed {seed}{flags} --timeline");
-        let (usual_hook, replay_panic) = (panic::take_hook(), replay.clone());
-        panic::set_hook(Box::new(move |panic| {
-            usual_hook(panic);
-            PLAYING.get().inspect(|&seed| eprintln!("{}", replay_panic(seed)));
-        }));
+    fn replay(&self, seed: u64) -> anyhow::Result<u8> {
+        if self.toml {
+            print!("{}", invent(seed));
+        } else if self.confined {
+            watchdog::confine(seed, self.options, self.hang_after.get().into())?;
+        } else {
+            let report = Sim::new(scenario(seed), self.options).run().check();
+            println!("{report}");
+            return Ok(report.exit_status());
+        }
+        Ok(0)
+    }
 
+    fn search(&self) -> anyhow::Result<Findings> {
+        // A file that cannot be written should not come to light after hours.
+        self.save(&Findings::default())?;
         let cores = std::thread::available_parallelism()?.get();
         let search = Search {
             seeds: self.from..self.from.saturating_add(self.seeds),
             threads: self.threads.map_or(cores, |threads| threads.get().into()),
             max_peers: self.max_peers.unwrap_or(usize::MAX),
             max_failures: self.max_failures.get(),
-            options: self.options,
         };
+        let sabotage = self.options.sabotage.map(|name| format!("--sabotage={name:?}"));
+        let limit = format!("--hang-after={}", self.hang_after);
+        let flags: Vec<_> = sabotage.iter().cloned().chain([limit]).collect();
+        let sabotage = sabotage.map(|flag| format!(" {flag}")).unwrap_or_default();
         let began = Instant::now();
-        let findings = search.run(|seed, Findings { seeds, views, failures, .. }| {
+        let play = |seed| watchdog::play_apart(seed, &flags);
+        let findings = search.run(play, |seed, Findings { seeds, views, failures, .. }| {
             if let Some(failure) = failures.get(&seed) {
-                println!("seed {seed}: {failure}\n{}", replay(seed));
+                println!("seed {seed}: {failure}");
+                println!("  replay: muster lab search --seed {seed}{sabotage} --timeline");
             }
             if seeds.is_multiple_of(PROGRESS_EVERY) {
                 eprintln!("{seeds} seeds, {views} views, {} failed", failures.len());
             }
         });
-        println!(
-            "{findings}took {:.0} s on {} threads",
-            began.elapsed().as_secs_f64(),
-            search.threads
-        );
-        Ok(u8::from(!findings.failures.is_empty()))
+        println!("took {:.0} s on {} threads", began.elapsed().as_secs_f64(), search.threads);
+        Ok(findings)
     }
+
+    fn save(&self, findings: &Findings) -> anyhow::Result<()> {
+        let Some(file) = &self.json else { return Ok(()) };
+        fs::write(file, serde_json::to_string_pretty(findings)? + "\n")
+            .with_context(|| format!("cannot write {}", file.display()))
+    }
+}
+
+fn sum(files: &[PathBuf]) -> anyhow::Result<Findings> {
+    let read = |file: &Path| anyhow::Ok(serde_json::from_slice::<Findings>(&fs::read(file)?)?);
+    let mut sum = Findings::default();
+    for file in files {
+        let part = read(file).with_context(|| format!("cannot read {}", file.display()))?;
+        anyhow::ensure!(part.seeds > 0, "{} is of a search that did not finish", file.display());
+        sum += part;
+    }
+    Ok(sum)
 }
