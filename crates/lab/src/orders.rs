@@ -153,6 +153,7 @@ impl Briefing {
         let life = (self.peer as u64) << 32 | u64::from(self.life);
         Config {
             identity: identity(self.seed, self.peer),
+            card: None,
             name: format!("{NAME_PREFIX}{}", self.peer).parse().expect("short and plain"),
             kind: muster_node::Kind::Person,
             random: Random::from_seed(dice::bytes(self.seed, "life", life)),

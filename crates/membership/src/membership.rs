@@ -113,6 +113,8 @@ pub struct Membership {
 pub struct Who {
     /// Its key.
     pub identity: Identity,
+    /// What its organisation gave it, if it has one. The key on it is [`Self::identity`].
+    pub card: Option<muster_org::Card>,
     /// What others see.
     pub name: Name,
     /// How others see it marked.

@@ -15,5 +15,9 @@ pub use muster_membership::{
     Neighbours, Phase, Poll, PollId, Probe, Refusal, Sabotage, Seat, Standing, Ticket, TicketError,
     Trace, View, ViewNumber, Vote, Write,
 };
+pub use muster_org::{
+    Authority, Card, Channel, ChannelError, Credential, Entry, MAX_CHANNELS, Notice, OrgId,
+    PaperError, Person, Secret,
+};
 pub use peer::{Action, Config, DamagedRecord, Peer};
 pub use store::{Disk, Folder, Record, Store, StoreError};

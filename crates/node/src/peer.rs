@@ -58,6 +58,8 @@ pub struct Peer {
 pub struct Config {
     /// The device's key.
     pub identity: Identity,
+    /// What its organisation gave it, if it has one. The key on it is [`Self::identity`].
+    pub card: Option<crate::Card>,
     /// What others see.
     pub name: Name,
     /// How others see it marked.
@@ -96,12 +98,12 @@ pub struct DamagedRecord;
 
 impl Peer {
     /// A peer in no call.
-    pub fn new(Config { identity, name, kind, random, addresses, probe }: Config) -> Self {
+    pub fn new(Config { identity, card, name, kind, random, addresses, probe }: Config) -> Self {
         let (calls, actions, orphaned_writes) = Default::default();
         let mut neighbours = Neighbours::default();
         neighbours.set_own(&addresses);
         Self {
-            who: Who { identity, name, kind, probe },
+            who: Who { identity, card, name, kind, probe },
             random,
             addresses,
             neighbours,

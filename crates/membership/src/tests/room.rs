@@ -56,7 +56,7 @@ pub fn identity(peer: usize) -> Identity {
 
 pub fn who(peer: usize) -> Who {
     let (name, probe) = ("peer".parse().unwrap(), Probe { trace: true, sabotage: None });
-    Who { identity: identity(peer), name, kind: Default::default(), probe }
+    Who { identity: identity(peer), card: None, name, kind: Default::default(), probe }
 }
 
 fn address(peer: usize) -> SocketAddr {

@@ -8,8 +8,9 @@ use std::str::FromStr;
 use data_encoding::HEXLOWER;
 use zeroize::Zeroizing;
 
-use crate::{Disk, Folder, Identity, fresh_random};
+use crate::{Card, Disk, Folder, Identity, PaperError, fresh_random};
 
+const CARD: &str = "card";
 const IDENTITY: &str = "identity";
 const IDENTITY_LABEL: &str = "muster-identity";
 const IDENTITY_VERSION: &str = "1";
@@ -18,6 +19,7 @@ const IDENTITY_VERSION: &str = "1";
 pub struct Home {
     folder: Folder,
     identity: Identity,
+    card: Option<Card>,
     /// The kernel releases it however the process ends.
     _lock: File,
 }
@@ -37,6 +39,9 @@ pub enum HomeError {
     /// The identity is in another release's format. It is left as it is.
     #[error("the identity in {0} was made by another version of Muster")]
     Version(PathBuf),
+    /// The card is not what was written. It is left as it is.
+    #[error("{0}: {1}, and give it to `muster init`")]
+    Card(PathBuf, #[source] PaperError),
     /// The file system refused.
     #[error("cannot use {0} as a home: {1}")]
     Io(PathBuf, #[source] io::Error),
@@ -45,7 +50,24 @@ pub enum HomeError {
 impl Home {
     /// Locks the home at `path`. The folder and the identity are made on first use.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, HomeError> {
-        let path = path.as_ref();
+        Self::open_with(path.as_ref(), |folder| match folder.read(CARD) {
+            Ok(bytes) => Ok(Some(String::from_utf8_lossy(&Zeroizing::new(bytes)).parse())),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error),
+        })
+    }
+
+    /// Locks the home at `path`, and makes it the device of `card` from now on.
+    pub fn enrol(path: impl AsRef<Path>, card: &Card) -> Result<Self, HomeError> {
+        Self::open_with(path.as_ref(), |folder| {
+            folder.replace(CARD, card.text().as_bytes()).map(|()| Some(Ok(card.clone())))
+        })
+    }
+
+    fn open_with(
+        path: &Path,
+        card: impl FnOnce(&mut Folder) -> io::Result<Option<Result<Card, PaperError>>>,
+    ) -> Result<Self, HomeError> {
         let failed = |error| HomeError::Io(path.to_owned(), error);
         let mut folder = Folder::open(path).map_err(failed)?;
         // Locking the folder itself leaves no lock file that somebody could tidy away.
@@ -54,6 +76,11 @@ impl Home {
             TryLockError::WouldBlock => HomeError::InUse(path.to_owned()),
             TryLockError::Error(error) => failed(error),
         })?;
+        let card = card(&mut folder).map_err(failed)?.transpose();
+        let card = card.map_err(|error| HomeError::Card(path.join(CARD), error))?;
+        if let Some(identity) = card.as_ref().map(|card| card.identity().clone()) {
+            return Ok(Self { folder, identity, card, _lock: lock });
+        }
         let identity = match folder.read(IDENTITY) {
             Ok(bytes) => parse_identity(&Zeroizing::new(bytes), path.join(IDENTITY))?,
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
@@ -61,7 +88,7 @@ impl Home {
             }
             Err(error) => return Err(failed(error)),
         };
-        Ok(Self { folder, identity, _lock: lock })
+        Ok(Self { folder, identity, card, _lock: lock })
     }
 
     /// Where it is.
@@ -72,6 +99,11 @@ impl Home {
     /// The device's key.
     pub fn identity(&self) -> &Identity {
         &self.identity
+    }
+
+    /// What its organisation gave it, if it has one.
+    pub fn card(&self) -> Option<&Card> {
+        self.card.as_ref()
     }
 
     /// The folder of call records.

@@ -59,7 +59,7 @@ pub enum StartError {
 }
 
 impl<A: App + Send> Node<A> {
-    /// Starts a peer that others see as `name`.
+    /// Starts a peer that others see as `name`, or by the name on its home's card.
     ///
     /// Without `listen` it uses every interface. With no port, or port 0, it takes the one that
     /// this home had last, where its calls will look for it, or else any that is free.
@@ -89,7 +89,8 @@ impl<A: App + Send> Node<A> {
         let address = socket.local_addr()?;
         let mut peer = Peer::new(Config {
             identity: home.identity().clone(),
-            name,
+            card: home.card().cloned(),
+            name: home.card().map_or(name, |card| card.credential().name.clone()),
             kind,
             random: fresh_random(),
             addresses: addresses(address),

@@ -1,0 +1,90 @@
+//! Papers as text that survives mail, print and a QR code.
+//!
+//! A paper is a label, a version digit, and then in base32 its length, its body and a checksum.
+//! Only letters and digits count, in either case, so line breaks, quote marks and the words around
+//! it do not matter.
+
+use data_encoding::BASE32_NOPAD;
+use muster_link::{Digest, wire};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zeroize::Zeroizing;
+
+const VERSION: u8 = b'1';
+const CHECK_BYTES: usize = 4;
+/// Five bytes make eight letters. Whole groups leave no spare bits for damage to hide in.
+const GROUP_BYTES: usize = 5;
+const GROUP_LETTERS: usize = 8;
+
+/// Why some text is not the paper that was expected. Each holds the word for that paper.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PaperError {
+    /// None starts anywhere in the text.
+    #[error("this is not a {0}: a {0} starts with \"{label}1\"", label = label(.0))]
+    Missing(&'static str),
+    /// The checksum fails.
+    #[error("the {0} is damaged or cut short: get it again")]
+    Damaged(&'static str),
+    /// Made by an incompatible release.
+    #[error("the {0} was made by another version of Muster")]
+    Version(&'static str),
+    /// It arrived whole, but is not what the organisation signed.
+    #[error("the {0} is not signed by the organisation that it names")]
+    Forged(&'static str),
+}
+
+/// Upper case, which a QR code packs best.
+pub(crate) fn write(kind: &'static str, paper: &impl Serialize) -> Zeroizing<String> {
+    let body = Zeroizing::new(wire::encode(paper));
+    let length = u16::try_from(body.len()).expect("the limits keep papers small");
+    let mut bytes = Zeroizing::new(Vec::with_capacity(framed(body.len())));
+    bytes.extend(length.to_be_bytes().iter().chain(&*body));
+    bytes.resize(framed(body.len()) - CHECK_BYTES, 0);
+    let check = checksum(kind, &bytes);
+    bytes.extend(check);
+    let mut text = Zeroizing::new(format!("{}{}", label(kind), char::from(VERSION)));
+    BASE32_NOPAD.encode_append(&bytes, &mut text);
+    text
+}
+
+/// Every paper of that kind that starts in `text`.
+pub(crate) fn read_all<T: DeserializeOwned>(
+    kind: &'static str,
+    text: &str,
+) -> Vec<Result<T, PaperError>> {
+    let letters = text.chars().filter(char::is_ascii_alphanumeric);
+    let letters = Zeroizing::new(letters.map(|c| c.to_ascii_uppercase()).collect::<String>());
+    let papers = letters.split(&label(kind)).skip(1).filter_map(|rest| match rest.as_bytes() {
+        [VERSION, rest @ ..] => Some(decode(kind, rest).ok_or(PaperError::Damaged(kind))),
+        [b'2'..=b'9', ..] => Some(Err(PaperError::Version(kind))),
+        _ => None,
+    });
+    papers.collect()
+}
+
+/// The first whole paper of that kind in `text`.
+pub(crate) fn read<T: DeserializeOwned>(kind: &'static str, text: &str) -> Result<T, PaperError> {
+    let first = read_all(kind, text).into_iter().min_by_key(Result::is_err);
+    first.unwrap_or(Err(PaperError::Missing(kind)))
+}
+
+fn decode<T: DeserializeOwned>(kind: &str, letters: &[u8]) -> Option<T> {
+    let head = BASE32_NOPAD.decode(letters.get(..GROUP_LETTERS)?).ok()?;
+    let length = usize::from(u16::from_be_bytes(*head.first_chunk()?));
+    let letters = letters.get(..framed(length) / GROUP_BYTES * GROUP_LETTERS)?;
+    let bytes = Zeroizing::new(BASE32_NOPAD.decode(letters).ok()?);
+    let (checked, check) = bytes.split_last_chunk()?;
+    (*check == checksum(kind, checked)).then(|| wire::decode(&checked[2..][..length]))?
+}
+
+fn framed(body: usize) -> usize {
+    (2 + body + CHECK_BYTES).next_multiple_of(GROUP_BYTES)
+}
+
+fn checksum(kind: &str, bytes: &[u8]) -> [u8; CHECK_BYTES] {
+    *Digest::of("muster paper check", &(kind, bytes)).0.first_chunk().expect("a digest is longer")
+}
+
+fn label(kind: &str) -> String {
+    format!("MUSTER{}", kind.to_ascii_uppercase())
+}

@@ -1,0 +1,102 @@
+//! The organisation's key, from which every card follows.
+//!
+//! Nothing is drawn at random after the key itself. So the same row always gives the same card,
+//! on any copy of the key, and there is no store of issued keys to lose or to leak.
+
+use std::str::FromStr;
+
+use muster_link::{Digest, Identity, Name};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::card::Content;
+use crate::{Card, Channel, Credential, Entry, Notice, OrgId, PaperError, Secret, armour};
+
+const KIND: &str = "key";
+
+/// Whoever holds this speaks for the organisation, and can make any of its cards.
+#[derive(Debug)]
+pub struct Authority {
+    name: Name,
+    key: Identity,
+}
+
+/// One row of a roster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Person {
+    /// Others may share it.
+    pub name: Name,
+    /// Nobody else may have it.
+    pub callsign: Name,
+    /// At most [`crate::MAX_CHANNELS`], in any order.
+    pub channels: Vec<Channel>,
+}
+
+impl Authority {
+    /// The organisation that `seed`, which is secret and random, founds.
+    pub fn new(name: Name, seed: &[u8; 32]) -> Self {
+        Self { name, key: Identity::from_seed(seed) }
+    }
+
+    /// The public half of the key.
+    pub fn id(&self) -> OrgId {
+        self.key.device()
+    }
+
+    /// What it calls itself.
+    pub fn name(&self) -> &Name {
+        &self.name
+    }
+
+    /// A person's card, after `issue` of theirs were revoked.
+    ///
+    /// The device's key depends on the name as well as the callsign, so somebody who inherits a
+    /// callsign does not share a key with its last holder. It does not depend on the channels.
+    pub fn card(&self, Person { name, callsign, channels }: &Person, issue: u16) -> Card {
+        let holder = (name.as_str().to_uppercase(), callsign.as_str().to_uppercase(), issue);
+        let seed = self.derive("muster device key", &holder).0;
+        let identity = Identity::from_seed(&seed);
+        let mut channels = channels.clone();
+        channels.sort();
+        channels.dedup();
+        let secret = |channel| Secret::from_digest(self.derive("muster shared secret", &channel));
+        let channel_secrets = channels.iter().map(Some).map(secret).collect();
+        let secret = secret(None);
+        let entry = Entry {
+            organisation: self.id(),
+            device: identity.device(),
+            name: name.clone(),
+            callsign: callsign.clone(),
+            channels,
+            issue,
+        };
+        let credential = Credential::new(entry, &self.key);
+        let organisation_name = self.name.clone();
+        Card::new(
+            Content { seed, credential, organisation_name, secret, channel_secrets },
+            identity,
+        )
+    }
+
+    /// Disowns the device of `entry`.
+    pub fn revoke(&self, entry: &Entry) -> Notice {
+        Notice::new(entry, &self.key)
+    }
+
+    /// The key as one word of text, to keep somewhere safe.
+    pub fn text(&self) -> Zeroizing<String> {
+        armour::write(KIND, &(&self.name, self.key.seed()))
+    }
+
+    fn derive(&self, purpose: &str, value: &impl Serialize) -> Digest {
+        Digest::of(purpose, &(self.key.seed(), value))
+    }
+}
+
+impl FromStr for Authority {
+    type Err = PaperError;
+
+    fn from_str(text: &str) -> Result<Self, PaperError> {
+        armour::read(KIND, text).map(|(name, seed)| Self::new(name, &Zeroizing::new(seed)))
+    }
+}

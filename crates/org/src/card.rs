@@ -1,0 +1,103 @@
+//! All that one person gets from their organisation.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use muster_link::{Identity, Name};
+use serde::{Deserialize, Serialize};
+use zeroize::{Zeroize, Zeroizing};
+
+use crate::{Channel, Credential, OrgId, PaperError, Secret, armour};
+
+const KIND: &str = "card";
+
+/// A device's key, its credential, and the secrets of its channels and its organisation. Whoever
+/// holds it is that person. Clones share one copy.
+#[derive(Clone)]
+pub struct Card {
+    content: Arc<Content>,
+    identity: Identity,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Content {
+    pub seed: [u8; 32],
+    pub credential: Credential,
+    pub organisation_name: Name,
+    pub secret: Secret,
+    /// One for each channel of the credential, in its order.
+    pub channel_secrets: Vec<Secret>,
+}
+
+impl Card {
+    pub(crate) fn new(content: Content, identity: Identity) -> Self {
+        Self { content: Arc::new(content), identity }
+    }
+
+    /// The device's key.
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// The public part.
+    pub fn credential(&self) -> &Credential {
+        &self.content.credential
+    }
+
+    /// Who issued it.
+    pub fn organisation(&self) -> OrgId {
+        self.credential().organisation
+    }
+
+    /// What the organisation calls itself.
+    pub fn organisation_name(&self) -> &Name {
+        &self.content.organisation_name
+    }
+
+    /// The channels that it opens.
+    pub fn channels(&self) -> &[Channel] {
+        &self.credential().channels
+    }
+
+    /// What everybody in the organisation knows.
+    pub fn secret(&self) -> &Secret {
+        &self.content.secret
+    }
+
+    /// What the people of `channel` know, if this is one of them.
+    pub fn channel_secret(&self, channel: &Channel) -> Option<&Secret> {
+        self.content.channel_secrets.get(self.channels().iter().position(|own| own == channel)?)
+    }
+
+    /// The card as one word of text.
+    pub fn text(&self) -> Zeroizing<String> {
+        armour::write(KIND, &*self.content)
+    }
+}
+
+/// Finds the card in a file or a message, and checks that it is what its organisation signed.
+impl FromStr for Card {
+    type Err = PaperError;
+
+    fn from_str(text: &str) -> Result<Self, PaperError> {
+        let content: Content = armour::read(KIND, text)?;
+        let (identity, credential) = (Identity::from_seed(&content.seed), &content.credential);
+        let sound = credential.device == identity.device()
+            && credential.channels.len() == content.channel_secrets.len()
+            && credential.is_signed();
+        sound.then(|| Self::new(content, identity)).ok_or(PaperError::Forged(KIND))
+    }
+}
+
+impl Drop for Content {
+    fn drop(&mut self) {
+        self.seed.zeroize();
+    }
+}
+
+impl fmt::Debug for Card {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Card({})", self.credential().callsign)
+    }
+}

@@ -1,0 +1,24 @@
+//! An organisation's papers. Nothing here does I/O, reads a clock or draws randomness.
+//!
+//! The [`Authority`] is the organisation's key, and is never needed online. It makes a secret
+//! [`Card`] for each person, which holds a public [`Credential`], and a public [`Notice`] for each
+//! device that is lost. `docs/organisation.md` tells the story.
+
+mod armour;
+mod authority;
+mod card;
+mod channel;
+mod credential;
+mod notice;
+mod secret;
+
+pub use armour::PaperError;
+pub use authority::{Authority, Person};
+pub use card::Card;
+pub use channel::{Channel, ChannelError, MAX_CHANNELS};
+pub use credential::{Credential, Entry};
+pub use notice::Notice;
+pub use secret::Secret;
+
+/// An organisation: the public half of its key. Two of one name are still two.
+pub type OrgId = muster_link::DeviceId;
