@@ -54,7 +54,8 @@ pub(crate) fn read_all<T: DeserializeOwned>(
 ) -> Vec<Result<T, PaperError>> {
     let letters = text.chars().filter(char::is_ascii_alphanumeric);
     let letters = Zeroizing::new(letters.map(|c| c.to_ascii_uppercase()).collect::<String>());
-    let papers = letters.split(&label(kind)).skip(1).filter_map(|rest| match rest.as_bytes() {
+    let label = label(kind);
+    let papers = letters.split(&label).skip(1).filter_map(|rest| match rest.as_bytes() {
         [VERSION, rest @ ..] => Some(decode(kind, rest).ok_or(PaperError::Damaged(kind))),
         [b'2'..=b'9', ..] => Some(Err(PaperError::Version(kind))),
         _ => None,
