@@ -36,6 +36,9 @@ pub enum Command {
 
 #[derive(Subcommand)]
 pub enum PeerCommand {
+    /// Stay running: be in your channels, muted, and be there to be rung
+    #[command(mut_arg("add", |add| add.hide(true)))]
+    Up(Start),
     /// Start a call and print its ticket, or go back into a saved call
     Call {
         /// Put each newcomer to the members' vote
@@ -84,6 +87,8 @@ pub enum PeerCommand {
         #[command(flatten)]
         target: Target,
     },
+    /// Open the microphone on a call, until Ctrl-C
+    Talk(Target),
     /// Hang up
     Leave(Target),
     /// Carry on in a new call, when the majority is gone for good
@@ -171,8 +176,9 @@ impl Start {
 impl PeerCommand {
     pub fn common(&self) -> &Common {
         match self {
-            Self::Call { start, .. } | Self::Join { start, .. } => &start.common,
+            Self::Up(start) | Self::Call { start, .. } | Self::Join { start, .. } => &start.common,
             Self::Status(target)
+            | Self::Talk(target)
             | Self::Leave(target)
             | Self::Regroup(target)
             | Self::Invite { target, .. }
@@ -183,7 +189,7 @@ impl PeerCommand {
     }
 
     pub fn stdout_is_sound(&self) -> bool {
-        matches!(self, Self::Call { start, .. } | Self::Join { start, .. } if start.sound.takes_stdout())
+        matches!(self, Self::Up(start) | Self::Call { start, .. } | Self::Join { start, .. } if start.sound.takes_stdout())
     }
 
     pub fn plan(self) -> Result<Plan, Failure> {
@@ -192,6 +198,7 @@ impl PeerCommand {
         let home = home.ok_or(Reason::BadHome.because("there is no usual home: give --home"))?;
         let order = |target: Target, order| (Request::Order { call: target.call, order }, None);
         let (request, start) = match self {
+            Self::Up(start) => (Request::Up, Some(start)),
             Self::Call { ask, new, title, start } => {
                 (Request::Call { title, ask, new }, Some(start))
             }
@@ -211,6 +218,7 @@ impl PeerCommand {
                 let about = (!name.is_empty()).then(|| name.join(" "));
                 order(target, Order::Vote { yes: answer == Answer::Yes, about })
             }
+            Self::Talk(target) => order(target, Order::Talk),
             Self::Leave(target) => order(target, Order::Leave),
             Self::Regroup(target) => order(target, Order::Regroup),
         };

@@ -8,6 +8,7 @@ use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
@@ -26,6 +27,8 @@ const SOCKET: &str = "control";
 const MAX_REQUEST: u64 = 64 * 1024;
 /// How long either end waits for the other's first line.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How soon the peer notices that a waiting client has gone.
+const WATCH: Duration = Duration::from_millis(100);
 
 /// Has the peer that runs on `home` carry out `request`, and prints its reports.
 pub fn ask(home: &Path, request: &Request, output: &mut Output) -> Result<(), Failure> {
@@ -33,7 +36,7 @@ pub fn ask(home: &Path, request: &Request, output: &mut Output) -> Result<(), Fa
         let home = home.display();
         Reason::NoPeer.because(match error.kind() {
             ErrorKind::NotFound | ErrorKind::ConnectionRefused => {
-                format!("no peer is running on {home}: `muster call` or `muster join` starts one")
+                format!("no peer is running on {home}: `muster up`, `call` or `join` starts one")
             }
             ErrorKind::WouldBlock => format!("the peer on {home} does not answer"),
             _ => format!("cannot reach the peer on {home}: {error}"),
@@ -110,14 +113,35 @@ fn answer(
     stream.write_all(b"\n")?;
     let (mut sink, reports) = Sink::new();
     let request = serde_json::from_str(&line).map_err(|_| other_version());
+    let undoing = request.as_ref().ok().and_then(Request::undoing);
     let outcome = request.and_then(move |request| match request {
         Request::Page => screens.address().map(|address| _ = sink.send(Report::Page { address })),
         request => session.call(|session, cx| session.serve(cx, request, sink))?,
     });
-    for report in reports.iter().chain(outcome.err().map(|failure| Report::Error(failure).into())) {
-        stream.write_all((serde_json::to_string(&*report)? + "\n").as_bytes())?;
+    let relayed = match outcome {
+        Ok(()) => relay(&reports, &mut stream),
+        Err(failure) => Ok(write(&mut stream, &Report::Error(failure))?),
+    };
+    if let Some(undoing) = undoing.filter(|_| relayed.is_err()) {
+        session.post(|session, cx| drop(session.serve(cx, undoing, Sink::new().0)));
     }
     stream.write_all(b"\n")
+}
+
+/// Passes on every report. Fails as soon as the client has gone, however it went.
+fn relay(reports: &Receiver<Arc<Report>>, stream: &mut UnixStream) -> io::Result<()> {
+    loop {
+        match reports.recv_timeout(WATCH) {
+            Ok(report) => write(stream, &report)?,
+            // Writing nothing fails too, once the other end is closed.
+            Err(RecvTimeoutError::Timeout) => _ = stream.write(&[])?,
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        }
+    }
+}
+
+fn write(stream: &mut UnixStream, report: &Report) -> io::Result<()> {
+    stream.write_all((serde_json::to_string(report)? + "\n").as_bytes())
 }
 
 fn other_version() -> Failure {

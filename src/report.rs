@@ -54,6 +54,11 @@ pub enum Report {
         speakers: Vec<Speaker>,
         call: String,
     },
+    /// `talk` has opened the microphone, or it has been closed since.
+    Microphone {
+        open: bool,
+        call: String,
+    },
     /// The microphone or the speaker has failed, has ended or works again.
     Sound(SoundState),
     Ended {

@@ -1,4 +1,4 @@
-//! The life of a `call` or `join` process: start, signals, exit.
+//! The life of a peer's process: start, signals, exit.
 
 use std::convert::Infallible;
 use std::path::Path;
@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{process, thread};
 
-use muster_node::{Handle, Home, Name, Node};
+use muster_node::{Handle, Home, HomeError, Kind, Name, Node};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -24,7 +24,7 @@ const NAME: &str = "name";
 /// How long an exit waits for the last lines to be read, or the last write to reach the disk.
 const LINGER: Duration = Duration::from_millis(250);
 
-/// Runs a peer until it is in no call.
+/// Runs a peer until it has nothing left to stay for.
 pub fn serve(
     home: &Path,
     start: Start,
@@ -33,8 +33,14 @@ pub fn serve(
 ) -> Result<(), Failure> {
     start.sound.check(start.audio)?;
     let (wants_page, wants_terminal) = (start.wants_page(), start.wants_terminal());
+    let mut home = match Home::open(home) {
+        // Files belong to the process that names them, so those cannot be handed over.
+        Err(in_use @ HomeError::InUse(_)) if start.sound.kind() == Kind::Person => {
+            return hand_over(home, request, in_use.into(), &mut output);
+        }
+        opened => opened?,
+    };
     let signals = Signals::new([SIGINT, SIGTERM])?;
-    let mut home = Home::open(home)?;
     let listener = control::listen(&home).map_err(|error| {
         Reason::BadHome.because(format!("cannot open a socket in {:?}: {error}", home.path()))
     })?;
@@ -86,6 +92,17 @@ pub fn serve(
     drop(busy);
     let _ = idle.recv_timeout(LINGER);
     failure.map_or(Ok(()), Err)
+}
+
+/// Gives `request` to the peer that has the home, if that one stays up.
+fn hand_over(
+    home: &Path,
+    request: Request,
+    in_use: Failure,
+    output: &mut Output,
+) -> Result<(), Failure> {
+    let asked = control::ask(home, &Request::HandOver(request.into(), in_use.clone()), output);
+    asked.map_err(|failure| if failure.reason == Reason::NoPeer { in_use } else { failure })
 }
 
 fn hang_up_on_signal(mut signals: Signals, session: Handle<Session>) {

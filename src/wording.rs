@@ -58,6 +58,8 @@ impl Narrator {
             Report::Hearing { speakers, call } => (call, self.told(call).hearing(speakers)?),
             Report::Phase { phase, call } => (call, standing(*phase).into()),
             Report::Refused { why, call } => (call, format!("Waiting: {}.", why.message)),
+            Report::Microphone { open: true, call } => (call, "The microphone is open.".into()),
+            Report::Microphone { open: false, call } => (call, "Muted.".into()),
             Report::Poll(poll) => (&poll.call, question(poll)),
             Report::RegroupOffered { call, .. } => (call, OFFER.into()),
             Report::Moved { call, .. } => (call, "Carrying on in a new, regrouped call.".into()),

@@ -42,6 +42,7 @@ pub enum Until {
     Ticket(Time),
     /// A tally about this device that includes our answer, by this time.
     Counted(DeviceId, Time),
+    Muted,
     Ended,
 }
 
@@ -62,6 +63,11 @@ impl Audience {
 
     pub fn is_waiting(&self) -> bool {
         !self.waiters.is_empty()
+    }
+
+    /// The calls in which a command waits for this.
+    pub fn awaited(&self, until: Until) -> Vec<CallId> {
+        self.waiters.iter().filter(|waiter| waiter.until == until).map(|w| w.call).collect()
     }
 
     /// Tells the followers.
@@ -95,7 +101,8 @@ impl Audience {
                 }
                 (Until::Seated, Report::View(_))
                 | (Until::Ticket(_), Report::Ticket { .. })
-                | (Until::Ended, Report::Ended { .. }) => true,
+                | (Until::Muted, Report::Microphone { open: false, .. })
+                | (Until::Ended | Until::Muted, Report::Ended { .. }) => true,
                 _ => return false,
             };
             waiter.sink.send(report.clone());

@@ -26,6 +26,8 @@ pub struct Call {
     pub milestones: Milestones,
     /// Whether a ticket is to be printed as soon as there is one.
     pub owes_ticket: bool,
+    /// Whether sound that has no button, a file's or synthetic, is kept out of it.
+    pub muted: bool,
     /// The call that it has moved to, and that its last frames count towards.
     pub successor: Option<CallId>,
 }
@@ -53,6 +55,7 @@ impl Call {
             hearing: Hearing::default(),
             milestones: Milestones::default(),
             owes_ticket: false,
+            muted: false,
             successor: None,
         }
     }

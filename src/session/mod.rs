@@ -1,4 +1,4 @@
-//! The application that `call` and `join` run on the peer's thread. It turns events into reports,
+//! The application that runs on the peer's thread. It turns events into reports,
 //! carries out requests, and decides when to give up and when to exit.
 
 mod audience;
@@ -6,6 +6,7 @@ mod call;
 mod hearing;
 mod requests;
 mod safety;
+mod talking;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -14,8 +15,8 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use muster_node::{
-    Action, App, CallId, CallStatus, Context, DeviceId, Ending, Event, Frame, Metronome, Name,
-    Phase, Refusal, Time,
+    Action, App, CallId, CallStatus, Context, DeviceId, Ending, Event, Metronome, Name, Phase,
+    Refusal, Time,
 };
 
 use self::audience::Audience;
@@ -28,7 +29,6 @@ use crate::report::{Parting, Question, Report};
 use crate::roster;
 use crate::sound::Sound;
 
-const SYNTHETIC_FRAME: usize = 80;
 const SECOND: Duration = Duration::from_secs(1);
 /// How often deadlines are looked at while there are any.
 const BRISK: Duration = Duration::from_millis(50);
@@ -52,6 +52,8 @@ pub struct Session {
     early: Vec<(CallId, Event)>,
     /// The call to start at this time, unless somebody answers in a saved one.
     fallback: Option<(Time, Option<Name>, bool)>,
+    /// Whether it goes on with no call, as `up` does.
+    stays_up: bool,
     /// How the call that ended last went wrong.
     failure: Option<Failure>,
     finished: Sender<Farewell>,
@@ -96,6 +98,7 @@ impl Session {
             next_second: now + SECOND,
             early: Vec::new(),
             fallback: None,
+            stays_up: false,
             failure: None,
             finished,
         }
@@ -126,6 +129,11 @@ impl Session {
             self.calls.insert(saved.call, Call::new(stage));
         }
         let resumes = match request {
+            Request::Up => {
+                self.stays_up = true;
+                self.calls.values_mut().for_each(|call| call.muted = true);
+                true
+            }
             Request::Call { title, ask, new: false } if self.calls.values().any(Call::is_open) => {
                 self.fallback = Some((cx.now + RESUME, title, ask));
                 true
@@ -147,7 +155,7 @@ impl Session {
         if resumes {
             self.restage(Stage::Spare, Stage::Wanted);
         }
-        if !self.calls.values().any(Call::is_open) {
+        if !self.stays_up && !self.calls.values().any(Call::is_open) {
             self.failure = Some(Reason::NotPossible.because("no call is saved: give a ticket"));
         }
         for (call, event) in std::mem::take(&mut self.early) {
@@ -162,7 +170,7 @@ impl Session {
 
     /// Hangs up every call, after which the session ends.
     pub fn hang_up_all(&mut self, cx: &mut Context) {
-        self.fallback = None;
+        (self.fallback, self.stays_up, self.next_review) = (None, false, Some(cx.now));
         for call in self.calls.keys().copied().collect::<Vec<_>>() {
             self.hang_up(cx, call);
         }
@@ -233,7 +241,7 @@ impl Session {
             new.stage = old.stage;
             let _ = cx.peer.leave(cx.now, successor);
         }
-        new.hearing = old.hearing;
+        (new.hearing, new.muted) = (old.hearing, old.muted);
         if new.is_shown() {
             self.audience.announce(moved(id, successor));
         }
@@ -248,7 +256,7 @@ impl Session {
         let failure = refusal.map(Failure::from);
         if std::mem::replace(&mut call.stage, Stage::Over) != Stage::Spare {
             self.audience.end(id, how, failure.as_ref());
-            self.failure = failure;
+            self.failure = failure.filter(|_| !self.stays_up);
         }
     }
 
@@ -259,16 +267,14 @@ impl Session {
             self.review_call(cx, status);
         }
         self.review_fallback(cx, &statuses);
-        if let Some(sound) = &self.sound {
-            let shown =
-                |status: &&CallStatus| self.calls.get(&status.call).is_some_and(Call::is_shown);
-            sound.handle_calls(&statuses.iter().filter(shown).collect::<Vec<_>>());
-        }
+        self.update_sound(&statuses);
+        self.review_talk();
         if self.next_second <= cx.now {
             self.next_second = cx.now + SECOND;
             self.report_hearing();
         }
-        if self.calls.values().all(|call| matches!(call.stage, Stage::Spare | Stage::Over)) {
+        let done = self.calls.values().all(|call| matches!(call.stage, Stage::Spare | Stage::Over));
+        if done && !self.stays_up {
             // A join that failed must not cost the person the calls that were saved.
             if self.failure.is_none() {
                 self.hang_up_all(cx);
@@ -333,15 +339,6 @@ impl Session {
             self.audience.announce(Report::Hearing { speakers, call: id.to_string() });
         }
     }
-
-    fn speak(&mut self, cx: &mut Context) {
-        while let Some(sequence) = self.metronome.as_mut().and_then(|beat| beat.tick(cx.now)) {
-            let frame = Frame { sequence, payload: vec![sequence as u8; SYNTHETIC_FRAME] };
-            for (id, _) in self.calls.iter().filter(|(_, call)| call.is_shown()) {
-                cx.peer.speak(cx.now, *id, &frame);
-            }
-        }
-    }
 }
 
 impl App for Session {
@@ -368,7 +365,7 @@ impl App for Session {
     }
 
     fn handle_timeout(&mut self, cx: &mut Context) {
-        self.speak(cx);
+        self.speak_synthetic(cx);
         if self.next_review.is_some_and(|due| due <= cx.now) {
             self.review(cx);
         }

@@ -18,12 +18,18 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
+    Up,
+    /// A request that would have started a peer. One that stays up takes it over, and any other
+    /// fails in this way.
+    HandOver(Box<Request>, Failure),
     Call {
         title: Option<Name>,
         ask: bool,
         new: bool,
     },
     Join(Option<Ticket>),
+    /// Ends every `talk`.
+    Mute,
     Events,
     /// Never reaches the session: the screens answer it.
     Page,
@@ -45,6 +51,7 @@ pub enum Order {
     Expel(String),
     ListPolls,
     Vote { yes: bool, about: Option<String> },
+    Talk,
     Leave,
     Regroup,
 }
@@ -64,6 +71,16 @@ enum Reply {
     Later(CallId, Until),
 }
 
+impl Request {
+    /// What the client's going away comes to, if it has not had its last report.
+    pub fn undoing(&self) -> Option<Self> {
+        match self {
+            Self::Order { order: Order::Talk, .. } => Some(Self::Mute),
+            _ => None,
+        }
+    }
+}
+
 impl Session {
     /// Carries out a client's request. Its reports go to `sink`, now or later.
     pub fn serve(
@@ -74,12 +91,21 @@ impl Session {
     ) -> Result<(), Failure> {
         self.next_review = Some(cx.now);
         let reply = match request {
-            Request::Call { title, ask, .. } => {
-                Reply::Later(self.start_call(cx, title, ask), Until::Ticket(cx.now + PATIENCE))
+            Request::HandOver(request, _) if self.stays_up => {
+                return self.serve(cx, *request, sink);
             }
+            Request::HandOver(_, failure) => return Err(failure),
+            Request::Up => return Err(Reason::HomeInUse.because("this device is up already")),
+            Request::Call { title, ask, .. } => {
+                let call = self.start_call(cx, title, ask);
+                self.attend(cx, call);
+                Reply::Later(call, Until::Ticket(cx.now + PATIENCE))
+            }
+            Request::Join(None) if self.stays_up => Reply::Now(self.status(cx, None)?),
             Request::Join(ticket) => {
                 let ticket = ticket.ok_or(Reason::NotPossible.because("--add needs a ticket"))?;
                 let call = self.join(cx, &ticket);
+                self.attend(cx, call);
                 match self.open_calls(cx).into_iter().find(|status| status.call == call) {
                     Some(CallStatus { view: Some(view), .. }) => {
                         Reply::Now(Report::View(roster::members(&view)))
@@ -94,11 +120,15 @@ impl Session {
                 self.audience.follow(sink);
                 return Ok(());
             }
+            Request::Mute => {
+                self.audience.awaited(Until::Muted).into_iter().for_each(|call| self.mute(call));
+                return Ok(());
+            }
             Request::Page => return Ok(()),
             Request::Status { call } => Reply::Now(self.status(cx, call)?),
             Request::Order { call, order } => {
                 let status = self.pick(cx, call)?;
-                self.obey(cx, &status, order)?
+                self.obey(cx, &status, order, &mut sink)?
             }
         };
         match reply {
@@ -143,11 +173,19 @@ impl Session {
         id
     }
 
+    /// Among channels that it joined by itself, the call that a person asks for is the one to talk on.
+    fn attend(&mut self, cx: &mut Context, call: CallId) {
+        if self.stays_up {
+            self.choose(cx, call);
+        }
+    }
+
     fn obey(
         &mut self,
         cx: &mut Context,
         status: &CallStatus,
         order: Order,
+        sink: &mut Sink,
     ) -> Result<Reply, Failure> {
         let (now, call) = (cx.now, status.call);
         Ok(match order {
@@ -184,6 +222,13 @@ impl Session {
                 unanswered(poll)?;
                 cx.peer.vote(now, call, poll.id, yes)?;
                 Reply::Later(call, Until::Counted(poll.subject, now + PATIENCE))
+            }
+            Order::Talk => {
+                self.open_microphone(cx, call)?;
+                let report = Arc::new(Report::Microphone { open: true, call: call.to_string() });
+                sink.send(report.clone());
+                self.audience.announce(report);
+                Reply::Later(call, Until::Muted)
             }
             Order::Leave => {
                 self.fallback = None;

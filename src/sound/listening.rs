@@ -26,9 +26,12 @@ pub fn run(sound: &Sound) {
         result.unwrap_or_else(|error| fail(&format!("write to {name}"), error));
     }
     loop {
+        sound.need.wait();
         let wants_device = sound.options.speaker.is_none() && !sound.is_lent();
-        if wants_device && let Err(error) = play_device(sound) {
-            fail("use the loudspeaker", error);
+        match wants_device.then(|| play_device(sound)) {
+            Some(Ok(())) => continue,
+            Some(Err(error)) => fail("use the loudspeaker", error),
+            None => {}
         }
         idle(sound);
     }
@@ -62,7 +65,7 @@ fn play_device(sound: &Sound) -> io::Result<()> {
     let mut loudspeaker = Playback::open()?;
     sound.report(Part::Speaker, Condition::Working, "The loudspeaker works.");
     let mut pace = Pace::new(pace::DEVICE);
-    while !sound.is_lent() {
+    while sound.wants_devices() {
         let block = sound.play();
         if let Some(echo) = &mut *lock(&sound.echo) {
             echo.handle_played(&block);

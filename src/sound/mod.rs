@@ -2,6 +2,7 @@
 //! both. The peer's thread only queues frames, so no codec or device can hold up the network.
 
 mod listening;
+mod need;
 mod options;
 mod pace;
 mod speaking;
@@ -16,6 +17,7 @@ use muster_node::{CallId, CallStatus, DeviceId, Frame, Handle, Phase, Time};
 use muster_voice::file::Writer;
 use muster_voice::{BLOCK, Block, Ears, EchoCanceller, Mouth, Talk, Tone};
 
+use self::need::Need;
 pub use self::options::SoundOptions;
 use crate::report::{Condition, Part, Report, SoundState, Standing};
 use crate::session::Session;
@@ -44,6 +46,7 @@ pub struct Sound {
     headsets: AtomicU64,
     /// Whether somebody is there to hear the call that is talked on.
     company: AtomicBool,
+    need: Need,
     states: Mutex<Vec<SoundState>>,
     session: OnceLock<Handle<Session>>,
 }
@@ -78,6 +81,7 @@ impl Sound {
             page_microphone: AtomicBool::new(false),
             headsets: AtomicU64::new(0),
             company: AtomicBool::new(false),
+            need: Need::default(),
             states: Mutex::default(),
             session: OnceLock::new(),
         })
@@ -110,6 +114,7 @@ impl Sound {
     /// Plays a tone, unless the sound goes to a file.
     pub fn sound(&self, tone: Tone) {
         if self.options.speaker.is_none() {
+            self.need.renew();
             let _ = self.inbox.try_send(Heard::Tone(tone));
         }
     }
@@ -135,11 +140,17 @@ impl Sound {
         });
     }
 
-    /// Takes the calls that the person is in, on each change and at least once a second.
-    pub fn handle_calls(&self, calls: &[&CallStatus]) {
+    /// Takes the calls that the person is in, and whether each is muted, on each change and at
+    /// least once a second. A file has no button to hold it back, so it is offered no muted call.
+    pub fn handle_calls(&self, calls: &[(&CallStatus, bool)]) {
+        if !calls.is_empty() {
+            self.need.renew();
+        }
         let mut talk = self.talk();
-        talk.set_calls(&calls.iter().map(|status| status.call).collect::<Vec<CallId>>());
-        let company = calls.iter().any(|status| {
+        let offered = calls.iter().filter(|(_, muted)| !muted || self.options.mic.is_none());
+        offered.clone().filter(|(_, muted)| *muted).for_each(|(status, _)| talk.add(status.call));
+        talk.set_calls(&offered.map(|(status, _)| status.call).collect::<Vec<CallId>>());
+        let company = calls.iter().any(|(status, _)| {
             Some(status.call) == talk.selected()
                 && matches!(status.phase, Phase::Live | Phase::CutOff)
                 && status.view.as_ref().is_some_and(|view| view.seats.len() > 1)
@@ -182,6 +193,15 @@ impl Sound {
     /// Whether a page has the sound.
     pub fn is_lent(&self) -> bool {
         lock(&self.lease).is_some_and(|(_, at)| muster_node::now() < at + LEASE)
+    }
+
+    /// Whether there is anything to play, or anybody to talk to.
+    pub fn is_needed(&self) -> bool {
+        self.need.holds()
+    }
+
+    fn wants_devices(&self) -> bool {
+        self.is_needed() && !self.is_lent()
     }
 
     fn lends(&self, part: Part) -> bool {

@@ -46,9 +46,10 @@ fn send_file(sound: &Sound, path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Uses the microphone whenever there is one and no page has the sound.
+/// Uses the microphone whenever it is needed, there is one and no page has the sound.
 fn watch_device(sound: &Sound) {
     loop {
+        sound.need.wait();
         if sound.is_lent() {
             thread::sleep(super::LEASE);
             continue;
@@ -69,7 +70,7 @@ fn send_device(sound: &Sound) -> io::Result<()> {
     let mut pace = Pace::new(pace::DEVICE);
     let mut block = microphone.read()?;
     sound.report(Part::Microphone, Condition::Working, "The microphone works.");
-    while !sound.is_lent() {
+    while sound.wants_devices() {
         let clean = lock(&sound.echo).as_mut().map_or(block, |echo| echo.cancel(&block));
         sound.capture(&clean);
         pace.wait();

@@ -6,3 +6,4 @@ mod page;
 mod restarts;
 mod sound;
 mod support;
+mod up;

@@ -97,6 +97,13 @@ impl Talk {
         }
     }
 
+    /// Takes a call that the person did not ask for just now, so that it cuts no sentence short.
+    pub fn add(&mut self, call: CallId) {
+        if !self.calls.contains(&call) {
+            self.calls.push(call);
+        }
+    }
+
     /// Follows a regroup. It is the same conversation, so a sentence goes on.
     pub fn follow(&mut self, call: CallId, successor: CallId) {
         let held = self.calls.iter_mut().chain(&mut self.selected);

@@ -1,0 +1,68 @@
+//! Which calls get this peer's sound.
+
+use muster_node::{CallId, CallStatus, Context, Frame};
+
+use super::Session;
+use super::audience::Until;
+use super::call::Call;
+use crate::failure::{Failure, Reason};
+use crate::report::Report;
+
+const SYNTHETIC_FRAME: usize = 80;
+
+impl Session {
+    /// Makes `id` the call that the button talks on. A file or synthetic audio starts at once.
+    pub fn choose(&mut self, cx: &mut Context, id: CallId) {
+        self.calls.entry(id).and_modify(|call| call.muted = false);
+        self.update_sound(&cx.peer.status(cx.now));
+        self.sound.iter().for_each(|sound| sound.talk().select(id));
+    }
+
+    pub(super) fn open_microphone(&mut self, cx: &mut Context, id: CallId) -> Result<(), Failure> {
+        if self.sound.is_none() && self.metronome.is_none() {
+            return Err(Reason::NotPossible.because("this peer was started with --audio none"));
+        }
+        self.choose(cx, id);
+        self.sound.iter().for_each(|sound| sound.talk().open(cx.now));
+        Ok(())
+    }
+
+    pub(super) fn mute(&mut self, id: CallId) {
+        self.calls.entry(id).and_modify(|call| call.muted = true);
+        for mut talk in self.sound.iter().map(|sound| sound.talk()) {
+            if talk.selected() == Some(id) {
+                talk.mute();
+            }
+        }
+    }
+
+    pub(super) fn update_sound(&self, statuses: &[CallStatus]) {
+        let Some(sound) = &self.sound else { return };
+        let call = |status| Some((status, self.shown(status)?.muted));
+        sound.handle_calls(&statuses.iter().filter_map(call).collect::<Vec<_>>());
+    }
+
+    /// Lets go of each `talk` whose microphone has been closed, for whatever reason.
+    pub(super) fn review_talk(&mut self) {
+        for id in self.audience.awaited(Until::Muted) {
+            let live = self.calls.get(&id).is_some_and(|call| call.is_shown() && !call.muted)
+                && self.sound.as_ref().is_none_or(|sound| sound.talk().target() == Some(id));
+            if !live {
+                self.audience.tell(id, Report::Microphone { open: false, call: id.to_string() });
+            }
+        }
+    }
+
+    pub(super) fn speak_synthetic(&mut self, cx: &mut Context) {
+        while let Some(sequence) = self.metronome.as_mut().and_then(|beat| beat.tick(cx.now)) {
+            let frame = Frame { sequence, payload: vec![sequence as u8; SYNTHETIC_FRAME] };
+            for (id, _) in self.calls.iter().filter(|(_, call)| call.is_shown() && !call.muted) {
+                cx.peer.speak(cx.now, *id, &frame);
+            }
+        }
+    }
+
+    fn shown(&self, status: &CallStatus) -> Option<&Call> {
+        self.calls.get(&status.call).filter(|call| call.is_shown())
+    }
+}
