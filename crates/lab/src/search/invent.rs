@@ -125,13 +125,26 @@ impl Draft {
         self.write(format_args!("media = {{ talk = '{talk}', talkers = 1, spurt_s = 1 }}"));
         self.write(format_args!("\n[[call]]\nname = 'ops'\nmembers = '0-{last}'"));
         if self.chance(0.08) {
-            let members = self.some(4);
+            let members = self.side_members();
             self.write(format_args!("\n[[call]]\nname = 'side'\nmembers = '{members}'"));
         }
         if let BadDisks::Of(peers) = &self.bad_disks {
             let peers: Peers = peers.iter().copied().collect();
             self.step(0, format_args!("do = 'snapshot', who = '{peers}'"));
         }
+    }
+
+    /// A second call is held to the same limit on bad disks as the first.
+    fn side_members(&mut self) -> Peers {
+        let drawn = self.some(4);
+        let BadDisks::Of(bad_disks) = &self.bad_disks else { return drawn };
+        let (bad, good): (Vec<_>, Vec<_>) = drawn.iter().partition(|peer| bad_disks.contains(peer));
+        if bad.len() <= good.len().max(1) {
+            return drawn;
+        }
+        let others =
+            (0..self.peers).filter(|peer| !bad_disks.contains(peer) && !good.contains(peer));
+        drawn.iter().chain(others.take(bad.len() - good.len())).collect()
     }
 
     fn put_right(&mut self) {
