@@ -20,4 +20,4 @@ pub use muster_org::{
     PaperError, Person, Secret,
 };
 pub use peer::{Action, Config, DamagedRecord, Peer};
-pub use store::{Disk, Folder, Record, Store, StoreError};
+pub use store::{Change, Disk, Folder, Record, Store, StoreError};

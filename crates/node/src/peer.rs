@@ -2,6 +2,7 @@
 
 mod call;
 mod neighbours;
+mod overlap;
 mod succession;
 
 use std::collections::VecDeque;
@@ -16,12 +17,13 @@ use muster_membership::{
 };
 
 use self::call::Call;
+use self::overlap::Overlap;
 
 /// How long a datagram that no call takes keeps the peer from being patient.
 const WARY_FOR: Duration = Duration::from_millis(250);
 
-/// How many calls that have ended are remembered by their last view's number.
-const CALLS_RECALLED: usize = 64;
+/// How many calls that have ended are remembered.
+pub(crate) const CALLS_RECALLED: usize = 64;
 
 /// One device in all its calls: events in, actions out. It has no socket, disk, clock or thread.
 ///
@@ -50,8 +52,9 @@ pub struct Peer {
     /// Which call is offered the next datagram first. Relatives share gates, and a knock must get
     /// its turn with each.
     first_offer: usize,
-    /// The last view of each call that has ended here, newest first.
-    last_seen: VecDeque<(CallId, ViewNumber)>,
+    /// The [`Membership::horizon`] of each call that has ended here, newest first.
+    horizons: VecDeque<(CallId, ViewNumber)>,
+    overlap: Overlap,
 }
 
 /// What a peer starts with.
@@ -79,8 +82,9 @@ pub enum Action {
     Send(Transmit),
     /// Write and sync, then call [`Peer::handle_saved`]. A call has one write under way at most.
     Save(CallId, Write),
-    /// Delete the call's record, in order with its writes. No reply is due.
-    Forget(CallId),
+    /// Delete the call's record, in order with its writes, but keep this number for
+    /// [`Peer::recall`]. No reply is due.
+    Forget(CallId, ViewNumber),
     /// Play a speaker's frame.
     Play(CallId, DeviceId, Frame),
     /// Tell the person.
@@ -113,8 +117,17 @@ impl Peer {
             orphaned_writes,
             wary_until: Time::default(),
             first_offer: 0,
-            last_seen: VecDeque::new(),
+            horizons: VecDeque::new(),
+            overlap: Overlap::default(),
         }
+    }
+
+    /// Takes what was kept of an [`Action::Forget`]. Give the oldest first, before any record.
+    pub fn recall(&mut self, call: CallId, horizon: ViewNumber) {
+        let horizon = horizon.max(self.horizon(call));
+        self.horizons.retain(|(ended, _)| *ended != call);
+        self.horizons.truncate(CALLS_RECALLED - 1);
+        self.horizons.push_front((call, horizon));
     }
 
     /// Returns to a call from the entries of its record.
@@ -252,6 +265,15 @@ impl Peer {
 
     /// The next thing to do.
     pub fn poll_action(&mut self, now: Time) -> Option<Action> {
+        loop {
+            match self.next_action(now)? {
+                Action::Play(call, speaker, frame) if self.repeats(now, call, speaker, &frame) => {}
+                action => return Some(action),
+            }
+        }
+    }
+
+    fn next_action(&mut self, now: Time) -> Option<Action> {
         while self.actions.is_empty() {
             self.calls.iter_mut().for_each(|call| call.pump(now, &mut self.actions));
             if !self.follow_succession(now) & !self.remove_ended() {
@@ -265,9 +287,15 @@ impl Peer {
         Some(action)
     }
 
+    fn horizon(&self, call: CallId) -> ViewNumber {
+        let ended = self.horizons.iter().find(|(ended, _)| *ended == call);
+        ended.map(|(_, horizon)| *horizon).unwrap_or_default()
+    }
+
     fn add(&mut self, mut membership: Membership) -> CallId {
         membership.set_neighbours(&self.neighbours);
         let call = membership.call();
+        membership.recall(self.horizon(call));
         self.calls.push(Call::new(membership, &self.who));
         call
     }
@@ -284,10 +312,7 @@ impl Peer {
                 at
             }
             None => {
-                let mut joining =
-                    Membership::join(now, self.who.clone(), self.random.fork(), ticket);
-                let seen = self.last_seen.iter().filter(|(call, _)| *call == ticket.call());
-                seen.for_each(|(_, view)| joining.recall(*view));
+                let joining = Membership::join(now, self.who.clone(), self.random.fork(), ticket);
                 self.add(joining);
                 self.calls.len() - 1
             }
@@ -297,11 +322,10 @@ impl Peer {
     /// Erases the calls that are over, keys and all. True if there was one.
     fn remove_ended(&mut self) -> bool {
         let before = self.calls.len();
-        for ended in self.calls.extract_if(.., |call| call.is_over()) {
+        for ended in Vec::from_iter(self.calls.extract_if(.., |call| call.is_over())) {
             self.orphaned_writes.extend(ended.is_writing().then_some(ended.id()));
-            if let Some(view) = ended.membership.view() {
-                self.last_seen.truncate(CALLS_RECALLED - 1);
-                self.last_seen.push_front((ended.id(), view.number));
+            if ended.membership.view().is_some() {
+                self.recall(ended.id(), ended.membership.horizon());
             }
         }
         self.calls.len() < before

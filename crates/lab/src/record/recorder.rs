@@ -109,7 +109,7 @@ impl<S: Sink> Recorder<S> {
                 return self.sent(now, transmit.bytes.len() + headers);
             }
             Action::Save(call, _)
-            | Action::Forget(call)
+            | Action::Forget(call, _)
             | Action::Play(call, ..)
             | Action::Event(call, _)
             | Action::Trace(call, _)
@@ -119,7 +119,7 @@ impl<S: Sink> Recorder<S> {
         match action {
             Action::Send(_) => {}
             Action::Save(..) => self.note(now, slot, Note::WriteIssued),
-            Action::Forget(_) => self.note(now, slot, Note::Forgot),
+            Action::Forget(..) => self.note(now, slot, Note::Forgot),
             Action::Play(_, speaker, frame) => self.played(now, slot, speaker, frame),
             Action::Event(_, event) => self.event(now, slot, event),
             Action::Trace(_, trace) => self.trace(now, slot, trace),

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_node::{Action, CallId, Peer, Store, Time, Write};
+use muster_node::{Action, CallId, Change, Peer, Store, Time, Write};
 use rand::RngExt;
 
 use super::disk::SimDisk;
@@ -39,8 +39,8 @@ struct Process {
     index: PeerIndex,
     peer: Peer,
     actor: Actor<Vec<u8>>,
-    /// One at a time, each with the time at which it ends. No write means deleting the record.
-    writes: VecDeque<(Time, CallId, Option<Write>)>,
+    /// One at a time, each with the time at which it ends.
+    writes: VecDeque<(Time, CallId, Change)>,
     alarm: Option<Time>,
     spins: u32,
     /// What waits while it is paused.
@@ -97,7 +97,7 @@ impl Host {
         let Some(mut process) = self.process.take() else { return };
         if let Some((_, call, write)) = process.writes.pop_front() {
             self.store.disk().fuse = Some(self.dice.random_range(0..=CHANGES_PER_WRITE));
-            carry_out(&mut self.store, call, write.as_ref());
+            carry_out(&mut self.store, call, &write);
         }
         self.records.push(process.actor.finish().into());
     }
@@ -157,8 +157,8 @@ impl Host {
             Input::Order(order) => actor.handle_order(now, peer, order),
             Input::Alarm => {
                 while let Some((_, call, write)) = writes.pop_front_if(|(ends, ..)| *ends <= now) {
-                    let saved = carry_out(&mut self.store, call, write.as_ref());
-                    if write.is_some() {
+                    let saved = carry_out(&mut self.store, call, &write);
+                    if matches!(write, Change::Save(_)) {
                         actor.handle_saved(now, call, saved);
                         peer.handle_saved(now, call, saved);
                     }
@@ -190,9 +190,9 @@ impl Host {
     /// Starts the action on the disk, if it is for the disk.
     pub fn queue_write(&mut self, now: Time, action: Action) {
         let (call, syncs, write) = match action {
-            Action::Save(call, write @ Write::Append(_)) => (call, 1, Some(write)),
-            Action::Save(call, write @ Write::Replace(_)) => (call, 2, Some(write)),
-            Action::Forget(call) => (call, 1, None),
+            Action::Save(call, write @ Write::Append(_)) => (call, 1, Change::Save(write)),
+            Action::Save(call, write @ Write::Replace(_)) => (call, 2, Change::Save(write)),
+            Action::Forget(call, horizon) => (call, 1, Change::Forget(horizon)),
             _ => return,
         };
         let Some(process) = &mut self.process else { return };
@@ -248,9 +248,9 @@ impl Backlog {
     }
 }
 
-fn carry_out(store: &mut Store<SimDisk>, call: CallId, write: Option<&Write>) -> bool {
-    match write {
-        Some(write) => store.save(call, write).is_ok(),
-        None => store.forget(call).is_ok(),
+fn carry_out(store: &mut Store<SimDisk>, call: CallId, change: &Change) -> bool {
+    match change {
+        Change::Save(write) => store.save(call, write).is_ok(),
+        Change::Forget(horizon) => store.forget(call, *horizon).is_ok(),
     }
 }

@@ -23,6 +23,22 @@ fn a_member_that_left_and_forgot_cannot_vote_a_view_twice() {
 }
 
 #[test]
+fn a_member_that_left_and_restarted_does_not_help_an_old_disk_to_decide_a_view_again() {
+    let mut call = Incident::by_hand(2);
+    let ticket = call.start(0, false);
+    call.join("1", &ticket).becomes_call_of("0,1", 1_000);
+    call.advance(100).make("0", "snapshot");
+    call.operate(1, |peer, now| peer.leave(now, ticket.call())).unwrap();
+    call.within(2_000, |call| call.status(1).is_none());
+
+    // Peer 0 lists both again, and the two would be every member of that list.
+    call.advance(100).restart("1", "intact").restart("0", "old").take_traces();
+    call.join("1", &ticket).advance(5_000);
+    assert!(!call.take_traces().iter().any(|(_, trace)| matches!(trace, Trace::Chosen(_))));
+    assert!(call.are_apart("0", "1"));
+}
+
+#[test]
 fn a_founder_with_a_disk_from_when_it_was_alone_makes_no_second_view_two() {
     let mut call = Incident::by_hand(3);
     let ticket = call.start(0, false);

@@ -27,6 +27,8 @@ pub(super) struct Seeker {
     application: Option<Application>,
     /// The newest view that a member has told us to base our request on.
     basis: ViewNumber,
+    /// The [`Membership::horizon`] at which this device last forgot the call.
+    pub horizon: ViewNumber,
     bout: Option<Bout>,
     /// We slept, and knock until then although nothing seems wrong.
     doubt_until: Time,
@@ -82,10 +84,17 @@ impl Seeker {
 }
 
 impl Membership {
-    /// Says that this device saw `view` before it forgot the call. Its vote is then of no use to
+    /// The oldest view on whose successor this device has not voted.
+    pub fn horizon(&self) -> ViewNumber {
+        let number = self.number();
+        self.seeker.horizon.max(self.acceptor.accepted().map_or(number, |_| number.next()))
+    }
+
+    /// Says at which [`Self::horizon`] this device once forgot the call. Its vote is of no use to
     /// members who are behind that, and who would decide those views again.
-    pub fn recall(&mut self, view: ViewNumber) {
-        self.seeker.basis = self.seeker.basis.max(view);
+    pub fn recall(&mut self, horizon: ViewNumber) {
+        self.seeker.horizon = horizon;
+        self.seeker.basis = self.seeker.basis.max(horizon);
     }
 
     /// Asks for a seat with `ticket`, also after hanging up.

@@ -167,6 +167,7 @@ impl Membership {
         match view.seat_of(self.me) {
             Some(_) => Some((seat, Standing::Sure)),
             None if attempt.ballot.round == 0 || !attempt.roll.contains(&self.me.1) => None,
+            None if view.number < self.seeker.horizon => None,
             None if self.notes.blank => Some((seat, Standing::Blank)),
             None => Some((seat, Standing::Restarted)),
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::app::{App, Context, Handle, Task};
 use super::linux::Ready;
-use crate::{Action, CallId, Disk, Peer, Store, Time, Transmit, Write};
+use crate::{Action, CallId, Change, Disk, Peer, Store, Time, Transmit};
 
 /// The datagrams that one sleep may gather. A socket buffer of the usual size holds twice as many.
 const PLENTY: u32 = 96;
@@ -22,8 +22,7 @@ pub struct Driver<S, A> {
     app: A,
     handle: Handle<A>,
     tasks: Receiver<Task<A>>,
-    /// A write, or none to forget the call.
-    writes: Sender<(CallId, Option<Write>)>,
+    writes: Sender<(CallId, Change)>,
     writer: JoinHandle<()>,
     outgoing: Vec<Transmit>,
     woke_at: Time,
@@ -145,8 +144,8 @@ impl<S: Socket, A: App> Driver<S, A> {
                 continue;
             }
             let write = match action {
-                Action::Save(call, write) => (call, Some(write)),
-                Action::Forget(call) => (call, None),
+                Action::Save(call, write) => (call, Change::Save(write)),
+                Action::Forget(call, horizon) => (call, Change::Forget(horizon)),
                 Action::Send(transmit) => {
                     self.outgoing.push(transmit);
                     continue;
@@ -165,16 +164,18 @@ impl<S: Socket, A: App> Driver<S, A> {
 
 fn write_all<A: App>(
     mut store: Store<impl Disk>,
-    writes: Receiver<(CallId, Option<Write>)>,
+    writes: Receiver<(CallId, Change)>,
     driver: Handle<A>,
 ) {
-    for (call, write) in writes {
-        let Some(write) = write else {
-            // A record that outlives its call is like an old disk, which the protocol allows for.
-            let _ = store.forget(call);
-            continue;
+    for (call, change) in writes {
+        let result = match change {
+            Change::Save(write) => store.save(call, &write),
+            Change::Forget(horizon) => {
+                // A record that outlives its call is like an old disk, which is allowed for.
+                let _ = store.forget(call, horizon);
+                continue;
+            }
         };
-        let result = store.save(call, &write);
         driver.post(move |app, cx| {
             app.handle_saved(cx, call, &result);
             cx.peer.handle_saved(cx.now, call, result.is_ok());

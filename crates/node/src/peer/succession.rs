@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_link::{CallId, DeviceId, Time, ms};
+use muster_media::Frame;
 use muster_membership::{Bars, CommandError, Event, Phase, Regrouping, Ticket, View};
 
 use super::call::Call;
@@ -183,6 +184,22 @@ impl Peer {
         }
     }
 
+    /// Whether this frame has been played already, through a relative of `call`.
+    pub(super) fn repeats(
+        &mut self,
+        now: Time,
+        call: CallId,
+        speaker: DeviceId,
+        frame: &Frame,
+    ) -> bool {
+        let moving = self.calls.iter().any(|call| !matches!(call.part, Part::Own { .. }));
+        if !moving && self.overlap.is_empty() {
+            return false;
+        }
+        let root = self.position(call).and_then(|at| self.calls[at].root()).unwrap_or(call);
+        self.overlap.repeats(now, (root, speaker, frame.sequence), moving)
+    }
+
     /// Takes each move a step further. True if that may have given a call more to do.
     pub(super) fn follow_succession(&mut self, now: Time) -> bool {
         let moving = |call: &&Call| {
@@ -299,7 +316,7 @@ impl Peer {
             if until > now + OVERLAP {
                 self.calls[at].part = Part::Retired { successor, until: now + OVERLAP };
                 // The successor's record has taken its place.
-                self.actions.push_back(Action::Forget(self.calls[at].id()));
+                self.actions.push_back(self.calls[at].forget());
             }
         }
         false

@@ -1,6 +1,7 @@
 //! What a peer keeps on disk: one record for each call.
 
 mod disk;
+mod ended;
 mod format;
 
 use std::collections::BTreeMap;
@@ -9,8 +10,10 @@ use std::io;
 use data_encoding::HEXLOWER;
 
 pub use self::disk::{Disk, Folder};
+use self::ended::Tombstone;
 use self::format::{Tail, Unreadable};
-use crate::{CallId, Peer, Time, Write};
+use crate::peer::CALLS_RECALLED;
+use crate::{CallId, Peer, Time, ViewNumber, Write};
 
 const RECORD: &str = "call";
 const DAMAGED: &str = "damaged";
@@ -29,6 +32,15 @@ pub struct Record {
     pub call: CallId,
     /// Its entries, oldest first, or none if the record was damaged.
     pub entries: Option<Vec<Vec<u8>>>,
+}
+
+/// What a driver queues for the disk.
+#[derive(Debug)]
+pub enum Change {
+    /// From [`crate::Action::Save`].
+    Save(Write),
+    /// From [`crate::Action::Forget`].
+    Forget(ViewNumber),
 }
 
 /// Why the saved calls cannot be loaded.
@@ -59,6 +71,7 @@ impl<D: Disk> Store<D> {
 
     /// Returns `peer` to each saved call, and names the calls whose records were damaged.
     pub fn restore(&mut self, peer: &mut Peer, now: Time) -> Result<Vec<CallId>, StoreError> {
+        self.tombstones()?.iter().for_each(|ended| peer.recall(ended.call, ended.horizon));
         let mut lost = Vec::new();
         for Record { call, entries } in self.load()? {
             if entries.is_none_or(|entries| peer.restore(now, call, &entries).is_err()) {
@@ -106,14 +119,30 @@ impl<D: Disk> Store<D> {
         Ok(())
     }
 
-    /// Deletes a call's record, if there is one.
-    pub fn forget(&mut self, call: CallId) -> io::Result<()> {
+    /// Replaces a call's record, if there is one, by a tombstone that holds only `horizon`.
+    pub fn forget(&mut self, call: CallId, horizon: ViewNumber) -> io::Result<()> {
         self.tails.remove(&call);
         let record = file_name(call, RECORD);
-        for name in [disk::draft_of(&record), file_name(call, DAMAGED), record] {
-            disk::remove_if_present(&mut self.disk, &name)?;
+        let draft = disk::draft_of(&record);
+        for name in [&draft, &file_name(call, DAMAGED)] {
+            disk::remove_if_present(&mut self.disk, name)?;
         }
-        self.disk.sync_folder()
+        if !self.disk.list()?.contains(&record) {
+            return self.disk.sync_folder();
+        }
+        let earlier = self.tombstones()?;
+        let serial = earlier.last().map_or(0, |last| last.serial.saturating_add(1));
+        let (same, others): (Vec<_>, Vec<_>) = earlier.iter().partition(|old| old.call == call);
+        let horizon = same.iter().map(|old: &&Tombstone| old.horizon).fold(horizon, Ord::max);
+        let tombstone = Tombstone { serial, call, horizon }.file_name();
+        self.disk.rename(&record, &tombstone)?;
+        self.disk.sync_folder()?;
+        // A crash from here on only leaves more on disk than is needed.
+        for old in others.iter().rev().skip(CALLS_RECALLED - 1).chain(&same) {
+            self.disk.remove(&old.file_name())?;
+        }
+        self.disk.write(&draft, 0, &[])?;
+        self.disk.rename(&draft, &tombstone)
     }
 
     /// The disk underneath.
@@ -124,6 +153,14 @@ impl<D: Disk> Store<D> {
     /// Gives the disk back.
     pub fn into_disk(self) -> D {
         self.disk
+    }
+
+    /// Oldest first.
+    fn tombstones(&mut self) -> io::Result<Vec<Tombstone>> {
+        let mut found: Vec<_> =
+            self.disk.list()?.iter().filter_map(|name| Tombstone::parse(name)).collect();
+        found.sort();
+        Ok(found)
     }
 
     fn append(&mut self, call: CallId, mut tail: Tail, entry: &[u8]) -> io::Result<Tail> {
@@ -157,5 +194,9 @@ fn file_name(call: CallId, kind: &str) -> String {
 
 fn call_of(file_name: &str) -> Option<CallId> {
     let (hex, RECORD) = file_name.split_once('.')? else { return None };
+    call_from_hex(hex)
+}
+
+fn call_from_hex(hex: &str) -> Option<CallId> {
     Some(CallId(HEXLOWER.decode(hex.as_bytes()).ok()?.try_into().ok()?))
 }
