@@ -65,25 +65,16 @@ impl<'a> Script<'a> {
     }
 
     fn add(&mut self, at: Micros, deed: &'a Deed) {
+        if let Some(peer) = deed.peer() {
+            self.peers[peer].add(at, deed);
+        }
         match deed {
             Deed::Found(peer, call)
             | Deed::Join(peer, call)
             | Deed::Intrude(peer, call)
             | Deed::Leave(peer, call)
             | Deed::Expel(peer, call, _)
-            | Deed::Regroup(peer, call) => {
-                self.casts[*call].insert(*peer);
-                self.peers[*peer].add(at, deed);
-            }
-            Deed::Kill(peer)
-            | Deed::Blackout(peer)
-            | Deed::Restart(peer, _)
-            | Deed::Pause(peer)
-            | Deed::Resume(peer)
-            | Deed::Cut(peer)
-            | Deed::Mend(peer)
-            | Deed::Move(peer)
-            | Deed::Disk { peer, .. } => self.peers[*peer].add(at, deed),
+            | Deed::Regroup(peer, call) => _ = self.casts[*call].insert(*peer),
             Deed::Network(peers, _) => {
                 peers.iter().for_each(|&peer| self.peers[peer].add(at, deed))
             }
@@ -97,7 +88,7 @@ impl<'a> Script<'a> {
                 self.splits.push((at, zones));
             }
             Deed::Heal => self.splits.push((at, vec![None; self.peers.len()])),
-            Deed::Other => {}
+            _ => {}
         }
     }
 }

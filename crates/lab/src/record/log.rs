@@ -119,6 +119,30 @@ pub enum Deed {
     Other,
 }
 
+impl Deed {
+    /// The one peer that it concerns, if it is that kind.
+    pub fn peer(&self) -> Option<PeerIndex> {
+        match *self {
+            Self::Found(peer, _)
+            | Self::Join(peer, _)
+            | Self::Intrude(peer, _)
+            | Self::Leave(peer, _)
+            | Self::Expel(peer, ..)
+            | Self::Regroup(peer, _)
+            | Self::Kill(peer)
+            | Self::Blackout(peer)
+            | Self::Restart(peer, _)
+            | Self::Pause(peer)
+            | Self::Resume(peer)
+            | Self::Cut(peer)
+            | Self::Mend(peer)
+            | Self::Move(peer)
+            | Self::Disk { peer, .. } => Some(peer),
+            Self::Split { .. } | Self::Heal | Self::Network(..) | Self::Other => None,
+        }
+    }
+}
+
 /// The disk that a peer restarts with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DiskState {

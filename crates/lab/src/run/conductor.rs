@@ -252,19 +252,9 @@ fn restart(peers: scenario::Peers) -> Step {
 
 /// The peer whose own host must carry out the deed.
 fn subject(deed: &Deed) -> Option<PeerIndex> {
-    match *deed {
-        Deed::Leave(peer, _)
-        | Deed::Regroup(peer, _)
-        | Deed::Kill(peer)
-        | Deed::Restart(peer, _)
-        | Deed::Pause(peer)
-        | Deed::Resume(peer)
-        | Deed::Cut(peer)
-        | Deed::Mend(peer)
-        | Deed::Move(peer)
-        | Deed::Disk { peer, .. } => Some(peer),
-        _ => None,
-    }
+    use Deed::*;
+    deed.peer()
+        .filter(|_| !matches!(deed, Found(..) | Join(..) | Intrude(..) | Expel(..) | Blackout(_)))
 }
 
 #[cfg(test)]
