@@ -9,7 +9,7 @@ use super::chain::Commit;
 use super::findings::{Field, Findings, Sample};
 use super::spans::Spans;
 use super::witness::Who;
-use super::world::Epoch;
+use super::world::{Epoch, State};
 use super::{Case, MS, Micros, NEVER};
 use crate::record::Deed;
 use crate::record::entry::{Note, ViewId};
@@ -69,7 +69,7 @@ impl Air {
             }
             open[who].take_if(|(kind, _)| *kind == Kind::Space);
             let (kind, began) = *open[who].get_or_insert((wait.kind, wait.from));
-            let arrival = air.arrival(case, &wait);
+            let arrival = air.arrival(case, &wait, |_| true);
             let end = arrival.as_ref().map_or(wait.until, |arrival| arrival.at);
             air.waits[who].push(wait.from..end);
             air.demand(case, &wait, end, findings);
@@ -120,7 +120,8 @@ impl Air {
         (0..cast.len()).filter(|&other| other != me).filter_map(need).collect()
     }
 
-    fn arrival(&self, case: &Case, wait: &Wait) -> Option<Arrival> {
+    /// When the waiter was on the air for those that it reaches and that `count`.
+    fn arrival(&self, case: &Case, wait: &Wait, count: fn(&State) -> bool) -> Option<Arrival> {
         let (mut needs, mut seated) = (None, wait.from);
         case.world.during(wait.from..wait.until).iter().find_map(|epoch| {
             // Until the members learn of a view that drops it they still hear it, but not for long.
@@ -132,8 +133,8 @@ impl Air {
             let needs = needs.get_or_insert_with(|| self.needs(case, wait, seated));
             let mut arrival = Arrival { at: epoch.span.start.max(wait.from), last: None };
             let mut first_heard = NEVER;
-            for (_, need, heard) in needs.iter().filter(|(other, ..)| epoch.reach(wait.who, *other))
-            {
+            let counts = |other: Who| epoch.reach(wait.who, other) && count(&epoch.peers[other]);
+            for (_, need, heard) in needs.iter().filter(|(other, ..)| counts(*other)) {
                 first_heard = first_heard.min(*heard);
                 if need.at >= arrival.at {
                     arrival = Arrival { ..*need };
@@ -168,7 +169,13 @@ impl Air {
     fn demand(&self, case: &Case, wait: &Wait, end: Micros, findings: &mut Findings) {
         let (world, me) = (case.world, &case.cast[wait.who]);
         findings.checked.changes += 1;
-        let mut waited = world.when(wait.from..end, |epoch| epoch.peers[wait.who].served);
+        // It cannot be made to hear, or be heard by, a peer whose link is in doubt.
+        let any_doubt = |epoch: &Epoch| epoch.peers.iter().any(|state| state.in_doubt);
+        let doubt = world.during(wait.from..end).iter().any(any_doubt);
+        let sooner = doubt.then(|| self.arrival(case, wait, |other| !other.in_doubt)).flatten();
+        let end = sooner.map_or(end, |arrival| arrival.at.min(end));
+        let mut waited =
+            world.when(wait.from..end, |epoch| epoch.peers[wait.who].is_owed_progress());
         // Nobody can hear a peer that has its seat and is not asked to talk.
         let seated = world
             .during(wait.from..end)

@@ -175,7 +175,7 @@ impl<'a> Pair<'a> {
     fn end_run(&mut self, findings: &mut Findings) {
         if self.run.length() > LONGEST_GAP {
             let (world, run) = (self.case.world, self.run);
-            let served = world.when(run.from..run.until, |epoch| self.both_served(epoch));
+            let served = world.when(run.from..run.until, |epoch| self.both_owed(epoch));
             if world.overdue(&served.intersect(&self.case.cast[self.speaker].talk)).is_some() {
                 findings.violate(Promise::Progress, self.describe(&run));
             }
@@ -188,15 +188,15 @@ impl<'a> Pair<'a> {
         let window = run.from..self.case.script.finished + 1;
         let enough = if self.is_rough(window.clone()) { DEAF_FRAMES_IF_ROUGH } else { DEAF_FRAMES };
         if run.frames >= enough {
-            let served = world.when(window.clone(), |epoch| self.both_served(epoch));
+            let served = world.when(window.clone(), |epoch| self.both_owed(epoch));
             if served.length() == window.end - window.start && world.cut_short(&served) {
                 findings.violate(Promise::Progress, format!("{}, to the end", self.describe(run)));
             }
         }
     }
 
-    fn both_served(&self, epoch: &Epoch) -> bool {
-        epoch.peers[self.speaker].served && epoch.peers[self.listener].served
+    fn both_owed(&self, epoch: &Epoch) -> bool {
+        [self.speaker, self.listener].iter().all(|&who| epoch.peers[who].is_owed_progress())
     }
 
     fn is_rough(&self, window: Range<Micros>) -> bool {

@@ -270,7 +270,7 @@ impl Changes<'_> {
         findings.checked.changes += 1;
         let pending = |epoch: &Epoch| {
             let state = &epoch.peers[who];
-            state.seated && state.served && epoch.peers.iter().any(|other| other.wanted)
+            state.seated && state.is_owed_progress() && epoch.peers.iter().any(|other| other.wanted)
         };
         let what = || {
             let (peer, at) = (cast[who].peer, script.clock(away.start));
@@ -303,8 +303,9 @@ impl Changes<'_> {
                 let (peer, at) = (cast[who].peer, script.clock(away.start));
                 format!("peer {peer}, out of reach since {at}, waited to be dropped")
             };
-            let anybody =
-                world.when(away.clone(), |epoch| epoch.peers.iter().any(|p| p.wanted && p.served));
+            let anybody = world.when(away.clone(), |epoch| {
+                epoch.peers.iter().any(|p| p.wanted && p.is_owed_progress())
+            });
             self.case.demand(&listed.intersect(&anybody), what, findings);
         }
     }
@@ -314,7 +315,7 @@ impl Changes<'_> {
         let Case { script, cast, chain, world } = self.case;
         let end = script.finished;
         let since = end - LONGEST_REKEY - SETTLING_ROUND_TRIPS * world.round_trip(end..end);
-        let served = world.when(since..end + 1, |epoch| epoch.peers[who].served);
+        let served = world.when(since..end + 1, |epoch| epoch.peers[who].is_owed_progress());
         let settled = served.intersect(&self.air.stays[who]);
         let saved = cast[who].notes.iter().rev().find_map(|noted| match noted.note {
             Note::Saved(id) => Some((noted.call, id.number)),

@@ -23,8 +23,6 @@ pub struct World {
     pub epochs: Vec<Epoch>,
     /// When a fault hit any of the call's peers.
     pub faults: Vec<Micros>,
-    /// When some link was too poor to demand progress over.
-    doubtful: Spans,
     round_trips: Vec<(Micros, Micros)>,
 }
 
@@ -52,6 +50,8 @@ pub struct State {
     jammed: bool,
     pub full: bool,
     stalled: bool,
+    /// Its own link is too poor to demand progress over.
+    doubtful: bool,
     pub zone: Option<u16>,
     /// The scenario has it in the call, and has asked it to join this many times.
     pub wanted: bool,
@@ -69,13 +69,14 @@ pub struct State {
     pub reachable: bool,
     /// It reaches a quorum that has room for it, and can write: its clocks run.
     pub served: bool,
+    /// It has a doubtful link, or is served only thanks to peers who have.
+    pub in_doubt: bool,
 }
 
 impl World {
     pub fn new(script: &Script, cast: &Cast, chain: &Chain) -> Self {
         let (epochs, faults) = replay(script, cast, chain);
-        let doubtful = cast.iter().flat_map(|witness| witness.part.doubtful()).collect();
-        Self { epochs, faults, doubtful, round_trips: round_trips(cast) }
+        Self { epochs, faults, round_trips: round_trips(cast) }
     }
 
     pub fn at(&self, time: Micros) -> &Epoch {
@@ -105,14 +106,14 @@ impl World {
     pub fn overdue(&self, waited: &Spans) -> Option<(Micros, Micros)> {
         let window = waited.iter().next()?.start..waited.iter().next_back()?.end;
         let limit = PATIENCE.max(PATIENCE_ROUND_TRIPS * self.round_trip(window));
-        let length = waited.without(&self.doubtful).length();
+        let length = waited.length();
         (length > limit).then_some((length, limit))
     }
 
     /// Whether the run ended while `waited` was still being counted.
     pub fn cut_short(&self, waited: &Spans) -> bool {
         let end = self.epochs.last().map_or(0, |epoch| epoch.span.end);
-        waited.without(&self.doubtful).around(end - 1).is_some()
+        waited.around(end - 1).is_some()
     }
 
     /// The longest round trip in the call during `window`.
@@ -156,6 +157,11 @@ impl State {
     /// The scenario has it in the call, and has neither taken it away nor filled its disk.
     pub fn is_present(&self) -> bool {
         self.wanted && self.is_up() && !self.full
+    }
+
+    /// Whether the promise of progress holds for it.
+    pub fn is_owed_progress(&self) -> bool {
+        self.served && !self.in_doubt
     }
 
     fn writes(&self) -> bool {

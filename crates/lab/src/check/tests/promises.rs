@@ -341,3 +341,20 @@ fn a_run_must_end_in_one_view_with_all_hearing_each_other() {
     story.commit(Change { untold: vec![2], ..change(2000, &[0, 1], &[0, 1, 2]) });
     assert_breaks(story, Promise::Progress, "peer 2 ended in view 2");
 }
+
+#[test]
+fn a_link_that_loses_most_packets_excuses_only_what_depends_on_it() {
+    let lossy = |peers: &[usize]| {
+        let mut story = joining(13_000);
+        let link = Link { loss_percent: 80.0, ..Link::default() };
+        story.deed(1500, Deed::Network(peers.into(), link));
+        story
+    };
+    assert_breaks(lossy(&[2]), Promise::Progress, "peer 3's join");
+    assert_holds(lossy(&[3]));
+    assert_holds(lossy(&[1, 2]));
+    let mut story = lossy(&[2]);
+    story.commit(change(2000, &[0, 1], &[0, 1, 2, 3]));
+    story.lost.extend([(3, 2, 0..14_000), (2, 0, 2000..14_000)]);
+    assert_holds(story);
+}

@@ -29,7 +29,7 @@ pub fn replay(script: &Script, cast: &Cast, chain: &Chain) -> (Vec<Epoch>, Vec<M
         while let Some((at, turn)) = turns.next_if(|(time, _)| *time <= at) {
             builder.apply(at, turn);
         }
-        let news = builder.assess(at);
+        let news = builder.assess_with_doubt(at);
         let until = turns.peek().map_or(NEVER, |(time, _)| *time).min(news);
         epochs.push(Epoch { span: at..until.min(script.finished + 1), ..builder.now.clone() });
         at = until;
@@ -48,6 +48,8 @@ enum Turn<'a> {
     /// The peer forgets the call with this id.
     Ended(Who, CallId),
     Doubt(Digest, Who),
+    /// The peer becomes doubtful, or ceases to be.
+    Doubtful(Who, bool),
     /// A peer goes on under another id.
     Move,
 }
@@ -81,6 +83,7 @@ impl<'a> Builder<'a> {
             }
             Turn::Ended(who, call) => _ = self.ended.insert((who, call), at),
             Turn::Doubt(view, who) => _ = self.doubted.insert((view, who)),
+            Turn::Doubtful(who, doubtful) => self.now.peers[who].doubtful = doubtful,
             Turn::Move => {}
             Turn::Gone(who, call) => _ = self.gone.insert((who, call)),
             Turn::Back(who, call) => _ = self.gone.remove(&(who, call)),
@@ -111,6 +114,23 @@ impl<'a> Builder<'a> {
             }
             _ => {}
         }
+    }
+
+    /// Also works out who would have no quorum if the doubtful peers were cut off.
+    fn assess_with_doubt(&mut self, at: Micros) -> Micros {
+        let news = self.assess(at);
+        self.now.peers.iter_mut().for_each(|state| state.in_doubt = state.doubtful);
+        if !self.now.peers.iter().any(|state| state.doubtful) {
+            return news;
+        }
+        let mut real = self.now.clone();
+        self.now.peers.iter_mut().for_each(|state| state.jammed |= state.doubtful);
+        let news = news.min(self.assess(at));
+        for (state, without) in real.peers.iter_mut().zip(&self.now.peers) {
+            state.in_doubt |= state.served && !without.served;
+        }
+        self.now = real;
+        news
     }
 
     /// Works out who has a quorum. Returns when that may next change by news spreading.
@@ -318,6 +338,10 @@ fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Chain) -> Vec<(Micro
     for (who, witness) in cast.iter().enumerate() {
         turns.extend(witness.part.deeds.iter().map(|(at, deed)| (*at, Turn::Deed(who, deed))));
         turns.extend(witness.moves.iter().skip(1).map(|(at, _)| (*at, Turn::Move)));
+        for span in witness.part.doubtful() {
+            turns.push((span.start, Turn::Doubtful(who, true)));
+            turns.push((span.end, Turn::Doubtful(who, false)));
+        }
         let mut left = Vec::new();
         for noted in &witness.notes {
             let alone = || {
