@@ -169,7 +169,7 @@ impl Air {
     fn demand(&self, case: &Case, wait: &Wait, end: Micros, findings: &mut Findings) {
         let (world, me) = (case.world, &case.cast[wait.who]);
         findings.checked.changes += 1;
-        // It cannot be made to hear, or be heard by, a peer whose link is in doubt.
+        // It cannot be made to hear, or be heard by, a peer who is in doubt.
         let any_doubt = |epoch: &Epoch| epoch.peers.iter().any(|state| state.in_doubt);
         let doubt = world.during(wait.from..end).iter().any(any_doubt);
         let sooner = doubt.then(|| self.arrival(case, wait, |other| !other.in_doubt)).flatten();

@@ -15,6 +15,8 @@ const SMOOTH_SYNC_MS: f64 = 250.0;
 /// A link that loses more than this, or cannot carry full packets, is neither up nor down.
 const USABLE_LOSS_PERCENT: f64 = 50.0;
 const FULL_PACKET: u32 = 1280;
+/// A change takes two syncs in turn, for the vote and the view, and is allowed 10 s.
+const STALLED_SYNC_MS: f64 = 5_000.0;
 
 pub struct Script<'a> {
     pub log: &'a Log,
@@ -122,8 +124,9 @@ impl<'a> Part<'a> {
 
     /// When it can be neither relied on nor given up.
     pub fn doubtful(&self) -> Spans {
-        self.when(|link, _| {
-            !is_dead(link) && (loss_percent(link) > USABLE_LOSS_PERCENT || is_narrow(link))
+        self.when(|link, sync_ms| {
+            let poor = loss_percent(link) > USABLE_LOSS_PERCENT || is_narrow(link);
+            poor && !is_dead(link) || sync_ms >= STALLED_SYNC_MS
         })
     }
 

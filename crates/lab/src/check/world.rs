@@ -49,8 +49,7 @@ pub struct State {
     cut: bool,
     jammed: bool,
     pub full: bool,
-    stalled: bool,
-    /// Its own link is too poor to demand progress over.
+    /// Its own link or disk is too poor to demand progress over.
     doubtful: bool,
     pub zone: Option<u16>,
     /// The scenario has it in the call, and has asked it to join this many times.
@@ -69,7 +68,7 @@ pub struct State {
     pub reachable: bool,
     /// It reaches a quorum that has room for it, and can write: its clocks run.
     pub served: bool,
-    /// It has a doubtful link, or is served only thanks to peers who have.
+    /// It is doubtful, or is served only thanks to peers who are.
     pub in_doubt: bool,
 }
 
@@ -162,10 +161,6 @@ impl State {
     /// Whether the promise of progress holds for it.
     pub fn is_owed_progress(&self) -> bool {
         self.served && !self.in_doubt
-    }
-
-    fn writes(&self) -> bool {
-        !self.full && !self.stalled
     }
 }
 

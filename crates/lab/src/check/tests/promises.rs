@@ -358,3 +358,14 @@ fn a_link_that_loses_most_packets_excuses_only_what_depends_on_it() {
     story.lost.extend([(3, 2, 0..14_000), (2, 0, 2000..14_000)]);
     assert_holds(story);
 }
+
+#[test]
+fn a_slow_disk_can_write_but_two_syncs_must_fit_the_limit_of_progress() {
+    let slow = |sync_ms| {
+        let mut story = joining(13_000);
+        (0..3).for_each(|peer| story.deed(1500, Deed::Disk { peer, sync_ms, full: false }));
+        story
+    };
+    assert_breaks(slow(3000.0), Promise::Progress, "peer 3's join");
+    assert_eq!(assert_holds(slow(5000.0)).timed.frozen_ms.count, 0);
+}

@@ -13,8 +13,6 @@ use crate::check::{Micros, NEVER};
 use crate::record::entry::Note;
 use crate::record::{Deed, DiskState};
 
-/// A disk that takes longer than this to sync is stalled: its peer cannot write.
-const STALLED_MS: f64 = 2000.0;
 const MOST_SEATS: usize = 128;
 
 /// The epochs of a call, and the times of its faults.
@@ -109,9 +107,7 @@ impl<'a> Builder<'a> {
             Deed::Cut(_) => state.cut = true,
             Deed::Mend(_) => state.cut = false,
             Deed::Network(_, link) => state.jammed = is_dead(&link),
-            Deed::Disk { sync_ms, full, .. } => {
-                (state.full, state.stalled) = (full, sync_ms > STALLED_MS);
-            }
+            Deed::Disk { full, .. } => state.full = full,
             _ => {}
         }
     }
@@ -202,7 +198,7 @@ impl<'a> Builder<'a> {
             let room = last.seats.contains_key(&who) || last.view.seats.len() < MOST_SEATS;
             state.reachable = true;
             state.connected |= healthy;
-            state.served |= healthy && room && state.writes();
+            state.served |= healthy && room && !state.full;
         }
         if healthy {
             self.now.healthy_ids.push(last.call);
@@ -248,7 +244,7 @@ impl<'a> Builder<'a> {
     }
 
     fn voters(&self, view: &Commit, near: &[Who]) -> impl Iterator<Item = (Who, Standing)> {
-        let able = |who: &Who| near.binary_search(who).is_ok() && self.now.peers[*who].writes();
+        let able = |who: &Who| near.binary_search(who).is_ok() && !self.now.peers[*who].full;
         let able = self.members(view).into_iter().filter(able);
         able.filter_map(|who| Some((who, self.standing(view, who)?)))
     }
