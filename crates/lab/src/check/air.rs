@@ -15,6 +15,11 @@ use crate::record::Deed;
 use crate::record::entry::{Note, ViewId};
 use crate::report::Promise;
 
+/// Asking, voting, being told and being heard take two round trips and a frame. A try that a fault
+/// ends sooner could not have succeeded.
+const SHORTEST_TRY_ROUND_TRIPS: Micros = 2;
+const SHORTEST_TRY: Micros = 20 * MS;
+
 pub struct Air {
     /// When each peer stayed. A split does not end this: it parts pairs.
     pub stays: Vec<Spans>,
@@ -61,6 +66,7 @@ impl Air {
         let mut air = Self { stays: nobody.clone(), waits: nobody, splits };
         // A try that a fault cuts short goes on in the next: it is one sample, from its first start.
         let mut open: Vec<Option<(Kind, Micros)>> = vec![None; case.cast.len()];
+        let mut waited = vec![Spans::default(); case.cast.len()];
         // Whom a wait must hear depends only on waits that began before it.
         for wait in waits(case) {
             let who = wait.who;
@@ -68,15 +74,18 @@ impl Air {
                 give_up(case, who, began, findings);
             }
             open[who].take_if(|(kind, _)| *kind == Kind::Space);
+            if wait.kind == Kind::Join {
+                waited[who] = Spans::default();
+            }
             let (kind, began) = *open[who].get_or_insert((wait.kind, wait.from));
             let arrival = air.arrival(case, &wait, |_| true);
             let end = arrival.as_ref().map_or(wait.until, |arrival| arrival.at);
             air.waits[who].push(wait.from..end);
-            air.demand(case, &wait, end, findings);
+            air.demand(case, &wait, end, &mut waited[who], findings);
             if let Some(arrival) = arrival {
                 air.stays[who].push(arrival.at..vouched_until(case, who, wait.present_until));
                 sample(case, who, kind, began, &arrival, findings);
-                open[who] = None;
+                (open[who], waited[who]) = Default::default();
             }
         }
         for (who, open) in open.into_iter().enumerate() {
@@ -165,23 +174,36 @@ impl Air {
         })
     }
 
-    /// The promise of progress, for one try.
-    fn demand(&self, case: &Case, wait: &Wait, end: Micros, findings: &mut Findings) {
+    /// The promise of progress, for one try on top of the time `waited` in those before it.
+    fn demand(
+        &self,
+        case: &Case,
+        wait: &Wait,
+        end: Micros,
+        waited: &mut Spans,
+        findings: &mut Findings,
+    ) {
         let (world, me) = (case.world, &case.cast[wait.who]);
         findings.checked.changes += 1;
         // It cannot be made to hear, or be heard by, a peer who is in doubt.
         let any_doubt = |epoch: &Epoch| epoch.peers.iter().any(|state| state.in_doubt);
         let doubt = world.during(wait.from..end).iter().any(any_doubt);
         let sooner = doubt.then(|| self.arrival(case, wait, |other| !other.in_doubt)).flatten();
-        let end = sooner.map_or(end, |arrival| arrival.at.min(end));
-        let mut waited =
-            world.when(wait.from..end, |epoch| epoch.peers[wait.who].is_owed_progress());
+        let end = sooner.as_ref().map_or(end, |arrival| arrival.at.min(end));
+        let owed = world.when(wait.from..end, |epoch| epoch.peers[wait.who].is_owed_progress());
         // Nobody can hear a peer that has its seat and is not asked to talk.
         let seated = world
             .during(wait.from..end)
             .iter()
             .map(|epoch| seated_at(case, wait, epoch).max(epoch.span.start)..epoch.span.end);
-        waited = waited.without(&seated.collect::<Spans>().without(&me.talk));
+        let window = wait.from..wait.until;
+        if wait.until - wait.from
+            > SHORTEST_TRY_ROUND_TRIPS * world.round_trip(window) + SHORTEST_TRY
+        {
+            owed.without(&seated.collect::<Spans>().without(&me.talk))
+                .iter()
+                .for_each(|span| waited.push(span));
+        }
         let what = || {
             let (kind, at) = (wait.kind.name(), case.script.clock(wait.from));
             let epoch = world.at(end - 1);
@@ -194,7 +216,10 @@ impl Air {
             };
             format!("peer {}'s {kind} at {at} waited for {lacks}", me.peer)
         };
-        case.demand(&waited, what, findings);
+        case.demand(waited, what, findings);
+        if sooner.is_some() {
+            *waited = Spans::default();
+        }
     }
 }
 

@@ -369,3 +369,12 @@ fn a_slow_disk_can_write_but_two_syncs_must_fit_the_limit_of_progress() {
     assert_breaks(slow(3000.0), Promise::Progress, "peer 3's join");
     assert_eq!(assert_holds(slow(5000.0)).timed.frozen_ms.count, 0);
 }
+
+#[test]
+fn a_fault_that_hits_a_waiter_does_not_restart_the_clock_of_progress() {
+    let mut story = joining(17_000);
+    story.deed(8000, Deed::Pause(3));
+    story.deed(9000, Deed::Resume(3));
+    story.commit(change(16_000, &[0, 1], &[0, 1, 2, 3]));
+    assert_breaks(story, Promise::Progress, "peer 3's resume at 8.000 s");
+}
