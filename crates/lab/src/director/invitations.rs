@@ -53,8 +53,8 @@ impl Director {
         }
     }
 
-    /// Whether, since `peer` was last in touch, it and another member have both moved, or all whom
-    /// it knew have gone. Then only a person with a ticket can show it where the call is.
+    /// Whether, since `peer` was last in touch, it has moved and so has every running peer that it
+    /// knew. Then nobody has an address that works, and only a person with a ticket can help.
     pub(super) fn has_lost_the_way(&self, call: CallIndex, peer: PeerIndex) -> bool {
         let members = &self.cast.calls[call].members;
         let moved = |who: &PeerIndex| {
@@ -62,9 +62,8 @@ impl Director {
                 .moved_at
                 .is_some_and(|at| at + NOTICES_A_CUT > members[&peer].lost_at)
         };
-        let (knew, seats) = (&members[&peer].knew, self.cast.calls[call].seats());
-        let all_gone = !knew.is_empty() && !seats.iter().any(|seat| knew.contains(seat));
-        all_gone || moved(&peer) && members.keys().filter(|other| **other != peer).any(moved)
+        let lost = |who: &PeerIndex| moved(who) || !self.cast.peers[*who].is_up();
+        moved(&peer) && members[&peer].knew.iter().all(lost)
     }
 
     pub(super) fn refused(&mut self, call: CallIndex, peer: PeerIndex) {
@@ -177,5 +176,32 @@ impl Director {
             hosts.retain(|&host| host != guest && self.cast.network.connects(guest, host));
             hosts.choose(&mut self.dice).copied()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::cast::Process;
+    use super::*;
+    use crate::scenario::Scenario;
+
+    #[test]
+    fn a_returner_is_left_to_itself_while_any_address_still_works() {
+        let has_lost_the_way = |moved: &[PeerIndex]| {
+            let text = "duration_s = 1\npeers = 3\ncall = [{ name = 'ops', members = '0-2' }]";
+            let now = Time::default();
+            let mut director =
+                Director::new(now, Scenario::parse(text, None).unwrap().into(), None);
+            director.cast.calls[0]
+                .members
+                .insert(0, Member { knew: vec![0, 1, 2], ..Member::default() });
+            for (index, peer) in director.cast.peers.iter_mut().enumerate() {
+                (peer.process, peer.moved_at) =
+                    (Process::Up, moved.contains(&index).then_some(now));
+            }
+            director.has_lost_the_way(0, 0)
+        };
+        assert!(has_lost_the_way(&[0, 1, 2]));
+        assert!(![&[][..], &[0, 1], &[1, 2]].into_iter().any(has_lost_the_way));
     }
 }
