@@ -19,8 +19,8 @@ pub struct Chain {
     pub commits: Vec<Commit>,
     /// When each device was first barred.
     pub barred: BTreeMap<DeviceId, Micros>,
-    /// When a vote was first saved for a view that bars a member of the view with this hash.
-    pub doubts: BTreeMap<(Digest, Who), Micros>,
+    /// For a member of the view with this hash, when each voter first saved a vote that bars it.
+    pub doubts: BTreeMap<(Digest, Who), BTreeMap<Who, Micros>>,
     numbered: BTreeMap<(CallId, u32), usize>,
 }
 
@@ -149,14 +149,18 @@ impl Chain {
         contents: &BTreeMap<Digest, View>,
         notes: &[(Who, &Noted)],
     ) {
-        for (_, noted) in notes {
+        for (voter, noted) in notes {
             let Note::Voted(id, _) = noted.note else { continue };
             let Some(view) = contents.get(&id.hash) else { continue };
             let before = contents.get(&view.previous);
             let seated =
                 |device: &&DeviceId| before.is_some_and(|before| before.seat(device).is_some());
             for who in view.barred.iter().filter(seated).filter_map(|device| cast.who(device)) {
-                self.doubts.entry((view.previous, who)).or_insert(noted.at);
+                self.doubts
+                    .entry((view.previous, who))
+                    .or_default()
+                    .entry(*voter)
+                    .or_insert(noted.at);
             }
         }
     }

@@ -378,3 +378,20 @@ fn a_fault_that_hits_a_waiter_does_not_restart_the_clock_of_progress() {
     story.commit(change(16_000, &[0, 1], &[0, 1, 2, 3]));
     assert_breaks(story, Promise::Progress, "peer 3's resume at 8.000 s");
 }
+
+#[test]
+fn a_vote_to_expel_freezes_only_those_who_hold_it_and_cannot_rule_out_that_it_won() {
+    let demanded = |members: usize, voters: &[usize]| {
+        let mut story = Story::new(members, 13_000);
+        story.expel(1500, 2, &[0, 1]);
+        let view = story.draft(&Change { barred: vec![2], ..change(1500, &[0], &[0, 1]) });
+        story.trace(1500, 0, Trace::Proposed(view.clone()));
+        for &voter in voters {
+            story.trace(1520, voter, Trace::VoteSaved(view.clone(), Default::default()));
+        }
+        story.deed(1530, Deed::Kill(0));
+        story.check().broke(Promise::Progress)
+    };
+    assert!(!demanded(3, &[0, 1]));
+    assert!(demanded(3, &[0]) && demanded(4, &[0, 1]));
+}

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_node::{CallId, Digest, Standing};
+use muster_node::{CallId, Standing};
 
 use super::{Epoch, State};
 use crate::check::certificate::Count;
@@ -20,8 +20,8 @@ pub fn replay(script: &Script, cast: &Cast, chain: &Chain) -> (Vec<Epoch>, Vec<M
     let turns = turns(script, cast, chain);
     let faults = turns.iter().filter(|(_, turn)| turn.is_fault()).map(|(at, _)| *at).collect();
     let now = Epoch { peers: vec![State::default(); cast.len()], ..Epoch::default() };
-    let (last, gone, ended, doubted) = Default::default();
-    let mut builder = Builder { cast, chain, now, last, gone, ended, doubted };
+    let (last, gone, ended) = Default::default();
+    let mut builder = Builder { cast, chain, now, last, gone, ended };
     let (mut turns, mut epochs, mut at) = (turns.into_iter().peekable(), Vec::new(), 0);
     while at <= script.finished {
         while let Some((at, turn)) = turns.next_if(|(time, _)| *time <= at) {
@@ -45,11 +45,10 @@ enum Turn<'a> {
     Back(Who, CallId),
     /// The peer forgets the call with this id.
     Ended(Who, CallId),
-    Doubt(Digest, Who),
     /// The peer becomes doubtful, or ceases to be.
     Doubtful(Who, bool),
-    /// A peer goes on under another id.
-    Move,
+    /// A peer goes on under another id, or saves a vote to bar a member.
+    Reassess,
 }
 
 struct Builder<'a> {
@@ -60,8 +59,6 @@ struct Builder<'a> {
     gone: BTreeSet<(Who, CallId)>,
     /// When each peer last forgot each call id.
     ended: BTreeMap<(Who, CallId), Micros>,
-    /// Members of a view whom a proposal for the next bars. They count toward no majority for it.
-    doubted: BTreeSet<(Digest, Who)>,
 }
 
 impl<'a> Builder<'a> {
@@ -80,9 +77,8 @@ impl<'a> Builder<'a> {
                 self.gone.retain(|(who, call)| *call != commit.call || !is_new(who));
             }
             Turn::Ended(who, call) => _ = self.ended.insert((who, call), at),
-            Turn::Doubt(view, who) => _ = self.doubted.insert((view, who)),
             Turn::Doubtful(who, doubtful) => self.now.peers[who].doubtful = doubtful,
-            Turn::Move => {}
+            Turn::Reassess => {}
             Turn::Gone(who, call) => _ = self.gone.insert((who, call)),
             Turn::Back(who, call) => _ = self.gone.remove(&(who, call)),
         }
@@ -191,7 +187,7 @@ impl<'a> Builder<'a> {
             false => near.iter().map(known).max().unwrap_or(0).max(1),
         };
         let mut views = (known..=last.id.number).filter_map(|n| self.chain.get(last.call, n));
-        let healthy = views.all(|view| self.has_quorum(view, near));
+        let healthy = views.all(|view| self.has_quorum(at, view, near));
         self.now.healthy |= healthy;
         for &who in near {
             let state = &mut self.now.peers[who];
@@ -249,12 +245,24 @@ impl<'a> Builder<'a> {
         able.filter_map(|who| Some((who, self.standing(view, who)?)))
     }
 
-    fn has_quorum(&self, view: &Commit, near: &[Who]) -> bool {
+    fn has_quorum(&self, at: Micros, view: &Commit, near: &[Who]) -> bool {
         let mut count = Count::default();
         self.voters(view, near).for_each(|(who, standing)| {
-            count.add(standing, self.doubted.contains(&(view.id.hash, who)))
+            count.add(standing, self.may_be_expelled(at, view, who, near))
         });
         count.is_quorum(view.view.seats.len())
+    }
+
+    /// Whether `near` hold a vote to bar `who` that may have won, for all that they can tell. They
+    /// must then finish that view, and `who` is no part of its majority.
+    fn may_be_expelled(&self, at: Micros, view: &Commit, who: Who, near: &[Who]) -> bool {
+        let Some(votes) = self.chain.doubts.get(&(view.id.hash, who)) else { return false };
+        let voted = |voter: &Who| votes.get(voter).is_some_and(|voted| *voted <= at);
+        let did_not = self.voters(view, near).filter(|(voter, standing)| {
+            *voter != who && *standing == Standing::Sure && !voted(voter)
+        });
+        let seats = view.view.seats.len();
+        near.iter().any(voted) && 2 * (seats - 1 - did_not.count()) > seats
     }
 }
 
@@ -330,10 +338,10 @@ fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Chain) -> Vec<(Micro
     let mut turns: Vec<_> =
         chain.commits.iter().map(|view| (view.at, Turn::Commit(view))).collect();
     turns.extend(script.splits.iter().map(|(at, zones)| (*at, Turn::Split(zones))));
-    turns.extend(chain.doubts.iter().map(|(&(view, who), &at)| (at, Turn::Doubt(view, who))));
+    turns.extend(chain.doubts.values().flat_map(BTreeMap::values).map(|at| (*at, Turn::Reassess)));
     for (who, witness) in cast.iter().enumerate() {
         turns.extend(witness.part.deeds.iter().map(|(at, deed)| (*at, Turn::Deed(who, deed))));
-        turns.extend(witness.moves.iter().skip(1).map(|(at, _)| (*at, Turn::Move)));
+        turns.extend(witness.moves.iter().skip(1).map(|(at, _)| (*at, Turn::Reassess)));
         for span in witness.part.doubtful() {
             turns.push((span.start, Turn::Doubtful(who, true)));
             turns.push((span.end, Turn::Doubtful(who, false)));
