@@ -6,11 +6,10 @@ use std::ops::Range;
 use muster_node::{CallId, Refusal};
 
 use super::air::Air;
-use super::certificate::Count;
 use super::chain::Commit;
 use super::findings::{Field, Findings, Sample};
 use super::witness::{Who, Witness};
-use super::world::{Epoch, expelled_at, standing};
+use super::world::{Epoch, expelled_at, voted_at};
 use super::{Case, MS, Micros, NEVER, SECOND};
 use crate::record::Deed;
 use crate::record::entry::Note;
@@ -59,7 +58,7 @@ pub fn check(case: &Case, air: &Air, findings: &mut Findings) {
 impl Changes<'_> {
     fn rekey(&self, before: &Commit, view: &Commit, findings: &mut Findings) {
         let Case { script, cast, world, .. } = self.case;
-        let at = self.voted_at(before, view);
+        let at = voted_at(cast, before, view, |_, _| true).min(view.at);
         if at < script.started {
             return;
         }
@@ -90,24 +89,6 @@ impl Changes<'_> {
                 findings.violate(Promise::Time, detail);
             }
         }
-    }
-
-    /// When a quorum first had its votes for `view` on disk, in one ballot.
-    fn voted_at(&self, before: &Commit, view: &Commit) -> Micros {
-        let mut ballots: BTreeMap<_, (Count, Vec<Who>)> = BTreeMap::new();
-        for &(at, who, ballot) in &view.votes {
-            let (witness, (count, voters)) =
-                (&self.case.cast[who], ballots.entry(ballot).or_default());
-            if before.seats.contains_key(&who) && !voters.contains(&who) {
-                voters.push(who);
-                let standing = standing(witness, before, who, witness.part.life_at(at));
-                count.add(standing, view.view.barred.contains(&witness.device));
-            }
-            if count.is_quorum(before.view.seats.len()) {
-                return at.min(view.at);
-            }
-        }
-        view.at
     }
 
     /// Where some voter's conditions are rough, the promise starts once a peer whose are not knows.

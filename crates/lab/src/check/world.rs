@@ -8,7 +8,7 @@ use std::ops::Range;
 use muster_node::{CallId, Standing};
 
 use self::replay::replay;
-pub use self::replay::{expelled_at, standing};
+pub use self::replay::{expelled_at, voted_at};
 use super::chain::Chain;
 use super::script::Script;
 use super::spans::{Spans, overlap};

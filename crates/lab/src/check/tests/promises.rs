@@ -395,3 +395,15 @@ fn a_vote_to_expel_freezes_only_those_who_hold_it_and_cannot_rule_out_that_it_wo
     assert!(!demanded(3, &[0, 1]));
     assert!(demanded(3, &[0]) && demanded(4, &[0, 1]));
 }
+
+#[test]
+fn a_view_whose_votes_are_all_at_hand_needs_no_quorum_before_it() {
+    let mut story = Story::new(5, 14_000);
+    let old = story.last();
+    [3, 4].into_iter().for_each(|peer| story.deed(1100, Deed::Kill(peer)));
+    let drop = change(3000, &[0, 1, 2], &[0, 1, 2]);
+    story.commit(Change { dropped: vec![3, 4], untold: vec![0, 1, 2], ..drop });
+    story.deed(3041, Deed::Restart(0, DiskState::Intact));
+    story.trace(3041, 0, Trace::Restored(old));
+    assert_breaks(story, Promise::Progress, "peer 0's restart");
+}

@@ -186,6 +186,8 @@ impl<'a> Builder<'a> {
             true => last.id.number,
             false => near.iter().map(known).max().unwrap_or(0).max(1),
         };
+        let pieced = known < last.id.number && self.could_certify(at, last.call, known + 1, near);
+        let known = known + u32::from(pieced);
         let mut views = (known..=last.id.number).filter_map(|n| self.chain.get(last.call, n));
         let healthy = views.all(|view| self.has_quorum(at, view, near));
         self.now.healthy |= healthy;
@@ -214,6 +216,19 @@ impl<'a> Builder<'a> {
         };
         let behind = near.iter().filter(|_| known < last.id.number);
         behind.filter_map(learns).min().unwrap_or(NEVER)
+    }
+
+    /// Whether the votes that `near` still have on disk would make that view's certificate.
+    fn could_certify(&self, at: Micros, call: CallId, number: u32, near: &[Who]) -> bool {
+        let Some(view) = self.chain.get(call, number) else { return false };
+        let kept = |who: Who, voted: Micros| {
+            let mut restarts = self.cast[who].part.restarts.iter();
+            near.binary_search(&who).is_ok()
+                && self.ended.get(&(who, call)).is_none_or(|ended| *ended < voted)
+                && !restarts
+                    .any(|(born, disk)| (voted..=at).contains(born) && *disk != DiskState::Intact)
+        };
+        self.chain.before(view).is_some_and(|before| voted_at(self.cast, before, view, kept) <= at)
     }
 
     /// Those whom `view` seats, less those who went on in a successor or ended the call.
@@ -287,8 +302,31 @@ impl Turn<'_> {
     }
 }
 
+/// When a quorum first had its votes for `view` on disk, in one ballot. `counts` is given each voter
+/// and the time of its vote.
+pub fn voted_at(
+    cast: &Cast,
+    before: &Commit,
+    view: &Commit,
+    counts: impl Fn(Who, Micros) -> bool,
+) -> Micros {
+    let mut ballots: BTreeMap<_, (Count, Vec<Who>)> = BTreeMap::new();
+    for &(at, who, ballot) in &view.votes {
+        let (witness, (count, voters)) = (&cast[who], ballots.entry(ballot).or_default());
+        if before.seats.contains_key(&who) && !voters.contains(&who) && counts(who, at) {
+            voters.push(who);
+            let standing = standing(witness, before, who, witness.part.life_at(at));
+            count.add(standing, view.view.barred.contains(&witness.device));
+        }
+        if count.is_quorum(before.view.seats.len()) {
+            return at;
+        }
+    }
+    NEVER
+}
+
 /// How far the vote of a member of `view` can be trusted in one of its lives.
-pub fn standing(witness: &Witness, view: &Commit, who: Who, life: usize) -> Standing {
+fn standing(witness: &Witness, view: &Commit, who: Who, life: usize) -> Standing {
     let lost_record = |life: usize| {
         let (born, disk) = witness.part.restarts[life - 1];
         let mut notes = witness.notes_from(born).iter().take_while(|noted| noted.life <= life);
