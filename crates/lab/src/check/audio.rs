@@ -163,11 +163,10 @@ impl<'a> Pair<'a> {
     fn miss(&mut self, flight: Range<Micros>) {
         self.run.extend(flight.start, &mut self.longest);
         let keyless = || without_common_key(self.case, self.speaker, self.listener);
-        match self.is_rough(flight.clone())
-            || self.keyless.get_or_init(keyless).touches(flight.start..flight.start + 1)
-        {
-            true => self.smooth_run = Run::default(),
-            false => self.smooth_run.extend(flight.start, &mut self.longest_smooth),
+        if self.is_rough(flight.clone()) {
+            self.smooth_run = Run::default();
+        } else if self.keyless.get_or_init(keyless).around(flight.start).is_none() {
+            self.smooth_run.extend(flight.start, &mut self.longest_smooth);
         }
     }
 

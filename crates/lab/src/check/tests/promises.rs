@@ -228,7 +228,7 @@ fn a_dropped_member_is_owed_audio_unless_no_quorum_can_seat_it_again() {
 }
 
 #[test]
-fn one_who_regroups_is_owed_audio_until_the_old_call_goes_on_without_it() {
+fn one_who_regroups_is_owed_audio_even_if_the_old_call_goes_on() {
     let regrouped = |goes_on: bool| {
         let mut story = Story::new(3, 4000);
         let moved = Event::Moved { successor: muster_node::CallId([8; 16]) };
@@ -240,7 +240,7 @@ fn one_who_regroups_is_owed_audio_until_the_old_call_goes_on_without_it() {
         story.check()
     };
     assert!(regrouped(false).broke(Promise::Time));
-    assert!(!regrouped(true).broke(Promise::Time));
+    assert!(regrouped(true).broke(Promise::Time));
 }
 
 #[test]
@@ -406,4 +406,17 @@ fn a_view_whose_votes_are_all_at_hand_needs_no_quorum_before_it() {
     story.deed(3041, Deed::Restart(0, DiskState::Intact));
     story.trace(3041, 0, Trace::Restored(old));
     assert_breaks(story, Promise::Progress, "peer 0's restart");
+}
+
+#[test]
+fn a_drop_excuses_no_gap_between_two_who_have_not_learned_of_it() {
+    let mut story = Story::new(5, 4000);
+    story.deed(1500, split(&[0, 1, 2], &[3, 4]));
+    story.commit(Change {
+        dropped: vec![4],
+        untold: vec![3],
+        ..change(2000, &[0, 1, 2], &[0, 1, 2, 3])
+    });
+    story.lost.push((3, 4, 2500..3500));
+    assert_breaks(story, Promise::Time, "peer 4 missed 1000 ms of peer 3");
 }
