@@ -420,3 +420,11 @@ fn a_drop_excuses_no_gap_between_two_who_have_not_learned_of_it() {
     story.lost.push((3, 4, 2500..3500));
     assert_breaks(story, Promise::Time, "peer 4 missed 1000 ms of peer 3");
 }
+
+#[test]
+fn a_leaver_with_an_empty_disk_still_counts_toward_a_quorum() {
+    let mut story = Story::new(2, 13_000);
+    story.deed(2000, Deed::Leave(1, 0));
+    story.deed(2010, Deed::Restart(1, DiskState::Empty));
+    assert_breaks(story, Promise::Progress, "peer 1's leave");
+}

@@ -249,9 +249,7 @@ impl<'a> Builder<'a> {
         let abandoned = returned || (!seat.claimed && (ended.is_some() || restarted_unaware()));
         let standing =
             if abandoned { Standing::Blank } else { standing(&self.cast[who], view, who, life) };
-        // One who has hung up and then lost its record is told of the call by nobody.
-        let unaware = standing == Standing::Blank && !self.now.peers[who].wanted;
-        (!released && !unaware).then_some(standing)
+        (!released).then_some(standing)
     }
 
     fn voters(&self, view: &Commit, near: &[Who]) -> impl Iterator<Item = (Who, Standing)> {
