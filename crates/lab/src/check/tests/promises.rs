@@ -428,3 +428,11 @@ fn a_leaver_with_an_empty_disk_still_counts_toward_a_quorum() {
     story.deed(2010, Deed::Restart(1, DiskState::Empty));
     assert_breaks(story, Promise::Progress, "peer 1's leave");
 }
+
+#[test]
+fn members_that_forget_a_call_in_which_they_are_seated_do_not_excuse_it() {
+    let mut story = joining(13_000);
+    let ended = Event::Ended(muster_node::Ending::Left);
+    [1, 2].into_iter().for_each(|peer| story.act(1500, peer, Action::Event(CALL, ended.clone())));
+    assert_breaks(story, Promise::Progress, "peer 3's join");
+}

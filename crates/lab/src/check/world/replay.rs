@@ -244,7 +244,12 @@ impl<'a> Builder<'a> {
         // A leaver owes its vote until the next view is safe. One that never learned of its seat owes none.
         let released = self.last[&view.call].id != view.id && ended.is_some_and(|at| *at > view.at);
         let given = self.chain.get(view.call, seat.since).map_or(0, |given| given.at);
-        let returned = self.now.peers[who].wanted && ended.is_some_and(|at| *at > given);
+        // One that knew of its seat may give up its record only to go on in a relative.
+        let moved = self.cast[who]
+            .moves
+            .iter()
+            .any(|(at, call)| *call != view.call && (given..=*ended.unwrap_or(&0)).contains(at));
+        let returned = self.now.peers[who].wanted && moved;
         let restarted_unaware = || life > seat.life && has_had_no_seat(&self.cast[who], view);
         let abandoned = returned || (!seat.claimed && (ended.is_some() || restarted_unaware()));
         let standing =
