@@ -174,3 +174,26 @@ fn a_majority_that_was_no_quorum_talks_after_the_heal() {
     let merges = play(text, 1, None).check().timed.merge_ms;
     assert!(merges.count >= 5 && merges.max < Some(1_000.0), "{merges:?}");
 }
+
+#[test]
+fn a_run_waits_for_the_old_call_when_its_successor_has_died() {
+    let text = "
+        duration_s = 5
+        peers = 5
+        call = [{ name = 'ops', members = '0-4' }]
+        step = [
+            { at_s = 0, do = 'split', sides = ['0-3', '4'] },
+            { at_s = 1, do = 'regroup', who = 4 },
+            { at_s = 4, do = 'kill', who = 4 },
+            { at_s = 4.9, do = 'kill', who = 3 },
+        ]";
+    let report = play(text, 1, None).check();
+    assert_eq!((report.exit_status(), report.timed.drop_ms.count), (0, 2), "{report}");
+}
+
+#[test]
+fn a_leftover_record_of_a_call_of_one_is_no_call() {
+    // Power fails after a lone member has regrouped, and brings back the record that it deleted.
+    let findings = search::play(9914, Options::default());
+    assert!(findings.failures.is_empty(), "{findings}");
+}

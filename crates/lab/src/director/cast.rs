@@ -220,6 +220,17 @@ impl Call {
         }
     }
 
+    /// Whether a majority of the newest view under another of its ids is there, and able to vote.
+    pub fn has_live_relative(&self, peers: &[Person]) -> bool {
+        self.rosters.values().filter(|roster| Some(roster.id) != self.id).any(|roster| {
+            let is_there = |seat: &&PeerIndex| {
+                let member = self.members.get(seat);
+                peers[**seat].can_vote() && member.is_some_and(|it| it.id == Some(roster.id))
+            };
+            2 * roster.seats.iter().filter(is_there).count() > roster.seats.len()
+        })
+    }
+
     pub fn roster(&self) -> Option<&Roster> {
         self.rosters.get(&self.id?)
     }

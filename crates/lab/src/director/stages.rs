@@ -137,12 +137,13 @@ impl Director {
             || self.agenda.values().any(|cue| matches!(cue, Cue::Share(..) | Cue::Regroup(..)))
     }
 
-    /// Nothing is asked of a call without a majority.
+    /// Nothing is asked of a call without a majority, unless a relative of it has one.
     fn has_settled(&mut self, call: CallIndex) -> bool {
         let is_frozen = !self.cast.calls[call].seats().iter().any(|&seat| {
             self.cast.peers[seat].is_present() && self.cast.reaches_majority(call, seat)
         });
-        is_frozen || self.agrees(call) && self.call_roll(call)
+        is_frozen && !self.cast.calls[call].has_live_relative(&self.cast.peers)
+            || self.agrees(call) && self.call_roll(call)
     }
 
     /// Whether the newest view seats just those that it should, and they all have it.

@@ -8,7 +8,7 @@ use super::{Epoch, State};
 use crate::check::certificate::Count;
 use crate::check::chain::{Chain, Commit};
 use crate::check::script::{Script, is_dead};
-use crate::check::witness::{Cast, Who, Witness};
+use crate::check::witness::{Cast, Noted, Who, Witness};
 use crate::check::{Micros, NEVER};
 use crate::record::entry::Note;
 use crate::record::{Deed, DiskState};
@@ -375,6 +375,14 @@ fn newest_known(witness: &Witness, call: CallId, time: Micros) -> u32 {
     ids.next().map_or(0, |id| id.number)
 }
 
+/// Whether the life that restored a call also restored one that was regrouped from it.
+fn holds_successor(witness: &Witness, chain: &Chain, restored: &Noted) -> bool {
+    let same_life = witness.notes.iter().filter(|noted| noted.life == restored.life);
+    let held = same_life.filter(|noted| matches!(noted.note, Note::Restored(_)));
+    let mut firsts = held.filter_map(|noted| chain.get(noted.call, 1));
+    firsts.any(|first| first.view.charter.ancestors.iter().any(|(id, _)| *id == restored.call))
+}
+
 fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Chain) -> Vec<(Micros, Turn<'a>)> {
     let mut turns: Vec<_> =
         chain.commits.iter().map(|view| (view.at, Turn::Commit(view))).collect();
@@ -399,6 +407,8 @@ fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Chain) -> Vec<(Micro
                     turns.push((noted.at, Turn::Ended(who, noted.call)));
                     (alone(), None)
                 }
+                // A crash can leave behind the record of a call of one, beside its successor's.
+                Note::Restored(_) if alone() && holds_successor(witness, chain, noted) => continue,
                 Note::Restored(_) => (false, Some(noted.call)),
                 _ => continue,
             };
