@@ -26,6 +26,9 @@ pub enum Reason {
     Full = 14,
     Barred = 15,
     Denied = 16,
+    /// Only ever a reason to wait.
+    NoCall = 17,
+    NotOnCard = 18,
     PortInUse = 20,
     HomeInUse = 21,
     NoPeer = 22,
@@ -43,6 +46,7 @@ impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         let reason = match refusal {
             Refusal::Unreachable => Reason::Unreachable,
+            Refusal::NoCall => Reason::NoCall,
             Refusal::CutOff => Reason::CutOff,
             Refusal::Full => Reason::Full,
             Refusal::Cancelled => Reason::Cancelled,
@@ -57,6 +61,7 @@ impl From<CommandError> for Failure {
     fn from(error: CommandError) -> Self {
         match error {
             CommandError::CutOff => Reason::CutOff.because(error),
+            CommandError::NoCard | CommandError::NotOnCard => Reason::NotOnCard.because(error),
             _ => Reason::NotPossible.because(error),
         }
     }

@@ -27,7 +27,7 @@ pub const MAX_MEDIA: usize = 1_150;
 /// The longest payload of a knock.
 pub const MAX_KNOCK: usize = 1_100;
 /// The longest payload of an answer. Knocks are padded so that no answer is longer.
-pub const MAX_ANSWER: usize = 320;
+pub const MAX_ANSWER: usize = 400;
 /// The longest reliable message.
 pub const MAX_MESSAGE: usize = 256 * 1024;
 /// An uplink of fewer bits a second is thin: parity costs more time there than it saves.

@@ -114,7 +114,14 @@ impl Call {
             since: self.number,
         };
         View::from(Content {
-            charter: Charter { call: CALL, name: name(), ask: false, ancestors: Vec::new() }.into(),
+            charter: Charter {
+                call: CALL,
+                name: name(),
+                ask: false,
+                channel: None,
+                ancestors: Vec::new(),
+            }
+            .into(),
             number: self.number,
             previous: Digest([0; 32]),
             seats: self.epoch.holders().into_iter().map(|holder| seat(holder).into()).collect(),

@@ -4,10 +4,11 @@
 //! one needs only the view, never a clock, a secret or a local opinion.
 
 use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Signature};
+use muster_org::Pass;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::SILENCE_VIEWS;
-use crate::{Motion, Name, PollId, SeatIndex, View, ViewNumber};
+use crate::{Charter, Motion, Name, PollId, SeatIndex, View, ViewNumber};
 
 /// A device asks for a seat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +17,8 @@ pub(crate) struct Request {
     signature: Signature,
     /// A ticket's public half, and its signature on the claim.
     ticket: Option<(DeviceId, Signature)>,
+    /// For a channel's call: the organisation's word that the device may enter.
+    pub pass: Option<Pass>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +41,7 @@ pub(crate) enum Admission {
     Reseat,
     /// Bring back a dropped member.
     Return,
-    /// Admit a ticket's holder.
+    /// Admit the holder of a ticket or a pass.
     Newcomer,
 }
 
@@ -59,7 +62,7 @@ impl Request {
     pub fn new(call: CallId, claim: Claim, identity: &Identity, ticket: Option<&Identity>) -> Self {
         let sign = |key: &Identity| key.sign("muster request", &(call, &claim));
         let ticket = ticket.map(|key| (key.device(), sign(key)));
-        Self { signature: sign(identity), ticket, claim }
+        Self { signature: sign(identity), ticket, pass: None, claim }
     }
 
     /// Checks all but the signatures, which cost more.
@@ -81,21 +84,27 @@ impl Request {
             Ok(Admission::Reseat)
         } else if view.dropped(&device) {
             Ok(Admission::Return)
-        } else if self.has_ticket(view) {
+        } else if self.is_invited(view) {
             Ok(Admission::Newcomer)
         } else {
             Err(Objection::NoTicket)
         }
     }
 
-    pub fn has_ticket(&self, view: &View) -> bool {
-        self.ticket.is_some_and(|(key, _)| view.tickets.contains(&key))
+    /// Whether it shows an open ticket, or a pass at a channel's call.
+    pub fn is_invited(&self, view: &View) -> bool {
+        (self.pass.is_some() && view.charter.channel.is_some())
+            || self.ticket.is_some_and(|(key, _)| view.tickets.contains(&key))
     }
 
-    pub fn is_signed(&self, call: CallId) -> bool {
+    pub fn is_signed(&self, charter: &Charter) -> bool {
+        let call = charter.call;
+        let passes = self.pass.as_ref().zip(charter.channel.as_ref());
         let mut signers = self.ticket.into_iter().chain([(self.claim.device, self.signature)]);
         signers
             .all(|(key, signature)| key.signed("muster request", &(call, &self.claim), &signature))
+            && passes
+                .is_none_or(|(pass, (org, channel))| pass.admits(*org, &self.claim.device, channel))
     }
 }
 

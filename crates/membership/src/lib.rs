@@ -12,6 +12,7 @@ mod group_key;
 mod history;
 mod knocking;
 mod limits;
+mod lookout;
 mod membership;
 mod message;
 mod neighbours;
@@ -32,7 +33,7 @@ mod view;
 
 pub use certificate::{Ballot, Certificate, Vote};
 pub use limits::MAX_MEMBERS;
-pub use membership::{Bars, Membership, Regrouping, Who};
+pub use membership::{Bars, Membership, Opening, Post, Regrouping, Who};
 pub use muster_link::{Name, NameError};
 pub use neighbours::Neighbours;
 pub use output::*;

@@ -5,6 +5,7 @@
 //! recover from: a message that goes missing leaves something due.
 
 mod catching_up;
+mod channel;
 mod commands;
 mod door;
 mod dropping;
@@ -31,6 +32,7 @@ use muster_keys::{Holder, Keyring};
 use muster_link::{CallId, Identity, Incarnation, LinkEvent, Links, Random, Time, ms, wire};
 
 use self::catching_up::CatchUp;
+pub use self::channel::{Opening, Post};
 use self::dropping::Inquiry;
 use self::leaving::Intent;
 use self::regrouping::Offer;
@@ -92,6 +94,10 @@ pub struct Membership {
     /// What regrouping would follow.
     offer: Option<Offer>,
     scout: Scout,
+    /// Present in a call of a channel on our card.
+    post: Option<Post>,
+    /// We are on our way to a relative.
+    merging: bool,
     /// The person has gone on to a successor. Only audio still passes here.
     retired: bool,
 
@@ -147,7 +153,7 @@ impl Membership {
         restored.intent = if notes.leaving { Intent::leaving(now) } else { Intent::In };
         (restored.history, restored.acceptor, restored.notes) = (Some(history), acceptor, notes);
         (restored.record, restored.saved) = (Some(Record::default()), Some(view.clone()));
-        restored.open_gates(&view);
+        restored.open_gates(now, &view);
         restored.survey(now);
         restored.trace(Trace::Restored(view));
         restored.trace(Trace::Incarnation(restored.me.1));
@@ -183,6 +189,8 @@ impl Membership {
             former_side: None,
             offer: None,
             scout: Scout::default(),
+            post: None,
+            merging: false,
             retired: false,
             status: Status::default(),
             phase: None,
@@ -270,12 +278,13 @@ impl Membership {
         self.fetch(now);
         self.pursue_leave(now);
         self.show_offer(now);
+        self.look_out(now);
         if let Some(view) = self.view().cloned().filter(|_| !self.ended) {
             self.tidy(now, &view);
             self.update_polls(now, &view);
             self.scout(now, &view);
             if self.is_orphaned(&view) {
-                self.outputs.extend(self.intent.is_in().then_some(Output::Orphaned));
+                self.outputs.extend(self.intent.is_in().then_some(Output::MustRegroup));
             } else if view.seat(&self.me.0).is_some() {
                 self.take_part(now, &view);
             }
@@ -410,6 +419,8 @@ impl Membership {
     }
 
     fn refuse(&mut self, refusal: Refusal) {
+        let no_call = refusal == Refusal::Unreachable && self.post.is_some();
+        let refusal = if no_call { Refusal::NoCall } else { refusal };
         if self.refusal.replace(refusal) != Some(refusal) {
             self.emit(Event::Refused(refusal));
         }

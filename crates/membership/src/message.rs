@@ -88,7 +88,7 @@ pub(crate) struct Application {
 }
 
 /// The answer to a knock.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Answer {
     /// The answerer's call: the one knocked at, or its successor.
     pub call: CallId,
@@ -99,6 +99,18 @@ pub(crate) struct Answer {
     pub verdict: Verdict,
     /// For a knocker that may be in another call of the same descent.
     pub kin: Option<Kin>,
+    /// For a knocker at a channel's gate.
+    pub bearer: Option<Bearer>,
+}
+
+/// What a card holder says of itself at a channel's gate.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Bearer {
+    pub pass: muster_org::Pass,
+    /// The size of the call in which it is on the air, or else 0.
+    pub seats: u8,
+    /// It waits for a call, and would open one.
+    pub opens: bool,
 }
 
 /// What a relative needs in order to trust the answerer, and to get into its call.
@@ -136,7 +148,7 @@ impl Answer {
 
     pub fn open(binding: Digest, payload: &[u8]) -> Option<Self> {
         let (answer, signature): (Self, Signature) = wire::decode(payload)?;
-        answer.device.signed("muster answer", &(binding, answer), &signature).then_some(answer)
+        answer.device.signed("muster answer", &(binding, &answer), &signature).then_some(answer)
     }
 }
 

@@ -21,8 +21,8 @@ pub enum Output {
     Trace(Trace),
     /// The call that a newcomer asked for was regrouped, and this leads to its successor.
     Redirect(Ticket),
-    /// This peer restarted as the only member, so it must regroup.
-    Orphaned,
+    /// This peer restarted as the only member, or its channel's call is to be opened or followed.
+    MustRegroup,
     /// This call has met a relative that goes before it, and this leads there.
     Merge(Ticket),
 }
@@ -90,6 +90,9 @@ pub enum Refusal {
     /// Nobody answered.
     #[error("nobody in the call answered")]
     Unreachable,
+    /// Nobody within reach is on the air on the channel.
+    #[error("nobody within reach is on the air on this channel")]
+    NoCall,
     /// Those who answered reach no quorum.
     #[error("the call is cut off from its majority, so nobody can join or leave")]
     CutOff,
@@ -161,6 +164,8 @@ pub struct Poll {
 pub struct CallStatus {
     /// The call's id.
     pub call: CallId,
+    /// The channel that it is a call of, or stands in for.
+    pub channel: Option<muster_org::Channel>,
     /// This peer's place in it.
     pub phase: Phase,
     /// The newest saved view that seats this incarnation, unless a later one has dropped it.
@@ -206,6 +211,12 @@ pub enum CommandError {
     /// Regrouping is for a call without a quorum.
     #[error("the call still has its majority, so there is nothing to regroup")]
     HasQuorum,
+    /// Channels are for the people of an organisation.
+    #[error("this device has no card, so it has no channels")]
+    NoCard,
+    /// The card does not list the channel.
+    #[error("that channel is not on this device's card")]
+    NotOnCard,
 }
 
 /// A durable write to one call's record, which is a sequence of opaque entries.

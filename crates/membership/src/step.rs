@@ -69,7 +69,7 @@ impl Step {
     pub fn is_signed(&self, view: &View) -> bool {
         self.changes.iter().all(|change| match change {
             Change::Seat(request, mandate) => {
-                request.is_signed(view.call())
+                request.is_signed(&view.charter)
                     && mandate.as_ref().is_none_or(|yes| yes.is_signed(view))
             }
             Change::Notice(notice) => notice.is_signed(view.call()),

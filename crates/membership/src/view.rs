@@ -5,6 +5,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use muster_link::{CallId, DeviceId, Digest, Incarnation};
+use muster_org::{Channel, OrgId};
 use serde::{Deserialize, Serialize};
 
 use crate::Name;
@@ -73,7 +74,10 @@ pub struct Charter {
     pub name: Name,
     /// Whether each newcomer needs a majority's yes as well as a ticket.
     pub ask: bool,
-    /// The calls that this one regroups, each with its last known view, nearest first.
+    /// The standing channel that it is a call of. That channel's passes admit, as tickets do.
+    pub channel: Option<(OrgId, Channel)>,
+    /// The calls that this one regroups, each with its last known view, nearest first. The last of
+    /// a channel's call is the channel's gate.
     pub ancestors: Vec<(CallId, ViewNumber)>,
 }
 

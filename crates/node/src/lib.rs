@@ -12,8 +12,8 @@ pub use muster_link::{
 pub use muster_media::{Frame, MAX_FRAME, Sealed};
 pub use muster_membership::{
     Ballot, CallStatus, Certificate, CommandError, Ending, Event, Kind, Motion, Name, NameError,
-    Neighbours, Phase, Poll, PollId, Probe, Refusal, Sabotage, Seat, Standing, Ticket, TicketError,
-    Trace, View, ViewNumber, Vote, Write,
+    Neighbours, Opening, Phase, Poll, PollId, Probe, Refusal, Sabotage, Seat, Standing, Ticket,
+    TicketError, Trace, View, ViewNumber, Vote, Write,
 };
 pub use muster_org::{
     Authority, Card, Channel, ChannelError, Credential, Entry, MAX_CHANNELS, Notice, OrgId,

@@ -1,6 +1,7 @@
 //! The whole protocol as one state machine.
 
 mod call;
+mod channels;
 mod neighbours;
 mod overlap;
 mod succession;

@@ -5,9 +5,8 @@ use std::ops::Deref;
 use muster_link::{DeviceId, Identity, Name, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, OrgId};
-
-const PURPOSE: &str = "muster credential";
+use crate::pass::{Outline, PURPOSE};
+use crate::{Channel, OrgId, Pass};
 
 /// An [`Entry`], signed by the organisation that it names. It is public.
 ///
@@ -38,19 +37,17 @@ pub struct Entry {
 
 impl Credential {
     pub(crate) fn new(entry: Entry, organisation: &Identity) -> Self {
-        Self { signature: organisation.sign(PURPOSE, &entry), entry }
+        Self { signature: organisation.sign(PURPOSE, &(entry.device, Outline::of(&entry))), entry }
     }
 
     /// Whether the organisation that it names signed it.
     pub fn is_signed(&self) -> bool {
-        self.organisation.signed(PURPOSE, &self.entry, &self.signature)
+        self.pass().is_signed(self.organisation, &self.device)
     }
 
-    /// Whether it says that `organisation` lets `device` into `channel`. This leaves out the
-    /// signature, which costs more.
-    pub fn admits(&self, organisation: OrgId, device: &DeviceId, channel: &Channel) -> bool {
-        (self.organisation, &self.device) == (organisation, device)
-            && self.channels.contains(channel)
+    /// Its short form, for the doors of its channels.
+    pub fn pass(&self) -> Pass {
+        Pass { outline: Outline::of(&self.entry), signature: self.signature }
     }
 }
 

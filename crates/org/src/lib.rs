@@ -10,6 +10,7 @@ mod card;
 mod channel;
 mod credential;
 mod notice;
+mod pass;
 mod secret;
 
 pub use armour::PaperError;
@@ -18,6 +19,7 @@ pub use card::Card;
 pub use channel::{Channel, ChannelError, MAX_CHANNELS};
 pub use credential::{Credential, Entry};
 pub use notice::Notice;
+pub use pass::Pass;
 pub use secret::Secret;
 
 /// An organisation: the public half of its key. Two of one name are still two.

@@ -281,7 +281,14 @@ fn phase(peer: usize) -> u32 {
 fn nothing() -> Content {
     let name = "call".parse().unwrap();
     Content {
-        charter: Charter { call: CallId([1; 16]), name, ask: false, ancestors: Vec::new() }.into(),
+        charter: Charter {
+            call: CallId([1; 16]),
+            name,
+            ask: false,
+            channel: None,
+            ancestors: Vec::new(),
+        }
+        .into(),
         number: ViewNumber(0),
         previous: Digest([0; 32]),
         seats: Vec::new(),

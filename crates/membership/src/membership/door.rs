@@ -14,10 +14,8 @@ use crate::{Refusal, View};
 
 impl Membership {
     pub(super) fn handle_knock(&mut self, now: Time, knock: Knock) {
-        let (Some(view), Some(application)) = (self.view().cloned(), wire::decode(&knock.payload))
-        else {
-            return;
-        };
+        let Some(application) = wire::decode(&knock.payload) else { return };
+        let Some(view) = self.view().cloned() else { return self.answer_as_seeker(now, knock) };
         self.survey(now);
         let ancestors = &view.charter.ancestors;
         let ancestor = ancestors.iter().find(|(call, _)| *call == knock.gate);
@@ -35,20 +33,25 @@ impl Membership {
             (None, None) => Some(Verdict::Wait),
         };
         if let Some(verdict) = verdict {
-            let (device, incarnation) = self.me;
-            let answer = Answer {
-                call: self.call,
-                device,
-                incarnation,
-                view: view.number,
-                quorate: self.presence.is_quorate(),
-                verdict,
-                kin: (knocker.is_none() || ancestor.is_some())
-                    .then(|| self.kin(&view, knock.binding, knocker)),
-            };
-            let answer = answer.seal(knock.binding, &self.who.identity);
-            self.links.answer(now, knock, &answer);
+            let bearer = self.greet_at_gate(now, &knock);
+            let mut kin = (knocker.is_none() || ancestor.is_some())
+                .then(|| self.kin(&view, knock.binding, knocker));
+            // A pass vouches for its bearer, and an answer has no room for both.
+            kin.iter_mut().for_each(|kin| _ = kin.voucher.take_if(|_| bearer.is_some()));
+            self.send_answer(now, knock, &Answer { kin, bearer, ..self.plain_answer(verdict) });
         }
+    }
+
+    pub(super) fn plain_answer(&self, verdict: Verdict) -> Answer {
+        let ((device, incarnation), view) = (self.me, self.number());
+        let quorate = self.presence.is_quorate() && !self.is_giving_way();
+        let (kin, bearer) = (None, None);
+        Answer { call: self.call, device, incarnation, view, quorate, verdict, kin, bearer }
+    }
+
+    pub(super) fn send_answer(&mut self, now: Time, knock: Knock, answer: &Answer) {
+        let answer = answer.seal(knock.binding, &self.who.identity);
+        self.links.answer(now, knock, &answer);
     }
 
     /// `None` for a forgery, which gets no answer.
@@ -74,12 +77,13 @@ impl Membership {
             || view.absentee(&claim.device).is_some()
             || view.barred.contains(&claim.device);
         let has_news = claim.basis > view.number && !self.presence.is_quorate();
-        if !(known || request.has_ticket(view) || has_news) {
+        if !(known || request.is_invited(view) || has_news) {
             return Some(verdict);
         }
         let wants_seat = !application.key_package.is_empty();
         let wish = Wish::Seat(application, Some(from));
-        if claim.device == self.me.0 || !(self.agenda.holds(&wish) || request.is_signed(self.call))
+        if claim.device == self.me.0
+            || !(self.agenda.holds(&wish) || request.is_signed(&view.charter))
         {
             return None;
         }
@@ -99,7 +103,9 @@ impl Membership {
         let asks = admission == Admission::Newcomer && view.charter.ask;
         Some(match admission {
             _ if view.seat(&self.me.0).is_none() => Verdict::Wait,
-            Admission::Return | Admission::Newcomer if !self.presence.is_quorate() => {
+            Admission::Return | Admission::Newcomer
+                if !self.presence.is_quorate() || self.is_giving_way() =>
+            {
                 Verdict::Refused(Refusal::CutOff)
             }
             Admission::Return | Admission::Newcomer if view.seats.len() >= MAX_MEMBERS => {
@@ -126,7 +132,7 @@ impl Membership {
         sponsored: bool,
     ) -> bool {
         let relevant = wish.applies(view) || wish.is_dormant(view);
-        if !(relevant && (self.agenda.holds(&wish) || self.is_genuine(&wish))) {
+        if !(relevant && (self.agenda.holds(&wish) || self.is_genuine(view, &wish))) {
             return false;
         }
         if let Wish::Seat(Application { request, .. }, address) = &wish {
@@ -144,13 +150,13 @@ impl Membership {
         self.agenda.add(now, wish, sponsored)
     }
 
-    fn is_genuine(&self, wish: &Wish) -> bool {
+    fn is_genuine(&self, view: &View, wish: &Wish) -> bool {
         match wish {
             Wish::Notice(notice) => notice.is_signed(self.call),
             Wish::Seat(Application { request, key_package }, _) => {
                 let claim = &request.claim;
                 claim.key_package == key_package_digest(key_package)
-                    && request.is_signed(self.call)
+                    && request.is_signed(&view.charter)
                     && self.key.keyring.accepts(key_package, (claim.device, claim.incarnation))
             }
         }

@@ -14,21 +14,23 @@ use crate::{Absentee, Charter, Content, KeyEvent, Name, Seat, View, ViewNumber};
 impl Membership {
     /// Starts a call, as its only member.
     pub fn start(now: Time, who: Who, random: Random, name: Name, ask: bool) -> Self {
-        Self::found(now, who, random, (name, ask), None)
+        let charter =
+            Charter { call: CallId([0; 16]), name, ask, channel: None, ancestors: Vec::new() };
+        Self::found(now, who, random, charter, None)
     }
 
+    /// Draws the charter's id, and puts `parent` among its ancestors.
     pub(super) fn found(
         now: Time,
         who: Who,
         mut random: Random,
-        (name, ask): (Name, bool),
+        mut charter: Charter,
         parent: Option<&Self>,
     ) -> Self {
-        let call = CallId(random.bytes());
-        let mut founder = Self::new(now, who, random, call);
+        charter.call = CallId(random.bytes());
+        let mut founder = Self::new(now, who, random, charter.call);
         let (device, incarnation) = founder.me;
         let number = ViewNumber(1);
-        let mut charter = Charter { call, name, ask, ancestors: Vec::new() };
         let (mut barred, mut absent, mut tickets) = (Arc::default(), Vec::new(), Vec::new());
         if let Some((parent, old)) = parent.and_then(|parent| Some((parent, parent.view()?))) {
             charter.ancestors = [&[(old.call(), old.number)], &old.charter.ancestors[..]].concat();

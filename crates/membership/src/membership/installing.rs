@@ -28,7 +28,7 @@ impl Membership {
     pub(super) fn rebase(&mut self, now: Time, base: Arc<View>) {
         let previous =
             self.history.replace(History::new(base.clone())).map(|old| old.view().clone());
-        self.open_gates(&base);
+        self.open_gates(now, &base);
         self.trace(Trace::Installed(base.clone(), None));
         self.trace(Trace::Incarnation(self.me.1));
         self.enter(now, previous, Item::Base(base));
@@ -132,7 +132,8 @@ impl Membership {
         });
     }
 
-    pub(super) fn open_gates(&mut self, view: &View) {
+    pub(super) fn open_gates(&mut self, now: Time, view: &View) {
+        self.take_post(now, view);
         let ancestors = view.charter.ancestors.iter().map(|(call, _)| *call);
         self.links.set_gates(&[self.call].into_iter().chain(ancestors).collect::<Vec<_>>());
     }

@@ -60,7 +60,8 @@ impl Membership {
                 let gone = view.is_some_and(|view| {
                     view.seat(&self.me.0).is_none() && !view.dropped(&self.me.0)
                 });
-                if gone && self.seeker.ticket().is_none() && self.tickets.newest().is_none() {
+                let asked = self.seeker.ticket().is_some() || self.awaits_channel();
+                if gone && !asked && self.tickets.newest().is_none() {
                     self.end(Ending::Left);
                 }
             }

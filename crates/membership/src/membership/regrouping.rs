@@ -9,7 +9,7 @@ use muster_link::{CallId, Time};
 use super::Membership;
 use crate::message::Message;
 use crate::tuning::{GUEST_LIFE, REPEAT_EVERY};
-use crate::{CommandError, Event, Ticket, Trace, View};
+use crate::{Charter, CommandError, Event, Output, Ticket, Trace, View};
 
 /// Where a person who regroups goes.
 pub enum Regrouping {
@@ -40,6 +40,9 @@ impl Membership {
         addresses: &[SocketAddr],
     ) -> Result<Regrouping, CommandError> {
         self.survey(now);
+        if let Some(opened) = self.open_call(now) {
+            return Ok(Regrouping::Found(Box::new(opened)));
+        }
         let view = self
             .view()
             .filter(|_| self.record.is_some() && self.intent.is_in())
@@ -52,8 +55,8 @@ impl Membership {
             return Ok(Regrouping::Follow(offer.ticket.clone()));
         }
         self.trace(Trace::Rare("regroup"));
-        let charter = (view.charter.name.clone(), view.charter.ask);
-        let successor = Self::found(now, self.who.clone(), self.random.fork(), charter, Some(self));
+        let (who, charter) = (self.who.clone(), Charter::clone(&view.charter));
+        let successor = Self::found(now, who, self.random.fork(), charter, Some(self));
         let ticket = successor.invite(addresses).expect("a founder holds its ticket");
         self.send_to_members(now, &Message::Regrouped(ticket));
         Ok(Regrouping::Found(Box::new(successor)))
@@ -126,7 +129,10 @@ impl Membership {
         self.offer.take_if(|offer| now - offer.heard_at > GUEST_LIFE);
         let stranded = self.is_stranded(now) && self.intent.is_in();
         let Some(offer) = &mut self.offer else { return };
-        if !std::mem::replace(&mut offer.shown, stranded) && stranded {
+        // Whoever is on a channel has asked to be in its call, whichever that is.
+        if self.post.is_some() {
+            self.outputs.extend(stranded.then_some(Output::MustRegroup));
+        } else if !std::mem::replace(&mut offer.shown, stranded) && stranded {
             let successor = offer.ticket.call();
             self.emit(Event::RegroupOffered { successor });
         }

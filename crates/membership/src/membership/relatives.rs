@@ -41,7 +41,12 @@ impl Membership {
     /// Knocks at the gate of our oldest ancestor, where anybody who is not with us was.
     pub(super) fn scout(&mut self, now: Time, view: &View) {
         let Some((root, _)) = view.charter.ancestors.last() else { return };
-        if now < self.scout.due || !self.intent.is_in() || self.record.is_none() {
+        // A channel has a lookout for this.
+        if now < self.scout.due
+            || self.post.is_some()
+            || !self.intent.is_in()
+            || self.record.is_none()
+        {
             return;
         }
         let here = |device: &DeviceId| {
@@ -79,15 +84,19 @@ impl Membership {
         })
     }
 
+    /// Leads to whoever gave `answer`, with the secret that is most likely to be open there.
+    pub(super) fn ticket_to(&mut self, from: SocketAddr, answer: &Answer) -> Ticket {
+        let secret = answer.kin.and_then(|kin| self.tickets.like(&kin.tickets));
+        let secret = secret.or(self.seeker.ticket().map(|ticket| &ticket.secret)).cloned();
+        let secret = secret.unwrap_or_else(|| TicketSecret::new(&mut self.random));
+        Ticket::new(answer.call, secret, answer.view, [Contact::new(&answer.device, from)])
+    }
+
     /// A member whom we trust has answered from another call of the same descent.
     pub(super) fn handle_relative(&mut self, now: Time, from: SocketAddr, answer: &Answer) {
         self.seeker.handle_heard(now, from);
-        let secret = answer.kin.and_then(|kin| self.tickets.like(&kin.tickets));
         let can_seat_us = answer.quorate || answer.kin.is_some_and(|kin| kin.misses_you);
-        let secret = secret.or(self.seeker.ticket().map(|ticket| &ticket.secret)).cloned();
-        let secret = secret.unwrap_or_else(|| TicketSecret::new(&mut self.random));
-        let ticket =
-            Ticket::new(answer.call, secret, answer.view, [Contact::new(&answer.device, from)]);
+        let ticket = self.ticket_to(from, answer);
         let Some(view) = self.view().filter(|_| self.record.is_some()).cloned() else {
             match can_seat_us {
                 _ if !self.intent.is_in() || self.seeker.is_sponsored(now) => {}
@@ -107,6 +116,7 @@ impl Membership {
         let wins = ancestors.last().is_some_and(|(_, parted_at)| {
             theirs < (Reverse(*parted_at), ancestors.len(), self.call)
         });
+        let wins = self.gives_way_by_size(&view, answer).unwrap_or(wins);
         if self.presence.is_quorate() {
             if wins && answer.quorate && self.intent.is_in() {
                 self.outputs.push_back(Output::Merge(ticket));

@@ -13,8 +13,10 @@ impl Membership {
     /// The call as this peer sees it.
     pub fn status(&self, now: Time) -> CallStatus {
         let seated = self.view().is_some_and(|view| view.seat_of(self.me).is_some());
+        let chartered = self.view().and_then(|view| Some(&view.charter.channel.as_ref()?.1));
         CallStatus {
             call: self.call,
+            channel: self.channel().or(chartered).cloned(),
             phase: self.current_phase(now),
             view: self.saved.clone().filter(|saved| seated && saved.seat_of(self.me).is_some()),
             in_touch: self

@@ -112,7 +112,8 @@ impl Membership {
             .is_none_or(|old| old.contacts != ticket.contacts)
         {
             self.seeker.start_over();
-            self.refusal.take_if(|refusal| *refusal == Refusal::Unreachable);
+            self.refusal
+                .take_if(|refusal| matches!(refusal, Refusal::Unreachable | Refusal::NoCall));
         }
         if matches!(self.intent, Intent::Leaving { .. }) {
             self.set_intent(Intent::Rejoining);
@@ -121,6 +122,9 @@ impl Membership {
     }
 
     pub(super) fn seek(&mut self, now: Time) {
+        if self.is_stand_in() {
+            return;
+        }
         let view = self.view().cloned();
         let seated = view.as_ref().is_some_and(|view| view.seat_of(self.me).is_some());
         // Members who have dropped us still answer on their links, so to reach them proves little.
@@ -174,7 +178,8 @@ impl Membership {
             key_package: key_package_digest(&key_package),
             rekey,
         };
-        let request = Request::new(self.call, claim, &self.who.identity, self.tickets.newest());
+        let mut request = Request::new(self.call, claim, &self.who.identity, self.tickets.newest());
+        request.pass = self.post.as_ref().map(|post| post.pass.clone());
         self.seeker.application = Some(Application {
             request: Arc::new(request),
             key_package: Arc::new(ByteBuf::from(key_package)),
@@ -245,6 +250,12 @@ impl Membership {
         else {
             return;
         };
+        if answer.bearer.is_some() && self.post.is_some() {
+            self.handle_bearer(now, from, &answer);
+            if answer.call != self.call || self.is_stand_in() {
+                return;
+            }
+        }
         let view = self.view().cloned();
         let familiar = view.as_ref().is_some_and(|view| {
             view.seat(&answer.device).is_some() || view.dropped(&answer.device)

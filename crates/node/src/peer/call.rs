@@ -90,6 +90,7 @@ impl Call {
     }
 
     fn work(&mut self, now: Time, actions: &mut VecDeque<Action>) {
+        self.membership.set_merging(matches!(self.part, Part::Merging { .. }));
         while !self.over {
             if let Some(event) = self.membership.links().poll_event() {
                 match event {
@@ -140,7 +141,7 @@ impl Call {
                 actions.extend(self.is_shown().then(|| Action::Event(self.id(), event)))
             }
             Output::Redirect(ticket) => self.lead = Some(Lead::Redirect(ticket)),
-            Output::Orphaned => self.lead = Some(Lead::Orphaned),
+            Output::MustRegroup => self.lead = Some(Lead::Regroup),
             Output::Merge(ticket) => self.lead = Some(Lead::Merge(ticket)),
         }
     }

@@ -39,7 +39,7 @@ pub(super) enum Part {
 
 /// Word of where a call goes on.
 pub(super) enum Lead {
-    Orphaned,
+    Regroup,
     Redirect(Ticket),
     Merge(Ticket),
 }
@@ -124,6 +124,8 @@ impl Peer {
         self.calls[trial].part = Part::Trial(self.calls[own].membership.view().cloned());
         // Now, so that it is in the first write: a restart may leave us only the new call.
         self.inherit_from(trial, own);
+        let post = self.calls[own].membership.post();
+        self.calls[trial].membership.take_over_post(now, post);
         if !self.calls[own].moves_to(ticket.call()) {
             self.calls[own].part =
                 Part::Merging { into: ticket.call(), until: now + PATIENCE, leads_others };
@@ -213,12 +215,16 @@ impl Peer {
         let Some(at) = self.position(call) else { return false };
         let lead = self.calls[at].lead.take().filter(|_| self.calls[at].membership.is_off_hook());
         match (lead, &self.calls[at].part) {
-            (Some(Lead::Orphaned), Part::Own { .. }) => return self.regroup(now, call).is_ok(),
+            (Some(Lead::Regroup), Part::Own { merge_after }) if now >= *merge_after => {
+                return self.regroup(now, call).is_ok();
+            }
             (Some(Lead::Redirect(ticket)), Part::Own { .. }) => {
                 self.actions
                     .push_back(Action::Event(call, Event::Moved { successor: ticket.call() }));
                 self.calls[at].close(&mut self.actions);
-                self.enter(now, &ticket);
+                let post = self.calls[at].membership.post();
+                let entered = self.enter(now, &ticket);
+                self.calls[entered].membership.take_over_post(now, post);
             }
             (Some(Lead::Merge(ticket)), Part::Own { merge_after }) if now >= *merge_after => {
                 self.try_out(now, call, &ticket, true);
@@ -265,7 +271,11 @@ impl Peer {
         let status = membership.status(now);
         let Some(view) = status.view.filter(|_| status.phase == Phase::Live) else { return false };
         let ticket = membership.invite(&self.addresses).ok().filter(|_| leads_others);
-        match membership.unite_bars(now, &barred) {
+        let bars = membership.unite_bars(now, &barred);
+        // Last night's bars are put to the people, but keep nobody out of this morning's call.
+        let waived = own.membership.is_alone_on_channel()
+            && barred.iter().all(|device| view.seat(device).is_none());
+        match if waived { Bars::United } else { bars } {
             Bars::United if ticket.is_some() == leads_others => {}
             Bars::Declined => {
                 self.calls[at].part = Part::Own { merge_after: now + REBUFFED };

@@ -182,8 +182,14 @@ impl Story {
             })
         };
         Arc::new(View::from(Content {
-            charter: Charter { call: CALL, name: name.clone(), ask: false, ancestors: vec![] }
-                .into(),
+            charter: Charter {
+                call: CALL,
+                name: name.clone(),
+                ask: false,
+                channel: None,
+                ancestors: vec![],
+            }
+            .into(),
             number,
             previous: before.map_or(Digest([0; 32]), |before| before.hash()),
             seats: change.members.iter().map(seat).collect(),

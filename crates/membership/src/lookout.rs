@@ -1,0 +1,215 @@
+//! Where to look for the calls of a channel, and when.
+//!
+//! Somebody who has just come sweeps every address, briskly. After that one knock now and then is
+//! enough, because whoever comes later sweeps too, and each knock is returned. Only a healed link
+//! brings together two who have both stopped sweeping.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use muster_link::{DeviceId, Time, ms};
+
+use crate::tuning::{BUSY_TICK, UNREACHABLE_AFTER};
+
+/// The knocks of one tick of a sweep: 800 a second, or 3 Mbit/s.
+const BURST: usize = 16;
+/// The least time between two knocks at one address. It also keeps a returned knock from being
+/// returned.
+const REST: Duration = ms(250);
+/// A sweep passes every address at least this often, since a knock or its answer may be lost.
+const PASSES: u32 = 2;
+/// How many people of the channel are kept in mind, and for how long after their last answer.
+const MAX_COMPANY: usize = 64;
+const COMPANY_LIFE: Duration = ms(5_000);
+
+#[derive(Clone, Default)]
+pub(crate) struct Lookout {
+    knocked: BTreeMap<SocketAddr, Time>,
+    /// Knocks that we have yet to return. Their sources can be forged, so each earns just one.
+    callers: Vec<SocketAddr>,
+    company: BTreeMap<SocketAddr, Sighting>,
+    sweep: Option<Sweep>,
+    swept_at: Time,
+    due: Time,
+    turn: usize,
+}
+
+/// Somebody of the channel who has answered, and is not in our call.
+#[derive(Clone, Copy)]
+pub(crate) struct Sighting {
+    pub device: DeviceId,
+    pub at: Time,
+    pub on_air: bool,
+    /// It would open the channel's call.
+    pub opens: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Sweep {
+    began_at: Time,
+    pass_began_at: Time,
+    passes: u32,
+}
+
+/// The addresses to choose from, and the pace once the sweep is over.
+pub(crate) struct Field<'a> {
+    /// Where people of the channel have been.
+    pub likely: Vec<SocketAddr>,
+    /// Where anybody may be, best first.
+    pub others: &'a [SocketAddr],
+    /// Where the members in touch are.
+    pub ours: BTreeSet<SocketAddr>,
+    /// The time between two knocks, and between two at one address.
+    pub pace: (Duration, Duration),
+    /// Members of one call start at different addresses.
+    pub offset: usize,
+}
+
+impl Lookout {
+    pub fn start_sweep(&mut self, now: Time) {
+        self.sweep = Some(Sweep { began_at: now, pass_began_at: now, passes: 0 });
+        self.knocked.clear();
+        self.due = now;
+    }
+
+    /// Ends the sweep, since it has found what it was for, and knocks nowhere before `until`.
+    pub fn pause(&mut self, until: Time) {
+        (self.sweep, self.swept_at, self.due) = (None, until, until);
+        self.callers.clear();
+    }
+
+    /// When the last sweep ended, unless one is under way.
+    pub fn swept_at(&self) -> Option<Time> {
+        self.sweep.is_none().then_some(self.swept_at)
+    }
+
+    pub fn due(&self) -> Time {
+        self.due
+    }
+
+    pub fn is_due(&self, now: Time) -> bool {
+        now >= self.due || !self.callers.is_empty()
+    }
+
+    pub fn company(&self, now: Time) -> impl Iterator<Item = &Sighting> {
+        self.company.values().filter(move |seen| now - seen.at < COMPANY_LIFE)
+    }
+
+    pub fn handle_knock(&mut self, now: Time, from: SocketAddr) {
+        let rested = self.knocked.get(&from).is_none_or(|at| now - *at >= REST);
+        if rested && self.callers.len() < BURST && !self.callers.contains(&from) {
+            self.callers.push(from);
+        }
+    }
+
+    pub fn handle_sighting(&mut self, from: SocketAddr, sighting: Sighting) {
+        if self.company.len() < MAX_COMPANY || self.company.contains_key(&from) {
+            self.company.insert(from, sighting);
+        }
+    }
+
+    /// The addresses to knock at now.
+    pub fn take_turn(&mut self, now: Time, mut field: Field) -> Vec<SocketAddr> {
+        let mut targets = std::mem::take(&mut self.callers);
+        targets.retain(|address| !field.ours.contains(address));
+        self.knocked.extend(targets.iter().map(|address| (*address, now)));
+        if now < self.due {
+            return targets;
+        }
+        self.company.retain(|_, seen| now - seen.at < COMPANY_LIFE);
+        field.likely.splice(..0, self.company.keys().copied());
+        let mut listed = field.ours.clone();
+        let [likely, others] = [&field.likely[..], field.others].map(|addresses| {
+            Vec::from_iter(addresses.iter().copied().filter(|address| listed.insert(*address)))
+        });
+        self.knocked.retain(|address, at| listed.contains(address) || now - *at < REST);
+        let chosen = match self.sweep {
+            Some(sweep) => self.sweep_on(now, sweep, &[likely, others].concat()),
+            None => Vec::from_iter(self.stroll(now, [likely, others], &field)),
+        };
+        self.knocked.extend(chosen.iter().map(|address| (*address, now)));
+        targets.extend(chosen);
+        targets
+    }
+
+    /// The next few addresses that this pass has not reached. Company does not wait for a pass.
+    fn sweep_on(&mut self, now: Time, mut sweep: Sweep, all: &[SocketAddr]) -> Vec<SocketAddr> {
+        let last = |address: &SocketAddr| self.knocked.get(address).copied();
+        let rested = |address: &SocketAddr| last(address).is_none_or(|at| now - at >= REST);
+        let owed = |address: &SocketAddr| last(address) < Some(sweep.pass_began_at);
+        let wanted = |address: &&SocketAddr| {
+            rested(address) && (owed(address) || self.company.contains_key(address))
+        };
+        let chosen = all.iter().filter(wanted).take(BURST).copied().collect();
+        let mut strangers = all.iter().filter(|address| !self.company.contains_key(address));
+        let passed = !all.iter().any(owed);
+        // The last knocks of a sweep get time to be answered.
+        let last_pass = sweep.passes + 1 >= PASSES && now - sweep.began_at >= UNREACHABLE_AFTER;
+        if passed && last_pass && strangers.all(rested) {
+            (self.sweep, self.swept_at) = (None, now);
+        } else if passed && !last_pass && now - sweep.pass_began_at >= REST {
+            (sweep.pass_began_at, sweep.passes) = (now, sweep.passes + 1);
+            self.sweep = Some(sweep);
+        }
+        self.due = now + BUSY_TICK;
+        chosen
+    }
+
+    /// The address that has waited longest, from each of the two lists by turns.
+    fn stroll(
+        &mut self,
+        now: Time,
+        mut lists: [Vec<SocketAddr>; 2],
+        field: &Field,
+    ) -> Option<SocketAddr> {
+        let (every, rest) = field.pace;
+        (self.due, self.turn) = (now + every, self.turn + 1);
+        lists.rotate_left(self.turn % 2);
+        lists.iter().find_map(|list| {
+            let (head, tail) = list.split_at(field.offset % list.len().max(1));
+            let waiting = tail.iter().chain(head).map(|it| (self.knocked.get(it).copied(), *it));
+            let (last, address) = waiting.min_by_key(|(last, _)| *last)?;
+            last.is_none_or(|at| now - at >= rest).then_some(address)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When each address is knocked at in the first `seconds`, and when the sweep ends.
+    fn watch(addresses: u16, seconds: u64) -> (BTreeMap<SocketAddr, Vec<Time>>, Time) {
+        let others: Vec<SocketAddr> =
+            (0..addresses).map(|port| ([127, 0, 0, 1], port).into()).collect();
+        let (mut lookout, mut knocks) = (Lookout::default(), BTreeMap::<_, Vec<_>>::new());
+        lookout.start_sweep(Time::default());
+        while lookout.due() < Time::default() + ms(seconds * 1_000) {
+            let (now, (likely, ours)) = (lookout.due(), Default::default());
+            let field =
+                Field { likely, others: &others, ours, pace: (ms(200), ms(1_000)), offset: 7 };
+            let turn = lookout.take_turn(now, field);
+            assert!(turn.len() <= BURST);
+            turn.into_iter().for_each(|address| knocks.entry(address).or_default().push(now));
+        }
+        (knocks, lookout.swept_at().unwrap())
+    }
+
+    #[test]
+    fn a_sweep_tries_every_address_twice_and_waits_for_the_answers() {
+        for addresses in [0, 1, 5, 300, 1_296] {
+            let (knocks, swept_at) = watch(addresses, 5);
+            assert_eq!(knocks.len(), usize::from(addresses));
+            assert!(knocks.values().all(|times| times[1] + REST <= swept_at));
+            assert!(swept_at - Time::default() >= UNREACHABLE_AFTER);
+        }
+    }
+
+    #[test]
+    fn after_the_sweep_knocks_are_few_and_still_reach_everybody() {
+        let (knocks, swept_at) = watch(100, 25);
+        assert!(knocks.values().flatten().filter(|at| **at > swept_at).count() <= 25 * 5);
+        assert!(knocks.values().all(|times| times.last() > Some(&swept_at)));
+    }
+}
