@@ -118,6 +118,7 @@ impl Call {
                 call: CALL,
                 name: name(),
                 ask: false,
+                rung: false,
                 channel: None,
                 ancestors: Vec::new(),
             }

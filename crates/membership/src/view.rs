@@ -74,6 +74,8 @@ pub struct Charter {
     pub name: Name,
     /// Whether each newcomer needs a majority's yes as well as a ticket.
     pub ask: bool,
+    /// Whether one person rang another. Such a call is hung up by whoever is left alone in it.
+    pub rung: bool,
     /// The standing channel that it is a call of. That channel's passes admit, as tickets do.
     pub channel: Option<(OrgId, Channel)>,
     /// The calls that this one regroups, each with its last known view, nearest first. The last of

@@ -285,6 +285,7 @@ fn nothing() -> Content {
             call: CallId([1; 16]),
             name,
             ask: false,
+            rung: false,
             channel: None,
             ancestors: Vec::new(),
         }

@@ -128,6 +128,7 @@ impl Membership {
             call: post.gate,
             name: post.channel.name().clone(),
             ask: false,
+            rung: false,
             channel: Some((post.organisation, post.channel.clone())),
             // One that is opened beside a cut-off call ranks below it, should that have a majority.
             ancestors: vec![(post.gate, ViewNumber(self.is_stand_in().into()))],

@@ -14,9 +14,12 @@ use crate::{Absentee, Charter, Content, KeyEvent, Name, Seat, View, ViewNumber};
 impl Membership {
     /// Starts a call, as its only member.
     pub fn start(now: Time, who: Who, random: Random, name: Name, ask: bool) -> Self {
-        let charter =
-            Charter { call: CallId([0; 16]), name, ask, channel: None, ancestors: Vec::new() };
-        Self::found(now, who, random, charter, None)
+        Self::found(now, who, random, Charter { ask, ..plain(name) }, None)
+    }
+
+    /// Starts the call that answers a ring.
+    pub fn start_rung(now: Time, who: Who, random: Random, name: Name) -> Self {
+        Self::found(now, who, random, Charter { rung: true, ..plain(name) }, None)
     }
 
     /// Draws the charter's id, and puts `parent` among its ancestors.
@@ -34,6 +37,8 @@ impl Membership {
         let (mut barred, mut absent, mut tickets) = (Arc::default(), Vec::new(), Vec::new());
         if let Some((parent, old)) = parent.and_then(|parent| Some((parent, parent.view()?))) {
             charter.ancestors = [&[(old.call(), old.number)], &old.charter.ancestors[..]].concat();
+            // Its founder is alone in it on purpose.
+            charter.rung = false;
             // The original is never forgotten: its gate is where all relatives meet.
             if charter.ancestors.len() > MAX_ANCESTORS {
                 charter.ancestors.remove(MAX_ANCESTORS - 1);
@@ -81,5 +86,16 @@ impl Membership {
         founder.rebase(now, view);
         founder.settle(now, &Vec::new());
         founder
+    }
+}
+
+fn plain(name: Name) -> Charter {
+    Charter {
+        call: CallId([0; 16]),
+        name,
+        ask: false,
+        rung: false,
+        channel: None,
+        ancestors: Vec::new(),
     }
 }

@@ -186,6 +186,7 @@ impl Story {
                 call: CALL,
                 name: name.clone(),
                 ask: false,
+                rung: false,
                 channel: None,
                 ancestors: vec![],
             }
