@@ -8,6 +8,7 @@ use muster_org::Pass;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::SILENCE_VIEWS;
+use crate::voucher::Voucher;
 use crate::{Charter, Motion, Name, PollId, SeatIndex, View, ViewNumber};
 
 /// A device asks for a seat.
@@ -15,8 +16,7 @@ use crate::{Charter, Motion, Name, PollId, SeatIndex, View, ViewNumber};
 pub(crate) struct Request {
     pub claim: Claim,
     signature: Signature,
-    /// A ticket's public half, and its signature on the claim.
-    ticket: Option<(DeviceId, Signature)>,
+    pub voucher: Option<Voucher>,
     /// For a channel's call: the organisation's word that the device may enter.
     pub pass: Option<Pass>,
 }
@@ -59,10 +59,9 @@ pub(crate) enum Objection {
 }
 
 impl Request {
-    pub fn new(call: CallId, claim: Claim, identity: &Identity, ticket: Option<&Identity>) -> Self {
-        let sign = |key: &Identity| key.sign("muster request", &(call, &claim));
-        let ticket = ticket.map(|key| (key.device(), sign(key)));
-        Self { signature: sign(identity), ticket, pass: None, claim }
+    pub fn new(call: CallId, claim: Claim, identity: &Identity, voucher: Option<Voucher>) -> Self {
+        let signature = identity.sign("muster request", &(call, &claim));
+        Self { signature, voucher, pass: None, claim }
     }
 
     /// Checks all but the signatures, which cost more.
@@ -94,15 +93,15 @@ impl Request {
     /// Whether it shows an open ticket, or a pass at a channel's call.
     pub fn is_invited(&self, view: &View) -> bool {
         (self.pass.is_some() && view.charter.channel.is_some())
-            || self.ticket.is_some_and(|(key, _)| view.tickets.contains(&key))
+            || self.voucher.is_some_and(|voucher| view.tickets.contains(&voucher.ticket))
     }
 
     pub fn is_signed(&self, charter: &Charter) -> bool {
         let call = charter.call;
         let passes = self.pass.as_ref().zip(charter.channel.as_ref());
-        let mut signers = self.ticket.into_iter().chain([(self.claim.device, self.signature)]);
-        signers
-            .all(|(key, signature)| key.signed("muster request", &(call, &self.claim), &signature))
+        let device = &self.claim.device;
+        device.signed("muster request", &(call, &self.claim), &self.signature)
+            && self.voucher.is_none_or(|voucher| voucher.is_for(device))
             && passes
                 .is_none_or(|(pass, (org, channel))| pass.admits(*org, &self.claim.device, channel))
     }

@@ -30,6 +30,7 @@ mod ticket;
 mod ticket_book;
 mod tuning;
 mod view;
+mod voucher;
 
 pub use certificate::{Ballot, Certificate, Vote};
 pub use limits::MAX_MEMBERS;

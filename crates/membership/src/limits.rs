@@ -10,6 +10,8 @@ pub(crate) const MAX_DROPPED: usize = 128;
 pub(crate) const MAX_LEFT: usize = 64;
 /// The most open tickets. Each blackout opens one more, since it wipes the secrets of the others.
 pub(crate) const MAX_TICKETS: usize = 8;
+/// The most vouchers that a peer keeps for one call and its relatives.
+pub(crate) const MAX_VOUCHERS: usize = 2 * MAX_TICKETS;
 /// For how many views the answers to a silence query stay valid.
 pub(crate) const SILENCE_VIEWS: u32 = 32;
 /// How many regroups back a call's tickets and members can still find it.

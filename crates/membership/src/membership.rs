@@ -23,6 +23,7 @@ mod reporting;
 mod saving;
 mod seeking;
 mod voting;
+mod vouching;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -259,6 +260,7 @@ impl Membership {
     fn advance(&mut self, now: Time) {
         self.notice_sleep(now);
         self.stirred = false;
+        self.keep_vouchers();
         self.survey(now);
         while let Some((from, message)) = self.inbox.pop_front() {
             self.handle_message(now, from, message);

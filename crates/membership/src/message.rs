@@ -10,10 +10,10 @@ use serde_bytes::ByteBuf;
 
 use crate::evidence::{Notice, Query, Question, Request, Testimony};
 use crate::history::Chain;
-use crate::limits::MAX_TICKETS;
 use crate::proposal::{Attempt, Promise, Proposal};
 use crate::step::Step;
 use crate::ticket::TicketSecret;
+use crate::voucher::{OpenTickets, Voucher};
 use crate::{Ballot, Certificate, Refusal, SeatIndex, Ticket, ViewNumber, Vote};
 
 /// Hints of where seats are. Addresses are no part of a view, so a member can move without one.
@@ -97,8 +97,12 @@ pub(crate) struct Answer {
     pub view: ViewNumber,
     pub quorate: bool,
     pub verdict: Verdict,
-    /// For a knocker that may be in another call of the same descent.
-    pub kin: Option<Kin>,
+    /// Why a knocker that does not know the answerer may believe it.
+    pub voucher: Option<Voucher>,
+    /// For a knocker that holds several vouchers.
+    pub open_tickets: OpenTickets,
+    /// The knocker has a seat here that it may not know of, and its vote is missed.
+    pub misses_you: bool,
     /// For a knocker at a channel's gate.
     pub bearer: Option<Bearer>,
 }
@@ -111,17 +115,6 @@ pub(crate) struct Bearer {
     pub seats: u8,
     /// It waits for a call, and would open one.
     pub opens: bool,
-}
-
-/// What a relative needs in order to trust the answerer, and to get into its call.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Kin {
-    /// The knock's binding, signed with the oldest open ticket that the answerer holds.
-    pub voucher: Option<Signature>,
-    /// How each open ticket's public half begins.
-    pub tickets: [[u8; 2]; MAX_TICKETS],
-    /// The knocker has a seat here that it may not know of, and its vote is missed.
-    pub misses_you: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

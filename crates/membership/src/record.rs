@@ -15,6 +15,7 @@ use crate::history::{Certified, History};
 use crate::limits::{HISTORY_VIEWS, RECORD_BYTES};
 use crate::message::Message;
 use crate::tuning::{GATHER_WRITES, SLOW_SYNC, SLOW_WRITE, WRITE_RETRY};
+use crate::voucher::Vouchers;
 use crate::{Ballot, View, Write};
 
 /// The writes of one call: one is under way, and all that comes meanwhile goes into the next.
@@ -54,6 +55,7 @@ pub(crate) struct Notes {
     /// The person hung up.
     pub leaving: bool,
     pub addresses: BTreeMap<DeviceId, SocketAddr>,
+    pub vouchers: Vouchers,
 }
 
 /// What may happen only after a write.

@@ -34,8 +34,8 @@ pub(crate) struct Contact {
     port: [u8; 2],
 }
 
-/// The private half of an open ticket.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// The private half of an open ticket. The default opens nothing.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TicketSecret([u8; 16]);
 
 /// Why some text is not a ticket.

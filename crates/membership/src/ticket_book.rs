@@ -21,6 +21,9 @@ pub(crate) struct TicketBook {
 
 impl TicketBook {
     pub fn learn(&mut self, secret: TicketSecret) {
+        if secret == TicketSecret::default() {
+            return;
+        }
         self.held.retain(|(held, _)| *held != secret);
         self.held.drain(..self.held.len().saturating_sub(MAX_TICKETS));
         self.held.push((secret.clone(), secret.key()));
@@ -50,29 +53,16 @@ impl TicketBook {
     /// The secret of a ticket that `view` has open. A successor hands out an inherited one, so that
     /// its newcomers can get into a relative too.
     pub fn open(&self, view: &View) -> Option<&TicketSecret> {
+        let open = self.held.iter().filter(|(_, key)| view.tickets.contains(&key.device()));
+        let mut open = open.map(|(secret, _)| secret);
         match view.charter.ancestors.is_empty() {
-            true => self.open_secrets(view).next_back(),
-            false => self.oldest_open(view),
+            true => open.next_back(),
+            false => open.next(),
         }
     }
 
-    /// A secret whose public half begins like one of `open`.
-    pub fn like(&self, open: &[[u8; 2]]) -> Option<&TicketSecret> {
-        let fits = |key: &Identity| open.iter().any(|start| key.device().0.starts_with(start));
-        self.held.iter().rfind(|(_, key)| fits(key)).map(|(secret, _)| secret)
-    }
-
-    /// The one that a relative of the call is most likely to have open too.
-    pub fn oldest_open(&self, view: &View) -> Option<&TicketSecret> {
-        self.open_secrets(view).next()
-    }
-
-    fn open_secrets<'a>(
-        &'a self,
-        view: &View,
-    ) -> impl DoubleEndedIterator<Item = &'a TicketSecret> {
-        let open = self.held.iter().filter(|(_, key)| view.tickets.contains(&key.device()));
-        open.map(|(secret, _)| secret)
+    pub fn keys(&self) -> impl Iterator<Item = &Identity> {
+        self.held.iter().map(|(_, key)| key)
     }
 
     /// Takes the secrets of an earlier call, as older than our own.

@@ -147,3 +147,21 @@ fn a_successor_finds_the_original_after_its_founder_has_left() {
     call.becomes_call_of("4-6", 1_000).command(4, |peer, now, id| peer.leave(now, id)).unwrap();
     call.advance(20_000).heal().becomes_call_of("0-3,5,6", 5_000);
 }
+
+#[test]
+fn somebody_who_restarts_can_follow_to_a_successor_that_never_knew_them() {
+    let mut call = call_by_hand(3);
+    call.split(&["0,1,3", "2"]).advance(500);
+    let ticket = call.invite(0);
+    call.make("2", "pause").join("3", &ticket).within(3_000, |call| call.view_number(3) > 0);
+    call.make("2", "resume").advance(2_000);
+    let successor = regroup(&mut call, &[2]);
+
+    // Peer 3 loses the ticket's secret, and has only the voucher that it saved.
+    call.make("0,1,3", "kill").restart("3", "intact").restart("1", "intact").heal();
+    call.within(3_000, |call| call.status(1).unwrap().regroup_offer == Some(successor));
+    regroup(&mut call, &[1]);
+    call.within(3_000, |call| call.status(3).unwrap().regroup_offer == Some(successor));
+    regroup(&mut call, &[3]);
+    call.becomes_call_of("1-3", 1_000);
+}

@@ -10,6 +10,7 @@ use crate::evidence::{Admission, Objection, Question, Request, key_package_diges
 use crate::limits::MAX_MEMBERS;
 use crate::message::{Answer, Application, Message, Verdict, Wish};
 use crate::tuning::GUEST_LIFE;
+use crate::voucher::OpenTickets;
 use crate::{Refusal, View};
 
 impl Membership {
@@ -19,8 +20,10 @@ impl Membership {
         self.survey(now);
         let ancestors = &view.charter.ancestors;
         let ancestor = ancestors.iter().find(|(call, _)| *call == knock.gate);
-        let knocker = Option::as_ref(&application).map(|it: &Application| it.request.claim.device);
-        if knocker.is_none() {
+        let request = Option::as_ref(&application).map(|it: &Application| &it.request);
+        let seat = request.and_then(|request| view.index(&request.claim.device));
+        let ticket = request.and_then(|request| Some(request.voucher?.ticket));
+        if request.is_none() {
             self.scout.lead = Some(knock.from);
         }
         let verdict = match (ancestor, application) {
@@ -34,19 +37,31 @@ impl Membership {
         };
         if let Some(verdict) = verdict {
             let bearer = self.greet_at_gate(now, &knock);
-            let mut kin = (knocker.is_none() || ancestor.is_some())
-                .then(|| self.kin(&view, knock.binding, knocker));
-            // A pass vouches for its bearer, and an answer has no room for both.
-            kin.iter_mut().for_each(|kin| _ = kin.voucher.take_if(|_| bearer.is_some()));
-            self.send_answer(now, knock, &Answer { kin, bearer, ..self.plain_answer(verdict) });
+            let answer = Answer {
+                // A pass vouches for its bearer, and an answer has no room for both.
+                voucher: self.voucher_to_show(ticket).filter(|_| bearer.is_none()),
+                open_tickets: OpenTickets::of(&view),
+                misses_you: seat.is_some_and(|seat| !self.presence.reach(seat).in_touch),
+                bearer,
+                ..self.plain_answer(verdict)
+            };
+            self.send_answer(now, knock, &answer);
         }
     }
 
     pub(super) fn plain_answer(&self, verdict: Verdict) -> Answer {
-        let ((device, incarnation), view) = (self.me, self.number());
-        let quorate = self.presence.is_quorate() && !self.is_giving_way();
-        let (kin, bearer) = (None, None);
-        Answer { call: self.call, device, incarnation, view, quorate, verdict, kin, bearer }
+        Answer {
+            call: self.call,
+            device: self.me.0,
+            incarnation: self.me.1,
+            view: self.number(),
+            quorate: self.presence.is_quorate() && !self.is_giving_way(),
+            verdict,
+            voucher: None,
+            open_tickets: OpenTickets::default(),
+            misses_you: false,
+            bearer: None,
+        }
     }
 
     pub(super) fn send_answer(&mut self, now: Time, knock: Knock, answer: &Answer) {

@@ -6,16 +6,14 @@
 use std::cmp::Reverse;
 use std::net::SocketAddr;
 
-use muster_link::{DeviceId, Digest, Time, ms, wire};
+use muster_link::{DeviceId, Time, ms, wire};
 
 use super::Membership;
 use crate::campaign::Campaign;
-use crate::message::{Answer, Application, Kin, Verdict};
-use crate::ticket::{Contact, TicketSecret};
+use crate::message::{Answer, Application, Verdict};
+use crate::ticket::Contact;
 use crate::tuning::REPEAT_EVERY;
 use crate::{Output, Refusal, Ticket, View, ViewNumber};
-
-const VOUCHER: &str = "muster relative";
 
 /// Whether a call bars all whom a relative bars.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,39 +61,16 @@ impl Membership {
         }
     }
 
-    /// What we tell a possible relative that has knocked.
-    pub(super) fn kin(&self, view: &View, binding: Digest, knocker: Option<DeviceId>) -> Kin {
-        let start = |at: usize| view.tickets.get(at).and_then(|key| key.0.first_chunk().copied());
-        let seat = knocker.and_then(|knocker| view.index(&knocker));
-        Kin {
-            voucher: self.tickets.oldest_open(view).map(|it| it.key().sign(VOUCHER, &binding)),
-            tickets: std::array::from_fn(|at| start(at).or(start(0)).unwrap_or_default()),
-            misses_you: seat.is_some_and(|seat| !self.presence.reach(seat).in_touch),
-        }
-    }
-
-    /// Whether a stranger holds one of our tickets. It could then have a seat here for the asking,
-    /// so its word is as good as a member's.
-    pub(super) fn is_vouched_for(&self, binding: Digest, answer: &Answer) -> bool {
-        self.view().zip(answer.kin.and_then(|kin| kin.voucher)).is_some_and(|(view, voucher)| {
-            !view.charter.ask
-                && !view.barred.contains(&answer.device)
-                && view.tickets.iter().any(|ticket| ticket.signed(VOUCHER, &binding, &voucher))
-        })
-    }
-
-    /// Leads to whoever gave `answer`, with the secret that is most likely to be open there.
-    pub(super) fn ticket_to(&mut self, from: SocketAddr, answer: &Answer) -> Ticket {
-        let secret = answer.kin.and_then(|kin| self.tickets.like(&kin.tickets));
-        let secret = secret.or(self.seeker.ticket().map(|ticket| &ticket.secret)).cloned();
-        let secret = secret.unwrap_or_else(|| TicketSecret::new(&mut self.random));
+    /// Leads to whoever gave `answer`. Vouchers make up for a secret that is not open there.
+    pub(super) fn ticket_to(&self, from: SocketAddr, answer: &Answer) -> Ticket {
+        let secret = self.seeker.ticket().map(|ticket| ticket.secret.clone()).unwrap_or_default();
         Ticket::new(answer.call, secret, answer.view, [Contact::new(&answer.device, from)])
     }
 
     /// A member whom we trust has answered from another call of the same descent.
     pub(super) fn handle_relative(&mut self, now: Time, from: SocketAddr, answer: &Answer) {
         self.seeker.handle_heard(now, from);
-        let can_seat_us = answer.quorate || answer.kin.is_some_and(|kin| kin.misses_you);
+        let can_seat_us = answer.quorate || answer.misses_you;
         let ticket = self.ticket_to(from, answer);
         let Some(view) = self.view().filter(|_| self.record.is_some()).cloned() else {
             match can_seat_us {

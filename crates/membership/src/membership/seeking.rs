@@ -18,12 +18,17 @@ use crate::knocking::{Bout, Doors};
 use crate::message::{Answer, Application, Verdict};
 use crate::presence::Reach;
 use crate::tuning::{REPEAT_EVERY, UNREACHABLE_AFTER, request_every};
+use crate::voucher::OpenTickets;
 use crate::{Ending, Refusal, Ticket, View, ViewNumber};
 
 #[derive(Default)]
 pub(super) struct Seeker {
     /// The ticket that the person gave.
     ticket: Option<Ticket>,
+    /// What a member that refused our voucher has open.
+    pub open_tickets: OpenTickets,
+    /// The last member that we believed for its voucher alone.
+    vouched: Option<DeviceId>,
     application: Option<Application>,
     /// The newest view that a member has told us to base our request on.
     basis: ViewNumber,
@@ -46,8 +51,9 @@ impl Seeker {
         self.ticket.as_ref()
     }
 
+    /// Whether our ticket names `device`, or it has shown that it held one too.
     pub fn ticket_names(&self, device: &DeviceId) -> bool {
-        self.ticket.as_ref().is_some_and(|ticket| ticket.names(device))
+        self.vouched == Some(*device) || self.ticket.as_ref().is_some_and(|it| it.names(device))
     }
 
     pub fn is_knocking(&self) -> bool {
@@ -68,6 +74,11 @@ impl Seeker {
     /// Whether a member with a quorum is looking after our request.
     pub fn is_sponsored(&self, now: Time) -> bool {
         self.bout.as_ref().is_some_and(|bout| bout.is_sponsored(now))
+    }
+
+    /// Whether nobody whom we believe has answered for a while.
+    pub fn is_unanswered(&self, now: Time) -> bool {
+        self.bout.as_ref().is_some_and(|bout| bout.unanswered_for(now) > REPEAT_EVERY)
     }
 
     /// Notes an answer from another call.
@@ -101,7 +112,7 @@ impl Membership {
     pub fn rejoin(&mut self, now: Time, ticket: &Ticket) {
         self.notice_sleep(now);
         if self.seeker.ticket.as_ref().is_none_or(|old| old.secret != ticket.secret) {
-            self.seeker.application = None;
+            (self.seeker.application, self.seeker.open_tickets) = Default::default();
         }
         self.tickets.learn(ticket.secret.clone());
         self.seeker.basis = self.seeker.basis.max(ticket.issued);
@@ -178,7 +189,8 @@ impl Membership {
             key_package: key_package_digest(&key_package),
             rekey,
         };
-        let mut request = Request::new(self.call, claim, &self.who.identity, self.tickets.newest());
+        let mut request =
+            Request::new(self.call, claim, &self.who.identity, self.voucher_to_ask_with());
         request.pass = self.post.as_ref().map(|post| post.pass.clone());
         self.seeker.application = Some(Application {
             request: Arc::new(request),
@@ -260,12 +272,16 @@ impl Membership {
         let familiar = view.as_ref().is_some_and(|view| {
             view.seat(&answer.device).is_some() || view.dropped(&answer.device)
         });
-        let trusted = familiar || self.seeker.ticket_names(&answer.device);
+        let named = familiar || self.seeker.ticket_names(&answer.device);
+        let trusted = named || self.is_vouched_for(now, &answer);
         if answer.call != self.call {
-            if trusted || self.is_vouched_for(binding, &answer) {
+            if trusted {
                 self.handle_relative(now, from, &answer);
             }
             return;
+        }
+        if trusted && !named {
+            self.seeker.vouched = Some(answer.device);
         }
         // Any member may have news that we can verify. A newcomer can verify nothing.
         let useful = match view {
@@ -307,6 +323,8 @@ impl Membership {
             self.catch_up.tries = 0;
         }
         let outdated = |ours: &Application| ours.request.claim.basis < answer.view;
+        let asked_with = self.seeker.application.as_ref().and_then(|ours| ours.request.voucher);
+        let fits = self.seeker.ticket.as_ref().and(self.notes.vouchers.like(&answer.open_tickets));
         match answer.verdict {
             Verdict::Proceed | Verdict::Wait if answer.quorate => {
                 bout.sponsored_until = if proceeds { now + 2 * again } else { now };
@@ -314,6 +332,11 @@ impl Membership {
             }
             Verdict::Stale if self.seeker.application().is_some_and(outdated) => {
                 (self.seeker.basis, self.seeker.application) = (answer.view, None);
+            }
+            // We have a voucher that it would take, and may have sent that since.
+            Verdict::Refused(Refusal::Cancelled) if fits.is_some() => {
+                self.seeker.open_tickets = answer.open_tickets;
+                self.seeker.application.take_if(|_| fits != asked_with);
             }
             Verdict::Refused(refusal) if self.intent.is_in() && !sponsored => {
                 self.handle_refusal(view, refusal, answer.quorate)

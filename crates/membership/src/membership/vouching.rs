@@ -1,0 +1,52 @@
+//! Showing, and being shown, that a device has held a ticket.
+
+use muster_link::{DeviceId, Identity, Time};
+
+use super::Membership;
+use crate::message::Answer;
+use crate::voucher::Voucher;
+
+impl Membership {
+    /// Makes a voucher from each secret that we have learned, since a restart wipes the secrets.
+    pub(super) fn keep_vouchers(&mut self) {
+        let new = |key: &&Identity| self.notes.vouchers.of(&key.device()).is_none();
+        let new: Vec<_> =
+            self.tickets.keys().filter(new).map(|key| Voucher::new(key, &self.me.0)).collect();
+        if !new.is_empty() {
+            new.into_iter().for_each(|voucher| self.notes.vouchers.add(voucher));
+            self.save_notes();
+        }
+    }
+
+    /// The voucher to ask for a seat with. Saved ones serve only a person who asks to join, or an
+    /// old disk would bring back somebody who has hung up since.
+    pub(super) fn voucher_to_ask_with(&self) -> Option<Voucher> {
+        let open = self.seeker.ticket().and(self.notes.vouchers.like(&self.seeker.open_tickets));
+        open.or_else(|| self.notes.vouchers.of(&self.tickets.newest()?.device()))
+    }
+
+    /// The voucher to show a knocker that has asked with `theirs`. Without one in common, it is
+    /// each in turn, by chance: we cannot know which tickets the knocker's view has open.
+    pub(super) fn voucher_to_show(&mut self, theirs: Option<DeviceId>) -> Option<Voucher> {
+        let all = self.notes.vouchers.all();
+        let common = theirs.and_then(|ticket| self.notes.vouchers.of(&ticket));
+        common.or_else(|| all.get(self.random.below(all.len().max(1))).copied())
+    }
+
+    /// Whether a stranger has held one of our tickets. It could then have a seat here for the
+    /// asking, so its word is as good as a member's.
+    pub(super) fn is_vouched_for(&self, now: Time, answer: &Answer) -> bool {
+        let counts = |voucher: &Voucher| match self.view().filter(|_| self.record.is_some()) {
+            Some(view) => {
+                !view.charter.ask
+                    && !view.barred.contains(&answer.device)
+                    && view.tickets.contains(&voucher.ticket)
+            }
+            // A newcomer cannot tell whether the call asks, so those whom its ticket names go first.
+            None => {
+                self.seeker.is_unanswered(now) && self.notes.vouchers.of(&voucher.ticket).is_some()
+            }
+        };
+        answer.voucher.filter(counts).is_some_and(|voucher| voucher.is_for(&answer.device))
+    }
+}

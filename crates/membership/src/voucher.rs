@@ -1,0 +1,68 @@
+//! Proof that a device has held a ticket.
+//!
+//! A voucher is of no use without its device's key, so it is no secret and may be saved. It lets a
+//! peer that has restarted into every relative of its call that has the ticket open.
+
+use muster_link::{DeviceId, Identity, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::View;
+use crate::limits::{MAX_TICKETS, MAX_VOUCHERS};
+
+const PURPOSE: &str = "muster voucher";
+
+/// A ticket's signature on one device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Voucher {
+    /// The ticket's public half.
+    pub ticket: DeviceId,
+    signature: Signature,
+}
+
+/// This device's vouchers, newest last. Some are for tickets that only a relative has open.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Vouchers(Vec<Voucher>);
+
+/// How the public half of each open ticket begins.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct OpenTickets([[u8; 4]; MAX_TICKETS]);
+
+impl Voucher {
+    pub fn new(ticket: &Identity, holder: &DeviceId) -> Self {
+        Self { ticket: ticket.device(), signature: ticket.sign(PURPOSE, holder) }
+    }
+
+    pub fn is_for(&self, holder: &DeviceId) -> bool {
+        self.ticket.signed(PURPOSE, holder, &self.signature)
+    }
+}
+
+impl Vouchers {
+    pub fn add(&mut self, voucher: Voucher) {
+        if self.of(&voucher.ticket).is_none() {
+            self.0.drain(..self.0.len().saturating_sub(MAX_VOUCHERS - 1));
+            self.0.push(voucher);
+        }
+    }
+
+    pub fn of(&self, ticket: &DeviceId) -> Option<Voucher> {
+        self.0.iter().find(|voucher| voucher.ticket == *ticket).copied()
+    }
+
+    /// The newest that seems to be for one of `open`.
+    pub fn like(&self, OpenTickets(open): &OpenTickets) -> Option<Voucher> {
+        let fits = |it: &&Voucher| open.iter().any(|start| it.ticket.0.starts_with(start));
+        self.0.iter().rfind(fits).copied()
+    }
+
+    pub fn all(&self) -> &[Voucher] {
+        &self.0
+    }
+}
+
+impl OpenTickets {
+    pub fn of(view: &View) -> Self {
+        let start = |at: usize| view.tickets.get(at).and_then(|key| key.0.first_chunk().copied());
+        Self(std::array::from_fn(|at| start(at).or(start(0)).unwrap_or_default()))
+    }
+}
