@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_node::{Action, CallId, Change, Peer, Store, Time, Write};
+use muster_node::{Action, CallId, Card, Change, Peer, Store, Time, Write};
 use rand::RngExt;
 
 use super::disk::SimDisk;
@@ -26,6 +26,8 @@ const MAX_SPINS: u32 = 1_000;
 
 pub(super) struct Host {
     pub address: SocketAddr,
+    /// Only in a test, since the checker knows a peer by the key that the seed gives it.
+    pub card: Option<Card>,
     process: Option<Box<Process>>,
     store: Store<SimDisk>,
     sync: Duration,
@@ -63,7 +65,7 @@ impl Host {
     pub fn new(address: SocketAddr, dice: Dice) -> Self {
         let (sync, snapshot, records, failure) = Default::default();
         let store = Store::new(SimDisk::default());
-        Self { address, process: None, store, sync, snapshot, dice, records, failure }
+        Self { address, card: None, process: None, store, sync, snapshot, dice, records, failure }
     }
 
     pub fn start(&mut self, now: Time, briefing: &Briefing, disk: DiskState) {
@@ -74,7 +76,11 @@ impl Host {
         });
         self.store.disk().fuse = None;
         self.set_disk(briefing.disk);
-        let mut peer = Peer::new(briefing.config(self.address));
+        let mut config = briefing.config(self.address);
+        if let Some(card) = &self.card {
+            (config.identity, config.card) = (card.identity().clone(), Some(card.clone()));
+        }
+        let mut peer = Peer::new(config);
         // Nothing here harms what was synced, so a damaged record is the peer's own doing.
         let restored = self.store.restore(&mut peer, now);
         if !restored.as_ref().is_ok_and(Vec::is_empty) {

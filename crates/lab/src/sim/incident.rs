@@ -4,6 +4,7 @@
 //! `MUSTER_TIMELINE` to `views`, `peers` or `packets` to see what happens.
 
 mod by_hand;
+mod cards;
 mod listening;
 mod witness;
 
@@ -137,7 +138,8 @@ impl Incident {
 
     /// A peer's device.
     pub fn device(&mut self, peer: PeerIndex) -> DeviceId {
-        self.sim.director.log().devices[peer]
+        let card = self.sim.hosts[peer].card.as_ref();
+        card.map_or(self.sim.director.log().devices[peer], |card| card.identity().device())
     }
 
     /// The call as `peer` sees it, if it runs and is in it.

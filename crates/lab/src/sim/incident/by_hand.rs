@@ -15,9 +15,14 @@ impl Incident {
     /// Peers `0..peers` in no call, 10 ms apart. Each talks in every call that it gets into.
     /// Steps that name no call work as usual, but the checker does not see these calls.
     pub fn by_hand(peers: usize) -> Self {
+        Self::by_hand_with(peers, "network.delay_ms = 10")
+    }
+
+    /// The same, with these lines of a scenario, such as its `seed` and `network`.
+    pub fn by_hand_with(peers: usize, settings: &str) -> Self {
         // A scenario must have a call, so one more peer holds one by itself.
         let mut incident = Self::from_scenario(&format!(
-            "peers = {}\nnetwork.delay_ms = 10\ncall = [{{ name = 'unused', members = '{peers}' }}]",
+            "peers = {}\n{settings}\ncall = [{{ name = 'unused', members = '{peers}' }}]",
             peers + 1
         ));
         incident.next_frame =

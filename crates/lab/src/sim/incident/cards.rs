@@ -1,0 +1,58 @@
+//! Peers that hold an organisation's cards, and the channels that those open.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use muster_node::{Authority, Card, Channel, Opening, Person};
+
+use super::Incident;
+use super::listening::parse;
+use crate::dice;
+use crate::record::PeerIndex;
+
+impl Incident {
+    /// The organisation that the run's seed founds.
+    pub fn authority(&self) -> Authority {
+        let seed = dice::bytes(self.scenario.seed, "organisation", 0);
+        Authority::new("Relief".parse().unwrap(), &seed)
+    }
+
+    /// Starts `peer` afresh as the device of `card`. It is that device after any restart.
+    pub fn enrol(&mut self, peer: PeerIndex, card: &Card) -> &mut Self {
+        self.sim.hosts[peer].card = Some(card.clone());
+        self.restart(&peer.to_string(), "empty")
+    }
+
+    /// Enrols these peers with [`Self::authority`], on these channels.
+    pub fn issue_cards(&mut self, peers: &str, channels: &[&str]) -> &mut Self {
+        let channels: Vec<Channel> = channels.iter().map(|name| name.parse().unwrap()).collect();
+        for peer in parse(peers).iter() {
+            let [name, callsign] = ["peer-", "K"].map(|it| format!("{it}{peer}").parse().unwrap());
+            let person = Person { name, callsign, channels: channels.clone() };
+            self.enrol(peer, &self.authority().card(&person, 0));
+        }
+        self
+    }
+
+    /// Shows these peers a LAN of everybody, and of as many `strangers` who never answer. Each
+    /// finds it in an order of its own.
+    pub fn show_lan(&mut self, peers: &str, strangers: u16) -> &mut Self {
+        let hosts = self.sim.hosts[..self.scenario.peers - 1].iter().map(|host| host.address);
+        let silent = (1..=strangers).map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+        let mut lan: Vec<_> = hosts.chain(silent).collect();
+        for peer in parse(peers).iter() {
+            let mut dice = dice::new(self.scenario.seed, "lan", peer as u64);
+            rand::seq::SliceRandom::shuffle(&mut lan[..], &mut dice);
+            self.operate(peer, |peer, _| peer.set_nearby(lan.clone()));
+        }
+        self
+    }
+
+    /// Has these peers ask for a channel.
+    pub fn join_channel(&mut self, peers: &str, channel: &str, opening: Opening) -> &mut Self {
+        let channel = channel.parse().unwrap();
+        for peer in parse(peers).iter() {
+            self.operate(peer, |peer, now| peer.join_channel(now, &channel, opening)).unwrap();
+        }
+        self
+    }
+}
