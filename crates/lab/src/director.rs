@@ -12,6 +12,7 @@ mod talk;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use muster_node::{CallId, Sabotage, Time};
 
@@ -39,6 +40,8 @@ pub struct Director {
     stage: Stage,
     /// When the run was last seen to get anywhere, for giving up.
     progress: Time,
+    /// The longest that the run has had. A wait that began under it is allowed that much longer.
+    worst_round_trip: Duration,
     cast: Cast,
     script: Script,
     churners: Vec<Churner>,
@@ -125,6 +128,7 @@ impl Director {
             due: now,
             stage: Stage::Starting,
             progress: now,
+            worst_round_trip: Duration::ZERO,
             cast,
             script: Script::default(),
             churners: Vec::new(),

@@ -197,3 +197,12 @@ fn a_leftover_record_of_a_call_of_one_is_no_call() {
     let findings = search::play(9914, Options::default());
     assert!(findings.failures.is_empty(), "{findings}");
 }
+
+#[test]
+fn a_run_outlasts_the_limit_of_a_wait_that_began_on_a_slow_network() {
+    let mut call = Incident::with_members(2);
+    call.step("do = 'network', delay_ms = 200").drop_datagrams(|_, _, _| true);
+    call.make("1", "leave").advance(100).step("do = 'network', delay_ms = 0");
+    let report = call.report();
+    assert!(report.broke(Promise::Progress) && report.failures.is_empty(), "{report}");
+}

@@ -287,6 +287,7 @@ impl Director {
 
     /// Logs these peers' ends of their links, in one entry for each run of like ones.
     pub(super) fn note_links(&mut self, peers: &Peers) {
+        self.worst_round_trip = self.worst_round_trip.max(self.longest_round_trip());
         let ends: Vec<_> =
             peers.iter().map(|peer| (peer, self.cast.network.conditions(peer))).collect();
         for alike in ends.chunk_by(|a, b| a.1 == b.1) {

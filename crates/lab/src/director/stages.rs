@@ -183,7 +183,7 @@ impl Director {
         next.is_empty() && speaking.is_empty()
     }
 
-    fn longest_round_trip(&self) -> Duration {
+    pub(super) fn longest_round_trip(&self) -> Duration {
         let ends = (0..self.scenario.peers).map(|peer| self.cast.network.conditions(peer));
         let (delays, jitters): (Vec<_>, Vec<_>) = ends.map(|end| (end.delay, end.jitter)).unzip();
         let longest = |spans: Vec<Duration>| spans.into_iter().max().unwrap_or_default();
@@ -191,7 +191,7 @@ impl Director {
     }
 
     fn time_allowed(&self) -> Duration {
-        let promised = PROGRESS.max(PROGRESS_ROUND_TRIPS * self.longest_round_trip());
+        let promised = PROGRESS.max(PROGRESS_ROUND_TRIPS * self.worst_round_trip);
         if self.stage == Stage::Settling {
             promised + OVERTIME
         } else {
