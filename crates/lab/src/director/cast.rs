@@ -89,7 +89,7 @@ pub(super) struct Member {
     pub seated: bool,
     /// When it last stopped being live.
     pub lost_at: Time,
-    /// Who was seated then.
+    /// Whom its newest saved view seats, as far as the director knows.
     pub knew: Vec<PeerIndex>,
     pub talking: bool,
     pub talks_until: Time,
@@ -211,12 +211,11 @@ impl Person {
 }
 
 impl Call {
-    /// Notes what `peer` knows of the others, if it is live and about to be something else.
+    /// Notes the time, if `peer` is live and about to be something else.
     pub fn leave_phase(&mut self, now: Time, peer: PeerIndex) {
-        let seats = self.seats().to_vec();
         if let Some(member) = self.members.get_mut(&peer).filter(|it| it.phase == Some(Phase::Live))
         {
-            (member.lost_at, member.knew) = (now, seats);
+            member.lost_at = now;
         }
     }
 

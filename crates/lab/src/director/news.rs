@@ -49,7 +49,13 @@ impl Director {
                 self.fetch_spare_ticket(call, peer);
             }
             News::Seated(view) => {
-                self.cast.member(call, peer).view = view;
+                let roster = self.cast.calls[call].roster().filter(|roster| roster.number == view);
+                let seats = roster.map(|roster| roster.seats.clone());
+                let member = self.cast.member(call, peer);
+                member.view = view;
+                if let Some(seats) = seats {
+                    member.knew = seats;
+                }
                 self.fetch_spare_ticket(call, peer);
             }
             News::Committed(roster) => self.committed(call, roster),
