@@ -133,8 +133,8 @@ class Network:
                     self.datagrams.append(Datagram(time.monotonic(), sender, receiver, packet[28:]))
 
 
-def ip(namespace: str, lines: list[str]) -> None:
-    command = ["ip", "-n", namespace, "-batch", "-"]
+def ip(namespace: str | None, lines: list[str]) -> None:
+    command = ["ip", *(["-n", namespace] if namespace else []), "-batch", "-"]
     subprocess.run(command, input="\n".join(lines) + "\n", text=True, check=True)
 
 

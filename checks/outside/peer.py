@@ -21,10 +21,13 @@ class Reply:
     seconds: float
 
     @property
+    def events(self) -> list[Json]:
+        return [json.loads(line) for line in self.out.splitlines()]
+
+    @property
     def last(self) -> Json:
         """The last event, or nothing if there was none."""
-        lines = self.out.splitlines()
-        return dict(json.loads(lines[-1])) if lines else {}
+        return self.events[-1] if self.out else {}
 
 
 class Peer:
@@ -38,6 +41,9 @@ class Peer:
         self.listen = f"{address}:0"
         self.prefix: list[str] = []
         """A command that wraps the peer's, and becomes it."""
+        self.command_prefix: list[str] = []
+        """The same for short commands."""
+        self.audio = "synthetic"
         self.events: list[Entry] = []
         """Those of the present life."""
         self.process: subprocess.Popen[bytes] | None = None
@@ -47,7 +53,7 @@ class Peer:
     def start(self, *words: str, disk: str = "intact", name: str | None = None) -> "Peer":
         """Runs `call` or `join`. `disk` says what was done to the home since the last life."""
         self.kill()
-        line = [*words, "--json", "--audio", "synthetic", "--home", str(self.home)]
+        line = [*words, "--json", "--audio", self.audio, "--home", str(self.home)]
         line += ["--listen", self.listen, "--name", name or self.name]
         self.events = []
         self.started_at = self.record.add(self.name, "start", {"line": line, "disk": disk}).at
@@ -74,7 +80,7 @@ class Peer:
     def command(self, *words: str, given: str = "") -> Reply:
         """Runs a command on this home to its end, with `given` on standard input."""
         began = time.monotonic()
-        line = [str(self.muster), *words, "--json", "--home", str(self.home)]
+        line = [*self.command_prefix, str(self.muster), *words, "--json", "--home", str(self.home)]
         try:
             done = subprocess.run(
                 line, input=given, capture_output=True, text=True, timeout=15, check=False

@@ -1,0 +1,54 @@
+"""The command line of a check, and the playing of one story."""
+
+import argparse
+import signal
+import sys
+import tempfile
+import traceback
+from collections.abc import Callable
+from pathlib import Path
+
+from scene import Scene, Skipped
+
+Story = Callable[[Scene], None]
+
+
+def parse(program: str, description: str | None, stories: list[str]) -> argparse.Namespace:
+    built = Path(__file__).parents[2] / "target/release/muster"
+    parser = argparse.ArgumentParser(prog=program, description=description)
+    parser.add_argument("stories", nargs="*", help=f"any of {', '.join(stories)}; default all")
+    parser.add_argument("--muster", type=Path, default=built, help="the program to check")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--out", type=Path, help="a new folder for the records and homes")
+    parser.add_argument("--judge", type=Path, metavar="DIR", help="only judge an earlier run")
+    options = parser.parse_args()
+    if options.judge:
+        return options
+    if unknown := set(options.stories) - set(stories):
+        parser.error(f"no such story: {', '.join(unknown)}")
+    if not options.muster.is_file():
+        parser.error(f"{options.muster} is missing: run `cargo build --release`")
+    if options.out and options.out.exists():
+        parser.error(f"{options.out} exists already")
+    options.muster = options.muster.resolve()
+    options.out = options.out or Path(tempfile.mkdtemp(prefix=f"{Path(program).name}-"))
+    return options
+
+
+def play(story: Story, muster: Path, out: Path, seed: int) -> None:
+    # The pool ends its workers with SIGTERM, and they must take their peers along.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    folder = out / story.__name__
+    folder.mkdir(parents=True)
+    scene = Scene(muster, folder, seed)
+    try:
+        story(scene)
+    except Skipped as reason:
+        scene.record.add("", "skipped", {"reason": str(reason)})
+    except Exception:  # noqa: BLE001 - an earlier failure can leave a story without its next step
+        scene.claim("progress", "the story can be played to its end", False, traceback.format_exc())
+    finally:
+        scene.close()
+        scene.record.save(folder / "record.jsonl")
+    print(f"  played {story.__name__}", flush=True)
