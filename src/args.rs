@@ -1,14 +1,16 @@
 //! What a person types.
 
 use std::io::{self, Read};
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use muster_lab::cli::LabCommand;
 use muster_node::{Kind, Name, Ticket};
 
+use crate::doctor::Doctor;
 use crate::failure::{Failure, Reason};
+use crate::network::{NetworkOptions, parse_via};
 use crate::session::{Audio, Order, Request};
 use crate::sound::SoundOptions;
 
@@ -27,6 +29,8 @@ pub struct Cli {
 pub enum Command {
     #[command(flatten)]
     Peer(PeerCommand),
+    /// Check the sound, the network, and the way to a call or a device
+    Doctor(Doctor),
     /// Tell the whole story with real processes, on this machine
     Demo,
     /// Play scenarios and check the promises
@@ -93,6 +97,13 @@ pub enum PeerCommand {
     Leave(Target),
     /// Carry on in a new call, when the majority is gone for good
     Regroup(Target),
+    /// Give the running peer an address at which to look for others
+    Via {
+        #[arg(required = true, value_name = "HOST[:PORT]", value_parser = parse_via)]
+        addresses: Vec<SocketAddr>,
+        #[command(flatten)]
+        common: Common,
+    },
     /// Follow what happens, until the peer stops
     Events(Common),
     /// Print the secret address of the running peer's page
@@ -121,9 +132,8 @@ pub struct Start {
     /// What others see [default: the name used last, or else the login name]
     #[arg(long)]
     pub name: Option<Name>,
-    /// The address and UDP port; port 0 picks one [default: every interface, the port used last]
-    #[arg(long, value_name = "ADDR", value_parser = parse_address)]
-    pub listen: Option<SocketAddr>,
+    #[command(flatten)]
+    pub network: NetworkOptions,
     /// What to send
     #[arg(long, value_enum, default_value_t)]
     pub audio: Audio,
@@ -156,8 +166,17 @@ pub struct Target {
 pub struct Plan {
     pub home: PathBuf,
     pub request: Request,
+    /// Typed addresses, which a peer that is already running must be given first.
+    pub via: Vec<SocketAddr>,
     /// None if the request is for a peer that is already running.
     pub start: Option<Start>,
+}
+
+impl Common {
+    pub fn home(&self) -> Result<PathBuf, Failure> {
+        let home = self.home.clone().or_else(|| Some(dirs::data_local_dir()?.join("muster")));
+        home.ok_or(Reason::BadHome.because("there is no usual home: give --home"))
+    }
 }
 
 impl Start {
@@ -184,7 +203,7 @@ impl PeerCommand {
             | Self::Invite { target, .. }
             | Self::Expel { target, .. }
             | Self::Vote { target, .. } => &target.common,
-            Self::Events(common) | Self::Page(common) => common,
+            Self::Events(common) | Self::Page(common) | Self::Via { common, .. } => common,
         }
     }
 
@@ -193,9 +212,7 @@ impl PeerCommand {
     }
 
     pub fn plan(self) -> Result<Plan, Failure> {
-        let usual = || Some(dirs::data_local_dir()?.join("muster"));
-        let home = self.common().home.clone().or_else(usual);
-        let home = home.ok_or(Reason::BadHome.because("there is no usual home: give --home"))?;
+        let home = self.common().home()?;
         let order = |target: Target, order| (Request::Order { call: target.call, order }, None);
         let (request, start) = match self {
             Self::Up(start) => (Request::Up, Some(start)),
@@ -209,6 +226,7 @@ impl PeerCommand {
             Self::Join { ticket, start } => (Request::Join(read_ticket(&ticket)?), Some(start)),
             Self::Events(_) => (Request::Events, None),
             Self::Page(_) => (Request::Page, None),
+            Self::Via { addresses, .. } => (Request::Via(addresses), None),
             Self::Status(target) => (Request::Status { call: target.call }, None),
             Self::Invite { cancel: false, target } => order(target, Order::Invite),
             Self::Invite { cancel: true, target } => order(target, Order::CancelTickets),
@@ -222,7 +240,8 @@ impl PeerCommand {
             Self::Leave(target) => order(target, Order::Leave),
             Self::Regroup(target) => order(target, Order::Regroup),
         };
-        Ok(Plan { home, request, start: start.filter(|start| !start.add) })
+        let via = start.iter().flat_map(|start| start.network.via.clone()).collect();
+        Ok(Plan { home, request, via, start: start.filter(|start| !start.add) })
     }
 }
 
@@ -237,11 +256,4 @@ fn read_ticket(words: &[String]) -> Result<Option<Ticket>, Failure> {
         words => words.join(" "),
     };
     text.parse().map(Some).map_err(|error| Reason::DamagedTicket.because(error))
-}
-
-fn parse_address(text: &str) -> Result<SocketAddr, &'static str> {
-    let any_port = text.parse::<IpAddr>().ok().map(|ip| SocketAddr::new(ip, 0));
-    any_port
-        .or_else(|| text.to_socket_addrs().ok()?.next())
-        .ok_or("expected an address and a port, such as 0.0.0.0:7400 or [::1]:0")
 }

@@ -32,6 +32,15 @@ const WATCH: Duration = Duration::from_millis(100);
 
 /// Has the peer that runs on `home` carry out `request`, and prints its reports.
 pub fn ask(home: &Path, request: &Request, output: &mut Output) -> Result<(), Failure> {
+    converse(home, request, |report| output.print(&report))
+}
+
+/// Like [`ask`], but gives each report to `take`.
+pub fn converse(
+    home: &Path,
+    request: &Request,
+    mut take: impl FnMut(Report) -> io::Result<()>,
+) -> Result<(), Failure> {
     let trouble = |error: io::Error| {
         let home = home.display();
         Reason::NoPeer.because(match error.kind() {
@@ -50,7 +59,7 @@ pub fn ask(home: &Path, request: &Request, output: &mut Output) -> Result<(), Fa
         }
         match serde_json::from_str(&line).map_err(|_| other_version())? {
             Report::Error(failure) => return Err(failure),
-            report => match output.print(&report) {
+            report => match take(report) {
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
                 result => result?,
             },

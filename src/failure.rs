@@ -5,6 +5,8 @@ use std::io;
 use muster_node::{CommandError, HomeError, Refusal, StartError, Stopped};
 use serde::{Deserialize, Serialize};
 
+use crate::network::NO_PATH;
+
 /// A reason for scripts, and a message for people.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Failure {
@@ -34,6 +36,7 @@ pub enum Reason {
     NoPeer = 22,
     BadHome = 23,
     BadAddress = 24,
+    NoSound = 25,
 }
 
 impl Reason {
@@ -45,7 +48,9 @@ impl Reason {
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
         let reason = match refusal {
-            Refusal::Unreachable => Reason::Unreachable,
+            Refusal::Unreachable => {
+                return Reason::Unreachable.because(format!("{refusal}: {NO_PATH}"));
+            }
             Refusal::NoCall => Reason::NoCall,
             Refusal::CutOff => Reason::CutOff,
             Refusal::Full => Reason::Full,

@@ -2,7 +2,9 @@
 
 mod args;
 mod control;
+mod doctor;
 mod failure;
+mod network;
 mod output;
 mod report;
 mod roster;
@@ -18,17 +20,29 @@ use clap::Parser;
 
 use crate::args::{Cli, Command};
 use crate::output::Output;
+use crate::session::Request;
 
 fn main() -> ExitCode {
     let command = match Cli::parse().command {
         Command::Lab(lab) => return lab.run(),
         Command::Demo => return muster_lab::cli::demo(),
+        Command::Doctor(doctor) => {
+            let mut output = Output::new(doctor.common.json, false);
+            let result = doctor.run(&mut output);
+            return result.map_or_else(|failure| output.fail(failure), |()| ExitCode::SUCCESS);
+        }
         Command::Peer(command) => command,
     };
     let mut output = Output::new(command.common().json, command.stdout_is_sound());
-    let result = command.plan().and_then(|plan| match plan.start {
-        Some(start) => serve::serve(&plan.home, start, plan.request, output.clone()),
-        None => control::ask(&plan.home, &plan.request, &mut output),
+    let result = command.plan().and_then(|plan| {
+        if !plan.via.is_empty() {
+            // With no peer running, the one that is about to start takes them.
+            let _ = control::converse(&plan.home, &Request::Via(plan.via), |_| Ok(()));
+        }
+        match plan.start {
+            Some(start) => serve::serve(&plan.home, start, plan.request, output.clone()),
+            None => control::ask(&plan.home, &plan.request, &mut output),
+        }
     });
     screen::terminal::close();
     result.map_or_else(|failure| output.fail(failure), |()| ExitCode::SUCCESS)

@@ -5,7 +5,9 @@
 use muster_node::{CallId, DeviceId, Kind, Motion, Phase, Poll};
 use serde::{Deserialize, Serialize};
 
+use crate::doctor::Check;
 use crate::failure::Failure;
+use crate::network::{MemberPath, NetworkState};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
@@ -87,6 +89,16 @@ pub enum Report {
     Page {
         address: String,
     },
+    /// The reply to `via`.
+    Via {
+        addresses: Vec<std::net::SocketAddr>,
+    },
+    /// What `doctor` asks of a running peer.
+    Network(NetworkState),
+    /// One of the doctor's results.
+    Check(Check),
+    /// How a member is reached, as `doctor` tells it.
+    Path(MemberPath),
     /// No browser could be started.
     NoPage(Failure),
     /// The reader fell behind, and this many reports were left out.

@@ -13,6 +13,7 @@ use signal_hook::iterator::Signals;
 use crate::args::Start;
 use crate::control;
 use crate::failure::{Failure, Reason};
+use crate::network::NetworkOptions;
 use crate::output::Output;
 use crate::report::Report;
 use crate::screen::{Screens, terminal};
@@ -53,7 +54,15 @@ pub fn serve(
     let sound = (start.audio == Audio::Voice).then(|| Sound::new(start.sound));
     let session =
         Session::new(name.clone(), home.identity().device(), start.audio, sound.clone(), finished);
-    let node = Node::start_as(kind, home, name, start.listen, session)?;
+    let node = Node::start_as(kind, home, name, start.network.listen, session)?;
+    let NetworkOptions { via, no_discovery, .. } = start.network;
+    if !no_discovery {
+        node.discover();
+    }
+    node.handle().post(move |session, cx| {
+        session.whereabouts.discovery = !no_discovery;
+        session.add_typed(cx, via);
+    });
 
     // Each thread that writes to a reader holds `busy`, and `idle` disconnects when none is left.
     let (busy, idle) = mpsc::channel::<Infallible>();

@@ -50,7 +50,12 @@ impl Narrator {
             Report::Sound(state) => return Some(state.message.clone()),
             Report::Page { address } => return Some(address.clone()),
             Report::NoPage(why) => return Some(sentence(&why.message)),
-            Report::Error(_) => return None,
+            Report::Via { addresses } => {
+                return Some(format!("Also looking at {}.", crate::network::list(addresses)));
+            }
+            Report::Check(check) => return Some(check.describe()),
+            Report::Path(path) => return Some(format!("{:20}{}", "", path.describe())),
+            Report::Error(_) | Report::Network(_) => return None,
             Report::Ticket { ticket, call } => {
                 (call, format!("To let somebody in, send them this:\n  muster join {ticket}"))
             }

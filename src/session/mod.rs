@@ -4,6 +4,7 @@
 mod audience;
 mod call;
 mod hearing;
+mod network;
 mod requests;
 mod safety;
 mod talking;
@@ -41,6 +42,7 @@ pub struct Session {
     listen: String,
     calls: BTreeMap<CallId, Call>,
     audience: Audience,
+    pub whereabouts: network::Whereabouts,
     /// Only with synthetic audio.
     metronome: Option<Metronome>,
     /// Only with real sound.
@@ -92,6 +94,7 @@ impl Session {
             listen: String::new(),
             calls: BTreeMap::new(),
             audience: Audience::default(),
+            whereabouts: Default::default(),
             metronome: (audio == Audio::Synthetic).then(|| Metronome::new(now)),
             sound,
             next_review: None,
@@ -262,6 +265,7 @@ impl Session {
 
     /// Acts on every deadline, and ends the session if nothing is left to stay for.
     fn review(&mut self, cx: &mut Context) {
+        self.follow_move(cx);
         let statuses = cx.peer.status(cx.now);
         for status in &statuses {
             self.review_call(cx, status);

@@ -31,6 +31,8 @@ pub enum Request {
     /// Ends every `talk`.
     Mute,
     Events,
+    Via(Vec<std::net::SocketAddr>),
+    Network,
     /// Never reaches the session: the screens answer it.
     Page,
     Status {
@@ -124,6 +126,8 @@ impl Session {
                 self.audience.awaited(Until::Muted).into_iter().for_each(|call| self.mute(call));
                 return Ok(());
             }
+            Request::Via(addresses) => Reply::Now(self.add_typed(cx, addresses)),
+            Request::Network => Reply::Now(self.network(cx)),
             Request::Page => return Ok(()),
             Request::Status { call } => Reply::Now(self.status(cx, call)?),
             Request::Order { call, order } => {

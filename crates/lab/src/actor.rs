@@ -174,7 +174,7 @@ impl<S: Sink> Actor<S> {
             }
             (Task::Invite(guest), id) => {
                 if let Some(address) = self.new_address.take() {
-                    peer.set_addresses(vec![address]);
+                    peer.set_addresses(now, vec![address]);
                 }
                 let ticket = id.and_then(|id| peer.invite(now, id).ok());
                 self.tell(at, News::Ticket(guest, ticket));

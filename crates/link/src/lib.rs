@@ -4,6 +4,7 @@ mod bucket;
 mod coding;
 mod datagram;
 mod frame;
+mod hail;
 mod identity;
 mod ids;
 mod knocks;
@@ -21,7 +22,8 @@ mod uplink;
 mod window;
 pub mod wire;
 
-pub use datagram::{UNHURRIED, is_media};
+pub use datagram::{UNHURRIED, is_link_local, is_media};
+pub use hail::{Hail, Hails};
 pub use identity::{Identity, Signature};
 pub use ids::{CallId, DeviceId, Digest, Incarnation};
 pub use knocks::Knock;

@@ -2,6 +2,7 @@
 
 #[cfg(test)]
 mod fuzz;
+mod moving;
 mod receive;
 mod relay;
 mod spread;

@@ -97,7 +97,8 @@ impl Neighbours {
         let lists = Arc::make_mut(&mut self.0);
         edit(lists);
         let met = || lists.met.iter().map(|(_, address)| address);
-        let both = met().filter(|address| lists.nearby.contains(address));
+        let nearby = BTreeSet::from_iter(&lists.nearby);
+        let both = met().filter(|address| nearby.contains(address));
         let all = lists.typed.iter().chain(both).chain(&lists.nearby).chain(met());
         let mut seen = BTreeSet::from_iter(&lists.own);
         lists.ranked = all.filter(|address| seen.insert(address)).copied().collect();

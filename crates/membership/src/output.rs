@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use muster_keys::EpochSecret;
-use muster_link::{CallId, DeviceId};
+use muster_link::{CallId, DeviceId, Health};
 use serde::{Deserialize, Serialize};
 
 use crate::{Certificate, Name, Ticket, View, ViewNumber};
@@ -121,6 +121,19 @@ pub enum Ending {
     Refused(Refusal),
     /// It went on in another call, as [`Event::Moved`] said.
     Moved,
+}
+
+/// How one other member is reached.
+#[derive(Clone, Copy, Debug)]
+pub struct Route {
+    /// The member.
+    pub device: DeviceId,
+    /// Whether the link works both ways.
+    pub in_touch: bool,
+    /// The member who forwards, if one does.
+    pub relay: Option<DeviceId>,
+    /// What is known of the link.
+    pub health: Health,
 }
 
 /// Names one question put to the people.

@@ -7,13 +7,13 @@ mod store;
 pub use host::*;
 pub use muster_keys::EpochSecret;
 pub use muster_link::{
-    CallId, DeviceId, Digest, Identity, Incarnation, Random, Time, Transmit, UNHURRIED,
+    CallId, DeviceId, Digest, Health, Identity, Incarnation, Random, Time, Transmit, UNHURRIED,
 };
 pub use muster_media::{Frame, MAX_FRAME, Sealed};
 pub use muster_membership::{
     Ballot, CallStatus, Certificate, CommandError, Ending, Event, Kind, Motion, Name, NameError,
-    Neighbours, Opening, Phase, Poll, PollId, Probe, Refusal, Sabotage, Seat, Standing, Ticket,
-    TicketError, Trace, View, ViewNumber, Vote, Write,
+    Neighbours, Opening, Phase, Poll, PollId, Probe, Refusal, Route, Sabotage, Seat, Standing,
+    Ticket, TicketError, Trace, View, ViewNumber, Vote, Write,
 };
 pub use muster_org::{
     Authority, Card, Channel, ChannelError, Credential, Entry, MAX_CHANNELS, Notice, OrgId,

@@ -18,6 +18,7 @@ use muster_membership::{
 };
 
 use self::call::Call;
+use self::neighbours::Upkeep;
 use self::overlap::Overlap;
 
 /// How long a datagram that no call takes keeps the peer from being patient.
@@ -41,8 +42,7 @@ pub struct Peer {
     random: Random,
     addresses: Vec<SocketAddr>,
     neighbours: Neighbours,
-    /// When the calls are next asked whom they have met.
-    remember_at: Time,
+    upkeep: Upkeep,
     calls: Vec<Call>,
     actions: VecDeque<Action>,
     /// Writes still under way for calls that have ended. Their results must not be credited to a
@@ -112,7 +112,7 @@ impl Peer {
             random,
             addresses,
             neighbours,
-            remember_at: Time::default(),
+            upkeep: Upkeep::default(),
             calls,
             actions,
             orphaned_writes,
@@ -226,6 +226,9 @@ impl Peer {
     /// Takes a UDP payload, and may overwrite it. For one that has waited within
     /// [`Self::patience`], `now` is when it arrived, so that the wait is not blamed on the network.
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) {
+        if self.handle_hail(now, from, datagram) {
+            return;
+        }
         self.first_offer = (self.first_offer + 1) % self.calls.len().max(1);
         let (later, first) = self.calls.split_at_mut(self.first_offer);
         let mut calls = first.iter_mut().chain(later);
@@ -249,12 +252,12 @@ impl Peer {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Time) {
         self.calls.iter_mut().for_each(|call| call.handle_timeout(now));
-        self.remember_members(now);
+        self.keep_up_with_neighbours(now);
     }
 
     /// When the next timer is due.
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.calls.iter().map(Call::poll_timeout).min()
+        self.calls.iter().map(Call::poll_timeout).chain(self.upkeep.hail_at).min()
     }
 
     /// For how long a driver that wants to save wakes may put off the timers, and the datagrams
@@ -284,6 +287,8 @@ impl Peer {
         let action = self.actions.pop_front()?;
         if let Action::Event(call, Event::Phase(Phase::Live)) = &action {
             self.position(*call).inspect(|at| self.inherit_from_relatives(*at));
+        } else if let Action::Event(_, Event::View(_)) = &action {
+            self.remember_members(now);
         }
         Some(action)
     }
@@ -295,6 +300,7 @@ impl Peer {
 
     fn add(&mut self, mut membership: Membership) -> CallId {
         membership.set_neighbours(&self.neighbours);
+        membership.links().set_addresses(Time::default(), &self.addresses);
         let call = membership.call();
         membership.recall(self.horizon(call));
         self.calls.push(Call::new(membership, &self.who));

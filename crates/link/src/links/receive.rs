@@ -1,17 +1,13 @@
 //! Hands each datagram to the link, or the knock, that it belongs to.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use super::Links;
+use crate::Time;
 use crate::datagram::Kind;
 use crate::frame::Frame;
 use crate::link::{Arrival, Path, STALL};
 use crate::seal::Sealed;
-use crate::{Time, ms};
-
-/// One move draws a challenge from every peer, and one announcement is enough for them all.
-const MOVE_SPACING: Duration = ms(500);
 
 impl Links {
     /// Takes a datagram if it is for these links. Otherwise returns false and leaves it unchanged.
@@ -73,15 +69,5 @@ impl Links {
         }
         self.buffer = buffer;
         opened.is_some()
-    }
-
-    /// Everybody else still sends to our old address, until they hear from the new one.
-    fn announce_move(&mut self, now: Time) {
-        if self.moved_at.is_none_or(|at| now - at > MOVE_SPACING) {
-            self.moved_at = Some(now);
-            for peer in self.peers().collect::<Vec<_>>() {
-                self.probe(now, &peer);
-            }
-        }
     }
 }

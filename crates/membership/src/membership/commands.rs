@@ -9,7 +9,7 @@ use muster_link::{DeviceId, Signature, Time};
 use super::Membership;
 use crate::evidence::{Act, Notice, Question};
 use crate::message::{Flag, Message};
-use crate::ticket::{Contact, TicketSecret};
+use crate::ticket::TicketSecret;
 use crate::{CommandError, Event, Name, PollId, Ticket, View};
 
 impl Membership {
@@ -29,24 +29,7 @@ impl Membership {
         secret: TicketSecret,
         addresses: &[SocketAddr],
     ) -> Ticket {
-        let mut ours = addresses.iter().map(|address| Contact::new(&self.me.0, *address));
-        let mut others: Vec<_> = self
-            .presence
-            .seats()
-            .iter()
-            .filter(|seat| seat.in_touch && !seat.status.is(Flag::Leaving))
-            .collect();
-        others.sort_by_key(|seat| seat.device != view.leader);
-        let mut others = others
-            .into_iter()
-            .filter_map(|seat| Some(Contact::new(&seat.device, self.address_of(&seat.voice)?)));
-        let first = [others.next(), ours.next(), others.next()];
-        Ticket::new(
-            self.call,
-            secret,
-            view.number,
-            first.into_iter().flatten().chain(ours).chain(others),
-        )
+        Ticket::new(self.call, secret, view.number, self.contacts(view, addresses))
     }
 
     /// Asks for a view that cancels every open ticket.

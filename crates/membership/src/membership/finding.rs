@@ -1,24 +1,67 @@
-//! What a call takes from the device's [`Neighbours`], and what it gives to them.
+//! Where people are: the way to each member, whom a ticket names, and the device's [`Neighbours`].
 
 use std::net::SocketAddr;
 
-use muster_link::DeviceId;
+use muster_link::{DeviceId, is_link_local, wire};
 
 use super::Membership;
-use crate::Neighbours;
+use crate::message::{Application, Flag};
+use crate::presence::Reach;
+use crate::ticket::Contact;
+use crate::{Neighbours, Route, View};
 
 impl Membership {
+    /// The payload of a knock that asks only whether the call is there.
+    pub fn enquiry() -> Vec<u8> {
+        wire::encode(&None::<Application>)
+    }
+
     /// Sets where to knock besides the addresses that the call itself knows.
     pub fn set_neighbours(&mut self, neighbours: &Neighbours) {
         self.neighbours = neighbours.clone();
         self.stirred = true;
     }
 
+    /// How each other member is reached, most senior first.
+    pub fn routes(&self) -> impl Iterator<Item = Route> + '_ {
+        self.presence.seats().iter().filter_map(|seat| self.route(seat))
+    }
+
     /// The members that are in touch with no relay, and where.
     pub fn company(&self) -> impl Iterator<Item = (DeviceId, SocketAddr)> + '_ {
-        self.presence.seats().iter().filter(|seat| seat.in_touch).filter_map(|seat| {
-            let health = self.links.health(&seat.voice).filter(|health| health.direct)?;
-            Some((seat.device, health.address?))
+        let direct = self.routes().filter(|route| route.in_touch && route.health.direct);
+        direct.filter_map(|route| Some((route.device, route.health.address?)))
+    }
+
+    /// Whom a ticket should name, best first, since only a few fit. The leader goes first.
+    /// Next come we, at the first of `addresses`, and one who
+    /// can be reached by the other version of IP.
+    pub(super) fn contacts(&self, view: &View, addresses: &[SocketAddr]) -> Vec<Contact> {
+        let staying = |seat: &&Reach| seat.in_touch && !seat.status.is(Flag::Leaving);
+        let staying = self.presence.seats().iter().filter(staying);
+        let mut others: Vec<_> = staying.filter_map(|seat| self.route(seat)).collect();
+        others.sort_by_key(|route| route.device != view.leader);
+        let mut others = others.iter().filter_map(|one| Some((one.device, one.health.address?)));
+        let mut ours = addresses.iter().map(|address| (self.me.0, *address));
+        let first = [others.next(), ours.next(), others.next()];
+        let (near, far): (Vec<_>, Vec<_>) =
+            ours.partition(|(_, address)| is_link_local(address.ip()));
+        let mut all: Vec<_> = first.into_iter().flatten().chain(far).chain(others).collect();
+        let unlike = |(_, address): &(_, SocketAddr)| address.is_ipv4() != all[0].1.is_ipv4();
+        if let Some(at @ 3..) = all.iter().position(unlike) {
+            all[2..=at].rotate_right(1);
+        }
+        all.extend(near);
+        all.iter().map(|(device, address)| Contact::new(device, *address)).collect()
+    }
+
+    fn route(&self, seat: &Reach) -> Option<Route> {
+        let relay = self.links.relay_of(&seat.voice);
+        Some(Route {
+            device: seat.device,
+            in_touch: seat.in_touch,
+            relay: relay.and_then(|relay| Some(self.presence.contact(&relay)?.device)),
+            health: self.links.health(&seat.voice)?,
         })
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::app::{App, Context, Handle, Task};
 use super::linux::Ready;
-use crate::{Action, CallId, Change, Disk, Peer, Store, Time, Transmit};
+use crate::{Action, CallId, Change, Disk, Neighbours, Peer, Store, Time, Transmit};
 
 /// The datagrams that one sleep may gather. A socket buffer of the usual size holds twice as many.
 const PLENTY: u32 = 96;
@@ -24,6 +24,8 @@ pub struct Driver<S, A> {
     tasks: Receiver<Task<A>>,
     writes: Sender<(CallId, Change)>,
     writer: JoinHandle<()>,
+    /// Where to report whom the peer has met.
+    pub(super) address_book: Option<Sender<Neighbours>>,
     outgoing: Vec<Transmit>,
     woke_at: Time,
     /// How long [`PLENTY`] would take to arrive, at the rate of the last wake.
@@ -55,10 +57,6 @@ pub trait Socket {
     fn poll_timeout(&self) -> Lanes<Option<Time>> {
         Lanes::default()
     }
-    /// Where others can reach the socket, if that has changed. Called in every wake.
-    fn poll_addresses(&mut self, _now: Time) -> Option<Vec<SocketAddr>> {
-        None
-    }
 }
 
 impl<S: Socket, A: App> Driver<S, A> {
@@ -74,8 +72,20 @@ impl<S: Socket, A: App> Driver<S, A> {
         let driver = handle.clone();
         let writer = thread::Builder::new().name("muster-disk".into());
         let writer = writer.spawn(move || write_all(store, queue, driver))?;
-        let (outgoing, woke_at, fills_in) = Default::default();
-        Ok(Self { peer, socket, app, handle, tasks, writes, writer, outgoing, woke_at, fills_in })
+        let (address_book, outgoing, woke_at, fills_in) = Default::default();
+        Ok(Self {
+            peer,
+            socket,
+            app,
+            handle,
+            tasks,
+            writes,
+            writer,
+            address_book,
+            outgoing,
+            woke_at,
+            fills_in,
+        })
     }
 
     /// The way in for other threads.
@@ -118,9 +128,6 @@ impl<S: Socket, A: App> Driver<S, A> {
         let slept = now - std::mem::replace(&mut self.woke_at, now);
         let is_due = |timer: Option<Time>| timer.is_some_and(|due| due <= now);
         let mut cx = Context::new(now, &mut self.peer);
-        if let Some(addresses) = self.socket.poll_addresses(now) {
-            cx.peer.set_addresses(addresses);
-        }
         let mut datagrams = 0;
         self.socket.receive(now, ready.socket, &mut |arrived, from, datagram| {
             cx.peer.handle_datagram(arrived, from, datagram);
@@ -158,6 +165,9 @@ impl<S: Socket, A: App> Driver<S, A> {
             self.writes.send(write).map_err(|_| io::Error::other("the disk thread has ended"))?;
         }
         self.socket.send(now, &mut self.outgoing);
+        if let Some((book, neighbours)) = self.address_book.as_ref().zip(cx.peer.poll_met()) {
+            let _ = book.send(neighbours);
+        }
         Ok(!cx.stopping())
     }
 }

@@ -1,21 +1,23 @@
-//! What is particular to Linux, apart from the socket: the clock, sleeping and the list of interfaces.
+//! All that is particular to Linux: the clock and sleeping here, the socket and interfaces below.
+
+mod interfaces;
+mod udp;
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use nix::errno::Errno;
-use nix::net::if_::InterfaceFlags;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use nix::sys::socket::SockaddrStorage;
 use nix::time::{ClockId, clock_gettime};
 
+pub(super) use self::interfaces::Changes;
+pub use self::interfaces::{Interface, addresses, interfaces};
+pub use self::udp::{Port, Udp, bind};
 use crate::{Lanes, Time};
-
-/// Interfaces that lead only to this host's own containers and virtual machines.
-const HOST_ONLY: [&str; 5] = ["docker", "virbr", "br-", "veth", "lxdbr"];
 
 /// The time since boot, suspension included. It is the same in every process of a host.
 pub fn now() -> Time {
@@ -23,33 +25,8 @@ pub fn now() -> Time {
     Time::from_micros(Duration::from(time).as_micros() as u64)
 }
 
-/// Where others can reach a socket bound to `bound`, best first. Nothing is sent to find out.
-pub fn addresses(bound: SocketAddr) -> Vec<SocketAddr> {
-    if !bound.ip().is_unspecified() {
-        return vec![bound];
-    }
-    let mut found: Vec<_> = (nix::ifaddrs::getifaddrs().into_iter().flatten())
-        .filter(|interface| interface.flags.contains(InterfaceFlags::IFF_RUNNING))
-        .filter_map(|interface| {
-            let ip = from_kernel(&interface.address?)?.ip();
-            let usable = match ip {
-                IpAddr::V4(_) => true,
-                // A link-local address needs a scope, which means nothing on another host.
-                IpAddr::V6(ip) => bound.is_ipv6() && !ip.is_unicast_link_local(),
-            };
-            let host_only = HOST_ONLY.iter().any(|name| interface.interface_name.starts_with(name));
-            usable.then_some(((ip.is_loopback(), host_only, ip.is_ipv6()), ip))
-        })
-        .collect();
-    found.sort_by_key(|(rank, _)| *rank);
-    // Loopback is of use only on a host with no network at all.
-    let offline = found.iter().all(|(_, ip)| ip.is_loopback());
-    let ips = found.into_iter().map(|(_, ip)| ip).filter(|ip| offline || !ip.is_loopback());
-    ips.map(|ip| SocketAddr::new(ip, bound.port())).collect()
-}
-
 /// An IPv4 peer has one address, whichever kind of socket heard it.
-pub(super) fn from_kernel(address: &SockaddrStorage) -> Option<SocketAddr> {
+fn from_kernel(address: &SockaddrStorage) -> Option<SocketAddr> {
     if let Some(v4) = address.as_sockaddr_in() {
         return Some((*v4).into());
     }

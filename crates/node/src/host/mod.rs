@@ -1,22 +1,27 @@
 //! The peer on a real machine: sockets, files, threads and the clock.
 
+mod address_book;
 mod app;
 mod driver;
 mod home;
+mod lan;
 mod linux;
 mod metronome;
 mod node;
-mod udp;
+mod scopes;
+mod sounding;
+mod surroundings;
 
 use zeroize::Zeroizing;
 
+pub use self::address_book::remembered;
 pub use self::app::{App, Context, Handle, Stopped};
 pub use self::driver::{Driver, Inlet, Lanes, Socket};
 pub use self::home::{Home, HomeError};
-pub use self::linux::{addresses, now};
+pub use self::linux::{Interface, Port, Udp, addresses, bind, interfaces, now};
 pub use self::metronome::{FRAME_PERIOD, Metronome};
-pub use self::node::{Node, StartError};
-pub use self::udp::{Port, Udp, bind};
+pub use self::node::{DEFAULT_PORT, Node, StartError, try_port};
+pub use self::sounding::{Sounding, look_around, sound_out};
 use crate::Random;
 
 /// A generator seeded by the operating system.

@@ -1,12 +1,17 @@
 //! A peer on a real home and port, running in the background.
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::Path;
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 
+use super::address_book;
+use super::surroundings::Surroundings;
 use crate::*;
 
+/// The port that a peer takes if it can, so that an address can be typed without one.
+pub const DEFAULT_PORT: u16 = 7460;
 /// The setting that holds the port last used.
 const PORT: &str = "port";
 
@@ -37,6 +42,7 @@ pub struct Node<A> {
     thread: Option<JoinHandle<io::Result<()>>>,
     address: SocketAddr,
     lost: Vec<CallId>,
+    surroundings: Surroundings,
     /// Held until the thread has ended, so that no other process shares the records.
     home: Home,
 }
@@ -62,7 +68,8 @@ impl<A: App + Send> Node<A> {
     /// Starts a peer that others see as `name`, or by the name on its home's card.
     ///
     /// Without `listen` it uses every interface. With no port, or port 0, it takes the one that
-    /// this home had last, where its calls will look for it, or else any that is free.
+    /// this home had last, where its calls will look for it, or else [`DEFAULT_PORT`] (but not on
+    /// loopback), or else any that is free. It sends no multicast until [`Self::discover`].
     pub fn start(
         home: Home,
         name: Name,
@@ -80,12 +87,7 @@ impl<A: App + Send> Node<A> {
         listen: Option<SocketAddr>,
         app: A,
     ) -> Result<Self, StartError> {
-        let last_port = home.recall(PORT);
-        let socket = match listen {
-            Some(address) => open_port(address, last_port)?,
-            None => open_port((Ipv6Addr::UNSPECIFIED, 0).into(), last_port)
-                .or_else(|_| open_port((Ipv4Addr::UNSPECIFIED, 0).into(), last_port))?,
-        };
+        let socket = open(home.path(), listen)?;
         let address = socket.local_addr()?;
         let mut peer = Peer::new(Config {
             identity: home.identity().clone(),
@@ -96,19 +98,30 @@ impl<A: App + Send> Node<A> {
             addresses: addresses(address),
             probe: Probe::default(),
         });
+        remembered(home.path())
+            .into_iter()
+            .rev()
+            .for_each(|(device, at)| peer.remember(device, at));
         let mut store = Store::new(home.calls()?);
         let lost = store.restore(&mut peer, now())?;
         // A full disk must not keep anybody from talking.
         let _ = home.remember(PORT, address.port());
 
+        let (address_book, keeper) = address_book::keep(home.path())?;
         let (started, handle) = mpsc::sync_channel(1);
         let thread = thread::Builder::new().name("muster-peer".into()).spawn(move || {
-            let driver = Driver::new(peer, Udp::new(socket), store, app)?;
-            let _ = started.send(driver.handle());
-            driver.run().map(drop)
+            let mut driver = Driver::new(peer, Udp::new(socket), store, app)?;
+            driver.address_book = Some(address_book);
+            let surroundings = Surroundings::watch(address, driver.handle())?;
+            let _ = started.send((driver.handle(), surroundings));
+            let result = driver.run().map(drop);
+            let _ = keeper.join();
+            result
         })?;
         match handle.recv() {
-            Ok(handle) => Ok(Self { handle, thread: Some(thread), address, lost, home }),
+            Ok((handle, surroundings)) => {
+                Ok(Self { handle, thread: Some(thread), address, lost, surroundings, home })
+            }
             Err(_) => Err(finish(thread).expect_err("it sends a handle or fails").into()),
         }
     }
@@ -121,6 +134,12 @@ impl<A> Node<A> {
         command: impl FnOnce(&mut Peer, Time) -> R + Send + 'static,
     ) -> Result<R, Stopped> {
         self.handle.call(|_, cx| command(cx.peer, cx.now))
+    }
+
+    /// Announces the peer by multicast DNS on the interfaces that it listens on, and looks for others
+    /// there. On loopback it does nothing.
+    pub fn discover(&self) {
+        self.surroundings.discover();
     }
 
     /// The way in for other threads, and to the application's own state.
@@ -160,11 +179,30 @@ fn finish(thread: JoinHandle<io::Result<()>>) -> io::Result<()> {
     thread.join().map_err(|_| io::Error::other("the peer's thread panicked"))?
 }
 
+/// Where a peer that started now on `home` would listen. It takes no lock.
+pub fn try_port(home: &Path, listen: Option<SocketAddr>) -> Result<SocketAddr, StartError> {
+    Ok(open(home, listen)?.local_addr()?)
+}
+
+fn open(home: &Path, listen: Option<SocketAddr>) -> Result<Port, StartError> {
+    let last_port = std::fs::read_to_string(home.join(PORT)).ok();
+    let open =
+        |address| open_port(address, last_port.as_ref().and_then(|it| it.trim().parse().ok()));
+    listen.map_or_else(|| open_anywhere(|ip| open((ip, 0).into())), open)
+}
+
+/// On every interface: for IPv6 and IPv4, or for IPv4 alone where the system has nothing else.
+pub(super) fn open_anywhere<E>(open: impl Fn(IpAddr) -> Result<Port, E>) -> Result<Port, E> {
+    open(Ipv6Addr::UNSPECIFIED.into()).or_else(|_| open(Ipv4Addr::UNSPECIFIED.into()))
+}
+
 fn open_port(address: SocketAddr, last_port: Option<u16>) -> Result<Port, StartError> {
-    let mut again = address;
-    let reopened = last_port.filter(|_| address.port() == 0).and_then(|port| {
-        again.set_port(port);
-        bind(again).ok()
+    let usual = Some(DEFAULT_PORT).filter(|_| !address.ip().to_canonical().is_loopback());
+    let mut preferred = last_port.into_iter().chain(usual).filter(|_| address.port() == 0);
+    let opened = preferred.find_map(|port| {
+        let mut at = address;
+        at.set_port(port);
+        bind(at).ok()
     });
-    reopened.map_or_else(|| bind(address), Ok).map_err(|error| StartError::Listen(address, error))
+    opened.map_or_else(|| bind(address), Ok).map_err(|error| StartError::Listen(address, error))
 }

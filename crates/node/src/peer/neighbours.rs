@@ -3,19 +3,40 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_link::{DeviceId, Time};
-use muster_membership::Neighbours;
+use muster_link::{CallId, DeviceId, Hail, Hails, Time};
+use muster_membership::{Neighbours, Route};
 
-use super::Peer;
+use super::{Action, Peer};
 
-/// How often the calls are asked whom they have met.
-const ASK_EVERY: Duration = Duration::from_secs(1);
+/// How often the calls are asked whom they have met, and typed addresses are hailed at first.
+const ROUND: Duration = Duration::from_secs(1);
+/// For how many rounds after an address is typed somebody is likely to be waiting there.
+const EAGER_ROUNDS: u32 = 600;
+/// After that, hails only keep a NAT open, which commonly takes one in 30 s.
+const KEEP_OPEN: Duration = Duration::from_secs(15);
+
+/// What keeps the list current, and the way to typed addresses open.
+#[derive(Default)]
+pub(super) struct Upkeep {
+    hails: Hails,
+    remember_at: Time,
+    /// Whether [`Neighbours::met`] has changed since the host last took it.
+    unsaved: bool,
+    /// When typed addresses are next hailed, if there are any.
+    pub hail_at: Option<Time>,
+    rounds: u32,
+}
 
 impl Peer {
-    /// Where other devices may be. A host that keeps [`Neighbours::met`] gives it back to
-    /// [`Self::remember`] at the next start.
+    /// Where other devices may be.
     pub fn neighbours(&self) -> &Neighbours {
         &self.neighbours
+    }
+
+    /// The neighbours, if [`Neighbours::met`] has changed. A host that saves those gives them back
+    /// to [`Self::remember`] at the next start.
+    pub fn poll_met(&mut self) -> Option<Neighbours> {
+        std::mem::take(&mut self.upkeep.unsaved).then(|| self.neighbours.clone())
     }
 
     /// Says which peers the LAN shows now.
@@ -24,33 +45,73 @@ impl Peer {
         self.share_neighbours();
     }
 
-    /// Takes an address that a person typed.
+    /// Takes an address that a person typed. Calls knock there, and the peer hails it from time to
+    /// time, so that whoever is there can get through our NAT.
     pub fn add_typed(&mut self, address: SocketAddr) {
-        self.neighbours.add_typed(address);
+        self.neighbours.add_typed(SocketAddr::new(address.ip().to_canonical(), address.port()));
+        (self.upkeep.hail_at, self.upkeep.rounds) = (Some(Time::default()), 0);
         self.share_neighbours();
     }
 
     /// Says where a device was met. Members of calls are remembered without this.
     pub fn remember(&mut self, device: DeviceId, address: SocketAddr) {
-        if self.neighbours.remember([(device, address)]) {
-            self.share_neighbours();
-        }
+        self.remember_all(vec![(device, address)]);
     }
 
-    /// Changes [`super::Config::addresses`].
-    pub fn set_addresses(&mut self, addresses: Vec<SocketAddr>) {
+    /// Where others can reach this peer, best first.
+    pub fn addresses(&self) -> &[SocketAddr] {
+        &self.addresses
+    }
+
+    /// Changes [`super::Config::addresses`], and tells the members of every call.
+    pub fn set_addresses(&mut self, now: Time, addresses: Vec<SocketAddr>) {
+        for call in &mut self.calls {
+            call.membership.links().set_addresses(now, &addresses);
+        }
         self.neighbours.set_own(&addresses);
         self.addresses = addresses;
         self.share_neighbours();
     }
 
-    /// Remembers where the members in touch are, once in a while.
-    pub(super) fn remember_members(&mut self, now: Time) {
-        if now < self.remember_at {
-            return;
+    /// How each other member of a call is reached.
+    pub fn routes(&self, call: CallId) -> Vec<Route> {
+        self.position(call).iter().flat_map(|at| self.calls[*at].membership.routes()).collect()
+    }
+
+    /// Returns whether the datagram is a hail, or the reply to one.
+    pub(super) fn handle_hail(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> bool {
+        let Some(reply) = self.upkeep.hails.reply(now, from, datagram) else {
+            return Hail::replied(datagram).is_some();
+        };
+        self.actions.push_back(Action::Send(reply));
+        // It may be a member whom we cannot reach first.
+        for call in self.calls.iter_mut().filter(|call| !call.membership.has_quorum()) {
+            call.membership.links().handle_stray(now, from, datagram);
         }
-        self.remember_at = now + ASK_EVERY;
-        if self.neighbours.remember(self.calls.iter().flat_map(|call| call.membership.company())) {
+        true
+    }
+
+    pub(super) fn keep_up_with_neighbours(&mut self, now: Time) {
+        if now >= self.upkeep.remember_at {
+            self.remember_members(now);
+        }
+        if self.upkeep.hail_at.is_some_and(|at| now >= at) {
+            let gap = if self.upkeep.rounds < EAGER_ROUNDS { ROUND } else { KEEP_OPEN };
+            (self.upkeep.hail_at, self.upkeep.rounds) = (Some(now + gap), self.upkeep.rounds + 1);
+            let hails = self.neighbours.typed().iter().map(|to| Hail::default().send(*to));
+            self.actions.extend(hails.map(Action::Send));
+        }
+    }
+
+    /// Remembers where the members in touch are.
+    pub(super) fn remember_members(&mut self, now: Time) {
+        self.upkeep.remember_at = now + ROUND;
+        self.remember_all(self.calls.iter().flat_map(|call| call.membership.company()).collect());
+    }
+
+    fn remember_all(&mut self, met: Vec<(DeviceId, SocketAddr)>) {
+        if self.neighbours.remember(met) {
+            self.upkeep.unsaved = true;
             self.share_neighbours();
         }
     }

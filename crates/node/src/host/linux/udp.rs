@@ -12,8 +12,9 @@ use nix::sys::socket::{
 };
 use nix::sys::time::TimeSpec;
 
-use super::linux::from_kernel;
-use crate::{Inlet, Lanes, Socket, Time, Transmit, UNHURRIED, addresses};
+use super::from_kernel;
+use crate::host::scopes::Scopes;
+use crate::{Inlet, Lanes, Socket, Time, Transmit, UNHURRIED};
 
 /// No datagram of ours is longer. A longer one is cut short, and so fails its seal.
 const MAX_DATAGRAM: usize = 1_280;
@@ -24,8 +25,6 @@ const BATCH: usize = 32;
 const MAX_BATCHES: usize = 16;
 /// Asked for in each direction; the kernel may grant less. Memory is used only while data waits.
 const SOCKET_BUFFER: usize = 4 << 20;
-/// How often a socket on every interface looks for a change of network.
-const SURVEY: Duration = Duration::from_secs(2);
 
 /// A real UDP socket that moves many datagrams in each system call. It stays on one thread.
 pub struct Udp {
@@ -35,8 +34,7 @@ pub struct Udp {
     /// Allocated as zeros, so the slots that no burst has reached take no memory.
     buffer: Vec<u8>,
     destinations: Vec<Option<SockaddrStorage>>,
-    addresses: Vec<SocketAddr>,
-    next_survey: Time,
+    scopes: Scopes,
 }
 
 impl Udp {
@@ -51,8 +49,7 @@ impl Udp {
             outgoing: MultiHeaders::preallocate(BATCH, None),
             buffer: vec![0; BATCH * MAX_DATAGRAM],
             destinations: Vec::new(),
-            addresses: Vec::new(),
-            next_survey: Time::default(),
+            scopes: Scopes::default(),
         }
     }
 
@@ -84,7 +81,7 @@ impl Udp {
         }
         for (&(arrived, from, length), slot) in heads[..count].iter().zip(slots) {
             if let Some(from) = from {
-                each(arrived, from, &mut slot[..length]);
+                each(arrived, self.scopes.strip(now, from), &mut slot[..length]);
             }
         }
         count
@@ -122,21 +119,13 @@ impl Socket for Udp {
         }
     }
 
-    fn send(&mut self, _: Time, batch: &mut Vec<Transmit>) {
+    fn send(&mut self, now: Time, batch: &mut Vec<Transmit>) {
+        self.scopes.restore(now, batch);
         let mut done = 0;
         while done < batch.len() {
             done += self.send_batch(&batch[done..]);
         }
         batch.clear();
-    }
-
-    fn poll_addresses(&mut self, now: Time) -> Option<Vec<SocketAddr>> {
-        if now < self.next_survey {
-            return None;
-        }
-        self.next_survey = now + SURVEY;
-        let found = addresses(self.local_addr().ok()?);
-        (found != std::mem::replace(&mut self.addresses, found.clone())).then_some(found)
     }
 }
 

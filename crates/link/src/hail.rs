@@ -1,0 +1,64 @@
+//! "Is a peer there?" A hail takes no key, and its reply says nothing of the device or its calls.
+//!
+//! It tests a path, and opens the sender's NAT to the address that it goes to.
+
+use std::net::SocketAddr;
+
+use crate::bucket::Bucket;
+use crate::{Time, Transmit, wire};
+
+const HAIL: &[u8] = b"\x1emuster?";
+const REPLY: &[u8] = b"\x1f";
+/// No reply is longer.
+const LENGTH: usize = 32;
+
+/// One hail: a value that its reply repeats.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Hail(pub [u8; 8]);
+
+impl Hail {
+    /// The datagram that asks `to`.
+    pub fn send(self, to: SocketAddr) -> Transmit {
+        let mut bytes = [HAIL, &self.0].concat();
+        bytes.resize(LENGTH, 0);
+        Transmit { to, bytes }
+    }
+
+    /// If `datagram` is a reply: to which hail, and where the peer saw that come from.
+    pub fn replied(datagram: &[u8]) -> Option<(Self, SocketAddr)> {
+        let (hail, seen_at) = wire::decode(datagram.strip_prefix(REPLY)?)?;
+        Some((Self(hail), seen_at))
+    }
+}
+
+/// Replies to hails, at a bounded rate.
+#[derive(Default)]
+pub struct Hails(Bucket<64, 50>);
+
+impl Hails {
+    /// The reply to `datagram`, if it is a hail and not one too many.
+    pub fn reply(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> Option<Transmit> {
+        let hail: &[u8; 8] = datagram.strip_prefix(HAIL)?.first_chunk()?;
+        let bytes = || [REPLY, &wire::encode(&(hail, from))].concat();
+        (datagram.len() == LENGTH && self.0.take(now, 1))
+            .then(|| Transmit { to: from, bytes: bytes() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reply_tells_the_address_and_is_shorter_than_its_hail_and_draws_no_other() {
+        let (now, from) = (Time::default(), "[2001:db8::1]:65535".parse().unwrap());
+        let (mut hails, hail) = (Hails::default(), Hail([7; 8]));
+        let asked = hail.send(from).bytes;
+        let reply = hails.reply(now, from, &asked).unwrap().bytes;
+        assert_eq!(Hail::replied(&reply), Some((hail, from)));
+        assert!(reply.len() <= asked.len());
+        assert!(hails.reply(now, from, &reply).is_none());
+        assert!(hails.reply(now, from, &asked[..LENGTH - 1]).is_none());
+        assert_eq!((0..1_000).filter_map(|_| hails.reply(now, from, &asked)).count(), 63);
+    }
+}

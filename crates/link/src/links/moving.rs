@@ -1,0 +1,34 @@
+//! Where this peer is, as its host and the other members see it.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::Links;
+use crate::{Incarnation, Time, ms};
+
+/// One move draws a challenge from every peer, and one announcement is enough for them all.
+const MOVE_SPACING: Duration = ms(500);
+
+impl Links {
+    /// Says that this host's addresses have changed. Every peer is told at once.
+    pub fn set_addresses(&mut self, now: Time, _own: &[SocketAddr]) {
+        self.moved_at = None;
+        self.announce_move(now);
+    }
+
+    /// The member through whom datagrams go to `peer`, if any.
+    pub fn relay_of(&self, peer: &Incarnation) -> Option<Incarnation> {
+        let relay = self.table[self.table.find(peer)?].paths.relay()?;
+        Some(self.table.get(relay)?.peer)
+    }
+
+    /// Everybody else still sends to our old address, until they hear from the new one.
+    pub(super) fn announce_move(&mut self, now: Time) {
+        if self.moved_at.is_none_or(|at| now - at > MOVE_SPACING) {
+            self.moved_at = Some(now);
+            for peer in self.peers().collect::<Vec<_>>() {
+                self.probe(now, &peer);
+            }
+        }
+    }
+}

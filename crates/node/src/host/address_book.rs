@@ -1,0 +1,47 @@
+//! The file in which a home remembers where devices were met: one id and address a line.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use data_encoding::HEXLOWER;
+
+use crate::{DeviceId, Disk, Folder, Neighbours};
+
+const FILE: &str = "neighbours";
+/// News waits this long, so that its sync does not compete with those of the join that caused it.
+const GATHER: Duration = Duration::from_secs(1);
+
+/// Where the devices that `home` remembers were met, latest first. It takes no lock. The addresses
+/// are only hints, so a line that makes no sense is left out.
+pub fn remembered(home: &Path) -> Vec<(DeviceId, SocketAddr)> {
+    let bytes = std::fs::read(home.join(FILE)).unwrap_or_default();
+    let entry = |line: &str| {
+        let (device, address) = line.split_once(' ')?;
+        let device = HEXLOWER.decode(device.as_bytes()).ok()?.try_into().ok()?;
+        Some((DeviceId(device), address.parse().ok()?))
+    };
+    String::from_utf8_lossy(&bytes).lines().filter_map(entry).take(Neighbours::MAX_MET).collect()
+}
+
+/// Starts a thread that saves what it is sent. When the sender is dropped, it saves the rest and ends.
+pub(super) fn keep(home: &Path) -> io::Result<(Sender<Neighbours>, JoinHandle<()>)> {
+    let (mut folder, (sender, news)) = (Folder::open(home)?, mpsc::channel());
+    let thread = thread::Builder::new().name("muster-addresses".into()).spawn(move || {
+        while let Some(neighbours) = gather(&news) {
+            let lines = neighbours.met().iter().map(|(device, at)| format!("{device} {at}\n"));
+            // A full disk must not keep anybody from talking.
+            let _ = folder.replace(FILE, lines.collect::<String>().as_bytes());
+        }
+    })?;
+    Ok((sender, thread))
+}
+
+fn gather(news: &Receiver<Neighbours>) -> Option<Neighbours> {
+    let (first, since) = (news.recv().ok()?, Instant::now());
+    let later = || news.recv_timeout(GATHER.checked_sub(since.elapsed())?).ok();
+    std::iter::from_fn(later).last().or(Some(first))
+}

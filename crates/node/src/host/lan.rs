@@ -1,0 +1,120 @@
+//! Finding other peers on the LAN, by multicast DNS.
+//!
+//! An announcement says only that a peer listens at this address and port. Its names are random,
+//! and drawn again on each network.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use std::{io, thread};
+
+use data_encoding::HEXLOWER;
+use mdns_sd::{IfKind, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
+
+use super::fresh_random;
+use super::linux::Interface;
+use crate::Neighbours;
+
+const SERVICE: &str = "_muster._udp.local.";
+/// News is gathered for this long, so that a crowd's answers wake the peer only a few times.
+const GATHER: Duration = Duration::from_millis(10);
+/// How long the goodbye may take to leave.
+const GOODBYE: Duration = Duration::from_millis(100);
+
+/// A search of the LAN, which goes on until this is dropped.
+pub(super) struct Lan {
+    daemon: ServiceDaemon,
+    closed: Arc<AtomicBool>,
+}
+
+impl Lan {
+    /// Searches on `interfaces` and no others, and announces `port` there if there is one. Each time
+    /// that they change, `found` gets the addresses of all the peers that the LAN shows.
+    pub fn open(
+        interfaces: &[Interface],
+        port: Option<u16>,
+        mut found: impl FnMut(Vec<SocketAddr>) + Send + 'static,
+    ) -> io::Result<Self> {
+        // The library joins its group on every interface as it starts, so it must not start at all.
+        if interfaces.is_empty() {
+            return Err(io::Error::other("there is no network but loopback"));
+        }
+        let lan = Self { daemon: ServiceDaemon::new().map_err(failed)?, closed: Arc::default() };
+        let ips: Vec<_> = interfaces.iter().map(|one| one.ip).collect();
+        lan.daemon.disable_interface(IfKind::All).map_err(failed)?;
+        lan.daemon.enable_interface(ips.clone()).map_err(failed)?;
+        // A change of network opens a new search.
+        lan.daemon.set_ip_check_interval(0).map_err(failed)?;
+        if let Some(port) = port {
+            let name = HEXLOWER.encode(&fresh_random().bytes::<8>());
+            let host = format!("{name}.local.");
+            let mut service =
+                ServiceInfo::new(SERVICE, &name, &host, &ips[..], port, None).map_err(failed)?;
+            // A random name has no rival, and asking whether it has takes most of a second.
+            service.set_requires_probe(false);
+            lan.daemon.register(service).map_err(failed)?;
+        }
+
+        let (daemon, closed) = (lan.daemon.clone(), lan.closed.clone());
+        let mut shown = Shown { interfaces: interfaces.to_vec(), peers: BTreeMap::new() };
+        thread::Builder::new().name("muster-lan".into()).spawn(move || {
+            let is_open = || !closed.load(Ordering::Relaxed);
+            // The library ends a search whose reader falls behind.
+            while is_open()
+                && let Ok(events) = daemon.browse(SERVICE)
+            {
+                for event in events.iter().take_while(|_| is_open()) {
+                    let news = std::iter::once(event).chain(events.try_iter());
+                    if news.fold(false, |changed, event| shown.handle(event) | changed) {
+                        found(shown.peers.values().copied().collect());
+                        thread::sleep(GATHER);
+                    }
+                }
+            }
+        })?;
+        Ok(lan)
+    }
+}
+
+impl Drop for Lan {
+    fn drop(&mut self) {
+        self.closed.store(true, Ordering::Relaxed);
+        let _ = self.daemon.shutdown().map(|done| done.recv_timeout(GOODBYE));
+    }
+}
+
+/// One address for each peer that the LAN shows, under its announcement's name.
+struct Shown {
+    interfaces: Vec<Interface>,
+    peers: BTreeMap<String, SocketAddr>,
+}
+
+impl Shown {
+    /// Returns whether that changes the list.
+    fn handle(&mut self, event: ServiceEvent) -> bool {
+        match event {
+            ServiceEvent::ServiceResolved(service) => {
+                let room = self.peers.len() < Neighbours::MAX_NEARBY
+                    || self.peers.contains_key(&service.fullname);
+                self.address_of(&service).filter(|_| room).is_some_and(|address| {
+                    self.peers.insert(service.fullname, address) != Some(address)
+                })
+            }
+            ServiceEvent::ServiceRemoved(_, name) => self.peers.remove(&name).is_some(),
+            _ => false,
+        }
+    }
+
+    /// Only one on a subnet of ours, so that nobody can aim our knocks at a host elsewhere.
+    fn address_of(&self, service: &ResolvedService) -> Option<SocketAddr> {
+        let ips = || service.addresses.iter().map(|ip| ip.to_ip_addr());
+        let reached = |own: &Interface| ips().filter(|ip: &IpAddr| own.reaches(*ip)).min();
+        self.interfaces.iter().find_map(reached).map(|ip| SocketAddr::new(ip, service.port))
+    }
+}
+
+fn failed(error: mdns_sd::Error) -> io::Error {
+    io::Error::other(error.to_string())
+}

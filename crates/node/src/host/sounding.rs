@@ -1,0 +1,86 @@
+//! Testing the network without being a peer: who is on the LAN, and who answers.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use muster_link::{Hail, LinkEvent, Links, ms};
+use muster_membership::Membership;
+
+use super::lan::Lan;
+use super::linux::Bell;
+use super::node::open_anywhere;
+use crate::{CallId, Socket, Udp, bind, fresh_random, interfaces, now};
+
+/// Long enough for a second query, which a peer that has just answered another waits for.
+const LOOK_FOR: Duration = ms(1_500);
+const TRIES: u8 = 8;
+const TRY_EVERY: Duration = ms(250);
+
+/// What came back from one address.
+#[derive(Clone, Copy, Debug)]
+pub struct Sounding {
+    /// Where the hail went.
+    pub address: SocketAddr,
+    /// If a peer replied: how soon, and where it saw the hail come from.
+    pub reply: Option<(Duration, SocketAddr)>,
+    /// Whether a member of the call that was asked for answered there.
+    pub in_call: bool,
+}
+
+/// The peers that multicast DNS shows on the interfaces of `bound`. Nothing is announced.
+pub fn look_around(bound: IpAddr) -> io::Result<Vec<SocketAddr>> {
+    let (sender, found) = mpsc::channel();
+    let _lan = Lan::open(&interfaces(bound), None, move |all| drop(sender.send(all)))?;
+    std::thread::sleep(LOOK_FOR);
+    Ok(found.try_iter().last().unwrap_or_default())
+}
+
+/// Hails each address from a port of its own on `from`, for two seconds at most. Where a call is
+/// given it knocks too, without asking for a seat.
+pub fn sound_out(
+    from: Option<IpAddr>,
+    targets: &[(SocketAddr, Option<CallId>)],
+) -> io::Result<Vec<Sounding>> {
+    let open = |ip| bind((ip, 0).into());
+    let mut socket = Udp::new(from.map_or_else(|| open_anywhere(open), open)?);
+    let (bell, mut links, began) = (Bell::new()?, Links::new(fresh_random()), now());
+    // A reply may come from another of its host's addresses, so the hail says what it is for.
+    let salt: [u8; 5] = fresh_random().bytes();
+    let hail = |target: usize, turn: u8| {
+        let ([a, b, c, d, e], [f, g]) = (salt, (target as u16).to_be_bytes());
+        Hail([a, b, c, d, e, f, g, turn])
+    };
+    let silent = |&(address, _): &_| Sounding { address, reply: None, in_call: false };
+    let mut found: Vec<_> = targets.iter().map(silent).collect();
+    let is_open = |found: &[Sounding], at: usize| {
+        found[at].reply.is_none() || targets[at].1.is_some() && !found[at].in_call
+    };
+    let sent_at = |turn: u8| began + TRY_EVERY * turn.into();
+    for turn in 0..TRIES {
+        let mut batch = Vec::new();
+        for (at, (to, call)) in targets.iter().enumerate().filter(|(at, _)| is_open(&found, *at)) {
+            batch.push(hail(at, turn).send(*to));
+            call.inspect(|call| links.knock(now(), *call, *to, &Membership::enquiry()));
+        }
+        batch.extend(std::iter::from_fn(|| links.poll_transmit(now())));
+        socket.send(now(), &mut batch);
+        while now() < sent_at(turn + 1) && (0..found.len()).any(|at| is_open(&found, at)) {
+            let ready = bell.sleep(socket.sources(), None, Some(sent_at(turn + 1) - now()))?;
+            socket.receive(now(), ready.socket, &mut |now, from, datagram| {
+                if let Some((Hail([start @ .., f, g, turn]), seen_at)) = Hail::replied(datagram)
+                    && start == salt
+                    && let Some(one) = found.get_mut(usize::from(u16::from_be_bytes([f, g])))
+                {
+                    one.reply.get_or_insert((now - sent_at(turn), seen_at));
+                }
+                links.handle_datagram(now, from, datagram);
+            });
+            while let Some(LinkEvent::Answer { from, .. }) = links.poll_event() {
+                found.iter_mut().for_each(|one| one.in_call |= one.address == from);
+            }
+        }
+    }
+    Ok(found)
+}

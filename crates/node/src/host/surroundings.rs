@@ -1,0 +1,80 @@
+//! The thread that tells a peer where it is, and who else is there.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use super::lan::Lan;
+use super::linux::{Bell, Changes, addresses, interfaces};
+use crate::{Handle, Lanes};
+
+/// How often to look again where the system gives no word of changes, or the search has failed.
+const RETRY: Duration = Duration::from_secs(2);
+
+/// Follows the host from network to network, until this is dropped.
+pub(super) struct Surroundings {
+    orders: Arc<Orders>,
+    thread: Option<JoinHandle<io::Result<()>>>,
+}
+
+struct Orders {
+    bell: Bell,
+    discover: AtomicBool,
+    stop: AtomicBool,
+}
+
+impl Surroundings {
+    /// A peer that is `bound` to loopback has none, and gets no thread.
+    pub fn watch<A: 'static>(bound: SocketAddr, peer: Handle<A>) -> io::Result<Self> {
+        let (discover, stop) = Default::default();
+        let orders = Arc::new(Orders { bell: Bell::new()?, discover, stop });
+        let (given, thread) =
+            (orders.clone(), thread::Builder::new().name("muster-network".into()));
+        let spawn = || thread.spawn(move || follow(bound, &given, &peer));
+        let thread = (!bound.ip().to_canonical().is_loopback()).then(spawn).transpose()?;
+        Ok(Self { orders, thread })
+    }
+
+    pub fn discover(&self) {
+        self.orders.discover.store(true, Ordering::Relaxed);
+        self.orders.bell.ring();
+    }
+}
+
+impl Drop for Surroundings {
+    fn drop(&mut self) {
+        self.orders.stop.store(true, Ordering::Relaxed);
+        self.orders.bell.ring();
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+fn follow<A: 'static>(bound: SocketAddr, orders: &Orders, peer: &Handle<A>) -> io::Result<()> {
+    let changes = Changes::watch().ok();
+    let (mut known, mut lan) = (None, None);
+    while !orders.stop.load(Ordering::Relaxed) {
+        changes.iter().for_each(Changes::clear);
+        let present = interfaces(bound.ip());
+        if known.as_ref() != Some(&present) {
+            let own = addresses(bound);
+            peer.post(|_, cx| cx.peer.set_addresses(cx.now, own));
+            if lan.take().is_some() {
+                peer.post(|_, cx| cx.peer.set_nearby(Vec::new()));
+            }
+        }
+        let wanted = orders.discover.load(Ordering::Relaxed) && !present.is_empty();
+        if wanted && lan.is_none() {
+            let peer = peer.clone();
+            let found = move |nearby| peer.post(|_, cx| cx.peer.set_nearby(nearby));
+            lan = Lan::open(&present, Some(bound.port()), found).ok();
+        }
+        known = Some(present);
+        let limit = (changes.is_none() || wanted && lan.is_none()).then_some(RETRY);
+        orders.bell.sleep(Lanes::default(), changes.as_ref().map(AsFd::as_fd), limit)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,173 @@
+//! The doctor's checks of the network, from this device outwards.
+
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::path::Path;
+
+use muster_node::{
+    DEFAULT_PORT, Interface, Sounding, Ticket, addresses, interfaces, look_around, remembered,
+    sound_out, try_port,
+};
+
+use super::Check;
+use crate::failure::{Failure, Reason};
+use crate::network::{NetworkState, list};
+use crate::report::Report;
+
+const SILENT: &str = "Check the address and port with `muster doctor` on that device, that Muster \
+    runs there, and that no firewall drops UDP. If it is behind a NAT, have it run `muster via` \
+    with this device's address.";
+const STALE: &str = "Ask for a new ticket. If the call's members have only moved, `muster join` \
+    also tries the LAN, and any address given with --via.";
+
+pub struct Inquiry<'a> {
+    pub home: &'a Path,
+    pub peer: Option<&'a NetworkState>,
+    pub listen: Option<SocketAddr>,
+    pub discovery: bool,
+    pub ticket: Option<Ticket>,
+    /// Addresses that must answer.
+    pub given: Vec<SocketAddr>,
+}
+
+impl Inquiry<'_> {
+    pub fn run(&self, tell: &mut impl FnMut(Report)) {
+        let mut check = |check| tell(Report::Check(check));
+        let bound = self.listen.map_or(Ipv6Addr::UNSPECIFIED.into(), |listen| listen.ip());
+        let own = interfaces(bound);
+        check(self.port());
+        check(own_addresses(bound, &own));
+        let (multicast, nearby) = self.multicast(bound, &own);
+        check(multicast);
+
+        let named: Vec<_> = self.ticket.iter().flat_map(Ticket::addresses).collect();
+        let typed = self.peer.map(|peer| peer.typed.clone()).unwrap_or_default();
+        let met: Vec<_> = remembered(self.home).into_iter().map(|(_, address)| address).collect();
+        let mut all = [&named[..], &self.given, &typed, &nearby, &met].concat();
+        all.sort();
+        all.dedup();
+        let call = self.ticket.as_ref().map(Ticket::call);
+        let targets: Vec<_> = all.into_iter().map(|address| (address, call)).collect();
+        // If no port opens here, the check of the port has said why.
+        let Ok(found) = sound_out(self.listen.map(|listen| listen.ip()), &targets) else {
+            return;
+        };
+        let of = |addresses: &[SocketAddr]| -> Vec<_> {
+            found.iter().filter(|one| addresses.contains(&one.address)).copied().collect()
+        };
+        neighbours(&of(&nearby), &of(&met)).into_iter().for_each(&mut check);
+        of(&self.given).iter().for_each(|one| check(address(one, &own, true)));
+        let also = of(&typed).into_iter().filter(|one| !self.given.contains(&one.address));
+        also.for_each(|one| check(address(&one, &own, false)));
+        call.inspect(|_| check(ticket(&of(&named), &found)));
+
+        let paths = self.peer.map_or(&[][..], |peer| &peer.paths);
+        if !paths.is_empty() {
+            let reached = paths.iter().filter(|path| path.in_touch).count();
+            let members =
+                Check::ok("members", format!("In touch with {reached} of {}.", paths.len()));
+            let advice = "Those out of touch have stopped, or no member reaches both them and \
+                you. `muster via` takes the address of one who has moved.";
+            let whole = reached == paths.len();
+            check(if whole { members } else { members.fail(Reason::Unreachable, advice) });
+        }
+        paths.iter().for_each(|path| tell(Report::Path(path.clone())));
+    }
+
+    fn port(&self) -> Check {
+        let (verb, opened) = match self.peer {
+            Some(peer) => ("The running peer listens", Ok(peer.listen)),
+            None => ("A peer would listen", try_port(self.home, self.listen)),
+        };
+        match opened.map_err(Failure::from) {
+            Ok(at) => {
+                let check = Check::ok("port", format!("{verb} on UDP port {}.", at.port()));
+                let advice = format!("That is not {DEFAULT_PORT}, so give it with the address.");
+                if at.port() == DEFAULT_PORT { check } else { check.note(&advice) }
+            }
+            Err(failure) => Check::ok("port", crate::wording::sentence(&failure.message))
+                .fail(failure.reason, "Give another --listen, or none."),
+        }
+    }
+
+    fn multicast(&self, bound: IpAddr, own: &[Interface]) -> (Check, Vec<SocketAddr>) {
+        let typed = "Give a member's address with --via, or to a running peer with `muster via`.";
+        if !self.discovery || own.is_empty() {
+            return (Check::ok("multicast", "The LAN is not searched.").note(typed), Vec::new());
+        }
+        let mut nearby = match look_around(bound) {
+            Ok(nearby) => nearby,
+            Err(error) => {
+                let check = Check::ok("multicast", format!("Cannot search the LAN: {error}."));
+                return (check.note(typed), Vec::new());
+            }
+        };
+        let ours = self.peer.map(|peer| addresses(peer.listen)).unwrap_or_default();
+        nearby.retain(|address| !ours.contains(address));
+        let check = match nearby.len() {
+            0 => Check::ok(
+                "multicast",
+                "The LAN shows no other peer: none runs, or multicast is dropped.",
+            )
+            .note(typed),
+            count => Check::ok("multicast", format!("Other peers that the LAN shows: {count}.")),
+        };
+        (check, nearby)
+    }
+}
+
+fn own_addresses(bound: IpAddr, own: &[Interface]) -> Check {
+    let check = |message| Check::ok("addresses", message);
+    if bound.to_canonical().is_loopback() {
+        check("Only this machine can reach the peer.".into()).note("Leave out --listen.")
+    } else if own.is_empty() && bound.is_unspecified() {
+        check("This device is on no network.".into())
+            .fail(Reason::Unreachable, "Join a Wi-Fi network, or plug in a cable.")
+    } else if own.is_empty() {
+        check(format!("No interface has the address {bound}."))
+            .fail(Reason::BadAddress, "Leave out --listen, so that the peer follows the network.")
+    } else {
+        check(list(own.iter().map(|one| format!("{} ({})", one.ip, one.name))))
+    }
+}
+
+fn neighbours(nearby: &[Sounding], met: &[Sounding]) -> Option<Check> {
+    let answering = |all: &[Sounding]| all.iter().filter(|one| one.reply.is_some()).count();
+    let counts = [(nearby, "on the LAN"), (met, "remembered")];
+    let counts = counts.iter().filter(|(all, _)| !all.is_empty());
+    let counts =
+        list(counts.map(|(all, sort)| format!("{} of {} {sort}", answering(all), all.len())));
+    let check = Check::ok("neighbours", format!("Peers that answer: {counts}."));
+    let isolated = "Multicast gets through and other packets do not. Look for a firewall, or for \
+        client isolation on the access point.";
+    let fine = nearby.is_empty() || answering(nearby) > 0;
+    (!counts.is_empty()).then(|| if fine { check } else { check.note(isolated) })
+}
+
+fn address(one: &Sounding, own: &[Interface], required: bool) -> Check {
+    let Some((round_trip, seen_at)) = one.reply else {
+        let check = Check::ok("address", format!("Nothing answers at {}.", one.address));
+        return if required { check.fail(Reason::Unreachable, SILENT) } else { check.note(SILENT) };
+    };
+    let seen = seen_at.ip();
+    let nat = !seen.is_loopback() && own.iter().all(|interface| interface.ip != seen);
+    let nat = nat.then(|| format!(" It sees this device behind a NAT, at {seen}."));
+    let (at, ms) = (one.address, round_trip.as_millis());
+    Check::ok("address", format!("A peer answers at {at} in {ms} ms.{}", nat.unwrap_or_default()))
+}
+
+/// `found` has every address that was tried, and `named` those on the ticket.
+fn ticket(named: &[Sounding], found: &[Sounding]) -> Check {
+    let those = |all: &[Sounding], test: fn(&Sounding) -> bool| {
+        list(all.iter().filter(|one| test(one)).map(|one| one.address))
+    };
+    let (members, others) =
+        (those(found, |one| one.in_call), those(named, |one| one.reply.is_some()));
+    if !members.is_empty() {
+        return Check::ok("ticket", format!("The call answers at {members}."));
+    }
+    let message = match others.is_empty() {
+        true => format!("Nothing answers at {}.", those(named, |_| true)),
+        false => format!("A peer answers at {others}, but is not in that call."),
+    };
+    Check::ok("ticket", message).fail(Reason::Unreachable, STALE)
+}

@@ -1,0 +1,122 @@
+//! What a person says about the network, and what a peer tells of it.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+
+use clap::Args;
+use clap::builder::FalseyValueParser;
+use muster_node::DEFAULT_PORT;
+use serde::{Deserialize, Serialize};
+
+use crate::report::SoundState;
+
+/// What to try when nobody answers.
+pub const NO_PATH: &str = "check that you are on a member's network, ask for a new ticket, or give \
+    a member's address with --via. `muster doctor` tests the way";
+
+/// Where a peer listens, and how it finds others.
+#[derive(Args)]
+pub struct NetworkOptions {
+    /// The address and UDP port; port 0 picks one [default: every interface, and the port used
+    /// last, else 7460]
+    #[arg(long, value_name = "ADDR", value_parser = parse_listen)]
+    pub listen: Option<SocketAddr>,
+    /// Also look for others at this address; may be repeated
+    #[arg(long, value_name = "HOST[:PORT]", env = "MUSTER_VIA", value_delimiter = ',')]
+    #[arg(value_parser = parse_via)]
+    pub via: Vec<SocketAddr>,
+    /// Neither announce this device on the LAN, nor search it
+    #[arg(long, env = "MUSTER_NO_DISCOVERY", value_parser = FalseyValueParser::new())]
+    pub no_discovery: bool,
+}
+
+/// The network as a running peer sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NetworkState {
+    pub listen: SocketAddr,
+    pub discovery: bool,
+    pub typed: Vec<SocketAddr>,
+    pub paths: Vec<MemberPath>,
+    pub sound: Vec<SoundState>,
+}
+
+/// How one member of a call is reached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberPath {
+    pub name: String,
+    pub device: String,
+    pub in_touch: bool,
+    /// Where it was last known to be.
+    pub address: Option<SocketAddr>,
+    /// The member who forwards, if one does.
+    pub relay: Option<String>,
+    pub round_trip_ms: u64,
+    pub loss_percent: u8,
+    pub call: String,
+}
+
+impl MemberPath {
+    pub fn describe(&self) -> String {
+        let Self { name, round_trip_ms, loss_percent, .. } = self;
+        let at = self.address.map_or("no known address".into(), |address| address.to_string());
+        let way = match &self.relay {
+            _ if !self.in_touch => return format!("{name}: out of touch, last at {at}."),
+            Some(relay) => format!("forwarded by {relay}"),
+            None => format!("direct to {at}"),
+        };
+        format!("{name}: {way}. Round trip {round_trip_ms} ms, {loss_percent}% lost.")
+    }
+}
+
+pub fn list(addresses: impl IntoIterator<Item = impl ToString>) -> String {
+    addresses.into_iter().map(|address| address.to_string()).collect::<Vec<_>>().join(", ")
+}
+
+/// An address with or without its port, in brackets or not, or a name that the system resolves.
+fn resolve(text: &str, port: u16) -> Option<SocketAddr> {
+    let text = text.trim();
+    let has_port = text.contains("]:") || text.matches(':').count() == 1;
+    let (host, port) = match text.rsplit_once(':').filter(|_| has_port) {
+        Some((host, port)) => (host, port.parse().ok()?),
+        None => (text, port),
+    };
+    let found = (host.trim_matches(['[', ']']), port).to_socket_addrs();
+    found.ok()?.min_by_key(SocketAddr::is_ipv6)
+}
+
+fn parse_listen(text: &str) -> Result<SocketAddr, &'static str> {
+    resolve(text, 0).ok_or("expected an address and a port, such as 0.0.0.0:7460 or [::1]:0")
+}
+
+pub fn parse_via(text: &str) -> Result<SocketAddr, &'static str> {
+    let one_host =
+        |at: &SocketAddr| at.port() != 0 && !at.ip().is_unspecified() && !at.ip().is_multicast();
+    let found = resolve(text, DEFAULT_PORT).filter(one_host);
+    found.map(|at| SocketAddr::new(at.ip().to_canonical(), at.port())).ok_or(
+        "expected a device's address, such as 192.168.1.20, 192.168.1.20:7460 or [fd00::1]:7460, \
+         or a name that this system can look up",
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_is_taken_as_people_type_it() {
+        for (typed, meant) in [
+            (" 192.0.2.7 ", "192.0.2.7:7460"),
+            ("192.0.2.7:9", "192.0.2.7:9"),
+            ("2001:DB8::7", "[2001:db8::7]:7460"),
+            ("[2001:db8::7]", "[2001:db8::7]:7460"),
+            ("[2001:db8::7]:9", "[2001:db8::7]:9"),
+            ("fe80::7%lo", "[fe80::7]:7460"),
+            ("[fe80::7%lo]:9", "[fe80::7]:9"),
+            ("::ffff:192.0.2.7", "192.0.2.7:7460"),
+        ] {
+            assert_eq!(parse_via(typed), Ok(meant.parse().unwrap()), "{typed}");
+        }
+        for typed in ["0.0.0.0", "[::]:7460", "192.0.2.7:0", "192.0.2.7:70000", "224.0.0.251"] {
+            assert!(parse_via(typed).is_err(), "{typed}");
+        }
+    }
+}

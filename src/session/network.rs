@@ -1,0 +1,61 @@
+//! The session's part in finding others: typed addresses, fresh tickets, and what `doctor` asks.
+
+use std::net::SocketAddr;
+
+use muster_node::{Context, Route, View};
+
+use super::Session;
+use crate::network::{MemberPath, NetworkState};
+use crate::report::Report;
+use crate::roster::label;
+
+#[derive(Default)]
+pub struct Whereabouts {
+    pub discovery: bool,
+    /// The peer's best address, when last looked at.
+    address: Option<SocketAddr>,
+}
+
+impl Session {
+    pub fn add_typed(&mut self, cx: &mut Context, addresses: Vec<SocketAddr>) -> Report {
+        addresses.iter().for_each(|address| cx.peer.add_typed(*address));
+        Report::Via { addresses }
+    }
+
+    /// A ticket that names an address which has gone is printed again.
+    pub(super) fn follow_move(&mut self, cx: &mut Context) {
+        let mut present = cx.peer.addresses().iter().filter(|at| !at.ip().is_loopback());
+        let Some(best) = present.clone().next() else { return };
+        let before = self.whereabouts.address.replace(*best);
+        if before.is_some_and(|before| !present.any(|at| *at == before)) {
+            self.calls.values_mut().for_each(|call| call.owes_ticket |= call.view.is_some());
+        }
+    }
+
+    pub(super) fn network(&self, cx: &mut Context) -> Report {
+        let shown = self.calls.iter().filter(|(_, call)| call.is_shown());
+        let paths = shown.filter_map(|(id, call)| Some((cx.peer.routes(*id), call.view.as_ref()?)));
+        Report::Network(NetworkState {
+            listen: self.listen.parse().expect("the address that the peer is bound to"),
+            discovery: self.whereabouts.discovery,
+            typed: cx.peer.neighbours().typed().to_vec(),
+            paths: paths
+                .flat_map(|(routes, view)| routes.into_iter().map(|route| path(view, route)))
+                .collect(),
+            sound: self.sound.iter().flat_map(|sound| sound.states()).collect(),
+        })
+    }
+}
+
+fn path(view: &View, route: Route) -> MemberPath {
+    MemberPath {
+        name: label(view, &route.device),
+        device: route.device.to_string(),
+        in_touch: route.in_touch,
+        address: route.health.address,
+        relay: route.relay.map(|relay| label(view, &relay)),
+        round_trip_ms: route.health.round_trip.as_millis() as u64,
+        loss_percent: (route.health.loss * 100.0).round() as u8,
+        call: view.call().to_string(),
+    }
+}
