@@ -32,6 +32,11 @@ impl Name {
     pub fn as_str(&self) -> &str {
         &self.0
     }
+
+    /// What names that differ only in letter case have in common.
+    pub fn folded(&self) -> String {
+        self.0.to_uppercase()
+    }
 }
 
 impl FromStr for Name {

@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
 const VERSION: u8 = b'1';
+const LENGTH_BYTES: usize = 4;
 const CHECK_BYTES: usize = 4;
 /// Five bytes make eight letters. Whole groups leave no spare bits for damage to hide in.
 const GROUP_BYTES: usize = 5;
@@ -36,7 +37,7 @@ pub enum PaperError {
 /// Upper case, which a QR code packs best.
 pub(crate) fn write(kind: &'static str, paper: &impl Serialize) -> Zeroizing<String> {
     let body = Zeroizing::new(wire::encode(paper));
-    let length = u16::try_from(body.len()).expect("the limits keep papers small");
+    let length = u32::try_from(body.len()).expect("the limits keep papers smaller");
     let mut bytes = Zeroizing::new(Vec::with_capacity(framed(body.len())));
     bytes.extend(length.to_be_bytes().iter().chain(&*body));
     bytes.resize(framed(body.len()) - CHECK_BYTES, 0);
@@ -71,15 +72,17 @@ pub(crate) fn read<T: DeserializeOwned>(kind: &'static str, text: &str) -> Resul
 
 fn decode<T: DeserializeOwned>(kind: &str, letters: &[u8]) -> Option<T> {
     let head = BASE32_NOPAD.decode(letters.get(..GROUP_LETTERS)?).ok()?;
-    let length = usize::from(u16::from_be_bytes(*head.first_chunk()?));
+    let length = usize::try_from(u32::from_be_bytes(*head.first_chunk()?))
+        .ok()
+        .filter(|it| *it < letters.len())?;
     let letters = letters.get(..framed(length) / GROUP_BYTES * GROUP_LETTERS)?;
     let bytes = Zeroizing::new(BASE32_NOPAD.decode(letters).ok()?);
     let (checked, check) = bytes.split_last_chunk()?;
-    (*check == checksum(kind, checked)).then(|| wire::decode(&checked[2..][..length]))?
+    (*check == checksum(kind, checked)).then(|| wire::decode(&checked[LENGTH_BYTES..][..length]))?
 }
 
 fn framed(body: usize) -> usize {
-    (2 + body + CHECK_BYTES).next_multiple_of(GROUP_BYTES)
+    (LENGTH_BYTES + body + CHECK_BYTES).next_multiple_of(GROUP_BYTES)
 }
 
 fn checksum(kind: &str, bytes: &[u8]) -> [u8; CHECK_BYTES] {

@@ -53,7 +53,7 @@ impl Authority {
     /// The device's key depends on the name as well as the callsign, so somebody who inherits a
     /// callsign does not share a key with its last holder. It does not depend on the channels.
     pub fn card(&self, Person { name, callsign, channels }: &Person, issue: u16) -> Card {
-        let holder = (name.as_str().to_uppercase(), callsign.as_str().to_uppercase(), issue);
+        let holder = (name.folded(), callsign.folded(), issue);
         let seed = self.derive("muster device key", &holder).0;
         let identity = Identity::from_seed(&seed);
         let mut channels = channels.clone();

@@ -8,7 +8,7 @@ use muster_link::{Identity, Name};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
-use crate::{Channel, Credential, OrgId, PaperError, Secret, armour};
+use crate::{Channel, Credential, Notice, OrgId, PaperError, Secret, armour};
 
 const KIND: &str = "card";
 
@@ -68,6 +68,16 @@ impl Card {
     /// What the people of `channel` know, if this is one of them.
     pub fn channel_secret(&self, channel: &Channel) -> Option<&Secret> {
         self.content.channel_secrets.get(self.channels().iter().position(|own| own == channel)?)
+    }
+
+    /// Whether this card's organisation signed `credential`.
+    pub fn recognises(&self, credential: &Credential) -> bool {
+        credential.organisation == self.organisation() && credential.is_signed()
+    }
+
+    /// Whether this card's organisation signed `notice`.
+    pub fn heeds(&self, notice: &Notice) -> bool {
+        notice.is_from(self.organisation())
     }
 
     /// The card as one word of text.

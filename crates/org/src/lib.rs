@@ -10,7 +10,9 @@ mod card;
 mod channel;
 mod credential;
 mod notice;
+mod notices;
 mod pass;
+mod register;
 mod secret;
 
 pub use armour::PaperError;
@@ -19,7 +21,9 @@ pub use card::Card;
 pub use channel::{Channel, ChannelError, MAX_CHANNELS};
 pub use credential::{Credential, Entry};
 pub use notice::Notice;
+pub use notices::{MAX_NOTICES, Mark, Notices, Page, Summary};
 pub use pass::Pass;
+pub use register::{Register, RegisterFull};
 pub use secret::Secret;
 
 /// An organisation: the public half of its key. Two of one name are still two.

@@ -30,9 +30,10 @@ impl Notice {
         }
     }
 
-    /// Whether the organisation that it names signed it.
-    pub fn is_signed(&self) -> bool {
-        self.organisation.signed(PURPOSE, &(&self.device, &self.callsign), &self.signature)
+    /// Whether `organisation` signed it.
+    pub fn is_from(&self, organisation: OrgId) -> bool {
+        self.organisation == organisation
+            && organisation.signed(PURPOSE, &(&self.device, &self.callsign), &self.signature)
     }
 
     /// The notice as one word of text.

@@ -1,0 +1,103 @@
+//! What an organisation remembers: which cards it has made, and which it has revoked.
+
+use std::collections::BTreeMap;
+use std::str::FromStr;
+
+use muster_link::DeviceId;
+use zeroize::Zeroizing;
+
+use crate::{Authority, Card, Entry, MAX_NOTICES, Notice, Notices, PaperError, Person, armour};
+
+const KIND: &str = "register";
+
+/// The organisation's key and its two lists. Both only grow, so any two copies merge into one.
+#[derive(Debug)]
+pub struct Register {
+    authority: Authority,
+    issued: BTreeMap<DeviceId, Entry>,
+    notices: Notices,
+}
+
+/// No more devices can be revoked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "an organisation can revoke {MAX_NOTICES} devices at most: create a new one, and enrol again"
+)]
+pub struct RegisterFull;
+
+impl Register {
+    /// An organisation that has made no card.
+    pub fn new(authority: Authority) -> Self {
+        Self { authority, issued: BTreeMap::new(), notices: Notices::default() }
+    }
+
+    /// The key.
+    pub fn authority(&self) -> &Authority {
+        &self.authority
+    }
+
+    /// Every card that has been made, revoked or not, as it was last made.
+    pub fn issued(&self) -> impl Iterator<Item = &Entry> {
+        self.issued.values()
+    }
+
+    /// The revocations.
+    pub fn notices(&self) -> &Notices {
+        &self.notices
+    }
+
+    /// A person's first card that is not revoked. It depends on nothing else that is remembered.
+    pub fn card(&self, person: &Person) -> Card {
+        let mut cards = (0..).map(|issue| self.authority.card(person, issue));
+        cards
+            .find(|card| !self.notices.revokes(&card.credential().device))
+            .expect("few are revoked")
+    }
+
+    /// Notes that a card was given out.
+    pub fn record(&mut self, entry: &Entry) {
+        self.issued.insert(entry.device, entry.clone());
+    }
+
+    /// Disowns a device. Doing it again gives the same notice.
+    pub fn revoke(&mut self, entry: &Entry) -> Result<Notice, RegisterFull> {
+        self.notices.insert(self.authority.revoke(entry));
+        self.notices.get(&entry.device).cloned().ok_or(RegisterFull)
+    }
+
+    /// Takes a notice that another copy of the key made. Any other is ignored.
+    pub fn recall(&mut self, notice: &Notice) {
+        if !self.notices.revokes(&notice.device) && notice.is_from(self.authority.id()) {
+            self.notices.insert(notice.clone());
+        }
+    }
+
+    /// Adds all that another copy of the same organisation remembers.
+    pub fn merge(&mut self, other: &Self) {
+        other.notices.iter().for_each(|notice| self.recall(notice));
+        for entry in other.issued().filter(|entry| entry.organisation == self.authority.id()) {
+            self.issued.entry(entry.device).or_insert_with(|| entry.clone());
+        }
+    }
+
+    /// The key on a line of its own, so that it outlives damage to the lists, and then the lists.
+    pub fn text(&self) -> Zeroizing<String> {
+        let lists = (self.issued().collect::<Vec<_>>(), self.notices.iter().collect::<Vec<_>>());
+        Zeroizing::new([&self.authority.text(), "\n", &armour::write(KIND, &lists), "\n"].concat())
+    }
+}
+
+/// The key alone will do: enrolling the roster again fills the list of cards.
+impl FromStr for Register {
+    type Err = PaperError;
+
+    fn from_str(text: &str) -> Result<Self, PaperError> {
+        let authority = text.parse()?;
+        let (issued, notices): (Vec<Entry>, Vec<Notice>) = match armour::read(KIND, text) {
+            Err(PaperError::Missing(_)) => Default::default(),
+            lists => lists?,
+        };
+        let issued = issued.into_iter().map(|entry| (entry.device, entry)).collect();
+        Ok(Self { authority, issued, notices: notices.into_iter().collect() })
+    }
+}

@@ -1,0 +1,138 @@
+//! Cards, notices and backups as they arrive: mailed, scanned, cut short and tampered with.
+
+use muster_link::{Random, wire};
+use muster_org::*;
+
+fn authority(seed: u8) -> Authority {
+    Authority::new("Relief".parse().unwrap(), &[seed; 32])
+}
+
+fn person(name: &str, callsign: &str, channels: &[&str]) -> Person {
+    let channels = channels.iter().map(|channel| channel.parse().unwrap()).collect();
+    Person { name: name.parse().unwrap(), callsign: callsign.parse().unwrap(), channels }
+}
+
+fn ann() -> Person {
+    person("Ann", "M7", &["MED-1", "LOG"])
+}
+
+#[test]
+fn a_card_survives_mail() {
+    let text = authority(1).card(&ann(), 0).text();
+    let quoted: String = text
+        .as_bytes()
+        .chunks(60)
+        .map(|line| format!("> {}\r\n", str::from_utf8(line).unwrap()))
+        .collect();
+    let mailed = format!("Here is your Muster card 1 of 1:\n“{}”\nThanks", quoted.to_lowercase());
+    assert_eq!(mailed.parse::<Card>().unwrap().text(), text);
+}
+
+#[test]
+fn a_mangled_paper_is_refused_or_is_the_same_paper() {
+    let mut register = Register::new(authority(1));
+    let card = register.card(&ann());
+    register.record(card.credential());
+    let notice = register.revoke(card.credential()).unwrap();
+    let mut random = Random::from_seed([7; 32]);
+    let mut mangle = |text: &str| {
+        let mut bytes = text.as_bytes().to_vec();
+        for _ in 0..=random.below(3) {
+            let (at, letter) = (random.below(bytes.len()), b"AZ27 1\xff"[random.below(7)]);
+            match random.below(4) {
+                0 => bytes[at] = letter,
+                1 => bytes.insert(at, letter),
+                2 => bytes.truncate(at + 1),
+                _ => bytes.swap(at, at.saturating_sub(1)),
+            }
+        }
+        String::from_utf8_lossy(&bytes).into_owned()
+    };
+    let mut refused = 0;
+    for _ in 0..2_000 {
+        match mangle(&card.text()).parse::<Card>() {
+            Ok(read) => assert_eq!(read.text(), card.text()),
+            Err(_) => refused += 1,
+        }
+        assert!(Notice::find_all(&mangle(&notice.text())).iter().flatten().all(|it| *it == notice));
+        if let Ok(read) = mangle(&register.text()).parse::<Register>() {
+            assert_eq!(read.authority().id(), register.authority().id());
+        }
+    }
+    assert!(refused > 1_500, "{refused}");
+}
+
+#[test]
+fn no_bit_of_a_credential_or_notice_can_be_changed() {
+    let card = authority(1).card(&ann(), 0);
+    let notice = authority(1).revoke(card.credential());
+    let flips = |bytes: Vec<u8>| {
+        (0..bytes.len() * 8).map(move |bit| {
+            let mut bytes = bytes.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            bytes
+        })
+    };
+    assert!(card.recognises(card.credential()) && card.heeds(&notice));
+    for bytes in flips(wire::encode(card.credential())) {
+        // A channel's letter case is no part of it.
+        let changed = wire::decode::<Credential>(&bytes).filter(|it| it != card.credential());
+        assert!(changed.is_none_or(|changed| !card.recognises(&changed)));
+    }
+    for bytes in flips(wire::encode(&notice)) {
+        assert!(wire::decode(&bytes).is_none_or(|changed| !card.heeds(&changed)));
+    }
+}
+
+#[test]
+fn an_organisation_of_the_same_name_counts_for_nothing() {
+    let (ours, theirs) = (authority(1).card(&ann(), 0), authority(2).card(&ann(), 0));
+    assert!(!ours.recognises(theirs.credential()));
+    assert!(!ours.heeds(&authority(2).revoke(ours.credential())));
+    assert_ne!(ours.secret(), theirs.secret());
+}
+
+#[test]
+fn a_key_follows_the_person_and_not_the_channels() {
+    let device = |person: Person, issue| authority(1).card(&person, issue).identity().device();
+    assert_eq!(device(ann(), 0), device(person("ANN", "m7", &[]), 0));
+    for other in
+        [device(ann(), 1), device(person("Bo", "M7", &[]), 0), device(person("Ann", "M8", &[]), 0)]
+    {
+        assert_ne!(other, device(ann(), 0));
+    }
+}
+
+#[test]
+fn only_a_channels_people_know_its_secret() {
+    let (ann, bo) =
+        (authority(1).card(&ann(), 0), authority(1).card(&person("Bo", "L1", &["log"]), 0));
+    let (log, med) = ("LOG".parse().unwrap(), "MED-1".parse().unwrap());
+    assert_eq!((ann.secret(), ann.channel_secret(&log)), (bo.secret(), bo.channel_secret(&log)));
+    assert_eq!(bo.channel_secret(&med), None);
+    assert!(
+        ![Some(bo.secret()), bo.channel_secret(&log), None].contains(&ann.channel_secret(&med))
+    );
+}
+
+#[test]
+fn paging_gives_exactly_what_is_missing() {
+    let notice = |n| {
+        authority(1).revoke(authority(1).card(&person("P", &format!("C{n}"), &[]), 0).credential())
+    };
+    let all: Vec<_> = (0..400).map(notice).collect();
+    let mut random = Random::from_seed([9; 32]);
+    for (our_share, their_share) in [(0, 100), (100, 0), (99, 100), (50, 50), (90, 10), (100, 100)]
+    {
+        let mut some = |share| all.iter().filter(|_| random.below(100) < share).cloned().collect();
+        let (mut ours, theirs): (Notices, Notices) = (some(our_share), some(their_share));
+        let union: Notices = theirs.iter().chain(ours.iter()).cloned().collect();
+        let mut next = Some(Mark::default());
+        while let Some(from) = next {
+            let missing;
+            (missing, next) = theirs.missing_from(&ours.page(from));
+            assert!(missing.into_iter().all(|notice| ours.insert(notice)));
+        }
+        assert!(ours.iter().eq(union.iter()) && ours.summary() == union.summary());
+    }
+}
