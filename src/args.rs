@@ -31,6 +31,10 @@ pub enum Command {
     Peer(PeerCommand),
     /// Check the sound, the network, and the way to a call or a device
     Doctor(Doctor),
+    /// Show who joined, left, spoke and was cut off, or audit the votes
+    Log(crate::log::LogCommand),
+    #[command(flatten)]
+    Shell(crate::shell::ShellCommand),
     /// Tell the whole story with real processes, on this machine
     Demo,
     /// Play scenarios and check the promises

@@ -36,6 +36,7 @@ pub enum Reason {
     NoPeer = 22,
     BadHome = 23,
     BadAddress = 24,
+    BadLog = 50,
     NoSound = 25,
 }
 

@@ -4,6 +4,7 @@ mod args;
 mod control;
 mod doctor;
 mod failure;
+mod log;
 mod network;
 mod output;
 mod report;
@@ -11,6 +12,7 @@ mod roster;
 mod screen;
 mod serve;
 mod session;
+mod shell;
 mod sound;
 mod wording;
 
@@ -30,6 +32,16 @@ fn main() -> ExitCode {
             let mut output = Output::new(doctor.common.json, false);
             let result = doctor.run(&mut output);
             return result.map_or_else(|failure| output.fail(failure), |()| ExitCode::SUCCESS);
+        }
+        Command::Log(log) => {
+            let mut output = Output::new(log.common.json, false);
+            return log.run().map_or_else(|failure| output.fail(failure), |()| ExitCode::SUCCESS);
+        }
+        Command::Shell(shell) => {
+            let mut output = Output::new(false, false);
+            return shell
+                .run()
+                .map_or_else(|error| output.fail(error.into()), |()| ExitCode::SUCCESS);
         }
         Command::Peer(command) => command,
     };

@@ -13,6 +13,7 @@ use signal_hook::iterator::Signals;
 use crate::args::Start;
 use crate::control;
 use crate::failure::{Failure, Reason};
+use crate::log::Log;
 use crate::network::NetworkOptions;
 use crate::output::Output;
 use crate::report::Report;
@@ -52,8 +53,15 @@ pub fn serve(
     let (finished, farewell) = mpsc::channel();
     let kind = start.sound.kind();
     let sound = (start.audio == Audio::Voice).then(|| Sound::new(start.sound));
-    let session =
-        Session::new(name.clone(), home.identity().device(), start.audio, sound.clone(), finished);
+    let log = Log::start(home.path())?;
+    let session = Session::new(
+        name.clone(),
+        home.identity().device(),
+        start.audio,
+        sound.clone(),
+        log,
+        finished,
+    );
     let node = Node::start_as(kind, home, name, start.network.listen, session)?;
     let NetworkOptions { via, no_discovery, .. } = start.network;
     if !no_discovery {

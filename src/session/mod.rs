@@ -25,7 +25,9 @@ pub use self::audience::Sink;
 pub use self::call::HANG_UP;
 use self::call::{Call, Stage};
 pub use self::requests::{Glance, Order, Request};
+pub use self::safety::digits as safety_code;
 use crate::failure::{Failure, Reason};
+use crate::log::Log;
 use crate::report::{Parting, Question, Report};
 use crate::roster;
 use crate::sound::Sound;
@@ -58,6 +60,7 @@ pub struct Session {
     stays_up: bool,
     /// How the call that ended last went wrong.
     failure: Option<Failure>,
+    log: Log,
     finished: Sender<Farewell>,
 }
 
@@ -85,6 +88,7 @@ impl Session {
         device: DeviceId,
         audio: Audio,
         sound: Option<Arc<Sound>>,
+        log: Log,
         finished: Sender<Farewell>,
     ) -> Self {
         let now = muster_node::now();
@@ -103,6 +107,7 @@ impl Session {
             fallback: None,
             stays_up: false,
             failure: None,
+            log,
             finished,
         }
     }
@@ -195,6 +200,7 @@ impl Session {
     }
 
     fn handle_event(&mut self, cx: &mut Context, id: CallId, event: Event) {
+        self.log.handle_event(id, &event);
         self.next_review = Some(cx.now);
         let entry = self.calls.entry(id).or_insert_with(|| Call::new(Stage::Wanted));
         let call = id.to_string();
@@ -209,6 +215,7 @@ impl Session {
                 self.calls.remove(&id);
                 return;
             }
+            Event::Committed(_) => return,
             Event::Moved { successor } => return self.move_on(cx, id, successor),
             _ if entry.stage == Stage::Over => return,
             Event::View(view) => {
@@ -276,6 +283,7 @@ impl Session {
         if self.next_second <= cx.now {
             self.next_second = cx.now + SECOND;
             self.report_hearing();
+            self.log.review(cx.now);
         }
         let done = self.calls.values().all(|call| matches!(call.stage, Stage::Spare | Stage::Over));
         if done && !self.stays_up {
@@ -351,6 +359,7 @@ impl App for Session {
             Action::Play(id, speaker, frame) => {
                 let id = self.calls.get(&id).and_then(|call| call.successor).unwrap_or(id);
                 if let Some(call) = self.calls.get_mut(&id) {
+                    self.log.handle_frame(cx.now, id, speaker);
                     call.hearing.play(cx.now, speaker, call.view.as_deref());
                     if let Some(sound) = self.sound.as_ref().filter(|_| call.is_shown()) {
                         sound.handle_frame(speaker, frame);

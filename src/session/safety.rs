@@ -36,7 +36,7 @@ impl Milestones {
 }
 
 /// Five digits from each five bytes, which leaves no bias worth the name.
-fn digits(hash: &Digest) -> String {
+pub fn digits(hash: &Digest) -> String {
     let group = |bytes: &[u8]| bytes.iter().fold(0, |sum, b| (sum * 256 + u32::from(*b)) % 100_000);
     let groups = hash.0.chunks(5).take(GROUPS).map(|bytes| format!("{:05}", group(bytes)));
     groups.collect::<Vec<_>>().join(" ")

@@ -53,11 +53,19 @@ impl Session {
         }
     }
 
+    pub fn speak(&mut self, cx: &mut Context, id: CallId, frame: &Frame) {
+        cx.peer.speak(cx.now, id, frame);
+        if self.calls.get(&id).is_some_and(|call| call.view.is_some()) {
+            self.log.handle_frame(cx.now, id, self.device);
+        }
+    }
+
     pub(super) fn speak_synthetic(&mut self, cx: &mut Context) {
         while let Some(sequence) = self.metronome.as_mut().and_then(|beat| beat.tick(cx.now)) {
             let frame = Frame { sequence, payload: vec![sequence as u8; SYNTHETIC_FRAME] };
-            for (id, _) in self.calls.iter().filter(|(_, call)| call.is_shown() && !call.muted) {
-                cx.peer.speak(cx.now, *id, &frame);
+            let open = self.calls.iter().filter(|(_, call)| call.is_shown() && !call.muted);
+            for id in Vec::from_iter(open.map(|(id, _)| *id)) {
+                self.speak(cx, id, &frame);
             }
         }
     }

@@ -215,7 +215,7 @@ impl Sound {
         let mut mouth = lock(&self.mouth);
         for (call, frame) in mouth.capture(muster_node::now(), block, call) {
             if let Some(session) = self.session.get() {
-                session.post(move |_, cx| cx.peer.speak(cx.now, call, &frame));
+                session.post(move |session, cx| session.speak(cx, call, &frame));
             }
         }
     }

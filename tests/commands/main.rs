@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod calls;
+mod log;
 mod page;
 mod restarts;
 mod sound;

@@ -233,7 +233,7 @@ impl<S: Sink> Actor<S> {
                     self.tell(at, News::Ended(*ending));
                 }
             }
-            Event::Writable(_) => {}
+            Event::Committed(_) | Event::Writable(_) => {}
         }
     }
 

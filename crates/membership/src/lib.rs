@@ -5,6 +5,7 @@
 
 mod acceptor;
 mod agenda;
+mod audit;
 mod campaign;
 mod certificate;
 mod evidence;
@@ -32,6 +33,7 @@ mod tuning;
 mod view;
 mod voucher;
 
+pub use audit::{ChainLink, Fate, Finding, Flaw, Passage};
 pub use certificate::{Ballot, Certificate, Vote};
 pub use limits::MAX_MEMBERS;
 pub use membership::{Bars, Membership, Opening, Post, Regrouping, Who};

@@ -46,6 +46,8 @@ pub enum KeyEvent {
 pub enum Event {
     /// A view that seats this incarnation is on disk.
     View(Arc<View>),
+    /// A view is known to be committed, for an audit. It need not be saved, or seat this peer.
+    Committed(crate::Passage),
     /// This peer's place in the call changed.
     Phase(Phase),
     /// A join or leave of ours was refused or must wait. The peer goes on asking, unless

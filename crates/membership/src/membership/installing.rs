@@ -12,7 +12,7 @@ use crate::message::Addresses;
 use crate::record::{Held, Item, Record};
 use crate::round::Round;
 use crate::tuning::FORMER_SIDE_LIFE;
-use crate::{Ending, KeyEvent, Output, Trace, View};
+use crate::{Ending, Event, KeyEvent, Output, Passage, Trace, View};
 
 impl Membership {
     /// Installs the view after the newest, which `certified` has been checked to certify.
@@ -49,6 +49,13 @@ impl Membership {
             self.record.get_or_insert_with(Record::default);
         }
         self.acceptor = Acceptor::default();
+        let made_by = match &item {
+            Item::Step(certified) => previous.map(|previous| (previous, certified.clone())),
+            _ => None,
+        };
+        if self.record.is_some() {
+            self.emit(Event::Committed(Passage { view: view.clone(), made_by }));
+        }
         self.save(item, Some(Held::Saved(view.clone())));
         if seat.is_some() && std::mem::take(&mut self.notes.blank) {
             self.save_notes();

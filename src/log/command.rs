@@ -1,0 +1,117 @@
+//! `muster log`. It reads files only, so it works with or without a running peer.
+
+use std::collections::BTreeMap;
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
+
+use clap::Args;
+use jiff::tz::TimeZone;
+use serde_json::json;
+
+use super::files::{self, Reading};
+use super::story::Story;
+use super::{Entry, Line, print};
+use crate::args::Common;
+use crate::failure::{Failure, Reason};
+use crate::roster::{find, tag};
+
+#[derive(Args)]
+pub struct LogCommand {
+    /// A log that somebody exported [default: this home's]
+    file: Option<PathBuf>,
+    /// Only calls of this name, or the one whose id starts so
+    #[arg(long, value_name = "NAME")]
+    call: Option<String>,
+    /// Print a table for a spreadsheet
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
+    /// Check the chain of certificates, and show who voted whom in and out
+    #[arg(long)]
+    verify: bool,
+    /// Print the chain of certificates, for somebody else to verify
+    #[arg(long, conflicts_with_all = ["csv", "json", "verify"])]
+    export: bool,
+    #[command(flatten)]
+    pub common: Common,
+}
+
+impl LogCommand {
+    pub fn run(self) -> Result<(), Failure> {
+        let Reading { mut lines, damaged } = match &self.file {
+            Some(file) => Reading::of_file(file)?,
+            None => Reading::of_home(&self.common.home()?)?,
+        };
+        if self.verify || self.export {
+            lines.retain(|line| matches!(line.entry, Entry::Link { .. }));
+        }
+        if let Some(query) = &self.call {
+            let calls = choose(query, &tell(&lines, false))?;
+            lines.retain(|line| calls.contains(&line.call));
+        }
+        let stories = tell(&lines, self.verify);
+        let flaws = stories.iter().filter_map(|(call, story)| {
+            Some(format!("{}: {}", tag(&story.name, call), story.flaw.as_ref()?))
+        });
+        let flaw = flaws.chain(damaged.iter().map(|line| format!("{line} is damaged"))).next();
+        if self.verify && stories.is_empty() && flaw.is_none() {
+            return Err(Reason::NotPossible.because("the log holds no call to verify"));
+        }
+        match self.print(&lines, &stories, flaw.is_none(), &mut BufWriter::new(io::stdout().lock()))
+        {
+            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => return Err(error.into()),
+            _ => {}
+        }
+        flaw.map_or(Ok(()), |flaw| Err(Reason::BadLog.because(flaw)))
+    }
+
+    fn print(
+        &self,
+        lines: &[Line],
+        stories: &BTreeMap<String, Story>,
+        sound: bool,
+        out: &mut dyn Write,
+    ) -> io::Result<()> {
+        let mut rows: Vec<_> = stories.values().flat_map(|story| &story.rows).collect();
+        rows.sort_by_key(|row| row.time);
+        let verified = stories.iter().filter(|_| self.verify && sound);
+        let zone = TimeZone::system();
+        if self.export {
+            write!(out, "{}", files::header())?;
+            lines.iter().try_for_each(|line| write!(out, "{}", files::text(line)))?;
+        } else if self.csv {
+            print::csv(&rows, &zone, out)?;
+        } else if self.common.json {
+            rows.iter().try_for_each(|row| write!(out, "{}", files::text(row)))?;
+            for (call, Story { name, stretches, .. }) in verified {
+                let verdict = json!({"event": "verified", "call": call, "call_name": name, "stretches": stretches});
+                writeln!(out, "{verdict}")?;
+            }
+        } else if rows.is_empty() && sound {
+            writeln!(out, "Nothing has been logged yet.")?;
+        } else {
+            rows.iter()
+                .try_for_each(|row| writeln!(out, "{}", print::words(row, &zone, self.verify)))?;
+            for (call, story) in verified {
+                writeln!(out, "{}", print::verdict(call, story))?;
+            }
+        }
+        out.flush()
+    }
+}
+
+fn tell(lines: &[Line], verify: bool) -> BTreeMap<String, Story> {
+    let mut stories = BTreeMap::<_, Story>::new();
+    lines.iter().for_each(|line| stories.entry(line.call.clone()).or_default().read(line, verify));
+    stories
+}
+
+/// A channel has a call of the same name on each day, so a name means all of them.
+fn choose(query: &str, stories: &BTreeMap<String, Story>) -> Result<Vec<String>, Failure> {
+    let calls: Vec<_> = stories.iter().map(|(call, story)| (story.name.as_str(), call)).collect();
+    let fits = |call: &(&str, &String)| find("call", query, &[*call]).ok().cloned();
+    let chosen: Vec<_> = calls.iter().filter_map(fits).collect();
+    if chosen.is_empty() {
+        find("call in the log", query, &calls)?;
+    }
+    Ok(chosen)
+}

@@ -1,0 +1,188 @@
+//! The log on disk: numbered files of JSON lines, of which the oldest are deleted.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use muster_node::Folder;
+use serde::{Deserialize, Serialize};
+
+use super::Line;
+use crate::failure::{Failure, Reason};
+
+const FOLDER: &str = "log";
+const VERSION: u32 = 1;
+/// A file is full at this size, and this many are kept.
+const FILE_BYTES: u64 = 1 << 20;
+const FILES: usize = 16;
+/// No file is read that is larger. An export of the whole log is a quarter of this.
+const MAX_READ: u64 = 64 << 20;
+
+/// The first line of every file.
+#[derive(Serialize, Deserialize)]
+struct Header {
+    muster_log: u32,
+}
+
+/// The newest file, open for adding lines.
+pub struct Tail {
+    file: File,
+    length: u64,
+}
+
+impl Tail {
+    /// Goes on in the newest file if that is whole and has room, or else starts the next.
+    pub fn open(home: &Path) -> io::Result<Self> {
+        let folder = Folder::open(home.join(FOLDER))?.path().to_owned();
+        let files = numbered(&folder)?;
+        let mut number = files.last().map_or(1, |(number, _)| *number);
+        let mut whole = Vec::new();
+        if let Some((_, newest)) = files.last() {
+            whole = fs::read(newest)?;
+            // A crash may have torn the last line.
+            whole.truncate(whole.iter().rposition(|byte| *byte == b'\n').map_or(0, |at| at + 1));
+            let ours = whole.is_empty() || whole.starts_with(header().as_bytes());
+            if !ours || whole.len() as u64 >= FILE_BYTES {
+                (number, whole) = (number + 1, Vec::new());
+                files.iter().rev().skip(FILES - 1).try_for_each(|(_, old)| fs::remove_file(old))?;
+            }
+        }
+        let path = folder.join(format!("{number:08}.jsonl"));
+        let file = File::options().append(true).create(true).mode(0o600).open(path)?;
+        let mut tail = Self { file, length: whole.len() as u64 };
+        tail.file.set_len(tail.length)?;
+        if whole.is_empty() {
+            tail.write(&header())?;
+        }
+        Ok(tail)
+    }
+
+    pub fn add(&mut self, line: &Line) -> io::Result<()> {
+        self.write(&text(line))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.length >= FILE_BYTES
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    fn write(&mut self, text: &str) -> io::Result<()> {
+        self.length += text.len() as u64;
+        self.file.write_all(text.as_bytes())
+    }
+}
+
+/// What was read of a log.
+#[derive(Default)]
+pub struct Reading {
+    pub lines: Vec<Line>,
+    /// Where the lines are that made no sense.
+    pub damaged: Vec<String>,
+}
+
+impl Reading {
+    pub fn of_home(home: &Path) -> Result<Self, Failure> {
+        let mut reading = Self::default();
+        match numbered(&home.join(FOLDER)) {
+            Ok(files) => files.iter().try_for_each(|(_, file)| reading.read(file))?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(Reason::BadHome.because(format!("{home:?}: {error}"))),
+        }
+        Ok(reading)
+    }
+
+    pub fn of_file(path: &Path) -> Result<Self, Failure> {
+        let mut reading = Self::default();
+        reading.read(path).map(|()| reading)
+    }
+
+    fn read(&mut self, path: &Path) -> Result<(), Failure> {
+        let refuse = |problem: &dyn ToString| {
+            Reason::BadLog.because(format!("cannot read {path:?}: {}", problem.to_string()))
+        };
+        let file = File::open(path).map_err(|error| refuse(&error))?;
+        if file.metadata()?.len() > MAX_READ {
+            return Err(refuse(&format!("a log has {} MB at most", MAX_READ >> 20)));
+        }
+        let text = encoding_rs_io::DecodeReaderBytes::new(file.take(MAX_READ));
+        let lines: Vec<_> = BufReader::new(text)
+            .split(b'\n')
+            .collect::<Result<_, _>>()
+            .map_err(|error| refuse(&error))?;
+        let mut lines = lines.iter().zip(1..).filter(|(line, _)| !line.trim_ascii().is_empty());
+        match lines.next().map(|(first, _)| serde_json::from_slice(first)) {
+            None | Some(Ok(Header { muster_log: VERSION })) => {}
+            Some(Ok(_)) => return Err(refuse(&"it was written by another version of Muster")),
+            Some(Err(_)) => return Err(refuse(&"it is not a log of Muster's")),
+        }
+        for (line, number) in lines {
+            match serde_json::from_slice(line) {
+                Ok(line) => self.lines.push(line),
+                Err(_) => self.damaged.push(format!("line {number} of {path:?}")),
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn header() -> String {
+    text(&Header { muster_log: VERSION })
+}
+
+pub fn text(line: &impl Serialize) -> String {
+    serde_json::to_string(line).expect("a line has only strings as keys") + "\n"
+}
+
+/// Oldest first.
+fn numbered(folder: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        let number =
+            name.to_str().and_then(|name| name.strip_suffix(".jsonl")?.parse::<u32>().ok());
+        files.extend(number.map(|number| (number.into(), entry.path())));
+    }
+    files.sort();
+    Ok(files)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::Entry;
+
+    fn line(number: usize) -> Line {
+        let entry = Entry::Link { link: "A".repeat(100_000) };
+        Line { time: jiff::Timestamp::UNIX_EPOCH, call: number.to_string(), entry }
+    }
+
+    #[test]
+    fn the_log_stays_bounded_and_keeps_the_newest() {
+        let home = tempfile::tempdir().unwrap();
+        for number in 0..300 {
+            Tail::open(home.path()).unwrap().add(&line(number)).unwrap();
+        }
+        let files = numbered(&home.path().join(FOLDER)).unwrap();
+        let bytes: u64 = files.iter().map(|(_, file)| file.metadata().unwrap().len()).sum();
+        assert!(files.len() == FILES && bytes < 18 << 20, "{bytes}");
+        let kept = Reading::of_home(home.path()).unwrap().lines;
+        let numbers = kept.iter().map(|line| line.call.parse::<usize>().unwrap());
+        assert!(kept.len() > 150 && numbers.eq(300 - kept.len()..300));
+    }
+
+    #[test]
+    fn a_line_that_a_crash_tore_is_dropped() {
+        let home = tempfile::tempdir().unwrap();
+        let mut tail = Tail::open(home.path()).unwrap();
+        tail.add(&line(1)).unwrap();
+        tail.write("{\"time\":\"20").unwrap();
+        Tail::open(home.path()).unwrap().add(&line(2)).unwrap();
+        let Reading { lines, damaged } = Reading::of_home(home.path()).unwrap();
+        assert_eq!((lines.len(), damaged.len()), (2, 0));
+    }
+}

@@ -1,0 +1,169 @@
+//! Keeping the log of a running peer. A thread of its own writes it, so audio never waits.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use data_encoding::BASE64;
+use jiff::Timestamp;
+use muster_node::{CallId, ChainLink, DeviceId, Event, Passage, Phase, Time, View};
+
+use super::files::Tail;
+use super::{Entry, Line};
+
+/// A silence this long ends a stretch of talk.
+const PAUSE: Duration = Duration::from_secs(1);
+/// Longer talk is written in parts, so that a crash loses little.
+const LONGEST_TALK: Duration = Duration::from_secs(60);
+const FRAME: Duration = Duration::from_millis(20);
+/// How long a line may wait to be synced. Votes share the disk, and must not queue behind it.
+const SYNC_WITHIN: Duration = Duration::from_secs(5);
+/// What may wait for a stalled disk. More is lost.
+const QUEUE: usize = 1_024;
+
+/// The log, as the peer's thread sees it.
+pub struct Log {
+    /// When each stretch of talk began, and its last frame.
+    talking: BTreeMap<(CallId, DeviceId), (Time, Time)>,
+    cut_off: BTreeSet<CallId>,
+    writer: Option<(SyncSender<Note>, JoinHandle<()>)>,
+}
+
+struct Note(Timestamp, CallId, News);
+
+enum News {
+    Entry(Entry),
+    View(Passage),
+}
+
+struct Writer {
+    home: PathBuf,
+    tail: Option<Tail>,
+    /// The last view of each call that goes on.
+    views: BTreeMap<CallId, Arc<View>>,
+}
+
+impl Log {
+    pub fn start(home: &Path) -> io::Result<Self> {
+        let (notes, queue) = mpsc::sync_channel(QUEUE);
+        let writer = Writer { home: home.to_owned(), tail: None, views: BTreeMap::new() };
+        let thread =
+            thread::Builder::new().name("muster-log".into()).spawn(|| writer.run(queue))?;
+        Ok(Self {
+            talking: BTreeMap::new(),
+            cut_off: BTreeSet::new(),
+            writer: Some((notes, thread)),
+        })
+    }
+
+    pub fn handle_event(&mut self, call: CallId, event: &Event) {
+        let news = match event {
+            Event::Committed(passage) => News::View(passage.clone()),
+            Event::Phase(Phase::CutOff) if self.cut_off.insert(call) => News::Entry(Entry::CutOff),
+            Event::Phase(Phase::Live) if self.cut_off.remove(&call) => News::Entry(Entry::InTouch),
+            Event::Moved { successor } => {
+                News::Entry(Entry::Moved { successor: successor.to_string() })
+            }
+            Event::Ended(_) => {
+                self.cut_off.remove(&call);
+                self.end_talk(|of, _, _| of == call);
+                News::Entry(Entry::Ended)
+            }
+            _ => return,
+        };
+        self.note(Note(Timestamp::now(), call, news));
+    }
+
+    /// Takes each frame that is played or sent.
+    pub fn handle_frame(&mut self, now: Time, call: CallId, speaker: DeviceId) {
+        self.talking.entry((call, speaker)).or_insert((now, now)).1 = now;
+    }
+
+    /// Writes the talk that has ended. Call it about once a second.
+    pub fn review(&mut self, now: Time) {
+        self.end_talk(|_, began, last| now - last > PAUSE || now - began > LONGEST_TALK);
+    }
+
+    fn end_talk(&mut self, is_over: impl Fn(CallId, Time, Time) -> bool) {
+        let over =
+            self.talking.extract_if(.., |(call, _), (began, last)| is_over(*call, *began, *last));
+        for ((call, device), (began, last)) in Vec::from_iter(over) {
+            let ms = (last - began + FRAME).as_millis() as u64;
+            let spoke = Entry::Spoke { device: device.to_string(), ms };
+            self.note(Note(
+                Timestamp::now() - (muster_node::now() - began),
+                call,
+                News::Entry(spoke),
+            ));
+        }
+    }
+
+    fn note(&self, note: Note) {
+        self.writer.iter().zip([note]).for_each(|((notes, _), note)| drop(notes.try_send(note)));
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        self.end_talk(|_, _, _| true);
+        if let Some((notes, thread)) = self.writer.take() {
+            drop(notes);
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Writer {
+    fn run(mut self, queue: Receiver<Note>) {
+        while let Ok(first) = queue.recv() {
+            let due = Instant::now() + SYNC_WITHIN;
+            let mut next: Result<_, RecvTimeoutError> = Ok(first);
+            while let Ok(note) = next {
+                // A full disk must not keep anybody from talking. The next line tries afresh.
+                self.tail = self.write(note).ok();
+                next = due
+                    .checked_duration_since(Instant::now())
+                    .ok_or(RecvTimeoutError::Timeout)
+                    .and_then(|left| queue.recv_timeout(left));
+            }
+            let _ = self.tail.as_ref().map(Tail::sync);
+        }
+    }
+
+    fn write(&mut self, Note(time, call, news): Note) -> io::Result<Tail> {
+        let line = |call: &CallId, entry| Line { time, call: call.to_string(), entry };
+        let link = |link: ChainLink| Entry::Link { link: BASE64.encode(&link.encode()) };
+        let earlier = self.views.clone();
+        let entries = match news {
+            News::View(passage) => {
+                let last = self.views.insert(call, passage.view.clone());
+                passage.links(last.as_deref()).into_iter().map(link).collect()
+            }
+            // A join that came to nothing is no part of any call's story.
+            News::Entry(_) if !self.views.contains_key(&call) => Vec::new(),
+            News::Entry(Entry::Ended) => {
+                self.views.remove(&call);
+                vec![Entry::Ended]
+            }
+            News::Entry(entry) => vec![entry],
+        };
+        let mut tail = match self.tail.take() {
+            Some(tail) if !tail.is_full() => tail,
+            full => {
+                full.as_ref().map(Tail::sync).transpose()?;
+                // Each file can be read without those before it.
+                let mut tail = Tail::open(&self.home)?;
+                for (call, view) in earlier {
+                    tail.add(&line(&call, link(ChainLink::base(view))))?;
+                }
+                tail
+            }
+        };
+        entries.into_iter().try_for_each(|entry| tail.add(&line(&call, entry)))?;
+        Ok(tail)
+    }
+}

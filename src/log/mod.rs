@@ -1,0 +1,42 @@
+//! The log: who joined, left, spoke and was cut off. It holds no audio and no keys.
+//!
+//! Comings and goings are not written as such. The log keeps the certified chain of views and reads
+//! them out of it, so what `muster log` shows is what `muster log --verify` checks.
+
+mod command;
+mod files;
+mod keeper;
+mod print;
+mod story;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::command::LogCommand;
+pub use self::keeper::Log;
+
+/// One line of the log.
+#[derive(Debug, Serialize, Deserialize)]
+struct Line {
+    /// By this device's wall clock.
+    time: jiff::Timestamp,
+    call: String,
+    #[serde(flatten)]
+    entry: Entry,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(tag = "entry", rename_all = "snake_case")]
+enum Entry {
+    /// A [`muster_node::ChainLink`], in base64.
+    Link { link: String },
+    /// The line's time is when the talk began.
+    Spoke { device: String, ms: u64 },
+    /// This device reaches no majority.
+    CutOff,
+    /// It does again.
+    InTouch,
+    /// It has gone on in another call.
+    Moved { successor: String },
+    /// The call is over for it.
+    Ended,
+}

@@ -1,0 +1,117 @@
+//! The rows of the log, in words and for spreadsheets.
+
+use std::io::{self, Write};
+
+use jiff::tz::TimeZone;
+
+use super::story::{Happening, Row, Story};
+use crate::roster::tag;
+
+const COLUMNS: [&str; 10] = [
+    "time",
+    "call",
+    "view",
+    "event",
+    "name",
+    "device",
+    "seconds",
+    "members",
+    "approved_by",
+    "successor",
+];
+
+/// One line. With `votes`, it says who voted.
+pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
+    let (name, members) = (row.name.as_deref().unwrap_or_default(), row.members.join(", "));
+    let mut what = match row.event {
+        Happening::Started => format!("{members} started the call"),
+        Happening::Present => format!("In the call: {members}"),
+        Happening::Joined => format!("{name} joined"),
+        Happening::Returned => format!("{name} came back"),
+        Happening::Left => format!("{name} left"),
+        Happening::Dropped => format!("{name} was cut off, and dropped"),
+        Happening::Expelled => format!("{name} was expelled"),
+        Happening::Spoke => format!("{name} spoke for {:.1} s", row.seconds.unwrap_or_default()),
+        Happening::CutOff => "This device was cut off from the majority".to_owned(),
+        Happening::InTouch => "This device was back in touch".to_owned(),
+        Happening::Moved => {
+            format!(
+                "This device moved to {}",
+                tag("", row.successor.as_deref().unwrap_or_default())
+            )
+        }
+        Happening::Ended => "The call ended for this device".to_owned(),
+    };
+    if !row.approved_by.is_empty() {
+        what += &format!(", on the word of {}", row.approved_by.join(", "));
+    }
+    if votes && row.name.is_some() {
+        what += &format!("; certified by {members}");
+    }
+    format!("{}  {}  view {}  {what}", time(row, zone), tag(&row.call_name, &row.call), row.view)
+}
+
+/// What was verified of one call, and what had to be taken on trust.
+pub fn verdict(call: &str, story: &Story) -> String {
+    let mut text = format!("{}: every certificate holds.", tag(&story.name, call));
+    for stretch in &story.stretches {
+        let (first, last, code) = (stretch.first, stretch.last, &stretch.code);
+        let start = if first == 1 { "from the start" } else { "the first taken on trust" };
+        text += &format!("\n  Views {first} to {last}, {start}. View {last} has the code {code}");
+    }
+    text
+}
+
+pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()> {
+    let mut table = csv::Writer::from_writer(Vec::new());
+    table.write_record(COLUMNS)?;
+    // With the sign before it, an id such as 12e45678 is not read as a number.
+    let id = |id: &Option<String>| id.as_ref().map(|id| format!("#{id}")).unwrap_or_default();
+    for row in rows {
+        let cells = [
+            time(row, zone),
+            tag(&row.call_name, &row.call),
+            row.view.to_string(),
+            serde_json::to_value(row.event)?.as_str().unwrap_or_default().to_owned(),
+            row.name.clone().unwrap_or_default(),
+            id(&row.device),
+            row.seconds.map(|seconds| format!("{seconds:.1}")).unwrap_or_default(),
+            row.members.join(", "),
+            row.approved_by.join(", "),
+            id(&row.successor),
+        ];
+        table.write_record(cells.map(|cell| defused(&cell)))?;
+    }
+    let bytes = table.into_inner().map_err(|error| error.into_error())?;
+    // Without the mark, Excel takes UTF-8 for the system's old code page.
+    if !bytes.is_ascii() {
+        out.write_all("\u{feff}".as_bytes())?;
+    }
+    out.write_all(&bytes)
+}
+
+fn time(row: &Row, zone: &TimeZone) -> String {
+    row.time.to_zoned_datetime(zone.clone()).strftime("%Y-%m-%d %H:%M:%S%:z").to_string()
+}
+
+/// Marks as text whatever a spreadsheet would run, also one that splits lines at semicolons.
+fn defused(cell: &str) -> String {
+    let runs = |part: &str| {
+        part.trim_start_matches([' ', '"'])
+            .starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
+    };
+    let parts = cell.split_inclusive([';', ',', '\t']);
+    parts.flat_map(|part| [if runs(part) { "'" } else { "" }, part]).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_part_of_a_cell_starts_a_formula() {
+        assert_eq!(defused("Anne-Marie, Åsa"), "Anne-Marie, Åsa");
+        assert_eq!(defused("=1+1"), "'=1+1");
+        assert_eq!(defused("x;@SUM(A1); \"-2"), "x;'@SUM(A1);' \"-2");
+    }
+}

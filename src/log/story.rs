@@ -1,0 +1,173 @@
+//! From the lines of a log to what happened, call by call.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use data_encoding::BASE64;
+use jiff::Timestamp;
+use muster_node::{ChainLink, DeviceId, Digest, Fate, Finding, View, ViewNumber};
+use serde::Serialize;
+
+use super::{Entry, Line};
+use crate::roster::{label, tag};
+use crate::session::safety_code;
+
+/// One thing that happened.
+#[derive(Serialize)]
+pub struct Row {
+    pub event: Happening,
+    pub time: Timestamp,
+    pub call: String,
+    pub call_name: String,
+    pub view: u32,
+    pub name: Option<String>,
+    pub device: Option<String>,
+    pub seconds: Option<f64>,
+    /// Who was there, or else whose votes chose the view.
+    pub members: Vec<String>,
+    /// Whose people said yes, where they were asked.
+    pub approved_by: Vec<String>,
+    pub successor: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Happening {
+    Started,
+    Present,
+    Joined,
+    Returned,
+    Left,
+    Dropped,
+    Expelled,
+    Spoke,
+    CutOff,
+    InTouch,
+    Moved,
+    Ended,
+}
+
+/// Views that follow from one another by their certificates.
+#[derive(Serialize)]
+pub struct Stretch {
+    /// The log offers nothing to check this one against.
+    pub first: u32,
+    pub last: u32,
+    /// The last view's safety code, which covers all before it.
+    pub code: String,
+}
+
+/// One call, as the log tells it.
+#[derive(Default)]
+pub struct Story {
+    pub name: String,
+    pub rows: Vec<Row>,
+    pub stretches: Vec<Stretch>,
+    /// The first thing that is wrong with its chain.
+    pub flaw: Option<String>,
+    last: Option<Arc<View>>,
+    hashes: BTreeMap<ViewNumber, Digest>,
+    /// All who have been seated, by id.
+    names: BTreeMap<String, String>,
+}
+
+impl Story {
+    /// Takes the call's next line. With `verify`, it checks every signature.
+    pub fn read(&mut self, line: &Line, verify: bool) {
+        let row = match &line.entry {
+            Entry::Link { link } => {
+                let bytes = BASE64.decode(link.as_bytes()).unwrap_or_default();
+                return match ChainLink::follow(self.last.as_deref(), &bytes, verify) {
+                    Ok(finding) => self.take(line, finding),
+                    Err(flaw) => self.reject(flaw),
+                };
+            }
+            Entry::Spoke { device, ms } => Row {
+                seconds: Some(*ms as f64 / 1e3),
+                ..self.about(line, Happening::Spoke, device.clone())
+            },
+            Entry::CutOff => self.row(line, Happening::CutOff),
+            Entry::InTouch => self.row(line, Happening::InTouch),
+            Entry::Moved { successor } => {
+                Row { successor: Some(successor.clone()), ..self.row(line, Happening::Moved) }
+            }
+            Entry::Ended => self.row(line, Happening::Ended),
+        };
+        self.rows.push(row);
+    }
+
+    fn take(&mut self, line: &Line, Finding { view, voters, fates }: Finding) {
+        let known = self.hashes.insert(view.number, view.hash());
+        if view.call().to_string() != line.call {
+            return self.reject(format!("view {} is of another call", view.number));
+        }
+        if known.is_some_and(|hash| hash != view.hash()) {
+            return self.reject(format!("there are two different views {}", view.number));
+        }
+        let labels =
+            view.seats.iter().map(|seat| (seat.device.to_string(), label(&view, &seat.device)));
+        self.names.extend(labels);
+        (self.name, self.last) = (view.charter.name.to_string(), Some(view.clone()));
+        if known.is_some() {
+            return;
+        }
+        let (last, code) = (view.number.0, safety_code(&view.hash()));
+        let follows = |stretch: &mut Stretch| !voters.is_empty() && stretch.last + 1 == last;
+        let first = self.stretches.pop_if(follows).map_or(last, |stretch| stretch.first);
+        self.stretches.push(Stretch { first, last, code });
+        if voters.is_empty() {
+            let event = if last == 1 { Happening::Started } else { Happening::Present };
+            let members = self.names_of(view.seats.iter().map(|seat| &seat.device));
+            self.rows.push(Row { members, ..self.row(line, event) });
+        }
+        for (device, fate, yeses) in fates {
+            let event = match fate {
+                Fate::Joined => Happening::Joined,
+                Fate::Returned => Happening::Returned,
+                Fate::Left => Happening::Left,
+                Fate::Dropped => Happening::Dropped,
+                Fate::Expelled => Happening::Expelled,
+            };
+            let (members, approved_by) = (self.names_of(&voters), self.names_of(&yeses));
+            self.rows.push(Row {
+                members,
+                approved_by,
+                ..self.about(line, event, device.to_string())
+            });
+        }
+    }
+
+    /// Nothing more is believed until the chain starts again.
+    fn reject(&mut self, flaw: impl ToString) {
+        self.flaw.get_or_insert_with(|| flaw.to_string());
+        self.last = None;
+    }
+
+    fn row(&self, line: &Line, event: Happening) -> Row {
+        Row {
+            event,
+            time: line.time,
+            call: line.call.clone(),
+            call_name: self.name.clone(),
+            view: self.last.as_ref().map_or(0, |view| view.number.0),
+            name: None,
+            device: None,
+            seconds: None,
+            members: Vec::new(),
+            approved_by: Vec::new(),
+            successor: None,
+        }
+    }
+
+    fn about(&self, line: &Line, event: Happening, device: String) -> Row {
+        Row { name: Some(self.name_of(&device)), device: Some(device), ..self.row(line, event) }
+    }
+
+    fn name_of(&self, device: &str) -> String {
+        self.names.get(device).cloned().unwrap_or_else(|| tag("", device))
+    }
+
+    fn names_of<'a>(&self, devices: impl IntoIterator<Item = &'a DeviceId>) -> Vec<String> {
+        devices.into_iter().map(|device| self.name_of(&device.to_string())).collect()
+    }
+}

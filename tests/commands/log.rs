@@ -1,0 +1,113 @@
+//! The log, and its audit.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+
+use crate::support::{Device, call_of};
+
+fn rows(device: &Device, options: &[&str]) -> Vec<Value> {
+    let text = device.words(&[&["log", "--json"], options].concat());
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn told(rows: &[Value]) -> Vec<String> {
+    let tell = |row: &Value| {
+        format!("{} {}", row["name"].as_str().unwrap_or("-"), row["event"].as_str().unwrap())
+    };
+    rows.iter().map(tell).collect()
+}
+
+/// Ann's call: Eve is expelled, Dan dies, Bob hangs up, and then Ann does.
+fn eventful_call() -> [Device; 4] {
+    let devices = ["Ann", "Bob", "=Éve()", "Dan"].map(Device::new);
+    let [mut ann, mut bob, _eve, mut dan] = call_of(&devices);
+    ann.hears(&["=Éve()", "Bob", "Dan"]);
+    devices[0].ask(&["expel", "=Éve()"]);
+    for (device, process) in [(&devices[1], &mut bob), (&devices[3], &mut dan)] {
+        process.next("poll");
+        device.ask(&["vote", "yes"]);
+    }
+    ann.view_of(&["Ann", "Bob", "Dan"]);
+    drop(dan);
+    ann.view_of(&["Ann", "Bob"]);
+    bob.signal(Signal::SIGINT);
+    ann.view_of(&["Ann"]);
+    ann.signal(Signal::SIGINT);
+    assert_eq!((ann.exit(), bob.exit()), (0, 0));
+    devices
+}
+
+#[test]
+fn the_log_tells_who_came_went_and_spoke_and_anybody_can_verify_it() {
+    let [ann, bob, ..] = eventful_call();
+    let all = told(&rows(&ann, &[]));
+    for speaker in ["Ann", "Bob", "=Éve()", "Dan"] {
+        assert!(all.contains(&format!("{speaker} spoke")), "{all:?}");
+    }
+    let audit = rows(&ann, &["--verify"]);
+    let story = [
+        "- started",
+        "Bob joined",
+        "=Éve() joined",
+        "Dan joined",
+        "=Éve() expelled",
+        "Dan dropped",
+        "Bob left",
+        "- verified",
+    ];
+    assert_eq!(told(&audit), story);
+    assert_eq!(audit[4]["approved_by"], json!(["Ann", "Bob", "Dan"]));
+    assert_eq!(audit[7]["stretches"], rows(&bob, &["--verify"]).last().unwrap()["stretches"]);
+
+    let table = ann.words(&["log", "--csv"]);
+    assert!(table.starts_with("\u{feff}time,call,view,event,name,"), "{table}");
+    assert!(table.contains(",expelled,'=Éve(),#") && !table.contains(",="), "{table}");
+
+    // An outsider needs only the file, as a mail program may have saved it.
+    let (auditor, export) = (Device::new("Auditor"), ann.words(&["log", "--export"]));
+    let file = ann.home.join("export");
+    let path = file.to_str().unwrap();
+    fs::write(&file, format!("\u{feff}{}\r\n", export.replace('\n', "\r\n"))).unwrap();
+    assert_eq!(rows(&auditor, &["--verify", path]), audit);
+
+    let lines: Vec<_> = export.lines().collect();
+    let refused = |lines: &[&str]| {
+        fs::write(&file, lines.join("\n")).unwrap();
+        auditor.run(&["log", "--verify", path]).fails(50, "bad_log")
+    };
+    assert!(refused(&[&lines[..5], &lines[6..]].concat()).contains("view"));
+    assert!(refused(&[&lines[..7], &["{"]].concat()).contains("line 8"));
+    assert!(refused(&["name,callsign"]).contains("not a log"));
+    assert!(refused(&["{\"muster_log\":2}"]).contains("another version"));
+
+    // No bit of the expulsion can be changed.
+    let mut line: Value = serde_json::from_str(lines[5]).unwrap();
+    let link = data_encoding::BASE64.decode(line["link"].as_str().unwrap().as_bytes()).unwrap();
+    for at in (0..link.len()).step_by(7) {
+        let mut forged = link.clone();
+        forged[at] ^= 1;
+        line["link"] = data_encoding::BASE64.encode(&forged).into();
+        refused(&[&lines[..5], &[&*line.to_string()]].concat());
+    }
+}
+
+#[test]
+fn the_log_shows_a_cut_and_goes_on_after_a_crash() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    assert_eq!(devices[0].words(&["log"]), "Nothing has been logged yet.\n");
+    let [mut ann, bob] = call_of(&devices);
+    ann.hears(&["Bob"]);
+    drop(bob);
+    ann.phase("cut_off");
+    let mut bob = devices[1].start(&["join"]);
+    bob.hears(&["Ann"]);
+    ann.hears(&["Bob"]);
+    for (device, event) in [(0, "- cut_off"), (0, "- in_touch"), (1, "Bob returned")] {
+        let logged = || told(&rows(&devices[device], &[])).iter().any(|row| row == event);
+        crate::support::eventually(|| logged().then_some(()));
+    }
+    let verdict = rows(&devices[1], &["--verify"]).pop().unwrap();
+    assert_eq!(verdict["stretches"].as_array().unwrap().len(), 1, "{verdict}");
+}
