@@ -158,6 +158,11 @@ impl Membership {
         self.merging = merging;
     }
 
+    /// Tells the person why another call of the channel will not have them.
+    pub fn handle_rebuff(&mut self, refusal: Refusal) {
+        self.refuse(refusal);
+    }
+
     pub(super) fn is_giving_way(&self) -> bool {
         self.merging && self.is_alone_on_channel()
     }
@@ -200,23 +205,22 @@ impl Membership {
     }
 
     fn consider_opening(&mut self, now: Time, swept_at: Time) {
-        if self.is_stand_in() {
-            self.refuse(Refusal::NoCall);
-        }
-        let Some(post) = &self.post else { return };
+        let in_vain = self.is_stand_in() || self.is_stranded(now);
+        let Some(post) = self.post.as_ref().filter(|_| in_vain) else { return };
         let company = || post.lookout.company(now);
+        let on_air = company().any(|seen| seen.on_air);
         let wanted = match post.opening {
             Some(Opening::Alone) => true,
-            Some(Opening::WithCompany) => company().count() > 0 && !company().any(|it| it.on_air),
+            Some(Opening::WithCompany) => company().count() > 0 && !on_air,
             Some(Opening::Never) | None => false,
         };
-        let in_vain = self.is_stand_in() || (self.is_stranded(now) && self.refusal.is_some());
         let ahead = company().filter(|seen| seen.opens && seen.device < self.me.0).count();
         let turn = swept_at + TURN_TO_OPEN * ahead.min(MAX_TURNS) as u32;
-        match wanted && in_vain {
+        match wanted {
             true if now >= turn => self.outputs.push_back(Output::MustRegroup),
             true => self.wake_by(turn),
-            false => {}
+            false if on_air || self.refusal.is_some() => {}
+            false => self.refuse(Refusal::NoCall),
         }
     }
 

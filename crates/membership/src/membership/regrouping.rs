@@ -9,7 +9,7 @@ use muster_link::{CallId, Time};
 use super::Membership;
 use crate::message::Message;
 use crate::tuning::{GUEST_LIFE, REPEAT_EVERY};
-use crate::{Charter, CommandError, Event, Output, Ticket, Trace, View};
+use crate::{Charter, CommandError, Event, Output, Phase, Ticket, Trace, View};
 
 /// Where a person who regroups goes.
 pub enum Regrouping {
@@ -39,6 +39,8 @@ impl Membership {
         now: Time,
         addresses: &[SocketAddr],
     ) -> Result<Regrouping, CommandError> {
+        // Once the person has been told so, a round trip that has grown must not take it back.
+        let told = self.status(now).phase == Phase::CutOff && !self.seeker.is_sponsored(now);
         self.survey(now);
         if let Some(opened) = self.open_call(now) {
             return Ok(Regrouping::Found(Box::new(opened)));
@@ -48,7 +50,7 @@ impl Membership {
             .filter(|_| self.record.is_some() && self.intent.is_in())
             .ok_or(CommandError::NotSeated)?
             .clone();
-        if !(self.is_orphaned(&view) || self.is_stranded(now)) {
+        if !(self.is_orphaned(&view) || self.is_stranded(now) || (told && !self.has_quorum())) {
             return Err(CommandError::HasQuorum);
         }
         if let Some(offer) = &self.offer {

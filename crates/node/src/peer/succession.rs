@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use muster_link::{CallId, DeviceId, Time, ms};
 use muster_media::Frame;
-use muster_membership::{Bars, CommandError, Event, Phase, Regrouping, Ticket, View};
+use muster_membership::{Bars, CommandError, Event, Phase, Refusal, Regrouping, Ticket, View};
 
 use super::call::Call;
 use super::{Action, Peer};
@@ -225,6 +225,8 @@ impl Peer {
                 let post = self.calls[at].membership.post();
                 let entered = self.enter(now, &ticket);
                 self.calls[entered].membership.take_over_post(now, post);
+                // It may be a trial that we had given up.
+                self.calls[entered].part = Part::default();
             }
             (Some(Lead::Merge(ticket)), Part::Own { merge_after }) if now >= *merge_after => {
                 self.try_out(now, call, &ticket, true);
@@ -269,6 +271,19 @@ impl Peer {
         let membership = &mut other.membership;
         membership.renew_ticket(now, &own.membership);
         let status = membership.status(now);
+        match status.refusal.filter(|_| own.membership.channel().is_some()) {
+            Some(Refusal::Barred) => {
+                own.membership.handle_rebuff(Refusal::Barred);
+                own.part = Part::Own { merge_after: now + REBUFFED };
+                return true;
+            }
+            // A channel may have another call to offer by now.
+            Some(Refusal::NoCall | Refusal::CutOff) if !leads_others => {
+                own.part = Part::Merging { into, until: now, leads_others };
+                return true;
+            }
+            _ => {}
+        }
         let Some(view) = status.view.filter(|_| status.phase == Phase::Live) else { return false };
         let ticket = membership.invite(&self.addresses).ok().filter(|_| leads_others);
         let bars = membership.unite_bars(now, &barred);

@@ -1,0 +1,108 @@
+//! Who gets onto a channel, and what those who find nobody are told.
+
+use muster_node::Opening::{Alone, Never, WithCompany};
+use muster_node::{Authority, CommandError, Ending, Event, Person, Phase, Refusal};
+
+use crate::{MED, bars, expel, gather, open, refusal, site};
+
+#[test]
+fn a_live_call_is_found_and_entered_by_the_vote() {
+    let mut site = site(4, 1);
+    gather(&mut site, "0-2");
+    let (call, before) = (site.calls(0), site.view_number(0));
+    site.join_channel("3", "med-1", WithCompany).within(200, |site| site.all_hear("0-3"));
+    assert_eq!((site.calls(3), site.view_number(3)), (call, before + 1));
+}
+
+#[test]
+fn one_person_is_told_that_there_is_no_call_and_a_second_opens_it() {
+    let mut site = site(2, 1);
+    site.join_channel("0", MED, WithCompany);
+    site.within(2_000, |site| refusal(site, 0) == Some(Refusal::NoCall));
+    assert_eq!(site.advance(20_000).view_number(0), 0, "no timer opens it");
+    site.join_channel("1", MED, WithCompany).becomes_call_of("0,1", 1_000);
+}
+
+#[test]
+fn peers_that_only_wait_open_nothing_and_come_when_somebody_does() {
+    let mut site = site(4, 1);
+    site.join_channel("0-2", MED, Never).advance(20_000);
+    assert!((0..3).all(|waiter| refusal(&mut site, waiter) == Some(Refusal::NoCall)));
+    site.join_channel("3", MED, WithCompany).becomes_call_of("0-3", 2_500);
+}
+
+#[test]
+fn a_person_who_stops_looking_is_not_drawn_in() {
+    let mut site = site(2, 1);
+    site.join_channel("0", MED, WithCompany).advance(100);
+    site.command(0, |peer, now, call| peer.leave(now, call)).unwrap();
+    open(&mut site, 1);
+    assert_eq!(site.advance(3_000).calls(0), []);
+    site.join_channel("0", MED, WithCompany).becomes_call_of("0,1", 1_000);
+}
+
+#[test]
+fn channels_and_organisations_stay_apart() {
+    let mut site = site(5, 1);
+    let rival = Authority::new("Relief".parse().unwrap(), &[7; 32]);
+    let (name, callsign) = ("peer-4".parse().unwrap(), "K4".parse().unwrap());
+    let card = rival.card(&Person { name, callsign, channels: vec![MED.parse().unwrap()] }, 0);
+    site.issue_cards("2,3", &["LOG-1"]).enrol(4, &card).show_lan("2-4", 0);
+    gather(&mut site, "0,1");
+    site.join_channel("2,3", "LOG-1", WithCompany).join_channel("4", MED, Alone).advance(10_000);
+    assert!(site.is_call_of("0,1") && site.is_call_of("2,3") && site.members(4) == [4]);
+
+    let med = MED.parse().unwrap();
+    let asked = site.operate(2, |peer, now| peer.join_channel(now, &med, Alone));
+    assert_eq!(asked, Err(CommandError::NotOnCard));
+}
+
+#[test]
+fn a_minority_admits_nobody_and_the_newcomer_enters_at_the_heal() {
+    let mut site = site(7, 1);
+    gather(&mut site, "0-4");
+    site.split(&["0-2", "3-6"]).advance(3_000);
+    let frozen = site.view_number(3);
+    site.join_channel("5,6", MED, WithCompany).advance(15_000);
+    assert_eq!([5, 6].map(|newcomer| refusal(&mut site, newcomer)), [Some(Refusal::CutOff); 2]);
+    assert_eq!((site.view_number(3), site.phase(3)), (frozen, Some(Phase::CutOff)));
+    let original = site.calls(0);
+    site.heal().becomes_call_of("0-6", 3_000);
+    assert_eq!(site.calls(5), original);
+}
+
+#[test]
+fn an_expelled_device_is_refused_and_its_own_call_draws_nobody() {
+    let mut site = site(3, 1);
+    gather(&mut site, "0-2");
+    expel(&mut site, &[0, 1], 2);
+    site.advance(1_000).take_events();
+    site.join_channel("2", MED, WithCompany).advance(1_000);
+    let barred = |event: &_| matches!(event, (2, Event::Ended(Ending::Refused(Refusal::Barred))));
+    assert!(site.take_events().iter().any(barred));
+
+    site.split(&["0,1", "2"]);
+    open(&mut site, 2);
+    site.heal().advance(10_000);
+    assert!(site.is_call_of("0,1") && bars(&mut site, 0, 2) && site.are_apart("0,1", "2"));
+    let told = |event: &&_| matches!(event, (2, Event::Refused(Refusal::Barred)));
+    assert_eq!(site.take_events().iter().filter(told).count(), 1);
+}
+
+#[test]
+fn a_member_whose_disk_was_lost_thaws_a_call_of_two() {
+    let mut site = site(2, 1);
+    gather(&mut site, "0,1");
+    let call = site.calls(0);
+    site.restart("1", "empty").advance(3_000).show_lan("1", 0);
+    site.join_channel("1", MED, WithCompany).becomes_call_of("0,1", 2_000);
+    assert_eq!(site.calls(1), call);
+}
+
+#[test]
+fn a_newcomer_whose_first_contact_dies_gets_in_through_another() {
+    let mut site = site(4, 1);
+    gather(&mut site, "0-2");
+    site.step("do = 'split', sides = ['0,1', '3']").join_channel("3", MED, WithCompany);
+    site.advance(25).make("2", "kill").heal().becomes_call_of("0,1,3", 5_000);
+}

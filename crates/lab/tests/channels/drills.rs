@@ -1,0 +1,69 @@
+//! The two drills that a relief network runs on a channel.
+
+use muster_node::Opening::WithCompany;
+use muster_node::Phase;
+
+use crate::{MED, PROMISED_GAP, for_seeds, gather, site_with};
+
+/// From a wired LAN to a lossy radio mesh.
+fn network(seed: u64) -> &'static str {
+    [
+        "delay_ms = 1",
+        "delay_ms = 10, jitter_ms = 5, loss_percent = 1",
+        "delay_ms = 40, jitter_ms = 20, loss_percent = 3",
+    ][seed as usize % 3]
+}
+
+#[test]
+fn the_morning_after_a_blackout_five_others_are_in_one_call_within_ten_seconds() {
+    for_seeds(0..12, |seed| {
+        let mut site = site_with(9, seed, network(seed));
+        let strangers = [0, 0, 0, 300][seed as usize % 4];
+        gather(&mut site, "0-3");
+        site.make("0-3", "power_loss").advance(5_000);
+
+        site.show_lan("4-8", strangers).join_channel("4-8", MED, WithCompany);
+        site.becomes_call_of("4-8", 10_000).listen();
+
+        // Last night's people come back with their disks: one alone, then the rest together.
+        for (late, all) in [("0", "0,4-8"), ("1-3", "0-8")] {
+            site.restart(late, "intact").show_lan(late, strangers);
+            site.join_channel(late, MED, WithCompany).becomes_call_of(all, 10_000);
+        }
+        assert!(site.longest_gap("4-8") <= PROMISED_GAP, "{} ms", site.longest_gap("4-8"));
+    });
+}
+
+#[test]
+fn last_nights_frozen_call_is_not_in_the_way_of_this_mornings() {
+    for_seeds(0..12, |seed| {
+        let mut site = site_with(9, seed, network(seed));
+        gather(&mut site, "0-3");
+        site.make("0-3", "power_loss").advance(5_000);
+
+        // Two of them are there first, and nobody has asked them for anything.
+        site.restart("0,1", "intact").show_lan("0,1", 0).advance(3_000);
+        site.join_channel("4-8", MED, WithCompany).becomes_call_of("0,1,4-8", 10_000);
+    });
+}
+
+#[test]
+fn a_team_that_splits_regroups_and_grows_is_one_call_of_six_after_the_heal() {
+    for_seeds(0..12, |seed| {
+        let mut site = site_with(6, seed, network(seed));
+        gather(&mut site, "0-3");
+        site.split(&["0,1,4", "2,3,5"]);
+        for (leader, half, newcomer) in [(0, "0,1", "4"), (3, "2,3", "5")] {
+            site.within(3_000, |site| site.phase(leader) == Some(Phase::CutOff));
+            site.command(leader, |peer, now, call| peer.regroup(now, call)).unwrap();
+            site.becomes_call_of(half, 3_000).join_channel(newcomer, MED, WithCompany);
+            site.becomes_call_of(&format!("{half},{newcomer}"), 3_000);
+        }
+
+        site.advance(seed % 4 * 3_000).heal().listen().becomes_call_of("0-5", 10_000);
+        site.advance(5_000).becomes_call_of("0-5", 1_000);
+        for half in ["0,1,4", "2,3,5"] {
+            assert!(site.longest_gap(half) <= PROMISED_GAP, "{} ms", site.longest_gap(half));
+        }
+    });
+}

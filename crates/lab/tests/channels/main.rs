@@ -1,0 +1,79 @@
+//! Standing channels, played in the simulator and judged by who hears whom.
+//!
+//! `MUSTER_SEEDS=FROM..TO` plays other seeds, and `MUSTER_TIMELINE=views` shows what happens.
+
+mod doors;
+mod drills;
+mod meetings;
+mod sweep;
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+
+use muster_lab::sim::Incident;
+use muster_node::Opening::{Alone, WithCompany};
+use muster_node::Refusal;
+use rayon::prelude::*;
+
+const MED: &str = "MED-1";
+/// One or two lost frames, in milliseconds: nobody would notice.
+const UNNOTICED: u128 = 60;
+/// The longest gap that the time promise allows, in milliseconds.
+const PROMISED_GAP: u128 = 500;
+
+/// Plays `story` with each seed, and names those that fail.
+#[track_caller]
+fn for_seeds(usual: Range<u64>, story: fn(u64)) {
+    let asked = std::env::var("MUSTER_SEEDS").ok().map(|seeds| {
+        let (from, to) = seeds.split_once("..").expect("FROM..TO");
+        from.parse().unwrap()..to.parse().unwrap()
+    });
+    let seeds = asked.unwrap_or(usual).into_par_iter();
+    let failed: Vec<_> = seeds.filter(|seed| catch_unwind(|| story(*seed)).is_err()).collect();
+    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+}
+
+/// Peers `0..people` on one LAN, each with a card for [`MED`], on a network like `network`.
+fn site_with(people: usize, seed: u64, network: &str) -> Incident {
+    let mut site =
+        Incident::by_hand_with(people, &format!("seed = {seed}\nnetwork = {{ {network} }}"));
+    let all = format!("0-{}", people - 1);
+    site.issue_cards(&all, &[MED]).show_lan(&all, 0);
+    site
+}
+
+fn site(people: usize, seed: u64) -> Incident {
+    site_with(people, seed, "delay_ms = 10")
+}
+
+/// Has these people start on the channel, and waits until they are one call.
+#[track_caller]
+fn gather(site: &mut Incident, people: &str) {
+    site.join_channel(people, MED, WithCompany).becomes_call_of(people, 5_000);
+}
+
+/// Has `person` open a call with nobody else in it.
+#[track_caller]
+fn open(site: &mut Incident, person: usize) {
+    site.join_channel(&person.to_string(), MED, Alone);
+    site.within(3_000, |site| site.members(person) == [person]);
+}
+
+fn refusal(site: &mut Incident, person: usize) -> Option<Refusal> {
+    site.status(person)?.refusal
+}
+
+/// Has `voters` expel `subject` from the call of the first of them.
+#[track_caller]
+fn expel(site: &mut Incident, voters: &[usize], subject: usize) {
+    let device = site.device(subject);
+    for &voter in voters {
+        site.command(voter, |peer, now, call| peer.expel(now, call, device)).unwrap();
+    }
+    site.within(1_000, |site| bars(site, voters[0], subject));
+}
+
+fn bars(site: &mut Incident, member: usize, subject: usize) -> bool {
+    let subject = site.device(subject);
+    site.status(member).and_then(|status| status.view).is_some_and(|v| v.barred.contains(&subject))
+}

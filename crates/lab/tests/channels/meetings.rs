@@ -1,0 +1,106 @@
+//! Two calls of one channel meet.
+
+use muster_lab::sim::Incident;
+use muster_node::Opening::{Alone, WithCompany};
+
+use crate::{MED, UNNOTICED, bars, expel, for_seeds, gather, open, site};
+
+/// Two calls that know nothing of each other.
+fn apart(people: usize, seed: u64, sides: [&str; 2]) -> Incident {
+    let mut site = site(people, seed);
+    site.split(&sides);
+    sides.into_iter().for_each(|side| gather(&mut site, side));
+    site
+}
+
+#[test]
+fn two_calls_that_never_met_become_one_without_a_gap() {
+    for_seeds(0..4, |seed| {
+        let mut site = apart(7, seed, ["0-3", "4-6"]);
+        site.advance(5_000).heal().listen().becomes_call_of("0-6", 3_000).advance(5_000);
+        assert!(site.longest_gap("0-3").max(site.longest_gap("4-6")) <= UNNOTICED);
+    });
+}
+
+#[test]
+fn people_who_each_open_a_call_at_once_end_up_in_one() {
+    for_seeds(0..8, |seed| {
+        let mut site = site(6, seed);
+        site.join_channel("0-5", MED, Alone);
+        for person in 0..6 {
+            site.command(person, |peer, now, call| peer.regroup(now, call)).unwrap();
+        }
+        site.becomes_call_of("0-5", 5_000);
+    });
+}
+
+#[test]
+fn one_person_never_draws_a_team_away() {
+    for_seeds(0..6, |seed| {
+        let mut site = site(4, seed);
+        gather(&mut site, "0-2");
+        let team = site.calls(0);
+        open(site.split(&["0-2", "3"]), 3);
+        site.heal().becomes_call_of("0-3", 3_000);
+        assert_eq!(site.calls(3), team);
+    });
+}
+
+#[test]
+fn a_call_opened_beside_a_minority_gives_way_to_the_majority() {
+    for_seeds(0..6, |seed| {
+        let mut site = site(6, seed);
+        gather(&mut site, "0-4");
+        let original = site.calls(0);
+        site.split(&["0-2", "3-5"]).advance(3_000).listen();
+        site.join_channel("5", MED, Alone).becomes_call_of("3-5", 5_000).advance(4_000);
+        site.heal().becomes_call_of("0-5", 5_000);
+        assert_eq!(site.calls(5), original);
+        assert!(site.longest_gap("0-2").max(site.longest_gap("3,4")) <= UNNOTICED);
+    });
+}
+
+#[test]
+fn the_bars_of_both_calls_hold_in_the_one() {
+    for_seeds(0..4, |seed| {
+        let mut site = apart(6, seed, ["0,1,4", "2,3,5"]);
+        expel(&mut site, &[0, 1], 4);
+        expel(&mut site, &[2, 3], 5);
+        site.advance(2_000).heal().within(5_000, |site| {
+            for person in 0..4 {
+                for poll in site.status(person).unwrap().polls {
+                    _ = site.command(person, |peer, now, call| peer.vote(now, call, poll.id, true));
+                }
+            }
+            site.is_call_of("0-3")
+        });
+        assert!(bars(&mut site, 0, 4) && bars(&mut site, 0, 5));
+    });
+}
+
+#[test]
+fn last_nights_bar_is_put_to_the_people_and_keeps_nobody_waiting() {
+    let mut site = site(6, 1);
+    gather(&mut site, "0-3");
+    expel(&mut site, &[0, 1, 2], 3);
+    site.advance(500).make("0-2", "power_loss");
+    gather(&mut site, "4,5");
+    site.restart("0", "intact").show_lan("0", 0).join_channel("0", MED, WithCompany);
+    site.becomes_call_of("0,4,5", 2_000).vote("4", true);
+    site.within(1_000, |site| bars(site, 5, 3));
+}
+
+#[test]
+fn a_guest_comes_in_by_ticket_and_is_taken_along_in_a_merge() {
+    for_seeds(0..4, |seed| {
+        let mut site = Incident::by_hand_with(6, &format!("seed = {seed}\nnetwork.delay_ms = 10"));
+        site.issue_cards("0-3", &[MED]).show_lan("0-3", 0).split(&["0,1,4", "2,3,5"]);
+        for (host, team, guest) in [(0, "0,1", "4"), (2, "2,3", "5")] {
+            gather(&mut site, team);
+            let ticket = site.invite(host);
+            site.join(guest, &ticket).becomes_call_of(&format!("{team},{guest}"), 1_000);
+        }
+        site.heal().listen().becomes_call_of("0-5", 5_000).advance(5_000);
+        assert!(site.longest_gap("0,1,4").max(site.longest_gap("2,3,5")) <= UNNOTICED);
+    });
+}

@@ -1,0 +1,193 @@
+//! Random evenings on a channel. The promises hold throughout, and afterwards there is one call.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use muster_lab::sim::Incident;
+use muster_node::Opening::{Alone, Never, WithCompany};
+use muster_node::{CallId, Digest, Event, Phase, Random, Trace, View, ViewNumber};
+
+use crate::{MED, PROMISED_GAP, for_seeds, site_with};
+
+const NETWORKS: [&str; 4] = [
+    "delay_ms = 1",
+    "delay_ms = 10, jitter_ms = 5",
+    "delay_ms = 30, jitter_ms = 20, loss_percent = 2",
+    "delay_ms = 80, jitter_ms = 20, loss_percent = 5, duplicate_percent = 2",
+];
+
+#[test]
+fn any_evening_keeps_the_promises_and_ends_in_one_call() {
+    for_seeds(0..16, |seed| {
+        let mut evening = Evening::new(seed);
+        for _ in 0..4 + evening.dice.below(16) {
+            evening.episode();
+            let pause = [0, 10, 50, 200, 1_000, 3_000][evening.dice.below(6)];
+            evening.site.advance((pause + evening.dice.below(pause + 1)) as u64);
+            evening.check();
+        }
+        evening.put_right();
+        evening.check();
+    });
+}
+
+struct Evening {
+    site: Incident,
+    dice: Random,
+    /// Who runs.
+    alive: Vec<bool>,
+    /// Only this peer's disk goes back in time, because several could fork a call after a blackout.
+    old_disk: usize,
+    /// Every view that anybody has taken as committed.
+    views: BTreeMap<Digest, Arc<View>>,
+    /// The newest view that each peer has reported as saved, since its disk was last swapped.
+    saved: BTreeMap<(usize, CallId), ViewNumber>,
+}
+
+impl Evening {
+    fn new(seed: u64) -> Self {
+        let mut dice = Random::from_seed(Digest::of("evening", &seed).0);
+        let people = 2 + dice.below(7);
+        let mut site = site_with(people, seed, NETWORKS[dice.below(NETWORKS.len())]);
+        let (old_disk, (views, saved)) = (dice.below(people), Default::default());
+        site.make(&old_disk.to_string(), "snapshot");
+        Self { site, dice, alive: vec![true; people], old_disk, views, saved }
+    }
+
+    /// One thing befalls some of the people at once.
+    fn episode(&mut self) {
+        let (kind, share) = (self.dice.below(16), 1 + self.dice.below(4));
+        let (some, others): (Vec<_>, Vec<_>) =
+            (0..self.alive.len()).partition(|_| self.dice.below(4) < share);
+        let kind = ["join", "join", "join", "open", "open at once", "wait", "leave", "regroup"]
+            .into_iter()
+            .chain([
+                "regroup",
+                "split",
+                "split",
+                "heal",
+                "power_loss",
+                "restart",
+                "restart",
+                "swap",
+            ])
+            .nth(kind)
+            .unwrap();
+        println!("{kind} {some:?}");
+        match kind {
+            "split" if !some.is_empty() && !others.is_empty() => {
+                self.site.split(&[&list(&some), &list(&others)]);
+            }
+            "split" | "heal" => _ = self.site.heal(),
+            "swap" => self.swap_disk(),
+            _ => some.into_iter().for_each(|person| self.befall(person, kind)),
+        }
+    }
+
+    fn befall(&mut self, person: usize, kind: &str) {
+        let who = &person.to_string();
+        match kind {
+            "restart" => return self.restart(person, "intact"),
+            _ if !self.alive[person] => return,
+            "power_loss" => self.alive[person] = false,
+            "join" => _ = self.site.join_channel(who, MED, WithCompany),
+            "wait" => _ = self.site.join_channel(who, MED, Never),
+            "open" | "open at once" => _ = self.site.join_channel(who, MED, Alone),
+            _ => {}
+        }
+        for call in self.site.calls(person) {
+            self.site.operate(person, |peer, now| match kind {
+                "leave" => _ = peer.leave(now, call),
+                "regroup" | "open at once" => _ = peer.regroup(now, call),
+                _ => {}
+            });
+        }
+        if kind == "power_loss" {
+            self.site.make(who, kind);
+        }
+    }
+
+    fn swap_disk(&mut self) {
+        let person = self.old_disk;
+        match ["snapshot", "old", "empty"][self.dice.below(3)] {
+            "snapshot" => _ = self.site.make(&person.to_string(), "snapshot"),
+            disk => {
+                self.saved.retain(|(other, _), _| *other != person);
+                self.restart(person, disk);
+            }
+        }
+    }
+
+    fn restart(&mut self, person: usize, disk: &str) {
+        self.site.restart(&person.to_string(), disk).show_lan(&person.to_string(), 0);
+        self.alive[person] = true;
+    }
+
+    /// The link heals, and everybody starts on the channel. Nobody regroups.
+    fn put_right(&mut self) {
+        println!("put right");
+        let people = self.alive.len();
+        let all = &format!("0-{}", people - 1);
+        for person in (0..people).filter(|person| !self.alive[*person]).collect::<Vec<_>>() {
+            self.restart(person, "intact");
+        }
+        self.site.heal().join_channel(all, MED, WithCompany);
+        let together = |site: &mut Incident| {
+            let views = BTreeSet::from_iter((0..people).map(|person| live_view(site, person)));
+            let full = views.first().unwrap().is_some_and(|(seats, _)| seats == people);
+            views.len() == 1 && full && site.all_hear(all)
+        };
+        for _ in 0..150 {
+            if together(self.site.advance(100)) && together(self.site.advance(1_000)) {
+                let gap = self.site.listen().advance(4_000).longest_gap(all);
+                return assert!(gap <= PROMISED_GAP, "a gap of {gap} ms in the one call");
+            }
+        }
+        for person in 0..people {
+            for it in self.site.operate(person, |peer, now| peer.status(now)) {
+                let view = it.view.map(|view| (view.number, view.seats.len()));
+                println!("{person}: {:?} {:?} {:?} {view:?}", it.call, it.phase, it.refusal);
+            }
+        }
+        panic!("no one call within 15 s");
+    }
+
+    /// The simulator itself stops at a second list under one view number.
+    fn check(&mut self) {
+        for (person, trace) in self.site.take_traces() {
+            let device = self.site.device(person);
+            match trace {
+                Trace::Installed(view, certificate) => {
+                    if let Some((votes, before)) = certificate.zip(self.views.get(&view.previous)) {
+                        let voters = BTreeSet::from_iter(votes.votes.iter().map(|vote| vote.seat));
+                        assert!(voters.len() >= before.majority(), "a minority changed a call");
+                    }
+                    self.views.insert(view.hash(), view);
+                }
+                Trace::Secret(view, _) => assert!(view.seat(&device).is_some(), "a stolen key"),
+                Trace::Restored(view) => {
+                    let saved = self.saved.get(&(person, view.call()));
+                    assert!(Some(&view.number) >= saved, "peer {person} fell back a view");
+                }
+                _ => {}
+            }
+        }
+        for (person, event) in self.site.take_events() {
+            if let Event::View(view) = event {
+                self.saved.insert((person, view.call()), view.number);
+            }
+        }
+    }
+}
+
+/// The size and hash of the view in which `person` is on the air, if that is in just one call.
+fn live_view(site: &mut Incident, person: usize) -> Option<(usize, Digest)> {
+    let mut calls = site.operate(person, |peer, now| peer.status(now));
+    calls.retain(|call| call.phase != Phase::Leaving);
+    let [only] = &calls[..] else { return None };
+    only.view.as_ref().filter(|_| only.phase == Phase::Live).map(|it| (it.seats.len(), it.hash()))
+}
+
+fn list(people: &[usize]) -> String {
+    people.iter().map(usize::to_string).collect::<Vec<_>>().join(",")
+}
