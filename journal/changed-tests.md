@@ -16,6 +16,8 @@ of disks and nonces. Several weaken the checks of time and progress. Four matter
    got worse there. It has 36 members; at 60 the product is known to break promise 5.
 4. The lab hands some stranded returners an invitation, so "the sides merge unaided" is not shown for them.
 
+The first, second and fourth have since been [made strict](#the-checker-made-strict). The review is kept as written.
+
 `scenarios/` holds the 13 required scenarios byte for byte, bounds included.
 
 ## The check from outside
@@ -96,3 +98,48 @@ nonces are checked on these frames too, and `remove_ms` and `drop_ms` count them
 | Two successors merge | **Partly.** Deadlines, both bars and 60 ms gaps are demanded. But everybody votes yes on every question, and since `e2222ec` a vote's error is ignored | What happens to the other call's bar if people say no, or nothing. The checker does not run |
 | A day-long call | **Partly.** Timers and memory see 24 hours, but both members are silent except for a moment each hour | Whatever grows or wraps with frames: a day of speech has 4.3 million. The checker does not run |
 | Transcripts omit installs of older views (`adc3fcc`) | **Yes** for the trips and votes that they show | The filter covers every peer, not just the joiner. A member going back a view is left to the `disk` check |
+
+## The checker, made strict
+
+Each rule marked **No** above was tightened, with a test on a made-up history. An exception stayed
+only where no system could do what the contract's letter asks.
+[The report's manual](../docs/report.md#where-a-promise-is-not-demanded) gives each with its argument.
+
+The count is over the 13,739 seeds of up to 12 peers below 15,400. With every tightening 31 failed.
+Each failing seed was then replayed under the checker as it was before and after each change.
+
+| Tightening | Commit | Seeds that only it fails | What they show |
+| --- | --- | --- | --- |
+| Old-key frames to a reseated companion count in `rekey_ms`. The record names each frame's seats, and the checker decides who is a member | REKEY | 0 | |
+| A link that loses over half, or is narrow, excuses only its peer and those who need it for a quorum | `ca0f282` | 0: the search stops at 30% | By hand: a leader whose path takes only 600 bytes is heard, gets no request, and blocks every join for ever. Loss of 60% or 90% at the leader or another member did no harm |
+| A slow disk can write. Only `progress` is excused, from 5 s | `983ea22` | 0: the search stops at 800 ms | By hand: if the quorum needs a voter whose syncs take 4 s, two members duel and a dead peer is not dropped in 28 s. At 2.5 s all is well |
+| `progress` adds up across faults that hit the waiter | `29b3906` | 0 | |
+| An invitation only where no address on either side works | `9677ba3` | 1 (7289) | The director's own error, since mended: it counted as known a member of a view that the peer never saved |
+| A vote to expel freezes a call only if it may have won | `57b6398` | 0 | |
+| A view counts as known where a quorum's votes for it are at hand | `565c8c0` | 0 | |
+| Pairs in different calls are held to `time`. A drop excuses a gap only once it is known | `2b5fa78` | 4 (7847, 9076, 11959, 15372) | Gaps of 520 to 1,100 ms in runs with a regroup. In 9076 the parent regains its quorum while people follow |
+| A leaver that lost its record is a blank voter | `30c84d4` | 5 (6481, 10927, 11970, 12000, 14360) | It runs and can be reached, but gives no vote, and the call freezes for good |
+| Forgetting a call in which one knows of a seat excuses no freeze | `6d3d445` | 0 | |
+
+One more seed, 12907, failed only with the last build, whose product also differed. It was not traced.
+
+So the review was right that the exceptions hid things, but not about which. The one that it put
+first hid nothing in these seeds. The worst was a line that it did not single out: a device that had
+hung up and lost its record had no vote, which called a lasting freeze unhealthy and so excused it.
+
+**A tightening that was wrong.** The first try made a device blank only if it forgot the call after
+its seated incarnation began, and never if it had known of that seat. Two of 3,911 seeds failed, and
+in both the device was lawfully blank. One had restarted before learning of its new seat, so its mark
+still stood (2308). Two others had given up the record on following a regroup (3484).
+
+**Where the lab was wrong.** Four seeds ended with "the run stopped while", which is no verdict.
+
+| Seed | Cause |
+| --- | --- |
+| 9914 | A crash brought back the record of a call of one beside its successor's. The checker took it for a live call, and waited for a leave from it |
+| 44292, 78273 | The director stopped because the call that the name meant was frozen, while a relative was at work |
+| 6481 | The director allowed 50 of the last round trips, and the checker 50 of the longest |
+
+**Still looser than the letter.** One frame under rough conditions restarts the count of a gap. A
+frame's seats are those for which it was first encrypted, so a later replay to a laggard is not
+counted. Like every record, that list is the peer's own word.
