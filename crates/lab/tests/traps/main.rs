@@ -9,6 +9,7 @@ mod leaders;
 mod links;
 mod regrouping;
 mod restarts;
+mod returning;
 mod splits;
 mod transcripts;
 

@@ -82,6 +82,13 @@ impl Membership {
         let judged = request.judge(view);
         let verdict = match judged {
             Ok(_) | Err(Objection::Seated) => Verdict::Proceed,
+            // The view that it knows of may have died with its chooser, and be the one that we voted
+            // for. Without such a vote we are an old disk or a laggard, and it must not help us.
+            Err(Objection::Early)
+                if self.acceptor.accepted().is_some() && view.seat(&claim.device).is_some() =>
+            {
+                Verdict::Proceed
+            }
             Err(Objection::Early) => Verdict::Wait,
             Err(Objection::Stale) => Verdict::Stale,
             Err(Objection::Barred) => Verdict::Refused(Refusal::Barred),

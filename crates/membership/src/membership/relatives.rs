@@ -36,9 +36,12 @@ pub(super) struct Scout {
 }
 
 impl Membership {
-    /// Knocks at the gate of our oldest ancestor, where anybody who is not with us was.
+    /// Knocks at the original's gate, where anybody who is not with us was.
+    ///
+    /// The original itself gives way to nobody. It only shows the dropped where it is now, in case
+    /// all whom they knew have moved or left.
     pub(super) fn scout(&mut self, now: Time, view: &View) {
-        let Some((root, _)) = view.charter.ancestors.last() else { return };
+        let root = view.charter.ancestors.last().map(|(root, _)| *root);
         // A channel has a lookout for this.
         if now < self.scout.due
             || self.post.is_some()
@@ -50,14 +53,23 @@ impl Membership {
         let here = |device: &DeviceId| {
             self.presence.seats().iter().any(|seat| seat.device == *device && seat.in_touch)
         };
-        let missing = self.notes.addresses.iter().filter(|(device, _)| !here(device));
+        let sought = |device: &DeviceId| root.map_or(view.dropped(device), |_| !here(device));
+        let missing = self.notes.addresses.iter().filter(|(device, _)| sought(device));
         let mut missing: Vec<_> = missing.map(|(_, address)| *address).collect();
-        self.scout.lead = self.scout.lead.or(self.links.stray_source(now));
-        missing.extend(self.scout.lead.filter(|lead| !missing.contains(lead)));
-        (self.scout.due, self.scout.turn) = (now + ms(200), self.scout.turn + 1);
+        if root.is_some() {
+            self.scout.lead = self.scout.lead.or(self.links.stray_source(now));
+            missing.extend(self.scout.lead.filter(|lead| !missing.contains(lead)));
+        }
+        let pace = root.map_or(ms(500) * view.seats.len() as u32, |_| ms(200));
+        (self.scout.due, self.scout.turn) = (now + pace, self.scout.turn + 1);
         let turn = self.scout.turn + usize::from(self.me.1.0[0]);
         if let Some(address) = missing.get(turn % missing.len().max(1)) {
-            self.links.knock(now, *root, *address, &wire::encode(&None::<Application>));
+            self.links.knock(
+                now,
+                root.unwrap_or(self.call),
+                *address,
+                &wire::encode(&None::<Application>),
+            );
         }
     }
 

@@ -228,9 +228,11 @@ impl Membership {
             doors.likely.extend(named.filter(|address| Some(*address) != leader));
             let payload = wire::encode(&self.seeker.application);
             // Members who have moved still send to us, which shows where they are.
-            let stray = bout.may_follow_stray(now).then(|| self.links.stray_source(now)).flatten();
+            let stray = bout
+                .may_follow_stray(now)
+                .then(|| self.scout.lead.take().or(self.links.stray_source(now)));
             let turn = bout.take_turn(now, doors, self.presence.round_trip());
-            for to in turn.into_iter().chain(stray) {
+            for to in turn.into_iter().chain(stray.flatten()) {
                 self.links.knock(now, self.call, to, &payload);
             }
             if self.intent.is_in() {
@@ -286,8 +288,10 @@ impl Membership {
         // Any member may have news that we can verify. A newcomer can verify nothing.
         let useful = match view {
             Some(_) => trusted || answer.view > self.number(),
-            // Nor does it vote with a member who is behind its ticket: that may be an old disk.
-            None => trusted && answer.verdict == Verdict::Proceed,
+            // Nor does it vote with a member who is behind its ticket, and so may be an old disk.
+            None => {
+                trusted && answer.verdict == Verdict::Proceed && answer.view >= self.seeker.horizon
+            }
         };
         if useful
             && self.presence.meet(

@@ -1,0 +1,36 @@
+//! Peers that have lost their record, or the way to the others.
+
+use muster_lab::sim::Incident;
+
+use crate::call_by_hand;
+
+/// A call of two whose leader chooses view 3, gives out a ticket, and loses its disk before the
+/// other has heard the result. The other restarts with `disk`, and the leader asks with that ticket.
+fn a_view_dies_with_its_chooser(disk: &str) -> Incident {
+    let mut call = call_by_hand(2);
+    call.make("1", "snapshot").command(0, |peer, now, id| peer.cancel_tickets(now, id)).unwrap();
+    call.advance(5).drop_datagrams(|sender, _, _| sender == 0);
+    call.within(100, |call| call.view_number(0) == 3);
+    let ticket = call.invite(0);
+    call.restart("0", "empty").restart("1", disk).drop_nothing().join("0", &ticket);
+    call
+}
+
+#[test]
+fn a_wiped_device_helps_to_finish_the_view_that_its_ticket_names() {
+    a_view_dies_with_its_chooser("intact").becomes_call_of("0,1", 2_000);
+}
+
+#[test]
+fn a_wiped_device_does_not_help_an_old_disk_to_decide_that_view_again() {
+    let mut call = a_view_dies_with_its_chooser("old");
+    assert_eq!([0, 1].map(|peer| call.advance(5_000).view_number(peer)), [0, 0]);
+}
+
+#[test]
+fn a_dropped_member_is_found_though_all_the_others_have_moved() {
+    let mut call = call_by_hand(3);
+    call.make("2", "kill").advance(10_000);
+    call.make("0", "move").advance(1_000).make("1", "move").advance(10_000);
+    call.restart("2", "intact").becomes_call_of("0-2", 2_000);
+}
