@@ -1,17 +1,17 @@
 //! The keys in hand, and who may hear and be heard under each.
 //!
 //! Two rules cover everybody. *Members* of the newest certified view use the newest saved key, or
-//! for a moment an older one. *Companions*, who were dropped together, use the last key that they
-//! shared until both are back.
+//! for a moment an older one. [`Companions`] use a key that they shared until both have a newer one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use muster_keys::{EpochSecret, Holder};
-use muster_link::{Health, Incarnation, Links, Time, ms};
+use muster_link::{Incarnation, Links, Time, ms};
 use muster_membership::{KeyEvent, Seat, SeatIndex, View, ViewNumber};
 
+use crate::companions::Companions;
 use crate::frame::{Frame, FrameKey, Header, Sealer};
 use crate::seats::Seats;
 
@@ -21,10 +21,6 @@ const SEND_OUTDATED: Duration = ms(1_500);
 const SEND_REPLACED: Duration = ms(1_000);
 /// How long after the first newer certificate a key is erased.
 const KEEP_OUTDATED: Duration = ms(3_000);
-/// How long a member that is back keeps the old key for its companions.
-const KEEP_FOR_COMPANIONS: Duration = ms(10_000);
-/// A companion on our side is never this silent, and was heard this long before we knew of our drop.
-const SAME_SIDE: Duration = ms(1_000);
 /// How long a new seat counts as new: three frames.
 const JUST_MET: Duration = ms(60);
 /// The most keys of proposed views that are kept.
@@ -39,7 +35,7 @@ pub struct Keychain {
     saved: ViewNumber,
     /// In order of view number. Only staged keys can share one.
     keys: Vec<Key>,
-    exile: Option<Exile>,
+    pub companions: Companions,
 }
 
 struct Key {
@@ -56,23 +52,12 @@ struct Key {
     replaced_at: Option<Time>,
 }
 
-/// We lost the seat in which we last spoke.
-#[derive(Clone, Copy)]
-struct Exile {
-    /// The view of our last key, which companions share.
-    view: ViewNumber,
-    /// When we learned of it.
-    began_at: Time,
-    /// The companions with whom we have shared no newer key, and who have not left.
-    waiting: Seats,
-    /// When we were seated again.
-    ended_at: Option<Time>,
-}
-
 /// The listeners who get a frame under one view's key.
 pub struct Audience {
     pub view: Arc<View>,
     pub seats: Seats,
+    /// Companions cannot forward for each other.
+    pub as_members: bool,
 }
 
 /// What came of trying to open a frame.
@@ -89,15 +74,18 @@ pub enum Opening {
 
 impl Keychain {
     pub fn new(me: Holder) -> Self {
-        let (members, saved) = Default::default();
-        Self { me, certified: None, members, saved, keys: Vec::new(), exile: None }
+        let (members, saved, companions) = Default::default();
+        Self { me, certified: None, members, saved, keys: Vec::new(), companions }
     }
 
-    pub fn handle(&mut self, now: Time, event: KeyEvent) {
+    pub fn handle(&mut self, now: Time, links: &Links, event: KeyEvent) {
         match event {
             KeyEvent::Staged(view, secret) => self.stage(view, &secret),
-            KeyEvent::Certified(view) => self.certify(now, view),
-            KeyEvent::Keyed(view, secret) => self.adopt(now, view, &secret),
+            KeyEvent::Certified(view) => self.certify(now, links, view),
+            KeyEvent::Keyed(view, secret) => {
+                self.certify(now, links, view.clone());
+                self.adopt(now, view, &secret);
+            }
             KeyEvent::Saved(number) => self.saved = self.saved.max(number),
         }
         let current = self.current_view();
@@ -107,15 +95,6 @@ impl Keychain {
                 key.replaced_at.get_or_insert(now);
             }
         }
-        self.exile = self.exile.map(|exile| Exile { waiting: self.still_waiting(exile), ..exile });
-    }
-
-    fn still_waiting(&self, exile: Exile) -> Seats {
-        let Some(key) = self.key(exile.view) else { return Seats::default() };
-        let reunited =
-            |seat: &Seat| self.current().is_some_and(|key| self.kept_seat(&seat.incarnation, key));
-        let waits = |seat: &Seat| self.is_companion(exile.view, seat) && !reunited(seat);
-        exile.waiting.filter(&key.view, waits)
     }
 
     fn stage(&mut self, view: Arc<View>, secret: &EpochSecret) {
@@ -132,7 +111,7 @@ impl Keychain {
         self.insert(Key::new(view, secret));
     }
 
-    fn certify(&mut self, now: Time, view: Arc<View>) {
+    fn certify(&mut self, now: Time, links: &Links, view: Arc<View>) {
         if view.number <= self.certified_number() {
             return;
         }
@@ -144,32 +123,22 @@ impl Keychain {
             }
         }
         self.members = view.seats.iter().map(|seat| (seat.incarnation, seat.clone())).collect();
-        let last = self.current_view();
-        // Certificates can skip, so a new seat may be the first news that the old one was lost.
-        self.exile = match (self.members.get(&self.me.1), self.exile) {
-            (Some(_), Some(exile)) => {
-                Some(Exile { ended_at: exile.ended_at.or(Some(now)), ..exile })
-            }
-            (Some(seat), None) => last
-                .filter(|&last| last < seat.since)
-                .map(|view| Exile { ended_at: Some(now), ..Exile::new(now, view) }),
-            (None, _) => {
-                last.filter(|_| view.dropped(&self.me.0)).map(|view| Exile::new(now, view))
-            }
-        };
-        self.certified = Some(view);
+        if let Some(last) = self.certified.replace(view.clone()) {
+            let oldest = self.keys.iter().find(|key| !key.is_staged() && !key.has_expired(now));
+            let oldest = oldest.map(|key| key.view.number);
+            self.companions.handle_view(now, links, self.me, (&last, &view), oldest);
+        }
     }
 
     fn adopt(&mut self, now: Time, view: Arc<View>, secret: &EpochSecret) {
-        self.certify(now, view.clone());
         // Taking a key twice would reset its counters.
         if Some(view.number) <= self.newest_key() {
             return;
         }
         self.keys.retain(|key| key.view.number != view.number);
-        let seat = Seats::matching(&view, |seat| seat.incarnation == self.me.1).iter().next();
         let outdated_at = (view.number < self.certified_number()).then_some(now);
-        self.insert(Key { seat, outdated_at, ..Key::new(view, secret) });
+        let key = Key::new(view, secret);
+        self.insert(Key { seat: key.seat_of(&self.me.1), outdated_at, ..key });
     }
 
     fn insert(&mut self, key: Key) {
@@ -179,14 +148,14 @@ impl Keychain {
 
     /// Erases the keys whose time is up.
     pub fn expire(&mut self, now: Time) {
-        self.exile.take_if(|exile| exile.erase_at().is_some_and(|at| at <= now));
-        let exile = self.exile;
-        self.keys.retain(|key| key.erase_at(exile).is_none_or(|at| now < at));
+        self.companions.expire(now);
+        self.keys.retain(|key| !key.has_expired(now) || key.is_for(&self.companions));
     }
 
     /// When [`Self::expire`] next has work to do.
     pub fn next_expiry(&self) -> Option<Time> {
-        self.keys.iter().filter_map(|key| key.erase_at(self.exile)).min()
+        let keys = self.keys.iter().filter(|key| !key.is_for(&self.companions));
+        keys.filter_map(Key::erase_at).chain(self.companions.next_expiry()).min()
     }
 
     /// The number of the newest certified view.
@@ -236,7 +205,7 @@ impl Keychain {
         proposal.is_none_or(|key| key.view.seat(&member.device).is_some())
     }
 
-    /// Whether we use the key of `view` as a member. Companions cannot forward for each other.
+    /// Whether we use the key of `view` as a member.
     pub fn is_among_members(&self, view: ViewNumber) -> bool {
         self.members.get(&self.me.1).is_some_and(|seat| seat.since <= view)
     }
@@ -253,8 +222,7 @@ impl Keychain {
 
     /// Whether any key in hand could open a frame of `peer`.
     pub fn knows(&self, peer: &Incarnation) -> bool {
-        let seats = |key: &Key| key.view.seats.iter().any(|seat| seat.incarnation == *peer);
-        self.is_member(peer) || self.keys.iter().any(seats)
+        self.is_member(peer) || self.keys.iter().any(|key| key.seat_of(peer).is_some())
     }
 
     /// Opens a frame that came over the link from `from`.
@@ -278,17 +246,18 @@ impl Keychain {
                 Opening::Refused
             };
         }
-        if Some(header.view) > self.newest_key() { Opening::NoKey } else { Opening::Refused }
+        // A companion may have caught up further than we did before we were parted.
+        let skipped = !self.has(header.view) && self.companions.include(from);
+        let lacking = skipped || Some(header.view) > self.newest_key();
+        if lacking { Opening::NoKey } else { Opening::Refused }
     }
 
     /// Whether frames of `view` may still pass between us and `other`, who has a seat in it.
     pub fn is_with(&self, view: ViewNumber, other: &Seat) -> bool {
-        let member = self.is_member(&other.incarnation);
-        other.incarnation != self.me.1
-            && match self.exile {
-                Some(exile) if exile.view == view && self.is_companion(view, other) => true,
-                _ => member && (self.is_member(&self.me.1) || view > self.certified_number()),
-            }
+        let peer = &other.incarnation;
+        let listed = self.is_member(&self.me.1) || view > self.certified_number();
+        *peer != self.me.1
+            && ((listed && self.is_member(peer)) || self.companions.share(view, peer))
     }
 
     /// Who gets a frame spoken now, and under which key. `laggards` say which view they hold.
@@ -298,26 +267,34 @@ impl Keychain {
         links: &Links,
         laggards: impl Iterator<Item = (Incarnation, ViewNumber)>,
     ) -> Vec<Audience> {
-        let mut audiences = Vec::new();
+        let mut audiences: Vec<Audience> = Vec::new();
         let mut served = vec![self.me.1];
+        let mut add = |key: &Key, seats: Seats, as_members: bool| {
+            let same = |it: &&mut Audience| {
+                (it.view.number, it.as_members) == (key.view.number, as_members)
+            };
+            match audiences.iter_mut().find(same) {
+                Some(audience) => audience.seats = audience.seats.union(seats),
+                None if seats.is_empty() => {}
+                None => audiences.push(Audience { view: key.view.clone(), seats, as_members }),
+            }
+        };
         for (laggard, holds) in laggards {
-            if let Some((view, seat)) = self.older_key_for(now, links, &laggard, holds) {
-                Audience::add(&mut audiences, view, Seats::from_iter([seat]));
+            if let Some((key, seat)) = self.older_key(now, links, &laggard, holds) {
+                add(key, Seats::from_iter([seat]), self.serves_member(now, key, &laggard));
                 served.push(laggard);
             }
         }
-        let current = self.current().filter(|key| self.may_send_to_members(now, key));
-        let unserved = |seat: &Seat| !served.contains(&seat.incarnation);
-        if let Some(key) = current {
-            let gets = |seat: &Seat| unserved(seat) && self.kept_seat(&seat.incarnation, key);
-            Audience::add(&mut audiences, &key.view, Seats::matching(&key.view, gets));
-        }
-        if let Some(exile) = self.exile.filter(|_| !self.is_back())
-            && let Some(key) = self.key(exile.view)
-        {
-            let gets =
-                |seat: &Seat| unserved(seat) && exile.reaches(now, links.health(&seat.incarnation));
-            Audience::add(&mut audiences, &key.view, exile.waiting.filter(&key.view, gets));
+        if let Some(key) = self.current() {
+            let unserved = Seats::matching(&key.view, |seat| !served.contains(&seat.incarnation));
+            let member = |seat: &Seat| self.serves_member(now, key, &seat.incarnation);
+            add(key, unserved.filter(&key.view, member), true);
+            if self.companions.need(key.view.number) {
+                let gets = |seat: &Seat| {
+                    !member(seat) && self.serves_companion(now, links, key, &seat.incarnation)
+                };
+                add(key, unserved.filter(&key.view, gets), false);
+            }
         }
         audiences
     }
@@ -334,24 +311,17 @@ impl Keychain {
         }
     }
 
-    /// The view whose key we share with companions, once we have a newer one.
-    pub fn returned_from(&self) -> Option<ViewNumber> {
-        self.exile.filter(|_| self.is_back()).map(|exile| exile.view)
-    }
-
-    /// The companions who may still need the old key, though we have a newer one.
+    /// The companions whom our present key does not seat, and who may need an older one.
     pub fn left_behind(&self, now: Time, links: &Links) -> Vec<Incarnation> {
-        let exile = self.exile.filter(|_| self.is_back());
-        let Some((exile, key)) = exile.and_then(|e| Some((e, self.key(e.view)?))) else {
-            return Vec::new();
-        };
-        let waiting = exile.waiting.of(&key.view).map(|(_, seat)| seat.incarnation);
-        waiting
-            .filter(|peer| *peer != self.me.1 && exile.reaches(now, links.health(peer)))
-            .collect()
+        let mut companions = self.companions.all();
+        companions.retain(|peer| {
+            self.current().is_some_and(|key| key.seat_of(peer).is_none())
+                && self.saved_keys().any(|key| self.serves_companion(now, links, key, peer))
+        });
+        companions
     }
 
-    /// The view that `laggard` holds and its seat there, if it may be served under that key.
+    /// The view under whose key `laggard` may be served if it `holds` that one, and its seat there.
     pub fn older_key_for(
         &self,
         now: Time,
@@ -359,20 +329,28 @@ impl Keychain {
         laggard: &Incarnation,
         holds: ViewNumber,
     ) -> Option<(&Arc<View>, SeatIndex)> {
-        let key = self.key(holds)?;
-        let index = key.view.seats.iter().position(|seat| seat.incarnation == *laggard)?;
-        let as_member = self.may_send_to_members(now, key) && self.kept_seat(laggard, key);
-        let as_companion = self.exile.is_some_and(|exile| {
-            exile.view == holds
-                && self.is_companion(holds, &key.view.seats[index])
-                && exile.reaches(now, links.health(laggard))
-        });
-        (as_member || as_companion).then_some((&key.view, index as SeatIndex))
+        self.older_key(now, links, laggard, holds).map(|(key, seat)| (&key.view, seat))
     }
 
-    /// When a key newer than that of `view` became fit to send under, unless companions need it.
-    pub fn replaced_at(&self, view: ViewNumber) -> Option<Time> {
-        self.key(view).filter(|key| self.kept_seat(&self.me.1, key))?.replaced_at
+    /// A companion may hold keys that we lack, and then holds the newest that we have too.
+    fn older_key(
+        &self,
+        now: Time,
+        links: &Links,
+        laggard: &Incarnation,
+        holds: ViewNumber,
+    ) -> Option<(&Key, SeatIndex)> {
+        let serves = |key: &&Key| {
+            (key.view.number == holds && self.serves_member(now, key, laggard))
+                || (key.view.number <= holds && self.serves_companion(now, links, key, laggard))
+        };
+        self.saved_keys().filter(serves).find_map(|key| Some((key, key.seat_of(laggard)?)))
+    }
+
+    /// When a key newer than that of `view` became fit to send under, if `peer` is a member.
+    pub fn replaced_at(&self, view: ViewNumber, peer: &Incarnation) -> Option<Time> {
+        let key = self.saved_keys().find(|key| key.view.number == view);
+        key.filter(|key| self.kept_seat(&self.me.1, key) && self.kept_seat(peer, key))?.replaced_at
     }
 
     /// Our sealer in a view that [`Self::audiences`] or [`Self::older_key_for`] named.
@@ -391,32 +369,25 @@ impl Keychain {
         self.saved_keys().next()
     }
 
-    fn key(&self, view: ViewNumber) -> Option<&Key> {
-        self.saved_keys().find(|key| key.view.number == view)
-    }
-
-    /// Whether our key is one of our present seat.
-    fn is_back(&self) -> bool {
-        self.current().is_some_and(|key| self.kept_seat(&self.me.1, key))
-    }
-
-    fn may_send_to_members(&self, now: Time, key: &Key) -> bool {
+    /// Whether `peer` may get our frames under `key` as a fellow member.
+    fn serves_member(&self, now: Time, key: &Key, peer: &Incarnation) -> bool {
         self.kept_seat(&self.me.1, key)
+            && self.kept_seat(peer, key)
             && key.outdated_at.is_none_or(|at| now - at < SEND_OUTDATED)
-            && key.replaced_at.is_none_or(|at| now - at < SEND_REPLACED)
+            && key.is_recent(now)
+    }
+
+    /// The same, as a companion. Once both have seats, it is a laggard like any other.
+    fn serves_companion(&self, now: Time, links: &Links, key: &Key, peer: &Incarnation) -> bool {
+        let both_out = |it: &&Key| !self.kept_seat(&self.me.1, it) && !self.kept_seat(peer, it);
+        let out_with = self.current().filter(both_out).map(|current| current.view.number);
+        (key.is_recent(now) || !self.is_member(peer) || !self.is_member(&self.me.1))
+            && self.companions.may_get(now, links, peer, key.view.number, out_with)
     }
 
     /// Whether `peer` has been a member ever since the view of `key`.
     fn kept_seat(&self, peer: &Incarnation, key: &Key) -> bool {
         self.members.get(peer).is_some_and(|seat| seat.since <= key.view.number)
-    }
-
-    /// Whether the holder of `seat` in `view` has been dropped since, and is away or back.
-    fn is_companion(&self, view: ViewNumber, seat: &Seat) -> bool {
-        match self.members.get(&seat.incarnation) {
-            Some(member) => member.since > view,
-            None => self.certified.as_ref().is_some_and(|newest| newest.dropped(&seat.device)),
-        }
     }
 }
 
@@ -431,40 +402,25 @@ impl Key {
         self.seat.is_none()
     }
 
-    fn erase_at(&self, exile: Option<Exile>) -> Option<Time> {
-        match exile {
-            Some(exile) if exile.view == self.view.number => exile.erase_at(),
-            _ => self.outdated_at.map(|at| at + KEEP_OUTDATED),
-        }
-    }
-}
-
-impl Exile {
-    fn new(now: Time, view: ViewNumber) -> Self {
-        Self { view, began_at: now, waiting: Seats::ALL, ended_at: None }
+    fn seat_of(&self, peer: &Incarnation) -> Option<SeatIndex> {
+        self.view.seats.iter().position(|seat| seat.incarnation == *peer).map(|at| at as SeatIndex)
     }
 
-    /// Whether a companion over this link may get our frames. Whoever has left holds the old
-    /// key too, so once we are back it is used only for those who were on our side all along.
-    fn reaches(&self, now: Time, link: Option<Health>) -> bool {
-        let on_our_side = |link: Health| {
-            link.unbroken_since + SAME_SIDE <= self.began_at
-                && link.heard_at.is_some_and(|at| now - at < SAME_SIDE)
-        };
-        self.ended_at.is_none() || link.is_some_and(on_our_side)
+    /// Whether it is kept past its time, for companions.
+    fn is_for(&self, companions: &Companions) -> bool {
+        !self.is_staged() && companions.need(self.view.number)
+    }
+
+    /// Whether no newer key has been fit to send under for long.
+    fn is_recent(&self, now: Time) -> bool {
+        self.replaced_at.is_none_or(|at| now - at < SEND_REPLACED)
     }
 
     fn erase_at(&self) -> Option<Time> {
-        self.ended_at.map(|at| at + KEEP_FOR_COMPANIONS)
+        self.outdated_at.map(|at| at + KEEP_OUTDATED)
     }
-}
 
-impl Audience {
-    fn add(audiences: &mut Vec<Self>, view: &Arc<View>, seats: Seats) {
-        match audiences.iter_mut().find(|audience| audience.view.number == view.number) {
-            Some(audience) => audience.seats = audience.seats.union(seats),
-            None if seats.is_empty() => {}
-            None => audiences.push(Self { view: view.clone(), seats }),
-        }
+    fn has_expired(&self, now: Time) -> bool {
+        self.erase_at().is_some_and(|at| at <= now)
     }
 }

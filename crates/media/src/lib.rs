@@ -1,6 +1,7 @@
 //! Frames, key switches and routes of one call. Nothing here does I/O or reads a clock.
 
 mod cipher;
+mod companions;
 mod flood;
 mod frame;
 mod keychain;

@@ -95,7 +95,7 @@ impl Media {
     pub fn handle_key(&mut self, now: Time, links: &mut Links, event: KeyEvent) {
         let certifies = matches!(event, KeyEvent::Certified(_));
         self.shared.keys.expire(now);
-        self.shared.keys.handle(now, event);
+        self.shared.keys.handle(now, links, event);
         self.shared.expiry = self.shared.keys.next_expiry();
         if certifies {
             self.expire(now);
@@ -140,6 +140,13 @@ impl Media {
     /// Says whether anybody listens here. One who has hung up keeps no old key in use.
     pub fn set_off_hook(&mut self, off_hook: bool) {
         self.listening.on_hook = !off_hook;
+    }
+
+    /// Says whether this peer reaches a quorum. Only those of a minority keep old keys for the dropped.
+    pub fn set_quorate(&mut self, now: Time, quorate: bool) {
+        if self.shared.keys.companions.set_quorate(now, quorate) {
+            self.shared.expiry = self.shared.keys.next_expiry();
+        }
     }
 
     /// Sends no more of our own frames to these devices, which hear us in another call.

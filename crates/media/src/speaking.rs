@@ -83,8 +83,11 @@ impl Speaking {
         self.thin = allowance < audience;
 
         let mut spoken = Spoken::new(cx.now, cx.backlog(), frame.clone());
-        for Audience { view, seats } in audiences {
-            let routes = self.routes(cx, listening, &view, seats, allowance);
+        for Audience { view, seats, as_members } in audiences {
+            let routes = match as_members {
+                true => self.routes(cx, listening, &view, seats, allowance),
+                false => Routes::mesh(seats),
+            };
             spoken.send(cx, &view, seats, routes);
             // Somebody in a large call loses nearly every frame, and a newcomer waits for them all.
             let fresh = cx.keys.just_met(cx.now, &view, seats);
@@ -100,18 +103,19 @@ impl Speaking {
         self.history.push_back(spoken);
     }
 
-    /// Companions who were listening as we came back keep the old key until they can answer
+    /// Companions who were listening as we took a newer key keep the old one until they can answer
     /// whether they need it, so that they notice nothing.
     fn carry_companions(&mut self, cx: &Context, listening: &Listening) {
-        let Some(old) = cx.keys.returned_from() else { return };
-        let last = self.history.back().filter(|last| cx.now - last.at < PAUSE);
-        if last.is_none_or(|last| last.is_from(old.next())) {
-            return;
-        }
         let since = self.reports_since(cx.now, listening);
+        let Some(view) = cx.keys.current_view() else { return };
+        let last = self.history.back_mut();
+        let Some(last) = last.filter(|last| cx.now - last.at < PAUSE && !last.is_from(view)) else {
+            return;
+        };
         for peer in cx.keys.left_behind(cx.now, cx.links) {
-            if self.listeners.get(&peer).hearing_at >= Some(since) {
-                self.laggards.insert(peer, (old, cx.now));
+            let hears = self.listeners.get(&peer).hearing_at >= Some(since);
+            if let Some((version, _)) = last.sent_to(&peer).filter(|_| hears) {
+                self.laggards.entry(peer).or_insert((version.view.number, cx.now));
             }
         }
     }
@@ -139,7 +143,7 @@ impl Speaking {
         }
         let mut audiences = cx.keys.audiences(cx.now, cx.links, laggards.into_iter());
         if !self.excluded.is_empty() {
-            for Audience { view, seats } in &mut audiences {
+            for Audience { view, seats, .. } in &mut audiences {
                 *seats = seats.filter(view, |seat| !self.excluded.contains(&seat.device));
             }
         }
@@ -157,7 +161,7 @@ impl Speaking {
     ) -> Routes {
         let crowded = listening.is_crowded() && seats.len() * 2 > view.seats.len();
         let needless = seats.len() <= SPARE || (seats.len() <= allowance && !crowded);
-        if needless || !cx.keys.is_among_members(view.number) {
+        if needless {
             return Routes::mesh(seats);
         }
         let basis = (view.number, seats, allowance);
@@ -245,12 +249,15 @@ impl Speaking {
         }
         // One who asks only long after the switch has been away, and is about to catch up anyway.
         let round_trip = cx.links.health(&peer).map(|link| link.round_trip).unwrap_or_default();
-        if cx.keys.replaced_at(holds).is_some_and(|at| cx.now - at > round_trip + LAGGARD_SILENCE)
+        if cx
+            .keys
+            .replaced_at(holds, &peer)
+            .is_some_and(|at| cx.now - at > round_trip + LAGGARD_SILENCE)
             && !self.laggards.contains_key(&peer)
         {
             return;
         }
-        let (view, seats) = (view.clone(), Seats::from_iter([seat]));
+        let (holds, view, seats) = (view.number, view.clone(), Seats::from_iter([seat]));
         self.laggards.insert(peer, (holds, cx.now));
         // What was said before its seat is not for it, and an earlier life may have played it.
         let since = view.seats[usize::from(seat)].since;

@@ -353,6 +353,10 @@ impl Presence {
         self.thin_kbit > 0
     }
 
+    pub fn set_status(&mut self, seat: SeatIndex, status: Status) {
+        self.seats[usize::from(seat)].status = status;
+    }
+
     pub fn seats(&self) -> &[Reach] {
         &self.seats
     }

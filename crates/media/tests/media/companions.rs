@@ -39,6 +39,35 @@ fn a_new_seat_may_be_the_first_news_of_the_drop() {
 }
 
 #[test]
+fn a_minority_hears_itself_though_only_some_of_it_was_dropped() {
+    let mut call = Call::new(7, 7);
+    call.run(2_000);
+    call.peers[5].media.set_quorate(call.now, false);
+    let start = call.run(100).start;
+    let view = call.commit([Drop(6)]);
+    call.install([6], &view);
+    // Nobody can be seated while the split lasts, so the old key has no time limit.
+    let frames = call.listen(15_000);
+    assert_eq!(call.gap_ms(5..7, &(start..frames.end)), 0);
+    assert_eq!((call.heard(0, 6, &frames), call.heard(6, 0, &frames)), (0, 0));
+}
+
+#[test]
+fn companions_who_did_not_catch_up_alike_find_the_key_that_they_share() {
+    let mut call = Call::new(7, 7);
+    let start = call.run(2_000).end;
+    let missed = call.decide([]);
+    call.install(0..6, &missed);
+    let view = call.commit((5..7).map(Drop));
+    call.install(5..7, &view);
+    call.run(5_000);
+    let view = call.commit([Join(6)]);
+    call.install([5], &view);
+    let frames = call.listen(5_000);
+    assert_eq!(call.gap_ms(5..7, &(start..frames.end)), 0);
+}
+
+#[test]
 fn a_minority_shuts_out_the_expelled_and_the_departed_at_once() {
     let mut call = split();
     let view = call.commit([Expel(5), Leave(6)]);

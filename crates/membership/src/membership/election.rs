@@ -54,9 +54,16 @@ impl Handicap {
 }
 
 impl Membership {
+    /// Whether this peer is listed, and in touch with a quorum.
+    pub fn is_quorate(&self) -> bool {
+        self.presence.is_quorate()
+    }
+
     pub(super) fn elect(&mut self, now: Time, view: &View) -> Election {
         let (me, leader) =
             (view.index(&self.me.0).expect("listed"), view.index(&view.leader).expect("listed"));
+        // The key may have come since the survey.
+        self.presence.set_status(me, self.own_status(now));
         let trip = self.presence.round_trip();
         let suspected =
             me != leader && (self.is_silent(now, me, leader) | self.is_stuck(now, view, leader));

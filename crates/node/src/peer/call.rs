@@ -91,6 +91,7 @@ impl Call {
 
     fn work(&mut self, now: Time, actions: &mut VecDeque<Action>) {
         self.membership.set_merging(matches!(self.part, Part::Merging { .. }));
+        self.media.set_quorate(now, self.membership.is_quorate());
         while !self.over {
             if let Some(event) = self.membership.links().poll_event() {
                 match event {
