@@ -49,13 +49,24 @@ impl Campaign {
         Campaign::Ready(Attempt::zero(seat, me), Warrant::Leader)
     }
 
+    /// Our ballot, and the phase that it is in, if any.
+    pub fn attempt(&self) -> Option<(&Attempt, Option<&Effort>)> {
+        match self {
+            Campaign::Idle { .. } | Campaign::HandedOver(..) => None,
+            Campaign::Ready(attempt, _) => Some((attempt, None)),
+            Campaign::Preparing(effort, _) | Campaign::Proposing(effort, _) => {
+                Some((&effort.attempt, Some(effort)))
+            }
+        }
+    }
+
     pub fn is_under_way(&self) -> bool {
         !matches!(self, Campaign::Idle { .. } | Campaign::Ready(_, Warrant::Leader))
     }
 
     /// Whether the next view is ours to compose.
     pub fn is_ours(&self) -> bool {
-        !matches!(self, Campaign::Idle { .. } | Campaign::HandedOver(..))
+        self.attempt().is_some()
     }
 }
 

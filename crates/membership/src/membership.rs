@@ -259,23 +259,19 @@ impl Membership {
 
     fn advance(&mut self, now: Time) {
         self.notice_sleep(now);
-        self.stirred = false;
+        (self.stirred, self.wake_at) = (false, Time::from_micros(u64::MAX));
         self.keep_vouchers();
         self.survey(now);
         while let Some((from, message)) = self.inbox.pop_front() {
             self.handle_message(now, from, message);
         }
         if self.retired {
-            self.wake_at = now + REPEAT_EVERY;
+            self.wake_by(now + REPEAT_EVERY);
             return self.publish_status(now);
         }
-        let had_key = self.has_key();
         self.follow_keys(now);
-        // The election ranks us by the survey, which must not still say that we lack the key.
-        if self.has_key() != had_key {
-            self.survey(now);
-        }
-        self.wake_at = self.presence.probe_overdue(now, &mut self.links);
+        let next_probe = self.presence.probe_overdue(now, &mut self.links);
+        self.wake_by(next_probe);
         self.seek(now);
         self.fetch(now);
         self.pursue_leave(now);
@@ -330,10 +326,8 @@ impl Membership {
             (Message::Chain(chain, addresses), _) => {
                 self.handle_chain(now, sender, chain, addresses)
             }
-            (Message::Keys(number, keying, tree), _)
-                if number > self.key.keyed() && self.may_know_better(&sender.0) =>
-            {
-                self.key.shelve(now, number, keying, tree)
+            (Message::Keys(number, keying, tree), _) => {
+                self.handle_keys(now, &sender.0, number, keying, tree)
             }
             (Message::Fetch { have, keyed }, Some(view)) => {
                 self.handle_fetch(now, &view, sender, have, keyed)

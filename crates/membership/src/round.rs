@@ -3,7 +3,7 @@
 use crate::campaign::Campaign;
 use crate::proposal::Attempt;
 use crate::step::Step;
-use crate::{Certificate, View};
+use crate::{Ballot, Certificate, View};
 use muster_keys::Holder;
 use muster_link::{Digest, Time};
 use std::sync::Arc;
@@ -14,6 +14,8 @@ pub(crate) struct Round {
     pub campaign: Campaign,
     /// The highest round that we have heard of.
     pub highest: u32,
+    /// The last first phase that we started.
+    pub ours: Option<Ballot>,
     /// Since when the leader has been unfit, while we had a quorum.
     pub contested_since: Option<Time>,
     /// When we last promised or voted.
@@ -39,6 +41,7 @@ impl Round {
             began_at: now,
             campaign: Campaign::Idle { until: now },
             highest: 0,
+            ours: None,
             contested_since: None,
             answered_at: None,
             complained_at: now,

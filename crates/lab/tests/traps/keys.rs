@@ -55,3 +55,15 @@ fn hundreds_of_frames_that_come_before_their_view_trip_no_limit() {
     call.drop_nothing().becomes_call_of("0-8", 1_500).listen().advance(12_000);
     assert!(call.longest_gap("0-8") <= UNNOTICED);
 }
+
+#[test]
+fn a_laggard_takes_a_commit_from_the_member_whom_it_removes() {
+    let mut call = Incident::with_members(7);
+    call.split(&["0-4", "5,6"]).make("4", "leave");
+    call.within(200, |call| call.members(0).len() == 6);
+    call.advance(10).split(&["0-3", "4-6"]).listen().advance(3_000);
+    assert_eq!(call.view_number(5), call.view_number(0) - 1);
+    assert!(call.longest_gap("5,6") <= UNNOTICED);
+    call.heal().becomes_call_of("0-3,5,6", 1_000);
+    call.finish();
+}

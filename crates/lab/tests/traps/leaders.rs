@@ -144,3 +144,25 @@ fn newcomers_who_vanish_at_once_leave_no_ghosts_and_freeze_nothing() {
         call.finish();
     }
 }
+
+#[test]
+fn a_first_phase_that_overlooked_a_restart_is_started_again_at_once() {
+    // Every vote is needed. Two who have the key start together, and neither knows of all restarts.
+    for seed in 0..12 {
+        let mut call = Incident::from_scenario(&format!(
+            "seed = {seed}\npeers = 9\nnetwork.delay_ms = 70\n\
+             call = [{{ name = 'call', members = '0-8' }}]"
+        ));
+        call.restart("0,1,6,8", "intact").advance(500).restart("0-2,4", "intact");
+        call.within(1_800, |call| call.is_call_of("0-8"));
+        call.finish();
+    }
+}
+
+#[test]
+fn a_leaver_that_restarts_is_let_go_though_it_has_links_to_only_a_few() {
+    let mut call = Incident::with_members(12);
+    call.split(&["0-10", "11"]).make("11", "leave").advance(50).make("11", "kill").heal();
+    call.restart("11", "intact").within(1_000, |call| call.members(0).len() == 11);
+    call.finish();
+}

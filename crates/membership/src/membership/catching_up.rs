@@ -14,6 +14,7 @@ use super::Membership;
 use crate::history::{Certified, Chain, is_endorsed};
 use crate::limits::{MAX_COMMITS_BEHIND, MAX_EARLY};
 use crate::message::{Addresses, Flag, Message};
+use crate::presence::Contact;
 use crate::tuning::{BUSY_TICK, CONGESTED, KEYING_LIFE, REPEAT_EVERY, TRUST_AFTER, request_every};
 use crate::{Trace, View, ViewNumber};
 
@@ -29,6 +30,8 @@ pub(super) struct CatchUp {
     /// Whom we last asked, until it refers us to another.
     source: Option<Incarnation>,
     referred: bool,
+    /// Whom we have asked in this turn round all the sources.
+    asked: Vec<Incarnation>,
     /// How often we have asked since we last got further.
     pub tries: u32,
     /// How many of those tries brought a chain that we could not verify.
@@ -88,23 +91,32 @@ impl Membership {
         let (have, trip) = (self.number(), self.presence.round_trip());
         // A newcomer has no view to tell it whose uplink is thin, but has been told of the cap.
         let trip = trip.max(request_every(self.links.uplink()).saturating_sub(REPEAT_EVERY) / 2);
-        let lacks_key = self.key.wanted_since.is_some() && !self.key.lost;
-        let useful = self.presence.contacts().filter(|(_, contact)| {
-            contact.view > have
-                || (lacks_key && contact.view == have && !contact.status.is(Flag::Keyless))
-        });
+        // One who has given up on the key goes on asking until its new seat comes, which takes a quorum.
+        let lacks_key =
+            self.key.wanted_since.is_some() && !(self.key.lost && self.presence.is_quorate());
+        let useful = (self.presence.contacts())
+            .filter(|(_, contact)| contact.view > have || (lacks_key && contact.view == have));
         // A leader on a thin uplink has its hands full, and is asked last.
         let spared = self.view().map(|view| view.leader).filter(|_| self.presence.is_thin());
-        // Only those who were there before us are sure to have our Welcome.
+        // Only those who were there before the next keying that we need are sure to have it.
         let since = |device: &DeviceId| Some(self.view()?.seat(device)?.since);
-        let junior = |device: &DeviceId| lacks_key && since(device) >= since(&self.me.0);
+        let needed = since(&self.me.0).map(|since| since.max(self.key.keyed().next()));
+        let doubtful = |contact: &Contact| {
+            needed.is_some_and(|needed| since(&contact.device).is_none_or(|since| since >= needed))
+                || contact.status.is(Flag::Keyless)
+        };
         let mut sources: Vec<_> = useful
             .filter_map(|(peer, contact)| {
                 let health = self.links.health(peer)?;
-                let silence = now - health.heard_at.unwrap_or(health.opened_at).max(contact.met_at);
+                let age =
+                    |at: Option<Time>| now - at.unwrap_or(health.opened_at).max(contact.met_at);
                 let spared = Some(contact.device) == spared || now < contact.busy_until;
-                let rank = (junior(&contact.device), spared, silence);
-                (silence < self.presence.patience()).then_some((rank, *peer, contact.view))
+                let rank = (doubtful(contact), spared, age(health.in_touch_at));
+                (age(health.heard_at) < self.presence.patience()).then_some((
+                    rank,
+                    *peer,
+                    contact.view,
+                ))
             })
             .collect();
         let Some(newest) = sources.iter().map(|(.., view)| *view).max() else {
@@ -113,7 +125,7 @@ impl Membership {
         };
         sources.sort_unstable();
         let own_since = since(&self.me.0).unwrap_or_default();
-        let CatchUp { behind_since, fetched_at, tries, answered, referred, .. } =
+        let CatchUp { behind_since, fetched_at, tries, answered, referred, asked, .. } =
             &mut self.catch_up;
         // The very next view is usually on its way already.
         let expected = self.presence.is_quorate() && newest <= have.next();
@@ -132,7 +144,12 @@ impl Membership {
         if now < due {
             return self.wake_by(due);
         }
-        let (_, source, _) = sources[*tries as usize % sources.len()];
+        let untried = sources.iter().find(|(_, peer, _)| *tries > 0 && !asked.contains(peer));
+        let (_, source, _) = *untried.unwrap_or_else(|| {
+            asked.clear();
+            &sources[0]
+        });
+        asked.push(source);
         (*fetched_at, *tries) = (Some(now), *tries + 1);
         (self.catch_up.source, self.catch_up.referred) = (Some(source), false);
         self.wake_by(now + BUSY_TICK);

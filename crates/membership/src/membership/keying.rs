@@ -8,8 +8,9 @@ use crate::proposal::Proposal;
 use crate::step::{Step, keying_digest};
 use crate::tuning::BUSY_TICK;
 use crate::{KeyEvent, Output, Sabotage, Trace, View};
-use muster_keys::EpochSecret;
-use muster_link::{Time, ms};
+use muster_keys::{EpochSecret, Keying};
+use muster_link::{DeviceId, Time, ms};
+use serde_bytes::ByteBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,25 @@ impl Membership {
             proposal.keying.clone().filter(|keying| keying_digest(keying) == proposal.step.keying)
         {
             self.key.shelve(now, number.next(), keying, None);
+        }
+    }
+
+    /// Keeps a keying that was fetched. Anybody may send one that a certified view names: it may be
+    /// that only those whom the view removed have it.
+    pub(super) fn handle_keys(
+        &mut self,
+        now: Time,
+        sender: &DeviceId,
+        number: ViewNumber,
+        keying: Arc<Keying>,
+        tree: Option<Arc<ByteBuf>>,
+    ) {
+        let step = self.history.as_ref().and_then(|history| Some(history.get(number)?.1));
+        let named = step.is_some_and(|step| step.keying == keying_digest(&keying));
+        let believed = self.may_know_better(sender);
+        if number > self.key.keyed() && (named || believed) {
+            // No view names the tree.
+            self.key.shelve(now, number, keying, tree.filter(|_| believed));
         }
     }
 
@@ -50,12 +70,17 @@ impl Membership {
                 }
                 Progress::Waiting => {
                     let since = *self.key.wanted_since.get_or_insert(now);
-                    self.wake_by(now + BUSY_TICK);
+                    if !self.key.lost {
+                        self.wake_by(now + BUSY_TICK);
+                    }
                     let hopeless = self.key_is_late(now)
                         && !self.presence.seats().iter().any(Reach::holds_key);
                     self.key.lost || hopeless || now - since > self.key_patience()
                 }
-                Progress::Lost => true,
+                Progress::Lost => {
+                    self.key.wanted_since = None;
+                    true
+                }
             };
             if lost && !self.key.lost {
                 self.trace(Trace::Rare("key lost"));

@@ -11,7 +11,7 @@ use muster_link::{Signature, Time, ms};
 use super::Membership;
 use super::election::Election;
 use crate::campaign::Campaign;
-use crate::message::{Message, Paxos};
+use crate::message::{Flag, Message, Paxos};
 use crate::presence::Reach;
 use crate::proposal::{Attempt, Warrant, hand_over, is_handed_over};
 use crate::tuning::REPEAT_EVERY;
@@ -21,6 +21,12 @@ impl Membership {
     pub(super) fn lead(&mut self, now: Time, view: &Arc<View>, election: &Election) {
         if self.must_give_up(now, view, election) {
             self.round.campaign = Campaign::Idle { until: now };
+        } else if self.overlooks_voters(now) {
+            // Those who have answered wait for us, so it is our turn whatever our rank.
+            self.round.campaign = Campaign::Idle { until: now };
+            if self.rival(election).is_none() {
+                self.prepare(now, view);
+            }
         }
         match &self.round.campaign {
             Campaign::Idle { until } | Campaign::HandedOver(_, until) => {
@@ -48,29 +54,28 @@ impl Membership {
         }
     }
 
-    /// Another member, still in touch, whose first phase we have answered.
+    /// Another member, still in touch, whose first phase we have answered and have not outbid.
     fn rival(&self, election: &Election) -> Option<&Reach> {
-        let ballot = self.acceptor.promised().filter(|ballot| ballot.round > 0)?;
+        let ballot =
+            self.acceptor.promised().filter(|it| it.round > 0 && Some(*it) > self.round.ours)?;
         let seat = election.candidates.contains(&ballot.proposer).then_some(ballot.proposer)?;
         Some(self.presence.reach(seat)).filter(|rival| rival.device != self.me.0)
     }
 
-    /// Whether our ballot cannot win, or is no longer called for.
+    /// Whether our ballot fails to name restarted members whose votes it needs.
+    fn overlooks_voters(&self, now: Time) -> bool {
+        let Some((attempt, effort)) = self.round.campaign.attempt() else { return false };
+        let slow = effort.is_some_and(|effort| now - effort.began_at > self.ballot_patience());
+        self.presence.is_quorate()
+            && self.presence.seats().iter().any(|seat| seat.in_touch && !attempt.includes(seat))
+            && (slow || !self.presence.has_quorum(|seat| attempt.includes(seat)))
+    }
+
+    /// Whether our ballot is outbid, or no longer called for.
     fn must_give_up(&self, now: Time, view: &View, election: &Election) -> bool {
-        let (attempt, effort) = match &self.round.campaign {
-            Campaign::Idle { .. } | Campaign::HandedOver(..) => return false,
-            Campaign::Ready(attempt, _) => (attempt, None),
-            Campaign::Preparing(effort, _) | Campaign::Proposing(effort, _) => {
-                (&effort.attempt, Some(effort))
-            }
-        };
+        let Some((attempt, effort)) = self.round.campaign.attempt() else { return false };
         let patience = self.ballot_patience();
-        let overlooks =
-            self.presence.seats().iter().any(|seat| seat.in_touch && !attempt.includes(seat));
         let slow = effort.is_some_and(|effort| now - effort.began_at > patience);
-        let short = self.presence.is_quorate()
-            && overlooks
-            && (slow || !self.presence.has_quorum(|seat| attempt.includes(seat)));
         let outbid = match effort {
             Some(effort) => effort.outbid_at.is_some_and(|at| now - at > patience / 2),
             None => self.acceptor.promised().is_some_and(|promised| promised > attempt.ballot),
@@ -78,7 +83,7 @@ impl Membership {
         // Once somebody has promised, the ballot has outbid the leader and must be finished.
         let unanswered = matches!(&self.round.campaign, Campaign::Preparing(_, canvass) if canvass.promises.is_empty());
         let needless = unanswered && slow && view.leader != self.me.0 && !election.contested;
-        short || outbid || needless
+        outbid || needless
     }
 
     /// Asks again those who have not answered: they may have been behind, or unable to write.
@@ -159,7 +164,10 @@ impl Membership {
             Campaign::HandedOver(heir, _) => heir,
             _ => self.rival(election).unwrap_or(self.presence.reach(election.candidates[0])).voice,
         };
-        if proposer != self.me.1 && self.presence.is_quorate() {
+        // A restarted leaver has links to only a few, but one to a proposer with a quorum will do.
+        let quorate = |seat: &Reach| seat.voice == proposer && !seat.status.is(Flag::NoQuorum);
+        let worthwhile = self.presence.is_quorate() || self.presence.seats().iter().any(quorate);
+        if proposer != self.me.1 && worthwhile {
             for wish in self.agenda.pass_on(now, proposer, false, self.links.uplink()) {
                 self.send(now, proposer, Message::Wish(wish));
             }

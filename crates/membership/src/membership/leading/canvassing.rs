@@ -20,6 +20,7 @@ impl Membership {
             proposer,
             nonce: u64::from_le_bytes(self.random.bytes()),
         };
+        self.round.ours = Some(ballot);
         let restarted = self.presence.seats().iter().filter(|seat| seat.standing != Standing::Sure);
         let attempt = Attempt {
             ballot,

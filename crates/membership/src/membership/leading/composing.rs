@@ -1,6 +1,7 @@
 //! Turning all that waits into one step, with its MLS commit.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use muster_keys::Holder;
 use muster_link::{DeviceId, Incarnation, Time};
@@ -22,37 +23,15 @@ impl Membership {
         let Campaign::Ready(attempt, warrant) = &self.round.campaign else { return };
         let founds = self.key.keyed() < view.number;
         let key_is_coming = founds && view.seat_of(self.me).is_some() && !self.key.lost;
-        // A new group leaves out all who have not asked, so whoever has the key gets a chance first.
-        let just_won = self.round.answered_at.is_some_and(|at| now - at < self.ballot_patience());
-        let defers = founds && just_won && self.presence.seats().iter().any(Reach::holds_key);
-        if key_is_coming || defers || (view.seats.len() == 1 && !self.intent.is_in()) {
+        if key_is_coming || (view.seats.len() == 1 && !self.intent.is_in()) {
             return;
         }
         if self.presence.is_thin() && self.is_hasty(now, view) {
             return self.wake_by(now + PROBE_EVERY);
         }
-        // A member who has the key can seat the rest without being made deaf itself.
-        let holds_key = |seat: &Reach| {
-            seat.in_touch && seat.status.view == view.number && Handicap::of(seat, &[]).can_commit()
-        };
-        if founds && self.presence.seats().iter().any(holds_key) {
-            self.round.campaign = Campaign::Idle { until: now + 2 * self.ballot_patience() };
-            return;
-        }
         let waited = now - if founds { *self.round.founding_since.get_or_insert(now) } else { now };
         let draft = self.draft(now, view, attempt.ballot);
-        // A member left out of a new group would be deaf until the view after, so it gets a moment
-        // to ask. Meanwhile all go on under the old key.
-        let has_yet_to_ask = |seat: &Reach| {
-            seat.in_touch
-                && seat.device != self.me.0
-                && !seat.status.is(Flag::Leaving)
-                && !draft.changes_seat_of(&seat.device)
-        };
-        if founds
-            && waited < 2 * (PROBE_EVERY + self.presence.round_trip())
-            && self.presence.seats().iter().any(has_yet_to_ask)
-        {
+        if founds && !self.may_found(waited, view, &draft) {
             return;
         }
         let someone_can_invite = self
@@ -98,6 +77,27 @@ impl Membership {
             self.emit_key(KeyEvent::Staged, next.clone(), secret);
         }
         self.propose(now, attempt, warrant, step, next);
+    }
+
+    /// Whether we have `waited` long enough to found a new MLS group, which leaves out all who have
+    /// not asked for a seat. Meanwhile all go on under the old key.
+    fn may_found(&self, waited: Duration, view: &View, draft: &Draft) -> bool {
+        let grace = |seat: &Reach| {
+            let has_yet_to_ask =
+                !seat.status.is(Flag::Leaving) && !draft.changes_seat_of(&seat.device);
+            match seat.holds_key() {
+                // It can seat the rest without anybody going deaf, and will outbid us to do so.
+                true if seat.status.view == view.number && Handicap::of(seat, &[]).can_commit() => {
+                    Duration::MAX
+                }
+                // It may soon be able to.
+                true => self.ballot_patience(),
+                false if has_yet_to_ask => 2 * (PROBE_EVERY + self.presence.round_trip()),
+                false => Duration::ZERO,
+            }
+        };
+        let mut others = self.presence.seats().iter().filter(|seat| seat.device != self.me.0);
+        others.all(|seat| !seat.in_touch || waited >= grace(seat))
     }
 
     /// On a thin uplink, a proposal that too few can read yet would only delay their catching up.
