@@ -24,6 +24,7 @@ gzip -9n "$share"/man/man1/*
 "$program" completions zsh | install -Dm644 /dev/stdin "$share/zsh/vendor-completions/_muster"
 "$program" completions fish | install -Dm644 /dev/stdin "$share/fish/vendor_completions.d/muster.fish"
 
+mkdir "$root/DEBIAN"
 touch "$work/debian/control"
 depends=$(cd "$work" && dpkg-shlibdeps -O "$root/usr/bin/muster" | cut -d = -f 2-)
 install -Dm644 /dev/stdin "$root/DEBIAN/control" <<CONTROL

@@ -72,7 +72,10 @@ impl LogCommand {
         out: &mut dyn Write,
     ) -> io::Result<()> {
         let mut rows: Vec<_> = stories.values().flat_map(|story| &story.rows).collect();
-        rows.sort_by_key(|row| row.time);
+        // An audit follows the chain, whatever the wall clock did meanwhile.
+        rows.sort_by_key(
+            |row| if self.verify { stories[&row.call].rows[0].time } else { row.time },
+        );
         let verified = stories.iter().filter(|_| self.verify && sound);
         let zone = TimeZone::system();
         if self.export {

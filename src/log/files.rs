@@ -120,9 +120,9 @@ impl Reading {
             Some(Err(_)) => return Err(refuse(&"it is not a log of Muster's")),
         }
         for (line, number) in lines {
-            match serde_json::from_slice(line) {
-                Ok(line) => self.lines.push(line),
-                Err(_) => self.damaged.push(format!("line {number} of {path:?}")),
+            match serde_json::from_slice(line).ok().filter(Line::has_hex_ids) {
+                Some(line) => self.lines.push(line),
+                None => self.damaged.push(format!("line {number} of {path:?}")),
             }
         }
         Ok(())

@@ -40,3 +40,14 @@ enum Entry {
     /// The call is over for it.
     Ended,
 }
+
+impl Line {
+    /// Ids are printed, and the file may be anybody's.
+    fn has_hex_ids(&self) -> bool {
+        let other = match &self.entry {
+            Entry::Spoke { device: id, .. } | Entry::Moved { successor: id } => id,
+            _ => "",
+        };
+        self.call.bytes().chain(other.bytes()).all(|digit| digit.is_ascii_hexdigit())
+    }
+}

@@ -42,13 +42,16 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
         }
         Happening::Ended => "The call ended for this device".to_owned(),
     };
+    if let Some(view) = row.view.filter(|_| votes) {
+        what = format!("view {view}: {what}");
+    }
     if !row.approved_by.is_empty() {
         what += &format!(", on the word of {}", row.approved_by.join(", "));
     }
     if votes && row.name.is_some() {
         what += &format!("; certified by {members}");
     }
-    format!("{}  {}  view {}  {what}", time(row, zone), tag(&row.call_name, &row.call), row.view)
+    format!("{}  {}  {what}", time(row, zone), tag(&row.call_name, &row.call))
 }
 
 /// What was verified of one call, and what had to be taken on trust.
@@ -71,7 +74,7 @@ pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()
         let cells = [
             time(row, zone),
             tag(&row.call_name, &row.call),
-            row.view.to_string(),
+            row.view.map(|view| view.to_string()).unwrap_or_default(),
             serde_json::to_value(row.event)?.as_str().unwrap_or_default().to_owned(),
             row.name.clone().unwrap_or_default(),
             id(&row.device),

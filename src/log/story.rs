@@ -19,7 +19,8 @@ pub struct Row {
     pub time: Timestamp,
     pub call: String,
     pub call_name: String,
-    pub view: u32,
+    /// None for talk, which may span many views.
+    pub view: Option<u32>,
     pub name: Option<String>,
     pub device: Option<String>,
     pub seconds: Option<f64>,
@@ -83,6 +84,7 @@ impl Story {
                 };
             }
             Entry::Spoke { device, ms } => Row {
+                view: None,
                 seconds: Some(*ms as f64 / 1e3),
                 ..self.about(line, Happening::Spoke, device.clone())
             },
@@ -149,7 +151,7 @@ impl Story {
             time: line.time,
             call: line.call.clone(),
             call_name: self.name.clone(),
-            view: self.last.as_ref().map_or(0, |view| view.number.0),
+            view: self.last.as_ref().map(|view| view.number.0),
             name: None,
             device: None,
             seconds: None,
