@@ -1,21 +1,18 @@
 //! What a person types.
 
-use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use muster_lab::cli::LabCommand;
-use muster_node::{Kind, Name, Ticket};
+use muster_node::{Kind, Name};
 
+use crate::destination::join_request;
 use crate::doctor::Doctor;
 use crate::failure::{Failure, Reason};
 use crate::network::{NetworkOptions, parse_via};
 use crate::session::{Audio, Order, Request};
 use crate::sound::SoundOptions;
-
-/// The most text that is searched for a ticket on standard input.
-const MAX_MESSAGE: u64 = 64 * 1024;
 
 /// Encrypted group calls with no server.
 #[derive(Parser)]
@@ -61,10 +58,14 @@ pub enum PeerCommand {
         #[command(flatten)]
         start: Start,
     },
-    /// Join a call with a ticket, or go back into the saved calls
+    /// Join a channel, join a call with a ticket, or go back into the saved calls
     Join {
-        /// The ticket, or a message that holds it; - reads standard input
-        ticket: Vec<String>,
+        /// A channel on your card, a ticket, or a message that holds one; - reads standard input
+        #[arg(value_name = "CHANNEL|TICKET")]
+        words: Vec<String>,
+        /// Open the channel's call if there is none, even with nobody else there
+        #[arg(long, requires = "words")]
+        open: bool,
         #[command(flatten)]
         start: Start,
     },
@@ -223,11 +224,11 @@ impl PeerCommand {
             Self::Call { ask, new, title, start } => {
                 (Request::Call { title, ask, new }, Some(start))
             }
-            Self::Join { ticket, start } if ticket == ["-"] && start.sound.takes_stdin() => {
+            Self::Join { words, start, .. } if words == ["-"] && start.sound.takes_stdin() => {
                 let problem = "standard input cannot carry both the ticket and the sound";
                 return Err(Reason::NotPossible.because(problem));
             }
-            Self::Join { ticket, start } => (Request::Join(read_ticket(&ticket)?), Some(start)),
+            Self::Join { words, open, start } => (join_request(&home, &words, open)?, Some(start)),
             Self::Events(_) => (Request::Events, None),
             Self::Page(_) => (Request::Page, None),
             Self::Via { addresses, .. } => (Request::Via(addresses), None),
@@ -247,17 +248,4 @@ impl PeerCommand {
         let via = start.iter().flat_map(|start| start.network.via.clone()).collect();
         Ok(Plan { home, request, via, start: start.filter(|start| !start.add) })
     }
-}
-
-fn read_ticket(words: &[String]) -> Result<Option<Ticket>, Failure> {
-    let text = match words {
-        [] => return Ok(None),
-        [dash] if dash == "-" => {
-            let mut bytes = Vec::new();
-            io::stdin().take(MAX_MESSAGE).read_to_end(&mut bytes)?;
-            String::from_utf8_lossy(&bytes).into_owned()
-        }
-        words => words.join(" "),
-    };
-    text.parse().map(Some).map_err(|error| Reason::DamagedTicket.because(error))
 }

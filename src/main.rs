@@ -2,6 +2,7 @@
 
 mod args;
 mod control;
+mod destination;
 mod doctor;
 mod failure;
 mod log;

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{CallId, CallStatus, DeviceId, Phase, Refusal, Time, View};
+use muster_node::{CallId, CallStatus, Channel, DeviceId, Phase, Refusal, Time, View};
 
 use super::hearing::Hearing;
 use super::safety::Milestones;
-use crate::failure::Failure;
 use crate::report::{CallState, Members, Question};
 use crate::roster::{self, label};
 
@@ -20,6 +19,10 @@ const CUT_OFF: Duration = Duration::from_secs(30);
 
 pub struct Call {
     pub stage: Stage,
+    /// The channel that it is a call of, or stands in for.
+    pub channel: Option<Channel>,
+    /// The channel's call that the peer moved here from, and when.
+    pub came_from: Option<(CallId, Time)>,
     /// The last view that seated this peer.
     pub view: Option<Arc<View>>,
     pub hearing: Hearing,
@@ -51,6 +54,8 @@ impl Call {
     pub fn new(stage: Stage) -> Self {
         Self {
             stage,
+            channel: None,
+            came_from: None,
             view: None,
             hearing: Hearing::default(),
             milestones: Milestones::default(),
@@ -71,11 +76,14 @@ impl Call {
     }
 
     pub fn title(&self) -> &str {
-        self.view.as_ref().map_or("", |view| view.charter.name.as_str())
+        let name = self.view.as_ref().map(|view| &view.charter.name);
+        name.or(self.channel.as_ref().map(Channel::name)).map_or("", |name| name.as_str())
     }
 
     pub fn install(&mut self, view: Arc<View>) {
-        self.owes_ticket |= self.view.as_ref().is_none_or(|old| old.tickets != view.tickets);
+        // A channel needs no ticket, so it has no first one to print.
+        let first = view.charter.channel.is_none();
+        self.owes_ticket |= self.view.as_ref().map_or(first, |old| old.tickets != view.tickets);
         if self.is_shown() || self.stage == Stage::Spare && view.seats.len() > 1 {
             self.stage = Stage::Wanted;
         }
@@ -87,7 +95,7 @@ impl Call {
     pub fn lost_patience(&self, now: Time, status: &CallStatus) -> Option<Refusal> {
         let Stage::Joining(since) = self.stage else { return None };
         let patience = match status.refusal? {
-            _ if status.phase != Phase::Joining => return None,
+            refusal if status.phase != Phase::Joining || self.waits_out(refusal) => return None,
             Refusal::Unreachable => UNANSWERED,
             Refusal::CutOff => CUT_OFF,
             _ => Duration::ZERO,
@@ -119,7 +127,7 @@ impl Call {
             safety_codes: view.map(|_| self.milestones.codes()).unwrap_or_default(),
             polls: status.polls.iter().map(|poll| Question::new(status.call, poll, me)).collect(),
             regroup_offer: status.regroup_offer.map(|call| call.to_string()),
-            refusal: status.refusal.map(Failure::from),
+            refusal: status.refusal.map(|refusal| self.explain(refusal)),
             writable: status.writable,
         }
     }

@@ -3,6 +3,7 @@
 
 mod audience;
 mod call;
+mod channels;
 mod hearing;
 mod network;
 mod requests;
@@ -134,7 +135,7 @@ impl Session {
         }
         for saved in cx.peer.status(cx.now) {
             let stage = if saved.phase == Phase::Leaving { Stage::Over } else { Stage::Spare };
-            self.calls.insert(saved.call, Call::new(stage));
+            self.calls.insert(saved.call, Call { channel: saved.channel, ..Call::new(stage) });
         }
         let resumes = match request {
             Request::Up => {
@@ -158,13 +159,18 @@ impl Session {
                 self.join(cx, &ticket);
                 false
             }
+            Request::Channel { channel, opening } => {
+                self.failure = self.join_channel(cx, &channel, opening).err();
+                false
+            }
             _ => true,
         };
         if resumes {
             self.restage(Stage::Spare, Stage::Wanted);
         }
         if !self.stays_up && !self.calls.values().any(Call::is_open) {
-            self.failure = Some(Reason::NotPossible.because("no call is saved: give a ticket"));
+            let problem = "no call is saved: give a channel or a ticket";
+            self.failure.get_or_insert(Reason::NotPossible.because(problem));
         }
         for (call, event) in std::mem::take(&mut self.early) {
             self.handle_event(cx, call, event);
@@ -225,9 +231,9 @@ impl Session {
             // The founder of a call asks nobody.
             Event::Phase(Phase::Joining) if entry.stage == Stage::Wanted => return,
             Event::Phase(phase) => Report::Phase { phase: phase.into(), call },
-            Event::Refused(refusal @ (Refusal::Unreachable | Refusal::CutOff)) => {
-                Report::Refused { why: refusal.into(), call }
-            }
+            Event::Refused(
+                refusal @ (Refusal::Unreachable | Refusal::NoCall | Refusal::CutOff),
+            ) => Report::Refused { why: entry.explain(refusal), call },
             // The others end the attempt, and are reported as its failure.
             Event::Refused(_) if matches!(entry.stage, Stage::Joining(_)) => return,
             Event::Refused(refusal) => Report::Refused { why: refusal.into(), call },
@@ -252,7 +258,11 @@ impl Session {
             let _ = cx.peer.leave(cx.now, successor);
         }
         (new.hearing, new.muted) = (old.hearing, old.muted);
-        if new.is_shown() {
+        // To the person, finding a channel's call is no move.
+        let found = old.channel.is_some() && old.view.is_none();
+        new.came_from = (old.channel.is_some() && !found).then_some((id, cx.now));
+        new.channel = old.channel;
+        if new.is_shown() && !found {
             self.audience.announce(moved(id, successor));
         }
         self.sound.iter().for_each(|sound| sound.talk().follow(id, successor));
@@ -298,7 +308,8 @@ impl Session {
         self.audience.release(cx.now);
         let pending = |call: &Call| {
             call.owes_ticket && call.is_shown()
-                || matches!(call.stage, Stage::Joining(_) | Stage::Leaving(_))
+                || matches!(call.stage, Stage::Joining(_)) && call.channel.is_none()
+                || matches!(call.stage, Stage::Leaving(_))
         };
         let brisk = self.calls.values().any(pending) || self.audience.is_waiting();
         let next = if brisk || self.fallback.is_some() { cx.now + BRISK } else { self.next_second };
@@ -308,6 +319,7 @@ impl Session {
     fn review_call(&mut self, cx: &mut Context, status: &CallStatus) {
         let id = status.call;
         let Some(call) = self.calls.get_mut(&id) else { return };
+        call.channel.clone_from(&status.channel);
         if call.owes_ticket
             && call.is_shown()
             && let Ok(report) = requests::ticket(cx, id)
@@ -328,7 +340,7 @@ impl Session {
         let saved: Vec<_> = statuses.iter().filter(open).collect();
         let answered = |status: &&CallStatus| {
             status.view.is_some() || status.in_touch.len() > 1 || {
-                status.refusal.is_some_and(|refusal| refusal != Refusal::Unreachable)
+                !matches!(status.refusal, None | Some(Refusal::Unreachable | Refusal::NoCall))
             }
         };
         if saved.iter().any(answered) {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{CallId, CallStatus, CommandError, Context, Name, Poll, Ticket};
+use muster_node::{
+    CallId, CallStatus, Channel, CommandError, Context, Name, Opening, Poll, Ticket,
+};
 use serde::{Deserialize, Serialize};
 
 use super::audience::{Until, Waiter};
@@ -19,8 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     Up,
-    /// A request that would have started a peer. One that stays up takes it over, and any other
-    /// fails in this way.
+    /// A request that would have started a peer. A running one takes it over, or fails in this way.
     HandOver(Box<Request>, Failure),
     Call {
         title: Option<Name>,
@@ -28,6 +29,10 @@ pub enum Request {
         new: bool,
     },
     Join(Option<Ticket>),
+    Channel {
+        channel: Channel,
+        opening: Opening,
+    },
     /// Ends every `talk`.
     Mute,
     Events,
@@ -93,7 +98,7 @@ impl Session {
     ) -> Result<(), Failure> {
         self.next_review = Some(cx.now);
         let reply = match request {
-            Request::HandOver(request, _) if self.stays_up => {
+            Request::HandOver(request, _) if self.takes_over(&request) => {
                 return self.serve(cx, *request, sink);
             }
             Request::HandOver(_, failure) => return Err(failure),
@@ -107,13 +112,11 @@ impl Session {
             Request::Join(ticket) => {
                 let ticket = ticket.ok_or(Reason::NotPossible.because("--add needs a ticket"))?;
                 let call = self.join(cx, &ticket);
-                self.attend(cx, call);
-                match self.open_calls(cx).into_iter().find(|status| status.call == call) {
-                    Some(CallStatus { view: Some(view), .. }) => {
-                        Reply::Now(Report::View(roster::members(&view)))
-                    }
-                    _ => Reply::Later(call, Until::Seated),
-                }
+                self.once_seated(cx, call)
+            }
+            Request::Channel { channel, opening } => {
+                let call = self.join_channel(cx, &channel, opening)?;
+                self.once_seated(cx, call)
             }
             Request::Events => {
                 for view in self.open_calls(cx).into_iter().filter_map(|status| status.view) {
@@ -140,6 +143,21 @@ impl Session {
             Reply::Later(call, until) => self.audience.wait(Waiter { call, until, sink }),
         }
         Ok(())
+    }
+
+    fn takes_over(&self, request: &Request) -> bool {
+        self.stays_up || matches!(request, Request::Channel { channel, .. } if self.is_on(channel))
+    }
+
+    /// The reply to a request to join `call`.
+    fn once_seated(&mut self, cx: &mut Context, call: CallId) -> Reply {
+        self.attend(cx, call);
+        match self.open_calls(cx).into_iter().find(|status| status.call == call) {
+            Some(CallStatus { view: Some(view), .. }) => {
+                Reply::Now(Report::View(roster::members(&view)))
+            }
+            _ => Reply::Later(call, Until::Seated),
+        }
     }
 
     pub fn glance(&mut self, cx: &mut Context) -> Glance {
@@ -169,12 +187,18 @@ impl Session {
 
     pub(super) fn join(&mut self, cx: &mut Context, ticket: &Ticket) -> CallId {
         let id = cx.peer.join(cx.now, ticket);
+        self.want(cx, id);
+        id
+    }
+
+    /// Notes that the person has asked to be in this call.
+    pub(super) fn want(&mut self, cx: &mut Context, id: CallId) -> &mut Call {
         let call = self.calls.entry(id).or_insert_with(|| Call::new(Stage::Over));
         match call.stage {
             Stage::Wanted | Stage::Spare => call.stage = Stage::Wanted,
             _ => *call = Call::new(Stage::Joining(cx.now)),
         }
-        id
+        call
     }
 
     /// Among channels that it joined by itself, the call that a person asks for is the one to talk on.
@@ -242,7 +266,12 @@ impl Session {
             }
             Order::Regroup => {
                 self.fallback = None;
-                Reply::Now(moved(call, cx.peer.regroup(now, call)?))
+                // On a channel the peer follows unasked, which may be just before its person asks.
+                let followed = self.calls[&call].came_from.filter(|(_, at)| now - *at < PATIENCE);
+                Reply::Now(match (cx.peer.regroup(now, call), followed) {
+                    (Err(CommandError::HasQuorum), Some((from, _))) => moved(from, call),
+                    (successor, _) => moved(call, successor?),
+                })
             }
         })
     }

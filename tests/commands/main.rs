@@ -2,9 +2,11 @@
 
 mod bad_input;
 mod calls;
+mod channels;
 mod log;
 mod page;
 mod restarts;
 mod sound;
 mod support;
+mod tickets;
 mod up;

@@ -1,0 +1,57 @@
+//! What the words after `muster join` mean: a channel on this device's card, or a ticket.
+
+use std::io::{self, Read};
+use std::path::Path;
+
+use muster_node::{Card, Channel, Opening, TicketError};
+
+use crate::failure::{Failure, Reason};
+use crate::session::Request;
+
+/// The most text that is searched for a ticket on standard input.
+const MAX_MESSAGE: u64 = 64 * 1024;
+
+/// The request of `muster join WORDS`. Nothing is started, or made, for words that lead nowhere.
+pub fn join_request(home: &Path, words: &[String], open: bool) -> Result<Request, Failure> {
+    let text = match words {
+        [] => return Ok(Request::Join(None)),
+        [dash] if dash == "-" => {
+            let mut bytes = Vec::new();
+            io::stdin().take(MAX_MESSAGE).read_to_end(&mut bytes)?;
+            String::from_utf8_lossy(&bytes).into_owned()
+        }
+        words => words.join(" "),
+    };
+    let error = match text.parse() {
+        Ok(_) if open => return Err(Reason::NotPossible.because("--open is for a channel")),
+        Ok(ticket) => return Ok(Request::Join(Some(ticket))),
+        Err(error) => error,
+    };
+    let Ok(channel) = text.parse::<Channel>() else {
+        return Err(Reason::DamagedTicket.because(error));
+    };
+    let card = std::fs::read_to_string(home.join("card")).ok();
+    match (card.and_then(|text| text.parse::<Card>().ok()), error) {
+        (Some(card), _) if card.channels().contains(&channel) => {
+            let opening = if open { Opening::Alone } else { Opening::WithCompany };
+            Ok(Request::Channel { channel, opening })
+        }
+        (Some(card), TicketError::Missing) => Err(not_on_card(&card, &channel)),
+        (None, TicketError::Missing) => Err(Reason::DamagedTicket.because(format!(
+            "{error}. To join a channel, first give this device its card: `muster init CARD`"
+        ))),
+        _ => Err(Reason::DamagedTicket.because(error)),
+    }
+}
+
+fn not_on_card(card: &Card, channel: &Channel) -> Failure {
+    let listed = match card.channels() {
+        [] => "no channels".to_owned(),
+        channels => channels.iter().map(Channel::to_string).collect::<Vec<_>>().join(", "),
+    };
+    Reason::NotOnCard.because(format!(
+        "{channel} is not on this device's card, which lists {listed}: ask {} for a new card, or \
+         a member for a ticket",
+        card.organisation_name()
+    ))
+}

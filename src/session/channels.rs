@@ -1,0 +1,49 @@
+//! Getting onto a standing channel, and saying why that has to wait.
+
+use muster_node::{CallId, Channel, Context, Opening, Refusal};
+
+use super::Session;
+use super::call::{Call, Stage};
+use crate::failure::Failure;
+
+impl Session {
+    /// Gives the channel's call, or what stands in for it while the peer looks.
+    pub(super) fn join_channel(
+        &mut self,
+        cx: &mut Context,
+        channel: &Channel,
+        opening: Opening,
+    ) -> Result<CallId, Failure> {
+        let id = cx.peer.join_channel(cx.now, channel, opening)?;
+        self.want(cx, id).channel = Some(channel.clone());
+        Ok(id)
+    }
+
+    /// Whether the person is on `channel`, or waits there.
+    pub(super) fn is_on(&self, channel: &Channel) -> bool {
+        self.calls.values().any(|call| call.is_shown() && call.channel.as_ref() == Some(channel))
+    }
+}
+
+impl Call {
+    /// Whether `refusal` is one that a person on a channel sits out, as they would by a radio.
+    pub fn waits_out(&self, refusal: Refusal) -> bool {
+        self.channel.is_some() && matches!(refusal, Refusal::NoCall | Refusal::CutOff)
+    }
+
+    /// `refusal`, with what a person who waits on a channel can do about it.
+    pub fn explain(&self, refusal: Refusal) -> Failure {
+        let mut failure = Failure::from(refusal);
+        let waiting = self.waits_out(refusal) && !matches!(self.stage, Stage::Leaving(_));
+        let Some(channel) = self.channel.as_ref().filter(|_| waiting) else { return failure };
+        let open = format!("`muster join {channel} --open`");
+        failure.message = match refusal {
+            Refusal::NoCall => format!(
+                "nobody within reach is on {channel}. Its call opens when somebody else joins, or \
+                 now with {open}. If others are on it already, give one's address with --via"
+            ),
+            _ => format!("{refusal}. If the others are gone for good, {open} opens a new call"),
+        };
+        failure
+    }
+}

@@ -1,0 +1,178 @@
+//! Standing channels: no ticket, and the two drills.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use muster_node::{Authority, Home, Person};
+use serde_json::Value;
+
+use crate::support::{Device, Process, eventually};
+
+#[test]
+fn one_person_is_told_that_nobody_is_there_and_may_open_the_call() {
+    let site = Site::of(&["Ann", "Bob"]);
+    let mut ann = site.start(0, &["join", "med-1"]);
+    let refused = ann.next("refused");
+    assert_eq!(refused["reason"], "no_call");
+    assert!(refused["message"].as_str().unwrap().contains("muster join MED-1 --open"));
+    assert_eq!(site.devices[0].ask(&["status"])["calls"][0]["call_name"], "MED-1");
+
+    assert_eq!(site.devices[0].ask(&["join", "MED-1", "--open"])["call_name"], "MED-1");
+    let mut bob = site.start(1, &["join", "Med-1"]);
+    bob.hears(&["Ann"]);
+    assert!(!bob.printed("refused") && !bob.printed("moved") && !bob.printed("ticket"));
+
+    let guest = Device::new("Guest");
+    guest.join(&site.devices[1].invite(&[])).hears(&["Ann", "Bob"]);
+}
+
+#[test]
+fn a_channel_that_is_not_on_the_card_is_refused_by_name() {
+    let site = Site::of(&["Ann"]);
+    let message = site.devices[0].start(&["join", "fire 2"]).fails(18, "not_on_card");
+    assert!(message.contains("FIRE 2") && message.contains("LOG-1, MED-1"), "{message}");
+    let message = Device::new("Bob").start(&["join", "MED-1"]).fails(10, "damaged_ticket");
+    assert!(message.contains("muster init"), "{message}");
+}
+
+#[test]
+fn hanging_up_ends_the_wait() {
+    let site = Site::of(&["Ann"]);
+    let mut ann = site.start(0, &["join", "MED-1"]);
+    ann.next("refused");
+    assert_eq!(site.devices[0].ask(&["leave"])["how"], "left");
+    assert_eq!(ann.exit(), 0);
+}
+
+#[test]
+fn the_morning_after_a_blackout_five_others_are_in_one_call() {
+    let site = Site::of(&["Ann", "Bob", "Cy", "Di", "Ed", "Flo", "Gus", "Hal"]);
+    let join = |person| site.start(person, &["join", "MED-1"]);
+    let mut evening = [0, 1, 2].map(join);
+    site.one_call(&[0, 1, 2]);
+    // A view that has been reported is on disk.
+    evening.iter_mut().for_each(|process| drop(process.until("view", seats(3))));
+    drop(evening);
+
+    let _morning = [3, 4, 5, 6, 7].map(join);
+    site.one_call(&[3, 4, 5, 6, 7]);
+    let _first_back = join(0);
+    site.one_call(&[0, 3, 4, 5, 6, 7]);
+    let _the_rest = [1, 2].map(join);
+    site.one_call(&[0, 1, 2, 3, 4, 5, 6, 7]);
+}
+
+#[test]
+fn a_team_that_splits_regroups_and_grows_is_one_call_of_six_after_the_heal() {
+    let site = Site::of(&["Ann", "Bob", "Cy", "Di", "Ed", "Flo"]);
+    let join = |person| site.start(person, &["join", "MED-1"]);
+    let mut team = [0, 1, 2, 3].map(join);
+    site.one_call(&[0, 1, 2, 3]);
+
+    site.part(&[2, 3, 5]);
+    let _newcomers = [[0, 1, 4], [2, 3, 5]].map(|[first, second, newcomer]| {
+        eventually(|| (site.call(first)["phase"] == "cut_off").then_some(()));
+        site.devices[first].ask(&["regroup"]);
+        site.one_call(&[first, second]);
+        let process = join(newcomer);
+        site.one_call(&[first, second, newcomer]);
+        process
+    });
+
+    site.part(&[]);
+    site.one_call(&[0, 1, 2, 3, 4, 5]);
+    team[0].until("view", seats(6));
+}
+
+fn seats(count: usize) -> impl Fn(&Value) -> bool {
+    move |view| view["members"].as_array().unwrap().len() == count
+}
+
+/// People with cards for two channels, who know each other only through a switch that can be cut.
+struct Site {
+    devices: Vec<Device>,
+    switch: Arc<Switch>,
+}
+
+/// Each person has a port here. What comes to it goes on to them, from the sender's port.
+struct Switch {
+    ports: Vec<UdpSocket>,
+    /// Where each person really is.
+    people: Mutex<BTreeMap<usize, SocketAddr>>,
+    beyond: Mutex<Vec<usize>>,
+}
+
+impl Site {
+    fn of(names: &[&'static str]) -> Self {
+        let authority = Authority::new("Relief".parse().unwrap(), &[1; 32]);
+        let devices: Vec<_> = names.iter().map(|name| Device::new(name)).collect();
+        for Device { name, home, .. } in &devices {
+            let (name, callsign) = (name.parse().unwrap(), name.parse().unwrap());
+            let channels = ["MED-1", "LOG-1"].map(|channel| channel.parse().unwrap()).into();
+            Home::enrol(home, &authority.card(&Person { name, callsign, channels }, 0)).unwrap();
+        }
+        let ports = names.iter().map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()).collect();
+        let switch = Arc::new(Switch { ports, people: Mutex::default(), beyond: Mutex::default() });
+        for person in 0..names.len() {
+            let switch = Arc::downgrade(&switch);
+            thread::spawn(move || {
+                while let Some(switch) = switch.upgrade() {
+                    switch.forward_to(person);
+                }
+            });
+        }
+        Self { devices, switch }
+    }
+
+    fn start(&self, person: usize, args: &[&str]) -> Process {
+        let mut command = self.devices[person].peer(args);
+        for (_, port) in self.switch.ports.iter().enumerate().filter(|(at, _)| *at != person) {
+            command.args(["--via", &port.local_addr().unwrap().to_string()]);
+        }
+        let mut process = Process::spawn(command);
+        let address = process.next("started")["listen"].as_str().unwrap().parse().unwrap();
+        self.switch.people.lock().unwrap().insert(person, address);
+        process
+    }
+
+    /// Cuts these people off from the others.
+    fn part(&self, beyond: &[usize]) {
+        *self.switch.beyond.lock().unwrap() = beyond.into();
+    }
+
+    fn call(&self, person: usize) -> Value {
+        self.devices[person].ask(&["status"])["calls"][0].take()
+    }
+
+    /// Waits until just these people are on the air in one view, and each hears all the others.
+    fn one_call(&self, people: &[usize]) {
+        eventually(|| {
+            let calls: Vec<_> = people.iter().map(|person| self.call(*person)).collect();
+            let is_in = |call: &Value| {
+                let speakers = call["speakers"].as_array().unwrap().iter();
+                let heard = speakers.filter(|speaker| speaker["recent"] != 0).count();
+                ["call", "number"].iter().all(|field| call[field] == calls[0][field])
+                    && (&call["phase"], heard) == (&"live".into(), people.len() - 1)
+                    && seats(people.len())(call)
+            };
+            calls.iter().all(is_in).then_some(())
+        });
+    }
+}
+
+impl Switch {
+    fn forward_to(&self, receiver: usize) -> Option<()> {
+        let (port, mut buffer) = (&self.ports[receiver], [0; 1_500]);
+        port.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+        let (length, from) = port.recv_from(&mut buffer).ok()?;
+        let (people, beyond) = (self.people.lock().unwrap(), self.beyond.lock().unwrap());
+        let (sender, _) = people.iter().find(|(_, address)| **address == from)?;
+        if beyond.contains(sender) == beyond.contains(&receiver) {
+            self.ports[*sender].send_to(&buffer[..length], people.get(&receiver)?).ok()?;
+        }
+        Some(())
+    }
+}
