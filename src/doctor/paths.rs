@@ -109,7 +109,9 @@ impl Inquiry<'_> {
                 "The LAN shows no other peer: none runs, or multicast is dropped.",
             )
             .note(typed),
-            count => Check::ok("multicast", format!("Other peers that the LAN shows: {count}.")),
+            count => {
+                Check::ok("multicast", format!("Addresses of other peers on the LAN: {count}."))
+            }
         };
         (check, nearby)
     }

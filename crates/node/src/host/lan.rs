@@ -3,8 +3,8 @@
 //! An announcement says only that a peer listens at this address and port. Its names are random,
 //! and drawn again on each network.
 
-use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -18,6 +18,8 @@ use super::linux::Interface;
 use crate::Neighbours;
 
 const SERVICE: &str = "_muster._udp.local.";
+/// Of one peer. It announces the link-local addresses of all its interfaces on each of them.
+const MAX_ADDRESSES: usize = 4;
 /// News is gathered for this long, so that a crowd's answers wake the peer only a few times.
 const GATHER: Duration = Duration::from_millis(10);
 /// How long the goodbye may take to leave.
@@ -68,7 +70,7 @@ impl Lan {
                 for event in events.iter().take_while(|_| is_open()) {
                     let news = std::iter::once(event).chain(events.try_iter());
                     if news.fold(false, |changed, event| shown.handle(event) | changed) {
-                        found(shown.peers.values().copied().collect());
+                        found(shown.peers.values().flatten().copied().collect());
                         thread::sleep(GATHER);
                     }
                 }
@@ -85,10 +87,10 @@ impl Drop for Lan {
     }
 }
 
-/// One address for each peer that the LAN shows, under its announcement's name.
+/// The addresses of each peer that the LAN shows, under its announcement's name.
 struct Shown {
     interfaces: Vec<Interface>,
-    peers: BTreeMap<String, SocketAddr>,
+    peers: BTreeMap<String, Vec<SocketAddr>>,
 }
 
 impl Shown {
@@ -98,8 +100,8 @@ impl Shown {
             ServiceEvent::ServiceResolved(service) => {
                 let room = self.peers.len() < Neighbours::MAX_NEARBY
                     || self.peers.contains_key(&service.fullname);
-                self.address_of(&service).filter(|_| room).is_some_and(|address| {
-                    self.peers.insert(service.fullname, address) != Some(address)
+                self.addresses_of(&service).filter(|_| room).is_some_and(|found| {
+                    self.peers.insert(service.fullname, found.clone()) != Some(found)
                 })
             }
             ServiceEvent::ServiceRemoved(_, name) => self.peers.remove(&name).is_some(),
@@ -107,11 +109,12 @@ impl Shown {
         }
     }
 
-    /// Only one on a subnet of ours, so that nobody can aim our knocks at a host elsewhere.
-    fn address_of(&self, service: &ResolvedService) -> Option<SocketAddr> {
-        let ips = || service.addresses.iter().map(|ip| ip.to_ip_addr());
-        let reached = |own: &Interface| ips().filter(|ip: &IpAddr| own.reaches(*ip)).min();
-        self.interfaces.iter().find_map(reached).map(|ip| SocketAddr::new(ip, service.port))
+    /// Those on the best subnet that we share. Nobody can aim our knocks at a host elsewhere.
+    fn addresses_of(&self, service: &ResolvedService) -> Option<Vec<SocketAddr>> {
+        let ips = BTreeSet::from_iter(service.addresses.iter().map(|ip| ip.to_ip_addr()));
+        let shared = self.interfaces.iter().find(|own| ips.iter().any(|ip| own.reaches(*ip)))?;
+        let reached = ips.into_iter().filter(|ip| shared.reaches(*ip)).take(MAX_ADDRESSES);
+        Some(reached.map(|ip| SocketAddr::new(ip, service.port)).collect())
     }
 }
 

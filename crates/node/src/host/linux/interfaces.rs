@@ -50,6 +50,8 @@ pub fn interfaces(bound: IpAddr) -> Vec<Interface> {
             let [ip, mask] = [interface.address?, interface.netmask?].map(|it| from_kernel(&it));
             Some(Interface { name: interface.interface_name, ip: ip?.ip(), mask: mask?.ip() })
         })
+        // Each container adds one of these, and it leads nowhere else.
+        .filter(|Interface { name, ip, .. }| !(name.starts_with("veth") && is_link_local(*ip)))
         .filter(|Interface { ip, .. }| {
             let any = bound.is_unspecified() && (bound.is_ipv6() || ip.is_ipv4());
             !ip.is_loopback() && (any || *ip == bound)
