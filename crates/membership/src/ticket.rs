@@ -23,6 +23,8 @@ pub struct Ticket {
     pub(crate) secret: TicketSecret,
     /// The issuer's view: it dates a request without a round trip.
     pub(crate) issued: ViewNumber,
+    /// Whether the call asks its people about newcomers, so that to hold a ticket proves little.
+    pub(crate) asks: bool,
     pub(crate) contacts: Vec<Contact>,
 }
 
@@ -60,7 +62,7 @@ impl Ticket {
         issued: ViewNumber,
         contacts: impl IntoIterator<Item = Contact>,
     ) -> Self {
-        let mut ticket = Self { call, secret, issued, contacts: Vec::new() };
+        let mut ticket = Self { call, secret, issued, asks: false, contacts: Vec::new() };
         for contact in contacts {
             ticket.contacts.push(contact);
             if ticket.to_string().len() > MAX_CHARS {

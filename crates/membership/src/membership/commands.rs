@@ -29,7 +29,8 @@ impl Membership {
         secret: TicketSecret,
         addresses: &[SocketAddr],
     ) -> Ticket {
-        Ticket::new(self.call, secret, view.number, self.contacts(view, addresses))
+        let ticket = Ticket::new(self.call, secret, view.number, self.contacts(view, addresses));
+        Ticket { asks: view.charter.ask, ..ticket }
     }
 
     /// Asks for a view that cancels every open ticket.

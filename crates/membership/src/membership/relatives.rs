@@ -76,7 +76,9 @@ impl Membership {
     /// Leads to whoever gave `answer`. Vouchers make up for a secret that is not open there.
     pub(super) fn ticket_to(&self, from: SocketAddr, answer: &Answer) -> Ticket {
         let secret = self.seeker.ticket().map(|ticket| ticket.secret.clone()).unwrap_or_default();
-        Ticket::new(answer.call, secret, answer.view, [Contact::new(&answer.device, from)])
+        let asks = self.seeker.ticket().is_some_and(|ticket| ticket.asks);
+        let contacts = [Contact::new(&answer.device, from)];
+        Ticket { asks, ..Ticket::new(answer.call, secret, answer.view, contacts) }
     }
 
     /// A member whom we trust has answered from another call of the same descent.

@@ -42,9 +42,11 @@ impl Membership {
                     && !view.barred.contains(&answer.device)
                     && view.tickets.contains(&voucher.ticket)
             }
-            // A newcomer cannot tell whether the call asks, so those whom its ticket names go first.
+            // A newcomer cannot tell who has been barred since, so those whom its ticket names go first.
             None => {
-                self.seeker.is_unanswered(now) && self.notes.vouchers.of(&voucher.ticket).is_some()
+                self.seeker.is_unanswered(now)
+                    && self.seeker.ticket().is_none_or(|ticket| !ticket.asks)
+                    && self.notes.vouchers.of(&voucher.ticket).is_some()
             }
         };
         answer.voucher.filter(counts).is_some_and(|voucher| voucher.is_for(&answer.device))
