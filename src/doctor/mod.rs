@@ -126,7 +126,9 @@ impl Check {
             Grade::Note => "note",
             Grade::Failed => "FAILED",
         };
-        let advice = self.advice.iter().map(|advice| format!("\n{:20}{advice}", ""));
-        format!("{grade:8}{:12}{}{}", self.check, self.message, advice.collect::<String>())
+        let text = Vec::from_iter([&self.message].into_iter().chain(&self.advice).cloned());
+        let (head, indent) = (format!("{grade:8}{:12}", self.check), " ".repeat(20));
+        let layout = textwrap::Options::new(80).initial_indent(&head).subsequent_indent(&indent);
+        textwrap::fill(&text.join("\n"), layout)
     }
 }

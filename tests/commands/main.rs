@@ -4,6 +4,7 @@ mod bad_input;
 mod calls;
 mod channels;
 mod log;
+mod networks;
 mod page;
 mod restarts;
 mod sound;

@@ -4,6 +4,8 @@
 //! starts the vote. A cut-off member asks even before it knows that it was dropped. If it was not,
 //! the request changes nothing.
 
+mod asking_around;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +17,7 @@ use super::Membership;
 use super::leaving::Intent;
 use crate::evidence::{Claim, Request, key_package_digest};
 use crate::knocking::{Bout, Doors};
+use crate::lookout::Lookout;
 use crate::message::{Answer, Application, Verdict};
 use crate::presence::Reach;
 use crate::tuning::{REPEAT_EVERY, UNREACHABLE_AFTER, request_every};
@@ -35,6 +38,8 @@ pub(super) struct Seeker {
     /// The [`Membership::horizon`] at which this device last forgot the call.
     pub horizon: ViewNumber,
     bout: Option<Bout>,
+    /// Which neighbours have been asked, and when.
+    around: Lookout,
     /// We slept, and knock until then although nothing seems wrong.
     doubt_until: Time,
     seeking_since: Option<Time>,
@@ -158,6 +163,7 @@ impl Membership {
         } else {
             self.seeker.seeking_since = None;
         }
+        self.ask_around(now);
     }
 
     /// Signs a new request, unless the one that we have still says what we want.
@@ -226,6 +232,7 @@ impl Membership {
             }
             let leader = doors.likely.first().copied();
             doors.likely.extend(named.filter(|address| Some(*address) != leader));
+            doors.likely.extend(self.neighbours.typed());
             let payload = wire::encode(&self.seeker.application);
             // Members who have moved still send to us, which shows where they are.
             let stray = bout

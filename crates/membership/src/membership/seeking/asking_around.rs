@@ -1,0 +1,64 @@
+//! Knocking at the neighbours, when the addresses that the call itself knows lead nowhere.
+//!
+//! Most neighbours are in other calls, where a knock is so much noise. So only a peer that has
+//! nobody at all goes through them briskly.
+
+use std::time::Duration;
+
+use muster_link::{Time, ms, wire};
+
+use super::Membership;
+use crate::knocking::Bout;
+use crate::lookout::Field;
+use crate::tuning::{REPEAT_EVERY, knock_every};
+
+/// The least time between two of a seeker's knocks at one neighbour.
+const REST: Duration = ms(500);
+/// The same, and the time between any two knocks, of a whole call that looks for relatives.
+const SCOUTING: (Duration, Duration) = (ms(500), ms(10_000));
+
+impl Membership {
+    pub(super) fn ask_around(&mut self, now: Time) {
+        let here = || self.presence.seats().iter().filter(|seat| seat.in_touch);
+        let (company, view) = (here().filter(|seat| seat.device != self.me.0).count(), self.view());
+        let root = view.and_then(|view| view.charter.ancestors.last()).map(|(root, _)| *root);
+        let (gate, pace) = match (self.seeker.bout.as_ref(), root) {
+            (Some(bout), _) if bout.is_sponsored(now) => return,
+            (Some(bout), _) => (self.call, (seekers_gap(now, bout, company == 0), REST)),
+            // A channel has a lookout of its own.
+            (None, Some(root)) if self.post.is_none() && self.intent.is_in() => {
+                let members = company as u32 + 1;
+                (root, (SCOUTING.0 * members, SCOUTING.1 * members))
+            }
+            _ => return,
+        };
+        let gave_time = |bout: &Bout| view.is_some() || bout.unanswered_for(now) >= REPEAT_EVERY;
+        if self.neighbours.ranked().is_empty() || !self.seeker.bout.as_ref().is_none_or(gave_time) {
+            return;
+        }
+        if self.seeker.around.is_due(now) {
+            let named = self.seeker.ticket().into_iter().flat_map(|ticket| ticket.addresses());
+            let named =
+                named.chain(self.neighbours.typed().iter().copied().filter(|_| gate == self.call));
+            let field = Field {
+                likely: Vec::new(),
+                others: self.neighbours.ranked(),
+                ours: named.chain(self.notes.addresses.values().copied()).collect(),
+                pace,
+                // A newcomer starts with the best, and members spread out.
+                offset: company.min(1) * usize::from(self.me.1.0[0]),
+            };
+            let application = self.seeker.application().filter(|_| gate == self.call);
+            let payload = wire::encode(&application);
+            for to in self.seeker.around.take_turn(now, field) {
+                self.links.knock(now, gate, to, &payload);
+            }
+        }
+        self.wake_by(self.seeker.around.due());
+    }
+}
+
+fn seekers_gap(now: Time, bout: &Bout, alone: bool) -> Duration {
+    let usual = knock_every(bout.unsponsored_for(now));
+    if alone && bout.unanswered_for(now) >= REPEAT_EVERY { usual / 2 } else { usual * 5 }
+}

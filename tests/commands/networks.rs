@@ -1,0 +1,63 @@
+//! Typed and remembered addresses, and the doctor, on loopback. `checks/networks` has the rest.
+
+use nix::sys::signal::Signal;
+use serde_json::json;
+
+use crate::support::{Device, Process, call_of};
+
+fn address(device: &Device) -> String {
+    device.ask(&["status"])["listen"].as_str().unwrap().to_owned()
+}
+
+fn doctor(device: &Device, args: &[&str]) -> Process {
+    let mut command = device.command(&[&["doctor", "--listen", "127.0.0.1:0"], args].concat());
+    command.env("ALSA_CONFIG_PATH", "/dev/null");
+    Process::spawn(command)
+}
+
+#[test]
+fn a_ticket_whose_members_have_gone_works_with_a_typed_or_remembered_address() {
+    let [ann, bob, cy, di] = ["Ann", "Bob", "Cy", "Di"].map(Device::new);
+    let (mut founder, stale) = ann.call(&[]);
+    let mut member = bob.join(&stale);
+    founder.signal(Signal::SIGINT);
+    member.view_of(&["Bob"]);
+    founder.exit();
+
+    let mut typed = cy.start(&["join", &stale, "--via", &address(&bob)]);
+    typed.view_of(&["Bob", "Cy"]);
+    typed.hears(&["Bob"]);
+    typed.signal(Signal::SIGINT);
+    assert_eq!(typed.exit(), 0);
+    let mut remembering = cy.start(&["join", &stale]);
+    remembering.view_of(&["Bob", "Cy"]);
+
+    let mut waiting = di.start(&["join", &stale]);
+    assert!(waiting.next("refused")["message"].as_str().unwrap().contains("--via"));
+    assert_eq!(di.ask(&["via", &address(&cy)])["addresses"], json!([address(&cy)]));
+    waiting.view_of(&["Bob", "Cy", "Di"]);
+}
+
+#[test]
+fn the_doctor_tells_each_path_and_whether_a_ticket_leads_anywhere() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let (call, [ann, bob], guest) = (call_of(&devices), &devices, Device::new("Guest"));
+    let mut checked = doctor(ann, &["--no-sound"]);
+    let path = checked.next("path");
+    assert_eq!(
+        json!([path["name"], path["address"], path["relay"]]),
+        json!(["Bob", address(bob), null])
+    );
+
+    let (ticket, at) = (ann.invite(&[]), address(ann));
+    assert_eq!(doctor(&guest, &["--no-sound", "use", &ticket]).exit(), 0);
+    assert_eq!(doctor(&guest, &["--no-sound", &at]).exit(), 0);
+    doctor(&guest, &[&at]).fails(25, "no_sound");
+    doctor(&guest, &[&ticket[..40]]).fails(10, "damaged_ticket");
+    // Stopped, they keep their ports from other tests.
+    call.iter().for_each(|member| member.signal(Signal::SIGSTOP));
+    doctor(&guest, &[&ticket]).fails(12, "unreachable");
+    doctor(&guest, &[&at]).fails(12, "unreachable");
+    Process::spawn(guest.command(&["doctor", "--listen", &at])).fails(20, "port_in_use");
+    assert!(!guest.home.exists(), "the doctor changes nothing");
+}
