@@ -40,7 +40,8 @@ pub(crate) struct Lookout {
 pub(crate) struct Sighting {
     pub device: DeviceId,
     pub at: Time,
-    pub on_air: bool,
+    /// How many are on the air with it, itself included. 0 if it is not.
+    pub on_air: usize,
     /// It would open the channel's call.
     pub opens: bool,
 }

@@ -106,3 +106,22 @@ fn a_newcomer_whose_first_contact_dies_gets_in_through_another() {
     site.step("do = 'split', sides = ['0,1', '3']").join_channel("3", MED, WithCompany);
     site.advance(25).make("2", "kill").heal().becomes_call_of("0,1,3", 5_000);
 }
+
+#[test]
+fn one_tablet_that_kept_its_power_does_not_hold_up_the_morning() {
+    let mut site = site(6, 1);
+    gather(&mut site, "0-2");
+    site.make("1,2", "power_loss").advance(5_000);
+    site.join_channel("3", MED, WithCompany).advance(10_000);
+    assert_eq!(refusal(&mut site, 3), Some(Refusal::CutOff));
+    site.join_channel("4,5", MED, WithCompany).becomes_call_of("0,3-5", 5_000);
+}
+
+#[test]
+fn somebody_who_hung_up_in_a_frozen_call_is_free_to_open_another() {
+    let mut site = site(4, 1);
+    gather(&mut site, "0-3");
+    site.make("2,3", "power_loss").advance(3_000);
+    site.command(0, |peer, now, call| peer.leave(now, call)).unwrap();
+    site.advance(1_000).join_channel("0", MED, Alone).within(5_000, |site| site.all_hear("0,1"));
+}

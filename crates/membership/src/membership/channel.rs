@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Membership, Who};
 use crate::lookout::{Field, Lookout, Sighting};
-use crate::message::{Answer, Application, Bearer, Verdict};
+use crate::message::{Answer, Application, Bearer, Flag, Verdict};
 use crate::tuning::REPEAT_EVERY;
 use crate::{Charter, CommandError, MAX_MEMBERS, Output, Refusal, View, ViewNumber};
 
@@ -28,7 +28,7 @@ const MAX_TURNS: usize = 3;
 pub enum Opening {
     /// It only waits for a call.
     Never,
-    /// Once somebody else waits there too, unless a call is on the air without its majority.
+    /// Once somebody else waits there too, and more are waiting than talk in any cut-off call.
     WithCompany,
     /// Whoever else is there.
     Alone,
@@ -44,6 +44,8 @@ pub struct Post {
     /// What the person has asked for, until they are on the air.
     opening: Option<Opening>,
     lookout: Lookout,
+    /// Calls in which the person has hung up. One without a quorum cannot take them back.
+    leaving: Vec<CallId>,
 }
 
 impl Post {
@@ -58,6 +60,7 @@ impl Post {
             pass: card.credential().pass(),
             opening: None,
             lookout: Lookout::default(),
+            leaving: Vec::new(),
         })
     }
 }
@@ -69,8 +72,9 @@ impl Membership {
         who: Who,
         random: Random,
         channel: &Channel,
+        leaving: Vec<CallId>,
     ) -> Result<Self, CommandError> {
-        let post = Post::new(who.card.as_ref(), channel)?;
+        let post = Post { leaving, ..Post::new(who.card.as_ref(), channel)? };
         let mut stand_in = Self::new(now, who, random, post.gate);
         stand_in.links.set_gates(&[post.gate]);
         stand_in.post = Some(post);
@@ -124,6 +128,7 @@ impl Membership {
     pub(super) fn open_call(&mut self, now: Time) -> Option<Self> {
         let free = self.record.is_none() && self.intent.is_in() && !self.seeker.is_sponsored(now);
         let mut post = self.post.clone().filter(|_| free)?;
+        let first = self.is_stand_in() && post.lookout.company(now).all(|seen| seen.on_air == 0);
         let charter = Charter {
             call: post.gate,
             name: post.channel.name().clone(),
@@ -131,7 +136,7 @@ impl Membership {
             rung: false,
             channel: Some((post.organisation, post.channel.clone())),
             // One that is opened beside a cut-off call ranks below it, should that have a majority.
-            ancestors: vec![(post.gate, ViewNumber(self.is_stand_in().into()))],
+            ancestors: vec![(post.gate, ViewNumber(first.into()))],
         };
         let mut opened = Self::found(now, self.who.clone(), self.random.fork(), charter, None);
         post.lookout.start_sweep(now);
@@ -181,7 +186,10 @@ impl Membership {
         let Some(post) = self.post.as_mut().filter(|_| self.intent.is_in()) else { return };
         post.opening.take_if(|_| members > 0);
         if post.lookout.is_due(now) {
-            let here = self.presence.seats().iter().filter(|seat| seat.in_touch);
+            // One who is leaving, or has moved on, may be in another call of the channel.
+            let here = self.presence.seats().iter().filter(|seat| {
+                seat.in_touch && !seat.status.is(Flag::Leaving) && !seat.status.is(Flag::Retired)
+            });
             let field = Field {
                 likely: self.notes.addresses.values().copied().collect(),
                 others: self.neighbours.ranked(),
@@ -208,10 +216,11 @@ impl Membership {
         let in_vain = self.is_stand_in() || self.is_stranded(now);
         let Some(post) = self.post.as_ref().filter(|_| in_vain) else { return };
         let company = || post.lookout.company(now);
-        let on_air = company().any(|seen| seen.on_air);
+        let on_air = company().map(|seen| seen.on_air).max().unwrap_or(0);
+        let waiting = 1 + company().filter(|seen| seen.on_air == 0).count();
         let wanted = match post.opening {
             Some(Opening::Alone) => true,
-            Some(Opening::WithCompany) => company().count() > 0 && !on_air,
+            Some(Opening::WithCompany) => waiting > on_air.max(1),
             Some(Opening::Never) | None => false,
         };
         let ahead = company().filter(|seen| seen.opens && seen.device < self.me.0).count();
@@ -219,14 +228,16 @@ impl Membership {
         match wanted {
             true if now >= turn => self.outputs.push_back(Output::MustRegroup),
             true => self.wake_by(turn),
-            false if on_air || self.refusal.is_some() => {}
+            false if self.refusal.is_some() && !self.is_stand_in() => {}
+            false if on_air > 0 => self.refuse(Refusal::CutOff),
             false => self.refuse(Refusal::NoCall),
         }
     }
 
     /// Notes a knock, and gives what its answer says of us if it came through the channel's gate.
     pub(super) fn greet_at_gate(&mut self, now: Time, knock: &Knock) -> Option<Bearer> {
-        let seats = if self.is_giving_way() { 0 } else { self.seats_on_air() as u8 };
+        let in_touch = self.presence.seats().iter().filter(|seat| seat.in_touch).count().max(1);
+        let seats = if self.is_on_air() && !self.is_giving_way() { in_touch as u8 } else { 0 };
         let post = self.post.as_mut().filter(|post| post.gate == knock.gate)?;
         post.lookout.handle_knock(now, knock.from);
         let opens = post.opening.is_some_and(|opening| opening != Opening::Never);
@@ -249,13 +260,16 @@ impl Membership {
         if barred || !bearer.pass.admits(post.organisation, &answer.device, &post.channel) {
             return;
         }
-        let (on_air, in_a_call) = (bearer.seats > 0, answer.call != post.gate);
+        let (on_air, in_a_call) = (usize::from(bearer.seats), answer.call != post.gate);
+        let hung_up = post.leaving.contains(&answer.call);
         if !(answer.call == self.call && self.presence.is_quorate()) {
             let sighting = Sighting { device: answer.device, at: now, on_air, opens: bearer.opens };
             post.lookout.handle_sighting(from, sighting);
         }
-        if !in_a_call || !self.intent.is_in() {
-        } else if answer.call == self.call {
+        if !(in_a_call && self.intent.is_in()) {
+            return;
+        }
+        if answer.call == self.call {
             // Our own call may have gone on among people, or at addresses, that we never knew.
             if answer.quorate && self.is_stranded(now) {
                 let ticket = self.ticket_to(from, answer);
@@ -263,7 +277,7 @@ impl Membership {
             }
         } else if answer.quorate {
             self.handle_relative(now, from, answer);
-        } else if on_air && self.is_stand_in() {
+        } else if on_air > 0 && !hung_up && self.is_stand_in() {
             // It cannot admit anybody now, but it may heal, or miss this very device's vote.
             let ticket = self.ticket_to(from, answer);
             self.outputs.push_back(Output::Redirect(ticket));

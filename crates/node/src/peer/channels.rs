@@ -3,7 +3,7 @@
 use muster_link::{CallId, Time};
 use muster_membership::{CommandError, Membership, Opening};
 
-use super::Peer;
+use super::{Call, Peer};
 use crate::Channel;
 
 impl Peer {
@@ -26,8 +26,10 @@ impl Peer {
         let call = match held {
             Some(call) => call.id(),
             None => {
+                let leaving = self.calls.iter().filter(|call| !call.membership.is_off_hook());
+                let (who, leaving) = (self.who.clone(), leaving.map(Call::id).collect());
                 let stand_in =
-                    Membership::stand_in(now, self.who.clone(), self.random.fork(), channel)?;
+                    Membership::stand_in(now, who, self.random.fork(), channel, leaving)?;
                 // One that has just hung up or moved on has the same id.
                 if let Some(at) = self.position(stand_in.call()) {
                     self.calls.remove(at);
