@@ -63,6 +63,8 @@ pub(crate) struct Field<'a> {
     pub ours: BTreeSet<SocketAddr>,
     /// The time between two knocks, and between two at one address.
     pub pace: (Duration, Duration),
+    /// Whether to try new addresses at once. A healed link brings many, and one member will do.
+    pub greets: bool,
     /// Members of one call start at different addresses.
     pub offset: usize,
 }
@@ -125,8 +127,14 @@ impl Lookout {
             Vec::from_iter(addresses.iter().copied().filter(|address| listed.insert(*address)))
         });
         self.knocked.retain(|address, at| listed.contains(address) || now - *at < REST);
+        let new = likely.iter().chain(&others).filter(|it| !self.knocked.contains_key(it));
+        let new: Vec<_> = new.take(if field.greets { BURST } else { 0 }).copied().collect();
         let chosen = match self.sweep {
-            Some(sweep) => self.sweep_on(now, sweep, &[likely, others].concat()),
+            Some(sweep) => self.sweep_on(now, sweep, [likely, others].concat()),
+            None if !new.is_empty() => {
+                self.due = now + BUSY_TICK;
+                new
+            }
             None => Vec::from_iter(self.stroll(now, [likely, others], &field)),
         };
         self.knocked.extend(chosen.iter().map(|address| (*address, now)));
@@ -135,7 +143,17 @@ impl Lookout {
     }
 
     /// The next few addresses that this pass has not reached. Company does not wait for a pass.
-    fn sweep_on(&mut self, now: Time, mut sweep: Sweep, all: &[SocketAddr]) -> Vec<SocketAddr> {
+    fn sweep_on(
+        &mut self,
+        now: Time,
+        mut sweep: Sweep,
+        mut all: Vec<SocketAddr>,
+    ) -> Vec<SocketAddr> {
+        // Only the latest few hundred knocks can be answered. So that a distant address among the
+        // best has time to, every other pass ends with those.
+        if sweep.passes % 2 == 1 {
+            all.reverse();
+        }
         let last = |address: &SocketAddr| self.knocked.get(address).copied();
         let rested = |address: &SocketAddr| last(address).is_none_or(|at| now - at >= REST);
         let owed = |address: &SocketAddr| last(address) < Some(sweep.pass_began_at);
@@ -188,8 +206,14 @@ mod tests {
         lookout.start_sweep(Time::default());
         while lookout.due() < Time::default() + ms(seconds * 1_000) {
             let (now, (likely, ours)) = (lookout.due(), Default::default());
-            let field =
-                Field { likely, others: &others, ours, pace: (ms(200), ms(1_000)), offset: 7 };
+            let field = Field {
+                likely,
+                others: &others,
+                ours,
+                pace: (ms(200), ms(1_000)),
+                greets: false,
+                offset: 7,
+            };
             let turn = lookout.take_turn(now, field);
             assert!(turn.len() <= BURST);
             turn.into_iter().for_each(|address| knocks.entry(address).or_default().push(now));

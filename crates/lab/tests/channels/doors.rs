@@ -3,7 +3,7 @@
 use muster_node::Opening::{Alone, Never, WithCompany};
 use muster_node::{Authority, CommandError, Ending, Event, Person, Phase, Refusal};
 
-use crate::{MED, bars, expel, gather, open, refusal, site};
+use crate::{MED, bars, expel, gather, open, refusal, site, site_with};
 
 #[test]
 fn a_live_call_is_found_and_entered_by_the_vote() {
@@ -124,4 +124,13 @@ fn somebody_who_hung_up_in_a_frozen_call_is_free_to_open_another() {
     site.make("2,3", "power_loss").advance(3_000);
     site.command(0, |peer, now, call| peer.leave(now, call)).unwrap();
     site.advance(1_000).join_channel("0", MED, Alone).within(5_000, |site| site.all_hear("0,1"));
+}
+
+#[test]
+fn a_distant_call_is_found_from_a_crowded_lan() {
+    let mut site = site_with(3, 1, "delay_ms = 200");
+    site.join_channel("0,1", MED, WithCompany).becomes_call_of("0,1", 10_000);
+    let distant = site.operate(2, |peer, _| peer.neighbours().nearby().to_vec());
+    site.show_lan("2", 900).operate(2, |peer, _| distant.iter().for_each(|it| peer.add_typed(*it)));
+    site.join_channel("2", MED, WithCompany).becomes_call_of("0-2", 6_000);
 }

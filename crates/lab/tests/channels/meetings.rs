@@ -104,3 +104,14 @@ fn a_guest_comes_in_by_ticket_and_is_taken_along_in_a_merge() {
         assert!(site.longest_gap("0,1,4").max(site.longest_gap("2,3,5")) <= UNNOTICED);
     });
 }
+
+#[test]
+fn a_call_of_sixty_and_a_call_of_two_become_one_whichever_goes_on() {
+    for_seeds(0..2, |seed| {
+        let mut site = site(62, seed);
+        site.split(&["0-59", "60,61"]).join_channel("0-61", MED, WithCompany);
+        site.within(8_000, |site| site.advance(99).is_call_of("0-59"));
+        site.heal().listen().within(5_000, |site| site.advance(99).is_call_of("0-61"));
+        assert!(site.advance(3_500).longest_gap("0-59") <= UNNOTICED);
+    });
+}

@@ -183,6 +183,7 @@ impl Membership {
     /// Knocks at the channel's gate, and says so or opens a call if nobody is on the air.
     pub(super) fn look_out(&mut self, now: Time) {
         let members = self.seats_on_air() as u32;
+        let leads = self.view().is_some_and(|view| view.leader == self.me.0);
         let Some(post) = self.post.as_mut().filter(|_| self.intent.is_in()) else { return };
         post.opening.take_if(|_| members > 0);
         if post.lookout.is_due(now) {
@@ -199,6 +200,7 @@ impl Membership {
                     0 => (ms(500), ms(1_000)),
                     _ => (ms(50) * members.max(4), ms(1_000) * members),
                 },
+                greets: leads || members == 0,
                 offset: usize::from(u16::from_le_bytes([self.me.1.0[0], self.me.1.0[1]])),
             };
             for to in post.lookout.take_turn(now, field) {

@@ -46,6 +46,7 @@ impl Membership {
                 ours: named.chain(self.notes.addresses.values().copied()).collect(),
                 pace,
                 // A newcomer starts with the best, and members spread out.
+                greets: false,
                 offset: company.min(1) * usize::from(self.me.1.0[0]),
             };
             let application = self.seeker.application().filter(|_| gate == self.call);
