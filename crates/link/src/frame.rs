@@ -68,6 +68,8 @@ impl Pulse<'_> {
     pub const MEMBER: u8 = 2;
     /// Media takes much of the sender's uplink.
     pub const BUSY: u8 = 4;
+    /// The pulse had to wait for the sender's uplink.
+    pub const QUEUED: u8 = 8;
 }
 
 /// What a pulse's sender has seen of its receiver.

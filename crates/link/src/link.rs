@@ -55,6 +55,8 @@ pub(crate) struct Common {
     round_trip: Option<RoundTrip>,
     /// Reused for the frames of each datagram that is composed.
     frames: Vec<u8>,
+    /// Whether those hold a pulse whose report will tell of the uplink.
+    marks: bool,
 }
 
 impl Common {
@@ -66,6 +68,7 @@ impl Common {
             uplink: Uplink::default(),
             round_trip: None,
             frames: Vec::new(),
+            marks: false,
         }
     }
 

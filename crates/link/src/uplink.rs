@@ -7,17 +7,18 @@
 
 mod capacity;
 mod gauge;
-mod steering;
-mod train;
+mod ledger;
 
-use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use self::capacity::{Capacity, Sample};
 pub(crate) use self::gauge::Gauge;
+use self::ledger::{Departure, Ledger, Place};
 use crate::bucket::Bucket;
 use crate::datagram::IP_OVERHEAD;
 use crate::loss::Loss;
+use crate::seal::Tag;
 use crate::{THIN, Time, ms};
 
 /// Bulk leaves only while the uplink's queue is thought to be shorter than this.
@@ -30,45 +31,46 @@ const SIGNAL_QUEUE: Duration = ms(45);
 const CONTROL_PARTS: u32 = 5;
 /// Media that takes more than one part in this many makes the uplink busy.
 const BUSY_PARTS: u32 = 4;
-/// No radio is thought to queue more than this.
-const MAX_BACKLOG: Duration = ms(300);
+/// A radio is not thought to queue more than this, unless a datagram has waited longer.
+const MAX_BACKLOG: Duration = ms(250);
 /// With fewer bytes than this ahead of it, a datagram is not queued. With more than the second, a
 /// queue would be worth measuring. More than the third are not counted.
 const LIGHT: u64 = 600;
 const LOADED: u64 = 1_800;
 const MAX_AHEAD: u64 = 14_000;
+/// While a cap could go unseen, bulk for more peers than this in one busy spell is paced.
+const CROWD: usize = 6;
 /// Under load, media asks for a report once in this many bytes.
 const GAUGE_SPACING: u64 = 700;
-/// The history has an entry for each step in which anything was sent.
-const STEP: Duration = ms(4);
-const HISTORY: Duration = ms(1_000);
+/// An uplink is unlikely to be slower than this, even if a cap has just appeared.
+const PESSIMISTIC: u64 = 360_000;
 
 #[derive(Default)]
 pub(crate) struct Uplink {
     /// How many links share it.
     pub links: usize,
-    /// When there was last only one link that could measure it.
-    pub lone_gauge_at: Option<Time>,
     /// Over all links.
     pub inward_loss: Loss,
     /// Over all links.
     shortest_trip: Option<Duration>,
     capacity: Capacity,
-    /// Bytes sent so far, with IP and UDP headers.
-    total: u64,
-    /// Moments, and `total` just before each.
-    history: VecDeque<(Time, u64)>,
+    ledger: Ledger,
+    /// The latest departure that is known, and on which link.
+    newest: Option<(Tag, Departure)>,
+    /// When a cap was last found.
+    recounted_at: Time,
     /// When the uplink will have sent all that it was given.
     idle_at: Time,
-    /// The same without the margin that pacing keeps: what the cap itself predicts.
-    drained_at: Time,
     /// When control will have used less than its guaranteed part.
     control_at: Time,
     /// When media will have used less than makes the uplink busy.
     media_at: Time,
     /// The bytes that may still have been in its queue, at worst, and when.
     ahead: (u64, Time),
-    gauged_total: u64,
+    /// Where bulk has gone since the uplink was last at rest, while a cap could go unseen.
+    served: Vec<SocketAddr>,
+    /// The bytes sent since a report was last asked for.
+    ungauged: u64,
     gauges: Bucket<16, 3>,
     control_gauges: Bucket<16, 1>,
 }
@@ -76,13 +78,11 @@ pub(crate) struct Uplink {
 /// A datagram's place in all that was sent.
 #[derive(Clone, Copy)]
 pub(crate) struct Mark {
-    at: Time,
-    total: u64,
+    place: Place,
+    /// The bytes that were sent with it and before it.
+    burst: u64,
+    /// Whether it can't have been queued.
     light: bool,
-    /// Whether there were too few links to tell a slow uplink from a slow peer.
-    lone: bool,
-    /// The wait that the cap of the time predicted.
-    expected: Duration,
 }
 
 /// What waits for the uplink.
@@ -98,6 +98,10 @@ impl Uplink {
         self.capacity.get()
     }
 
+    pub fn proven(&self, since: Time) -> u32 {
+        self.capacity.proven(since)
+    }
+
     pub fn suspect(&mut self, now: Time, capacity: u32) {
         self.capacity.suspect(now, capacity);
     }
@@ -106,6 +110,11 @@ impl Uplink {
         if self.capacity.handle_flood(now) {
             self.recount_backlog(now);
         }
+    }
+
+    /// The same, unless it is only suspected.
+    pub fn measured(&self) -> Option<u32> {
+        self.capacity().filter(|_| self.capacity.is_measured())
     }
 
     pub fn is_thin(&self) -> bool {
@@ -133,21 +142,29 @@ impl Uplink {
         self.media_at = (self.media_at.max(now) + takes).min(now + MAX_BACKLOG);
     }
 
+    /// Assumes a cap before a crowd's fetches could hide one for good.
+    pub fn sent_bulk(&mut self, now: Time, to: SocketAddr) {
+        if !self.capacity.is_blind() || self.ahead(now) < LOADED {
+            self.served.clear();
+        } else if !self.served.contains(&to) {
+            self.served.push(to);
+        }
+        if self.served.len() > CROWD {
+            self.handle_flood(now);
+        }
+    }
+
     pub fn sent_control(&mut self, now: Time, length: usize) {
         self.control_at = now + self.time_to_send(length + IP_OVERHEAD) * CONTROL_PARTS;
     }
 
     pub fn sent(&mut self, now: Time, length: usize) {
-        if self.history.back().is_none_or(|&(at, _)| now - at >= STEP) {
-            while self.history.pop_front_if(|(at, _)| now - *at > HISTORY).is_some() {}
-            self.history.push_back((now, self.total));
-        }
         let bytes = (length + IP_OVERHEAD) as u64;
-        self.total += bytes;
+        self.ledger.add(now, bytes);
+        self.ungauged += bytes;
         self.ahead = ((self.ahead(now) + bytes).min(MAX_AHEAD), now);
-        let takes = self.time_to_send(length + IP_OVERHEAD);
-        self.idle_at = (self.idle_at.max(now) + takes).min(now + MAX_BACKLOG);
-        self.drained_at = (self.drained_at.max(now) + takes * USE as u32 / 100).min(self.idle_at);
+        let full_at = self.idle_at.max(now + MAX_BACKLOG);
+        self.idle_at = full_at.min(self.idle_at.max(now) + self.time_to_send(bytes as usize));
     }
 
     /// How long what has been sent will keep a capped uplink busy.
@@ -168,11 +185,10 @@ impl Uplink {
     /// Whether the next media datagram should ask for a report. Heartbeats would find a cap too,
     /// but only after most of a second of lost speech.
     pub fn poll_gauge(&mut self, now: Time) -> bool {
-        let due = self.total - self.gauged_total >= GAUGE_SPACING
-            && self.ahead(now) > LOADED
-            && self.gauges.take(now, 1);
+        let due =
+            self.ungauged >= GAUGE_SPACING && self.ahead(now) > LOADED && self.gauges.take(now, 1);
         if due {
-            self.gauged_total = self.total;
+            self.ungauged = 0;
         }
         due
     }
@@ -180,55 +196,40 @@ impl Uplink {
     /// Whether a probe should follow the control traffic so far. A founder's queue can fill with
     /// datagrams to strangers, whose reports show nothing because their links never saw it empty.
     pub fn poll_control_gauge(&mut self, now: Time) -> bool {
-        let due = self.capacity().is_none()
+        let due = !self.capacity.is_measured()
             && self.links > 2
-            && self.total - self.gauged_total >= 3 * GAUGE_SPACING
+            && self.ungauged >= 3 * GAUGE_SPACING
             && self.ahead(now) >= LOADED * 5 / 2
             && self.control_gauges.take(now, 1);
         if due {
-            self.gauged_total = self.total;
+            self.ungauged = 0;
         }
         due
     }
 
     fn ahead(&self, now: Time) -> u64 {
-        let micros = (now - self.ahead.1).min(HISTORY).as_micros() as u64;
-        self.ahead.0.saturating_sub(micros * u64::from(self.capacity.pessimistic()) / 8_000_000)
+        let micros = (now - self.ahead.1).min(ledger::MEMORY).as_micros() as u64;
+        self.ahead.0.saturating_sub(micros * PESSIMISTIC / 8_000_000)
     }
 
+    /// Marks the datagram that was just sent.
     fn mark(&self, now: Time) -> Mark {
         Mark {
-            at: now,
-            total: self.total,
-            lone: self.links <= 2 || self.lone_gauge_at == Some(now),
+            place: self.ledger.place(now),
+            burst: self.ledger.burst(),
             light: self.ahead(now) < LIGHT,
-            expected: self.drained_at - now,
         }
     }
 
-    /// The least rate, in bits a second, at which all that was sent in the `span` before `mark`
-    /// could have left within `wait` after it.
-    fn rate(&self, mark: Mark, span: Duration, wait: Duration) -> u32 {
-        let before = self.history.iter().rev().skip_while(|&&(at, _)| at > mark.at);
-        let rates = before.take_while(|&&(at, _)| mark.at - at <= span).map(|&(at, total)| {
-            let micros = (mark.at + wait - at).as_micros() as u64;
-            mark.total.saturating_sub(total) * 8_000_000 / micros
-        });
-        rates.max().unwrap_or(0).try_into().unwrap_or(u32::MAX)
-    }
-
-    fn handle_sample(&mut self, now: Time, sample: Sample) {
-        let was_thin = self.is_thin();
-        let mut capacity = std::mem::take(&mut self.capacity);
-        if let Some(queued) = capacity.handle_sample(now, sample, self) {
-            self.idle_at = self.idle_at.max(now + queued.min(MAX_BACKLOG));
-        }
-        if capacity.get().is_none() {
-            self.idle_at = now;
-        }
-        self.capacity = capacity;
-        if self.is_thin() && !was_thin {
-            self.recount_backlog(now);
+    fn handle_sample(&mut self, now: Time, link: Tag, sample: Sample) {
+        let was_capped = self.capacity().is_some();
+        let departure = self.capacity.handle_sample(now, sample, &self.ledger);
+        departure.into_iter().for_each(|departure| self.ledger.note(departure));
+        match (self.capacity(), departure) {
+            (None, _) => self.idle_at = now,
+            _ if !was_capped => self.recount_backlog(now),
+            (_, Some(departure)) => self.correct_backlog(now, link, departure),
+            _ => {}
         }
     }
 
@@ -236,12 +237,28 @@ impl Uplink {
     /// the cap are a round trip old, and the queue has grown since. Sending at the cap would keep
     /// it full, and dropping.
     fn recount_backlog(&mut self, now: Time) {
-        let recent = self.history.iter().filter(|&&(at, _)| now - at <= MAX_BACKLOG * 2);
-        let left = recent.map(|&(at, total)| {
-            self.time_to_send((self.total - total) as usize).saturating_sub(now - at)
-        });
-        let backlog = left.max().unwrap_or_default().min(MAX_BACKLOG);
-        self.idle_at = self.idle_at.max(now + backlog);
-        self.drained_at = self.drained_at.max(now + backlog * 2 / 3);
+        self.recounted_at = now;
+        let place = self.ledger.start_of(now, 2 * MAX_BACKLOG);
+        self.idle_at = self.idle_after(now, Departure { place, wait: Duration::ZERO });
+    }
+
+    /// Believes what two links agree on, so a wrong cap never builds a queue for long.
+    fn correct_backlog(&mut self, now: Time, link: Tag, departure: Departure) {
+        // Much of what followed a datagram from before the cap may have been dropped.
+        let flooded = departure.place.at < self.recounted_at && departure.wait < MAX_BACKLOG;
+        if flooded || self.newest.is_some_and(|(_, newest)| newest.place.at > departure.place.at) {
+            return;
+        }
+        let other = self.newest.replace((link, departure));
+        if let Some((_, other)) = other.filter(|(other, _)| *other != link || self.links <= 2) {
+            let [one, other] = [departure, other].map(|it| self.idle_after(now, it));
+            self.idle_at = self.idle_at.clamp(one.min(other), one.max(other));
+        }
+    }
+
+    fn idle_after(&self, now: Time, departure: Departure) -> Time {
+        let drained_at =
+            self.ledger.drained_at(departure, |bytes| self.time_to_send(bytes as usize));
+        drained_at.min(now + MAX_BACKLOG.max(departure.wait))
     }
 }

@@ -24,6 +24,9 @@ const SLOW: Duration = ms(30);
 /// A link that loses more is not used for forwarding.
 const LOSSY: f32 = 0.15;
 
+/// One member in this many is senior enough to take over, and to be named in tickets.
+const SENIORS: usize = 15;
+
 /// The way to each listener of one frame.
 #[derive(Clone, Default)]
 pub struct Routes {
@@ -76,7 +79,7 @@ struct Flaws {
     /// When it failed us, if lately.
     failed_at: Option<Time>,
     poor_link: bool,
-    /// It leads or talks, so its uplink has other work.
+    /// It leads, may soon, or talks, so its uplink has other work.
     busy: bool,
 }
 
@@ -148,7 +151,9 @@ impl Planner<'_> {
 
     fn is_busy(&self, seat: &Seat) -> bool {
         matches!(&self.shape, Shape::Tree(talkers)
-            if seat.device == self.view.leader || talkers.contains(&seat.incarnation))
+            if seat.device == self.view.leader
+                || self.view.seats.iter().take(self.view.seats.len() / SENIORS).any(|senior| senior.device == seat.device)
+                || talkers.contains(&seat.incarnation))
     }
 
     /// The first of the least flawed.

@@ -27,16 +27,23 @@ const MAX_HISTORY: usize = 24;
 const LAGGARD_SILENCE: Duration = ms(160);
 /// After a pause this long, listeners have stopped watching for our frames.
 const PAUSE: Duration = ms(300);
+/// After a longer pause, the uplink is tried again.
+const TRUST_LASTS: Duration = ms(2_000);
+/// What an uplink is assumed to carry meanwhile, and for how long at most: time to find a cap.
+const UNTRIED: u32 = 700_000;
+const TRIAL: Duration = ms(200);
 /// The bytes that SFrame and a route add to a frame.
 const FRAME_OVERHEAD: usize = 28;
 /// The share of a capped uplink that routes are planned for, in percent. Repairs come on top.
-const PLANNED_SHARE: usize = 62;
+const PLANNED_SHARE: u32 = 62;
 /// So few listeners are never worth a forwarder, and on a thin uplink are all that can be spared.
 const SPARE: usize = 2;
 /// With a longer backlog, nothing is sent that the frame can do without.
 const STRAINED: Duration = ms(30);
 /// With a longer backlog, nothing is sent again.
 const NO_REPAIRS: Duration = ms(90);
+/// With a longer backlog a frame would come too late, and silence drains the queue soonest.
+const TOO_LATE: Duration = ms(300);
 
 /// What we say.
 #[derive(Default)]
@@ -48,6 +55,8 @@ pub struct Speaking {
     history: VecDeque<Spoken>,
     /// When we began to talk after the last pause.
     spurt_at: Time,
+    /// Whether the uplink has yet to show that it carries a mesh of this talk.
+    on_trial: bool,
     listeners: Listeners,
     witnesses: Witnesses,
     /// Whether the uplink had no room for a mesh of the last frame.
@@ -72,14 +81,18 @@ impl Speaking {
         let Some(audience) = audiences.iter().map(|audience| audience.seats.len()).max() else {
             return;
         };
-        if self.silence(cx.now).is_none_or(|silence| silence > PAUSE) {
-            self.spurt_at = cx.now;
+        let silence = self.silence(cx.now).unwrap_or(Duration::MAX);
+        if silence > PAUSE {
+            (self.spurt_at, self.on_trial) = (cx.now, silence > TRUST_LASTS);
         }
-        if cx.is_overloaded() {
+        if cx.is_overloaded() || cx.backlog() > TOO_LATE {
             return;
         }
         self.listeners.fade();
-        let allowance = allowance(cx, frame);
+        // A newcomer is not on the air until everybody has had a frame, and has lost nothing yet.
+        let is_new = |it: &Audience| cx.keys.just_met(cx.now, &it.view, it.seats) == it.seats;
+        let eager = cx.now - self.spurt_at < PERIOD * 3 / 2 || audiences.iter().any(is_new);
+        let allowance = self.allowance(cx, frame, audience, eager);
         self.thin = allowance < audience;
 
         let mut spoken = Spoken::new(cx.now, cx.backlog(), frame.clone());
@@ -101,6 +114,19 @@ impl Speaking {
             self.history.pop_front();
         }
         self.history.push_back(spoken);
+    }
+
+    /// How many packets the uplink carries for each such frame. Only the links estimate its capacity.
+    ///
+    /// A mesh has to be earned. The first two frames go straight to everybody, which tests the
+    /// uplink. The next few assume a thin one, until the links have seen those leave promptly.
+    fn allowance(&mut self, cx: &Context, frame: &Frame, audience: usize, eager: bool) -> usize {
+        let bytes = frame.payload.len() + FRAME_OVERHEAD + PACKET_OVERHEAD;
+        let packets = |cap: u32| cap as usize / (bytes * 8_000 / PERIOD.as_millis() as usize);
+        self.on_trial &= cx.now - self.spurt_at < TRIAL
+            && packets(cx.links.proven_uplink(self.spurt_at).max(UNTRIED)) * 2 < audience;
+        let assumed = (self.on_trial && !eager).then_some(UNTRIED);
+        cx.links.uplink().or(assumed).map_or(usize::MAX, |cap| packets(cap / 100 * PLANNED_SHARE))
     }
 
     /// Companions who were listening as we took a newer key keep the old one until they can answer
@@ -209,9 +235,15 @@ impl Speaking {
         if report.slowing
             && !self.thin
             && let Some(spoken) = self.history.iter().find(held_up)
-            && self.witnesses.add(now, peer, spoken.packets)
+            && self.witnesses.add_slowed(now, peer, spoken.packets)
         {
             cx.links.handle_flood(now);
+        }
+        if let Some(meshed) = next.filter(|next| broken && next.is_meshed()) {
+            self.listeners.entry(peer).hearing_at = None;
+            if self.witnesses.add_starved(now, peer, meshed.packets) {
+                cx.links.handle_flood(now);
+            }
         }
         for spoken in &mut self.history {
             let (age, sequence) = (now - spoken.at, spoken.frame.sequence);
@@ -302,11 +334,4 @@ impl Speaking {
         self.laggards.retain(|_, (_, at)| now - *at < LAGGARD_SILENCE);
         self.listeners.retain(|peer| keys.knows(peer));
     }
-}
-
-/// How many packets the uplink carries for each such frame. Only the links estimate its capacity.
-fn allowance(cx: &Context, frame: &Frame) -> usize {
-    let bytes = frame.payload.len() + FRAME_OVERHEAD + PACKET_OVERHEAD;
-    let bits_a_second = bytes * 8_000 / PERIOD.as_millis() as usize;
-    cx.links.uplink().map_or(usize::MAX, |cap| cap as usize / 100 * PLANNED_SHARE / bits_a_second)
 }

@@ -39,6 +39,11 @@ impl Spoken {
         self.versions.iter().any(|version| version.view.number >= view)
     }
 
+    /// Whether it went straight to every listener.
+    pub fn is_meshed(&self) -> bool {
+        self.versions.iter().all(|version| version.routes.forwarded.is_empty())
+    }
+
     pub fn new(at: Time, queued: Duration, frame: Frame) -> Self {
         Self { at, queued, frame, packets: 0, versions: Vec::new() }
     }

@@ -139,13 +139,12 @@ impl Link {
         }
         let flags = (u8::from(routed && self.pulse == Some(true)) * Pulse::ASK)
             | (u8::from(self.is_member()) * Pulse::MEMBER)
-            | (u8::from(common.uplink.is_busy(now)) * Pulse::BUSY);
+            | (u8::from(common.uplink.is_busy(now)) * Pulse::BUSY)
+            | (u8::from(!common.uplink.backlog(now).is_zero()) * Pulse::QUEUED);
         let pulse = self.vitals.pulse(now, flags, &common.status);
         if Frame::Pulse(pulse).append(&mut common.frames, limit) && routed {
             self.pulse = None;
-            if self.paths.direct().is_some() {
-                self.gauge.mark(now, self.seal.counter(), &common.uplink);
-            }
+            common.marks = self.paths.direct().is_some();
         }
     }
 
@@ -156,10 +155,14 @@ impl Link {
         kind: Kind,
         common: &mut Common,
     ) -> Option<Vec<u8>> {
+        let (counter, marks) = (self.seal.counter(), std::mem::take(&mut common.marks));
         let datagram = self.seal.seal(kind, &common.frames);
         let allowed = self.paths.spend(now, path, datagram.len());
         if allowed && matches!(path, Path::Direct(_)) {
             common.uplink.sent(now, datagram.len());
+            if marks {
+                self.gauge.mark(now, counter, &common.uplink);
+            }
         }
         allowed.then_some(datagram)
     }

@@ -85,8 +85,7 @@ impl Link {
                     let message = self.inbox.handle_fragment(now, fragment);
                     common.events.extend(message.map(|bytes| LinkEvent::Message(self.peer, bytes)));
                 }
-                // Only members may put us to work.
-                Frame::Shard(_) => effects.shards = self.is_member(),
+                Frame::Shard(_) => effects.shards = true,
                 Frame::Ack { id, held } => {
                     self.outbox.handle_ack(now, id, held, self.conditions(common));
                 }
@@ -189,7 +188,7 @@ impl Link {
             self.gauge.handle_report(
                 arrival.now,
                 self.seal.tag(),
-                pulse.stamp,
+                pulse,
                 &report,
                 &mut common.uplink,
             );

@@ -26,6 +26,8 @@ const MAX_SHARE: usize = 128;
 const CARRIER_LOSS: f32 = 0.03;
 /// A shard that has waited this long for the uplink is of no more use.
 const SHARD_LIFETIME: Duration = ms(1_500);
+/// The queue of the shards that start here.
+const OWN: usize = 0;
 const MAX_WAITING: usize = 256;
 const MAX_ASSEMBLIES: usize = 16;
 const ASSEMBLY_LIFETIME: Duration = ms(3_000);
@@ -33,10 +35,12 @@ const ASSEMBLY_LIFETIME: Duration = ms(3_000);
 /// The shards that pass through here.
 #[derive(Default)]
 pub(super) struct Spreading {
-    /// Encoded frames that wait for the uplink: those to be passed on, and those that end there.
-    waiting: [VecDeque<(Incarnation, Time, Vec<u8>)>; 2],
+    /// Encoded frames that wait for the uplink. Those with the most hops to go leave first.
+    waiting: [VecDeque<(Incarnation, Time, Vec<u8>)>; 3],
     /// Oldest first.
     assemblies: VecDeque<Assembly>,
+    /// Until when shards are taken from peers that are not yet fellow members.
+    expects_until: Time,
 }
 
 struct Assembly {
@@ -51,8 +55,8 @@ impl Spreading {
         self.waiting.iter().any(|queue| !queue.is_empty())
     }
 
-    pub fn waiting_bytes(&self) -> usize {
-        self.waiting.iter().flatten().map(|(.., frame)| frame.len()).sum()
+    pub fn own_bytes(&self) -> usize {
+        self.waiting[OWN].iter().map(|(.., frame)| frame.len()).sum()
     }
 
     pub fn expire(&mut self, now: Time) {
@@ -90,7 +94,7 @@ impl Links {
     pub fn broadcast(&mut self, now: Time, to: &[Incarnation], message: &[u8]) {
         let slots: Vec<_> = to.iter().filter_map(|peer| self.table.find(peer)).collect();
         let slow = self.common.uplink.time_to_send((message.len() + 100) * slots.len());
-        let wanted = self.common.uplink.is_thin() && slow > SPREAD_ABOVE;
+        let wanted = slow > SPREAD_ABOVE;
         let shape = Shape::of_spread(message.len()).filter(|_| wanted && slots.len() <= MAX_SHARE);
         let carriers = shape.map_or(Vec::new(), |_| self.carriers(now, &slots));
         let Some(shape) = shape.filter(|_| carriers.len() >= MIN_CARRIERS) else {
@@ -99,12 +103,66 @@ impl Links {
         };
         let losses = carriers.iter().map(|&slot| self.table[slot].health(&self.common).loss);
         let loss = 3.0 * losses.sum::<f32>() / carriers.len() as f32 + CARRIER_LOSS;
-        let (body, id) = (Body::new(message, shape), id_of(message));
-        let indexes = 0..shape.count + shape.spares(shape.count, loss);
-        for (index, &head) in indexes.zip(carriers.iter().cycle()) {
-            let (length, bytes) = (message.len() as u32, body.fragment(index));
-            let shard = Shard { id, length, index: index as u8, share: &[], bytes };
-            self.queue_shard(now, head, shard, slots.iter().copied().filter(|&slot| slot != head));
+        let body = Body::new(message, shape);
+        // Carriers take turns, so that none has two shards to pass on at once.
+        let mut turns = carriers.iter().copied().cycle();
+        let crew = carriers.len().min(1 + (slots.len() - 1).isqrt());
+        for index in 0..shape.count + shape.spares(shape.count, loss) {
+            let crew: Vec<_> = turns.by_ref().take(crew).collect();
+            let rest = slots.iter().filter(|slot| !crew.contains(slot));
+            self.queue_shard(
+                now,
+                crew[0],
+                shard(&body, index),
+                crew[1..].iter().chain(rest).copied(),
+            );
+        }
+    }
+
+    /// Sends our part of a message that `senders` members all hold, and all send to each of `to`.
+    /// We are number `rank` among them. It comes as [`LinkEvent::Spread`] if enough of them do.
+    pub fn contribute(
+        &mut self,
+        now: Time,
+        to: &[Incarnation],
+        message: &[u8],
+        (rank, senders): (usize, usize),
+    ) {
+        let Some(shape) = Shape::of_spread(message.len()) else { return };
+        let body = Body::new(message, shape);
+        let slots: Vec<_> = to.iter().filter_map(|peer| self.table.find(peer)).collect();
+        let shards = senders.max(shape.count * 3 / 2 + 1);
+        for slot in slots {
+            for index in (rank..shards).step_by(senders) {
+                self.queue_shard(now, slot, shard(&body, index % shape.total), [].into_iter());
+            }
+        }
+    }
+
+    /// Whether `peer` is a member that is reached directly, and has room on its uplink.
+    pub fn is_idle(&self, now: Time, peer: &Incarnation) -> bool {
+        let link = self.table.find(peer).map(|slot| &self.table[slot]);
+        link.is_some_and(|link| link.can_carry(now) && !link.is_busy())
+    }
+
+    /// For a few seconds, takes what [`Self::contribute`] sends from guests too.
+    pub fn expect_contributions(&mut self, now: Time) {
+        self.spreading.expects_until = now + ASSEMBLY_LIFETIME;
+    }
+
+    /// Sends a short message that can be done without: twice, and never acknowledged. It spares
+    /// the thin uplink of a peer whom all answer at once, and comes as [`LinkEvent::Spread`].
+    pub fn post(&mut self, now: Time, to: &Incarnation, message: &[u8]) {
+        let (Some(slot), Some(shape)) = (self.table.find(to), Shape::of_spread(message.len()))
+        else {
+            return;
+        };
+        let body = Body::new(message, shape);
+        for index in 0..=shape.count {
+            let frame = wire::encode(&Frame::Shard(shard(&body, index)));
+            let composed = self.table[slot].compose_shard(now, &frame, &mut self.common);
+            let transmit = composed.and_then(|(path, bytes)| self.address(now, slot, path, bytes));
+            self.ready.extend(transmit);
         }
     }
 
@@ -114,15 +172,24 @@ impl Links {
         let Some(shape) = shape.filter(|shape| shape.fits(shard.index.into(), shard.bytes)) else {
             return;
         };
-        let names: Vec<_> = shard.share.chunks_exact(2).take(MAX_SHARE).collect();
-        let named = |&slot: &Slot| {
-            self.table.get(slot).is_some_and(|link| names.contains(&shard.name_of(&link.peer)))
-        };
-        let mut share: Vec<_> = (0..self.table.bound()).filter(named).collect();
+        // Only members may put us to work.
+        if !self.table[from].is_member()
+            && (!shard.share.is_empty() || now >= self.spreading.expects_until)
+        {
+            return;
+        }
+        let names = shard.share.chunks_exact(2).take(MAX_SHARE);
+        let mut share = Vec::new();
+        for name in names {
+            let named = |&slot: &Slot| {
+                self.table.get(slot).is_some_and(|link| shard.name_of(&link.peer) == name)
+            };
+            share.extend((0..self.table.bound()).filter(named));
+        }
         let mut carriers = Vec::new();
         if share.len() > FEW {
-            carriers = self.carriers(now, &share);
-            carriers.truncate(share.len().isqrt());
+            let able = share.iter().filter(|&&slot| self.table[slot].can_carry(now));
+            carriers.extend(able.take(share.len().isqrt()));
             share.retain(|slot| !carriers.contains(slot));
         }
         for (place, &carrier) in carriers.iter().enumerate() {
@@ -153,12 +220,14 @@ impl Links {
         }
     }
 
-    /// Those of `slots` who may be relied on, in a random order, but the busy last.
+    /// Those of `slots` who may be relied on, in a random order. The busy are spared if they can be.
     fn carriers(&mut self, now: Time, slots: &[Slot]) -> Vec<Slot> {
         let mut carriers = slots.to_vec();
         carriers.retain(|&slot| self.table[slot].can_carry(now));
         self.common.random.shuffle(&mut carriers);
         carriers.sort_by_key(|&slot| self.table[slot].is_busy());
+        let idle = carriers.partition_point(|&slot| !self.table[slot].is_busy());
+        carriers.truncate(idle.max(carriers.len().div_ceil(2)).max(MIN_CARRIERS));
         carriers
     }
 
@@ -172,7 +241,8 @@ impl Links {
         let share: Vec<u8> =
             share.flat_map(|slot| shard.name_of(&self.table[slot].peer)).copied().collect();
         let frame = wire::encode(&Frame::Shard(Shard { share: &share, ..shard }));
-        let queue = &mut self.spreading.waiting[usize::from(share.is_empty())];
+        let hops = usize::from(share.len() <= 2 * FEW) + usize::from(share.is_empty());
+        let queue = &mut self.spreading.waiting[hops];
         if queue.len() < MAX_WAITING {
             queue.push_back((self.table[to].peer, now, frame));
         }
@@ -188,6 +258,11 @@ impl Links {
             self.settle(now, slot);
         }
     }
+}
+
+fn shard(body: &Body, index: usize) -> Shard<'_> {
+    let (id, length) = (id_of(body.message()), body.shape.length as u32);
+    Shard { id, length, index: index as u8, share: &[], bytes: body.fragment(index) }
 }
 
 fn id_of(message: &[u8]) -> [u8; 8] {

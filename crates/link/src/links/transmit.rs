@@ -28,11 +28,22 @@ impl Links {
         Some(transmit)
     }
 
-    /// How long the messages and shards that are due will keep a capped uplink busy.
+    /// Like [`Self::uplink`], but not a cap that is only suspected.
+    pub fn measured_uplink(&self) -> Option<u32> {
+        self.common.uplink.measured()
+    }
+
+    /// The bits a second at which a burst sent since `since` is known to have left, or 0.
+    pub fn proven_uplink(&self, since: Time) -> u32 {
+        self.common.uplink.proven(since)
+    }
+
+    /// How long our own messages that are due will keep a capped uplink busy. Others' shards don't
+    /// count: every member has as many.
     pub fn congestion(&self) -> std::time::Duration {
         let links = self.queues[BULK].iter().filter_map(|&slot| self.table.get(slot));
         let bytes = links.map(|link| link.due_bytes()).sum::<usize>();
-        self.common.uplink.time_to_send(bytes + self.spreading.waiting_bytes())
+        self.common.uplink.time_to_send(bytes + self.spreading.own_bytes())
     }
 
     /// Lets these links send their bulk before the others.
@@ -44,7 +55,6 @@ impl Links {
     fn gauge(&mut self, now: Time) {
         let usable = |&slot: &Slot| self.table.get(slot).is_some_and(|link| link.can_gauge(now));
         let slots: Vec<_> = (0..self.table.bound()).filter(usable).take(GAUGES).collect();
-        self.common.uplink.lone_gauge_at = (slots.len() == 1).then_some(now);
         self.gauge_turn += 1;
         if let Some(&slot) = slots.get(self.gauge_turn % slots.len().max(1)) {
             self.table[slot].ask();
@@ -63,7 +73,9 @@ impl Links {
             return None;
         }
         self.wait_for_room(now, Class::Bulk)?;
-        self.next_shard(now).or_else(|| self.next_bulk(now))
+        let transmit = self.next_shard(now).or_else(|| self.next_bulk(now))?;
+        self.common.uplink.sent_bulk(now, transmit.to);
+        Some(transmit)
     }
 
     /// `None` if the uplink has no room yet. A timer then runs until it has.

@@ -1,116 +1,96 @@
-//! Infers a cap on the uplink from how long datagrams were queued.
+//! Infers the uplink's cap from how long datagrams were queued.
 //!
-//! Each sample implies a rate: the bytes ahead of the datagram over the time that they took. Delay
-//! has other causes, such as jitter or a busy host, and a false cap is costly. So a cap needs
-//! samples whose delay *grows* with the bytes ahead, at *one* rate, which no other sample belies
-//! and no prompt datagram has lately exceeded.
+//! A wait, give or take the jitter, fits some range of rates: the bytes ahead of the datagram over
+//! the time that they took. A ladder of rates competes for the cap, with "no cap" as its top rung.
+//! A rung scores when it fits a wait that the present cap does not, and loses more when it does not
+//! fit. Jitter, a longer route or a stalled host delay datagrams too, but not in proportion to the
+//! bytes ahead, so they keep no rung ahead for long. One rule thus finds a cap, corrects it, and
+//! drops it.
 
-use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use super::steering::{Steering, Verdict};
-use super::train::Train;
-use super::{MAX_BACKLOG, Mark, Uplink};
-use crate::seal::Tag;
+use super::ledger::{Departure, Ledger, bit_rate};
+use super::{LOADED, Mark};
 use crate::{THIN, Time, ms};
 
-/// A datagram queued for less than this was prompt. Its true wait may be longer by as much again.
-const PROMPT: Duration = ms(14);
-/// One queued for this much longer than noise explains was held up.
-const HELD_UP: Duration = ms(18);
+/// The rungs are a sixth of an octave apart, from this rate up to 23 Mbit/s.
+const SLOWEST: f32 = 128_000.0;
+const RUNGS_AN_OCTAVE: f32 = 6.0;
+const RUNGS: usize = 47;
+/// The top rung.
+const NO_CAP: usize = RUNGS - 1;
+/// The scores that take the cap from none, which is dear if it is false, and from another rate.
+const TO_FIND: u8 = 10;
+const TO_CORRECT: u8 = 8;
+const PENALTY: u8 = 3;
+/// A wait that fits no more rungs than this scores twice.
+const NARROW: usize = 6;
+/// What may be added to twice the mean noise and still be no queue, with no cap and with one.
+const MARGIN: Duration = ms(8);
+const CAPPED_MARGIN: Duration = ms(2);
 /// The least delay ever seen on a link, from which waits are counted, had about this much jitter.
-const BASE_ERROR: Duration = ms(4);
-/// A datagram with nothing ahead of it that is this late shows that routes have changed, or that a
-/// host is stalling. Links then disagree about their delay for a while, which can look like a queue.
-const UNEXPLAINED: Duration = ms(50);
-const SETTLING: Duration = ms(2_000);
-/// Samples show a growing queue if each waited this much longer than the last...
-const GROWTH: Duration = ms(8);
-/// ...or the last this much longer than the first.
-const STEEP_GROWTH: Duration = ms(60);
-/// Until the noise has been sampled this often and lately, or if it is above the second, it takes more of them.
-const KNOWN_NOISE: u32 = 12;
-const CALM: Duration = ms(8);
-/// It then also takes a wait this long.
-const BEYOND_JITTER: Duration = ms(80);
-/// A queue may be overflowing if this much more is lost on the way out than on the way in, or
-/// far less if the wait is long too.
-const OVERFLOW: f32 = 0.2;
-/// The cap that is then tried first, unless less is getting through.
-const GUESS: u32 = 1_200_000;
-/// A cap that is taken from another member lasts this long untested, and is not taken again for as
-/// long once it is found false.
-const SUSPICION: Duration = ms(20_000);
-/// No lower cap is taken on another member's word: its own may come from a lossy radio.
-const LEAST_SUSPICION: u32 = 800_000;
-/// A cap that had to be raised because nothing waited for it lasts this long, unless something does.
-const UNTESTED: Duration = ms(1_500);
-/// How long a prompt datagram's rate rules out a lower cap.
-const FLOOR_LIFETIME: Duration = ms(1_500);
+const BASE_ERROR: Duration = ms(2);
+const LONG_WAIT: Duration = ms(60);
+/// A wait that is more doubtful says only how long the queue is at least.
+const MAX_DOUBT: Duration = ms(15);
+/// The cap that is tried first when a queue overflows, which hides its rate.
+pub(super) const GUESS: u32 = 1_000_000;
+/// No lower cap is taken on another member's word.
+const LEAST_SUSPICION: u32 = 400_000;
+/// How long a prompt burst vouches for its rate.
+const PROOF_LIFETIME: Duration = ms(1_500);
 /// A cap that nothing has run into for this long is forgotten.
 const CAP_LIFETIME: Duration = ms(60_000);
-/// Samples are compared only with those sent this shortly before or after.
-const TRAIN: Duration = ms(400);
-const MAX_TRAIN: usize = 16;
-/// The same evidence in a row that shows an overflow.
-const RUN: usize = 8;
-/// The least bytes between the first and last samples of a growing queue.
-const MIN_SPAN: u64 = 2_000;
-const SLOWEST: u32 = 240_000;
-const MIN_CAPACITY: u32 = 64_000;
+/// The same for one that was only suspected.
+const SUSPICION_LIFETIME: Duration = ms(20_000);
 
 /// What became of one marked datagram.
 #[derive(Clone, Copy)]
 pub(super) struct Sample {
-    pub link: Tag,
     pub mark: Mark,
+    /// With the path's jitter.
     pub queued: Duration,
-    /// On its link, lately.
-    pub loss: f32,
-    /// If not, `queued` may be too short.
-    pub calibrated: bool,
-    /// Whether `queued` is at least unlikely to be too short.
-    pub plausible: bool,
-    /// Whether the way back was not held up as well.
+    /// By how much `queued` may be too short, if its link has never been seen without a queue.
+    pub doubt: Duration,
+    /// Whether its link has carried a pulse that can't have been queued.
+    pub seen_at_rest: bool,
+    /// Whether the way back was not held up as well. If it was, the wait may be the path's.
     pub outward: bool,
 }
 
-#[derive(Default)]
-pub(super) struct Capacity {
-    cap: Option<u32>,
-    found_at: Time,
-    /// What was sent before this may have left before the uplink shrank.
-    flooded_at: Time,
-    /// The cap before it was first lowered, and when to try that again: the queue that lowered it
-    /// may have been left over from before it was found.
-    retry: Option<(u32, Time)>,
-    expires_at: Time,
-    /// No cap is taken from another member before this.
-    trusts_at: Time,
-    /// Until then, waits are no evidence of a cap.
-    unsettled_until: Time,
-    steering: Steering,
-    train: Train,
-    /// When, and on which link, a wait began that no sample since has been spared.
-    standing: Option<(Time, Tag)>,
-    /// The links of the latest samples, while all show an overflow.
-    dropping: Vec<Tag>,
-    /// A rate that the uplink certainly reached, and when.
-    floor: (u32, Time),
-    /// The mean delay of datagrams that had nothing ahead of them.
-    noise: Duration,
-    noise_samples: u32,
-    noise_at: Time,
-    /// Recent samples that had something ahead of them, in the order sent.
-    readings: VecDeque<Reading>,
+impl Sample {
+    fn is_calibrated(&self) -> bool {
+        self.doubt <= MAX_DOUBT
+    }
 }
 
-struct Reading {
-    sample: Sample,
-    rate: u32,
-    held_up: bool,
-    /// Whether the rate depends on the wait, and is not just that at which we were sending.
-    telling: bool,
+pub(super) struct Capacity {
+    cap: Option<u32>,
+    /// Whether any wait bears the cap out.
+    measured: bool,
+    expires_at: Time,
+    /// What was sent before this may have been dropped, and seem to have been carried.
+    lowered_at: Time,
+    scores: [u8; RUNGS],
+    /// When the latest prompt burst was sent, and a rate that it reached.
+    proof: (Time, u32),
+    /// Whether a cap has ever been tried, or a burst has left faster than the first guess allows.
+    tried: bool,
+    /// The share of samples whose links have been seen at rest.
+    sight: f32,
+    /// The mean delay that no queue explains.
+    noise: Duration,
+    previous: Departure,
+}
+
+impl Default for Capacity {
+    fn default() -> Self {
+        let (cap, measured, expires_at, lowered_at, proof, tried, sight, previous) =
+            Default::default();
+        let (scores, noise) = ([0; RUNGS], ms(5));
+        Self { cap, measured, expires_at, lowered_at, scores, proof, tried, sight, noise, previous }
+    }
 }
 
 impl Capacity {
@@ -118,251 +98,179 @@ impl Capacity {
         self.cap
     }
 
-    /// A rate that the uplink is unlikely to be slower than, even if a cap has just appeared.
-    pub fn pessimistic(&self) -> u32 {
-        (self.floor.0 / 4).max(self.cap.unwrap_or(0) / 2).clamp(SLOWEST, 2 * SLOWEST)
+    pub fn is_measured(&self) -> bool {
+        self.cap.is_some() && self.measured
+    }
+
+    /// The rate at which the latest prompt burst left, if that was sent no earlier than `since`.
+    pub fn proven(&self, since: Time) -> u32 {
+        if self.proof.0 >= since { self.proof.1 } else { 0 }
+    }
+
+    /// Whether a cap could go unseen. A queue that is full from the time that links are opened
+    /// passes for the length of their routes.
+    pub fn is_blind(&self) -> bool {
+        !self.tried && self.sight < 0.5
     }
 
     pub fn suspect(&mut self, now: Time, cap: u32) {
         let cap = cap.max(LEAST_SUSPICION);
-        if self.cap.is_none() && now >= self.trusts_at && self.floor.0 / 4 * 3 <= cap {
-            (self.cap, self.expires_at) = (Some(cap), now + SUSPICION);
-            self.steering.restart(now);
+        let belied = now - self.proof.0 < PROOF_LIFETIME && self.proof.1 / 2 > cap;
+        if self.cap.is_none() && !belied {
+            self.set(now, Some(cap), false);
         }
     }
 
     /// Returns false if a cap that low is known already.
     pub fn handle_flood(&mut self, now: Time) -> bool {
-        if self.cap.is_some_and(|cap| cap <= GUESS) {
-            return false;
+        let news = self.cap.is_none_or(|cap| cap > GUESS * 5 / 4);
+        if news {
+            self.set(now, Some(GUESS), false);
         }
-        (self.cap, self.expires_at, self.floor.0) = (Some(GUESS), now + SUSPICION, 0);
-        self.steering.restart(now + MAX_BACKLOG / 2);
-        self.flooded_at = now;
-        true
+        news
     }
 
-    /// Returns the length of a queue that this shows and that pacing did not know of.
+    /// Returns when the sample left, if it tells.
     pub fn handle_sample(
         &mut self,
         now: Time,
         sample: Sample,
-        uplink: &Uplink,
-    ) -> Option<Duration> {
-        if now - self.floor.1 > FLOOR_LIFETIME {
-            self.floor.0 = 0;
+        ledger: &Ledger,
+    ) -> Option<Departure> {
+        let Sample { mark, queued, doubt, .. } = sample;
+        self.measure_noise(sample);
+        self.sight += (f32::from(sample.seen_at_rest) - self.sight) / 16.0;
+        self.cap.take_if(|_| now >= self.expires_at);
+        if !sample.outward {
+            return None;
         }
-        let (before, mut queue) = (self.cap, None);
-        if sample.mark.light {
-            if sample.queued >= UNEXPLAINED {
-                self.unsettled_until = now + SETTLING;
-                self.cap.take_if(|_| now - self.found_at < TRAIN);
-            }
-            // Quick to rise, so that a change of weather is seen here before it is misread.
-            let memory = if sample.queued > self.noise + HELD_UP { 4 } else { 16 };
-            self.noise_at = now;
-            self.noise_samples = (self.noise_samples + 1).min(KNOWN_NOISE);
-            let memory = if self.noise_samples < KNOWN_NOISE {
-                memory.min(self.noise_samples)
-            } else {
-                memory
-            };
-            self.noise =
-                (self.noise * (memory - 1) + sample.queued.min(self.noise + ms(100))) / memory;
-        } else {
-            let (held_up, rate) = self.record(sample, uplink);
-            if held_up
-                && now >= self.unsettled_until
-                && (self.cap.is_none() || now - self.found_at < TRAIN)
-            {
-                self.review(now, sample.mark.lone);
-                // It was found by filling its queue, which has yet to drain.
-                queue = self.cap.filter(|_| before.is_none()).map(|_| sample.queued);
-            } else if let Some(cap) = self.cap {
-                let verdict = self.steering.handle_sample(cap, sample, self.noise, rate);
-                queue = verdict.and_then(|verdict| self.steer(now, verdict));
-            }
-            if self.cap.is_none()
-                && sample.mark.lone
-                && let Some(rate) = self.train.handle_sample(sample)
-                && (self.floor.0..THIN).contains(&rate)
-            {
-                (self.cap, self.found_at, self.expires_at) = (Some(rate), now, now + CAP_LIFETIME);
-                queue = Some(sample.queued);
-            }
-            if self.cap.is_none() && self.is_standing(sample) && rate > GUESS {
-                (self.cap, self.expires_at, self.floor.0) = (Some(GUESS), now + SUSPICION, 0);
-                queue = Some(sample.queued);
-            }
-            if self.cap.is_none_or(|cap| cap > 3 * GUESS)
-                && now >= self.trusts_at.max(self.unsettled_until)
-                && let Some(guess) = self.overflowing(sample, rate, uplink.inward_loss.share())
-            {
-                (self.cap, self.expires_at, self.floor.0) = (Some(guess), now + SUSPICION, 0);
-                queue = Some(MAX_BACKLOG / 2);
-            }
-            if sample.queued < PROMPT && sample.calibrated && sample.mark.at >= self.flooded_at {
-                // A short span, because what was sent earlier may have been dropped and not carried.
-                let rate = uplink.rate(sample.mark, 2 * PROMPT, sample.queued + PROMPT);
-                self.floor = self.floor.max(((rate as f32 * (1.0 - sample.loss)) as u32, now));
+        let wait = (queued + doubt.min(MAX_DOUBT) / 2).saturating_sub(self.noise);
+        let departure = Departure { place: mark.place, wait };
+        let slop = 2 * self.noise + if self.cap.is_some() { CAPPED_MARGIN } else { MARGIN };
+        if queued <= slop && mark.burst >= LOADED && mark.place.at >= self.lowered_at {
+            let rate = bit_rate(mark.burst, queued + doubt + BASE_ERROR + MARGIN / 2);
+            self.proof = self.proof.max((mark.place.at, rate));
+            self.tried |= sample.seen_at_rest && rate > 2 * GUESS;
+            if !self.measured && self.cap.is_some_and(|cap| rate / 2 > cap) {
+                self.set(now, None, false);
             }
         }
-        // A cap that is already in doubt takes less to refute.
-        let beaten = if now < self.trusts_at { self.floor.0 } else { self.floor.0 / 2 };
-        if self.cap.take_if(|cap| beaten > *cap).is_some() {
-            self.trusts_at = now + SUSPICION;
+        let idle = self.cap.is_none() && queued <= slop && self.scores == [0; RUNGS];
+        if !idle {
+            self.weigh(now, sample, departure, slop, ledger);
         }
-        let retry = self.retry.take_if(|(_, at)| now >= *at).map_or(0, |(cap, _)| cap / 20 * 19);
-        self.cap =
-            self.cap.filter(|_| now < self.expires_at).map(|cap| cap.max(retry).max(MIN_CAPACITY));
-        if self.cap != before {
-            self.steering.restart(now + queue.unwrap_or_default());
-        }
-        queue
+        sample.is_calibrated().then_some(departure)
     }
 
-    fn steer(&mut self, now: Time, verdict: Verdict) -> Option<Duration> {
-        let before = self.expires_at;
-        self.expires_at = now + CAP_LIFETIME;
-        match verdict {
-            Verdict::Lower(cap, queue) => {
-                let early = now - self.found_at < SETTLING && self.retry.is_none();
-                self.retry =
-                    self.cap.replace(cap).filter(|_| early).map(|old| (old, now + SETTLING / 2));
-                return Some(queue);
-            }
-            Verdict::Raise { cap, tested: false } if cap >= THIN / 2 => {
-                (self.cap, self.trusts_at) = (None, now + SUSPICION);
-            }
-            Verdict::Raise { cap, tested: false } => {
-                (self.cap, self.expires_at) = (Some(cap), before.min(now + UNTESTED));
-                self.trusts_at = now + SUSPICION;
-            }
-            Verdict::Raise { cap, tested: true } => self.cap = Some(cap),
-            Verdict::Holds => {}
-        }
-        None
-    }
-
-    /// Returns whether the sample was held up, and the rate that it implies.
-    fn record(&mut self, sample: Sample, uplink: &Uplink) -> (bool, u32) {
-        let held_up = sample.queued >= HELD_UP + 2 * self.noise;
-        let wait =
-            if held_up { sample.queued + BASE_ERROR - self.noise } else { sample.queued + PROMPT };
-        let rate = uplink.rate(sample.mark, TRAIN, wait);
-        let telling = held_up && uplink.rate(sample.mark, TRAIN, wait / 2) / 5 * 4 > rate;
-        self.readings.retain(|other| sample.mark.at - other.sample.mark.at <= TRAIN);
-        if self.readings.len() == MAX_TRAIN {
-            self.readings.pop_front();
-        }
-        if held_up || sample.calibrated {
-            let place = self.readings.partition_point(|r| r.sample.mark.total <= sample.mark.total);
-            self.readings.insert(place, Reading { sample, rate, held_up, telling });
-        }
-        (held_up, rate)
-    }
-
-    /// Looks for a cap, or for a better measure of the one just found.
-    fn review(&mut self, now: Time, lone: bool) {
-        // One slow peer must not pass for a slow uplink.
-        let mut held_up = self.readings.iter().filter(|r| r.held_up).map(|r| r.sample.link);
-        if !lone && held_up.next().is_none_or(|first| held_up.all(|link| link == first)) {
+    /// Noise shows in datagrams that had nothing ahead of them, and in those that seem to have left
+    /// before one that was ahead of them.
+    fn measure_noise(&mut self, sample @ Sample { mark, queued, .. }: Sample) {
+        if !sample.is_calibrated() {
             return;
         }
-        let found = self.growing(now);
-        if let Some(rate) = found.filter(|&rate| rate >= (self.floor.0 / 5 * 4).max(MIN_CAPACITY)) {
-            if self.cap.is_none() {
-                (self.found_at, self.expires_at) = (now, now + CAP_LIFETIME);
-            }
-            // The longest waits of the first queue are reported last, and are the best measure,
-            // until drops inflate them.
-            self.cap = self.cap.filter(|&cap| rate / 5 * 4 > cap).or(Some(rate));
+        let this = Departure { place: mark.place, wait: queued };
+        let other = std::mem::replace(&mut self.previous, this);
+        let (first, second) =
+            if other.place.total < this.place.total { (other, this) } else { (this, other) };
+        let overtaken = (first.left_at() - second.left_at()) * 3 / 2;
+        let own = self.cap.map_or(0, |cap| mark.burst * 8_000_000 / u64::from(cap));
+        let noise =
+            if mark.light { queued.saturating_sub(Duration::from_micros(own)) } else { overtaken };
+        if mark.light || !noise.is_zero() {
+            // Quick to rise, so that a change of weather is seen here before it is misread.
+            let noise = noise.min(4 * self.noise + MARGIN);
+            let memory = if noise > 2 * self.noise + MARGIN / 2 { 4 } else { 16 };
+            self.noise = (self.noise * (memory - 1) + noise) / memory;
         }
     }
 
-    /// The rate of some samples that show one queue growing.
-    fn growing(&self, now: Time) -> Option<u32> {
-        let telling: Vec<_> = self.readings.iter().filter(|reading| reading.telling).collect();
-        let calm = self.noise_samples == KNOWN_NOISE
-            && self.noise <= CALM
-            && now - self.noise_at < SETTLING;
-        let grows = |a: &Reading, b: &Reading, step: Duration| {
-            b.sample.queued >= a.sample.queued + step.max(self.noise)
+    fn weigh(
+        &mut self,
+        now: Time,
+        sample: Sample,
+        left: Departure,
+        slop: Duration,
+        ledger: &Ledger,
+    ) {
+        let anchor = ledger.anchor(left);
+        let standing = anchor.filter(|anchor| anchor.wait > slop);
+        let long = left.wait > LONG_WAIT + slop;
+        // A wait that stays the same is a longer route, or a full queue that drops what is over.
+        let full = standing.is_some_and(|anchor| anchor.wait.abs_diff(left.wait) <= slop);
+        if full && !(long && self.cap.is_none_or(|cap| cap > GUESS)) {
+            return;
+        }
+        let rate = |wait| ledger.rate(anchor, Departure { wait, ..left });
+        let likeliest = rate(left.wait);
+        // A datagram that got through shows that nothing before it in its burst was dropped.
+        let exact = left.wait > slop && likeliest / 5 * 4 <= bit_rate(sample.mark.burst, left.wait);
+        let since = anchor.map_or(left.place.at, |anchor| anchor.place.at);
+        let carried = exact || (!full && since >= self.lowered_at);
+        let longest = sample.queued
+            + sample.doubt
+            + BASE_ERROR
+            + standing.map_or(Duration::ZERO, |_| self.noise);
+        let slowest = if carried { rung(rate(longest)) } else { 0 };
+        let fastest = sample.queued.checked_sub(slop).map_or(NO_CAP, |wait| rung(rate(wait)));
+        let (fits, present) = (slowest..=fastest, self.cap.map_or(NO_CAP, rung));
+        if let Some(cap) = self.cap.filter(|_| fits.contains(&present) && fastest < NO_CAP) {
+            self.expires_at = now + CAP_LIFETIME;
+            if fastest - slowest <= NARROW {
+                (self.cap, self.measured) = (Some(cap - cap / 16 + likeliest / 16), true);
+            }
+        }
+        // Any short wait fits an uplink that is only just fast enough, so that alone proves nothing.
+        let telling = fastest >= present || long || rate(left.wait / 2) / 5 * 4 > likeliest;
+        let scores = telling && !fits.contains(&present);
+        let gain = u8::from(scores) << u8::from(fastest - slowest <= NARROW);
+        let Some((least, most)) = self.score(&fits, gain) else { return };
+        let cap = match (least, most) {
+            // Nothing waited, so only a bound is known. The next try is as far beyond it.
+            (least, NO_CAP) => {
+                let beyond = least.saturating_sub(present).min(RUNGS_AN_OCTAVE as usize);
+                Some(rate_of(least + beyond)).filter(|&cap| cap < THIN && self.measured)
+            }
+            (least, most) => {
+                let rate = likeliest.clamp(rate_of(least), rate_of(most));
+                let inflated = !exact && (full || self.cap.is_none());
+                Some(if !inflated {
+                    rate
+                } else if rate > 2 * GUESS {
+                    GUESS
+                } else {
+                    rate / 8 * 7
+                })
+            }
         };
-        for (start, &first) in telling.iter().enumerate() {
-            for (end, &last) in telling.iter().enumerate().skip(start + 1).rev() {
-                let apart = last.sample.mark.total - first.sample.mark.total >= MIN_SPAN;
-                let agreeing = telling[start..=end].iter().filter(|r| r.agrees(last, 4));
-                let (steps, _) = agreeing.clone().fold((1, first), |(steps, top), &reading| {
-                    if grows(top, reading, GROWTH) { (steps + 1, reading) } else { (steps, top) }
-                });
-                let steep = calm && grows(first, last, STEEP_GROWTH) && first.agrees(last, 10);
-                // Among many samples, jitter alone lines up a few.
-                let steady = first.agrees(last, 4)
-                    && if calm {
-                        steps >= 3
-                    } else {
-                        steps >= 5 && last.sample.queued >= BEYOND_JITTER && last.rate < THIN
-                    }
-                    && 3 * agreeing.count() >= 2 * (end + 1 - start);
-                if apart && (steep || steady) && !self.readings.iter().any(|r| r.belies(last)) {
-                    // The longer the wait, the less of it is jitter.
-                    let long = telling[..=end]
-                        .iter()
-                        .filter(|r| 2 * r.sample.queued >= last.sample.queued);
-                    let mut rates: Vec<_> = long.map(|reading| reading.rate).collect();
-                    rates.sort();
-                    return Some(rates[(rates.len() - 1) / 2]);
-                }
-            }
-        }
-        None
+        self.set(now, cap, most < NO_CAP);
     }
 
-    /// A speaker's full queue passes the same few datagrams of each frame, so the links that report
-    /// lose nothing. But they all go on waiting, and only on the way out.
-    fn is_standing(&mut self, sample: Sample) -> bool {
-        if sample.queued >= BEYOND_JITTER && sample.outward {
-            let (since, link) = *self.standing.get_or_insert((sample.mark.at, sample.link));
-            let lasted = sample.mark.at - since;
-            self.standing.take_if(|_| lasted > TRAIN * 3);
-            return (TRAIN / 2..=TRAIN * 3).contains(&lasted) && link != sample.link;
+    /// Returns the best rungs, if they have won.
+    fn score(&mut self, fits: &RangeInclusive<usize>, gain: u8) -> Option<(usize, usize)> {
+        for (rung, score) in self.scores.iter_mut().enumerate() {
+            let fit = rung > 0 && fits.contains(&rung);
+            *score = if fit { *score + gain } else { score.saturating_sub(PENALTY) };
         }
-        self.standing.take_if(|(since, _)| sample.plausible && sample.mark.at > *since);
-        false
+        let needed = if self.cap.is_some() { TO_CORRECT } else { TO_FIND };
+        let top = self.scores.iter().max().filter(|&&top| top >= needed)?;
+        let is_top = |score: &u8| score + PENALTY >= *top;
+        self.scores.iter().position(is_top).zip(self.scores.iter().rposition(is_top))
     }
 
-    /// A queue that filled unseen, or is too short to see, shows only by dropping on every link.
-    fn overflowing(&mut self, sample: Sample, rate: u32, inward_loss: f32) -> Option<u32> {
-        let full = sample.calibrated && sample.queued >= BEYOND_JITTER + 2 * self.noise;
-        if sample.loss < 1.5 * inward_loss + if full { OVERFLOW / 8.0 } else { OVERFLOW } {
-            self.dropping.clear();
-            return None;
+    fn set(&mut self, now: Time, cap: Option<u32>, measured: bool) {
+        if cap.is_some_and(|cap| self.cap.is_none_or(|before| cap < before / 4 * 3)) {
+            (self.lowered_at, self.proof.1) = (now, 0);
         }
-        // A lossy radio drops as much, but what it passes has not waited at all.
-        if sample.plausible && sample.queued < self.noise + BASE_ERROR {
-            self.dropping.pop();
-            return None;
-        }
-        self.dropping.push(sample.link);
-        let links = std::mem::take(Some(&mut self.dropping).filter(|links| links.len() == RUN)?);
-        let several = links.iter().any(|&link| link != sample.link);
-        (several && rate > 2 * SLOWEST)
-            .then_some(GUESS.min((rate as f32 * (1.0 - sample.loss)) as u32))
+        (self.cap, self.measured, self.scores) = (cap, measured, [0; RUNGS]);
+        self.tried = true;
+        self.expires_at = now + if measured { CAP_LIFETIME } else { SUSPICION_LIFETIME };
     }
 }
 
-impl Reading {
-    /// Whether the two rates are within one part in `parts`.
-    fn agrees(&self, other: &Self, parts: u32) -> bool {
-        self.rate.abs_diff(other.rate) <= self.rate.min(other.rate) / parts
-    }
+fn rung(rate: u32) -> usize {
+    (((rate as f32 / SLOWEST).log2() * RUNGS_AN_OCTAVE).round() as usize).min(NO_CAP)
+}
 
-    /// Only a queue that was full, and dropping, seems to let more through than its rate.
-    fn belies(&self, other: &Self) -> bool {
-        let left_at = |reading: &Self| reading.sample.mark.at + reading.sample.queued;
-        let behind = self.sample.mark.total > other.sample.mark.total
-            && left_at(self) + PROMPT >= left_at(other);
-        self.rate / 3 * 2 > other.rate && !(self.held_up && behind)
-    }
+fn rate_of(rung: usize) -> u32 {
+    (SLOWEST * (rung as f32 / RUNGS_AN_OCTAVE).exp2()) as u32
 }

@@ -7,16 +7,20 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::{HISTORY, Mark, Sample, Uplink};
-use crate::frame::{Report, Stamp};
+use super::ledger::MEMORY;
+use super::{Mark, Sample, Uplink};
+use crate::frame::{Pulse, Report, Stamp};
 use crate::seal::Tag;
 use crate::{Time, ms};
 
 /// The base rises by a millisecond this often, which is faster than two clocks drift apart.
 const DRIFT: Duration = ms(4_000);
 const LONGER_ROUTE: Duration = ms(25);
-/// A round trip within this much of the shortest on any link was probably not queued.
-const SAME_TRIP: Duration = ms(15);
+/// The jitter of one pulse that was not queued.
+const JITTER: Duration = ms(5);
+/// A route has become longer if this many reports in a row are late both ways, by this much.
+const LASTING: u8 = 4;
+const BOTH_WAYS: Duration = ms(10);
 const MAX_MARKS: usize = 16;
 
 #[derive(Default)]
@@ -28,34 +32,36 @@ pub(crate) struct Gauge {
     /// Whether the base has seen a pulse that can't have been queued.
     calibrated: bool,
     shortest_trip: Option<Duration>,
+    /// How many reports in a row were late both ways, and by how much at least.
+    detour: Option<(u8, Duration)>,
 }
 
 impl Gauge {
-    /// Notes a pulse that is about to be sent with this counter.
+    /// Notes a pulse that was just sent with this counter.
     pub fn mark(&mut self, now: Time, counter: u64, uplink: &Uplink) {
         // When a queue fills, the first pulses tell the most.
-        while self.marks.pop_front_if(|(_, mark)| now - mark.at > HISTORY).is_some() {}
+        while self.marks.pop_front_if(|(_, mark)| now - mark.place.at > MEMORY).is_some() {}
         if self.marks.len() < MAX_MARKS {
             self.marks.push_back((counter as u8, uplink.mark(now)));
         }
     }
 
-    /// Takes a report that the peer sent at `sent` by its own clock.
+    /// Takes the report that came in `pulse`.
     pub fn handle_report(
         &mut self,
         now: Time,
         link: Tag,
-        sent: Stamp,
+        pulse: &Pulse,
         report: &Report,
         uplink: &mut Uplink,
     ) {
         let reported = |&(counter, mark): &(u8, Mark)| {
-            (counter, Stamp::of(mark.at)) == (report.counter, report.stamp)
+            (counter, Stamp::of(mark.place.at)) == (report.counter, report.stamp)
         };
         let Some(place) = self.marks.iter().position(reported) else { return };
         let (_, mark) = self.marks[place];
         self.marks.drain(..=place);
-        let difference = sent.0.wrapping_sub(report.held_ms).wrapping_sub(report.stamp.0);
+        let difference = pulse.stamp.0.wrapping_sub(report.held_ms).wrapping_sub(report.stamp.0);
         // The first sample only sets the base, and must not pass for a lack of noise.
         let tells = self.base.is_some() || !mark.light;
         let (base, rose_at) = self.base.get_or_insert((difference, now));
@@ -67,25 +73,40 @@ impl Gauge {
                 *base = difference;
                 0
             });
-        let (queued, loss) = (ms(queued), f32::from(report.loss) / 255.0);
-        let trip = (now - mark.at).saturating_sub(ms(report.held_ms.into()));
+        let queued = ms(queued);
+        let trip = (now - mark.place.at).saturating_sub(ms(report.held_ms.into()));
         let own = *self.shortest_trip.insert(trip.min(self.shortest_trip.unwrap_or(trip)));
         let shortest = *uplink.shortest_trip.insert(own.min(uplink.shortest_trip.unwrap_or(own)));
-        let (calibrated, plausible) =
-            (self.calibrated, self.calibrated || own <= shortest + SAME_TRIP);
-        let outward = (trip - own).saturating_sub(queued) < queued / 2;
+        // A link that was opened behind a queue takes that queue for its base, and seems longer.
+        let doubt = if self.calibrated { JITTER.min(own - shortest) } else { own - shortest };
+        let back = match pulse.flags & Pulse::QUEUED {
+            0 => (trip - own).saturating_sub(queued),
+            _ => Duration::ZERO,
+        };
         if tells {
-            uplink.handle_sample(
-                now,
-                Sample { link, mark, queued, loss, calibrated, plausible, outward },
-            );
+            let outward = queued < BOTH_WAYS || back < queued / 2;
+            let sample = Sample { mark, queued, doubt, seen_at_rest: self.calibrated, outward };
+            uplink.handle_sample(now, link, sample);
         }
-        if mark.light {
-            // With no queue to blame, a long delay means that the route itself has become longer.
-            self.calibrated = queued < LONGER_ROUTE;
-            if !self.calibrated {
-                *base = base.wrapping_add(queued.as_millis() as u16 / 2);
-            }
+        self.calibrated |= mark.light;
+        self.follow_route(mark, queued, back);
+    }
+
+    /// Takes for the route's own a delay that lasts both ways, or that has no queue to blame.
+    fn follow_route(&mut self, mark: Mark, out: Duration, back: Duration) {
+        let (count, least) = self.detour.unwrap_or((0, Duration::MAX));
+        let least = least.min(out).min(back);
+        self.detour = (least >= BOTH_WAYS).then_some((count + 1, least));
+        let (out, back) = match self.detour.take_if(|(count, _)| *count == LASTING) {
+            Some(_) => (least, least),
+            None if mark.light && out >= LONGER_ROUTE => (out / 2, back.min(out) / 2),
+            None => return,
+        };
+        if let (Some((base, _)), Some(trip)) = (&mut self.base, &mut self.shortest_trip) {
+            *base = base.wrapping_add(out.as_millis() as u16);
+            *trip += out + back;
+            self.calibrated = true;
+            self.detour = None;
         }
     }
 }

@@ -143,11 +143,11 @@ fn a_thin_uplink_that_is_known_loses_no_frame() {
 }
 
 #[test]
-fn a_thin_uplink_that_is_not_known_costs_one_gap() {
+fn a_thin_uplink_that_is_not_known_loses_no_frame() {
     let mut call = thin_unawares();
     let frames = call.listen(3_000);
-    assert!(call.gap_ms(0..MEMBERS, &frames) <= 500);
-    assert_eq!(call.gap_ms(0..MEMBERS, &(frames.start + 50..frames.end)), 0);
+    assert_eq!(call.gap_ms(0..MEMBERS, &frames), 0);
+    assert!(served_directly(&call, 1, &frames).len() <= 8);
 }
 
 #[test]
