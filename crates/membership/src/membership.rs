@@ -52,7 +52,7 @@ use crate::presence::Presence;
 use crate::record::{Notes, Record, Restored};
 use crate::round::Round;
 use crate::ticket_book::TicketBook;
-use crate::tuning::{BUSY_TICK, REPEAT_EVERY};
+use crate::tuning::{BUSY_TICK, MANY_ANSWERS, REPEAT_EVERY};
 use crate::{
     Ending, Event, Name, Neighbours, Output, Phase, Probe, Refusal, Ticket, Trace, View, ViewNumber,
 };
@@ -332,6 +332,7 @@ impl Membership {
             (Message::Fetch { have, keyed }, Some(view)) => {
                 self.handle_fetch(now, &view, sender, have, keyed)
             }
+            (Message::Escort(escort), _) => self.handle_escort(now, sender, escort),
             (Message::TryAt(address), _) => self.handle_referral(now, from, address),
             (Message::Wish(wish), Some(view)) => _ = self.take_wish(now, &view, wish, false),
             (Message::Ticket(secret), Some(view)) => self.tickets.learn_if_open(secret, &view),
@@ -344,7 +345,7 @@ impl Membership {
 
     fn handle_from_member(&mut self, now: Time, view: &View, sender: Holder, message: Message) {
         match message {
-            Message::Query(query) => self.testify(now, sender.1, &query),
+            Message::Query(asker, query) => self.testify(now, asker, &query),
             Message::Testimony(nonce, testimony) => {
                 self.handle_testimony(sender.0, nonce, testimony)
             }
@@ -399,6 +400,11 @@ impl Membership {
         if to == self.me.1 {
             self.inbox.push_back((to, message));
             self.stirred = true;
+        } else if message.is_one_of_many()
+            && self.presence.is_thin()
+            && self.presence.seats().len() >= MANY_ANSWERS
+        {
+            self.links.post(now, &to, &wire::encode(&message));
         } else {
             self.links.send(now, &to, &wire::encode(&message));
         }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_keys::Keying;
+use muster_keys::{Holder, Keying};
 use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Signature, wire};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -26,7 +26,8 @@ pub(crate) enum Message {
     Paxos(ViewNumber, Paxos),
     /// To whoever proposes: please put this in a view.
     Wish(Wish),
-    Query(Query),
+    /// With who asks.
+    Query(Incarnation, Query),
     Testimony(u64, Testimony),
     /// A question to the people, and the sender's answer if it has one.
     Poll(Question, Option<(bool, Signature)>),
@@ -37,6 +38,8 @@ pub(crate) enum Message {
     },
     /// The sender's uplink is too busy to answer a fetch. The member at this address may not be.
     TryAt(SocketAddr),
+    /// A view that seats the receiver is proposed. This member will send it the views up to that.
+    Escort(Holder),
     /// Committed views. The addresses are of seats in the last.
     Chain(Chain, Addresses),
     /// A view's keying, with the tree for a peer that it welcomes.
@@ -50,9 +53,24 @@ pub(crate) enum Message {
 }
 
 impl Message {
-    /// Whether it may be taken from whoever passes it on.
+    /// Whether it may be taken from whoever passes it on: it is signed, or is checked against a
+    /// view, or only asks a question.
     pub fn proves_its_origin(&self) -> bool {
-        matches!(self, Self::Paxos(_, Paxos::Propose(_) | Paxos::Certified(..)))
+        self.is_one_of_many()
+            || matches!(
+                self,
+                Self::Paxos(_, Paxos::Propose(_) | Paxos::Certified(..))
+                    | Self::Keys(..)
+                    | Self::Query(..)
+            )
+    }
+
+    /// Whether it is a short signed answer that all members give, and a majority of which will do.
+    pub fn is_one_of_many(&self) -> bool {
+        matches!(
+            self,
+            Self::Paxos(_, Paxos::Vote(..) | Paxos::Promise(_, _, None)) | Self::Testimony(..)
+        )
     }
 }
 

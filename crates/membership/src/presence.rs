@@ -58,8 +58,6 @@ pub(crate) struct Contact {
 #[derive(Clone, Copy)]
 pub(crate) struct Escort {
     pub view: ViewNumber,
-    /// The view whose Welcome it has had.
-    pub welcome: Option<ViewNumber>,
     pub until: Time,
 }
 

@@ -53,8 +53,14 @@ pub const POLL_REPEAT: Duration = ms(1_500);
 
 /// A thin uplink that has this much to send takes on no fetch that can wait.
 pub const CONGESTED: Duration = ms(200);
-/// How long a member sends new views to a joiner that has fetched from it on a thin uplink.
+/// How long after its fetch a member sends an entrant the views that lead to its seat.
 pub const ESCORT_FOR: Duration = ms(2_500);
+/// With fewer old members than this, even a thin leader sends entrants their keys itself.
+pub const MIN_WELCOMERS: usize = 4;
+/// In a call this large, a thin leader has no room to acknowledge votes.
+pub const MANY_ANSWERS: usize = 16;
+/// How long a newcomer on a thin uplink waits for its escort before it fetches again.
+pub const AWAIT_ESCORT: Duration = ms(2_000);
 /// The most seats that a leader on a thin uplink gives in one view.
 pub const THIN_ENTRANTS: usize = 10;
 /// The most entrants to whom such a leader sends a view. The others fetch it from a member.

@@ -32,6 +32,8 @@ pub(super) struct CatchUp {
     referred: bool,
     /// Whom we have asked in this turn round all the sources.
     asked: Vec<Incarnation>,
+    /// We fetch nothing until then, unless an escort or a seat comes.
+    pub rests_until: Time,
     /// How often we have asked since we last got further.
     pub tries: u32,
     /// How many of those tries brought a chain that we could not verify.
@@ -88,6 +90,9 @@ impl Membership {
 
     /// Asks for the views and keyings that we know we lack.
     pub(super) fn fetch(&mut self, now: Time) {
+        if now < self.catch_up.rests_until && self.catch_up.early.is_empty() {
+            return self.wake_by(self.catch_up.rests_until);
+        }
         let (have, trip) = (self.number(), self.presence.round_trip());
         // A newcomer has no view to tell it whose uplink is thin, but has been told of the cap.
         let trip = trip.max(request_every(self.links.uplink()).saturating_sub(REPEAT_EVERY) / 2);
@@ -174,18 +179,31 @@ impl Membership {
             false => history.departure(&asker.0),
         };
         let seated = view.seat(&asker.0).is_some();
-        if congestion > if seated { CONGESTED } else { CONGESTED / 4 } {
+        if congestion
+            > if seated || have == ViewNumber::default() { CONGESTED } else { CONGESTED / 4 }
+        {
             return self.refer(now, view, asker.1, until == Some(view.number));
         }
         let (needed, keys) = self.keys_for(view, asker, keyed);
         let waits = admitted && until == Some(view.number) && view.seat_of(asker).is_none();
-        if let Some(chain) = until.and_then(|until| history.plan(have, needed, until)) {
+        let chain = match until {
+            // The least that lets a newcomer wait.
+            _ if waits && have == ViewNumber::default() && self.links.uplink().is_some() => {
+                Some(Chain {
+                    after: view.number,
+                    base: Some(history.view().clone()),
+                    steps: Vec::new(),
+                })
+            }
+            until => until.and_then(|until| history.plan(have, needed, until)),
+        };
+        if let Some(chain) = chain {
             let hints =
                 if chain.last() == view.number { self.hints(view, |_| true) } else { Vec::new() };
             self.send(now, asker.1, Message::Chain(chain, hints));
         }
         keys.into_iter().for_each(|keys| self.send(now, asker.1, keys));
-        if waits {
+        if waits && have > ViewNumber::default() {
             self.escort(now, asker.1, view.number);
         }
     }
@@ -292,7 +310,7 @@ impl Membership {
             if self.presence.is_thin() && !(seated && self.catch_up.source == Some(sender.1)) {
                 self.catch_up.fetched_at = None;
             }
-            self.find_escort(now, sender.0);
+            self.await_escort(now);
             self.settle(now, &if self.number() == last { hints } else { Vec::new() });
         } else if let Some(view) = self
             .view()

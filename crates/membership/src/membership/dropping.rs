@@ -62,8 +62,7 @@ impl Membership {
         if longest < DROP_AFTER {
             self.trace(Trace::Rare("hurried drop"));
         }
-        self.send_to_members(now, &Message::Query(query.clone()));
-        self.send(now, self.me.1, Message::Query(query.clone()));
+        self.broadcast(now, Message::Query(self.me.1, query.clone()));
         self.inquiry = Some(Inquiry { query, asked_at: now, answers: BTreeMap::new() });
     }
 

@@ -128,8 +128,9 @@ impl Membership {
             if in_touch { late.saturating_sub(silence).max(BUSY_TICK) } else { REPEAT_EVERY };
         self.wake_by(now + next);
         let tries = 3 * BUSY_TICK + ms(1_000).mul_f32(loss.min(0.3));
-        let suspect_at =
-            (late + self.presence.round_trip() + tries).max(self.leader_overdue_after());
+        // Replies go ahead of what a thin leader has queued.
+        let trip = self.presence.round_trip() - self.presence.slack() * 3 / 4;
+        let suspect_at = (late + trip + tries).max(self.leader_overdue_after());
         if in_touch && (late..suspect_at).contains(&silence) {
             self.presence.probe(now, &mut self.links, &voice, BUSY_TICK);
         }

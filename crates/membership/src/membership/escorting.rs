@@ -1,72 +1,114 @@
-//! On thin uplinks, the member that a joiner has fetched from sends it all that follows, unasked.
+//! On thin uplinks the members bring a joiner in, because the leader has no room to.
 //!
-//! The leader has no room to do so, and a joiner that asked for each view would stay one behind.
+//! A joiner fetches one view and then waits, so a crowd at the door costs little. When its seat is
+//! proposed, the leader names an escort, who sends it the views that lead there. And every member
+//! sends it one shard of its Welcome and the key tree.
 
-use muster_link::{DeviceId, Incarnation, Time};
+use muster_keys::Holder;
+use muster_link::{Incarnation, Time, wire};
 
 use super::Membership;
 use crate::message::Message;
 use crate::presence::Escort;
 use crate::step::Step;
-use crate::tuning::{CONGESTED, ESCORT_FOR};
-use crate::{View, ViewNumber};
+use crate::tuning::{AWAIT_ESCORT, ESCORT_FOR, GUEST_LIFE, MIN_WELCOMERS};
+use crate::{Seat, View, ViewNumber};
 
 impl Membership {
-    /// The leader escorts nobody. So a joiner that `source` has served fetches from another too, if
-    /// that was the leader.
-    pub(super) fn find_escort(&mut self, now: Time, source: DeviceId) {
-        let Some(view) = self.view().filter(|view| view.leader == source) else { return };
+    /// After a fetch that brought no seat: gets ready to hear from every member.
+    pub(super) fn await_escort(&mut self, now: Time) {
+        self.catch_up.rests_until = now;
+        let Some(view) = self.view().cloned() else { return };
         if view.seat_of(self.me).is_some() || self.links.uplink().is_none() || !self.intent.is_in()
         {
             return;
         }
-        let members = self.presence.contacts().filter(|(peer, contact)| {
-            contact.device != source && view.seat_of((contact.device, **peer)).is_some()
-        });
-        if let Some((&member, _)) = members.max_by_key(|(_, contact)| contact.met_at) {
-            self.send(now, member, Message::Fetch { have: view.number, keyed: self.key.keyed() });
+        // One who is still listed has a vote, and must keep up.
+        if view.seat(&self.me.0).is_none() {
+            self.catch_up.rests_until = now + AWAIT_ESCORT;
         }
+        self.links.expect_contributions(now);
+        for seat in view.seats.iter().filter(|seat| seat.device != self.me.0) {
+            if self.presence.contact(&seat.incarnation).is_none() {
+                self.presence.meet(now, &mut self.links, (seat.device, seat.incarnation), None);
+            }
+        }
+    }
+
+    /// Tells each entrant of `next` who escorts it. False if the leader must see to them itself.
+    pub(super) fn assign_escorts(&mut self, now: Time, next: &View, step: &Step) -> bool {
+        let is_idle = |seat: &&Seat| self.links.is_idle(now, &seat.incarnation);
+        let idle = self.welcomers(next).into_iter().filter(is_idle);
+        let mut escorts: Vec<_> = idle.map(|seat| (seat.device, seat.incarnation)).collect();
+        self.random.shuffle(&mut escorts);
+        for (request, &escort) in step.requests().zip(escorts.iter().cycle()) {
+            self.send(now, request.claim.incarnation, Message::Escort(escort));
+        }
+        !escorts.is_empty()
+    }
+
+    /// Fetches from `escort`, which opens its end of the link when the proposal reaches it.
+    pub(super) fn handle_escort(&mut self, now: Time, sender: Holder, escort: Holder) {
+        let seats = |holder| self.view().is_some_and(|view| view.seat_of(holder).is_some());
+        if seats(self.me) {
+            return;
+        }
+        // Who an incarnation is, we take only from a view or from somebody whom the ticket names.
+        let known = seats(escort) || self.seeker.ticket_names(&sender.0);
+        if known && self.presence.meet(now, &mut self.links, escort, None) {
+            self.links.expect_contributions(now);
+            self.send(
+                now,
+                escort.1,
+                Message::Fetch { have: self.number(), keyed: self.key.keyed() },
+            );
+            self.catch_up.rests_until = now + 3 * self.presence.round_trip();
+        } else {
+            self.catch_up.rests_until = now;
+        }
+    }
+
+    /// Lets the entrants of a proposed view fetch, and sends them our share of their keys.
+    pub(super) fn welcome(&mut self, now: Time, next: &View, step: &Step) {
+        let welcomers = self.welcomers(next);
+        let Some(rank) = welcomers.iter().position(|seat| seat.incarnation == self.me.1) else {
+            return;
+        };
+        let entrants: Vec<_> = step.requests().map(|request| request.claim.incarnation).collect();
+        for entrant in &entrants {
+            if let Some(contact) = self.presence.contact_mut(entrant) {
+                contact.admitted_until = now + GUEST_LIFE;
+            }
+        }
+        if let Some(shelved) = self.key.shelved(&step.keying).filter(|it| it.tree.is_some()) {
+            let keys = Message::Keys(next.number, shelved.keying.clone(), shelved.tree.clone());
+            self.links.contribute(now, &entrants, &wire::encode(&keys), (rank, welcomers.len()));
+        }
+    }
+
+    /// The members who between them send the entrants of `next` its keys. None, if the leader does.
+    fn welcomers<'a>(&self, next: &'a View) -> Vec<&'a Seat> {
+        let old = |seat: &&Seat| seat.since < next.number && seat.device != next.leader;
+        let old: Vec<_> = next.seats.iter().map(|seat| &**seat).filter(old).collect();
+        if self.presence.is_thin() && old.len() >= MIN_WELCOMERS { old } else { Vec::new() }
     }
 
     /// Notes that `peer`, which waits for a seat, has been sent view `view`.
     pub(super) fn escort(&mut self, now: Time, peer: Incarnation, view: ViewNumber) {
         let thin = self.presence.is_thin() && self.view().is_some_and(|v| v.leader != self.me.0);
         if let Some(contact) = self.presence.contact_mut(&peer).filter(|_| thin) {
-            let fresh = Escort { view, welcome: None, until: now + ESCORT_FOR };
-            let escort = contact.escort.filter(|escort| now < escort.until).unwrap_or(fresh);
-            contact.escort = Some(Escort { view, ..escort });
+            contact.escort = Some(Escort { view, until: now + ESCORT_FOR });
         }
     }
 
-    /// Sends the Welcome and the tree of a proposed view to those of its entrants whom we escort.
-    pub(super) fn welcome_escorted(&mut self, now: Time, next: &View, step: &Step) {
-        for peer in step.requests().map(|request| request.claim.incarnation) {
-            let escort = self.presence.contact_mut(&peer).and_then(|peer| peer.escort.as_mut());
-            if let Some(escort) = escort.filter(|escort| now < escort.until)
-                && let Some(shelved) = self.key.shelved(&step.keying)
-                && shelved.tree.is_some()
-                && self.links.congestion() < CONGESTED
-            {
-                escort.welcome = Some(next.number);
-                let keys = Message::Keys(next.number, shelved.keying.clone(), shelved.tree.clone());
-                self.send(now, peer, keys);
-            }
-        }
-    }
-
-    /// Answers the fetch that each whom we escort would make for `view`.
+    /// Sends `view` to those whom we escort and it seats. Their keys come from everybody.
     pub(super) fn update_escorted(&mut self, now: Time, view: &View) {
-        let escorted = self.presence.contacts().filter_map(|(peer, contact)| {
-            let escort = contact.escort.filter(|escort| escort.view < view.number)?;
-            Some(((contact.device, *peer), escort, contact.status.view))
-        });
-        for (peer, escort, has) in escorted.collect::<Vec<_>>() {
-            if now < escort.until {
-                let keyed = escort.welcome.unwrap_or_default();
-                self.handle_fetch(now, view, peer, escort.view.max(has), keyed);
-            }
-            if let Some(contact) = self.presence.contact_mut(&peer.1) {
-                contact.escort.take_if(|_| now >= escort.until || view.seat_of(peer).is_some());
+        for seat in view.seats.iter().filter(|seat| seat.since == view.number) {
+            let contact = self.presence.contact_mut(&seat.incarnation);
+            let escort = contact.and_then(|contact| contact.escort.take());
+            if let Some(escort) = escort.filter(|escort| now < escort.until) {
+                let entrant = (seat.device, seat.incarnation);
+                self.handle_fetch(now, view, entrant, escort.view, view.number);
             }
         }
     }

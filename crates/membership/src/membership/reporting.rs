@@ -93,7 +93,7 @@ impl Membership {
             (Flag::NoTicket, self.view().is_none_or(|view| self.tickets.open(view).is_none())),
         ];
         let mut status = Status::new(self.number(), flags);
-        let thin = self.links.uplink().filter(|bits| *bits < muster_link::THIN);
+        let thin = self.links.measured_uplink().filter(|bits| *bits < muster_link::THIN);
         status.thin_kbit = thin.map_or(0, |bits| (bits / 1_000) as u16);
         status
     }
@@ -106,7 +106,9 @@ impl Membership {
             return;
         };
         let leads = self.history.as_ref().is_none_or(|all| all.view().leader == contact.device);
-        if leads && status.thin_kbit > 0 {
+        // A member's heartbeats measure its own uplink. A newcomer has only the leader's to go by.
+        let seated = self.history.as_ref().is_some_and(|all| all.view().seat_of(self.me).is_some());
+        if leads && !seated && status.thin_kbit > 0 {
             self.links.suspect_uplink(now, u32::from(status.thin_kbit) * 1_000);
         }
         // In a busy call every heartbeat differs from the last, and nearly all say nothing new.

@@ -132,7 +132,7 @@ impl Membership {
         }
         self.shelve_keying(now, view.number, proposal);
         self.stage(now, &next, step);
-        self.welcome_escorted(now, &next, step);
+        self.welcome(now, &next, step);
         self.try_certificate(now, view);
     }
 

@@ -34,11 +34,9 @@ impl Membership {
             step: step.clone(),
         });
         let message = Message::Paxos(self.number(), Paxos::Propose(proposal.clone()));
-        self.broadcast(now, &message);
-        self.send(now, self.me.1, message);
-        // The Welcome and the tree are large, so they travel while the members vote. On a thin
-        // uplink several entrants get them sooner from the members who escort them.
-        let affordable = !self.presence.is_thin() || step.requests().count() == 1;
+        self.broadcast(now, message);
+        // The Welcome and the tree are large, so they travel while the members vote.
+        let affordable = !self.assign_escorts(now, &next, &step);
         if let Some((keying, tree @ Some(_))) = shelved.filter(|_| affordable) {
             let keys = Message::Keys(next.number, keying, tree);
             step.requests()
@@ -81,7 +79,7 @@ impl Membership {
 
     fn announce(&mut self, now: Time, view: &View, next: Arc<View>, certified: Arc<Certified>) {
         self.trace(Trace::Chosen(next.clone()));
-        self.broadcast(
+        self.broadcast_to_others(
             now,
             &Message::Paxos(
                 view.number,
@@ -113,8 +111,13 @@ impl Membership {
         self.settle(now, &Vec::new());
     }
 
-    /// Sends the other members something that proves its own origin.
-    fn broadcast(&mut self, now: Time, message: &Message) {
+    /// Sends every member, this one too, something that may be taken from whoever passes it on.
+    pub(in crate::membership) fn broadcast(&mut self, now: Time, message: Message) {
+        self.broadcast_to_others(now, &message);
+        self.send(now, self.me.1, message);
+    }
+
+    fn broadcast_to_others(&mut self, now: Time, message: &Message) {
         let others =
             self.presence.seats().iter().map(|seat| seat.voice).filter(|voice| *voice != self.me.1);
         self.links.broadcast(now, &others.collect::<Vec<_>>(), &wire::encode(message));
