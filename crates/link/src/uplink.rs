@@ -9,7 +9,6 @@ mod capacity;
 mod gauge;
 mod ledger;
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use self::capacity::{Capacity, Sample};
@@ -38,7 +37,7 @@ const MAX_BACKLOG: Duration = ms(250);
 const LIGHT: u64 = 600;
 const LOADED: u64 = 1_800;
 const MAX_AHEAD: u64 = 14_000;
-/// While a cap could go unseen, bulk for more peers than this in one busy spell is paced.
+/// While a cap could go unseen, bulk for more guests than this in one busy spell is paced.
 const CROWD: usize = 6;
 /// Under load, media asks for a report once in this many bytes.
 const GAUGE_SPACING: u64 = 700;
@@ -67,8 +66,8 @@ pub(crate) struct Uplink {
     media_at: Time,
     /// The bytes that may still have been in its queue, at worst, and when.
     ahead: (u64, Time),
-    /// Where bulk has gone since the uplink was last at rest, while a cap could go unseen.
-    served: Vec<SocketAddr>,
+    /// The guests who have had bulk since the uplink was last at rest, while a cap could go unseen.
+    served: Vec<Tag>,
     /// The bytes sent since a report was last asked for.
     ungauged: u64,
     gauges: Bucket<16, 3>,
@@ -143,7 +142,7 @@ impl Uplink {
     }
 
     /// Assumes a cap before a crowd's fetches could hide one for good.
-    pub fn sent_bulk(&mut self, now: Time, to: SocketAddr) {
+    pub fn served_guest(&mut self, now: Time, to: Tag) {
         if !self.capacity.is_blind() || self.ahead(now) < LOADED {
             self.served.clear();
         } else if !self.served.contains(&to) {

@@ -73,9 +73,7 @@ impl Links {
             return None;
         }
         self.wait_for_room(now, Class::Bulk)?;
-        let transmit = self.next_shard(now).or_else(|| self.next_bulk(now))?;
-        self.common.uplink.sent_bulk(now, transmit.to);
-        Some(transmit)
+        self.next_shard(now).or_else(|| self.next_bulk(now))
     }
 
     /// `None` if the uplink has no room yet. A timer then runs until it has.
@@ -143,6 +141,9 @@ impl Links {
             if link.has_fragment(now, true)
                 && let Some((path, bytes, keep_turn)) = link.compose_bulk(now, &mut self.common)
             {
+                if !link.is_member() {
+                    self.common.uplink.served_guest(now, link.seal.tag());
+                }
                 if keep_turn {
                     link.queued[BULK] = true;
                     self.queues[BULK].push_front(slot);

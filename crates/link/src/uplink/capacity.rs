@@ -233,13 +233,7 @@ impl Capacity {
             (least, most) => {
                 let rate = likeliest.clamp(rate_of(least), rate_of(most));
                 let inflated = !exact && (full || self.cap.is_none());
-                Some(if !inflated {
-                    rate
-                } else if rate > 2 * GUESS {
-                    GUESS
-                } else {
-                    rate / 8 * 7
-                })
+                Some(if inflated { rate.min(GUESS) } else { rate })
             }
         };
         self.set(now, cap, most < NO_CAP);
