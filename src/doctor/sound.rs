@@ -45,7 +45,7 @@ fn microphone() -> io::Result<Check> {
     Ok(match peak > 0.0 {
         true => Check::ok(
             "microphone",
-            format!("It works, with peaks of {:.0} dB.", 20.0 * peak.log10()),
+            format!("It works, with peaks of {} dB.", (20.0 * peak.log10()) as i32),
         ),
         false => Check::ok("microphone", "It gives nothing but silence.")
             .note("Unmute it, or choose another in the system's sound settings."),
