@@ -1,6 +1,8 @@
 //! Identities, sealed datagrams and reliable messages. Nothing here does I/O or reads a clock.
 
+mod aead;
 mod bucket;
+pub mod cache;
 mod coding;
 mod datagram;
 mod frame;
@@ -22,6 +24,7 @@ mod uplink;
 mod window;
 pub mod wire;
 
+pub use aead::Aead;
 pub use datagram::{UNHURRIED, is_link_local, is_media};
 pub use hail::{Hail, Hails};
 pub use identity::{Identity, Signature};

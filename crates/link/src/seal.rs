@@ -3,13 +3,12 @@
 //! Two incarnations agree on their keys without a word, so reopening a link brings the same keys
 //! back. Only the counter keeps nonces apart: see [`Seal::new`].
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
 use aws_lc_rs::hkdf::{self, HKDF_SHA256, Prk, Salt};
 use zeroize::Zeroizing;
 
 use crate::datagram::Kind;
-use crate::{Incarnation, Random};
+use crate::{Aead, Incarnation, Random};
 
 /// Counters stay below this, so that they encode in six bytes: 139 years at 1,000 a second.
 pub(crate) const COUNTER_LIMIT: u64 = 1 << 42;
@@ -78,27 +77,20 @@ impl Seal {
         let mut datagram = Vec::with_capacity(frames.len() + 32);
         let header = (kind as u8, self.outward.tag.to_le_bytes(), counter);
         postcard::to_io(&header, &mut datagram).expect("a Vec takes every write");
-        let start = datagram.len();
-        datagram.extend_from_slice(frames);
-        let (header, body) = datagram.split_at_mut(start);
-        let key = &self.outward.key;
-        let tag =
-            key.seal_in_place_separate_tag(nonce(counter.to_be_bytes()), Aad::from(header), body);
-        datagram.extend_from_slice(tag.expect("a datagram is short").as_ref());
+        self.outward.key.seal(&nonce(counter.to_be_bytes()), frames, &mut datagram);
         datagram
     }
 
     /// The frames of `sealed`, decrypted into `buffer`, if it is authentic.
     pub fn open<'a>(&self, sealed: &Sealed, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
-        buffer.clear();
-        buffer.extend_from_slice(sealed.body);
-        let header = Aad::from(sealed.header);
-        Some(
-            self.inward
-                .key
-                .open_in_place(nonce(sealed.counter.to_be_bytes()), header, buffer)
-                .ok()?,
-        )
+        buffer.resize(sealed.body.len().checked_sub(Aead::TAG)?, 0);
+        let nonce = nonce(sealed.counter.to_be_bytes());
+        self.inward.key.open(&nonce, sealed.header, sealed.body, buffer).then_some(buffer)
+    }
+
+    pub fn warm(&self) {
+        self.outward.key.warm();
+        self.inward.key.warm();
     }
 }
 
@@ -127,7 +119,7 @@ impl<'a> Sealed<'a> {
 }
 
 struct Direction {
-    key: LessSafeKey,
+    key: Aead,
     tag: Tag,
 }
 
@@ -137,14 +129,14 @@ impl Direction {
         let info = [&from.0[..], &to.0[..]];
         let expanded = shared.expand(&info, HKDF_SHA256);
         expanded.and_then(|okm: hkdf::Okm<_>| okm.fill(&mut *bytes)).expect("one hash block");
-        let key = UnboundKey::new(&AES_128_GCM, &bytes[..16]).expect("16-byte key");
+        let key = Aead::new(bytes.first_chunk().expect("16 bytes"));
         let tag = Tag::from_le_bytes(bytes[16..20].try_into().expect("4 bytes"));
-        Self { key: LessSafeKey::new(key), tag }
+        Self { key, tag }
     }
 }
 
-pub(crate) fn nonce(counter: [u8; 8]) -> Nonce {
+pub(crate) fn nonce(counter: [u8; 8]) -> [u8; 12] {
     let mut nonce = [0; 12];
     nonce[4..].copy_from_slice(&counter);
-    Nonce::assume_unique_for_key(nonce)
+    nonce
 }

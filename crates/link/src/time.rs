@@ -26,9 +26,10 @@ impl Time {
 impl Add<Duration> for Time {
     type Output = Time;
 
+    #[inline]
     fn add(self, span: Duration) -> Time {
         // Rounded down, a wait of under a microsecond would never end.
-        Time(self.0 + span.as_nanos().div_ceil(1_000) as u64)
+        Time(self.0 + span.as_secs() * 1_000_000 + u64::from(span.subsec_nanos().div_ceil(1_000)))
     }
 }
 
@@ -36,6 +37,7 @@ impl Add<Duration> for Time {
 impl Sub for Time {
     type Output = Duration;
 
+    #[inline]
     fn sub(self, earlier: Time) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }

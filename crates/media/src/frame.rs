@@ -3,18 +3,15 @@
 //! The key id is the view's number followed by a byte for the speaker's seat, and SFrame derives a
 //! key for each id. The counter is the frame's sequence number, which so travels only once.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use muster_keys::EpochSecret;
 use muster_link::Window;
+use muster_link::cache::{FlatMap, warm};
 use muster_membership::{SeatIndex, View, ViewNumber};
-use sframe::frame::{EncryptedFrameView, MediaFrameView, SingleUseCounter};
-use sframe::header::{KeyId, SframeHeader};
-use sframe::key::{GenericDecryptionKey, GenericEncryptionKey};
 use zeroize::Zeroizing;
 
-use crate::cipher::{self, Cipher, SUITE};
+use crate::cipher::{self, Ciphertext, SenderKey};
 
 /// The longest frame.
 pub const MAX_FRAME: usize = 1_000;
@@ -35,12 +32,12 @@ pub struct FrameKey {
     view: ViewNumber,
     base: Zeroizing<[u8; 32]>,
     /// Derived on first use: most members say nothing in most views.
-    speakers: BTreeMap<SeatIndex, GenericDecryptionKey<Cipher, Cipher>>,
+    speakers: FlatMap<SeatIndex, SenderKey>,
 }
 
 /// One speaker's key in one view, and the counters that it has spent.
 pub struct Sealer {
-    key: GenericEncryptionKey<Cipher, Cipher>,
+    key: SenderKey,
     spent: Window,
 }
 
@@ -56,28 +53,35 @@ impl FrameKey {
     /// Binds the epoch's secret to the whole content of its view.
     pub fn new(view: &View, secret: &EpochSecret) -> Self {
         let base = cipher::derive(&view.hash().0, &*secret.0, b"muster frames");
-        Self { view: view.number, base, speakers: BTreeMap::new() }
+        Self { view: view.number, base, speakers: FlatMap::new() }
     }
 
     /// The sealer for the speaker in `seat`. Make only one: two could spend the same counter.
     pub fn sealer(&self, seat: SeatIndex) -> Sealer {
-        let key = GenericEncryptionKey::derive_from(SUITE, key_id(self.view, seat), &self.base);
-        Sealer { key: key.expect("the backend has this suite"), spent: Window::new(0) }
+        Sealer {
+            key: SenderKey::derive(&*self.base, key_id(self.view, seat)),
+            spent: Window::new(0),
+        }
     }
 
     /// Decrypts a frame of any speaker in this view.
     pub fn open(&mut self, sframe: &[u8]) -> Option<Frame> {
-        let Header { view, seat, sequence } = Header::read(sframe)?;
-        if view != self.view {
-            return None;
-        }
-        let key = self.speakers.entry(seat).or_insert_with(|| {
-            GenericDecryptionKey::derive_from(SUITE, key_id(view, seat), &self.base)
-                .expect("the backend has this suite")
-        });
-        let mut payload = Vec::with_capacity(sframe.len());
-        EncryptedFrameView::try_new(sframe).ok()?.decrypt_into(&*key, &mut payload).ok()?;
+        let text = Ciphertext::parse(sframe)?;
+        let Header { seat, sequence, .. } = Header::of(&text).filter(|it| it.view == self.view)?;
+        let key = self.speakers.entry(seat);
+        let payload =
+            key.or_insert_with(|| SenderKey::derive(&*self.base, text.key_id)).open(&text)?;
         (payload.len() <= MAX_FRAME).then_some(Frame { sequence, payload })
+    }
+
+    /// Starts to fetch the speakers' keys, and their seats in `view`.
+    pub(crate) fn warm(&self, view: &View) {
+        warm(self.speakers.as_slice());
+        warm(&*view.seats);
+        for (&seat, key) in self.speakers.iter() {
+            key.warm();
+            view.seats.get(usize::from(seat)).inspect(|seat| warm(seat.as_ref()));
+        }
     }
 
     /// Frees the speakers' keys, which can be derived again.
@@ -98,25 +102,28 @@ impl Sealer {
 
     /// Seals under any counter, spent or not.
     pub(crate) fn seal_unchecked(&self, counter: u32, payload: &[u8]) -> Vec<u8> {
-        let mut sframe = Vec::new();
-        MediaFrameView::try_new(&mut SingleUseCounter::new(counter.into()), payload)
-            .and_then(|frame| frame.encrypt_into(&self.key, &mut sframe))
-            .expect("a new counter and a growable buffer cannot fail");
-        sframe
+        self.key.seal(counter.into(), payload)
+    }
+
+    pub(crate) fn warm(&self) {
+        self.key.warm();
     }
 }
 
 impl Header {
     pub fn read(sframe: &[u8]) -> Option<Self> {
-        let header = SframeHeader::deserialize(sframe).ok()?;
+        Self::of(&Ciphertext::parse(sframe)?)
+    }
+
+    fn of(text: &Ciphertext) -> Option<Self> {
         Some(Self {
-            view: ViewNumber((header.key_id() >> 8).try_into().ok()?),
-            seat: header.key_id() as SeatIndex,
-            sequence: header.counter().try_into().ok()?,
+            view: ViewNumber((text.key_id >> 8).try_into().ok()?),
+            seat: text.key_id as SeatIndex,
+            sequence: text.counter.try_into().ok()?,
         })
     }
 }
 
-fn key_id(view: ViewNumber, seat: SeatIndex) -> KeyId {
-    KeyId::from(view.0) << 8 | KeyId::from(seat)
+fn key_id(view: ViewNumber, seat: SeatIndex) -> u64 {
+    u64::from(view.0) << 8 | u64::from(seat)
 }

@@ -3,11 +3,11 @@
 //! Two rules cover everybody. *Members* of the newest certified view use the newest saved key, or
 //! for a moment an older one. [`Companions`] use a key that they shared until both have a newer one.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use muster_keys::{EpochSecret, Holder};
+use muster_link::cache::{FlatMap, warm};
 use muster_link::{Incarnation, Links, Time, ms};
 use muster_membership::{KeyEvent, Seat, SeatIndex, View, ViewNumber};
 
@@ -30,8 +30,8 @@ const MAX_STAGED: usize = 8;
 pub struct Keychain {
     me: Holder,
     certified: Option<Arc<View>>,
-    /// The seats of `certified`.
-    members: BTreeMap<Incarnation, Arc<Seat>>,
+    /// Who is seated in `certified`, and since which view.
+    members: FlatMap<Incarnation, ViewNumber>,
     saved: ViewNumber,
     /// In order of view number. Only staged keys can share one.
     keys: Vec<Key>,
@@ -122,7 +122,7 @@ impl Keychain {
                 key.frames.shrink();
             }
         }
-        self.members = view.seats.iter().map(|seat| (seat.incarnation, seat.clone())).collect();
+        self.members = view.seats.iter().map(|seat| (seat.incarnation, seat.since)).collect();
         if let Some(last) = self.certified.replace(view.clone()) {
             let oldest = self.keys.iter().find(|key| !key.is_staged() && !key.has_expired(now));
             let oldest = oldest.map(|key| key.view.number);
@@ -144,6 +144,16 @@ impl Keychain {
     fn insert(&mut self, key: Key) {
         let at = self.keys.partition_point(|other| other.view.number <= key.view.number);
         self.keys.insert(at, key);
+    }
+
+    /// Starts to fetch what frames under the newest key will need.
+    pub fn warm(&self) {
+        warm(self.members.as_slice());
+        let Some(key) = self.keys.last() else { return };
+        warm(key);
+        warm(&*key.view);
+        key.sealer.as_ref().inspect(|sealer| sealer.warm());
+        key.frames.warm(&key.view);
     }
 
     /// Erases the keys whose time is up.
@@ -207,7 +217,7 @@ impl Keychain {
 
     /// Whether we use the key of `view` as a member.
     pub fn is_among_members(&self, view: ViewNumber) -> bool {
-        self.members.get(&self.me.1).is_some_and(|seat| seat.since <= view)
+        self.members.get(&self.me.1).is_some_and(|&since| since <= view)
     }
 
     /// Whether another's frame of `view` may be passed to `peer`, who has a seat in that view.
@@ -304,8 +314,8 @@ impl Keychain {
         let fresh = |key: &&Key| key.saved_at.is_some_and(|at| now - at < JUST_MET);
         let first = self.saved_keys().take_while(fresh).last().map(|key| key.view.number);
         match (first, self.members.get(&self.me.1)) {
-            (Some(first), Some(mine)) if mine.since <= view.number => {
-                seats.filter(view, |seat| seat.since.max(mine.since) >= first)
+            (Some(first), Some(&mine)) if mine <= view.number => {
+                seats.filter(view, |seat| seat.since.max(mine) >= first)
             }
             _ => Seats::default(),
         }
@@ -387,7 +397,7 @@ impl Keychain {
 
     /// Whether `peer` has been a member ever since the view of `key`.
     fn kept_seat(&self, peer: &Incarnation, key: &Key) -> bool {
-        self.members.get(peer).is_some_and(|seat| seat.since <= key.view.number)
+        self.members.get(peer).is_some_and(|&since| since <= key.view.number)
     }
 }
 

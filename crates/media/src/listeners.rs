@@ -1,8 +1,8 @@
 //! What a speaker has learned of each listener, both as a listener and as a forwarder.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use muster_link::cache::FlatMap;
 use muster_link::{Incarnation, Time, ms};
 
 /// Scores of lost frames fade by this much with every frame, and so settle at 33 times the loss.
@@ -19,7 +19,7 @@ const MAX_DOUBLINGS: u32 = 5;
 
 /// Every listener that has reported.
 #[derive(Default)]
-pub struct Listeners(BTreeMap<Incarnation, Listener>);
+pub struct Listeners(FlatMap<Incarnation, Listener>);
 
 /// One listener. The default is one that has never reported.
 #[derive(Clone, Copy, Default)]
@@ -75,7 +75,7 @@ impl Listeners {
     pub fn fade(&mut self) {
         // Scores are cut off before they become subnormal, which is slow on some processors.
         let fade = |score: f32| if score > 0.01 { score * FADE } else { 0.0 };
-        for listener in self.0.values_mut() {
+        for (_, listener) in self.0.iter_mut() {
             (listener.missed, listener.dropped) = (fade(listener.missed), fade(listener.dropped));
         }
     }

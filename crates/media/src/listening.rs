@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use muster_link::cache::{FlatMap, warm};
 use muster_link::{DeviceId, Incarnation, Time, ms};
 use muster_membership::{View, ViewNumber};
 
@@ -40,7 +41,7 @@ const REPORT_ANY: Duration = ms(40);
 pub struct Listening {
     /// Nobody listens here, though frames are still passed on.
     pub on_hook: bool,
-    streams: BTreeMap<Incarnation, Stream>,
+    streams: FlatMap<Incarnation, Stream>,
     /// How many streams were talking at the last [`Self::survey`].
     talkers: usize,
     crowded: bool,
@@ -214,7 +215,7 @@ impl Listening {
     /// Reports the streams that have stalled.
     pub fn watch(&mut self, cx: &mut Context) {
         if self.stall_due.is_some_and(|due| due <= cx.now) {
-            for (&speaker, stream) in &mut self.streams {
+            for (&speaker, stream) in self.streams.iter_mut() {
                 if stream.stall_due().is_some_and(|due| due <= cx.now) {
                     let report = stream.report(cx.now, true);
                     if !self.on_hook && !cx.is_overloaded() {
@@ -234,6 +235,10 @@ impl Listening {
             self.talkers += usize::from(stream.is_talking(now));
         }
         self.crowded = self.talkers >= if self.crowded { CROWD * 2 / 3 } else { CROWD };
+    }
+
+    pub fn warm(&self) {
+        warm(self.streams.as_slice());
     }
 
     /// When [`Self::watch`] must next be called.

@@ -188,6 +188,14 @@ impl Media {
         self.listening.is_crowded()
     }
 
+    /// Starts to fetch what a period's frames will need: see [`muster_link::cache`].
+    pub fn warm(&self, now: Time, links: &Links) {
+        self.listening.warm();
+        self.shared.outbox.warm();
+        self.shared.keys.warm();
+        links.warm(now);
+    }
+
     /// The next event.
     pub fn poll_event(&mut self) -> Option<MediaEvent> {
         self.shared.events.pop_front()

@@ -1,8 +1,8 @@
 //! What media sends over a link: a packet is a run of items.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use muster_link::cache::{FlatMap, warm};
 use muster_link::{Incarnation, Links, MAX_MEDIA, Time, ms};
 use muster_membership::ViewNumber;
 use serde::{Deserialize, Serialize};
@@ -69,7 +69,7 @@ impl Report {
 #[derive(Default)]
 pub struct Outbox {
     /// An empty packet is a buffer kept for next time.
-    packets: BTreeMap<Incarnation, Vec<u8>>,
+    packets: FlatMap<Incarnation, Vec<u8>>,
     /// Whose packets may not wait.
     urgent: Vec<Incarnation>,
     /// When the others must leave.
@@ -119,6 +119,10 @@ impl Outbox {
         self.packets.iter_mut().for_each(|(to, packet)| transmit(now, links, to, packet));
         self.urgent.clear();
         self.due = None;
+    }
+
+    pub fn warm(&self) {
+        warm(self.packets.as_slice());
     }
 
     /// How far media is ahead of its share of a capped uplink.

@@ -32,8 +32,11 @@ pub fn frame(speaker: &DeviceId, call: CallIndex, sequence: u32, bytes: usize) -
 
 /// Whether `heard` is what [`frame`] makes.
 pub(crate) fn is_intact(speaker: &DeviceId, call: CallIndex, bytes: usize, heard: &Frame) -> bool {
-    let mut pairs = heard.payload.chunks(8).zip(words(speaker, call, heard.sequence));
-    heard.payload.len() == bytes && pairs.all(|(chunk, word)| *chunk == word[..chunk.len()])
+    let (mut words, (whole, rest)) =
+        (words(speaker, call, heard.sequence), heard.payload.as_chunks());
+    heard.payload.len() == bytes
+        && whole.iter().all(|chunk| words.next() == Some(*chunk))
+        && words.next().is_some_and(|word| rest.iter().zip(word).all(|(ours, byte)| *ours == byte))
 }
 
 fn words(speaker: &DeviceId, call: CallIndex, sequence: u32) -> impl Iterator<Item = [u8; 8]> {

@@ -50,6 +50,7 @@ impl Links {
             let effects = self.table[slot].receive(arrival, frames, &mut self.common);
             if effects.media {
                 self.stall_at = Some(now + STALL);
+                self.table.note_media(now, slot);
             }
             if effects.control {
                 self.note_relay(now, slot);

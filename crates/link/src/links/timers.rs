@@ -37,6 +37,7 @@ impl Links {
 
     fn sweep(&mut self, now: Time) {
         (self.swept_at, self.wake_at) = (now, None);
+        self.table.warm_all();
         self.strays.expire(now);
         self.knocks.expire(now);
         self.spreading.expire(now);

@@ -2,7 +2,7 @@
 //!
 //! The library does not wipe its chaining key. That opens one knock and its answer, and no link.
 
-use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, UnboundKey};
+use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::digest::{Context, SHA256};
 use snow::Error;
 use snow::params::{CipherChoice, DHChoice, HashChoice};
@@ -124,7 +124,7 @@ impl Cipher for ChaChaPoly {
 
     fn encrypt(&self, counter: u64, header: &[u8], plain: &[u8], out: &mut [u8]) -> usize {
         let (key, mut text) = (self.0.as_ref().expect("keyed before use"), plain.to_vec());
-        let nonce = nonce(counter.to_le_bytes());
+        let nonce = Nonce::assume_unique_for_key(nonce(counter.to_le_bytes()));
         key.seal_in_place_append_tag(nonce, Aad::from(header), &mut text).expect("it is short");
         out[..text.len()].copy_from_slice(&text);
         text.len()
@@ -138,7 +138,8 @@ impl Cipher for ChaChaPoly {
         out: &mut [u8],
     ) -> Result<usize, Error> {
         let (key, mut text) = (self.0.as_ref().ok_or(Error::Decrypt)?, sealed.to_vec());
-        let plain = key.open_in_place(nonce(counter.to_le_bytes()), Aad::from(header), &mut text);
+        let nonce = Nonce::assume_unique_for_key(nonce(counter.to_le_bytes()));
+        let plain = key.open_in_place(nonce, Aad::from(header), &mut text);
         let plain = plain.map_err(|_| Error::Decrypt)?;
         out.get_mut(..plain.len()).ok_or(Error::Decrypt)?.copy_from_slice(plain);
         Ok(plain.len())
