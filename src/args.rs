@@ -26,6 +26,8 @@ pub struct Cli {
 pub enum Command {
     #[command(flatten)]
     Peer(PeerCommand),
+    #[command(flatten)]
+    Enrolment(crate::org::EnrolmentCommand),
     /// Check the sound, the network, and the way to a call or a device
     Doctor(Doctor),
     /// Show who joined, left, spoke and was cut off, or audit the votes
@@ -134,7 +136,7 @@ pub struct Common {
 /// How to start a peer.
 #[derive(Args)]
 pub struct Start {
-    /// What others see [default: the name used last, or else the login name]
+    /// What others see, unless this device has a card [default: the name used last, or else the login name]
     #[arg(long)]
     pub name: Option<Name>,
     #[command(flatten)]

@@ -38,6 +38,13 @@ pub enum Reason {
     BadAddress = 24,
     BadLog = 50,
     NoSound = 25,
+    /// A member holds a notice about this device.
+    Revoked = 40,
+    BadCard = 41,
+    BadNotice = 42,
+    BadRoster = 43,
+    /// The home has no card, or no organisation's key, and the command needs one.
+    NoOrganisation = 44,
 }
 
 impl Reason {
@@ -57,6 +64,7 @@ impl From<Refusal> for Failure {
             Refusal::Full => Reason::Full,
             Refusal::Cancelled => Reason::Cancelled,
             Refusal::Barred => Reason::Barred,
+            Refusal::Revoked => Reason::Revoked,
             Refusal::Denied => Reason::Denied,
         };
         reason.because(refusal)

@@ -7,7 +7,9 @@ mod doctor;
 mod failure;
 mod log;
 mod network;
+mod org;
 mod output;
+mod qr;
 mod report;
 mod roster;
 mod screen;
@@ -44,6 +46,7 @@ fn main() -> ExitCode {
                 .run()
                 .map_or_else(|error| output.fail(error.into()), |()| ExitCode::SUCCESS);
         }
+        Command::Enrolment(command) => return command.run(),
         Command::Peer(command) => command,
     };
     let mut output = Output::new(command.common().json, command.stdout_is_sound());

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::doctor::Check;
 use crate::failure::Failure;
 use crate::network::{MemberPath, NetworkState};
+use crate::org::{Disowned, Membership, News, Vetting};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
@@ -69,6 +70,12 @@ pub enum Report {
         why: Option<Failure>,
         call: String,
     },
+    /// A revoked device is in the call, and hears it until a majority has put it out.
+    Overheard {
+        #[serde(flatten)]
+        by: Disowned,
+        call: String,
+    },
     /// A saved call was damaged, and has been set aside.
     RecordLost {
         call: String,
@@ -82,6 +89,7 @@ pub enum Report {
         name: String,
         device: String,
         listen: String,
+        card: Option<Membership>,
         calls: Vec<CallState>,
         sound: Vec<SoundState>,
     },
@@ -107,6 +115,9 @@ pub enum Report {
     },
     /// The command has failed.
     Error(Failure),
+    /// From `init`, `notice` and `org`.
+    #[serde(untagged)]
+    Enrolment(News),
 }
 
 /// A view. Every field is the same on every peer.
@@ -187,6 +198,8 @@ pub struct CallState {
     #[serde(flatten)]
     pub view: Members,
     pub phase: Standing,
+    #[serde(flatten)]
+    pub vetting: Vetting,
     pub in_touch: Vec<String>,
     /// Those lately dropped, who may return.
     pub dropped: Vec<String>,
@@ -254,6 +267,11 @@ impl From<Phase> for Standing {
 }
 
 impl CallState {
+    /// A sentence on each revoked device that can still hear.
+    pub fn warnings(&self) -> impl Iterator<Item = String> {
+        self.vetting.warnings(self.view.members.len(), self.phase != Standing::Live)
+    }
+
     /// None unless frames are going out.
     pub fn heard(&self) -> Option<Heard> {
         // Those who were dropped together still hear each other, though no view lists them.

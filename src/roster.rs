@@ -8,7 +8,7 @@ use crate::failure::{Failure, Reason};
 use crate::report::Members;
 
 /// The fewest digits that count as the start of an id.
-const MIN_ID: usize = 4;
+pub const MIN_ID: usize = 4;
 
 /// A name with the start of an id, which nobody else has.
 pub fn tag(name: impl Display, id: impl Display) -> String {
@@ -58,6 +58,8 @@ pub fn find<Id: Display + Copy>(
                 || wanted.len() >= MIN_ID && id.to_string().starts_with(&wanted)
         }));
     }
+    // One member may be a candidate by name and by callsign.
+    matches.dedup_by_key(|(_, id)| id.to_string());
     let problem = match matches[..] {
         [&(_, id)] => return Ok(id),
         [] if all.is_empty() => format!("there is no {kind}"),

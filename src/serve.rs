@@ -46,7 +46,8 @@ pub fn serve(
     let listener = control::listen(&home).map_err(|error| {
         Reason::BadHome.because(format!("cannot open a socket in {:?}: {error}", home.path()))
     })?;
-    let name = start.name.or_else(|| home.recall(NAME)).unwrap_or_else(login_name);
+    let on_card = home.card().map(|card| card.credential().name.clone());
+    let name = on_card.or(start.name).or_else(|| home.recall(NAME)).unwrap_or_else(login_name);
     // A full disk must not keep anybody from talking.
     let _ = home.remember(NAME, &name);
 

@@ -35,17 +35,20 @@ impl Narrator {
             Report::Started { name, device, listen } => {
                 return Some(format!("{} Ctrl-C hangs up.", introduce(name, device, listen)));
             }
-            Report::Status { name, device, listen, calls, sound } => {
+            Report::Status { name, device, listen, card, calls, sound } => {
                 let calls: String =
                     calls.iter().map(|call| format!("\n\n{}", state(call))).collect();
                 let sound: String =
                     sound.iter().map(|part| format!("\n{}", part.message)).collect();
-                return Some(introduce(name, device, listen) + &sound + &calls);
+                let card: String = card.iter().map(|card| format!("\n{card}")).collect();
+                return Some(introduce(name, device, listen) + &card + &sound + &calls);
             }
             Report::Polls { polls } if polls.is_empty() => return Some("No vote is open.".into()),
             Report::Polls { polls } => {
                 return Some(polls.iter().map(question).collect::<Vec<_>>().join("\n"));
             }
+            Report::Enrolment(news) => return Some(news.to_string()),
+            Report::Overheard { by, call } => (call, by.warning()),
             Report::Missed { count } => return Some(format!("({count} lines were left out.)")),
             Report::Sound(state) => return Some(state.message.clone()),
             Report::Page { address } => return Some(address.clone()),
@@ -185,7 +188,9 @@ fn state(call: &CallState) -> String {
     lines.extend(call.heard().map(|Heard { by, of }| format!("Heard by {by} of {of}.")));
     lines.extend(call.safety_codes.first().map(|code| format!("Safety code: {}", code.code)));
     let heard = heard(&call.speakers);
-    let width = view.members.iter().map(|name| name.chars().count()).max().unwrap_or(0);
+    let title = |(name, device): (&String, &String)| call.vetting.title(name, device);
+    let titles = view.members.iter().zip(&view.devices).map(title);
+    let width = titles.map(|title| title.chars().count()).max().unwrap_or(0);
     for ((name, device), kind) in view.members.iter().zip(&view.devices).zip(&view.kinds) {
         let notes = [
             (*kind == Kind::Recorder, "  recorder"),
@@ -195,8 +200,10 @@ fn state(call: &CallState) -> String {
             (!call.in_touch.contains(name), "  out of touch"),
         ];
         let notes: String = notes.iter().filter(|note| note.0).map(|note| note.1).collect();
-        lines.push(format!("  {name:width$}  {device:.8}{notes}"));
+        let mark = call.vetting.mark(device).map(|mark| format!("{mark:10}")).unwrap_or_default();
+        lines.push(format!("  {mark}{:width$}  {device:.8}{notes}", title((name, device))));
     }
+    lines.extend(call.warnings());
     lines.extend((!call.dropped.is_empty()).then(|| format!("Dropped: {}.", list(&call.dropped))));
     lines.extend(call.refusal.iter().map(|why| format!("Waiting: {}.", why.message)));
     lines.extend(call.polls.iter().map(question));

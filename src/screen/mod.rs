@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use muster_node::Handle;
 use muster_voice::{Talk, Tone};
-use qrcode::{Color, EcLevel, QrCode};
 use serde::{Deserialize, Serialize};
 
 use self::feedback::Feedback;
@@ -171,14 +170,8 @@ impl Screens {
 
 impl Invitation {
     fn new(ticket: &str) -> Result<Self, Failure> {
-        const MARGIN: usize = 4;
-        // Capitals pack into two thirds of the modules, and tickets are read in any letter case.
-        let code = QrCode::with_error_correction_level(ticket.to_uppercase(), EcLevel::L)
-            .map_err(|error| Reason::Other.because(error))?;
-        let inside = |at: usize| at.checked_sub(MARGIN).filter(|at| *at < code.width());
-        let dark = |x, y| inside(x).zip(inside(y)).is_some_and(|at| code[at] == Color::Dark);
-        let side = 0..code.width() + 2 * MARGIN;
-        let modules = side.clone().map(|y| side.clone().map(|x| dark(x, y)).collect()).collect();
+        // Tickets are read in any letter case.
+        let modules = crate::qr::modules(&ticket.to_uppercase(), crate::qr::Medium::Screen)?;
         Ok(Self { ticket: ticket.to_owned(), modules })
     }
 }

@@ -137,6 +137,9 @@ impl Scene {
         let calls = glance.calls.iter().map(call).collect();
         let unwritable = glance.calls.iter().any(|(_, call)| !call.writable);
         faults.extend(unwritable.then(|| wording::UNWRITABLE.to_owned()));
+        for (_, call) in &glance.calls {
+            faults.extend(call.warnings().map(|warning| format!("{}: {warning}", title(call))));
+        }
         faults.extend(glance.news.iter().filter_map(|report| news(report)));
         Self { me: glance.name.clone(), button, calls, notices: faults, ending: None }
     }
@@ -279,8 +282,9 @@ fn people(call: &CallState, me: &str, speaking: Option<&[String]>, talking: bool
             (speaking, "speaking"),
             (away, "out of touch"),
         ];
-        let marks = marks.iter().filter(|mark| mark.0).map(|mark| mark.1).collect();
-        Person { id: id.clone(), name: name.clone(), marks, me, speaking, away }
+        let marks = marks.iter().filter(|mark| mark.0).map(|mark| mark.1);
+        let marks = call.vetting.mark(id).into_iter().chain(marks).collect();
+        Person { id: id.clone(), name: call.vetting.title(name, id), marks, me, speaking, away }
     };
     let dropped = |tag: &String| Person {
         id: tag.clone(),
@@ -330,6 +334,7 @@ mod tests {
         let call = CallState {
             view: Members { members: names(count), ..Members::default() },
             phase,
+            vetting: Default::default(),
             in_touch: names(reached),
             dropped: Vec::new(),
             speakers: Vec::new(),

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{CallId, CallStatus, Channel, DeviceId, Phase, Refusal, Time, View};
+use muster_node::{CallId, CallStatus, Channel, Context, DeviceId, Phase, Refusal, Time, View};
 
 use super::hearing::Hearing;
 use super::safety::Milestones;
+use crate::org::Vetting;
 use crate::report::{CallState, Members, Question};
 use crate::roster::{self, label};
 
@@ -27,6 +28,8 @@ pub struct Call {
     pub view: Option<Arc<View>>,
     pub hearing: Hearing,
     pub milestones: Milestones,
+    /// The revoked devices that the person has been told can hear.
+    pub overheard_by: Vec<DeviceId>,
     /// Whether a ticket is to be printed as soon as there is one.
     pub owes_ticket: bool,
     /// Whether sound that has no button, a file's or synthetic, is kept out of it.
@@ -59,6 +62,7 @@ impl Call {
             view: None,
             hearing: Hearing::default(),
             milestones: Milestones::default(),
+            overheard_by: Vec::new(),
             owes_ticket: false,
             muted: false,
             successor: None,
@@ -103,7 +107,7 @@ impl Call {
         status.refusal.filter(|_| now - since >= patience)
     }
 
-    pub fn state(&self, now: Time, status: &CallStatus, me: DeviceId) -> CallState {
+    pub fn state(&self, cx: &Context, status: &CallStatus, me: DeviceId) -> CallState {
         let view = status.view.as_deref();
         let unseated = || Members {
             call: status.call.to_string(),
@@ -119,10 +123,11 @@ impl Call {
         CallState {
             view: view.map_or_else(unseated, roster::members),
             phase: status.phase.into(),
+            vetting: Vetting::new(cx.peer, status.call),
             in_touch: view.map(|view| names(view, &mut status.in_touch.iter())).unwrap_or_default(),
             dropped: view.map(dropped).unwrap_or_default(),
             speakers: self.hearing.speakers(),
-            playing: self.hearing.playing(now),
+            playing: self.hearing.playing(cx.now),
             heard_by: status.heard_by,
             safety_codes: view.map(|_| self.milestones.codes()).unwrap_or_default(),
             polls: status.polls.iter().map(|poll| Question::new(status.call, poll, me)).collect(),

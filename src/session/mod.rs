@@ -29,6 +29,7 @@ pub use self::requests::{Glance, Order, Request};
 pub use self::safety::digits as safety_code;
 use crate::failure::{Failure, Reason};
 use crate::log::Log;
+use crate::org::Disowned;
 use crate::report::{Parting, Question, Report};
 use crate::roster;
 use crate::sound::Sound;
@@ -327,6 +328,13 @@ impl Session {
             call.owes_ticket = false;
             self.audience.tell(id, report);
         }
+        let revoked = cx.peer.revoked_listeners(id);
+        let revoked = revoked.iter().filter(|_| call.is_shown());
+        for notice in revoked.clone().filter(|it| !call.overheard_by.contains(&it.device)) {
+            self.audience
+                .tell(id, Report::Overheard { by: Disowned::of(notice), call: id.to_string() });
+        }
+        call.overheard_by = revoked.map(|notice| notice.device).collect();
         if let Some(refusal) = call.lost_patience(cx.now, status) {
             self.hang_up(cx, id);
             self.end(id, Parting::Refused, Some(refusal));

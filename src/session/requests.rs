@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_node::{
-    CallId, CallStatus, Channel, CommandError, Context, Name, Opening, Poll, Ticket,
+    CallId, CallStatus, Channel, CommandError, Context, Name, Notice, Opening, Poll, Ticket,
 };
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,7 @@ use super::audience::{Until, Waiter};
 use super::call::{Call, Stage};
 use super::{Session, Sink, moved};
 use crate::failure::{Failure, Reason};
+use crate::org::Membership;
 use crate::report::{CallState, Question, Report};
 use crate::roster::{self, find, tag};
 
@@ -35,6 +36,8 @@ pub enum Request {
     },
     /// Ends every `talk`.
     Mute,
+    /// For the peer to check, keep and pass on. It gets no reply.
+    Notices(Vec<Notice>),
     Events,
     Via(Vec<std::net::SocketAddr>),
     Network,
@@ -131,6 +134,10 @@ impl Session {
             }
             Request::Via(addresses) => Reply::Now(self.add_typed(cx, addresses)),
             Request::Network => Reply::Now(self.network(cx)),
+            Request::Notices(notices) => {
+                cx.peer.take_notices(notices);
+                return Ok(());
+            }
             Request::Page => return Ok(()),
             Request::Status { call } => Reply::Now(self.status(cx, call)?),
             Request::Order { call, order } => {
@@ -163,7 +170,7 @@ impl Session {
     pub fn glance(&mut self, cx: &mut Context) -> Glance {
         let state = |status: &CallStatus| {
             let call = self.calls.get(&status.call).filter(|call| call.is_shown())?;
-            Some((status.call, call.state(cx.now, status, self.device)))
+            Some((status.call, call.state(cx, status, self.device)))
         };
         Glance {
             name: self.name.to_string(),
@@ -226,7 +233,12 @@ impl Session {
             }
             Order::Expel(name) => {
                 let view = status.view.as_ref().ok_or(CommandError::NotSeated)?;
-                let seated = view.seats.iter().map(|seat| (seat.name.as_str(), seat.device));
+                let verified = cx.peer.verified(call);
+                let seated = view.seats.iter().flat_map(|seat| {
+                    let verified = verified.iter().find(|it| it.device == seat.device);
+                    let names = [Some(&seat.name), verified.map(|it| &it.callsign)];
+                    names.into_iter().flatten().map(|name| (name.as_str(), seat.device))
+                });
                 let absent = view.absent.iter().map(|one| (one.name.as_str(), one.device));
                 let device = find("member", &name, &seated.chain(absent).collect::<Vec<_>>())?;
                 let id = cx.peer.expel(now, call, device)?;
@@ -282,10 +294,11 @@ impl Session {
             name: self.name.to_string(),
             device: self.device.to_string(),
             listen: self.listen.clone(),
+            card: cx.peer.card().map(Membership::of),
             sound: self.sound.iter().flat_map(|sound| sound.states()).collect(),
             calls: calls
                 .iter()
-                .map(|status| self.calls[&status.call].state(cx.now, status, self.device))
+                .map(|status| self.calls[&status.call].state(cx, status, self.device))
                 .collect(),
         })
     }

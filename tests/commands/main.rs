@@ -5,6 +5,7 @@ mod calls;
 mod channels;
 mod log;
 mod networks;
+mod organisation;
 mod page;
 mod restarts;
 mod sound;

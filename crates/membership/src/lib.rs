@@ -18,6 +18,7 @@ mod membership;
 mod message;
 mod neighbours;
 mod output;
+mod papers;
 mod polls;
 mod presence;
 mod proposal;

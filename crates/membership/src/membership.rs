@@ -10,6 +10,7 @@ mod commands;
 mod door;
 mod dropping;
 mod election;
+mod enrolment;
 mod escorting;
 mod finding;
 mod founding;
@@ -35,6 +36,7 @@ use muster_link::{CallId, Identity, Incarnation, LinkEvent, Links, Random, Time,
 use self::catching_up::CatchUp;
 pub use self::channel::{Opening, Post};
 use self::dropping::Inquiry;
+use self::enrolment::Enrolment;
 use self::leaving::Intent;
 use self::regrouping::Offer;
 pub use self::regrouping::Regrouping;
@@ -47,6 +49,7 @@ use crate::evidence::Notice;
 use crate::group_key::GroupKey;
 use crate::history::History;
 use crate::message::{Message, Paxos, Status};
+use crate::papers::PAPERS;
 use crate::polls::Polls;
 use crate::presence::Presence;
 use crate::record::{Notes, Record, Restored};
@@ -82,6 +85,7 @@ pub struct Membership {
     presence: Presence,
     agenda: Agenda,
     polls: Polls,
+    enrolment: Enrolment,
     round: Round,
     inquiry: Option<Inquiry>,
     catch_up: CatchUp,
@@ -180,6 +184,7 @@ impl Membership {
             presence: Presence::default(),
             agenda: Agenda::default(),
             polls: Polls::default(),
+            enrolment: Enrolment::new(me.1),
             round: Round::new(now),
             inquiry: None,
             catch_up: CatchUp::default(),
@@ -228,6 +233,9 @@ impl Membership {
         self.notice_sleep(now);
         match event {
             LinkEvent::Status(from, status) => return self.handle_status(now, from, &status),
+            LinkEvent::Message(from, message) if message.first() == Some(&PAPERS) => {
+                self.handle_papers(now, from, &message[1..])
+            }
             LinkEvent::Message(from, message) => {
                 self.inbox.extend(wire::decode(&message).map(|message| (from, message)))
             }
@@ -279,6 +287,7 @@ impl Membership {
         self.look_out(now);
         if let Some(view) = self.view().cloned().filter(|_| !self.ended) {
             self.tidy(now, &view);
+            self.tend_papers(now, &view);
             self.update_polls(now, &view);
             self.scout(now, &view);
             if self.is_orphaned(&view) {

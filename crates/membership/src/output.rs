@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use muster_keys::EpochSecret;
 use muster_link::{CallId, DeviceId, Health};
+use muster_org::Notice;
 use serde::{Deserialize, Serialize};
 
 use crate::{Certificate, Name, Ticket, View, ViewNumber};
@@ -17,6 +18,8 @@ pub enum Output {
     Key(KeyEvent),
     /// For the disk. [`crate::Membership::handle_saved`] must follow.
     Write(Write),
+    /// For the device's other calls and its disk: a member has passed this on, and it is genuine.
+    Notice(Notice),
     /// For the lab.
     Trace(Trace),
     /// The call that a newcomer asked for was regrouped, and this leads to its successor.
@@ -107,6 +110,9 @@ pub enum Refusal {
     /// The device was expelled.
     #[error("this device has been expelled from the call")]
     Barred,
+    /// A member holds a notice about the device.
+    #[error("this device's card has been revoked: ask your organisation for a new one")]
+    Revoked,
     /// The people said no.
     #[error("the members voted not to admit this device")]
     Denied,

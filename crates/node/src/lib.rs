@@ -17,8 +17,8 @@ pub use muster_membership::{
     Write,
 };
 pub use muster_org::{
-    Authority, Card, Channel, ChannelError, Credential, Entry, MAX_CHANNELS, Notice, OrgId,
-    PaperError, Person, Secret,
+    Authority, Card, Channel, ChannelError, Credential, Entry, MAX_CHANNELS, Notice, Notices,
+    OrgId, PaperError, Person, Register, Secret,
 };
 pub use peer::{Action, Config, DamagedRecord, Peer};
 pub use store::{Change, Disk, Folder, Record, Store, StoreError};

@@ -3,6 +3,7 @@
 mod call;
 mod channels;
 mod neighbours;
+mod notices;
 mod overlap;
 mod succession;
 
@@ -42,6 +43,7 @@ pub struct Peer {
     random: Random,
     addresses: Vec<SocketAddr>,
     neighbours: Neighbours,
+    notices: crate::Notices,
     upkeep: Upkeep,
     calls: Vec<Call>,
     actions: VecDeque<Action>,
@@ -64,7 +66,7 @@ pub struct Config {
     pub identity: Identity,
     /// What its organisation gave it, if it has one. The key on it is [`Self::identity`].
     pub card: Option<crate::Card>,
-    /// What others see.
+    /// What others see, unless there is a card, whose name they see instead.
     pub name: Name,
     /// How others see it marked.
     pub kind: crate::Kind,
@@ -86,6 +88,8 @@ pub enum Action {
     /// Delete the call's record, in order with its writes, but keep this number for
     /// [`Peer::recall`]. No reply is due.
     Forget(CallId, ViewNumber),
+    /// Add these to the notices on disk, for [`Peer::restore_notices`]. No reply is due.
+    Keep(Vec<crate::Notice>),
     /// Play a speaker's frame.
     Play(CallId, DeviceId, Frame),
     /// Tell the person.
@@ -104,6 +108,7 @@ pub struct DamagedRecord;
 impl Peer {
     /// A peer in no call.
     pub fn new(Config { identity, card, name, kind, random, addresses, probe }: Config) -> Self {
+        let name = card.as_ref().map_or(name, |card| card.credential().name.clone());
         let (calls, actions, orphaned_writes) = Default::default();
         let mut neighbours = Neighbours::default();
         neighbours.set_own(&addresses);
@@ -112,6 +117,7 @@ impl Peer {
             random,
             addresses,
             neighbours,
+            notices: Default::default(),
             upkeep: Upkeep::default(),
             calls,
             actions,
@@ -280,7 +286,7 @@ impl Peer {
     fn next_action(&mut self, now: Time) -> Option<Action> {
         while self.actions.is_empty() {
             self.calls.iter_mut().for_each(|call| call.pump(now, &mut self.actions));
-            if !self.follow_succession(now) & !self.remove_ended() {
+            if !self.gather_notices() & !self.follow_succession(now) & !self.remove_ended() {
                 break;
             }
         }
@@ -300,6 +306,7 @@ impl Peer {
 
     fn add(&mut self, mut membership: Membership) -> CallId {
         membership.set_neighbours(&self.neighbours);
+        membership.set_notices(&self.notices);
         membership.links().set_addresses(Time::default(), &self.addresses);
         let call = membership.call();
         membership.recall(self.horizon(call));

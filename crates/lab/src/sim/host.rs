@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_node::{Action, CallId, Card, Change, Peer, Store, Time, Write};
+use muster_node::{Action, Card, Change, Peer, Store, Time, Write};
 use rand::RngExt;
 
 use super::disk::SimDisk;
@@ -42,7 +42,7 @@ struct Process {
     peer: Peer,
     actor: Actor<Vec<u8>>,
     /// One at a time, each with the time at which it ends.
-    writes: VecDeque<(Time, CallId, Change)>,
+    writes: VecDeque<(Time, Change)>,
     alarm: Option<Time>,
     spins: u32,
     /// What waits while it is paused.
@@ -101,9 +101,9 @@ impl Host {
     /// Stops the process at a random point of the write that is under way.
     pub fn kill(&mut self) {
         let Some(mut process) = self.process.take() else { return };
-        if let Some((_, call, write)) = process.writes.pop_front() {
+        if let Some((_, write)) = process.writes.pop_front() {
             self.store.disk().fuse = Some(self.dice.random_range(0..=CHANGES_PER_WRITE));
-            carry_out(&mut self.store, call, &write);
+            carry_out(&mut self.store, &write);
         }
         self.records.push(process.actor.finish().into());
     }
@@ -162,9 +162,9 @@ impl Host {
             Input::Datagram(..) => {}
             Input::Order(order) => actor.handle_order(now, peer, order),
             Input::Alarm => {
-                while let Some((_, call, write)) = writes.pop_front_if(|(ends, ..)| *ends <= now) {
-                    let saved = carry_out(&mut self.store, call, &write);
-                    if matches!(write, Change::Save(_)) {
+                while let Some((_, write)) = writes.pop_front_if(|(ends, ..)| *ends <= now) {
+                    let saved = carry_out(&mut self.store, &write);
+                    if let Change::Save(call, _) = write {
                         actor.handle_saved(now, call, saved);
                         peer.handle_saved(now, call, saved);
                     }
@@ -195,16 +195,17 @@ impl Host {
 
     /// Starts the action on the disk, if it is for the disk.
     pub fn queue_write(&mut self, now: Time, action: Action) {
-        let (call, syncs, write) = match action {
-            Action::Save(call, write @ Write::Append(_)) => (call, 1, Change::Save(write)),
-            Action::Save(call, write @ Write::Replace(_)) => (call, 2, Change::Save(write)),
-            Action::Forget(call, horizon) => (call, 1, Change::Forget(horizon)),
+        let (syncs, write) = match action {
+            Action::Save(call, write @ Write::Append(_)) => (1, Change::Save(call, write)),
+            Action::Save(call, write @ Write::Replace(_)) => (2, Change::Save(call, write)),
+            Action::Forget(call, horizon) => (1, Change::Forget(call, horizon)),
+            Action::Keep(notices) => (2, Change::Keep(notices)),
             _ => return,
         };
         let Some(process) = &mut self.process else { return };
         let sync = self.sync.max(Duration::from_micros(self.dice.random_range(QUICK_SYNC_US)));
         let starts = process.writes.back().map_or(now, |&(ends, ..)| now.max(ends));
-        process.writes.push_back((starts + sync * syncs, call, write));
+        process.writes.push_back((starts + sync * syncs, write));
     }
 
     /// Gives the time of the next wake, if that is sooner than the one already set.
@@ -254,9 +255,10 @@ impl Backlog {
     }
 }
 
-fn carry_out(store: &mut Store<SimDisk>, call: CallId, change: &Change) -> bool {
+fn carry_out(store: &mut Store<SimDisk>, change: &Change) -> bool {
     match change {
-        Change::Save(write) => store.save(call, write).is_ok(),
-        Change::Forget(horizon) => store.forget(call, *horizon).is_ok(),
+        Change::Save(call, write) => store.save(*call, write).is_ok(),
+        Change::Forget(call, horizon) => store.forget(*call, *horizon).is_ok(),
+        Change::Keep(notices) => store.keep(notices).is_ok(),
     }
 }

@@ -7,6 +7,7 @@ mod endurance;
 mod keys;
 mod leaders;
 mod links;
+mod lost_tablets;
 mod regrouping;
 mod restarts;
 mod returning;

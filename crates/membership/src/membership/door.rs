@@ -79,8 +79,11 @@ impl Membership {
     ) -> Option<Verdict> {
         let request = application.request.clone();
         let claim = &request.claim;
-        let judged = request.judge(view);
+        // A revoked device is treated as a barred one: a former member may still learn its fate.
+        let revoked = self.revoked(&claim.device);
+        let judged = if revoked { Err(Objection::Barred) } else { request.judge(view) };
         let verdict = match judged {
+            _ if revoked => Verdict::Refused(Refusal::Revoked),
             Ok(_) | Err(Objection::Seated) => Verdict::Proceed,
             // The view that it knows of may have died with its chooser, and be the one that we voted
             // for. Without such a vote we are an old disk or a laggard, and it must not help us.
@@ -159,6 +162,9 @@ impl Membership {
         }
         if let Wish::Seat(Application { request, .. }, address) = &wish {
             let applicant: Holder = (request.claim.device, request.claim.incarnation);
+            if self.revoked(&applicant.0) {
+                return false;
+            }
             if applicant != self.me
                 && !self.presence.meet(now, &mut self.links, applicant, *address)
             {

@@ -266,8 +266,8 @@ impl Membership {
         binding: Digest,
         payload: &[u8],
     ) {
-        let Some(answer) =
-            Answer::open(binding, payload).filter(|answer| answer.device != self.me.0)
+        let Some(answer) = Answer::open(binding, payload)
+            .filter(|answer| answer.device != self.me.0 && !self.revoked(&answer.device))
         else {
             return;
         };
@@ -360,10 +360,11 @@ impl Membership {
     fn handle_refusal(&mut self, view: Option<&View>, refusal: Refusal, quorate: bool) {
         let belongs =
             view.is_some_and(|view| view.seat(&self.me.0).is_some() || view.dropped(&self.me.0));
+        let for_good = matches!(refusal, Refusal::Barred | Refusal::Revoked);
         // A cut-off member may not know of the newest ticket.
-        let refusal = if quorate || refusal == Refusal::Barred { refusal } else { Refusal::CutOff };
+        let refusal = if quorate || for_good { refusal } else { Refusal::CutOff };
         self.refuse(refusal);
-        if !belongs && matches!(refusal, Refusal::Barred | Refusal::Cancelled | Refusal::Denied) {
+        if !belongs && (for_good || matches!(refusal, Refusal::Cancelled | Refusal::Denied)) {
             self.end(Ending::Refused(refusal));
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::app::{App, Context, Handle, Task};
 use super::linux::Ready;
-use crate::{Action, CallId, Change, Disk, Neighbours, Peer, Store, Time, Transmit};
+use crate::{Action, Change, Disk, Neighbours, Peer, Store, Time, Transmit};
 
 /// The datagrams that one sleep may gather. A socket buffer of the usual size holds twice as many.
 const PLENTY: u32 = 96;
@@ -22,7 +22,7 @@ pub struct Driver<S, A> {
     app: A,
     handle: Handle<A>,
     tasks: Receiver<Task<A>>,
-    writes: Sender<(CallId, Change)>,
+    writes: Sender<Change>,
     writer: JoinHandle<()>,
     /// Where to report whom the peer has met.
     pub(super) address_book: Option<Sender<Neighbours>>,
@@ -151,8 +151,9 @@ impl<S: Socket, A: App> Driver<S, A> {
                 continue;
             }
             let write = match action {
-                Action::Save(call, write) => (call, Change::Save(write)),
-                Action::Forget(call, horizon) => (call, Change::Forget(horizon)),
+                Action::Save(call, write) => Change::Save(call, write),
+                Action::Forget(call, horizon) => Change::Forget(call, horizon),
+                Action::Keep(notices) => Change::Keep(notices),
                 Action::Send(transmit) => {
                     self.outgoing.push(transmit);
                     continue;
@@ -172,15 +173,16 @@ impl<S: Socket, A: App> Driver<S, A> {
     }
 }
 
-fn write_all<A: App>(
-    mut store: Store<impl Disk>,
-    writes: Receiver<(CallId, Change)>,
-    driver: Handle<A>,
-) {
-    for (call, change) in writes {
-        let result = match change {
-            Change::Save(write) => store.save(call, &write),
-            Change::Forget(horizon) => {
+fn write_all<A: App>(mut store: Store<impl Disk>, writes: Receiver<Change>, driver: Handle<A>) {
+    for change in writes {
+        let (call, result) = match change {
+            Change::Save(call, write) => (call, store.save(call, &write)),
+            Change::Keep(notices) => {
+                // The peer heeds them all the same, and after a restart others give them back.
+                let _ = store.keep(&notices);
+                continue;
+            }
+            Change::Forget(call, horizon) => {
                 // A record that outlives its call is like an old disk, which is allowed for.
                 let _ = store.forget(call, horizon);
                 continue;

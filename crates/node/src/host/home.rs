@@ -8,8 +8,10 @@ use std::str::FromStr;
 use data_encoding::HEXLOWER;
 use zeroize::Zeroizing;
 
-use crate::{Card, Disk, Folder, Identity, PaperError, fresh_random};
+use crate::store::notices;
+use crate::{Card, Disk, Folder, Identity, Notice, fresh_random};
 
+const CALLS: &str = "calls";
 const CARD: &str = "card";
 const IDENTITY: &str = "identity";
 const IDENTITY_LABEL: &str = "muster-identity";
@@ -40,8 +42,8 @@ pub enum HomeError {
     #[error("the identity in {0} was made by another version of Muster")]
     Version(PathBuf),
     /// The card is not what was written. It is left as it is.
-    #[error("{0}: {1}, and give it to `muster init`")]
-    Card(PathBuf, #[source] PaperError),
+    #[error("the card in {0} is damaged: give the original to `muster init` again")]
+    DamagedCard(PathBuf),
     /// The file system refused.
     #[error("cannot use {0} as a home: {1}")]
     Io(PathBuf, #[source] io::Error),
@@ -50,24 +52,30 @@ pub enum HomeError {
 impl Home {
     /// Locks the home at `path`. The folder and the identity are made on first use.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, HomeError> {
-        Self::open_with(path.as_ref(), |folder| match folder.read(CARD) {
-            Ok(bytes) => Ok(Some(String::from_utf8_lossy(&Zeroizing::new(bytes)).parse())),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(error),
-        })
+        Self::open_with(path.as_ref(), None)
     }
 
     /// Locks the home at `path`, and makes it the device of `card` from now on.
     pub fn enrol(path: impl AsRef<Path>, card: &Card) -> Result<Self, HomeError> {
-        Self::open_with(path.as_ref(), |folder| {
-            folder.replace(CARD, card.text().as_bytes()).map(|()| Some(Ok(card.clone())))
-        })
+        Self::open_with(path.as_ref(), Some(card))
     }
 
-    fn open_with(
-        path: &Path,
-        card: impl FnOnce(&mut Folder) -> io::Result<Option<Result<Card, PaperError>>>,
-    ) -> Result<Self, HomeError> {
+    /// The card in the home at `path`, even while another process has that open.
+    pub fn peek_card(path: &Path) -> Result<Option<Card>, HomeError> {
+        let text = match std::fs::read(path.join(CARD)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            bytes => Zeroizing::new(bytes.map_err(|error| HomeError::Io(path.to_owned(), error))?),
+        };
+        let card = String::from_utf8_lossy(&text).parse();
+        card.map(Some).map_err(|_| HomeError::DamagedCard(path.join(CARD)))
+    }
+
+    /// The same for the notices that it has saved.
+    pub fn peek_notices(path: &Path) -> Vec<Notice> {
+        notices::parse(&std::fs::read(path.join(CALLS).join(notices::FILE)).unwrap_or_default())
+    }
+
+    fn open_with(path: &Path, new_card: Option<&Card>) -> Result<Self, HomeError> {
         let failed = |error| HomeError::Io(path.to_owned(), error);
         let mut folder = Folder::open(path).map_err(failed)?;
         // Locking the folder itself leaves no lock file that somebody could tidy away.
@@ -76,8 +84,10 @@ impl Home {
             TryLockError::WouldBlock => HomeError::InUse(path.to_owned()),
             TryLockError::Error(error) => failed(error),
         })?;
-        let card = card(&mut folder).map_err(failed)?.transpose();
-        let card = card.map_err(|error| HomeError::Card(path.join(CARD), error))?;
+        if let Some(card) = new_card {
+            folder.replace(CARD, card.text().as_bytes()).map_err(failed)?;
+        }
+        let card = Self::peek_card(path)?;
         if let Some(identity) = card.as_ref().map(|card| card.identity().clone()) {
             return Ok(Self { folder, identity, card, _lock: lock });
         }
@@ -108,7 +118,7 @@ impl Home {
 
     /// The folder of call records.
     pub fn calls(&self) -> Result<Folder, HomeError> {
-        let path = self.path().join("calls");
+        let path = self.path().join(CALLS);
         Folder::open(&path).map_err(|error| HomeError::Io(path, error))
     }
 

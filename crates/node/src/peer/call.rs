@@ -24,6 +24,8 @@ pub(super) struct Call {
     pub lead: Option<Lead>,
     /// Whom the call that has taken this one's place bars.
     pub shut_out: Arc<Vec<DeviceId>>,
+    /// Notices from its members, for the peer to collect.
+    pub learnt: Vec<crate::Notice>,
     writing: bool,
     over: bool,
     changing_until: Time,
@@ -38,6 +40,7 @@ impl Call {
             part: Part::default(),
             lead: None,
             shut_out: Arc::default(),
+            learnt: Vec::new(),
             writing: false,
             over: false,
             changing_until: Time::default(),
@@ -136,6 +139,7 @@ impl Call {
                 self.writing = true;
                 actions.push_back(Action::Save(self.id(), write));
             }
+            Output::Notice(notice) => self.learnt.push(notice),
             Output::Trace(trace) => actions.push_back(Action::Trace(self.id(), trace)),
             Output::Event(Event::Ended(ending)) => self.end(ending, actions),
             Output::Event(event) => {

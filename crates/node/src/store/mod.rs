@@ -3,6 +3,7 @@
 mod disk;
 mod ended;
 mod format;
+pub(crate) mod notices;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -23,6 +24,8 @@ pub struct Store<D> {
     disk: D,
     /// The records that can be appended to: all before each tail is known to be synced.
     tails: BTreeMap<CallId, Tail>,
+    /// The text of the notices that have yet to be written.
+    unkept: String,
 }
 
 /// One call's record, as it was found.
@@ -38,9 +41,11 @@ pub struct Record {
 #[derive(Debug)]
 pub enum Change {
     /// From [`crate::Action::Save`].
-    Save(Write),
+    Save(CallId, Write),
     /// From [`crate::Action::Forget`].
-    Forget(ViewNumber),
+    Forget(CallId, ViewNumber),
+    /// From [`crate::Action::Keep`].
+    Keep(Vec<crate::Notice>),
 }
 
 /// Why the saved calls cannot be loaded.
@@ -66,12 +71,13 @@ pub enum StoreError {
 impl<D: Disk> Store<D> {
     /// A store over `disk`. Call [`Self::restore`] or [`Self::load`] before anything else.
     pub fn new(disk: D) -> Self {
-        Self { disk, tails: BTreeMap::new() }
+        Self { disk, tails: BTreeMap::new(), unkept: String::new() }
     }
 
-    /// Returns `peer` to each saved call, and names the calls whose records were damaged.
+    /// Gives `peer` its notices, returns it to each saved call, and names the calls whose records were damaged.
     pub fn restore(&mut self, peer: &mut Peer, now: Time) -> Result<Vec<CallId>, StoreError> {
         self.tombstones()?.iter().for_each(|ended| peer.recall(ended.call, ended.horizon));
+        peer.restore_notices(notices::parse(&self.notices_file()?));
         let mut lost = Vec::new();
         for Record { call, entries } in self.load()? {
             if entries.is_none_or(|entries| peer.restore(now, call, &entries).is_err()) {

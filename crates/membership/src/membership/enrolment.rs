@@ -1,0 +1,168 @@
+//! What a card changes in a call: members are verified, notices spread, and the revoked are put out.
+//!
+//! A notice is an opinion, like a person's. It shuts this peer's door and casts its yes, and the
+//! removal is still a majority's. So no view is valid or not by who holds what.
+
+use std::collections::BTreeMap;
+
+use muster_link::{DeviceId, Incarnation, Time, wire};
+use muster_org::{Credential, Mark, Notice, Notices};
+
+use super::Membership;
+use crate::papers::{Acquaintances, MOVE_AGAIN, PAPERS, Papers, SHOW_AFTER};
+use crate::{Motion, Output, View};
+
+pub(super) struct Enrolment {
+    notices: Notices,
+    acquaintances: Acquaintances,
+    /// When we last moved to expel each revoked device that the view still knows.
+    moved_at: BTreeMap<DeviceId, Time>,
+    due: Time,
+}
+
+impl Enrolment {
+    pub fn new(me: Incarnation) -> Self {
+        let (notices, moved_at, due) = Default::default();
+        Self { notices, acquaintances: Acquaintances::new(me), moved_at, due }
+    }
+}
+
+impl Membership {
+    /// Says which notices the device holds.
+    pub fn set_notices(&mut self, notices: &Notices) {
+        self.enrolment.notices = notices.clone();
+        (self.enrolment.due, self.stirred) = (Time::default(), true);
+    }
+
+    /// Whether we hold a notice about `device`.
+    pub(super) fn revoked(&self, device: &DeviceId) -> bool {
+        self.enrolment.notices.revokes(device)
+    }
+
+    /// The credentials of the seats that our organisation vouches for, under the names they show.
+    pub fn verified(&self) -> Vec<Credential> {
+        let own = self.who.card.as_ref().map(|card| card.credential());
+        let seats = self.view().into_iter().flat_map(|view| &view.seats);
+        let seats = seats.filter(|seat| !self.revoked(&seat.device));
+        let credential = |seat: &std::sync::Arc<crate::Seat>| {
+            let shown = self.enrolment.acquaintances.verified.get(&seat.device);
+            let own = own.filter(|own| own.device == seat.device);
+            own.or(shown).filter(|credential| credential.name == seat.name).cloned()
+        };
+        seats.filter_map(credential).collect()
+    }
+
+    /// The notices about those who can still hear us: members, and any who were dropped with us.
+    pub fn revoked_listeners(&self) -> Vec<Notice> {
+        let Some(view) = self.view() else { return Vec::new() };
+        let side = self.former_side.iter().flat_map(|(side, _)| &side.seats);
+        let beside_us = side.filter(|seat| view.dropped(&seat.device) && view.dropped(&self.me.0));
+        let listeners = view.seats.iter().chain(beside_us);
+        listeners.filter_map(|seat| self.enrolment.notices.get(&seat.device)).cloned().collect()
+    }
+
+    /// Does what a card calls for. Nothing here is urgent, so it looks only now and then.
+    pub(super) fn tend_papers(&mut self, now: Time, view: &View) {
+        if self.who.card.is_some() && view.seat(&self.me.0).is_some() {
+            if now >= self.enrolment.due {
+                self.enrolment.due = now + SHOW_AFTER;
+                self.expel_revoked(now, view);
+                self.exchange_papers(now, view);
+            }
+            // Otherwise the heartbeats wake us often enough.
+            if self.enrolment.due < now + SHOW_AFTER / 2 {
+                self.wake_by(self.enrolment.due);
+            }
+        }
+    }
+
+    /// Says yes to expelling any revoked device, and asks if nobody has. A dropped one is barred
+    /// too, or it could return through a member who has no notice.
+    fn expel_revoked(&mut self, now: Time, view: &View) {
+        let polls = self.polls.list().into_iter().filter(|poll| poll.mine.is_none());
+        for poll in polls.filter(|poll| self.revoked(&poll.subject)).collect::<Vec<_>>() {
+            // An error says that the question is about us.
+            _ = self.answer_poll(poll.id, poll.motion == Motion::Expel);
+        }
+        self.enrolment.moved_at.retain(|_, at| now - *at < MOVE_AGAIN);
+        let dropped = view.absent.iter().filter(|gone| gone.dropped).map(|gone| gone.device);
+        for device in view.seats.iter().map(|seat| seat.device).chain(dropped) {
+            let is_new = !self.enrolment.moved_at.contains_key(&device);
+            if self.revoked(&device) && is_new && self.expel(now, device).is_ok() {
+                self.enrolment.moved_at.insert(device, now);
+            }
+        }
+    }
+
+    fn exchange_papers(&mut self, now: Time, view: &View) {
+        let Enrolment { notices, acquaintances, due, .. } = &mut self.enrolment;
+        let Some(card) = &self.who.card else { return };
+        let others = self.presence.seats().iter().filter(|seat| seat.device != self.me.0);
+        let others: Vec<_> = others.filter(|seat| !notices.revokes(&seat.device)).collect();
+        acquaintances.update(now, &others);
+        // A member may have shown its credential before we had the view that seats it.
+        let linked = |device| self.presence.contacts().any(|(_, link)| link.device == device);
+        acquaintances.verified.retain(|device, _| view.dropped(device) || linked(*device));
+        let source = acquaintances.next_source(now, notices.summary());
+        let want = source.map(|source| (source, Papers::Want(notices.page(Mark::default()))));
+        let (showing, next) = acquaintances.next_showing(now, &others, card.credential(), notices);
+        *due = next.map_or(*due, |next| next.min(*due));
+        let show = showing.map(|(to, showing)| (to, Papers::Show(Box::new(showing))));
+        for (to, papers) in want.into_iter().chain(show) {
+            self.send_papers(now, to, papers);
+        }
+    }
+
+    fn send_papers(&mut self, now: Time, to: Incarnation, papers: Papers) {
+        self.links.send(now, &to, &wire::encode(&(PAPERS, papers)));
+    }
+
+    pub(super) fn handle_papers(&mut self, now: Time, from: Incarnation, message: &[u8]) {
+        let device = self.presence.contact(&from).map(|contact| contact.device);
+        let Some((device, papers)) = device.zip(wire::decode(message)) else { return };
+        let Some(card) = self.who.card.as_ref().filter(|_| !self.revoked(&device)) else { return };
+        let acquaintances = &mut self.enrolment.acquaintances;
+        if let Papers::Show(showing) = &papers
+            && let Some(credential) = showing.credential.as_ref().filter(|it| it.device == device)
+            && acquaintances.verified.get(&device) != Some(credential)
+            && card.recognises(credential)
+        {
+            acquaintances.verified.insert(device, credential.clone());
+        }
+        if !acquaintances.verified.contains_key(&device) {
+            return;
+        }
+        match papers {
+            Papers::Show(showing) => {
+                acquaintances.handle_showing(now, from, &showing);
+                self.learn(showing.newest);
+            }
+            Papers::Want(page) => {
+                let (notices, next) = self.enrolment.notices.missing_from(&page);
+                if acquaintances.may_serve(now, from, notices.len()) {
+                    self.send_papers(now, from, Papers::Give(notices, next));
+                }
+            }
+            Papers::Give(notices, next) if acquaintances.handle_page(now, from, next.is_some()) => {
+                self.learn(notices);
+                if let Some(page) = next.map(|next| self.enrolment.notices.page(next)) {
+                    self.send_papers(now, from, Papers::Want(page));
+                }
+            }
+            Papers::Give(..) => {}
+        }
+    }
+
+    fn learn(&mut self, notices: impl IntoIterator<Item = Notice>) {
+        for notice in notices {
+            let ours = |card: &muster_org::Card| card.heeds(&notice);
+            if !self.revoked(&notice.device)
+                && self.who.card.as_ref().is_some_and(ours)
+                && self.enrolment.notices.insert(notice.clone())
+            {
+                self.enrolment.due = Time::default();
+                self.outputs.push_back(Output::Notice(notice));
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! One set of [`Notices`] for all calls: what one call learns, the others and the disk are told.
+
+use super::{Action, Peer};
+use crate::{CallId, Card, Credential, Notice, Notices};
+
+impl Peer {
+    /// What the device's organisation gave it, if it has one.
+    pub fn card(&self) -> Option<&Card> {
+        self.who.card.as_ref()
+    }
+
+    /// Which devices its organisation is known to have revoked.
+    pub fn notices(&self) -> &Notices {
+        &self.notices
+    }
+
+    /// The members of a call whom the device's own organisation vouches for. None is revoked.
+    pub fn verified(&self, call: CallId) -> Vec<Credential> {
+        self.position(call).map(|at| self.calls[at].membership.verified()).unwrap_or_default()
+    }
+
+    /// The notices about devices that have yet to be put out of a call, and can still hear it.
+    pub fn revoked_listeners(&self, call: CallId) -> Vec<Notice> {
+        let membership = self.position(call).map(|at| &self.calls[at].membership);
+        membership.map(|membership| membership.revoked_listeners()).unwrap_or_default()
+    }
+
+    /// Takes notices from a file or a message, and passes them on in every call. Any that the
+    /// device's own organisation did not sign is ignored.
+    pub fn take_notices(&mut self, notices: impl IntoIterator<Item = Notice>) {
+        let heeded = |notice: &Notice| self.card().is_some_and(|card| card.heeds(notice));
+        let new = self.add_notices(notices.into_iter().filter(heeded).collect());
+        // Even with none new: the person may be trying again, after a full disk.
+        self.actions.push_back(Action::Keep(new));
+    }
+
+    /// Takes back what [`Action::Keep`] saved. Checking each signature again would slow the start.
+    pub fn restore_notices(&mut self, saved: impl IntoIterator<Item = Notice>) {
+        let organisation = self.card().map(Card::organisation);
+        let ours = saved.into_iter().filter(|notice| Some(notice.organisation) == organisation);
+        self.notices = ours.collect();
+        self.share_notices();
+    }
+
+    /// Collects what the calls have learnt from their members. True if any of it was new.
+    pub(super) fn gather_notices(&mut self) -> bool {
+        let learnt = self.calls.iter_mut().flat_map(|call| call.learnt.drain(..)).collect();
+        let new = self.add_notices(learnt);
+        let any = !new.is_empty();
+        self.actions.extend(any.then_some(Action::Keep(new)));
+        any
+    }
+
+    /// Gives those that were new.
+    fn add_notices(&mut self, mut checked: Vec<Notice>) -> Vec<Notice> {
+        checked.retain(|notice| self.notices.insert(notice.clone()));
+        if !checked.is_empty() {
+            self.share_notices();
+        }
+        checked
+    }
+
+    fn share_notices(&mut self) {
+        self.calls.iter_mut().for_each(|call| call.membership.set_notices(&self.notices));
+    }
+}

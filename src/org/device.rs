@@ -1,0 +1,137 @@
+//! What a member does with what the organisation sends: a card once, and notices now and then.
+
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use muster_node::{Card, Home, HomeError, Notice, Notices, PaperError, Store, ViewNumber};
+
+use super::files;
+use super::news::{Disowned, Membership, News};
+use crate::control;
+use crate::failure::{Failure, Reason};
+use crate::output::Output;
+use crate::session::Request;
+
+/// How many notices one request takes to a running peer, whose audio waits while it checks them.
+const AT_ONCE: usize = 32;
+/// How long that peer may take to save them.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub fn init(path: &Path, words: &[String], replace: bool) -> Result<News, Failure> {
+    let card: Card = files::read_words(words, Reason::BadCard)?.parse().map_err(bad_card)?;
+    if Home::peek_notices(path).iter().any(|notice| notice.device == card.credential().device) {
+        return Err(muster_node::Refusal::Revoked.into());
+    }
+    match Home::open(path) {
+        Ok(home) if home.identity().device() != card.credential().device => {
+            make_way(&home, &card, replace)?
+        }
+        Ok(_) | Err(HomeError::DamagedCard(_) | HomeError::DamagedIdentity(_)) => {}
+        Err(error @ HomeError::InUse(_)) => {
+            return Err(Reason::HomeInUse.because(format!("{error}: stop that one first")));
+        }
+        Err(error) => return Err(error.into()),
+    }
+    Home::enrol(path, &card)?;
+    Ok(News::Initialised(Membership::of(&card)))
+}
+
+/// The home becomes another device, and its saved calls are of no use to that. A person's own
+/// replacement card needs no leave, and nor does a home with nothing to lose.
+fn make_way(home: &Home, card: &Card, replace: bool) -> Result<(), Failure> {
+    let mut store = Store::new(home.calls()?);
+    let calls = store.load().map_err(|error| Reason::BadHome.because(error))?;
+    let (held, new) = (home.card().map(Card::credential), card.credential());
+    let same_holder = held.filter(|held| {
+        (held.organisation, held.callsign.folded()) == (new.organisation, new.callsign.folded())
+    });
+    let loss = match (held, same_holder) {
+        (_, Some(held)) if held.issue <= new.issue => None,
+        (_, Some(_)) => Some("a newer card of the same callsign".to_owned()),
+        (Some(held), _) => Some(format!("the card of {} ({})", held.name, held.callsign)),
+        (None, _) => (!calls.is_empty()).then(|| "a saved call under its old identity".to_owned()),
+    };
+    if let Some(loss) = loss.filter(|_| !replace) {
+        return Err(Reason::NotPossible.because(format!(
+            "this home has {loss}: --replace gives that up, and --home makes a second device"
+        )));
+    }
+    Ok(calls.iter().try_for_each(|record| store.forget(record.call, ViewNumber::default()))?)
+}
+
+/// The whole ones are taken even if others are damaged, and the command then fails.
+pub fn take_notices(path: &Path, words: &[String]) -> Result<News, Failure> {
+    let card = own_card(path)?;
+    let (mut notices, mut problems) = (Vec::new(), Vec::new());
+    for found in Notice::find_all(&files::read_words(words, Reason::BadNotice)?) {
+        match found {
+            Ok(notice) if card.heeds(&notice) => notices.push(notice),
+            Ok(_) => problems.push(format!("the notice is not from {}", card.organisation_name())),
+            Err(error) => problems.push(error.to_string()),
+        }
+    }
+    let new = hold(path, &notices)?;
+    match (problems.first(), notices.len()) {
+        (None, _) => Ok(News::NoticesTaken { new, held: held(path, &card).summary().count.into() }),
+        (Some(problem), 0) => Err(Reason::BadNotice.because(problem)),
+        (Some(problem), taken) => Err(Reason::BadNotice.because(format!(
+            "{taken} of {} notices were taken; of the first that was not, {problem}",
+            taken + problems.len()
+        ))),
+    }
+}
+
+pub fn list_notices(path: &Path) -> Result<News, Failure> {
+    let notices = held(path, &own_card(path)?).iter().map(Disowned::of).collect();
+    Ok(News::Notices { notices })
+}
+
+/// Has the home keep checked notices, and its peer act on them if it runs. Gives the new ones.
+pub fn hold(path: &Path, notices: &[Notice]) -> Result<Vec<Disowned>, Failure> {
+    let card = own_card(path)?;
+    if notices.iter().any(|notice| notice.organisation != card.organisation()) {
+        return Err(Reason::BadNotice.because("the notice is another organisation's"));
+    }
+    let mut all = held(path, &card);
+    let new: Vec<_> = notices.iter().filter(|it| all.insert((*it).clone())).cloned().collect();
+    match Home::open(path) {
+        Ok(home) => Store::new(home.calls()?).keep(&new)?,
+        Err(HomeError::InUse(_)) => hand_to_peer(path, &card, &new)?,
+        Err(error) => return Err(error.into()),
+    }
+    Ok(new.iter().map(Disowned::of).collect())
+}
+
+fn hand_to_peer(path: &Path, card: &Card, notices: &[Notice]) -> Result<(), Failure> {
+    for some in notices.chunks(AT_ONCE) {
+        control::ask(path, &Request::Notices(some.to_vec()), &mut Output::new(false, false))?;
+    }
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let saved = held(path, card);
+        if notices.iter().all(|notice| saved.revokes(&notice.device)) {
+            return Ok(());
+        } else if Instant::now() > deadline {
+            let problem = "the running peer heeds the notice but cannot save it: is the disk full?";
+            return Err(Reason::BadHome.because(problem));
+        }
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn held(path: &Path, card: &Card) -> Notices {
+    Home::peek_notices(path)
+        .into_iter()
+        .filter(|it| it.organisation == card.organisation())
+        .collect()
+}
+
+fn own_card(path: &Path) -> Result<Card, Failure> {
+    let problem = "this device has no card, so it heeds no notice: `muster init CARD` comes first";
+    Home::peek_card(path)?.ok_or(Reason::NoOrganisation.because(problem))
+}
+
+pub fn bad_card(error: PaperError) -> Failure {
+    Reason::BadCard.because(error)
+}

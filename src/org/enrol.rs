@@ -1,0 +1,120 @@
+//! From a roster to a folder of cards. A rerun writes only the files that would differ.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZero;
+use std::path::Path;
+use std::thread;
+
+use muster_node::{Card, Credential, Entry, Folder, Register};
+
+use super::news::{Enrolment, Holder, Leftover, News, Organisation, Why};
+use super::office::Office;
+use super::{files, rows, sheet};
+use crate::failure::{Failure, Reason};
+
+const SHEET: &str = "cards.html";
+/// Every notice so far. It is read back, so a key from an old backup revives no revoked card.
+const NOTICES: &str = "revoked.notices";
+
+pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<News, Failure> {
+    let people = rows::parse(&files::read(roster, Reason::BadRoster)?).map_err(|problem| {
+        Reason::BadRoster
+            .because(format!("no card was written, because of {roster:?}:\n  {problem}"))
+    })?;
+    Folder::open(out).map_err(|error| files::unwritable(out, error))?;
+    if out.join(NOTICES).exists() {
+        office.recall_from(&out.join(NOTICES))?;
+    }
+    let register = &office.register;
+    let cards = in_parallel(&people, |person| {
+        let card = register.card(person);
+        Ok((earlier_card(out, &card)?, card))
+    })?;
+
+    // The folder may know of cards that a restored register does not.
+    let earlier = cards.iter().filter_map(|(earlier, _)| earlier.as_ref());
+    earlier.for_each(|credential| office.register.record(credential));
+    let still_valid = leftovers(&office.register, cards.iter().map(|(_, card)| card));
+    let count = |wanted: fn(Option<&Credential>, &Credential) -> bool| {
+        cards.iter().filter(|(earlier, card)| wanted(earlier.as_ref(), card.credential())).count()
+    };
+    let new = count(|earlier, _| earlier.is_none());
+    let changed: Vec<_> = cards
+        .iter()
+        .filter(|(earlier, card)| earlier.as_ref().is_some_and(|old| old != card.credential()))
+        .map(|(_, card)| Holder::of(card.credential()))
+        .collect();
+    let cards: Vec<_> = cards.into_iter().map(|(_, card)| card).collect();
+    // A card is on record before it exists, so that every card can be revoked.
+    cards.iter().for_each(|card| office.register.record(card.credential()));
+    office.save()?;
+
+    in_parallel(&cards, |card| {
+        let file = |kind| out.join(sheet::file_name(card, kind));
+        files::refresh(&file("png"), &sheet::qr_code(card)?)?;
+        files::refresh(&file("card"), sheet::card_file(card).as_bytes())
+    })?;
+    files::refresh(&out.join(SHEET), sheet::page(&cards).as_bytes())?;
+    if office.register.notices().summary().count > 0 {
+        files::refresh(&out.join(NOTICES), office.register.notices().text().as_bytes())?;
+    }
+    let channels: BTreeSet<_> = cards.iter().flat_map(Card::channels).collect();
+    Ok(News::Enrolled(Enrolment {
+        organisation: Organisation::of(&office.register),
+        people: cards.len(),
+        channels: channels.len(),
+        new,
+        unchanged: cards.len() - new - changed.len(),
+        changed,
+        still_valid,
+        sheet: out.join(SHEET).display().to_string(),
+    }))
+}
+
+/// What the file of that callsign holds now. Another organisation's card is never overwritten.
+fn earlier_card(out: &Path, card: &Card) -> Result<Option<Credential>, Failure> {
+    let path = out.join(sheet::file_name(card, "card"));
+    let text = std::fs::read_to_string(&path).unwrap_or_default();
+    if text == sheet::card_file(card) {
+        return Ok(Some(card.credential().clone()));
+    }
+    match text.parse::<Card>() {
+        Ok(earlier) if earlier.organisation() != card.organisation() => Err(Reason::NotPossible
+            .because(format!("{path:?} is a card of another organisation: choose another --out"))),
+        earlier => Ok(earlier.ok().map(|earlier| earlier.credential().clone())),
+    }
+}
+
+/// The cards in people's hands that give more than this roster does. Nothing is revoked unasked:
+/// a roster may be only a part of the organisation, and a revocation cannot be undone.
+fn leftovers<'a>(register: &Register, cards: impl Iterator<Item = &'a Card>) -> Vec<Leftover> {
+    let now: BTreeMap<_, _> =
+        cards.map(|card| (card.credential().callsign.folded(), card.credential())).collect();
+    let leftover = |old: &Entry| {
+        let why = match now.get(&old.callsign.folded()) {
+            None => Why::NotOnRoster,
+            Some(new) if new.device != old.device => Why::Renamed,
+            Some(new) if old.channels.iter().all(|it| new.channels.contains(it)) => return None,
+            Some(_) => Why::FewerChannels,
+        };
+        Some(Leftover { holder: Holder::of(old), why })
+    };
+    let valid = register.issued().filter(|old| !register.notices().revokes(&old.device));
+    let mut leftovers: Vec<_> = valid.filter_map(leftover).collect();
+    leftovers.sort_by(|a, b| (a.why, &a.holder.callsign).cmp(&(b.why, &b.holder.callsign)));
+    leftovers
+}
+
+/// `work` on every item, in order, on all cores.
+fn in_parallel<'a, T: Sync, R: Send>(
+    items: &'a [T],
+    work: impl Fn(&T) -> Result<R, Failure> + Sync,
+) -> Result<Vec<R>, Failure> {
+    let cores = thread::available_parallelism().map_or(1, NonZero::get).min(8);
+    thread::scope(|scope| {
+        let shares = items.chunks(items.len().div_ceil(cores).max(1));
+        let start = |share: &'a [T]| scope.spawn(|| share.iter().map(&work).collect::<Vec<_>>());
+        let workers: Vec<_> = shares.map(start).collect();
+        workers.into_iter().flat_map(|worker| worker.join().expect("no panic")).collect()
+    })
+}

@@ -1,0 +1,134 @@
+//! The commands about an organisation: making cards and notices, and taking them in.
+
+mod device;
+mod enrol;
+mod files;
+mod news;
+mod office;
+mod rows;
+mod sheet;
+mod vetting;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Subcommand;
+use muster_node::Name;
+
+pub use self::news::{Disowned, Membership, News};
+use self::office::Office;
+pub use self::vetting::Vetting;
+use crate::args::Common;
+use crate::failure::{Failure, Reason};
+use crate::output::Output;
+use crate::report::Report;
+
+#[derive(Subcommand)]
+pub enum EnrolmentCommand {
+    /// Make this device a member of an organisation, with the card that it gave you
+    Init {
+        /// The .card file, or the text of its QR code; - reads standard input
+        #[arg(required = true)]
+        card: Vec<String>,
+        /// Give up the card and the saved calls that this home has now
+        #[arg(long)]
+        replace: bool,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Take in notices about lost devices, or print those that this device holds
+    Notice {
+        /// A file of notices, or a message that holds some; - reads standard input
+        notices: Vec<String>,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Run an organisation: make its cards and revoke them, with no network
+    #[command(subcommand)]
+    Org(OrgCommand),
+}
+
+#[derive(Subcommand)]
+pub enum OrgCommand {
+    /// Make a new organisation's key, in this home
+    Create {
+        /// What members see it called
+        #[arg(required = true)]
+        name: Vec<String>,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Make a card for each person on a roster
+    #[command(alias = "enroll")]
+    Enrol {
+        /// A CSV file with the columns name, callsign and channels
+        #[arg(long, value_name = "FILE")]
+        roster: PathBuf,
+        /// The folder for the cards, their QR codes and a sheet to print
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Disown a lost device, and print the notice that says so
+    Revoke {
+        /// A callsign, a name, the start of a device id, or the .card file
+        #[arg(required = true)]
+        who: Vec<String>,
+        /// Also write every notice so far to this file
+        #[arg(long, value_name = "FILE")]
+        out: Option<PathBuf>,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Copy the organisation's key, and its lists of cards and notices, to a file
+    Backup {
+        file: PathBuf,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Bring a backup into this home
+    Restore {
+        file: PathBuf,
+        #[command(flatten)]
+        common: Common,
+    },
+}
+
+impl EnrolmentCommand {
+    pub fn run(self) -> ExitCode {
+        let (Self::Init { common, .. }
+        | Self::Notice { common, .. }
+        | Self::Org(
+            OrgCommand::Create { common, .. }
+            | OrgCommand::Enrol { common, .. }
+            | OrgCommand::Revoke { common, .. }
+            | OrgCommand::Backup { common, .. }
+            | OrgCommand::Restore { common, .. },
+        )) = &self;
+        let mut output = Output::new(common.json, false);
+        let news = common.home().and_then(|home| self.carry_out(home));
+        let printed = news.and_then(|news| Ok(output.print(&Report::Enrolment(news))?));
+        printed.map_or_else(|failure| output.fail(failure), |()| ExitCode::SUCCESS)
+    }
+
+    fn carry_out(self, home: PathBuf) -> Result<News, Failure> {
+        match self {
+            Self::Init { card, replace, .. } => device::init(&home, &card, replace),
+            Self::Notice { notices, .. } if notices.is_empty() => device::list_notices(&home),
+            Self::Notice { notices, .. } => device::take_notices(&home, &notices),
+            Self::Org(OrgCommand::Create { name, .. }) => {
+                let name = name.join(" ").parse::<Name>();
+                Office::create(&home, name.map_err(|why| Reason::NotPossible.because(why))?)
+            }
+            Self::Org(OrgCommand::Enrol { roster, out, .. }) => {
+                enrol::enrol(&mut Office::open(&home)?, &roster, &out)
+            }
+            Self::Org(OrgCommand::Revoke { who, out, .. }) => {
+                Office::open(&home)?.revoke(&who.join(" "), out.as_deref())
+            }
+            Self::Org(OrgCommand::Backup { file, .. }) => Office::open(&home)?.back_up(&file),
+            Self::Org(OrgCommand::Restore { file, .. }) => Office::restore(&home, &file),
+        }
+    }
+}

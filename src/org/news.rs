@@ -1,0 +1,257 @@
+//! What the commands about an organisation say, as JSON and in words.
+
+use std::fmt::{self, Display};
+
+use muster_node::{Card, Entry, Notice, Register};
+use serde::{Deserialize, Serialize};
+
+use crate::roster::tag;
+
+/// A longer list is cut short in words. JSON has all of it.
+const MAX_LISTED: usize = 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum News {
+    Created(Organisation),
+    Enrolled(Enrolment),
+    Revoked {
+        #[serde(flatten)]
+        holder: Holder,
+        notice: String,
+        /// It had been revoked before.
+        again: bool,
+        /// This home's own device holds the notice, and passes it on.
+        held: bool,
+    },
+    BackedUp {
+        #[serde(flatten)]
+        organisation: Organisation,
+        file: String,
+    },
+    Restored(Organisation),
+    Initialised(Membership),
+    NoticesTaken {
+        new: Vec<Disowned>,
+        held: usize,
+    },
+    Notices {
+        notices: Vec<Disowned>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Organisation {
+    organisation: String,
+    organisation_id: String,
+    /// All that were ever made.
+    cards: usize,
+    revoked: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Enrolment {
+    #[serde(flatten)]
+    pub organisation: Organisation,
+    pub people: usize,
+    pub channels: usize,
+    pub new: usize,
+    pub unchanged: usize,
+    /// Who must be given their card again.
+    pub changed: Vec<Holder>,
+    pub still_valid: Vec<Leftover>,
+    pub sheet: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holder {
+    pub name: String,
+    pub callsign: String,
+    pub device: String,
+}
+
+/// An earlier card that gives more than the roster now does.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Leftover {
+    #[serde(flatten)]
+    pub holder: Holder,
+    pub why: Why,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Why {
+    FewerChannels,
+    Renamed,
+    NotOnRoster,
+}
+
+/// What a device's own card says.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Membership {
+    #[serde(flatten)]
+    holder: Holder,
+    organisation: String,
+    organisation_id: String,
+    channels: Vec<String>,
+}
+
+/// A device that a notice is about.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Disowned {
+    pub callsign: String,
+    pub device: String,
+    pub notice: String,
+}
+
+impl Organisation {
+    pub fn of(register: &Register) -> Self {
+        Self {
+            organisation: register.authority().name().to_string(),
+            organisation_id: register.authority().id().to_string(),
+            cards: register.issued().count(),
+            revoked: register.notices().iter().count(),
+        }
+    }
+
+    fn contents(&self) -> String {
+        format!("{self}, with {} ({} revoked)", counted(self.cards, "card"), self.revoked)
+    }
+}
+
+impl Holder {
+    pub fn of(Entry { name, callsign, device, .. }: &Entry) -> Self {
+        Self { name: name.to_string(), callsign: callsign.to_string(), device: device.to_string() }
+    }
+}
+
+impl Membership {
+    pub fn of(card: &Card) -> Self {
+        Self {
+            holder: Holder::of(card.credential()),
+            organisation: card.organisation_name().to_string(),
+            organisation_id: card.organisation().to_string(),
+            channels: card.channels().iter().map(ToString::to_string).collect(),
+        }
+    }
+}
+
+impl Disowned {
+    pub fn of(notice: &Notice) -> Self {
+        let (callsign, device) = (notice.callsign.to_string(), notice.device.to_string());
+        Self { callsign, device, notice: notice.text() }
+    }
+}
+
+impl Display for News {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Created(organisation) => write!(
+                f,
+                "Created {organisation}.\n\
+                 Keep a copy of its key somewhere safe: muster org backup FILE\n\
+                 Then make the cards: muster org enrol --roster FILE --out DIR"
+            ),
+            Self::Enrolled(enrolment) => enrolment.fmt(f),
+            Self::Revoked { holder, notice, again, held } => {
+                let verb = if *again { "Already revoked" } else { "Revoked" };
+                let spread = match held {
+                    true => "This device passes the notice on in its calls. To be quicker,",
+                    false => "Nobody knows yet. To start it spreading,",
+                };
+                write!(
+                    f,
+                    "{verb}: {holder}.\n{spread} send members this:\n  muster notice {notice}\n\
+                     `muster org enrol` now makes a replacement card. Back up the key again."
+                )
+            }
+            Self::BackedUp { organisation, file } => write!(
+                f,
+                "Saved {} in {file:?}.\nWhoever has that file can make and revoke cards.",
+                organisation.contents()
+            ),
+            Self::Restored(organisation) => write!(f, "Restored {}.", organisation.contents()),
+            Self::Initialised(membership) => membership.fmt(f),
+            Self::NoticesTaken { new, held } => {
+                let revoked = new.iter().map(|one| tag(&one.callsign, &one.device));
+                let heading = if new.is_empty() { "Nothing new." } else { "Revoked:" };
+                write!(
+                    f,
+                    "{heading}{}\nThis device holds {}.",
+                    lines(revoked),
+                    counted(*held, "notice")
+                )
+            }
+            Self::Notices { notices } => {
+                write!(f, "This device holds {}.", counted(notices.len(), "notice"))?;
+                notices.iter().try_for_each(|one| {
+                    write!(f, "\n{}\n  {}", tag(&one.callsign, &one.device), one.notice)
+                })
+            }
+        }
+    }
+}
+
+impl Display for Enrolment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { organisation, new, unchanged, changed, still_valid, sheet, .. } = self;
+        let (cards, channels) = (counted(self.people, "card"), counted(self.channels, "channel"));
+        write!(f, "{organisation}: {cards} on {channels}. ")?;
+        write!(f, "{new} new, {} changed, {unchanged} unchanged.", changed.len())?;
+        if !changed.is_empty() {
+            write!(f, "\nGive these people their cards again:{}", lines(changed.iter()))?;
+        }
+        if !still_valid.is_empty() {
+            let advice = "These earlier cards still work, until `muster org revoke DEVICE`:";
+            write!(f, "\n{advice}{}", lines(still_valid.iter()))?;
+        }
+        write!(f, "\nTo print them, open {sheet:?}. Each card is a secret.")
+    }
+}
+
+impl Display for Organisation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&tag(&self.organisation, &self.organisation_id))
+    }
+}
+
+impl Display for Holder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({}), device {:.8}", self.name, self.callsign, self.device)
+    }
+}
+
+impl Display for Leftover {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let why = match self.why {
+            Why::FewerChannels => "it opens a channel that the roster no longer gives",
+            Why::Renamed => "the callsign now has another name",
+            Why::NotOnRoster => "not on this roster",
+        };
+        write!(f, "{}: {why}", self.holder)
+    }
+}
+
+impl Display for Membership {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Holder { name, callsign, .. } = &self.holder;
+        let organisation = tag(&self.organisation, &self.organisation_id);
+        write!(f, "Enrolled in {organisation} as {name} ({callsign}). ")?;
+        write!(f, "Channels: {}.", listed(&self.channels))
+    }
+}
+
+pub fn listed(items: &[impl ToString]) -> String {
+    let items: Vec<_> = items.iter().map(ToString::to_string).collect();
+    if items.is_empty() { "none".into() } else { items.join(", ") }
+}
+
+fn lines(items: impl ExactSizeIterator<Item = impl Display>) -> String {
+    let more = items.len().checked_sub(MAX_LISTED).filter(|more| *more > 0);
+    let more = more.map(|more| format!("\n  and {more} more (--json lists all)"));
+    items.take(MAX_LISTED).map(|item| format!("\n  {item}")).chain(more).collect()
+}
+
+fn counted(count: usize, thing: &str) -> String {
+    format!("{count} {thing}{}", if count == 1 { "" } else { "s" })
+}

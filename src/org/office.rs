@@ -1,0 +1,204 @@
+//! The organisation's key and lists, in a folder of a home.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use muster_node::{Authority, Card, Disk, Entry, Folder, Name, Register, fresh_random};
+
+use super::news::{Holder, News, Organisation};
+use super::{device, files, rows};
+use crate::failure::{Failure, Reason};
+use crate::roster::MIN_ID;
+
+const FOLDER: &str = "organisation";
+const REGISTER: &str = "register";
+
+/// One command at a time has it open. A peer may run on the same home meanwhile.
+pub struct Office {
+    pub register: Register,
+    cabinet: Cabinet,
+}
+
+struct Cabinet {
+    home: PathBuf,
+    folder: Folder,
+    _lock: File,
+}
+
+impl Office {
+    pub fn create(home: &Path, name: Name) -> Result<News, Failure> {
+        let cabinet = Cabinet::open(home)?;
+        if let Some(held) = cabinet.read()? {
+            return Err(taken(home, &held));
+        }
+        let register = Register::new(Authority::new(name, &fresh_random().bytes()));
+        let mut office = Self { register, cabinet };
+        office.save()?;
+        Ok(News::Created(Organisation::of(&office.register)))
+    }
+
+    pub fn open(home: &Path) -> Result<Self, Failure> {
+        let cabinet = Cabinet::open(home)?;
+        let mut register = cabinet.read()?.ok_or(Reason::NoOrganisation.because(format!(
+            "the home {home:?} has no organisation: `muster org create NAME` makes one, and \
+             `muster org restore FILE` brings one back"
+        )))?;
+        // A key from an old backup learns here what was revoked since.
+        muster_node::Home::peek_notices(home).iter().for_each(|notice| register.recall(notice));
+        Ok(Self { register, cabinet })
+    }
+
+    /// Adds a backup to what the home has, so an old one takes nothing away.
+    pub fn restore(home: &Path, file: &Path) -> Result<News, Failure> {
+        let backup: Register = files::read(file, Reason::NoOrganisation)?
+            .parse()
+            .map_err(|error| Reason::NoOrganisation.because(format!("{file:?}: {error}")))?;
+        let cabinet = Cabinet::open(home)?;
+        let register = match cabinet.read()? {
+            Some(held) if held.authority().id() != backup.authority().id() => {
+                return Err(taken(home, &held));
+            }
+            Some(mut held) => {
+                held.merge(&backup);
+                held
+            }
+            None => backup,
+        };
+        let mut office = Self { register, cabinet };
+        office.save()?;
+        Ok(News::Restored(Organisation::of(&office.register)))
+    }
+
+    /// It replaces only an earlier backup of the same organisation, and keeps what that knew.
+    pub fn back_up(&mut self, file: &Path) -> Result<News, Failure> {
+        if file.exists() {
+            let earlier = files::read(file, Reason::NotPossible)?.parse::<Register>().ok();
+            let ours = earlier.filter(|it| it.authority().id() == self.register.authority().id());
+            self.register.merge(&ours.ok_or(Reason::NotPossible.because(format!(
+                "{file:?} exists, and is no backup of this organisation: choose another name"
+            )))?);
+        }
+        files::replace(file, self.text().as_bytes())?;
+        let file = file.display().to_string();
+        Ok(News::BackedUp { organisation: Organisation::of(&self.register), file })
+    }
+
+    pub fn revoke(&mut self, who: &str, out: Option<&Path>) -> Result<News, Failure> {
+        let entry = self.find(who)?;
+        if let Some(out) = out.filter(|out| out.exists()) {
+            self.recall_from(out)?;
+        }
+        let again = self.register.notices().revokes(&entry.device);
+        let notice =
+            self.register.revoke(&entry).map_err(|why| Reason::NotPossible.because(why))?;
+        self.save()?;
+        if let Some(out) = out {
+            files::replace(out, self.register.notices().text().as_bytes())?;
+        }
+        // The home need not be a member's, and the notice is printed in any case.
+        let held = device::hold(&self.cabinet.home, std::slice::from_ref(&notice)).is_ok();
+        Ok(News::Revoked { holder: Holder::of(&entry), notice: notice.text(), again, held })
+    }
+
+    /// Takes in the notices of a file that is about to be written again.
+    pub fn recall_from(&mut self, file: &Path) -> Result<(), Failure> {
+        let text = files::read(file, Reason::BadNotice)?;
+        for notice in muster_node::Notice::find_all(&text) {
+            let ours = notice.ok().filter(|it| it.organisation == self.register.authority().id());
+            match ours {
+                Some(notice) => self.register.recall(&notice),
+                None if text.is_empty() => {}
+                None => {
+                    return Err(Reason::BadNotice.because(format!(
+                        "{file:?} holds something other than this organisation's notices: move it away"
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn save(&mut self) -> Result<(), Failure> {
+        let (text, folder) = (self.text(), &mut self.cabinet.folder);
+        if folder.read(REGISTER).is_ok_and(|saved| saved == text.as_bytes()) {
+            return Ok(());
+        }
+        folder.replace(REGISTER, text.as_bytes()).map_err(|why| unusable(&self.cabinet.home, why))
+    }
+
+    fn text(&self) -> String {
+        let warning = "A Muster organisation. Whoever has this file can make and revoke its cards.";
+        format!("{warning}\n\n{}", *self.register.text())
+    }
+
+    /// The card that `who` means. It never guesses between two that are valid.
+    fn find(&self, who: &str) -> Result<Entry, Failure> {
+        if Path::new(who).is_file() {
+            let card: Card =
+                files::read(Path::new(who), Reason::BadCard)?.parse().map_err(device::bad_card)?;
+            let ours = card.organisation() == self.register.authority().id();
+            return ours
+                .then(|| Entry::clone(card.credential()))
+                .ok_or(Reason::NotPossible.because("that card is another organisation's"));
+        }
+        let wanted = rows::tidy(who).to_uppercase();
+        let id = wanted.rsplit('#').next().unwrap_or_default().to_lowercase();
+        let by_callsign = |entry: &&Entry| entry.callsign.folded() == wanted;
+        let by_name = |entry: &&Entry| entry.name.folded() == wanted;
+        let by_id =
+            |entry: &&Entry| id.len() >= MIN_ID && entry.device.to_string().starts_with(&id);
+        let ways: [&dyn Fn(&&Entry) -> bool; 3] = [&by_callsign, &by_name, &by_id];
+        let mut fits =
+            ways.iter().map(|fits| self.register.issued().filter(fits).collect::<Vec<_>>());
+        let fits = fits.find(|fits| !fits.is_empty()).unwrap_or_default();
+        let (revoked, valid): (Vec<_>, Vec<_>) =
+            fits.into_iter().partition(|entry| self.register.notices().revokes(&entry.device));
+        let problem = match (&valid[..], revoked.into_iter().max_by_key(|entry| entry.issue)) {
+            (&[entry], _) | ([], Some(entry)) => return Ok(entry.clone()),
+            ([], None) => format!("no card has the callsign, name or device id {who:?}"),
+            (several, _) => {
+                let choices = several.iter().map(|entry| format!("\n  {}", Holder::of(entry)));
+                let choices: String = choices.collect();
+                format!("{who:?} fits more than one card: give the device id of one{choices}")
+            }
+        };
+        Err(Reason::NotPossible.because(problem))
+    }
+}
+
+impl Cabinet {
+    fn open(home: &Path) -> Result<Self, Failure> {
+        let open = || -> io::Result<Self> {
+            let folder = Folder::open(home.join(FOLDER))?;
+            let lock = File::open(folder.path())?;
+            lock.lock()?;
+            Ok(Self { home: home.to_owned(), folder, _lock: lock })
+        };
+        open().map_err(|error| unusable(home, error))
+    }
+
+    fn read(&self) -> Result<Option<Register>, Failure> {
+        let path = self.folder.path().join(REGISTER);
+        let text = match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            bytes => bytes.map_err(|error| unusable(&self.home, error))?,
+        };
+        String::from_utf8_lossy(&text).parse().map(Some).map_err(|_| {
+            Reason::NoOrganisation.because(format!(
+                "{path:?} is damaged: move it away, and run `muster org restore` on a backup"
+            ))
+        })
+    }
+}
+
+fn taken(home: &Path, held: &Register) -> Failure {
+    Reason::NotPossible.because(format!(
+        "the home {home:?} already holds the key of {}, and it is kept: use --home for another",
+        Organisation::of(held)
+    ))
+}
+
+fn unusable(home: &Path, error: io::Error) -> Failure {
+    muster_node::HomeError::Io(home.to_owned(), error).into()
+}

@@ -1,0 +1,64 @@
+//! Who in a call is who they say, as this device's organisation has it.
+
+use muster_node::{CallId, Peer};
+use serde::{Deserialize, Serialize};
+
+use super::news::{Disowned, Holder};
+use crate::roster::tag;
+
+/// Unlike a view, it is this peer's own: each checks against its own card.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Vetting {
+    /// Whether this device has a card to check others by.
+    pub enrolled: bool,
+    pub verified: Vec<Holder>,
+    /// Revoked devices that can still hear.
+    pub revoked: Vec<Disowned>,
+}
+
+impl Vetting {
+    pub fn new(peer: &Peer, call: CallId) -> Self {
+        Self {
+            enrolled: peer.card().is_some(),
+            verified: peer.verified(call).iter().map(|credential| Holder::of(credential)).collect(),
+            revoked: peer.revoked_listeners(call).iter().map(Disowned::of).collect(),
+        }
+    }
+
+    /// One word on a member, to show where no name can reach. With a card, everybody gets one.
+    pub fn mark(&self, device: &str) -> Option<&'static str> {
+        self.enrolled.then(|| match self.holder(device) {
+            Some(_) => "verified",
+            None if self.revoked.iter().any(|one| one.device == device) => "revoked",
+            None => "guest",
+        })
+    }
+
+    /// A member's label, with its callsign if that is verified.
+    pub fn title(&self, label: &str, device: &str) -> String {
+        self.holder(device).map_or(label.to_owned(), |it| format!("{label} ({})", it.callsign))
+    }
+
+    /// What to tell people about each revoked device that can still hear.
+    pub fn warnings(&self, members: usize, cut_off: bool) -> impl Iterator<Item = String> {
+        let why = match (cut_off, members) {
+            (true, _) => "This side is cut off, so it cannot remove it.",
+            (_, 2) => "A call of two cannot remove it: hang up.",
+            _ => "It stays until a majority votes it out.",
+        };
+        self.revoked.iter().map(move |one| format!("{} {why}", one.warning()))
+    }
+
+    fn holder(&self, device: &str) -> Option<&Holder> {
+        self.verified.iter().find(|holder| holder.device == device)
+    }
+}
+
+impl Disowned {
+    pub fn warning(&self) -> String {
+        format!(
+            "The revoked device {} can still hear this call.",
+            tag(&self.callsign, &self.device)
+        )
+    }
+}

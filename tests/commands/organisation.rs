@@ -1,0 +1,312 @@
+//! Enrolment and a lost tablet, from the roster to the call.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+
+use crate::support::{Device, eventually};
+
+const ROSTER: &str =
+    "name,callsign,channels\nAnn,A1,MED-1\nSam,S1,MED-1;LOG\nSam,S2,LOG\nZoë,Z1,\n";
+
+/// The home that holds an organisation's key, and the folder of its cards.
+pub struct Office {
+    pub device: Device,
+    out: PathBuf,
+}
+
+impl Office {
+    pub fn new(roster: &str) -> Self {
+        let office = Self::empty();
+        office.device.ask(&["org", "create", "Relief"]);
+        office.enrol(roster);
+        office
+    }
+
+    fn empty() -> Self {
+        let device = Device::new("office");
+        Self { out: device.home.with_file_name("cards"), device }
+    }
+
+    fn file(&self, name: &str, content: impl AsRef<[u8]>) -> String {
+        fs::write(self.path(name), content).unwrap();
+        self.path(name)
+    }
+
+    fn path(&self, name: &str) -> String {
+        self.out.with_file_name(name).display().to_string()
+    }
+
+    fn enrol(&self, roster: impl AsRef<[u8]>) -> Value {
+        let roster = self.file("roster.csv", roster);
+        self.device.ask(&["org", "enrol", "--roster", &roster, "--out", &self.path("cards")])
+    }
+
+    fn card(&self, callsign: &str) -> String {
+        self.path(&format!("cards/{callsign}.card"))
+    }
+
+    pub fn member(&self, callsign: &'static str) -> Device {
+        let device = Device::new(callsign);
+        device.ask(&["init", &self.card(callsign)]);
+        device
+    }
+
+    /// Gives the notice.
+    pub fn revoke(&self, who: &str) -> String {
+        self.device.ask(&["org", "revoke", who])["notice"].as_str().unwrap().to_owned()
+    }
+
+    /// Each file's content, and what shows whether it was written again.
+    fn files(&self) -> BTreeMap<String, (Vec<u8>, i64, i64)> {
+        let describe = |entry: fs::DirEntry| {
+            let (name, about) =
+                (entry.file_name().into_string().unwrap(), entry.metadata().unwrap());
+            assert_eq!(about.permissions().mode() & 0o777, 0o600, "{name}");
+            (name, (fs::read(entry.path()).unwrap(), about.mtime(), about.mtime_nsec()))
+        };
+        fs::read_dir(&self.out).unwrap().map(|entry| describe(entry.unwrap())).collect()
+    }
+
+    fn contents(&self) -> Vec<Vec<u8>> {
+        self.files().into_values().map(|file| file.0).collect()
+    }
+}
+
+fn each(list: &Value, field: &str) -> Vec<String> {
+    list.as_array().unwrap().iter().map(|one| one[field].as_str().unwrap().to_owned()).collect()
+}
+
+fn scan(image: &Path) -> String {
+    let mut decoder = png::Decoder::new(std::io::BufReader::new(fs::File::open(image).unwrap()));
+    decoder.set_transformations(png::Transformations::EXPAND);
+    let mut reader = decoder.read_info().unwrap();
+    let mut pixels = vec![0; reader.output_buffer_size().unwrap()];
+    let side = reader.next_frame(&mut pixels).unwrap().width as usize;
+    let mut image =
+        rqrr::PreparedImage::prepare_from_greyscale(side, side, |x, y| pixels[y * side + x]);
+    image.detect_grids()[0].decode().unwrap().1
+}
+
+#[test]
+fn a_rerun_writes_only_what_changed_and_names_the_cards_that_still_work() {
+    let office = Office::new(ROSTER);
+    let before = office.files();
+    let utf16 = "\u{feff}Volunteers\r\n\r\nCallsign\tNAME\tChannels\r\nZ1\tZoë\t\r\nA1\tAnn\tmed-1\r\n\
+                 S1\tSam\tLOG, MED-1\r\n\t\t\r\nS2\tSam\tLOG\r\n";
+    let rerun = office.enrol(utf16.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>());
+    assert_eq!((&rerun["unchanged"], &rerun["still_valid"]), (&json!(4), &json!([])));
+    assert!(office.files() == before);
+
+    let edited =
+        office.enrol("name,callsign,channels\nAnn,A1,MED-1\nSam,S1,LOG\nKim,S2,LOG\nNew,N1,LOG");
+    assert_eq!((&edited["new"], &edited["unchanged"]), (&json!(1), &json!(1)));
+    assert_eq!(each(&edited["changed"], "callsign"), ["S1", "S2"]);
+    assert_eq!(each(&edited["still_valid"], "why"), ["fewer_channels", "renamed", "not_on_roster"]);
+    let written = office.files().into_iter().filter(|(name, file)| before.get(name) != Some(file));
+    let written: Vec<_> = written.map(|(name, _)| name).collect();
+    assert_eq!(
+        written,
+        ["N1.card", "N1.png", "S1.card", "S1.png", "S2.card", "S2.png", "cards.html"]
+    );
+    let message = office.device.run(&["org", "revoke", "s2"]).fails(3, "not_possible");
+    assert!(message.contains("Sam (S2)") && message.contains("Kim (S2)"), "{message}");
+}
+
+#[test]
+fn a_bad_roster_writes_nothing_and_names_its_rows() {
+    let office = Office::empty();
+    let roster =
+        office.file("roster.csv", b"name,callsign,channels\nAnn,A1,\nZo\xeb,Z1,\n\nBo,a1,\n");
+    let enrol = ["org", "enrol", "--roster", &roster, "--out", &office.path("cards")];
+    office.device.run(&enrol).fails(44, "no_organisation");
+    office.device.ask(&["org", "create", "Relief"]);
+    let message = office.device.run(&enrol).fails(43, "bad_roster");
+    assert!(
+        message.contains("row 3: a letter") && message.contains("row 5: row 2 has"),
+        "{message}"
+    );
+    assert!(!office.out.exists());
+}
+
+#[test]
+fn what_a_roster_says_stays_text_in_paths_and_on_the_sheet() {
+    let office = Office::new(
+        "name,callsign,channels\n<script>,../../x,<B>\nB,..\\..\\x,\nC,-rf,\nD,\"\"\"><i>\",",
+    );
+    let names: Vec<_> = office.files().into_keys().filter(|name| name.ends_with(".card")).collect();
+    assert!(
+        names.len() == 4 && names.iter().all(|name| !name.starts_with(['.', '-'])),
+        "{names:?}"
+    );
+    let sheet = fs::read_to_string(office.out.join("cards.html")).unwrap();
+    assert!(
+        sheet.contains("&lt;script&gt;")
+            && ["<script", "<B>", "<i>"].iter().all(|tag| !sheet.contains(tag))
+    );
+}
+
+#[test]
+fn the_largest_card_scans_from_its_qr_code() {
+    let channels: Vec<_> = (0..16).map(|n| format!("{n:C>32}")).collect();
+    let (name, callsign) = ("n".repeat(64), "C".repeat(64));
+    let office =
+        Office::new(&format!("name,callsign,channels\n{name},{callsign},{}", channels.join(";")));
+    let text = scan(&office.out.join(format!("{callsign}.png")));
+    let device = Device::new("new");
+    let message = device.run(&["init", &text[..300]]).fails(41, "bad_card");
+    assert!(message.contains("cut short") && !message.contains(&text[20..60]), "{message}");
+    assert_eq!(device.ask(&["init", &text])["name"], name);
+    assert_eq!(fs::metadata(device.home.join("card")).unwrap().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn a_restored_backup_gives_the_same_cards_and_revives_none() {
+    let (office, spare) = (Office::new(ROSTER), Office::empty());
+    let backup = office.path("backup");
+    office.device.ask(&["org", "backup", &backup]);
+    office.device.run(&["org", "create", "Again"]).fails(3, "not_possible");
+    office.device.run(&["org", "backup", &office.path("roster.csv")]).fails(3, "not_possible");
+    assert_eq!(spare.device.ask(&["org", "restore", &backup])["cards"], 4);
+    spare.enrol(ROSTER);
+    assert!(spare.contents() == office.contents());
+
+    // The backup is now out of date, and the folder of cards is not.
+    office.revoke("ann");
+    assert_eq!(each(&office.enrol(ROSTER)["changed"], "callsign"), ["A1"]);
+    fs::remove_dir_all(&office.device.home).unwrap();
+    office.device.ask(&["org", "restore", &backup]);
+    assert_eq!(office.enrol(ROSTER)["unchanged"], 4);
+
+    let rival = Office::new(ROSTER);
+    rival.device.run(&["org", "restore", &backup]).fails(3, "not_possible");
+    let (roster, theirs) = (rival.path("roster.csv"), spare.path("cards"));
+    rival
+        .device
+        .run(&["org", "enrol", "--roster", &roster, "--out", &theirs])
+        .fails(3, "not_possible");
+}
+
+#[test]
+fn init_gives_up_nothing_unasked() {
+    let office = Office::new(ROSTER);
+    let (ann, lost) =
+        (office.member("A1"), office.file("lost", fs::read(office.card("A1")).unwrap()));
+    ann.ask(&["init", &lost]);
+    assert!(ann.run(&["init", &office.card("S1")]).fails(3, "not_possible").contains("Ann (A1)"));
+    let notice = office.revoke("A1");
+    office.enrol(ROSTER);
+    ann.ask(&["init", &office.card("A1")]);
+    ann.run(&["init", &lost]).fails(3, "not_possible");
+    ann.ask(&["notice", &notice]);
+    ann.run(&["init", "--replace", &lost]).fails(40, "revoked");
+
+    let guest = Device::new("Guest");
+    let (call, _) = guest.call(&[]);
+    guest.run(&["init", &office.card("S1")]).fails(21, "home_in_use");
+    drop(call);
+    assert!(
+        guest.run(&["init", &office.card("S1")]).fails(3, "not_possible").contains("saved call")
+    );
+    guest.ask(&["init", "--replace", &office.card("S1")]);
+    guest.start(&["join"]).fails(3, "not_possible");
+}
+
+#[test]
+fn members_are_verified_and_no_typed_name_is() {
+    let (office, rival) = (Office::new(ROSTER), Office::new(ROSTER));
+    let ann = office.member("A1");
+    let others = [
+        office.member("S1"),
+        office.member("S2"),
+        rival.member("Z1"),
+        Device::new("verified  Bo (B1)"),
+    ];
+    let (_call, ticket) = ann.call(&[]);
+    let _others = others.each_ref().map(|other| other.join(&ticket));
+    eventually(|| {
+        let call = ann.ask(&["status"])["calls"][0].clone();
+        (call["members"].as_array()?.len() == 5
+            && each(&call["verified"], "callsign") == ["A1", "S1", "S2"])
+        .then_some(())
+    });
+    let words = ann.words(&["status"]);
+    let marked = |mark| words.lines().filter(|line| line.starts_with(mark)).collect::<Vec<_>>();
+    assert_eq!((marked("  verified ").len(), marked("  guest ").len()), (3, 2), "{words}");
+    assert!(
+        words.contains("as Ann (A1)") && marked("  verified  Sam#")[1].contains("(S2)"),
+        "{words}"
+    );
+    assert_eq!(ann.ask(&["expel", "s2"])["name"], "Sam");
+}
+
+#[test]
+fn a_lost_tablet_is_voted_out_refused_and_replaced() {
+    let office = Office::new(ROSTER);
+    let [ann, sam, zoe, lost] = ["A1", "S1", "Z1", "S2"].map(|callsign| office.member(callsign));
+    let (mut call, ticket) = ann.call(&[]);
+    let [_sam, mut zoes, mut thief] = [&sam, &zoe, &lost].map(|member| member.join(&ticket));
+    let notice = office.file("lost.txt", format!("Pass this on:\n{}", office.revoke("S2")));
+    assert_eq!(each(&sam.ask(&["notice", &notice])["new"], "callsign"), ["S2"]);
+    thief.fails(15, "barred");
+    call.until("poll", |poll| poll["carried"] == true);
+
+    // Zoë had it only from the others, and it holds after a restart, in another call.
+    eventually(|| (zoe.ask(&["notice"])["notices"] != json!([])).then_some(()));
+    zoe.ask(&["leave"]);
+    zoes.exit();
+    let (mut zoes, ticket) = zoe.call(&["--new"]);
+    lost.start(&["join", &ticket]).fails(40, "revoked");
+    office.enrol(ROSTER);
+    let _replacement = office.member("S2").join(&ticket);
+    zoes.view_of(&["Zoë", "Sam"]);
+}
+
+#[test]
+fn a_side_that_cannot_remove_a_lost_tablet_says_that_it_hears() {
+    let office = Office::new(ROSTER);
+    let [ann, sam, zoe, lost] = ["A1", "S1", "Z1", "S2"].map(|callsign| office.member(callsign));
+    let (mut call, ticket) = ann.call(&[]);
+    let [sams, zoes, mut thief] = [&sam, &zoe, &lost].map(|member| member.join(&ticket));
+    call.until("view", |view| view["members"].as_array().unwrap().len() == 4);
+    [&sams, &zoes].iter().for_each(|away| away.signal(Signal::SIGSTOP));
+    call.phase("cut_off");
+    ann.ask(&["notice", &office.revoke("S2")]);
+    assert_eq!(call.next("overheard")["callsign"], "S2");
+    let words = ann.words(&["status"]);
+    assert!(words.contains("can still hear this call. This side is cut off"), "{words}");
+    [&sams, &zoes].iter().for_each(|away| away.signal(Signal::SIGCONT));
+    thief.fails(15, "barred");
+}
+
+#[test]
+fn a_notice_that_is_damaged_or_a_strangers_is_refused() {
+    let (office, rival) = (Office::new(ROSTER), Office::new(ROSTER));
+    let (ann, notice) = (office.member("A1"), office.revoke("Z1"));
+    Device::new("Guest").run(&["notice", &notice]).fails(44, "no_organisation");
+    assert!(
+        ann.run(&["notice", &rival.revoke("Z1")])
+            .fails(42, "bad_notice")
+            .contains("not from Relief")
+    );
+    assert!(ann.run(&["notice", &notice[..150]]).fails(42, "bad_notice").contains("cut short"));
+    assert!(ann.run(&["notice", "missing.txt"]).fails(42, "bad_notice").contains("missing.txt"));
+    assert!(
+        ann.run(&["notice", &notice[..150], &notice]).fails(42, "bad_notice").starts_with("1 of 2")
+    );
+    assert_eq!(
+        ann.ask(&["notice", &notice]),
+        json!({"event": "notices_taken", "new": [], "held": 1})
+    );
+    assert!(
+        office
+            .device
+            .run(&["org", "revoke", "Sam"])
+            .fails(3, "not_possible")
+            .contains("more than one")
+    );
+}
