@@ -15,6 +15,23 @@ const NETWORKS: [&str; 4] = [
     "delay_ms = 30, jitter_ms = 20, loss_percent = 2",
     "delay_ms = 80, jitter_ms = 20, loss_percent = 5, duplicate_percent = 2",
 ];
+/// What can happen, and how often.
+const EPISODES: [(&str, usize); 14] = [
+    ("join", 6),
+    ("open", 2),
+    ("open at once", 2),
+    ("wait", 1),
+    ("leave", 2),
+    ("regroup", 3),
+    ("expel", 2),
+    ("split", 4),
+    ("one way", 1),
+    ("heal", 2),
+    ("move", 1),
+    ("power_loss", 2),
+    ("restart", 3),
+    ("swap", 2),
+];
 
 #[test]
 fn any_evening_keeps_the_promises_and_ends_in_one_call() {
@@ -38,6 +55,8 @@ struct Evening {
     alive: Vec<bool>,
     /// Only this peer's disk goes back in time, because several could fork a call after a blackout.
     old_disk: usize,
+    /// Whether the last person may have been expelled, and so need not end up in the call.
+    has_outcast: bool,
     /// Every view that anybody has taken as committed.
     views: BTreeMap<Digest, Arc<View>>,
     /// The newest view that each peer has reported as saved, since its disk was last swapped.
@@ -51,34 +70,23 @@ impl Evening {
         let mut site = site_with(people, seed, NETWORKS[dice.below(NETWORKS.len())]);
         let (old_disk, (views, saved)) = (dice.below(people), Default::default());
         site.make(&old_disk.to_string(), "snapshot");
-        Self { site, dice, alive: vec![true; people], old_disk, views, saved }
+        Self { site, dice, alive: vec![true; people], old_disk, has_outcast: false, views, saved }
     }
 
     /// One thing befalls some of the people at once.
     fn episode(&mut self) {
-        let (kind, share) = (self.dice.below(16), 1 + self.dice.below(4));
+        let kinds: Vec<_> = EPISODES.iter().flat_map(|(kind, odds)| vec![*kind; *odds]).collect();
+        let (kind, share) = (kinds[self.dice.below(kinds.len())], 1 + self.dice.below(4));
         let (some, others): (Vec<_>, Vec<_>) =
             (0..self.alive.len()).partition(|_| self.dice.below(4) < share);
-        let kind = ["join", "join", "join", "open", "open at once", "wait", "leave", "regroup"]
-            .into_iter()
-            .chain([
-                "regroup",
-                "split",
-                "split",
-                "heal",
-                "power_loss",
-                "restart",
-                "restart",
-                "swap",
-            ])
-            .nth(kind)
-            .unwrap();
         println!("{kind} {some:?}");
         match kind {
-            "split" if !some.is_empty() && !others.is_empty() => {
-                self.site.split(&[&list(&some), &list(&others)]);
+            "split" | "one way" if !some.is_empty() && !others.is_empty() => {
+                let (sides, one_way) = ([list(&some), list(&others)], kind == "one way");
+                self.site.step(&format!("do = 'split', sides = {sides:?}, one_way = {one_way}"));
             }
-            "split" | "heal" => _ = self.site.heal(),
+            "split" | "one way" | "heal" => _ = self.site.heal(),
+            "expel" => self.expel(),
             "swap" => self.swap_disk(),
             _ => some.into_iter().for_each(|person| self.befall(person, kind)),
         }
@@ -90,6 +98,7 @@ impl Evening {
             "restart" => return self.restart(person, "intact"),
             _ if !self.alive[person] => return,
             "power_loss" => self.alive[person] = false,
+            "move" => return self.relocate(person),
             "join" => _ = self.site.join_channel(who, MED, WithCompany),
             "wait" => _ = self.site.join_channel(who, MED, Never),
             "open" | "open at once" => _ = self.site.join_channel(who, MED, Alone),
@@ -104,6 +113,38 @@ impl Evening {
         }
         if kind == "power_loss" {
             self.site.make(who, kind);
+        }
+    }
+
+    fn relocate(&mut self, person: usize) {
+        self.site.make(&person.to_string(), "move");
+        for other in (0..self.alive.len()).filter(|other| self.alive[*other]) {
+            self.site.show_lan(&other.to_string(), 0);
+        }
+    }
+
+    /// In a large enough team, everybody wants the last person out of whatever call they share.
+    fn expel(&mut self) {
+        let Some(outcast) = self.alive.len().checked_sub(1).filter(|last| *last >= 3) else {
+            return;
+        };
+        let device = self.site.device(outcast);
+        for person in 0..outcast {
+            for call in self.site.calls(person) {
+                let asked = self.site.operate(person, |peer, now| peer.expel(now, call, device));
+                self.has_outcast |= asked.is_ok();
+            }
+        }
+    }
+
+    /// A merge asks the people about the other call's bar.
+    fn say_yes(&mut self, people: usize) {
+        for person in 0..people {
+            self.site.operate(person, |peer, now| {
+                for status in peer.status(now) {
+                    status.polls.iter().for_each(|it| _ = peer.vote(now, status.call, it.id, true));
+                }
+            });
         }
     }
 
@@ -132,18 +173,21 @@ impl Evening {
             self.restart(person, "intact");
         }
         self.site.heal().join_channel(all, MED, WithCompany);
+        let people = people - usize::from(self.has_outcast);
+        let all = &format!("0-{}", people - 1);
         let together = |site: &mut Incident| {
             let views = BTreeSet::from_iter((0..people).map(|person| live_view(site, person)));
-            let full = views.first().unwrap().is_some_and(|(seats, _)| seats == people);
+            let full = views.first().unwrap().is_some_and(|(seats, _)| seats >= people);
             views.len() == 1 && full && site.all_hear(all)
         };
         for _ in 0..150 {
+            self.say_yes(people);
             if together(self.site.advance(100)) && together(self.site.advance(1_000)) {
                 let gap = self.site.listen().advance(4_000).longest_gap(all);
                 return assert!(gap <= PROMISED_GAP, "a gap of {gap} ms in the one call");
             }
         }
-        for person in 0..people {
+        for person in 0..self.alive.len() {
             for it in self.site.operate(person, |peer, now| peer.status(now)) {
                 let view = it.view.map(|view| (view.number, view.seats.len()));
                 println!("{person}: {:?} {:?} {:?} {view:?}", it.call, it.phase, it.refusal);
