@@ -211,6 +211,9 @@ impl Membership {
         self.wake_by(due);
         if let Some(swept_at) = swept_at.filter(|_| members == 0) {
             self.consider_opening(now, swept_at);
+        } else if members > 0 && !self.has_key() && self.is_stranded(now) {
+            // The call froze, or moved on, between giving us a seat and giving us its key.
+            self.refuse(Refusal::CutOff);
         }
     }
 
