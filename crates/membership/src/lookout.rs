@@ -19,6 +19,8 @@ const BURST: usize = 16;
 const REST: Duration = ms(250);
 /// A sweep passes every address at least this often, since a knock or its answer may be lost.
 const PASSES: u32 = 2;
+/// Further passes, while the sweep lasts, reach only this many of the best addresses.
+const BEST: usize = 2 * BURST;
 /// How many people of the channel are kept in mind, and for how long after their last answer.
 const MAX_COMPANY: usize = 64;
 const COMPANY_LIFE: Duration = ms(5_000);
@@ -95,8 +97,10 @@ impl Lookout {
         now >= self.due || !self.callers.is_empty()
     }
 
-    pub fn company(&self, now: Time) -> impl Iterator<Item = &Sighting> {
-        self.company.values().filter(move |seen| now - seen.at < COMPANY_LIFE)
+    /// Those lately seen, once each, though one may answer at several addresses.
+    pub fn company(&self, now: Time) -> Vec<Sighting> {
+        let fresh = self.company.values().filter(|seen| now - seen.at < COMPANY_LIFE);
+        BTreeMap::from_iter(fresh.map(|seen| (seen.device, *seen))).into_values().collect()
     }
 
     pub fn handle_knock(&mut self, now: Time, from: SocketAddr) {
@@ -149,6 +153,10 @@ impl Lookout {
         mut sweep: Sweep,
         mut all: Vec<SocketAddr>,
     ) -> Vec<SocketAddr> {
+        if sweep.passes >= PASSES {
+            let mut rank = 0..;
+            all.retain(|it| rank.next() < Some(BEST) || !self.knocked.contains_key(it));
+        }
         // Only the latest few hundred knocks can be answered. So that a distant address among the
         // best has time to, every other pass ends with those.
         if sweep.passes % 2 == 1 {

@@ -1,0 +1,93 @@
+//! What is said at a channel's gate, and what is made of the answers.
+
+use std::net::SocketAddr;
+
+use muster_link::{Knock, Time};
+
+use super::Membership;
+use crate::lookout::Sighting;
+use crate::message::{Answer, Bearer, Verdict};
+use crate::{MAX_MEMBERS, Output, View};
+
+impl Membership {
+    /// Notes a knock, and gives what its answer says of us if it came through the channel's gate.
+    pub(in crate::membership) fn greet_at_gate(
+        &mut self,
+        now: Time,
+        knock: &Knock,
+    ) -> Option<Bearer> {
+        let in_touch = self.presence.seats().iter().filter(|seat| seat.in_touch).count().max(1);
+        let seats = if self.is_on_air() && !self.is_giving_way() { in_touch as u8 } else { 0 };
+        let post = self.post.as_mut().filter(|post| post.gate == knock.gate)?;
+        post.lookout.handle_knock(now, knock.from);
+        Some(Bearer { pass: post.pass.clone(), seats, opens: post.would_open() })
+    }
+
+    /// Tells a knocker that we too are looking for the channel's call.
+    pub(in crate::membership) fn answer_as_seeker(&mut self, now: Time, knock: Knock) {
+        let bearer = self.greet_at_gate(now, &knock).filter(|_| self.intent.is_in());
+        if bearer.is_some() {
+            let answer = Answer { call: knock.gate, bearer, ..self.plain_answer(Verdict::Wait) };
+            self.send_answer(now, knock, &answer);
+        }
+    }
+
+    /// Takes an answer that bears a pass, if that is good for our channel and its bearer is welcome.
+    pub(in crate::membership) fn handle_bearer(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        answer: &Answer,
+    ) {
+        let barred = self.view().is_some_and(|view| view.barred.contains(&answer.device));
+        let (Some(post), Some(bearer)) = (&mut self.post, &answer.bearer) else { return };
+        if barred || !bearer.pass.admits(post.organisation, &answer.device, &post.channel) {
+            return;
+        }
+        let (on_air, in_a_call) = (usize::from(bearer.seats), answer.call != post.gate);
+        let hung_up = post.leaving.contains(&answer.call);
+        if !(answer.call == self.call && self.presence.is_quorate()) {
+            let sighting = Sighting { device: answer.device, at: now, on_air, opens: bearer.opens };
+            post.lookout.handle_sighting(from, sighting);
+        }
+        if !(in_a_call && self.intent.is_in()) {
+            return;
+        }
+        if answer.call == self.call {
+            // Our own call may have gone on among people, or at addresses, that we never knew.
+            if answer.quorate && self.is_stranded(now) {
+                let ticket = self.ticket_to(from, answer);
+                self.rejoin(now, &ticket);
+            }
+        } else if answer.quorate {
+            self.handle_relative(now, from, answer);
+        } else if on_air > 0 && !hung_up && self.is_stand_in() {
+            // It cannot admit anybody now, but it may heal, or miss this very device's vote.
+            let ticket = self.ticket_to(from, answer);
+            self.outputs.push_back(Output::Redirect(ticket));
+        }
+    }
+
+    /// Whether a channel's call gives way to the one that has answered, where size settles that.
+    ///
+    /// Sizes change, so two calls that ranked each other by size could each move into the other.
+    /// Only a call of one can safely go by size, since its member can keep it from growing.
+    pub(in crate::membership) fn gives_way_by_size(
+        &self,
+        view: &View,
+        answer: &Answer,
+    ) -> Option<bool> {
+        view.charter.channel.as_ref()?;
+        let Some(bearer) = answer.bearer.as_ref().filter(|_| self.post.is_some()) else {
+            // Guests follow where the card holders lead.
+            return Some(false);
+        };
+        match (view.seats.len(), usize::from(bearer.seats)) {
+            (ours, theirs) if ours + theirs > MAX_MEMBERS => Some(false),
+            (1, _) if !self.agenda.is_empty() || self.round.is_unsettled() => Some(false),
+            (1, 2..) => Some(true),
+            (2.., ..=1) => Some(false),
+            _ => None,
+        }
+    }
+}

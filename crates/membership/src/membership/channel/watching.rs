@@ -1,0 +1,98 @@
+//! Looking for a channel's calls, and opening one when there is none.
+
+use std::time::Duration;
+
+use muster_link::{Time, ms, wire};
+
+use super::{Membership, Opening};
+use crate::lookout::Field;
+use crate::message::{Application, Flag};
+use crate::{Charter, Output, Refusal, ViewNumber};
+
+/// How long each of those who would open the call waits for the one before it.
+const TURN_TO_OPEN: Duration = ms(400);
+/// The most turns that anybody waits.
+const MAX_TURNS: usize = 3;
+
+impl Membership {
+    /// Knocks at the channel's gate, and says so or opens a call if nobody is on the air.
+    pub(in crate::membership) fn look_out(&mut self, now: Time) {
+        let members = self.seats_on_air() as u32;
+        let leads = self.view().is_some_and(|view| view.leader == self.me.0);
+        let Some(post) = self.post.as_mut().filter(|_| self.intent.is_in()) else { return };
+        post.opening.take_if(|_| members > 0);
+        if post.lookout.is_due(now) {
+            // One who is leaving, or has moved on, may be in another call of the channel.
+            let here = self.presence.seats().iter().filter(|seat| {
+                seat.in_touch && !seat.status.is(Flag::Leaving) && !seat.status.is(Flag::Retired)
+            });
+            let waited = now - post.lookout.swept_at().unwrap_or(now);
+            let field = Field {
+                likely: self.notes.addresses.values().copied().collect(),
+                others: self.neighbours.ranked(),
+                ours: here.filter_map(|seat| self.links.health(&seat.voice)?.address).collect(),
+                // A whole call sends 20 knocks a second at most, and one a second to each address.
+                pace: match members {
+                    0 => ((waited / 20).clamp(ms(500), ms(5_000)), ms(1_000)),
+                    _ => (ms(50) * members.max(4), ms(1_000) * members),
+                },
+                greets: leads || post.would_open(),
+                offset: usize::from(u16::from_le_bytes([self.me.1.0[0], self.me.1.0[1]])),
+            };
+            for to in post.lookout.take_turn(now, field) {
+                self.links.knock(now, post.gate, to, &wire::encode(&None::<Application>));
+            }
+        }
+        let (due, swept_at) = (post.lookout.due(), post.lookout.swept_at());
+        self.wake_by(due);
+        if let Some(swept_at) = swept_at.filter(|_| members == 0) {
+            self.consider_opening(now, swept_at);
+        } else if members > 0 && !self.has_key() && self.is_stranded(now) {
+            // The call froze, or moved on, between giving us a seat and giving us its key.
+            self.refuse(Refusal::CutOff);
+        }
+    }
+
+    fn consider_opening(&mut self, now: Time, swept_at: Time) {
+        let in_vain = self.is_stand_in() || self.is_stranded(now);
+        let Some(post) = self.post.as_ref().filter(|_| in_vain) else { return };
+        let company = post.lookout.company(now);
+        let on_air = company.iter().map(|seen| seen.on_air).max().unwrap_or(0);
+        let waiting = 1 + company.iter().filter(|seen| seen.on_air == 0).count();
+        let wanted = match post.opening {
+            Some(Opening::Alone) => true,
+            Some(Opening::WithCompany) => waiting > on_air.max(1),
+            Some(Opening::Never) | None => false,
+        };
+        let ahead = company.iter().filter(|seen| seen.opens && seen.device < self.me.0).count();
+        let turn = swept_at + TURN_TO_OPEN * ahead.min(MAX_TURNS) as u32;
+        match wanted {
+            true if now >= turn => self.outputs.push_back(Output::MustRegroup),
+            true => self.wake_by(turn),
+            false if self.refusal.is_some() && !self.is_stand_in() => {}
+            false if on_air > 0 => self.refuse(Refusal::CutOff),
+            false => self.refuse(Refusal::NoCall),
+        }
+    }
+
+    /// A new call of the channel, if this peer is in none and nobody is about to admit it.
+    pub(in crate::membership) fn open_call(&mut self, now: Time) -> Option<Self> {
+        let free = self.record.is_none() && self.intent.is_in() && !self.seeker.is_sponsored(now);
+        let mut post = self.post.clone().filter(|_| free)?;
+        let first =
+            self.is_stand_in() && post.lookout.company(now).iter().all(|seen| seen.on_air == 0);
+        let charter = Charter {
+            call: post.gate,
+            name: post.channel.name().clone(),
+            ask: false,
+            rung: false,
+            channel: Some((post.organisation, post.channel.clone())),
+            // One that is opened beside a cut-off call ranks below it, should that have a majority.
+            ancestors: vec![(post.gate, ViewNumber(first.into()))],
+        };
+        let mut opened = Self::found(now, self.who.clone(), self.random.fork(), charter, None);
+        post.lookout.start_sweep(now);
+        opened.post = Some(post);
+        Some(opened)
+    }
+}
