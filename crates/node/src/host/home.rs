@@ -23,7 +23,7 @@ pub struct Home {
     identity: Identity,
     card: Option<Card>,
     /// The kernel releases it however the process ends.
-    _lock: File,
+    lock: File,
 }
 
 /// Why a home cannot be used.
@@ -89,7 +89,7 @@ impl Home {
         }
         let card = Self::peek_card(path)?;
         if let Some(identity) = card.as_ref().map(|card| card.identity().clone()) {
-            return Ok(Self { folder, identity, card, _lock: lock });
+            return Ok(Self { folder, identity, card, lock });
         }
         let identity = match folder.read(IDENTITY) {
             Ok(bytes) => parse_identity(&Zeroizing::new(bytes), path.join(IDENTITY))?,
@@ -98,7 +98,7 @@ impl Home {
             }
             Err(error) => return Err(failed(error)),
         };
-        Ok(Self { folder, identity, card, _lock: lock })
+        Ok(Self { folder, identity, card, lock })
     }
 
     /// Where it is.
@@ -134,6 +134,13 @@ impl Home {
             return Ok(());
         }
         self.folder.replace(setting, line.as_bytes())
+    }
+}
+
+/// A child that another thread is starting shares the descriptor, so closing it is not enough.
+impl Drop for Home {
+    fn drop(&mut self) {
+        let _ = self.lock.unlock();
     }
 }
 

@@ -92,7 +92,7 @@ impl<A: App + Send> Node<A> {
         let mut peer = Peer::new(Config {
             identity: home.identity().clone(),
             card: home.card().cloned(),
-            name: home.card().map_or(name, |card| card.credential().name.clone()),
+            name,
             kind,
             random: fresh_random(),
             addresses: addresses(address),
