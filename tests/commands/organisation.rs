@@ -113,6 +113,8 @@ fn a_rerun_writes_only_what_changed_and_names_the_cards_that_still_work() {
         written,
         ["N1.card", "N1.png", "S1.card", "S1.png", "S2.card", "S2.png", "cards.html"]
     );
+    let again = office.enrol(fs::read(office.path("roster.csv")).unwrap());
+    assert_eq!(again["still_valid"], edited["still_valid"]);
     let message = office.device.run(&["org", "revoke", "s2"]).fails(3, "not_possible");
     assert!(message.contains("Sam (S2)") && message.contains("Kim (S2)"), "{message}");
 }

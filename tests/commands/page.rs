@@ -163,3 +163,23 @@ fn status_counts_only_the_listeners_who_report_hearing() {
     drop((bob, cy));
     eventually(|| (call(0)["heard_by"] == json!(0)).then_some(()));
 }
+
+#[test]
+fn the_page_marks_every_member_and_warns_of_a_revoked_one() {
+    let office = crate::organisation::Office::new("name,callsign,channels\nAnn,A1,\nSam,S1,");
+    let (ann, sam, guest) = (office.member("A1"), office.member("S1"), Device::new("Sam (S1)"));
+    let (_call, ticket) = ann.call(&[]);
+    let _others = [sam.join(&ticket), guest.join(&ticket)];
+    let mut socket = Page::of(&ann).watch();
+    let marks = |scene: &Value| {
+        Value::from_iter((0..3).map(|at| scene["calls"][0]["people"][at]["marks"][0].clone()))
+    };
+    let shown =
+        scene(&mut socket, |scene| marks(scene) == json!(["verified", "verified", "guest"]));
+    assert_eq!(shown["calls"][0]["people"][1]["name"], "Sam (S1)");
+
+    // Ann's yes is no majority without the guest's.
+    ann.ask(&["notice", &office.revoke("S1")]);
+    let shown = scene(&mut socket, |scene| marks(scene) == json!(["verified", "revoked", "guest"]));
+    assert!(shown["notices"].to_string().contains("can still hear"), "{shown}");
+}

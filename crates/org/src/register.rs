@@ -36,7 +36,7 @@ impl Register {
         &self.authority
     }
 
-    /// Every card that has been made, revoked or not, as it was last made.
+    /// Every card that has been made, revoked or not, with every channel that it ever had.
     pub fn issued(&self) -> impl Iterator<Item = &Entry> {
         self.issued.values()
     }
@@ -54,9 +54,15 @@ impl Register {
             .expect("few are revoked")
     }
 
-    /// Notes that a card was given out.
+    /// Notes that a card was given out. The device's earlier cards still open their channels.
     pub fn record(&mut self, entry: &Entry) {
-        self.issued.insert(entry.device, entry.clone());
+        let mut entry = entry.clone();
+        entry
+            .channels
+            .extend(self.issued.remove(&entry.device).into_iter().flat_map(|it| it.channels));
+        entry.channels.sort();
+        entry.channels.dedup();
+        self.issued.insert(entry.device, entry);
     }
 
     /// Disowns a device. Doing it again gives the same notice.
@@ -75,9 +81,7 @@ impl Register {
     /// Adds all that another copy of the same organisation remembers.
     pub fn merge(&mut self, other: &Self) {
         other.notices.iter().for_each(|notice| self.recall(notice));
-        for entry in other.issued().filter(|entry| entry.organisation == self.authority.id()) {
-            self.issued.entry(entry.device).or_insert_with(|| entry.clone());
-        }
+        other.issued().for_each(|entry| self.record(entry));
     }
 
     /// The key on a line of its own, so that it outlives damage to the lists, and then the lists.
