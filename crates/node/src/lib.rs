@@ -20,5 +20,7 @@ pub use muster_org::{
     Authority, Card, Channel, ChannelError, Credential, Entry, MAX_CHANNELS, Notice, Notices,
     OrgId, PaperError, Person, Register, Secret,
 };
-pub use peer::{Action, Config, DamagedRecord, Peer};
+pub use peer::{
+    Action, Config, DamagedRecord, Direction, Miss, Peer, Ring, RingError, RingId, RingState,
+};
 pub use store::{Change, Disk, Folder, Record, Store, StoreError};

@@ -5,6 +5,7 @@ mod channels;
 mod neighbours;
 mod notices;
 mod overlap;
+mod ringing;
 mod succession;
 
 use std::collections::VecDeque;
@@ -21,6 +22,8 @@ use muster_membership::{
 use self::call::Call;
 use self::neighbours::Upkeep;
 use self::overlap::Overlap;
+use self::ringing::Ringing;
+pub use self::ringing::{Direction, Miss, Ring, RingError, RingId, RingState};
 
 /// How long a datagram that no call takes keeps the peer from being patient.
 const WARY_FOR: Duration = Duration::from_millis(250);
@@ -58,6 +61,7 @@ pub struct Peer {
     /// The [`Membership::horizon`] of each call that has ended here, newest first.
     horizons: VecDeque<(CallId, ViewNumber)>,
     overlap: Overlap,
+    ringing: Ringing,
 }
 
 /// What a peer starts with.
@@ -94,6 +98,8 @@ pub enum Action {
     Play(CallId, DeviceId, Frame),
     /// Tell the person.
     Event(CallId, Event),
+    /// Tell the person of a ring.
+    Ring(Box<Ring>),
     /// Only with [`Probe::trace`].
     Trace(CallId, Trace),
     /// Only with [`Probe::trace`].
@@ -107,12 +113,15 @@ pub struct DamagedRecord;
 
 impl Peer {
     /// A peer in no call.
-    pub fn new(Config { identity, card, name, kind, random, addresses, probe }: Config) -> Self {
+    pub fn new(
+        Config { identity, card, name, kind, mut random, addresses, probe }: Config,
+    ) -> Self {
         let name = card.as_ref().map_or(name, |card| card.credential().name.clone());
         let (calls, actions, orphaned_writes) = Default::default();
         let mut neighbours = Neighbours::default();
         neighbours.set_own(&addresses);
         Self {
+            ringing: Ringing::new(card.clone(), &mut random),
             who: Who { identity, card, name, kind, probe },
             random,
             addresses,
@@ -238,7 +247,9 @@ impl Peer {
         self.first_offer = (self.first_offer + 1) % self.calls.len().max(1);
         let (later, first) = self.calls.split_at_mut(self.first_offer);
         let mut calls = first.iter_mut().chain(later);
-        if !calls.any(|call| call.membership.links().handle_datagram(now, from, datagram)) {
+        if !calls.any(|call| call.membership.links().handle_datagram(now, from, datagram))
+            && !self.ringing.handle_datagram(now, from, datagram)
+        {
             self.wary_until = now + WARY_FOR;
             self.calls
                 .iter_mut()
@@ -258,12 +269,14 @@ impl Peer {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Time) {
         self.calls.iter_mut().for_each(|call| call.handle_timeout(now));
+        self.ringing.handle_timeout(now);
         self.keep_up_with_neighbours(now);
     }
 
     /// When the next timer is due.
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.calls.iter().map(Call::poll_timeout).chain(self.upkeep.hail_at).min()
+        let calls = self.calls.iter().map(Call::poll_timeout);
+        calls.chain(self.upkeep.hail_at).chain(self.ringing.poll_timeout()).min()
     }
 
     /// For how long a driver that wants to save wakes may put off the timers, and the datagrams
@@ -286,7 +299,11 @@ impl Peer {
     fn next_action(&mut self, now: Time) -> Option<Action> {
         while self.actions.is_empty() {
             self.calls.iter_mut().for_each(|call| call.pump(now, &mut self.actions));
-            if !self.gather_notices() & !self.follow_succession(now) & !self.remove_ended() {
+            if !self.gather_notices()
+                & !self.follow_succession(now)
+                & !self.pursue_rings(now)
+                & !self.remove_ended()
+            {
                 break;
             }
         }

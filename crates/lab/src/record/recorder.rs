@@ -108,7 +108,7 @@ impl<S: Sink> Recorder<S> {
                 let headers = if transmit.to.is_ipv4() { 28 } else { 48 };
                 return self.sent(now, transmit.bytes.len() + headers);
             }
-            Action::Keep(_) => return,
+            Action::Keep(_) | Action::Ring(_) => return,
             Action::Save(call, _)
             | Action::Forget(call, _)
             | Action::Play(call, ..)
@@ -118,7 +118,7 @@ impl<S: Sink> Recorder<S> {
         };
         let Some(slot) = self.slot(call).or_else(|| self.bind_by_ancestors(action)) else { return };
         match action {
-            Action::Send(_) | Action::Keep(_) => {}
+            Action::Send(_) | Action::Keep(_) | Action::Ring(_) => {}
             Action::Save(..) => self.note(now, slot, Note::WriteIssued),
             Action::Forget(..) => self.note(now, slot, Note::Forgot),
             Action::Play(_, speaker, frame) => self.played(now, slot, speaker, frame),

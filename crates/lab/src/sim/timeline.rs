@@ -97,7 +97,7 @@ impl Timeline {
         }
         let (detail, call, what) = match action {
             Action::Send(_) | Action::Event(_, Event::Committed(_)) => return,
-            Action::Keep(_) => return,
+            Action::Keep(_) | Action::Ring(_) => return,
             Action::Play(..) | Action::Sealed(..) if !self.tells(Detail::Packets) => return,
             Action::Play(call, speaker, frame) => {
                 (Detail::Packets, call, format!("plays frame {} of {speaker:?}", frame.sequence))

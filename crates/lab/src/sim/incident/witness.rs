@@ -63,7 +63,7 @@ impl Witness {
                 }
                 self.largest_record = self.largest_record.max(*bytes);
             }
-            Action::Forget(..) | Action::Keep(_) => {}
+            Action::Forget(..) | Action::Keep(_) | Action::Ring(_) => {}
         }
         true
     }

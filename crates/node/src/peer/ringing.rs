@@ -1,0 +1,146 @@
+//! Ringing: finding one person of the organisation by name, and a call of two if they answer.
+//!
+//! `docs/ringing.md` tells the story.
+
+mod lines;
+mod phone;
+mod ring;
+mod search;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use muster_link::{CallId, Name, Random, Time, ms};
+use muster_membership::{CallStatus, Membership, Ticket};
+use muster_org::Card;
+
+use self::phone::Phone;
+pub use self::ring::{Direction, Miss, Ring, RingError, RingId, RingState};
+use super::{Action, Peer};
+
+/// How long the one who is left stays, so that the one who hung up learns that it was recorded.
+const PARTING: Duration = ms(300);
+/// How long a rung call outlives its last contact. Its microphone may be open, and must not come
+/// back to life hours later.
+const OUT_OF_TOUCH: Duration = ms(60_000);
+
+pub(super) struct Ringing {
+    /// Only with a card.
+    phone: Option<Box<Phone>>,
+    /// The rung calls in which nobody else is in touch, and when each is to be hung up.
+    deserted: BTreeMap<CallId, Time>,
+}
+
+impl Ringing {
+    pub fn new(card: Option<Card>, random: &mut Random) -> Self {
+        let phone = card.map(|card| Box::new(Phone::new(card, random.fork())));
+        Self { phone, deserted: BTreeMap::new() }
+    }
+
+    pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) -> bool {
+        let mut lines = self.phone.iter_mut().flat_map(|phone| phone.lines());
+        lines.any(|lines| lines.links.handle_datagram(now, from, datagram))
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        let lines = self.phone.iter_mut().flat_map(|phone| phone.lines());
+        lines.for_each(|lines| lines.links.handle_timeout(now));
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.deserted
+            .values()
+            .copied()
+            .chain(self.phone.as_ref().and_then(|p| p.poll_timeout()))
+            .min()
+    }
+}
+
+impl Peer {
+    /// Rings the person with this callsign or name, in any letter case. [`Action::Ring`] follows
+    /// with each change. If that person is ringing this device, it answers them.
+    pub fn ring(&mut self, now: Time, name: Name) -> Result<RingId, RingError> {
+        self.with_phone(|phone, peer| phone.place(now, peer, name))?
+    }
+
+    /// Answers whoever is ringing.
+    pub fn answer(&mut self, now: Time) -> Result<RingId, RingError> {
+        self.with_phone(|phone, peer| phone.answer(now, peer))?
+    }
+
+    /// Declines whoever is ringing, or cancels the ring that was placed here.
+    pub fn end_ring(&mut self, now: Time) -> Result<RingId, RingError> {
+        self.with_phone(|phone, peer| phone.give_up(now, peer))?
+    }
+
+    /// The ring that is under way. There is one at most.
+    pub fn current_ring(&self) -> Option<&Ring> {
+        self.ringing.phone.as_ref()?.ring()
+    }
+
+    /// Does what is due. True if that may have given a call more to do.
+    pub(super) fn pursue_rings(&mut self, now: Time) -> bool {
+        let _ = self.with_phone(|phone, peer| {
+            phone.advance(now, peer);
+            for lines in phone.lines() {
+                let transmits = std::iter::from_fn(|| lines.links.poll_transmit(now));
+                peer.actions.extend(transmits.map(Action::Send));
+            }
+        });
+        self.end_deserted_calls(now)
+    }
+
+    /// A rung call is over when nobody else is left in it.
+    fn end_deserted_calls(&mut self, now: Time) -> bool {
+        let connecting = self.ringing.phone.as_ref().and_then(|phone| phone.connecting());
+        let ends_at = |status: CallStatus| {
+            let alone = status.view.is_some_and(|view| view.seats.len() == 1);
+            let due = now + if alone { PARTING } else { OUT_OF_TOUCH };
+            let due = self.ringing.deserted.get(&status.call).map_or(due, |old| due.min(*old));
+            (status.in_touch.len() <= 1 && Some(status.call) != connecting)
+                .then_some((status.call, due))
+        };
+        self.ringing.deserted = self.rung_calls(now).filter_map(ends_at).collect();
+        let over: Vec<_> = self.ringing.deserted.extract_if(.., |_, due| *due <= now).collect();
+        over.iter().for_each(|(call, _)| _ = self.leave(now, *call));
+        !over.is_empty()
+    }
+
+    fn rung_calls(&self, now: Time) -> impl Iterator<Item = CallStatus> {
+        let rung = |call: &&Membership| {
+            call.view().is_some_and(|view| view.charter.rung) && call.is_off_hook()
+        };
+        let calls = self.calls.iter().filter(|call| call.is_shown()).map(|call| &call.membership);
+        calls.filter(rung).map(move |call| call.status(now))
+    }
+
+    fn is_in_rung_call(&self, now: Time) -> bool {
+        self.rung_calls(now).any(|status| status.in_touch.len() > 1)
+    }
+
+    fn start_rung_call(&mut self, now: Time, name: Name) -> CallId {
+        let started = Membership::start_rung(now, self.who.clone(), self.random.fork(), name);
+        self.add(started)
+    }
+
+    /// A ticket that leads to this peer at the one address that is known to work.
+    fn invite_to(&self, call: CallId, here: SocketAddr) -> Option<Ticket> {
+        self.calls[self.position(call)?].membership.invite(&[here]).ok()
+    }
+
+    /// The lowest cap that any call has found on the uplink.
+    fn uplink(&mut self) -> Option<u32> {
+        self.calls.iter_mut().filter_map(|call| call.membership.links().uplink()).min()
+    }
+
+    fn with_phone<R>(
+        &mut self,
+        act: impl FnOnce(&mut Phone, &mut Self) -> R,
+    ) -> Result<R, RingError> {
+        let mut phone = self.ringing.phone.take().ok_or(RingError::NoCard)?;
+        let result = act(&mut phone, self);
+        self.ringing.phone = Some(phone);
+        Ok(result)
+    }
+}

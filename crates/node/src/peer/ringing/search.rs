@@ -1,0 +1,72 @@
+//! Asking every neighbour for one name, at a pace that leaves room for audio.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use muster_link::{Time, ms};
+
+/// Knocks a second, unless the uplink is known to be capped: about 1.6 Mbit/s.
+const RATE: u32 = 500;
+/// A knock's size on the wire, and the share of a capped uplink that knocks may take.
+const KNOCK_BITS: u32 = 4_000;
+const SHARE: u32 = 3;
+/// Knocks leave in small batches, to save wakes.
+const TICK: Duration = ms(10);
+/// An address that has been asked this often, this far apart, is taken not to have the name.
+const THOROUGH: u32 = 3;
+const SOON: Duration = ms(100);
+/// How long after the last of those its answer is waited for.
+const ANSWER: Duration = ms(400);
+/// After that, the asking goes on at this fraction of the pace.
+const EASING: u32 = 3;
+
+#[derive(Default)]
+pub struct Search {
+    /// How often each address has been asked, and when last.
+    asked: BTreeMap<SocketAddr, (u32, Time)>,
+    next_at: Time,
+}
+
+impl Search {
+    /// Whom to ask now: those who have been asked least often, in the order of `addresses`.
+    pub fn due(
+        &mut self,
+        now: Time,
+        addresses: &[SocketAddr],
+        uplink: Option<u32>,
+    ) -> Vec<SocketAddr> {
+        if now < self.next_at {
+            return Vec::new();
+        }
+        let rate = uplink.map_or(RATE, |bits| (bits / SHARE / KNOCK_BITS).clamp(1, RATE));
+        let gap = Duration::from_secs(1) / rate;
+        let later = ANSWER.max(gap * EASING * addresses.len() as u32);
+        let times = |address: &SocketAddr| match self.asked.get(address) {
+            Some((times, at)) if now < *at + if *times < THOROUGH { SOON } else { later } => None,
+            asked => Some((asked.map_or(0, |(times, _)| *times), *address)),
+        };
+        let mut due: Vec<_> = addresses.iter().filter_map(times).collect();
+        due.sort_by_key(|(times, _)| *times);
+        due.truncate(TICK.as_micros().div_ceil(gap.as_micros()) as usize);
+        self.next_at = now + TICK.max(gap * due.len() as u32);
+        self.asked.extend(due.iter().map(|(times, address)| (*address, (times + 1, now))));
+        due.into_iter().map(|(_, address)| address).collect()
+    }
+
+    /// Whether every one of `addresses` that has the name would have answered by now.
+    pub fn is_thorough(&self, now: Time, addresses: &[SocketAddr]) -> bool {
+        let done = |(times, at): &(u32, Time)| {
+            *times > THOROUGH || *times == THOROUGH && now >= *at + ANSWER
+        };
+        addresses.iter().all(|address| self.asked.get(address).is_some_and(done))
+    }
+
+    pub fn asked(&self) -> usize {
+        self.asked.len()
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.next_at
+    }
+}

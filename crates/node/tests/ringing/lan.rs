@@ -1,0 +1,215 @@
+//! Enrolled peers on a seeded network and a virtual clock. Each talks in every call that it has.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use muster_node::*;
+
+const TICK: Duration = Duration::from_millis(1);
+const FRAME_TICKS: u64 = 20;
+
+pub struct Lan {
+    pub now: Time,
+    pub authority: Authority,
+    pub devices: Vec<Device>,
+    /// In percent, of every datagram.
+    pub loss: usize,
+    /// Those whose datagrams are lost, both ways.
+    pub unplugged: BTreeSet<usize>,
+    /// Sender, receiver and bytes of all that was sent.
+    pub sent: Vec<(usize, usize, Vec<u8>)>,
+    flying: BTreeMap<(Time, usize), usize>,
+    random: Random,
+}
+
+pub struct Device {
+    pub peer: Peer,
+    pub card: Card,
+    pub rings: Vec<Ring>,
+    pub frames: usize,
+    pub saves: usize,
+    stirred: bool,
+}
+
+pub fn address(index: usize) -> SocketAddr {
+    ([10, 0, (index >> 8) as u8, index as u8], 7_400).into()
+}
+
+fn index(address: SocketAddr) -> usize {
+    let SocketAddr::V4(address) = address else { panic!("all addresses are IPv4") };
+    usize::from(address.ip().to_bits() as u16)
+}
+
+pub fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+pub fn card(authority: &Authority, person: &str, callsign: &str) -> Card {
+    let person = Person { name: name(person), callsign: name(callsign), channels: Vec::new() };
+    authority.card(&person, 0)
+}
+
+impl Lan {
+    /// These people, with the callsigns `MED-0` and up, who all know each other's addresses. A
+    /// datagram takes 25 to 35 ms.
+    pub fn of(people: &[&str], seed: u8) -> Self {
+        let mut lan = Self {
+            now: Time::from_micros(1_000_000),
+            authority: Authority::new(name("Relief"), &[seed; 32]),
+            devices: Vec::new(),
+            loss: 0,
+            unplugged: BTreeSet::new(),
+            sent: Vec::new(),
+            flying: BTreeMap::new(),
+            random: Random::from_seed([seed; 32]),
+        };
+        for (index, person) in people.iter().enumerate() {
+            lan.add(card(&lan.authority, person, &format!("MED-{index}")));
+            lan.devices[index].peer.set_nearby((0..people.len()).map(address).collect());
+        }
+        lan
+    }
+
+    /// A device that knows the addresses of those before it.
+    pub fn add(&mut self, card: Card) -> usize {
+        let index = self.devices.len();
+        let mut peer = Peer::new(Config {
+            identity: card.identity().clone(),
+            name: card.credential().name.clone(),
+            card: Some(card.clone()),
+            kind: Kind::Person,
+            random: self.random.fork(),
+            addresses: vec![address(index)],
+            probe: Probe::default(),
+        });
+        peer.set_nearby((0..index).map(address).collect());
+        self.devices.push(Device {
+            peer,
+            card,
+            rings: Vec::new(),
+            frames: 0,
+            saves: 0,
+            stirred: true,
+        });
+        index
+    }
+
+    pub fn act<R>(&mut self, who: usize, act: impl FnOnce(&mut Peer, Time) -> R) -> R {
+        self.devices[who].stirred = true;
+        act(&mut self.devices[who].peer, self.now)
+    }
+
+    pub fn ring(&mut self, caller: usize, callee: &str) {
+        self.act(caller, |peer, now| peer.ring(now, name(callee))).unwrap();
+        self.step();
+    }
+
+    /// Rings by callsign, and returns once both ends say so.
+    pub fn ring_up(&mut self, caller: usize, callee: usize) {
+        self.ring(caller, &format!("MED-{callee}"));
+        self.within(3_000, |lan| {
+            [caller, callee].map(|who| lan.state(who)) == [Some(&RingState::Ringing); 2]
+        });
+    }
+
+    /// Answers, and returns once each hears the other.
+    pub fn answer(&mut self, caller: usize, callee: usize) -> Duration {
+        self.act(callee, Peer::answer).unwrap();
+        self.talk(caller, callee)
+    }
+
+    pub fn talk(&mut self, one: usize, other: usize) -> Duration {
+        self.devices.iter_mut().for_each(|device| device.frames = 0);
+        self.within(4_000, |lan| lan.devices[one].frames > 0 && lan.devices[other].frames > 0)
+    }
+
+    pub fn state(&self, who: usize) -> Option<&RingState> {
+        self.devices[who].rings.last().map(|ring| &ring.state)
+    }
+
+    #[track_caller]
+    pub fn misses(&mut self, who: usize, miss: Miss, millis: u64) {
+        self.within(millis, |lan| lan.state(who).is_some_and(RingState::is_final));
+        assert_eq!(self.state(who), Some(&RingState::Missed(miss)));
+    }
+
+    /// The calls that `who` has not hung up.
+    pub fn calls(&self, who: usize) -> Vec<CallId> {
+        let calls = self.devices[who].peer.status(self.now).into_iter();
+        calls.filter(|status| status.phase != Phase::Leaving).map(|status| status.call).collect()
+    }
+
+    pub fn bytes_from(&self, who: usize) -> usize {
+        self.sent.iter().filter(|sent| sent.0 == who).map(|sent| sent.2.len()).sum()
+    }
+
+    pub fn advance(&mut self, millis: u64) {
+        (0..millis).for_each(|_| self.step());
+    }
+
+    #[track_caller]
+    pub fn within(&mut self, millis: u64, holds: impl Fn(&Self) -> bool) -> Duration {
+        let start = self.now;
+        while !holds(self) {
+            let states: Vec<_> =
+                (0..self.devices.len().min(4)).map(|who| self.state(who)).collect();
+            assert!(self.now - start < Duration::from_millis(millis), "too late: {states:?}");
+            self.step();
+        }
+        self.now - start
+    }
+
+    pub fn send(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
+        let plugged = !self.unplugged.contains(&from) && !self.unplugged.contains(&to);
+        if plugged && self.random.below(100) >= self.loss {
+            let delay = TICK * (25 + self.random.below(11) as u32);
+            self.flying.insert((self.now + delay, self.sent.len()), to);
+        }
+        self.sent.push((from, to, bytes));
+    }
+
+    fn step(&mut self) {
+        self.now = self.now + TICK;
+        let now = self.now;
+        for ((_, number), to) in
+            Vec::from_iter(self.flying.extract_if(..=(now, usize::MAX), |_, _| true))
+        {
+            let (from, _, mut bytes) = self.sent[number].clone();
+            if to < self.devices.len() {
+                self.act(to, |peer, now| peer.handle_datagram(now, address(from), &mut bytes));
+            }
+        }
+        let ticks = now.as_micros() / 1_000;
+        for who in 0..self.devices.len() {
+            if self.devices[who].peer.poll_timeout().is_some_and(|due| due <= now) {
+                self.act(who, Peer::handle_timeout);
+            }
+            for call in
+                ticks.is_multiple_of(FRAME_TICKS).then(|| self.calls(who)).into_iter().flatten()
+            {
+                let frame = Frame { sequence: (ticks / FRAME_TICKS) as u32, payload: vec![0; 80] };
+                self.act(who, |peer, now| peer.speak(now, call, &frame));
+            }
+            if std::mem::take(&mut self.devices[who].stirred) {
+                self.carry_out(who);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, who: usize) {
+        while let Some(action) = self.devices[who].peer.poll_action(self.now) {
+            let device = &mut self.devices[who];
+            match action {
+                Action::Send(Transmit { to, bytes }) => self.send(who, index(to), bytes),
+                Action::Save(call, _) => {
+                    device.saves += 1;
+                    device.peer.handle_saved(self.now, call, true);
+                }
+                Action::Play(..) => device.frames += 1,
+                Action::Ring(ring) => device.rings.push(*ring),
+                _ => {}
+            }
+        }
+    }
+}

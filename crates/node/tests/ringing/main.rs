@@ -1,0 +1,265 @@
+//! Ringing, in simulated time.
+
+mod lan;
+
+use muster_node::*;
+
+use self::lan::{Lan, card, name};
+
+const ANA: usize = 0;
+const BEN: usize = 1;
+const CY: usize = 2;
+const TEAM: [&str; 3] = ["Ana Silva", "Bén Okafor", "Cy Lund"];
+
+/// Each seed loses a tenth of all datagrams.
+fn under_loss(story: impl Fn(Lan)) {
+    for seed in 0..20 {
+        let mut lan = Lan::of(&TEAM, seed);
+        lan.loss = 10;
+        story(lan);
+    }
+}
+
+fn hang_up(lan: &mut Lan, who: usize) {
+    let call = lan.calls(who)[0];
+    lan.act(who, |peer, now| peer.leave(now, call)).unwrap();
+}
+
+#[test]
+fn nothing_exists_until_the_answer_and_either_hanging_up_ends_it_for_both() {
+    under_loss(|mut lan| {
+        for leaver in [ANA, BEN] {
+            lan.devices.iter_mut().for_each(|device| (device.frames, device.saves) = (0, 0));
+            lan.ring_up(ANA, BEN);
+            lan.advance(1_000);
+            assert!(lan.devices.iter().all(|device| device.frames + device.saves == 0));
+            let caller = lan.devices[BEN].rings.last().unwrap().who.as_ref();
+            assert_eq!(caller, Some(lan.devices[ANA].card.credential()));
+
+            lan.answer(ANA, BEN);
+            let answered = RingState::Answered(lan.calls(ANA)[0]);
+            lan.within(1_000, |lan| [ANA, BEN].map(|who| lan.state(who)) == [Some(&answered); 2]);
+            hang_up(&mut lan, leaver);
+            lan.within(2_500, |lan| {
+                lan.devices.iter().all(|one| one.peer.status(lan.now).is_empty())
+            });
+        }
+        assert!(lan.devices[CY].rings.is_empty());
+        assert_eq!(lan.bytes_from(CY), 0);
+        lan.advance(8_000);
+        assert!(lan.devices.iter().all(|device| device.peer.poll_timeout().is_none()));
+    });
+}
+
+#[test]
+fn both_ends_agree_on_a_decline_and_on_a_cancellation() {
+    under_loss(|mut lan| {
+        for (who, miss) in [(BEN, Miss::Declined), (ANA, Miss::Cancelled)] {
+            lan.ring_up(ANA, BEN);
+            lan.act(who, Peer::end_ring).unwrap();
+            lan.misses(ANA, miss.clone(), 1_000);
+            lan.misses(BEN, miss, 1_000);
+            assert_eq!(lan.act(BEN, Peer::answer), Err(RingError::NotRinging));
+        }
+    });
+}
+
+#[test]
+fn an_answer_that_crosses_a_cancellation_leaves_no_call() {
+    under_loss(|mut lan| {
+        lan.ring_up(ANA, BEN);
+        lan.act(ANA, Peer::end_ring).unwrap();
+        lan.act(BEN, Peer::answer).unwrap();
+        lan.misses(BEN, Miss::Cancelled, 1_000);
+        assert_eq!([lan.calls(ANA), lan.calls(BEN)], [[]; 2]);
+    });
+}
+
+#[test]
+fn two_who_ring_each_other_are_in_one_call() {
+    for head_start in (0..400).step_by(8) {
+        let mut lan = Lan::of(&TEAM, head_start as u8);
+        lan.loss = 10;
+        lan.ring(ANA, "med-1");
+        lan.advance(head_start);
+        lan.ring(BEN, if head_start % 16 == 0 { "MED-0" } else { "ana silva" });
+        lan.talk(ANA, BEN);
+        lan.advance(3_000);
+        assert_eq!((lan.calls(ANA).len(), lan.calls(ANA)), (1, lan.calls(BEN)));
+        let missed = |ring: &Ring| matches!(ring.state, RingState::Missed(_));
+        assert!(!lan.devices.iter().flat_map(|device| &device.rings).any(missed));
+    }
+}
+
+#[test]
+fn a_third_person_finds_them_busy_and_disturbs_nothing() {
+    under_loss(|mut lan| {
+        lan.ring_up(ANA, BEN);
+        for callee in ["MED-0", "MED-1"] {
+            lan.ring(CY, callee);
+            lan.misses(CY, Miss::Busy, 3_000);
+        }
+        lan.answer(ANA, BEN);
+        lan.advance(1_000);
+        lan.ring(CY, "MED-1");
+        lan.misses(CY, Miss::Busy, 3_000);
+        assert_eq!(lan.devices[BEN].rings.last().unwrap().name, name("Cy Lund"));
+        lan.talk(ANA, BEN);
+    });
+}
+
+#[test]
+fn being_in_a_group_call_is_not_being_busy() {
+    let mut lan = Lan::of(&TEAM, 0);
+    let group = lan.act(CY, |peer, now| peer.start_call(now, name("North bridge"), false));
+    lan.advance(10);
+    let ticket = lan.act(CY, |peer, now| peer.invite(now, group)).unwrap();
+    lan.act(BEN, |peer, now| peer.join(now, &ticket));
+    lan.talk(BEN, CY);
+    lan.ring_up(ANA, BEN);
+    lan.answer(ANA, BEN);
+    hang_up(&mut lan, ANA);
+    lan.within(2_000, |lan| lan.calls(BEN) == [group]);
+}
+
+#[test]
+fn silence_ends_every_stage() {
+    let mut lan = Lan::of(&TEAM, 0);
+    lan.ring(ANA, "Nobody");
+    lan.misses(ANA, Miss::Unreachable { asked: 2 }, 9_000);
+
+    lan.ring_up(ANA, BEN);
+    lan.advance(44_000);
+    assert_eq!(lan.state(BEN), Some(&RingState::Ringing));
+    [ANA, BEN].into_iter().for_each(|who| lan.misses(who, Miss::NoAnswer, 2_000));
+
+    lan.ring_up(ANA, BEN);
+    lan.unplugged.insert(ANA);
+    lan.act(BEN, Peer::answer).unwrap();
+    [ANA, BEN].into_iter().for_each(|who| lan.misses(who, Miss::Lost, 6_000));
+    assert_eq!(lan.calls(BEN), []);
+
+    lan.ring_up(CY, BEN);
+    lan.answer(CY, BEN);
+    lan.unplugged.insert(CY);
+    lan.advance(50_000);
+    lan.unplugged.remove(&CY);
+    lan.talk(CY, BEN);
+    lan.advance(2_000);
+    lan.unplugged.insert(CY);
+    lan.advance(50_000);
+    assert_eq!(lan.calls(BEN).len(), 1);
+    lan.within(15_000, |lan| lan.calls(BEN).is_empty() && lan.calls(CY).is_empty());
+}
+
+#[test]
+fn a_shared_name_rings_nobody_and_gives_the_callsigns() {
+    for seed in 0..20 {
+        let mut lan = Lan::of(&["Ana Silva", "Sam Lee", "SAM LEE", "Ana Silva"], seed);
+        lan.loss = 5;
+        lan.ring(ANA, "sam lee");
+        lan.misses(ANA, Miss::Ambiguous(vec![name("MED-1"), name("MED-2")]), 3_000);
+        assert!(lan.devices[1..].iter().all(|device| device.rings.is_empty()));
+        assert_eq!(
+            lan.act(ANA, |peer, now| peer.ring(now, name("med-0"))),
+            Err(RingError::Yourself)
+        );
+        lan.ring(ANA, "Ana Silva");
+        lan.within(3_000, |lan| lan.state(3) == Some(&RingState::Ringing));
+    }
+}
+
+#[test]
+fn one_device_cannot_keep_another_ringing() {
+    let mut lan = Lan::of(&TEAM, 0);
+    for _ in 0..3 {
+        lan.ring_up(ANA, BEN);
+        lan.act(ANA, Peer::end_ring).unwrap();
+    }
+    lan.ring(ANA, "MED-1");
+    lan.misses(ANA, Miss::TooOften, 1_000);
+    lan.ring_up(CY, BEN);
+    lan.advance(60_000);
+    lan.ring_up(ANA, BEN);
+}
+
+#[test]
+fn a_revoked_device_can_neither_ring_nor_be_rung() {
+    let mut lan = Lan::of(&TEAM, 0);
+    let notice = lan.authority.revoke(lan.devices[CY].card.credential());
+    lan.act(BEN, |peer, _| peer.take_notices([notice]));
+    lan.ring(CY, "MED-1");
+    lan.misses(CY, Miss::Revoked, 1_000);
+    assert!(lan.devices[BEN].rings.is_empty());
+    lan.ring(BEN, "MED-2");
+    lan.misses(BEN, Miss::Unreachable { asked: 2 }, 9_000);
+    assert!(lan.devices[CY].rings.iter().all(|ring| ring.direction == Direction::Outgoing));
+}
+
+#[test]
+fn another_organisation_gets_no_answer_at_all() {
+    let mut lan = Lan::of(&TEAM, 0);
+    let stranger = lan.add(card(&Authority::new(name("Relief"), &[9; 32]), "Ana Silva", "MED-0"));
+    lan.ring(stranger, "MED-1");
+    lan.misses(stranger, Miss::Unreachable { asked: 3 }, 9_000);
+    assert_eq!(lan.bytes_from(BEN), 0);
+}
+
+#[test]
+fn a_recording_of_a_ring_rings_nothing_and_draws_no_more_bytes_than_it_has() {
+    const EVE: usize = 99;
+    let mut lan = Lan::of(&TEAM, 0);
+    lan.ring_up(ANA, BEN);
+    let recording: Vec<_> = lan.sent.iter().filter(|sent| sent.1 == BEN).cloned().collect();
+    lan.act(BEN, Peer::end_ring).unwrap();
+    for wait in [100, 2_500, 10_000] {
+        lan.advance(wait);
+        for (_, _, bytes) in &recording {
+            lan.send(EVE, BEN, bytes.clone());
+            lan.advance(20);
+        }
+    }
+    lan.advance(10_000);
+    assert_eq!(lan.state(BEN), Some(&RingState::Missed(Miss::Declined)));
+    let drawn: usize = lan.sent.iter().filter(|sent| sent.1 == EVE).map(|sent| sent.2.len()).sum();
+    assert!(drawn > 0 && drawn <= lan.bytes_from(EVE));
+}
+
+#[test]
+fn one_of_five_hundred_is_found_and_the_rest_send_nothing() {
+    let names: Vec<_> = (0..500).map(|index| format!("Person {index}")).collect();
+    let mut lan = Lan::of(&names.iter().map(String::as_str).collect::<Vec<_>>(), 0);
+    lan.loss = 2;
+    lan.ring(ANA, "person 499");
+    lan.within(4_000, |lan| lan.state(499) == Some(&RingState::Ringing));
+    lan.answer(ANA, 499);
+    assert!(lan.sent.iter().all(|sent| [ANA, 499].contains(&sent.0)));
+}
+
+/// The table in `docs/ringing.md`.
+#[test]
+#[ignore = "a measurement"]
+fn figures() {
+    for (devices, loss, runs) in [(3, 0, 200), (3, 1, 200), (3, 10, 200), (500, 1, 20)] {
+        let names: Vec<_> = (0..devices).map(|index| format!("Person {index}")).collect();
+        let mut times = [const { Vec::new() }; 3];
+        for (seed, by_name) in (0..runs).flat_map(|seed| [(seed, false), (seed, true)]) {
+            let mut lan =
+                Lan::of(&names.iter().map(String::as_str).collect::<Vec<_>>(), seed as u8);
+            let callee = 1 + seed * (devices - 1) / runs;
+            lan.loss = loss;
+            lan.ring(ANA, &if by_name { names[callee].clone() } else { format!("MED-{callee}") });
+            let rang = lan.within(8_000, |lan| lan.state(callee).is_some());
+            times[usize::from(by_name)].push(rang.as_millis());
+            lan.advance(1_000 + seed as u64);
+            times[2].push(lan.answer(ANA, callee).as_millis());
+        }
+        let spread = times.map(|mut times| {
+            times.sort();
+            (times[times.len() / 2], times[times.len() - 1])
+        });
+        println!(
+            "{devices} devices, {loss}% loss: callsign, name, audio (median, most): {spread:?}"
+        );
+    }
+}
