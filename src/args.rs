@@ -11,7 +11,7 @@ use crate::destination::join_request;
 use crate::doctor::Doctor;
 use crate::failure::{Failure, Reason};
 use crate::network::{NetworkOptions, parse_via};
-use crate::session::{Audio, Order, Request};
+use crate::session::{Audio, Dial, Order, Request};
 use crate::sound::SoundOptions;
 
 /// Encrypted group calls with no server.
@@ -71,6 +71,18 @@ pub enum PeerCommand {
         #[command(flatten)]
         start: Start,
     },
+    /// Ring one person of your organisation
+    Ring {
+        /// A callsign or a whole name, in any letter case
+        #[arg(required = true, value_name = "NAME")]
+        whom: Vec<String>,
+        #[command(flatten)]
+        start: Start,
+    },
+    /// Answer whoever is ringing
+    Answer(Common),
+    /// Decline whoever is ringing, or stop ringing somebody
+    Decline(Common),
     /// Show who is in the call and who is being heard
     Status(Target),
     /// Print a ticket
@@ -99,9 +111,9 @@ pub enum PeerCommand {
         target: Target,
     },
     /// Open the microphone on a call, until Ctrl-C
-    Talk(Target),
-    /// Hang up
-    Leave(Target),
+    Talk(Named),
+    /// Hang up, or leave a channel and stay out
+    Leave(Named),
     /// Carry on in a new call, when the majority is gone for good
     Regroup(Target),
     /// Give the running peer an address at which to look for others
@@ -169,6 +181,22 @@ pub struct Target {
     common: Common,
 }
 
+/// A call that may be named without `--call`.
+#[derive(Args)]
+pub struct Named {
+    /// The channel or call, if the peer is in several
+    #[arg(conflicts_with = "call")]
+    name: Vec<String>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl From<Named> for Target {
+    fn from(Named { name, target }: Named) -> Self {
+        Self { call: target.call.or((!name.is_empty()).then(|| name.join(" "))), ..target }
+    }
+}
+
 /// What a command comes to.
 pub struct Plan {
     pub home: PathBuf,
@@ -202,20 +230,27 @@ impl Start {
 impl PeerCommand {
     pub fn common(&self) -> &Common {
         match self {
-            Self::Up(start) | Self::Call { start, .. } | Self::Join { start, .. } => &start.common,
+            Self::Up(start)
+            | Self::Ring { start, .. }
+            | Self::Call { start, .. }
+            | Self::Join { start, .. } => &start.common,
             Self::Status(target)
-            | Self::Talk(target)
-            | Self::Leave(target)
+            | Self::Talk(Named { target, .. })
+            | Self::Leave(Named { target, .. })
             | Self::Regroup(target)
             | Self::Invite { target, .. }
             | Self::Expel { target, .. }
             | Self::Vote { target, .. } => &target.common,
-            Self::Events(common) | Self::Page(common) | Self::Via { common, .. } => common,
+            Self::Answer(common)
+            | Self::Decline(common)
+            | Self::Events(common)
+            | Self::Page(common)
+            | Self::Via { common, .. } => common,
         }
     }
 
     pub fn stdout_is_sound(&self) -> bool {
-        matches!(self, Self::Up(start) | Self::Call { start, .. } | Self::Join { start, .. } if start.sound.takes_stdout())
+        matches!(self, Self::Up(start) | Self::Ring { start, .. } | Self::Call { start, .. } | Self::Join { start, .. } if start.sound.takes_stdout())
     }
 
     pub fn plan(self) -> Result<Plan, Failure> {
@@ -231,6 +266,13 @@ impl PeerCommand {
                 return Err(Reason::NotPossible.because(problem));
             }
             Self::Join { words, open, start } => (join_request(&home, &words, open)?, Some(start)),
+            Self::Ring { whom, start } => {
+                let words = Vec::from_iter(whom.iter().flat_map(|word| word.split_whitespace()));
+                let name = words.join(" ").parse().map_err(|e| Reason::NotPossible.because(e))?;
+                (Request::Dial(Dial::Ring(name)), Some(start))
+            }
+            Self::Answer(_) => (Request::Dial(Dial::Answer(None)), None),
+            Self::Decline(_) => (Request::Dial(Dial::Decline(None)), None),
             Self::Events(_) => (Request::Events, None),
             Self::Page(_) => (Request::Page, None),
             Self::Via { addresses, .. } => (Request::Via(addresses), None),
@@ -243,8 +285,8 @@ impl PeerCommand {
                 let about = (!name.is_empty()).then(|| name.join(" "));
                 order(target, Order::Vote { yes: answer == Answer::Yes, about })
             }
-            Self::Talk(target) => order(target, Order::Talk),
-            Self::Leave(target) => order(target, Order::Leave),
+            Self::Talk(named) => order(named.into(), Order::Talk),
+            Self::Leave(named) => order(named.into(), Order::Leave),
             Self::Regroup(target) => order(target, Order::Regroup),
         };
         let via = start.iter().flat_map(|start| start.network.via.clone()).collect();

@@ -36,6 +36,13 @@ pub enum Reason {
     NoPeer = 22,
     BadHome = 23,
     BadAddress = 24,
+    Declined = 30,
+    NoAnswer = 31,
+    Busy = 32,
+    TooOften = 33,
+    /// A name fits several people.
+    Ambiguous = 34,
+    RingCancelled = 35,
     BadLog = 50,
     NoSound = 25,
     /// A member holds a notice about this device.

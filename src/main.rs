@@ -11,6 +11,7 @@ mod org;
 mod output;
 mod qr;
 mod report;
+mod ring_news;
 mod roster;
 mod screen;
 mod serve;

@@ -9,6 +9,7 @@ use crate::doctor::Check;
 use crate::failure::Failure;
 use crate::network::{MemberPath, NetworkState};
 use crate::org::{Disowned, Membership, News, Vetting};
+use crate::ring_news::{MissedRing, RingNews};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
@@ -57,6 +58,11 @@ pub enum Report {
         speakers: Vec<Speaker>,
         call: String,
     },
+    Ring(RingNews),
+    /// The person has left a channel, and `up` will not go back there by itself.
+    StayingOut {
+        channel: String,
+    },
     /// `talk` has opened the microphone, or it has been closed since.
     Microphone {
         open: bool,
@@ -92,6 +98,9 @@ pub enum Report {
         card: Option<Membership>,
         calls: Vec<CallState>,
         sound: Vec<SoundState>,
+        channels: Vec<ChannelState>,
+        ring: Option<Box<RingNews>>,
+        missed: Vec<MissedRing>,
     },
     /// The reply to `page`. Whoever has the address can talk and listen as this device.
     Page {
@@ -152,6 +161,10 @@ pub enum Parting {
     Left,
     /// It hung up, and did not wait any longer for the others.
     LeftUnrecorded,
+    /// The other person of a rung call hung up.
+    OtherLeft,
+    /// The other person of a rung call has been out of touch for too long.
+    OtherLost,
     Expelled,
     /// It never got in.
     Refused,
@@ -214,6 +227,29 @@ pub struct CallState {
     pub regroup_offer: Option<String>,
     pub refusal: Option<Failure>,
     pub writable: bool,
+    /// Whether one person rang another, so that it ends when one of them hangs up.
+    pub rung: bool,
+}
+
+/// One channel of the card.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChannelState {
+    pub channel: String,
+    pub place: Place,
+    /// Its call, or what stands in for that.
+    pub call: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Place {
+    /// The person stays out of it.
+    Out,
+    /// Its call has refused this device, which will ask again later.
+    Refused,
+    /// The peer looks for its call, or asks to be let in.
+    Waiting,
+    In,
 }
 
 /// How many listeners play this peer's sound, out of how many other members.

@@ -18,7 +18,7 @@ use crate::network::NetworkOptions;
 use crate::output::Output;
 use crate::report::Report;
 use crate::screen::{Screens, terminal};
-use crate::session::{Audio, HANG_UP, Request, Session, Sink};
+use crate::session::{Audio, HANG_UP, Request, Session, Sink, Standby};
 use crate::sound::Sound;
 
 /// The setting that holds the name last used.
@@ -54,13 +54,14 @@ pub fn serve(
     let (finished, farewell) = mpsc::channel();
     let kind = start.sound.kind();
     let sound = (start.audio == Audio::Voice).then(|| Sound::new(start.sound));
-    let log = Log::start(home.path())?;
+    let (log, standby) = (Log::start(home.path())?, Standby::new(&mut home));
     let session = Session::new(
         name.clone(),
         home.identity().device(),
         start.audio,
         sound.clone(),
         log,
+        standby,
         finished,
     );
     let node = Node::start_as(kind, home, name, start.network.listen, session)?;

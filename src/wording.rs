@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use muster_node::Kind;
 
 use crate::report::{
-    CallState, Heard, Members, Parting, Proposal, Question, Report, Speaker, Standing,
+    CallState, ChannelState, Heard, Members, Parting, Place, Proposal, Question, Report, Speaker,
+    Standing,
 };
+use crate::ring_news::{MissedRing, RingNews};
 use crate::roster::tag;
 
 /// A longer list of names is cut short.
@@ -35,13 +37,14 @@ impl Narrator {
             Report::Started { name, device, listen } => {
                 return Some(format!("{} Ctrl-C hangs up.", introduce(name, device, listen)));
             }
-            Report::Status { name, device, listen, card, calls, sound } => {
+            Report::Status { name, device, listen, card, calls, sound, channels, ring, missed } => {
                 let calls: String =
                     calls.iter().map(|call| format!("\n\n{}", state(call))).collect();
                 let sound: String =
                     sound.iter().map(|part| format!("\n{}", part.message)).collect();
                 let card: String = card.iter().map(|card| format!("\n{card}")).collect();
-                return Some(introduce(name, device, listen) + &card + &sound + &calls);
+                let desk = desk(channels, ring.as_deref(), missed);
+                return Some(introduce(name, device, listen) + &card + &sound + &desk + &calls);
             }
             Report::Polls { polls } if polls.is_empty() => return Some("No vote is open.".into()),
             Report::Polls { polls } => {
@@ -50,6 +53,10 @@ impl Narrator {
             Report::Enrolment(news) => return Some(news.to_string()),
             Report::Overheard { by, call } => (call, by.warning()),
             Report::Missed { count } => return Some(format!("({count} lines were left out.)")),
+            Report::Ring(news) => return news.words(),
+            Report::StayingOut { channel } => {
+                return Some(format!("Staying out of {channel}, until `muster join {channel}`."));
+            }
             Report::Sound(state) => return Some(state.message.clone()),
             Report::Page { address } => return Some(address.clone()),
             Report::NoPage(why) => return Some(sentence(&why.message)),
@@ -82,6 +89,12 @@ impl Narrator {
             }
             Report::Ended { how: Parting::LeftUnrecorded, call, .. } => {
                 (call, "Hung up. The others have not recorded it yet.".into())
+            }
+            Report::Ended { how: Parting::OtherLeft, call, .. } => {
+                (call, "The other person hung up.".into())
+            }
+            Report::Ended { how: Parting::OtherLost, call, .. } => {
+                (call, "Hung up: the other person has been out of touch for a minute.".into())
             }
             Report::Ended { call, .. } => (call, "Hung up.".into()),
             Report::RecordLost { call } => {
@@ -135,6 +148,20 @@ impl Told {
 
 fn introduce(name: &str, device: &str, listen: &str) -> String {
     format!("You are {}, on {listen}.", tag(name, device))
+}
+
+/// What `status` says of channels that have no call to show, and of ringing.
+fn desk(channels: &[ChannelState], ring: Option<&RingNews>, missed: &[MissedRing]) -> String {
+    let away = channels.iter().filter_map(|ChannelState { channel, place, .. }| match place {
+        Place::Out => Some(format!("Not on {channel}.")),
+        Place::Refused => Some(format!("{channel} has refused this device. It will ask again.")),
+        Place::Waiting | Place::In => None,
+    });
+    let missed = missed.iter().map(|missed| format!("Missed: {}.", missed.words()));
+    away.chain(missed)
+        .chain(ring.and_then(RingNews::words))
+        .map(|line| format!("\n{line}"))
+        .collect()
 }
 
 fn standing(phase: Standing) -> &'static str {

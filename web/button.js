@@ -27,10 +27,10 @@ export function wireButton(send) {
     held = false;
   }
 
-  /** Space talks from anywhere, unless the keyboard is on another button. @param {KeyboardEvent} e */
+  /** Space talks from anywhere, unless the keyboard is on another control. @param {KeyboardEvent} e */
   function isTalkKey({ key, target }) {
     if (target === talk) return key === " " || key === "Enter";
-    return key === " " && !(target instanceof HTMLButtonElement);
+    return key === " " && !(target instanceof Element && target.matches("button, input"));
   }
 
   talk.onpointerdown = (event) => {

@@ -1,8 +1,9 @@
 // What covers the page: a question before a step that cannot be undone, a ticket, a safety code.
 
-import { drawList, find, findAs, write } from "./draw.js";
+import { drawList, find, findAs, findButton, write } from "./draw.js";
 
 /** @import { Call, Invitation } from "./scene.js" */
+/** @typedef {{verb: string, act: () => void}} Choice */
 
 /** How long something new on the page ignores taps, which were meant for what was there before. */
 export const READING_MS = 700;
@@ -15,34 +16,49 @@ const [confirmation, invitation, safety] = [
 /** The call whose codes are up, as it was then. @type {Call | undefined} */
 let compared;
 
+/** Whether there was a call in the last scene. */
+let inCall = false;
+
 /** Where the keyboard goes back to. @type {Element | null} */
 let opener = null;
 
-for (const dialog of [confirmation, invitation, safety]) {
-  dialog.onclose = () => opener instanceof HTMLElement && opener.focus();
+for (const dialog of document.querySelectorAll("dialog")) {
+  dialog.onclose = () => {
+    if (opener instanceof HTMLElement && !document.querySelector("dialog[open]")) opener.focus();
+  };
+  if (dialog.role === "alertdialog") continue;
   addEventListener("keydown", ({ key }) => key === "Escape" && dialog.close());
 }
 
 /** Not as a modal, which would put the talk button out of reach. @param {HTMLDialogElement} dialog */
-function show(dialog) {
+export function show(dialog) {
   if (document.querySelector("dialog[open]")) return;
   // After a tap, Space must talk again, and not press the same button.
   opener = document.querySelector("button:focus-visible") ?? find(document, "#talk");
   dialog.show();
 }
 
-/** @param {string} question @param {string} detail @param {string} verb @param {() => void} act */
-export function confirm(question, detail, verb, act) {
+/**
+ * @param {string} question @param {string} detail
+ * @param {Choice} grave What cannot be undone. @param {Choice} [other]
+ */
+export function confirm(question, detail, grave, other) {
   write(find(confirmation, "h2"), question);
   write(find(confirmation, "p"), detail);
-  const yes = findAs(confirmation, ".danger", HTMLButtonElement);
-  write(yes, verb);
-  yes.onclick = act;
-  yes.disabled = true;
-  setTimeout(() => {
-    yes.disabled = false;
-  }, READING_MS);
+  offer(findButton(confirmation, ".danger"), grave);
+  offer(findButton(confirmation, ".primary"), other);
   show(confirmation);
+}
+
+/** @param {HTMLButtonElement} button @param {Choice | undefined} choice */
+function offer(button, choice) {
+  button.hidden = !choice;
+  write(button, choice?.verb ?? "");
+  button.onclick = choice?.act ?? null;
+  button.disabled = true;
+  setTimeout(() => {
+    button.disabled = false;
+  }, READING_MS);
 }
 
 /** @param {Invitation} invitation */
@@ -86,7 +102,8 @@ export function showSafetyCodes(call) {
 /** Offers newer codes, and takes down what the end of a call has made void. @param {Call[]} calls */
 export function updateDialogs(calls) {
   const call = calls.find(({ id }) => id === compared?.id);
-  if (calls.length === 0) for (const dialog of [confirmation, invitation]) dialog.close();
+  if (inCall && calls.length === 0) for (const dialog of [confirmation, invitation]) dialog.close();
+  inCall = calls.length > 0;
   if (!call) return safety.close();
   const newer = find(safety, ".newer");
   newer.hidden = call.safety_codes[0]?.view === compared?.safety_codes[0]?.view;

@@ -1,6 +1,7 @@
 // Draws each scene that the peer sends, and sends back what the person does.
 
 import { wireButton } from "./button.js";
+import { drawDesk, drawRing } from "./desk.js";
 import {
   confirm,
   hideInvitation,
@@ -84,9 +85,10 @@ function handle(data) {
   draw(scene);
   if (first) {
     findButton(document, "#talk").focus();
+    // Also when it is not needed yet, so that the browser does not ask in the middle of a ring.
     sound.start();
     stayAwake();
-  }
+  } else sound.setNeeded(scene.sound);
 }
 
 /** Takes down everything that could pass for a live call. @param {Banner} why */
@@ -94,7 +96,8 @@ function end(why) {
   clearTimeout(staleTimer);
   if (scene) sound.stop();
   scene = undefined;
-  draw({ me: "", button: { ...why, state: "useless" }, calls: [], notices: [], ending: why });
+  const nothing = { me: "", desk: null, ring: null, standby: null, calls: [], sound: false };
+  draw({ ...nothing, button: { ...why, state: "useless" }, notices: [], ending: why });
 }
 
 /** @param {string} text */
@@ -109,13 +112,17 @@ function stayAwake() {
 }
 
 /** @param {Scene} scene */
-function draw({ me, button, calls, notices, ending }) {
-  const chosen = ending ?? (calls.find((call) => call.chosen) ?? calls[0])?.banner;
+function draw({ me, button, desk, ring, standby, calls, notices, ending }) {
+  const chosen =
+    ending ?? ring ?? standby ?? (calls.find((call) => call.chosen) ?? calls[0])?.banner;
   document.title = chosen ? `${chosen.headline} · Muster` : "Muster";
   write(find(document, "#me"), me);
   find(document, "#controls").hidden = ending !== null;
-  find(document, "#ending").hidden = ending === null;
-  if (ending) drawBanner(find(document, "#ending"), ending);
+  for (const [id, banner] of Object.entries({ ending, standby })) {
+    find(document, `#${id}`).hidden = banner === null;
+    if (banner) drawBanner(find(document, `#${id}`), banner);
+  }
+  drawDesk(desk, send);
   drawButton(button);
   const texts = [...new Set([problem, ...notices])].filter(Boolean);
   drawList(find(document, "#notices"), "notice", texts, String, write);
@@ -131,12 +138,14 @@ function draw({ me, button, calls, notices, ending }) {
   }
   asked = asking;
   updateDialogs(calls);
+  drawRing(ring, send);
 }
 
 /** @param {HTMLElement} section @param {Call} call @param {boolean} several */
 function drawCall(section, call, several) {
   const order = (/** @type {Order} */ order) => send({ order: [call.id, order] });
   section.ariaLabel = call.name;
+  section.hidden = call.folded;
   write(find(section, "h2"), call.name);
   drawBanner(find(section, ".banner"), call.banner);
 
@@ -149,16 +158,19 @@ function drawCall(section, call, several) {
   find(section, ".regroup").hidden = call.regroup === null;
   write(find(section, ".regroup p"), call.regroup ?? "");
   findButton(section, ".regroup button").onclick = () =>
-    confirm(`Regroup ${call.name}?`, call.regroup ?? "", "Regroup", () => order("regroup"));
+    confirm(`Regroup ${call.name}?`, call.regroup ?? "", {
+      verb: "Regroup",
+      act: () => order("regroup"),
+    });
 
   const [invite, safety] = [findButton(section, ".invite"), findButton(section, ".safety")];
   invite.disabled = safety.disabled = !call.seated;
   invite.onclick = () => order("invite");
   safety.onclick = () => showSafetyCodes(call);
-  findButton(section, ".leave").onclick = () =>
-    confirm(`Hang up ${call.name}?`, "Coming back takes a ticket.", "Hang up", () =>
-      order("leave"),
-    );
+  const [leave, { verb, detail }] = [findButton(section, ".leave"), call.leaving];
+  write(leave, verb);
+  leave.onclick = () =>
+    confirm(`${verb} ${call.name}?`, detail, { verb, act: () => order("leave") });
 
   // A long list scrolls, so the speakers are named above it too.
   const speakers = call.people.filter((person) => person.speaking).map(({ name }) => name);
@@ -187,7 +199,7 @@ function drawQuestion(card, { id, question, tally, answerable }, order) {
 }
 
 /** @param {HTMLButtonElement} button @param {Person} person @param {(order: Order) => void} order */
-function drawPerson(button, { id, name, marks, me, speaking, away }, order) {
+function drawPerson(button, { id, name, callsign, marks, me, speaking, away }, order) {
   write(find(button, ".name"), name);
   drawList(find(button, ".marks"), "mark", marks, String, (element, mark) => {
     element.className = mark;
@@ -196,8 +208,13 @@ function drawPerson(button, { id, name, marks, me, speaking, away }, order) {
   button.classList.toggle("speaking", speaking);
   button.classList.toggle("away", away);
   button.disabled = me;
-  const detail = "The members vote on it. An expelled device can never come back.";
-  button.onclick = () => confirm(`Expel ${name}?`, detail, "Expel", () => order({ expel: id }));
+  const detail = "The members vote on an expulsion. An expelled device can never come back.";
+  const expel = { verb: "Expel", act: () => order({ expel: id }) };
+  button.onclick = () => {
+    if (callsign === null) return confirm(`Expel ${name}?`, detail, expel);
+    const ring = { verb: "Ring", act: () => send({ ring: callsign }) };
+    confirm(`Ring ${name}, or expel?`, detail, expel, ring);
+  };
 }
 
 /** @param {{id: string}} item */

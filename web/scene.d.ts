@@ -3,7 +3,11 @@
 export interface Scene {
   me: string;
   button: TalkButton;
+  desk: Desk | null;
+  ring: Ring | null;
+  standby: Banner | null;
   calls: Call[];
+  sound: boolean;
   notices: string[];
   ending: Banner | null;
 }
@@ -18,6 +22,26 @@ export interface TalkButton extends Banner {
   state: "muted" | "pressed" | "open" | "unattended" | "missing" | "useless";
 }
 
+export interface Desk {
+  channels: Tile[];
+  missed: { callsign: string; text: string }[];
+}
+
+export interface Tile {
+  name: string;
+  mood: Banner["mood"];
+  state: string;
+  place: "out" | "refused" | "waiting" | "in";
+  call: string | null;
+  chosen: boolean;
+}
+
+export interface Ring extends Banner {
+  id: number;
+  answerable: boolean;
+  refusal: string;
+}
+
 export interface Call {
   id: string;
   name: string;
@@ -26,6 +50,8 @@ export interface Call {
   people: Person[];
   questions: Ask[];
   regroup: string | null;
+  leaving: { verb: string; detail: string };
+  folded: boolean;
   seated: boolean;
   safety_codes: { view: number; code: string }[];
 }
@@ -33,6 +59,7 @@ export interface Call {
 export interface Person {
   id: string;
   name: string;
+  callsign: string | null;
   marks: string[];
   me: boolean;
   speaking: boolean;
@@ -57,7 +84,16 @@ export type Order =
   "invite" | "leave" | "regroup" | { expel: string } | { vote: { yes: boolean; about: string } };
 
 export type Act =
-  "press" | "release" | "open" | "mute" | { choose: string } | { order: [call: string, Order] };
+  | "press"
+  | "release"
+  | "open"
+  | "mute"
+  | { choose: string }
+  | { join: string }
+  | { open_channel: string }
+  | { ring: string }
+  | { dial: "clear_missed" | { answer: number } | { decline: number } }
+  | { order: [call: string, Order] };
 
 export type Send = (act: Act) => void;
 

@@ -23,6 +23,7 @@ export class Sound {
   #cause = "";
   #elsewhere = false;
   #stopped = false;
+  #resting = false;
 
   /** @param {string} secret @param {(trouble: string) => void} onTrouble Gets "" for none. */
   constructor(secret, onTrouble) {
@@ -33,19 +34,19 @@ export class Sound {
     for (const touch of ["pointerup", "keydown"]) {
       addEventListener(touch, () => this.#context.resume());
     }
-    navigator.mediaDevices.ondevicechange = () => this.#stopped || this.#listen();
+    navigator.mediaDevices.ondevicechange = () => this.#stopped || this.#resting || this.#listen();
   }
 
   /** Starts the sound, or takes it back from another window. */
   async start() {
-    this.#stopped = false;
+    this.#stopped = this.#resting = false;
     await this.#context.audioWorklet.addModule("/worklet.js");
-    if (this.#stopped) return;
+    if (this.#stopped || this.#resting) return;
     if (!this.#headset) {
       const mono = /** @type {const} */ ({ channelCount: 1, channelCountMode: "explicit" });
       this.#headset = new AudioWorkletNode(this.#context, "headset", mono);
-      this.#headset.connect(this.#context.destination);
     }
+    this.#headset.connect(this.#context.destination);
     const { port1, port2 } = new MessageChannel();
     this.#headset.port.postMessage(null, [port1]);
     this.#worker?.terminate();
@@ -57,6 +58,17 @@ export class Sound {
       this.#report();
     };
     await this.#listen();
+  }
+
+  /** While there is no call and no ring, the microphone is let go. @param {boolean} needed */
+  setNeeded(needed) {
+    if (needed && this.#resting) this.start();
+    if (needed || this.#resting) return;
+    this.#resting = true;
+    this.#elsewhere = false;
+    this.#worker?.terminate();
+    this.#headset?.disconnect();
+    this.#drop("");
   }
 
   /** Gives up the microphone, with a falling tone: the peer is not there to play one. */
@@ -81,7 +93,7 @@ export class Sound {
       const mediaStream = await navigator.mediaDevices.getUserMedia({ audio });
       this.#drop("");
       this.#microphone = new MediaStreamAudioSourceNode(this.#context, { mediaStream });
-      if (this.#stopped || !this.#headset) return this.#drop("");
+      if (this.#stopped || this.#resting || !this.#headset) return this.#drop("");
       this.#microphone.connect(this.#headset);
       for (const track of mediaStream.getTracks()) {
         track.onended = () => {

@@ -1,6 +1,7 @@
 //! The screens: the page and the terminal. Both draw one [`Scene`] and send the same [`Act`]s, from
 //! threads of their own, so neither decides anything and neither can hold up the peer.
 
+mod desk;
 mod feedback;
 mod page;
 mod scene;
@@ -8,10 +9,11 @@ pub mod terminal;
 
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use muster_node::Handle;
+use muster_node::{Handle, Opening};
 use muster_voice::{Talk, Tone};
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +22,7 @@ use self::page::Page;
 use self::scene::{Button, Scene};
 use crate::failure::{Failure, Reason};
 use crate::report::Report;
-use crate::session::{Order, Request, Session, Sink};
+use crate::session::{Dial, Order, Request, Session, Sink};
 use crate::sound::{Sound, lock};
 
 /// How often a screen looks at the peer, besides after each act.
@@ -48,6 +50,13 @@ enum Act {
     /// Talk on the call with this id.
     Choose(String),
     Order(String, Order),
+    /// Wait for a call on this channel.
+    Join(String),
+    /// Start a call on this channel.
+    OpenChannel(String),
+    /// Ring whoever has this name, as it was typed.
+    Ring(String),
+    Dial(Dial),
 }
 
 /// A ticket, as text and as a QR code.
@@ -122,14 +131,15 @@ impl Screens {
             sound.sound(Tone::Unheard);
         }
         let mut button = Button::new(microphone, heard, call.filter(|_| glance.calls.len() > 1));
-        if !sound.has_microphone() {
-            button = Button::without_microphone();
-        } else if call.is_none() {
+        if call.is_none() {
             button = Button::without_call();
+        } else if !sound.has_microphone() {
+            button = Button::without_microphone();
         }
         let speaking: Vec<_> = sound.speaking().iter().map(ToString::to_string).collect();
         let faults = sound.faults().into_iter().map(|fault| fault.message).collect();
-        Some(Scene::new(&glance, button, chosen, Some(&speaking), faults))
+        let scene = Scene::new(&glance, button, chosen, Some(&speaking), faults);
+        Some(Scene { sound: sound.is_needed(), ..scene })
     }
 
     fn act(&self, act: Act) -> Result<Option<Invitation>, Failure> {
@@ -142,10 +152,21 @@ impl Screens {
             Act::Choose(call) => {
                 let calls = self.session.call(Session::glance)?.calls;
                 if let Some((id, _)) = calls.iter().find(|(_, state)| state.view.call == call) {
-                    self.talk(|talk| talk.select(*id));
+                    let id = *id;
+                    self.session.call(move |session, cx| session.choose(cx, id))?;
                 }
             }
-            Act::Order(call, order) => return self.order(call, order),
+            Act::Order(call, order) => return self.ask(Request::Order { call: Some(call), order }),
+            Act::Join(channel) => {
+                let channel = parse(&channel)?;
+                self.session.call(move |session, cx| session.stand_by(cx, &channel))??;
+            }
+            Act::OpenChannel(channel) => {
+                return self
+                    .ask(Request::Channel { channel: parse(&channel)?, opening: Opening::Alone });
+            }
+            Act::Ring(name) => return self.ask(Request::Dial(Dial::Ring(parse(&name)?))),
+            Act::Dial(dial) => return self.ask(Request::Dial(dial)),
         }
         Ok(None)
     }
@@ -157,15 +178,21 @@ impl Screens {
     }
 
     /// Does not wait for the members: what they make of it shows in later scenes.
-    fn order(&self, call: String, order: Order) -> Result<Option<Invitation>, Failure> {
+    fn ask(&self, request: Request) -> Result<Option<Invitation>, Failure> {
         let (sink, reports) = Sink::new();
-        let request = Request::Order { call: Some(call), order };
         self.session.call(|session, cx| session.serve(cx, request, sink))??;
         match reports.try_recv().as_deref() {
             Ok(Report::Ticket { ticket, .. }) => Invitation::new(ticket).map(Some),
             _ => Ok(None),
         }
     }
+}
+
+fn parse<T: FromStr<Err: ToString>>(text: &str) -> Result<T, Failure> {
+    Vec::from_iter(text.split_whitespace())
+        .join(" ")
+        .parse()
+        .map_err(|error| Reason::NotPossible.because(error))
 }
 
 impl Invitation {

@@ -4,6 +4,7 @@ use muster_node::{CallId, Kind};
 use muster_voice::Microphone;
 use serde::Serialize;
 
+use super::desk::{self, Desk, RingScene};
 use crate::failure::Failure;
 use crate::report::{CallState, Heard, Proposal, Question, Report, SafetyCode, Standing};
 use crate::roster::tag;
@@ -15,7 +16,14 @@ use crate::wording::{self, sentence};
 pub struct Scene {
     pub me: String,
     pub button: Button,
+    /// Only with a card.
+    pub desk: Option<Desk>,
+    pub ring: Option<RingScene>,
+    /// Only while there is no call.
+    pub standby: Option<Banner>,
     pub calls: Vec<CallScene>,
+    /// Whether a page should have its microphone and loudspeaker going.
+    pub sound: bool,
     pub notices: Vec<String>,
     /// Once the peer is in no call: why. No scene follows this one.
     pub ending: Option<Banner>,
@@ -72,8 +80,21 @@ pub struct CallScene {
     pub questions: Vec<Ask>,
     /// What regrouping would do, if it is possible.
     pub regroup: Option<&'static str>,
+    pub leaving: Leaving,
+    /// Whether its channel's tile says all that there is to say.
+    pub folded: bool,
+    /// Whether this peer is alone in it, and others need a ticket.
+    #[serde(skip)]
+    pub wants_company: bool,
     pub seated: bool,
     pub safety_codes: Vec<SafetyCode>,
+}
+
+/// What leaving a call is called, and what comes of it.
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Leaving {
+    pub verb: &'static str,
+    pub detail: &'static str,
 }
 
 #[derive(Clone, PartialEq, Serialize)]
@@ -81,6 +102,8 @@ pub struct Person {
     /// What to give to `Order::Expel`.
     pub id: String,
     pub name: String,
+    /// What to ring, if this is somebody else of the organisation.
+    pub callsign: Option<String>,
     pub marks: Vec<&'static str>,
     pub me: bool,
     pub speaking: bool,
@@ -122,6 +145,17 @@ impl Scene {
                 _ if talking && button.banner.mood == Mood::Bad => Voice::Unheard,
                 _ => Voice::Unquestioned,
             };
+            let mut channels = glance.channels.iter().flatten();
+            let channel = channels.any(|channel| channel.call.as_ref() == Some(&state.view.call));
+            let regroup = regroup(state).filter(|_| !state.rung);
+            let aside = chosen.is_some_and(|chosen| {
+                chosen != *id && glance.calls.iter().any(|call| call.0 == chosen)
+            });
+            let (verb, detail) = match (channel, state.rung) {
+                (true, _) => ("Leave", "You stay out until you choose the channel again."),
+                (_, true) => ("Hang up", "A call of two ends for both."),
+                _ => ("Hang up", "Coming back takes a ticket."),
+            };
             CallScene {
                 id: state.view.call.clone(),
                 name: title(state),
@@ -129,19 +163,35 @@ impl Scene {
                 banner: standing(state, voice),
                 people: people(state, &glance.device, speaking, talking),
                 questions: state.polls.iter().map(ask).collect(),
-                regroup: regroup(state),
+                regroup,
+                leaving: Leaving { verb, detail },
+                folded: channel && aside && state.polls.is_empty() && regroup.is_none(),
+                wants_company: !channel
+                    && !state.rung
+                    && state.view.members.len() + state.dropped.len() == 1,
                 seated: state.view.number > 0,
                 safety_codes: state.safety_codes.clone(),
             }
         };
-        let calls = glance.calls.iter().map(call).collect();
+        let calls: Vec<_> = glance.calls.iter().map(call).collect();
+        let desk = Desk::new(glance, &calls);
         let unwritable = glance.calls.iter().any(|(_, call)| !call.writable);
         faults.extend(unwritable.then(|| wording::UNWRITABLE.to_owned()));
         for (_, call) in &glance.calls {
             faults.extend(call.warnings().map(|warning| format!("{}: {warning}", title(call))));
         }
         faults.extend(glance.news.iter().filter_map(|report| news(report)));
-        Self { me: glance.name.clone(), button, calls, notices: faults, ending: None }
+        Self {
+            me: glance.name.clone(),
+            button,
+            ring: glance.ring.as_ref().map(RingScene::new),
+            standby: calls.is_empty().then(|| desk::standby(desk.as_ref())),
+            desk,
+            calls,
+            sound: true,
+            notices: faults,
+            ending: None,
+        }
     }
 
     pub fn ending(failure: Option<&Failure>) -> Self {
@@ -152,7 +202,11 @@ impl Scene {
         Self {
             me: String::new(),
             button: Button::without_call(),
+            desk: None,
+            ring: None,
+            standby: None,
             calls: Vec::new(),
+            sound: false,
             notices: Vec::new(),
             ending: Some(ending),
         }
@@ -209,7 +263,7 @@ impl Button {
 }
 
 impl Banner {
-    fn new(mood: Mood, headline: impl Into<String>, detail: impl Into<String>) -> Self {
+    pub fn new(mood: Mood, headline: impl Into<String>, detail: impl Into<String>) -> Self {
         Self { mood, headline: headline.into(), detail: detail.into() }
     }
 }
@@ -284,11 +338,22 @@ fn people(call: &CallState, me: &str, speaking: Option<&[String]>, talking: bool
         ];
         let marks = marks.iter().filter(|mark| mark.0).map(|mark| mark.1);
         let marks = call.vetting.mark(id).into_iter().chain(marks).collect();
-        Person { id: id.clone(), name: call.vetting.title(name, id), marks, me, speaking, away }
+        let verified = call.vetting.verified.iter().find(|one| one.device == *id && !me);
+        let callsign = verified.map(|one| one.callsign.clone());
+        Person {
+            id: id.clone(),
+            name: call.vetting.title(name, id),
+            callsign,
+            marks,
+            me,
+            speaking,
+            away,
+        }
     };
     let dropped = |tag: &String| Person {
         id: tag.clone(),
         name: tag.clone(),
+        callsign: None,
         marks: vec!["dropped"],
         me: false,
         speaking: false,
@@ -319,7 +384,7 @@ fn regroup(call: &CallState) -> Option<&'static str> {
 
 fn news(report: &Report) -> Option<String> {
     match report {
-        Report::Ended { why, .. } => Some(format!("Out of a call: {}.", why.as_ref()?.message)),
+        Report::Ended { why: Some(why), .. } => Some(format!("Out of a call: {}.", why.message)),
         _ => wording::Narrator::default().tell(report),
     }
 }
@@ -345,6 +410,7 @@ mod tests {
             regroup_offer: None,
             refusal: None,
             writable: true,
+            rung: false,
         };
         let Banner { mood, headline, detail } = standing(&call, voice);
         (mood, format!("{headline}. {detail}"))

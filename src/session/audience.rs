@@ -162,7 +162,10 @@ impl Sink {
 
 fn is_news(report: &Report) -> bool {
     match report {
-        Report::Ended { why, .. } => why.is_some(),
+        Report::Ended { why, how, .. } => {
+            why.is_some() || matches!(how, Parting::OtherLeft | Parting::OtherLost)
+        }
+        Report::Ring(news) => news.is_miss() && !news.is_own_doing(),
         Report::Poll(poll) => poll.carried.is_some(),
         _ => matches!(
             report,

@@ -8,7 +8,7 @@ use muster_node::{CallId, CallStatus, Channel, Context, DeviceId, Phase, Refusal
 use super::hearing::Hearing;
 use super::safety::Milestones;
 use crate::org::Vetting;
-use crate::report::{CallState, Members, Question};
+use crate::report::{CallState, Members, Parting, Question};
 use crate::roster::{self, label};
 
 /// How long a hang-up waits for the others to record it. With the exit, it is under 3 s.
@@ -79,14 +79,24 @@ impl Call {
         self.is_open() && self.stage != Stage::Spare
     }
 
+    pub fn is_rung(&self) -> bool {
+        self.view.as_ref().is_some_and(|view| view.charter.rung)
+    }
+
+    /// Why the peer has hung up, if it has done so by itself.
+    pub fn desertion(&self) -> Option<Parting> {
+        let view = self.view.as_ref().filter(|_| self.is_rung() && self.is_open())?;
+        Some(if view.seats.len() == 1 { Parting::OtherLeft } else { Parting::OtherLost })
+    }
+
     pub fn title(&self) -> &str {
         let name = self.view.as_ref().map(|view| &view.charter.name);
         name.or(self.channel.as_ref().map(Channel::name)).map_or("", |name| name.as_str())
     }
 
     pub fn install(&mut self, view: Arc<View>) {
-        // A channel needs no ticket, so it has no first one to print.
-        let first = view.charter.channel.is_none();
+        // Neither a channel nor a ring needs a ticket, so they have no first one to print.
+        let first = view.charter.channel.is_none() && !view.charter.rung;
         self.owes_ticket |= self.view.as_ref().map_or(first, |old| old.tickets != view.tickets);
         if self.is_shown() || self.stage == Stage::Spare && view.seats.len() > 1 {
             self.stage = Stage::Wanted;
@@ -134,6 +144,7 @@ impl Call {
             regroup_offer: status.regroup_offer.map(|call| call.to_string()),
             refusal: status.refusal.map(|refusal| self.explain(refusal)),
             writable: status.writable,
+            rung: self.is_rung(),
         }
     }
 }

@@ -15,13 +15,20 @@ impl Session {
         opening: Opening,
     ) -> Result<CallId, Failure> {
         let id = cx.peer.join_channel(cx.now, channel, opening)?;
+        self.stay_out(channel, false);
         self.want(cx, id).channel = Some(channel.clone());
         Ok(id)
     }
 
     /// Whether the person is on `channel`, or waits there.
     pub(super) fn is_on(&self, channel: &Channel) -> bool {
-        self.calls.values().any(|call| call.is_shown() && call.channel.as_ref() == Some(channel))
+        self.on(channel).is_some()
+    }
+
+    pub(super) fn on(&self, channel: &Channel) -> Option<(&CallId, &Call)> {
+        self.calls
+            .iter()
+            .find(|(_, call)| call.is_shown() && call.channel.as_ref() == Some(channel))
     }
 }
 

@@ -7,7 +7,9 @@ mod channels;
 mod hearing;
 mod network;
 mod requests;
+mod rings;
 mod safety;
+mod standby;
 mod talking;
 
 use std::collections::BTreeMap;
@@ -20,13 +22,17 @@ use muster_node::{
     Action, App, CallId, CallStatus, Context, DeviceId, Ending, Event, Metronome, Name, Phase,
     Refusal, Time,
 };
+use muster_voice::Tone;
 
 use self::audience::Audience;
 pub use self::audience::Sink;
 pub use self::call::HANG_UP;
 use self::call::{Call, Stage};
 pub use self::requests::{Glance, Order, Request};
+pub use self::rings::Dial;
+use self::rings::Rings;
 pub use self::safety::digits as safety_code;
+pub use self::standby::Standby;
 use crate::failure::{Failure, Reason};
 use crate::log::Log;
 use crate::org::Disowned;
@@ -60,6 +66,8 @@ pub struct Session {
     fallback: Option<(Time, Option<Name>, bool)>,
     /// Whether it goes on with no call, as `up` does.
     stays_up: bool,
+    standby: Standby,
+    rings: Rings,
     /// How the call that ended last went wrong.
     failure: Option<Failure>,
     log: Log,
@@ -91,6 +99,7 @@ impl Session {
         audio: Audio,
         sound: Option<Arc<Sound>>,
         log: Log,
+        standby: Standby,
         finished: Sender<Farewell>,
     ) -> Self {
         let now = muster_node::now();
@@ -108,6 +117,8 @@ impl Session {
             early: Vec::new(),
             fallback: None,
             stays_up: false,
+            standby,
+            rings: Rings::default(),
             failure: None,
             log,
             finished,
@@ -164,12 +175,16 @@ impl Session {
                 self.failure = self.join_channel(cx, &channel, opening).err();
                 false
             }
+            Request::Dial(dial) => {
+                self.failure = self.dial(cx, dial, Sink::new().0).err();
+                false
+            }
             _ => true,
         };
         if resumes {
             self.restage(Stage::Spare, Stage::Wanted);
         }
-        if !self.stays_up && !self.calls.values().any(Call::is_open) {
+        if !self.stays(cx) && !self.calls.values().any(Call::is_open) {
             let problem = "no call is saved: give a channel or a ticket";
             self.failure.get_or_insert(Reason::NotPossible.because(problem));
         }
@@ -186,6 +201,8 @@ impl Session {
     /// Hangs up every call, after which the session ends.
     pub fn hang_up_all(&mut self, cx: &mut Context) {
         (self.fallback, self.stays_up, self.next_review) = (None, false, Some(cx.now));
+        // It fails only if there is no ring to end.
+        let _ = self.dial(cx, Dial::Decline(None), Sink::new().0);
         for call in self.calls.keys().copied().collect::<Vec<_>>() {
             self.hang_up(cx, call);
         }
@@ -202,6 +219,11 @@ impl Session {
         }
     }
 
+    /// Whether there is a reason to go on besides the calls.
+    fn stays(&self, cx: &Context) -> bool {
+        self.stays_up || self.rings.is_awaited() || cx.peer.current_ring().is_some()
+    }
+
     fn restage(&mut self, from: Stage, to: Stage) {
         self.calls.values_mut().filter(|call| call.stage == from).for_each(|call| call.stage = to);
     }
@@ -211,6 +233,13 @@ impl Session {
         self.next_review = Some(cx.now);
         let entry = self.calls.entry(id).or_insert_with(|| Call::new(Stage::Wanted));
         let call = id.to_string();
+        if let (Event::Phase(Phase::Leaving) | Event::Ended(Ending::Left), Some(how)) =
+            (&event, entry.desertion())
+        {
+            self.sound.iter().for_each(|sound| sound.sound(Tone::OffAir));
+            self.end(id, how, None);
+        }
+        let entry = self.calls.get_mut(&id).expect("it was just entered");
         let report = match event {
             Event::Ended(ending) => {
                 match ending {
@@ -230,7 +259,7 @@ impl Session {
                 Report::View(roster::members(&view))
             }
             // The founder of a call asks nobody.
-            Event::Phase(Phase::Joining) if entry.stage == Stage::Wanted => return,
+            Event::Phase(Phase::Joining) if entry.stage == Stage::Wanted || entry.muted => return,
             Event::Phase(phase) => Report::Phase { phase: phase.into(), call },
             Event::Refused(
                 refusal @ (Refusal::Unreachable | Refusal::NoCall | Refusal::CutOff),
@@ -284,6 +313,8 @@ impl Session {
     /// Acts on every deadline, and ends the session if nothing is left to stay for.
     fn review(&mut self, cx: &mut Context) {
         self.follow_move(cx);
+        self.review_channels(cx);
+        self.review_ring(cx);
         let statuses = cx.peer.status(cx.now);
         for status in &statuses {
             self.review_call(cx, status);
@@ -297,7 +328,7 @@ impl Session {
             self.log.review(cx.now);
         }
         let done = self.calls.values().all(|call| matches!(call.stage, Stage::Spare | Stage::Over));
-        if done && !self.stays_up {
+        if done && !self.stays(cx) {
             // A join that failed must not cost the person the calls that were saved.
             if self.failure.is_none() {
                 self.hang_up_all(cx);
@@ -312,7 +343,9 @@ impl Session {
                 || matches!(call.stage, Stage::Joining(_)) && call.channel.is_none()
                 || matches!(call.stage, Stage::Leaving(_))
         };
-        let brisk = self.calls.values().any(pending) || self.audience.is_waiting();
+        let brisk = self.calls.values().any(pending)
+            || self.audience.is_waiting()
+            || cx.peer.current_ring().is_some();
         let next = if brisk || self.fallback.is_some() { cx.now + BRISK } else { self.next_second };
         self.next_review = Some(next.min(self.next_second));
     }
@@ -388,6 +421,7 @@ impl App for Session {
             }
             Action::Event(id, event) if self.next_review.is_none() => self.early.push((id, event)),
             Action::Event(id, event) => self.handle_event(cx, id, event),
+            Action::Ring(ring) => self.handle_ring(cx, *ring),
             _ => {}
         }
     }

@@ -4,16 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_node::{
-    CallId, CallStatus, Channel, CommandError, Context, Name, Notice, Opening, Poll, Ticket,
+    CallId, CallStatus, Channel, CommandError, Context, Name, Notice, Opening, Poll, Refusal,
+    Ticket,
 };
 use serde::{Deserialize, Serialize};
 
 use super::audience::{Until, Waiter};
 use super::call::{Call, Stage};
-use super::{Session, Sink, moved};
+use super::{Dial, Session, Sink, moved};
 use crate::failure::{Failure, Reason};
 use crate::org::Membership;
-use crate::report::{CallState, Question, Report};
+use crate::report::{CallState, ChannelState, Question, Report};
+use crate::ring_news::{MissedRing, RingNews};
 use crate::roster::{self, find, tag};
 
 /// How long a command waits for a new ticket or for its vote to be counted.
@@ -34,6 +36,7 @@ pub enum Request {
         channel: Channel,
         opening: Opening,
     },
+    Dial(Dial),
     /// Ends every `talk`.
     Mute,
     /// For the peer to check, keep and pass on. It gets no reply.
@@ -70,12 +73,17 @@ pub enum Order {
 pub struct Glance {
     pub name: String,
     pub device: String,
-    /// The calls that the person is in or asks to be.
+    /// The calls that the person is in or asks to be, and that there is something to say of.
     pub calls: Vec<(CallId, CallState)>,
+    /// None without a card.
+    pub channels: Option<Vec<ChannelState>>,
+    pub ring: Option<RingNews>,
+    pub missed: Vec<MissedRing>,
     /// What has lately happened and left no trace in `calls`.
     pub news: Vec<Arc<Report>>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "it is only ever returned, never kept")]
 enum Reply {
     Now(Report),
     Later(CallId, Until),
@@ -86,6 +94,8 @@ impl Request {
     pub fn undoing(&self) -> Option<Self> {
         match self {
             Self::Order { order: Order::Talk, .. } => Some(Self::Mute),
+            Self::Dial(Dial::Ring(_)) => Some(Self::Dial(Dial::Cancel)),
+            Self::HandOver(request, _) => request.undoing(),
             _ => None,
         }
     }
@@ -128,6 +138,7 @@ impl Session {
                 self.audience.follow(sink);
                 return Ok(());
             }
+            Request::Dial(dial) => return self.dial(cx, dial, sink),
             Request::Mute => {
                 self.audience.awaited(Until::Muted).into_iter().for_each(|call| self.mute(call));
                 return Ok(());
@@ -153,7 +164,9 @@ impl Session {
     }
 
     fn takes_over(&self, request: &Request) -> bool {
-        self.stays_up || matches!(request, Request::Channel { channel, .. } if self.is_on(channel))
+        self.stays_up
+            || matches!(request, Request::Dial(_))
+            || matches!(request, Request::Channel { channel, .. } if self.is_on(channel))
     }
 
     /// The reply to a request to join `call`.
@@ -170,12 +183,18 @@ impl Session {
     pub fn glance(&mut self, cx: &mut Context) -> Glance {
         let state = |status: &CallStatus| {
             let call = self.calls.get(&status.call).filter(|call| call.is_shown())?;
-            Some((status.call, call.state(cx, status, self.device)))
+            let quiet =
+                matches!(status.refusal, None | Some(Refusal::NoCall | Refusal::Unreachable));
+            let hidden = call.is_waiting() && quiet || self.rings.is_connecting(status.call);
+            (!hidden).then(|| (status.call, call.state(cx, status, self.device)))
         };
         Glance {
             name: self.name.to_string(),
             device: self.device.to_string(),
             calls: cx.peer.status(cx.now).iter().filter_map(state).collect(),
+            channels: self.channels(cx),
+            ring: cx.peer.current_ring().map(RingNews::new),
+            missed: self.rings.missed(cx.now),
             news: self.audience.news(),
         }
     }
@@ -274,6 +293,11 @@ impl Session {
                 self.fallback = None;
                 self.calls.entry(call).and_modify(|call| call.stage = Stage::Wanted);
                 self.hang_up(cx, call);
+                if let Some(report) = status.channel.as_ref().and_then(|on| self.stay_out(on, true))
+                {
+                    sink.send(report.clone());
+                    self.audience.announce(report);
+                }
                 Reply::Later(call, Until::Ended)
             }
             Order::Regroup => {
@@ -296,6 +320,9 @@ impl Session {
             listen: self.listen.clone(),
             card: cx.peer.card().map(Membership::of),
             sound: self.sound.iter().flat_map(|sound| sound.states()).collect(),
+            channels: self.channels(cx).unwrap_or_default(),
+            ring: cx.peer.current_ring().map(|ring| RingNews::new(ring).into()),
+            missed: self.rings.missed(cx.now),
             calls: calls
                 .iter()
                 .map(|status| self.calls[&status.call].state(cx, status, self.device))
@@ -318,7 +345,16 @@ impl Session {
                 let id = find("call", &name, &calls.iter().map(title).collect::<Vec<_>>())?;
                 calls.retain(|status| status.call == id);
             }
-            None => calls.retain(|status| self.calls[&status.call].is_shown()),
+            None => {
+                // Channels are always there, so any other call is the one that is meant.
+                let rank = |status: &CallStatus| {
+                    let call = &self.calls[&status.call];
+                    (call.is_rung(), self.stays_up && call.channel.is_none(), !call.is_waiting())
+                };
+                calls.retain(|status| self.calls[&status.call].is_shown());
+                let best = calls.iter().map(rank).max();
+                calls.retain(|status| Some(rank(status)) == best);
+            }
         }
         if calls.len() > 1 {
             let tags: Vec<_> = calls.iter().map(title).map(|(name, id)| tag(name, id)).collect();

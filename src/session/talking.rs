@@ -38,7 +38,10 @@ impl Session {
 
     pub(super) fn update_sound(&self, statuses: &[CallStatus]) {
         let Some(sound) = &self.sound else { return };
-        let call = |status| Some((status, self.shown(status)?.muted));
+        let call = |status| {
+            let call = self.shown(status).filter(|call| !(call.muted && call.is_waiting()))?;
+            Some((status, call.muted))
+        };
         sound.handle_calls(&statuses.iter().filter_map(call).collect::<Vec<_>>());
     }
 

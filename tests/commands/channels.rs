@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use muster_node::{Authority, Home, Person};
 use serde_json::Value;
 
 use crate::support::{Device, Process, eventually};
@@ -107,13 +106,8 @@ struct Switch {
 
 impl Site {
     fn of(names: &[&'static str]) -> Self {
-        let authority = Authority::new("Relief".parse().unwrap(), &[1; 32]);
-        let devices: Vec<_> = names.iter().map(|name| Device::new(name)).collect();
-        for Device { name, home, .. } in &devices {
-            let (name, callsign) = (name.parse().unwrap(), name.parse().unwrap());
-            let channels = ["MED-1", "LOG-1"].map(|channel| channel.parse().unwrap()).into();
-            Home::enrol(home, &authority.card(&Person { name, callsign, channels }, 0)).unwrap();
-        }
+        let enrol = |name: &&'static str| Device::enrolled(name, name, "MED-1 LOG-1");
+        let devices: Vec<_> = names.iter().map(enrol).collect();
         let ports = names.iter().map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()).collect();
         let switch = Arc::new(Switch { ports, people: Mutex::default(), beyond: Mutex::default() });
         for person in 0..names.len() {

@@ -8,6 +8,7 @@ mod networks;
 mod organisation;
 mod page;
 mod restarts;
+mod rings;
 mod sound;
 mod support;
 mod tickets;

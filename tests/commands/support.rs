@@ -7,6 +7,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use muster_node::{Authority, Home, Person};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
@@ -33,6 +34,24 @@ impl Device {
     pub fn new(name: &'static str) -> Self {
         let folder = tempfile::tempdir().unwrap();
         Self { name, home: folder.path().join("home"), _folder: folder }
+    }
+
+    /// One of the tests' organisation. Spaces part the channels.
+    pub fn enrolled(name: &'static str, callsign: &str, channels: &str) -> Self {
+        let (device, authority) =
+            (Self::new(name), Authority::new("Relief".parse().unwrap(), &[1; 32]));
+        let (name, callsign) = (name.parse().unwrap(), callsign.parse().unwrap());
+        let channels = channels.split_whitespace().map(|one| one.parse().unwrap()).collect();
+        Home::enrol(&device.home, &authority.card(&Person { name, callsign, channels }, 0))
+            .unwrap();
+        device
+    }
+
+    /// Starts `up`, and gives its address too.
+    pub fn up(&self, options: &[&str]) -> (Process, String) {
+        let mut process = self.start(&[&["up"], options].concat());
+        let address = process.next("started")["listen"].as_str().unwrap().to_owned();
+        (process, address)
     }
 
     /// A command on this home, without `--json`.
@@ -191,6 +210,11 @@ impl Drop for Process {
         let _ = self.child.kill();
         let _ = self.child.wait();
     }
+}
+
+/// People of one organisation: each one's name, callsign and channels.
+pub fn enrolled<const N: usize>(roster: [(&'static str, &str, &str); N]) -> [Device; N] {
+    roster.map(|(name, callsign, channels)| Device::enrolled(name, callsign, channels))
 }
 
 /// A call of these devices, in which all have the last view.

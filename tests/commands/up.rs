@@ -3,7 +3,7 @@
 use nix::sys::signal::Signal;
 use serde_json::json;
 
-use crate::support::Device;
+use crate::support::{Device, enrolled, eventually};
 
 #[test]
 fn up_takes_over_what_is_typed_and_outlasts_every_call() {
@@ -48,4 +48,46 @@ fn up_goes_back_muted_and_talk_lasts_only_as_long_as_its_command() {
     talk.signal(Signal::SIGKILL);
     up.until("microphone", |event| event["open"] == false);
     anns.hears(&[]);
+}
+
+#[test]
+fn up_joins_each_live_channel_muted_and_stays_out_of_one_that_was_left() {
+    let [ann, ben] = enrolled([("Ann", "A-1", "MED-1 LOG-1"), ("Ben", "B-2", "MED-1 LOG-1")]);
+    let places = || -> Vec<_> {
+        let status = ben.ask(&["status"]);
+        let channels = status["channels"].as_array().unwrap().iter();
+        channels
+            .map(|one| format!("{} {}", one["channel"], one["place"]).replace('"', ""))
+            .collect()
+    };
+    let becomes = |wanted: [&str; 2]| eventually(|| (places() == wanted).then_some(()));
+    let (mut anns, address) = ann.up(&[]);
+    let (mut bens, _) = ben.up(&["--via", &address]);
+    bens.next("refused");
+    becomes(["LOG-1 waiting", "MED-1 waiting"]);
+
+    ann.ask(&["join", "MED-1", "--open"]);
+    bens.hears(&["Ann"]);
+    becomes(["LOG-1 waiting", "MED-1 in"]);
+    let calls = ben.ask(&["status"])["calls"].take();
+    assert!(calls.as_array().unwrap().iter().all(|call| call["heard_by"].is_null()));
+    let talk = ben.run(&["talk", "med-1"]);
+    anns.hears(&["Ben"]);
+    drop((talk, bens));
+
+    let (mut bens, _) = ben.up(&["--via", &address]);
+    bens.hears(&["Ann"]);
+    ben.ask(&["leave", "MED-1"]);
+    anns.view_of(&["Ann"]);
+    bens.signal(Signal::SIGTERM);
+    assert_eq!(bens.exit(), 0);
+
+    let (mut bens, _) = ben.up(&["--via", &address]);
+    ann.ask(&["join", "LOG-1", "--open"]);
+    becomes(["LOG-1 in", "MED-1 out"]);
+    ben.ask(&["join", "MED-1"]);
+    bens.signal(Signal::SIGTERM);
+    assert_eq!(bens.exit(), 0);
+    let _bens = ben.up(&["--via", &address]);
+    becomes(["LOG-1 in", "MED-1 in"]);
 }

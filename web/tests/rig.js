@@ -1,13 +1,15 @@
 // Real peers on loopback, and their pages in Chromium with a file as the microphone.
 
+import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdirSync, mkdtempSync, rmSync } from "node:fs";
+import { existsSync, mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
 import { after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import axe from "axe-core";
 import { chromium } from "playwright-core";
 import { recordOutput, synthesize } from "./speech.js";
 
@@ -58,7 +60,15 @@ export class Peer {
     return [...args, `--name=${this.name}`, "--listen=127.0.0.1:0", `--home=${this.home}`];
   }
 
-  /** Runs `call` or `join`, and waits until the peer is up. @param {string[]} args */
+  /** Runs `up` with the address of `other`, who is given ours. @param {Peer} [other] */
+  async up(other) {
+    await this.start("up");
+    other?.ask("via", this.ask("status").listen);
+    if (other) this.ask("via", other.ask("status").listen);
+    return this;
+  }
+
+  /** Runs `call`, `join` or `up`, and waits until the peer is up. @param {string[]} args */
   async start(...args) {
     const child = spawn(MUSTER, this.options(...args, "--json"), { env: ENV });
     this.child = child;
@@ -90,6 +100,26 @@ export class Peer {
   page(options) {
     return browse(this.test, this.ask("page").address, options);
   }
+}
+
+/**
+ * Two devices of one organisation, each with one row of a roster as its card.
+ * @param {TestContext} test @param {string} first @param {string} second
+ * @returns {[Peer, Peer]}
+ */
+export function enrol(test, first, second) {
+  const office = new Peer(test, "Office");
+  const [roster, cards] = [join(office.home, "roster.csv"), join(office.home, "cards")];
+  writeFileSync(roster, `name,callsign,channels\n${first}\n${second}\n`);
+  office.ask("org", "create", "Relief");
+  office.ask("org", "enrol", `--roster=${roster}`, `--out=${cards}`);
+  const device = (/** @type {string} */ row) => {
+    const [name = "", callsign] = row.split(",");
+    const peer = new Peer(test, name);
+    peer.ask("init", join(cards, `${callsign}.card`));
+    return peer;
+  };
+  return [device(first), device(second)];
 }
 
 /**
@@ -168,5 +198,26 @@ export async function shoot(page, name) {
   for (const [size, viewport] of Object.entries({ phone: PHONE, tablet: TABLET })) {
     await page.setViewportSize(viewport);
     await page.screenshot({ path: join(process.env.SHOTS, `${name}-${size}.png`) });
+  }
+}
+
+/** Checks WCAG's rules with enhanced contrast, the targets' size, and that nothing sticks out. @param {Page} page */
+export async function isUsable(page) {
+  await page.evaluate(axe.source);
+  for (const viewport of [PHONE, TABLET]) {
+    await page.setViewportSize(viewport);
+    const faults = await page.evaluate(async () => {
+      const rules = { "color-contrast-enhanced": { enabled: true } };
+      /** @type {import("axe-core").AxeResults} */
+      const { violations } = await Reflect.get(window, "axe").run({ rules });
+      const misfits = [...document.querySelectorAll("button, main, dialog")].filter((element) => {
+        const { width, height, right } = element.getBoundingClientRect();
+        const sticksOut = right > innerWidth || element.scrollWidth > element.clientWidth;
+        return width > 0 && (Math.min(width, height) < 64 || sticksOut);
+      });
+      const broken = violations.map(({ id, nodes }) => `${id}: ${nodes[0]?.html}`);
+      return [...broken, ...misfits.map((element) => element.outerHTML)];
+    });
+    assert.deepEqual(faults, []);
   }
 }

@@ -6,7 +6,6 @@ import { once } from "node:events";
 import { existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import axe from "axe-core";
 import jsQR from "jsqr";
 import {
   browse,
@@ -16,38 +15,14 @@ import {
   eventually,
   folder,
   hold,
+  isUsable,
   MUSTER,
   Peer,
-  PHONE,
   SPEECH,
   sees,
   shoot,
-  TABLET,
   vote,
 } from "./rig.js";
-
-/** @import { Page } from "playwright-core" */
-
-/** Checks WCAG's rules with enhanced contrast, the targets' size, and that nothing sticks out. @param {Page} page */
-async function isUsable(page) {
-  await page.evaluate(axe.source);
-  for (const viewport of [PHONE, TABLET]) {
-    await page.setViewportSize(viewport);
-    const faults = await page.evaluate(async () => {
-      const rules = { "color-contrast-enhanced": { enabled: true } };
-      /** @type {import("axe-core").AxeResults} */
-      const { violations } = await Reflect.get(window, "axe").run({ rules });
-      const misfits = [...document.querySelectorAll("button, main, dialog")].filter((element) => {
-        const { width, height, right } = element.getBoundingClientRect();
-        const sticksOut = right > innerWidth || element.scrollWidth > element.clientWidth;
-        return width > 0 && (Math.min(width, height) < 64 || sticksOut);
-      });
-      const broken = violations.map(({ id, nodes }) => `${id}: ${nodes[0]?.html}`);
-      return [...broken, ...misfits.map((element) => element.outerHTML)];
-    });
-    assert.deepEqual(faults, []);
-  }
-}
 
 test("a cut-off call says so, and regroups", async (t) => {
   const ana = await new Peer(t, "Ana").start("call", "--call=North bridge");

@@ -16,6 +16,8 @@ pub struct Talk {
     calls: Vec<CallId>,
     /// One of `calls`, unless there is none.
     selected: Option<CallId>,
+    /// The one that was selected before it.
+    previous: Option<CallId>,
     microphone: Microphone,
     ticked_at: Time,
 }
@@ -76,13 +78,14 @@ impl Talk {
 
     /// Chooses the call to talk on, and mutes if that is a change.
     pub fn select(&mut self, call: CallId) {
-        if self.calls.contains(&call) && self.selected.replace(call) != Some(call) {
+        if self.calls.contains(&call) && self.selected != Some(call) {
+            self.previous = self.selected.replace(call);
             self.mute();
         }
     }
 
     /// Takes the calls that the person is in. A new one mutes, and so does the end of the chosen
-    /// one, whose place goes to the oldest.
+    /// one, whose place goes to the one chosen before it, or else the oldest.
     pub fn set_calls(&mut self, calls: &[CallId]) {
         self.calls.retain(|call| calls.contains(call));
         for call in calls {
@@ -92,7 +95,8 @@ impl Talk {
             }
         }
         if self.selected.is_none_or(|call| !calls.contains(&call)) {
-            self.selected = self.calls.first().copied();
+            let previous = self.previous.take().filter(|call| calls.contains(call));
+            self.selected = previous.or(self.calls.first().copied());
             self.mute();
         }
     }
@@ -106,7 +110,7 @@ impl Talk {
 
     /// Follows a regroup. It is the same conversation, so a sentence goes on.
     pub fn follow(&mut self, call: CallId, successor: CallId) {
-        let held = self.calls.iter_mut().chain(&mut self.selected);
+        let held = self.calls.iter_mut().chain(&mut self.selected).chain(&mut self.previous);
         held.filter(|held| **held == call).for_each(|held| *held = successor);
     }
 

@@ -19,6 +19,10 @@ pub enum Tone {
     Question,
     /// The microphone has closed by itself, or nobody hears it: one long, low note.
     Unheard,
+    /// Somebody is ringing this device: a warble.
+    Ring,
+    /// The device that this one rings is ringing: two low, level notes.
+    RingBack,
 }
 
 impl Tone {
@@ -28,6 +32,10 @@ impl Tone {
             Self::OffAir => (&[880.0, 660.0, 440.0], 160),
             Self::Question => (&[1_320.0, 0.0, 1_320.0], 70),
             Self::Unheard => (&[400.0], 500),
+            Self::Ring => {
+                (&[1_100.0, 1_400.0, 1_100.0, 1_400.0, 1_100.0, 1_400.0, 1_100.0, 1_400.0], 90)
+            }
+            Self::RingBack => (&[440.0, 0.0, 440.0], 240),
         };
         let length = RATE * millis / 1_000;
         pitches.iter().flat_map(move |hertz| {

@@ -30,11 +30,12 @@ macro_rules! web_file {
 }
 
 /// Path, media type and text. None holds anything about this peer.
-const FILES: [(&str, &str, &str); 11] = [
+const FILES: [(&str, &str, &str); 12] = [
     web_file!("/", "index.html", "text/html"),
     web_file!("/icon.svg", "icon.svg", "image/svg+xml"),
     web_file!("/page.css", "page.css", "text/css"),
     web_file!("/button.js", "button.js", "text/javascript"),
+    web_file!("/desk.js", "desk.js", "text/javascript"),
     web_file!("/dialogs.js", "dialogs.js", "text/javascript"),
     web_file!("/draw.js", "draw.js", "text/javascript"),
     web_file!("/line.js", "line.js", "text/javascript"),

@@ -7,12 +7,15 @@ use textwrap::core::display_width;
 
 use super::view::{Sheet, View};
 use crate::screen::Invitation;
+use crate::screen::desk::{Desk, Tile};
 use crate::screen::scene::{Banner, CallScene, Mood, Person, Scene};
 
 const KEYS: [&str; 2] = [
     "Hold Space: talk   o: open microphone, or mute   h: hang up",
     "i: invite   s: safety code   ↑↓ then x: expel   p: open the page",
 ];
+const DESK_KEYS: &str = "1 to 9: a channel   c: ring somebody";
+const IDLE_KEYS: &str = "p: open the page   Ctrl-C: stop";
 /// The columns that one person takes, if the terminal has them.
 const CELL: usize = 38;
 
@@ -53,14 +56,28 @@ pub fn frame(view: &View, (width, height): (u16, u16)) -> String {
 
 impl Rows {
     fn body(&mut self, view: &View, scene: &Scene, height: usize) {
+        if let Some(ring) = &scene.ring {
+            self.banner(&ring.banner);
+            let answer = if ring.answerable { "a: answer   " } else { "" };
+            let keys = format!("{answer}d: {}", ring.refusal.to_lowercase());
+            self.text(
+                if matches!(view.sheet, Sheet::None) { &keys } else { "First press Esc" },
+                bold(),
+            );
+            self.gap();
+        }
         match &view.sheet {
             Sheet::Invitation(invitation) => self.invitation(invitation, height),
             Sheet::SafetyCodes(call) => self.safety_codes(call),
-            Sheet::None | Sheet::Confirm(..) => {
+            _ => {
                 scene.notices.iter().for_each(|notice| self.text(&format!("! {notice}"), bold()));
+                scene.desk.iter().for_each(|desk| self.desk(desk));
+                scene.standby.iter().for_each(|standby| self.banner(standby));
                 // The other calls come first, without their people, so a long list hides none.
                 let acted_on = view.call().map(|call| &call.id);
-                for call in scene.calls.iter().filter(|call| Some(&call.id) != acted_on) {
+                for call in
+                    scene.calls.iter().filter(|call| Some(&call.id) != acted_on && !call.folded)
+                {
                     self.call(view, call, " (listening)");
                     self.clipped(&speakers(call));
                     self.gap();
@@ -85,13 +102,48 @@ impl Rows {
         self.banner(&scene.button.banner);
         match &view.sheet {
             Sheet::None => {
-                self.text(&format!("{}{several}\n{}", KEYS[0], KEYS[1]), ContentStyle::new())
+                if !scene.calls.is_empty() {
+                    self.text(&format!("{}{several}\n{}", KEYS[0], KEYS[1]), ContentStyle::new());
+                }
+                match (&scene.desk, scene.calls.is_empty()) {
+                    (Some(_), false) => self.text(DESK_KEYS, ContentStyle::new()),
+                    (Some(_), true) => {
+                        self.text(&format!("{DESK_KEYS}   {IDLE_KEYS}"), ContentStyle::new())
+                    }
+                    (None, true) => self.text(IDLE_KEYS, ContentStyle::new()),
+                    (None, false) => {}
+                }
+            }
+            Sheet::Channel(name, _) => {
+                let keys = "y: open it   h: stay out   any other key: back";
+                self.text(&format!("{name} has no call yet.   {keys}"), bold().reverse());
+            }
+            Sheet::Dial(name) => {
+                self.text(&format!("Callsign or whole name: {name}_"), bold().reverse());
+                self.text("Enter: ring   Esc: back", ContentStyle::new());
             }
             Sheet::Confirm(question, _) => {
                 self.text(&format!("{question}   y: yes   any other key: no"), bold().reverse());
             }
             _ => self.text("Hold Space: talk   any other key: back", ContentStyle::new()),
         }
+    }
+
+    fn desk(&mut self, desk: &Desk) {
+        let columns = (self.width / CELL).max(1);
+        let cell = self.width / columns;
+        let tile = |(at, tile): (usize, &Tile)| {
+            let key = if at < 9 { (at + 1).to_string() } else { " ".into() };
+            let text = fit(&format!("{key} {}: {}", tile.name, tile.state), cell.saturating_sub(1));
+            format!("{} ", if tile.chosen { text.bold().reverse() } else { text.stylize() })
+        };
+        let tiles: Vec<_> = desk.channels.iter().enumerate().map(tile).collect();
+        self.rows.extend(tiles.chunks(columns).map(<[_]>::concat));
+        if !desk.missed.is_empty() {
+            let missed: Vec<_> = desk.missed.iter().map(|missed| missed.text.as_str()).collect();
+            self.text(&format!("Missed: {}   d: clear", missed.join("; ")), bold());
+        }
+        self.gap();
     }
 
     fn call(&mut self, view: &View, call: &CallScene, part: &str) {

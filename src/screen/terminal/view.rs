@@ -5,9 +5,11 @@ use std::time::{Duration, Instant};
 
 use crossterm::event::KeyCode;
 
+use crate::report::Place;
+use crate::screen::desk::RingScene;
 use crate::screen::scene::{Ask, CallScene, Person, Scene, Switch};
 use crate::screen::{Act, Invitation, Screens};
-use crate::session::Order;
+use crate::session::{Dial, Order};
 use crate::wording::sentence;
 
 /// A terminal does not say when a key comes up, but a held key repeats. These are how long the
@@ -16,6 +18,8 @@ const FIRST_REPEAT: Duration = Duration::from_millis(750);
 const NEXT_REPEAT: Duration = Duration::from_millis(250);
 /// A question that has just come up takes no answer: the key was meant for the one before.
 const READING: Duration = Duration::from_millis(700);
+/// More than any name, and less than a screen.
+const MAX_TYPED: usize = 80;
 
 pub struct View {
     screens: Arc<Screens>,
@@ -28,7 +32,7 @@ pub struct View {
     /// The invitation to a call that has nobody else in it yet.
     pub first_invitation: Option<(String, Invitation)>,
     held_until: Option<Instant>,
-    /// The question that `y` and `n` answer, and since when.
+    /// The ring or else the question that waits for an answer, and since when.
     asked: Option<(String, Instant)>,
 }
 
@@ -39,6 +43,10 @@ pub enum Sheet {
     SafetyCodes(CallScene),
     /// A question, and what `y` does.
     Confirm(String, Act),
+    /// A channel that has no call: its name, and the id of the search for one.
+    Channel(String, String),
+    /// The name that is being typed, to ring.
+    Dial(String),
 }
 
 impl View {
@@ -60,11 +68,12 @@ impl View {
             self.let_go();
         }
         self.scene = self.screens.scene().or(self.scene.take());
-        let question = self.question().map(|(_, ask)| ask.question.clone());
+        let ring = self.ring().map(|ring| format!("{:?}", ring.id));
+        let question = ring.or(self.question().map(|(_, ask)| ask.question.clone()));
         if question.as_ref() != self.asked.as_ref().map(|asked| &asked.0) {
             self.asked = question.map(|question| (question, now));
         }
-        let lonely = self.call().filter(|call| call.people.len() == 1).map(|call| call.id.clone());
+        let lonely = self.call().filter(|call| call.wants_company).map(|call| call.id.clone());
         self.first_invitation.take_if(|(call, _)| Some(&*call) != lonely.as_ref());
         if let Some(call) = lonely.filter(|_| self.first_invitation.is_none()) {
             let invitation = self.screens.act(Act::Order(call.clone(), Order::Invite));
@@ -73,6 +82,20 @@ impl View {
     }
 
     pub fn handle_key(&mut self, now: Instant, key: KeyCode) {
+        if let Sheet::Dial(name) = &mut self.sheet {
+            match key {
+                KeyCode::Char(letter) if name.len() < MAX_TYPED => name.push(letter),
+                KeyCode::Backspace => _ = name.pop(),
+                KeyCode::Esc => self.sheet = Sheet::None,
+                KeyCode::Enter => {
+                    let name = std::mem::take(name);
+                    self.sheet = Sheet::None;
+                    self.act(Act::Ring(name));
+                }
+                _ => {}
+            }
+            return;
+        }
         // Caps Lock must not keep anybody from answering.
         let key = key.as_char().map_or(key, |letter| KeyCode::Char(letter.to_ascii_lowercase()));
         if key == KeyCode::Char(' ') {
@@ -82,7 +105,12 @@ impl View {
         }
         self.message.clear();
         match std::mem::replace(&mut self.sheet, Sheet::None) {
-            Sheet::None => self.handle_command(now, key),
+            Sheet::None => self.handle_desk_key(now, key),
+            Sheet::Channel(name, call) => match key {
+                KeyCode::Char('y') => self.act(Act::OpenChannel(name)),
+                KeyCode::Char('h') => self.act(Act::Order(call, Order::Leave)),
+                _ => {}
+            },
             Sheet::Confirm(_, act) if key == KeyCode::Char('y') => self.act(act),
             _ => {}
         }
@@ -111,6 +139,40 @@ impl View {
         self.call()?.people.iter().find(|person| Some(&person.id) == self.picked.as_ref())
     }
 
+    pub fn ring(&self) -> Option<&RingScene> {
+        self.scene.as_ref()?.ring.as_ref()
+    }
+
+    fn is_read(&self, now: Instant) -> bool {
+        self.asked.as_ref().is_some_and(|(_, since)| now >= *since + READING)
+    }
+
+    /// The keys that need no call.
+    fn handle_desk_key(&mut self, now: Instant, key: KeyCode) {
+        let desk = self.scene.as_ref().and_then(|scene| scene.desk.as_ref());
+        let ring = self.ring().map(|ring| ring.id);
+        match (key, desk) {
+            (KeyCode::Char('a' | 'd'), _) if ring.is_some() && !self.is_read(now) => {}
+            (KeyCode::Char('a'), _) if ring.is_some() => self.act(Act::Dial(Dial::Answer(ring))),
+            (KeyCode::Char('d'), _) if ring.is_some() => self.act(Act::Dial(Dial::Decline(ring))),
+            (KeyCode::Char('d'), Some(_)) => self.act(Act::Dial(Dial::ClearMissed)),
+            (KeyCode::Char('c'), Some(_)) => self.sheet = Sheet::Dial(String::new()),
+            (KeyCode::Char(digit @ '1'..='9'), Some(desk)) => {
+                let Some(tile) = desk.channels.get(digit as usize - '1' as usize) else { return };
+                match (tile.place, tile.call.clone()) {
+                    (Place::In, Some(call)) => self.act(Act::Choose(call)),
+                    (_, Some(call)) => self.sheet = Sheet::Channel(tile.name.clone(), call),
+                    (_, None) => self.act(Act::Join(tile.name.clone())),
+                }
+            }
+            (KeyCode::Char('p'), _) => {
+                let opened = self.screens.open_page().map(|()| "Opening the page.".into());
+                self.message = opened.unwrap_or_else(|failure| sentence(&failure.message));
+            }
+            _ => self.handle_command(now, key),
+        }
+    }
+
     fn handle_command(&mut self, now: Instant, key: KeyCode) {
         let Some(call) = self.call().cloned() else { return };
         let order = |order| Act::Order(call.id.clone(), order);
@@ -129,8 +191,7 @@ impl View {
                 self.picked = call.people.get(next).map(|person| person.id.clone());
             }
             KeyCode::Char(answer @ ('y' | 'n')) => {
-                let read = self.asked.as_ref().is_some_and(|(_, since)| now >= *since + READING);
-                if let Some((call, ask)) = self.question().filter(|_| read) {
+                if let Some((call, ask)) = self.question().filter(|_| self.is_read(now)) {
                     let vote = Order::Vote { yes: answer == 'y', about: Some(ask.id.clone()) };
                     self.act(Act::Order(call.id.clone(), vote));
                 }
@@ -147,14 +208,11 @@ impl View {
                 self.sheet = Sheet::Confirm(question, order(Order::Regroup));
             }
             KeyCode::Char('h') => {
-                self.sheet = Sheet::Confirm(format!("Hang up {}?", call.name), order(Order::Leave));
+                let question = format!("{} {}?", call.leaving.verb, call.name);
+                self.sheet = Sheet::Confirm(question, order(Order::Leave));
             }
             KeyCode::Char('i') => self.act(order(Order::Invite)),
             KeyCode::Char('s') => self.sheet = Sheet::SafetyCodes(call),
-            KeyCode::Char('p') => {
-                let opened = self.screens.open_page().map(|()| "Opening the page.".into());
-                self.message = opened.unwrap_or_else(|failure| sentence(&failure.message));
-            }
             _ => {}
         }
     }

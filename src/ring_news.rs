@@ -1,0 +1,185 @@
+//! A ring as people and scripts are told of it.
+
+use std::time::Duration;
+
+use muster_node::{Direction, Miss, Ring, RingError, RingId, RingState};
+use serde::{Deserialize, Serialize};
+
+use crate::failure::{Failure, Reason};
+use crate::wording::sentence;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RingNews {
+    pub state: Progress,
+    pub direction: Direction,
+    /// As it was typed, until the other device has proved its card.
+    pub name: String,
+    pub callsign: Option<String>,
+    pub device: Option<String>,
+    pub ring: RingId,
+    /// From the answer on.
+    pub call: Option<String>,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Progress {
+    Looking,
+    Ringing,
+    Connecting,
+    Answered,
+    Declined,
+    NoAnswer,
+    Cancelled,
+    Busy,
+    TooOften,
+    Revoked,
+    Unreachable,
+    Lost,
+    Ambiguous,
+}
+
+/// Somebody who rang, and whom the person did not get to answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MissedRing {
+    pub name: String,
+    pub callsign: String,
+    pub seconds_ago: u64,
+}
+
+impl RingNews {
+    pub fn new(ring: &Ring) -> Self {
+        let (state, call) = match &ring.state {
+            RingState::Looking => (Progress::Looking, None),
+            RingState::Ringing => (Progress::Ringing, None),
+            RingState::Connecting(call) => (Progress::Connecting, Some(call)),
+            RingState::Answered(call) => (Progress::Answered, Some(call)),
+            RingState::Missed(miss) => (classify(miss).0, None),
+        };
+        Self {
+            state,
+            direction: ring.direction,
+            name: ring.name.to_string(),
+            callsign: ring.who.as_ref().map(|who| who.callsign.to_string()),
+            device: ring.who.as_ref().map(|who| who.device.to_string()),
+            ring: ring.id,
+            call: call.map(ToString::to_string),
+            message: message(ring),
+        }
+    }
+
+    /// Whether it waits for this person's answer.
+    pub fn is_answerable(&self) -> bool {
+        (self.direction, self.state) == (Direction::Incoming, Progress::Ringing)
+    }
+
+    pub fn words(&self) -> Option<String> {
+        let advice =
+            if self.is_answerable() { " `muster answer`, or `muster decline`." } else { "" };
+        (self.state != Progress::Connecting).then(|| self.sentence() + advice)
+    }
+
+    /// A name keeps its own first letter.
+    pub fn sentence(&self) -> String {
+        match self.message.starts_with(&format!("{} (", self.name)) {
+            true => format!("{}.", self.message),
+            false => sentence(&self.message),
+        }
+    }
+
+    /// Whether it is this person who has ended it.
+    pub fn is_own_doing(&self) -> bool {
+        use {Direction::*, Progress::*};
+        matches!((self.direction, self.state), (Incoming, Declined) | (Outgoing, Cancelled))
+    }
+
+    pub fn is_miss(&self) -> bool {
+        use Progress::*;
+        !matches!(self.state, Looking | Ringing | Connecting | Answered)
+    }
+}
+
+impl MissedRing {
+    pub fn new(ring: &Ring, age: Duration) -> Option<Self> {
+        let who = ring.who.as_ref()?;
+        let (name, callsign) = (who.name.to_string(), who.callsign.to_string());
+        Some(Self { name, callsign, seconds_ago: age.as_secs() })
+    }
+
+    pub fn words(&self) -> String {
+        let age = match self.seconds_ago / 60 {
+            0 => "just now".into(),
+            minutes @ ..120 => format!("{minutes} min ago"),
+            minutes => format!("{} hours ago", minutes / 60),
+        };
+        format!("{} ({}), {age}", self.name, self.callsign)
+    }
+}
+
+/// How the command that waited for `ring` fails, if it does.
+pub fn failure(ring: &Ring) -> Option<Failure> {
+    let RingState::Missed(miss) = &ring.state else { return None };
+    Some(classify(miss).1.because(message(ring)))
+}
+
+impl From<RingError> for Failure {
+    fn from(error: RingError) -> Self {
+        Reason::NotPossible.because(error)
+    }
+}
+
+fn classify(miss: &Miss) -> (Progress, Reason) {
+    match miss {
+        Miss::Declined => (Progress::Declined, Reason::Declined),
+        Miss::NoAnswer => (Progress::NoAnswer, Reason::NoAnswer),
+        Miss::Cancelled => (Progress::Cancelled, Reason::RingCancelled),
+        Miss::Busy => (Progress::Busy, Reason::Busy),
+        Miss::TooOften => (Progress::TooOften, Reason::TooOften),
+        Miss::Revoked => (Progress::Revoked, Reason::Revoked),
+        Miss::Unreachable { .. } => (Progress::Unreachable, Reason::Unreachable),
+        Miss::Lost => (Progress::Lost, Reason::Unreachable),
+        Miss::Ambiguous(_) => (Progress::Ambiguous, Reason::Ambiguous),
+    }
+}
+
+fn message(ring: &Ring) -> String {
+    use Direction::*;
+    let who = match &ring.who {
+        Some(who) => format!("{} ({})", who.name, who.callsign),
+        None => format!("\"{}\"", ring.name),
+    };
+    let miss = match (&ring.state, ring.direction) {
+        (RingState::Looking, _) => return format!("looking for {who}"),
+        (RingState::Ringing, Outgoing) => return format!("ringing {who}"),
+        (RingState::Ringing, Incoming) => return format!("{who} is ringing"),
+        (RingState::Connecting(_), _) => return format!("connecting to {who}"),
+        (RingState::Answered(_), Outgoing) => return format!("{who} answered"),
+        (RingState::Answered(_), Incoming) => return format!("in a call with {who}"),
+        (RingState::Missed(miss), _) => miss,
+    };
+    match (miss, ring.direction) {
+        (Miss::Declined, Incoming) => format!("you declined {who}"),
+        (Miss::Busy, Incoming) => format!("{who} rang while you were busy"),
+        (_, Incoming) => format!("you missed a ring from {who}"),
+        (Miss::Declined, _) => format!("{who} declined"),
+        (Miss::NoAnswer, _) => format!("{who} did not answer"),
+        (Miss::Cancelled, _) => format!("you stopped ringing {who}"),
+        (Miss::Busy, _) => format!("{who} is busy with somebody else, and can see that you rang"),
+        (Miss::TooOften, _) => format!("you have rung {who} three times: wait a minute"),
+        (Miss::Revoked, _) => "this device's card has been revoked: ask for a new one".into(),
+        (Miss::Lost, _) => format!("lost contact with {who}: try again"),
+        (Miss::Unreachable { asked: 0 }, _) => format!(
+            "cannot reach {who}: no other device is in sight. Check the network, or give their \
+             address with --via"
+        ),
+        (Miss::Unreachable { .. }, _) => format!(
+            "cannot reach {who}. Give the callsign or the whole name, and check that they run \
+             `muster up`. On another network, give their address with --via"
+        ),
+        (Miss::Ambiguous(callsigns), _) => {
+            let callsigns: Vec<_> = callsigns.iter().map(ToString::to_string).collect();
+            format!("{who} fits more than one person: ring {}", callsigns.join(" or "))
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! The part of a scene that is not a call: the person's channels, and ringing.
+
+use muster_node::{Direction, RingId};
+use serde::Serialize;
+
+use super::scene::{Banner, CallScene, Mood};
+use crate::report::{ChannelState, Place};
+use crate::ring_news::{Progress, RingNews};
+use crate::session::Glance;
+
+/// What a person with a card can do besides talking.
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Desk {
+    pub channels: Vec<Tile>,
+    pub missed: Vec<Missed>,
+}
+
+/// One channel of the card.
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Tile {
+    pub name: String,
+    pub mood: Mood,
+    pub state: String,
+    pub place: Place,
+    /// The id of its call, or of the search for one.
+    pub call: Option<String>,
+    pub chosen: bool,
+}
+
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Missed {
+    pub callsign: String,
+    pub text: String,
+}
+
+/// The ring that is under way.
+#[derive(Clone, PartialEq, Serialize)]
+pub struct RingScene {
+    pub id: RingId,
+    #[serde(flatten)]
+    pub banner: Banner,
+    pub answerable: bool,
+    /// What ending it is called.
+    pub refusal: &'static str,
+}
+
+impl Desk {
+    pub fn new(glance: &Glance, calls: &[CallScene]) -> Option<Self> {
+        let tile = |channel: &ChannelState| {
+            let call = calls.iter().find(|call| Some(&call.id) == channel.call.as_ref());
+            let (place, mood, state) = match (call, channel.place) {
+                (Some(call), _) => (Place::In, call.banner.mood, activity(call)),
+                (None, Place::Out) => (Place::Out, Mood::Calm, "Not joined".into()),
+                (None, Place::Refused) => (Place::Refused, Mood::Bad, "Refused".into()),
+                (None, _) => (Place::Waiting, Mood::Calm, "No call yet".into()),
+            };
+            let chosen = call.is_some_and(|call| call.chosen);
+            Tile {
+                name: channel.channel.clone(),
+                mood,
+                state,
+                place,
+                call: channel.call.clone(),
+                chosen,
+            }
+        };
+        let missed = glance.missed.iter();
+        let missed =
+            missed.map(|ring| Missed { callsign: ring.callsign.clone(), text: ring.words() });
+        let channels = glance.channels.as_ref()?.iter().map(tile).collect();
+        Some(Self { channels, missed: missed.collect() })
+    }
+}
+
+impl RingScene {
+    pub fn new(news: &RingNews) -> Self {
+        let detail = match (news.state, news.direction) {
+            (Progress::Looking, _) => "Asking the devices in reach.",
+            (Progress::Ringing, Direction::Outgoing) => "Your microphone opens when they answer.",
+            (Progress::Ringing, Direction::Incoming) => {
+                "Your organisation vouches for this name. Answering opens your microphone."
+            }
+            _ => "Nobody hears you yet.",
+        };
+        let headline = news.sentence().trim_end_matches('.').to_owned();
+        Self {
+            id: news.ring,
+            banner: Banner::new(
+                if news.is_answerable() { Mood::Doubtful } else { Mood::Calm },
+                headline,
+                detail,
+            ),
+            answerable: news.is_answerable(),
+            refusal: if news.direction == Direction::Incoming { "Decline" } else { "Cancel" },
+        }
+    }
+}
+
+/// What a peer that is in no call is there for.
+pub fn standby(desk: Option<&Desk>) -> Banner {
+    let waits = |desk: &Desk| desk.channels.iter().any(|tile| tile.place == Place::Waiting);
+    let detail = match desk {
+        Some(desk) if waits(desk) => {
+            "You can be rung. When a channel has a call, you join it muted. To open one, choose it."
+        }
+        Some(_) => "You can be rung.",
+        None => "This device has no card. Type “muster call”, or “muster join” and a ticket.",
+    };
+    Banner::new(Mood::Calm, "Standing by", detail)
+}
+
+fn activity(call: &CallScene) -> String {
+    let speaker = call.people.iter().find(|person| person.speaking && !person.me);
+    match speaker {
+        _ if call.banner.mood != Mood::Good => call.banner.headline.clone(),
+        Some(person) => format!("Speaking: {}", person.name),
+        None => format!("{} on the air", call.people.iter().filter(|person| !person.away).count()),
+    }
+}

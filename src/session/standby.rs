@@ -1,0 +1,118 @@
+//! Keeping a peer that is up on every channel of its card, except those that the person has left.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use muster_node::{Channel, Context, Disk, Folder, Home, Opening, Time};
+
+use super::Session;
+use super::call::Call;
+use crate::failure::Failure;
+use crate::report::{ChannelState, Place, Report};
+
+/// The setting that lists the channels that were left, one a line.
+const LEFT: &str = "left-channels";
+/// How long a channel that has refused this peer is let be. It doubles each time.
+const FIRST_REST: Duration = Duration::from_secs(10);
+const LONGEST_REST: Duration = Duration::from_secs(600);
+
+pub struct Standby {
+    home: PathBuf,
+    left: BTreeSet<Channel>,
+    /// When each channel was last asked, and how long it is then let be.
+    asked: BTreeMap<Channel, (Time, Duration)>,
+    /// The latest write of [`Self::left`], which waits for the one before it.
+    saving: Option<JoinHandle<()>>,
+}
+
+impl Standby {
+    pub fn new(home: &mut Home) -> Self {
+        let left = home.recall::<String>(LEFT).unwrap_or_default();
+        let left = left.lines().filter_map(|line| line.parse().ok()).collect();
+        Self { home: home.path().to_owned(), left, asked: BTreeMap::new(), saving: None }
+    }
+
+    fn save(&mut self) {
+        let lines: String = self.left.iter().map(|channel| format!("{channel}\n")).collect();
+        let (home, earlier) = (self.home.clone(), self.saving.take());
+        let write = move || {
+            earlier.map(JoinHandle::join);
+            // On a full disk the choice lasts until the next start.
+            let _ = Folder::open(home).and_then(|mut home| home.replace(LEFT, lines.as_bytes()));
+        };
+        self.saving = thread::Builder::new().spawn(write).ok();
+    }
+}
+
+impl Drop for Standby {
+    fn drop(&mut self) {
+        self.saving.take().map(JoinHandle::join);
+    }
+}
+
+impl Session {
+    /// Waits on `channel`, muted, and never opens it.
+    pub fn stand_by(&mut self, cx: &mut Context, channel: &Channel) -> Result<(), Failure> {
+        let id = self.join_channel(cx, channel, Opening::Never)?;
+        self.calls.entry(id).and_modify(|call| call.muted = true);
+        self.next_review = Some(cx.now);
+        Ok(())
+    }
+
+    /// Notes that the person has left `channel`, or has asked for it again.
+    pub(super) fn stay_out(&mut self, channel: &Channel, out: bool) -> Option<Report> {
+        let left = &mut self.standby.left;
+        let changed =
+            self.stays_up && if out { left.insert(channel.clone()) } else { left.remove(channel) };
+        changed.then(|| {
+            self.standby.save();
+            Report::StayingOut { channel: channel.to_string() }
+        })
+    }
+
+    pub(super) fn review_channels(&mut self, cx: &mut Context) {
+        let card = cx.peer.card().filter(|_| self.stays_up).cloned();
+        for channel in card.iter().flat_map(|card| card.channels()) {
+            let asked = self.standby.asked.get(channel).copied();
+            if self.on(channel).is_some_and(|(_, call)| call.view.is_some()) {
+                self.standby.asked.insert(channel.clone(), (cx.now, FIRST_REST));
+            } else if !self.is_on(channel)
+                && !self.standby.left.contains(channel)
+                && asked.is_none_or(|(at, rest)| cx.now >= at + rest)
+            {
+                let rest = asked.map_or(FIRST_REST, |(_, rest)| LONGEST_REST.min(2 * rest));
+                self.standby.asked.insert(channel.clone(), (cx.now, rest));
+                // It fails only for a channel that is not on the card.
+                let _ = self.stand_by(cx, channel);
+            }
+        }
+    }
+
+    /// None without a card.
+    pub(super) fn channels(&self, cx: &Context) -> Option<Vec<ChannelState>> {
+        let state = |channel: &Channel| {
+            let call = self.on(channel);
+            let place = match call {
+                Some((_, call)) if call.is_waiting() => Place::Waiting,
+                Some(_) => Place::In,
+                None if self.stays_up && !self.standby.left.contains(channel) => Place::Refused,
+                None => Place::Out,
+            };
+            ChannelState {
+                channel: channel.to_string(),
+                place,
+                call: call.map(|(id, _)| id.to_string()),
+            }
+        };
+        Some(cx.peer.card()?.channels().iter().map(state).collect())
+    }
+}
+
+impl Call {
+    /// Whether it is a channel's, and this peer has not been on the air there since it asked.
+    pub fn is_waiting(&self) -> bool {
+        self.channel.is_some() && self.view.is_none() && self.came_from.is_none()
+    }
+}

@@ -1,0 +1,90 @@
+//! `ring`, `answer` and `decline`.
+
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+
+use crate::support::{Device, Process, enrolled};
+
+const ROSTER: [(&str, &str, &str); 4] = [
+    ("Ana Silva", "MED-1", ""),
+    ("Ben Okafor", "LOG-2", ""),
+    ("Sam Lee", "SAR-3", ""),
+    ("Sam Lee", "SAR-4", ""),
+];
+
+fn ring(process: &mut Process, state: &str) -> Value {
+    process.until("ring", |event| event["state"] == state)
+}
+
+#[test]
+fn a_ring_is_answered_and_the_call_ends_for_both() {
+    let [ana, ben, ..] = enrolled(ROSTER);
+    let (mut bens, address) = ben.up(&[]);
+    for leaver in [&ana, &ben] {
+        let mut anas = ana.start(&["ring", "ben", "OKAFOR", "--via", &address]);
+        assert_eq!(ring(&mut anas, "ringing")["callsign"], "LOG-2");
+        let incoming = ring(&mut bens, "ringing");
+        assert_eq!(incoming["message"], "Ana Silva (MED-1) is ringing");
+        let status = ben.ask(&["status"]);
+        assert_eq!((&status["calls"], &status["ring"]["name"]), (&json!([]), &json!("Ana Silva")));
+
+        assert_eq!(ben.ask(&["answer"])["state"], "answered");
+        anas.hears(&["Ben Okafor"]);
+        bens.hears(&["Ana Silva"]);
+        leaver.ask(&["leave"]);
+        let hows = [&mut anas, &mut bens].map(|process| process.next("ended")["how"].clone());
+        assert_eq!(hows[usize::from(leaver.name == ana.name)], "other_left");
+        assert_eq!(anas.exit(), 0);
+        assert!(!anas.printed("ticket"));
+    }
+    assert_eq!(ben.ask(&["status"])["calls"], json!([]));
+}
+
+#[test]
+fn each_way_to_fail_has_its_own_status() {
+    let [ana, ben, sam, namesake] = enrolled(ROSTER);
+    let [(mut bens, b), (_sams, s), (_others, n)] = [&ben, &sam, &namesake].map(|one| one.up(&[]));
+    let (_anas, _) = ana.up(&["--via", &b, "--via", &s, "--via", &n]);
+
+    assert!(ana.run(&["ring", "sam lee"]).fails(34, "ambiguous").ends_with("SAR-3 or SAR-4"));
+    ana.run(&["ring", "med-1"]).fails(3, "not_possible");
+    ana.run(&["answer"]).fails(3, "not_possible");
+
+    let mut declined = ana.run(&["ring", "log-2"]);
+    ring(&mut bens, "ringing");
+    ana.run(&["ring", "SAR-3"]).fails(3, "not_possible");
+    assert_eq!(ben.ask(&["decline"])["state"], "declined");
+    assert_eq!(declined.fails(30, "declined"), "Ben Okafor (LOG-2) declined");
+
+    let interrupted = ana.run(&["ring", "log-2"]);
+    ring(&mut bens, "ringing");
+    interrupted.signal(Signal::SIGINT);
+    ring(&mut bens, "cancelled");
+    assert!(ben.words(&["status"]).contains("Missed: Ana Silva (MED-1)"));
+
+    let mut back = ben.run(&["ring", "MED-1"]);
+    ring(&mut back, "ringing");
+    ana.ask(&["answer"]);
+    assert_eq!(back.exit(), 0);
+    assert_eq!(ben.ask(&["status"])["missed"], json!([]));
+    ben.run(&["ring", "MED-1"]).fails(32, "busy");
+}
+
+#[test]
+fn a_caller_who_reaches_nobody_is_told_what_to_try() {
+    let [ana, ..] = enrolled(ROSTER);
+    assert!(ana.start(&["ring", "LOG-2"]).fails(12, "unreachable").contains("--via"));
+    let uncarded = Device::new("Cy").start(&["ring", "LOG-2"]).fails(3, "not_possible");
+    assert!(uncarded.contains("muster init"));
+}
+
+#[test]
+fn stopping_the_callers_peer_stops_the_ring() {
+    let [ana, ben, ..] = enrolled(ROSTER);
+    let (mut bens, address) = ben.up(&[]);
+    let mut anas = ana.start(&["ring", "LOG-2", "--via", &address]);
+    ring(&mut bens, "ringing");
+    anas.signal(Signal::SIGINT);
+    anas.fails(35, "ring_cancelled");
+    ring(&mut bens, "cancelled");
+}

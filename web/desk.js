@@ -1,0 +1,93 @@
+// What is not a call: the channels' tiles, ringing somebody, and a ring that is under way.
+
+import { confirm, READING_MS, show } from "./dialogs.js";
+import { drawBanner, drawList, find, findAs, findButton, write } from "./draw.js";
+
+/** @import { Desk, Ring, Send, Tile } from "./scene.js" */
+
+const dial = findAs(document, "#dial", HTMLDialogElement);
+const ringing = findAs(document, "#ringing", HTMLDialogElement);
+const whom = findAs(dial, "input", HTMLInputElement);
+
+/** Which ring is up, and since when. */
+let shown = { id: 0, since: 0 };
+
+/** @param {Desk | null} desk @param {Send} send */
+export function drawDesk(desk, send) {
+  find(document, "#desk").hidden = desk === null;
+  if (!desk) return dial.close();
+  const name = (/** @type {Tile} */ tile) => tile.name;
+  drawList(find(document, "#channels"), "channel", desk.channels, name, (button, tile) => {
+    drawTile(button, tile, send);
+  });
+
+  const [opener, missed] = [findButton(document, "#ring"), desk.missed.length];
+  write(find(opener, ".state"), missed ? `${missed} missed` : "One person");
+  opener.dataset.mood = missed ? "doubtful" : "calm";
+  opener.onclick = () => {
+    show(dial);
+    whom.select();
+  };
+  /** @param {string} name */
+  const ring = (name) => {
+    dial.close();
+    send({ ring: name });
+  };
+  findAs(dial, "form", HTMLFormElement).onsubmit = (event) => {
+    event.preventDefault();
+    ring(whom.value);
+  };
+  findButton(dial, ".close").onclick = () => dial.close();
+  find(dial, ".missed").hidden = !missed;
+  findButton(dial, ".clear").onclick = () => {
+    send({ dial: "clear_missed" });
+    whom.focus();
+  };
+  const callsign = (/** @type {{callsign: string}} */ one) => one.callsign;
+  drawList(find(dial, "ul"), "missed", desk.missed, callsign, (item, one) => {
+    write(find(item, "bdi"), one.text);
+    findButton(item, "button").ariaLabel = `Ring back ${one.callsign}`;
+    findButton(item, "button").onclick = () => ring(one.callsign);
+  });
+}
+
+/** @param {HTMLElement} button @param {Tile} tile @param {Send} send */
+function drawTile(button, { name, mood, state, place, call, chosen }, send) {
+  write(find(button, ".name"), name);
+  write(find(button, ".state"), state);
+  Object.assign(button.dataset, { mood, place });
+  button.ariaPressed = place === "in" ? String(chosen) : null;
+  button.ariaHasPopup = place === "waiting" ? "dialog" : null;
+  button.onclick = () => {
+    if (call === null) return send({ join: name });
+    if (place === "in") return send({ choose: call });
+    confirm(
+      `${name} has no call yet`,
+      "If you open it, everybody in reach who waits for it joins you.",
+      { verb: "Stay out", act: () => send({ order: [call, "leave"] }) },
+      { verb: "Open", act: () => send({ open_channel: name }) },
+    );
+  };
+}
+
+/**
+ * A ring takes the place of whatever covers the calls. No button of it gets the keyboard, so that
+ * Space goes on talking and never answers.
+ * @param {Ring | null} ring @param {Send} send
+ */
+export function drawRing(ring, send) {
+  if (!ring) return ringing.close();
+  const { id, answerable, refusal } = ring;
+  drawBanner(find(ringing, ".banner"), ring);
+  const [answer, decline] = [findButton(ringing, ".answer"), findButton(ringing, ".decline")];
+  const isRead = () => performance.now() - shown.since > READING_MS;
+  answer.hidden = !answerable;
+  answer.onclick = () => isRead() && send({ dial: { answer: id } });
+  write(decline, refusal);
+  decline.onclick = () => isRead() && send({ dial: { decline: id } });
+  if (ringing.open && id === shown.id) return;
+  shown = { id, since: performance.now() };
+  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+  show(ringing);
+  ringing.focus();
+}
