@@ -308,9 +308,7 @@ impl Speaking {
     }
 
     pub fn exclude(&mut self, devices: &[DeviceId]) {
-        self.excluded.extend(devices);
-        self.excluded.sort_unstable();
-        self.excluded.dedup();
+        self.excluded = devices.to_vec();
     }
 
     /// How long ago our last frame was.

@@ -12,6 +12,8 @@ pub(crate) const MAX_LEFT: usize = 64;
 pub(crate) const MAX_TICKETS: usize = 8;
 /// The most vouchers that a peer keeps for one call and its relatives.
 pub(crate) const MAX_VOUCHERS: usize = 2 * MAX_TICKETS;
+/// How many incarnations a blank device remembers, in case a view is found to seat one.
+pub(crate) const MAX_BLANK_LIVES: usize = 8;
 /// For how many views the answers to a silence query stay valid.
 pub(crate) const SILENCE_VIEWS: u32 = 32;
 /// How many regroups back a call's tickets and members can still find it.

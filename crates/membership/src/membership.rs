@@ -140,6 +140,7 @@ impl Membership {
         let mut joining = Self::new(now, who, random, ticket.call());
         // It may have been in this call before, and voted.
         joining.notes.blank = true;
+        joining.notes.begin_life(joining.me.1);
         joining.rejoin(now, ticket);
         joining
     }
@@ -157,6 +158,7 @@ impl Membership {
         let mut restored = Self::new(now, who, random, call);
         restored.intent = if notes.leaving { Intent::leaving(now) } else { Intent::In };
         (restored.history, restored.acceptor, restored.notes) = (Some(history), acceptor, notes);
+        restored.notes.begin_life(restored.me.1);
         (restored.record, restored.saved) = (Some(Record::default()), Some(view.clone()));
         restored.open_gates(now, &view);
         restored.survey(now);
@@ -273,13 +275,12 @@ impl Membership {
         while let Some((from, message)) = self.inbox.pop_front() {
             self.handle_message(now, from, message);
         }
-        if self.retired {
-            self.wake_by(now + REPEAT_EVERY);
-            return self.publish_status(now);
-        }
         self.follow_keys(now);
         let next_probe = self.presence.probe_overdue(now, &mut self.links);
         self.wake_by(next_probe);
+        if self.retired {
+            return self.listen_on(now);
+        }
         self.seek(now);
         self.fetch(now);
         self.pursue_leave(now);
@@ -322,8 +323,13 @@ impl Membership {
         let sender = self.presence.contact(&from).map(|contact| contact.device);
         let sender = sender.or((from == self.me.1).then_some(self.me.0));
         // One who has moved on still needs the keys in which those who stay behind talk.
-        let follows =
-            matches!(message, Message::Paxos(_, Paxos::Propose(_) | Paxos::Certified(..)));
+        let follows = matches!(
+            message,
+            Message::Paxos(_, Paxos::Propose(_) | Paxos::Certified(..))
+                | Message::Chain(..)
+                | Message::Keys(..)
+                | Message::Fetch { .. }
+        );
         let Some(sender) = sender
             .filter(|_| (follows || !self.retired) && !self.ended)
             .map(|device| (device, from))

@@ -88,7 +88,9 @@ impl Membership {
             // The view that it knows of may have died with its chooser, and be the one that we voted
             // for. Without such a vote we are an old disk or a laggard, and it must not help us.
             Err(Objection::Early)
-                if self.acceptor.accepted().is_some() && view.seat(&claim.device).is_some() =>
+                if !self.presence.is_quorate()
+                    && self.acceptor.accepted().is_some()
+                    && view.seat(&claim.device).is_some() =>
             {
                 Verdict::Proceed
             }

@@ -57,7 +57,8 @@ impl Membership {
             self.emit(Event::Committed(Passage { view: view.clone(), made_by }));
         }
         self.save(item, Some(Held::Saved(view.clone())));
-        if seat.is_some() && std::mem::take(&mut self.notes.blank) {
+        let resumed = seat.is_some() && !self.retired && std::mem::take(&mut self.notes.retired);
+        if view.seat(&self.me.0).is_some_and(|seat| self.notes.handle_seat(seat)) || resumed {
             self.save_notes();
         }
         self.round = Round::after(now, &view, self.me);

@@ -113,7 +113,37 @@ impl Membership {
             self.send_to_members(now, &Message::Merge(ticket));
         }
         self.links.set_gates(&[]);
-        (self.retired, self.stirred) = (true, true);
+        (self.retired, self.notes.retired, self.stirred) = (true, true, true);
+        self.save_notes();
+    }
+
+    /// All that is due once we have retired: to follow the keys of those who have not.
+    pub(super) fn listen_on(&mut self, now: Time) {
+        self.fetch(now);
+        if let Some(view) = self.view().cloned() {
+            self.tidy(now, &view);
+        }
+        self.write(now);
+        self.publish_status(now);
+    }
+
+    /// Takes part again after [`Self::retire`], with the seat, the key and the vote that we had.
+    pub fn resume(&mut self, now: Time) {
+        let Some(view) = self.view().cloned().filter(|_| self.retired) else { return };
+        (self.retired, self.notes.retired, self.stirred, self.offer) = (false, false, true, None);
+        self.save_notes();
+        self.open_gates(now, &view);
+        self.survey(now);
+    }
+
+    /// Whether we have retired, and not resumed.
+    pub fn is_retired(&self) -> bool {
+        self.retired
+    }
+
+    /// Whether our record says so. A restart resumes the call all the same.
+    pub fn was_retired(&self) -> bool {
+        self.notes.retired
     }
 
     /// Keeps the first successor on offer, for as long as it goes on answering.

@@ -338,7 +338,9 @@ impl Membership {
         let fits = self.seeker.ticket.as_ref().and(self.notes.vouchers.like(&answer.open_tickets));
         match answer.verdict {
             Verdict::Proceed | Verdict::Wait if answer.quorate => {
-                bout.sponsored_until = if proceeds { now + 2 * again } else { now };
+                // A leaver passes on its own wish, and so must go on until it has met a quorum.
+                let looked_after = proceeds && self.intent.is_in();
+                bout.sponsored_until = if looked_after { now + 2 * again } else { now };
                 self.refusal.take_if(|_| self.intent.is_in());
             }
             Verdict::Stale if self.seeker.application().is_some_and(outdated) => {

@@ -1,7 +1,7 @@
 //! Moving from one call to a relative of it, without a gap in the audio.
 //!
-//! For a few seconds the peer is in both. Each listener gets a frame through just one of them: the
-//! new call once it is seated there, and the old one until then.
+//! For a few seconds the peer is in both. It speaks in the old call to all who have not moved
+//! too, and keeps its seat there, so that it can go back at once if that call wins after all.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use muster_membership::{Bars, CommandError, Event, Phase, Refusal, Regrouping, T
 use super::call::Call;
 use super::{Action, Peer};
 
-/// How long the old call's audio goes on once the new call is live.
+/// How long the old call is kept at least. While somebody stays behind there, it is [`PATIENCE`].
 const OVERLAP: Duration = ms(3_000);
 /// How long the peer tries to get into the new call while it keeps the old one.
 const PATIENCE: Duration = ms(15_000);
@@ -33,8 +33,8 @@ pub(super) enum Part {
     ///
     /// Members of our own call, whose view this is, are heard through it if they have moved first.
     Trial(Option<Arc<View>>),
-    /// The person has moved on.
-    Retired { successor: CallId, until: Time },
+    /// The person has moved on. If the peer tries to go back, this is its trial too.
+    Retired { successor: CallId, since: Time },
 }
 
 /// Word of where a call goes on.
@@ -56,7 +56,7 @@ impl Call {
     }
 
     pub fn is_retired(&self) -> bool {
-        matches!(self.part, Part::Retired { .. })
+        self.membership.is_retired()
     }
 
     fn moves_to(&self, relative: CallId) -> bool {
@@ -84,7 +84,8 @@ impl Call {
     pub fn played_as(&self, speaker: &DeviceId) -> Option<CallId> {
         match &self.part {
             Part::Trial(own) => {
-                own.as_ref().filter(|own| own.seat(speaker).is_some()).map(|own| own.call())
+                let knows = |own: &&Arc<View>| own.seat(speaker).is_some() || own.dropped(speaker);
+                own.as_ref().filter(knows).map(|own| own.call())
             }
             _ => self.heard_as(),
         }
@@ -119,9 +120,12 @@ impl Peer {
 
     /// Starts to enter a relative of `call`. The person stays in `call` until that has worked.
     fn try_out(&mut self, now: Time, call: CallId, ticket: &Ticket, leads_others: bool) {
+        self.position(ticket.call()).inspect(|at| self.calls[*at].membership.resume(now));
         let trial = self.enter(now, ticket);
         let own = self.position(call).expect("a call that the peer is in");
-        self.calls[trial].part = Part::Trial(self.calls[own].membership.view().cloned());
+        if !matches!(self.calls[trial].part, Part::Retired { .. }) {
+            self.calls[trial].part = Part::Trial(self.calls[own].membership.view().cloned());
+        }
         // Now, so that it is in the first write: a restart may leave us only the new call.
         self.inherit_from(trial, own);
         let post = self.calls[own].membership.post();
@@ -145,16 +149,24 @@ impl Peer {
         Some(call)
     }
 
-    /// A restart in the middle of a move finds the records of both calls. The peer goes on in the
-    /// one with more regroups behind it, and leaves the other, whose vote it keeps until then.
+    /// A restart in the middle of a move finds the records of both calls. The peer forgets one from
+    /// which it had retired. Or else it goes on in the one with more regroups behind it, and leaves
+    /// the other, whose vote it keeps until then.
     pub(super) fn keep_one_relative(&mut self) {
         let Some((new, earlier)) = self.calls.split_last_mut() else { return };
         let Some((root, depth)) = new.descent() else { return };
         let related = |call: &&mut Call| call.descent().is_some_and(|(other, _)| other == root);
         if let Some(old) = earlier.iter_mut().find(related) {
             let deeper = old.descent() > Some((root, depth)) && !new.descends_from(old.id());
-            let given_up = if deeper || old.descends_from(new.id()) { new } else { old };
+            let keeps_old = match [&*old, &*new].map(|call| call.membership.was_retired()) {
+                [old, new] if old != new => new,
+                _ => deeper || old.descends_from(new.id()),
+            };
+            let given_up = if keeps_old { new } else { old };
             given_up.part = Part::Trial(None);
+            if given_up.membership.was_retired() {
+                given_up.close(&mut self.actions);
+            }
         }
     }
 
@@ -237,8 +249,8 @@ impl Peer {
                 self.try_out(now, call, &ticket, true);
             }
             (_, Part::Merging { .. }) => return self.pursue_merge(now, at),
-            (_, &Part::Retired { successor, until }) => {
-                return self.wind_down(now, at, successor, until);
+            (_, &Part::Retired { successor, since }) => {
+                return self.wind_down(now, at, successor, since);
             }
             (_, Part::Trial(_)) => {
                 let wanted = self.calls.iter().any(|own| own.moves_to(call));
@@ -284,7 +296,8 @@ impl Peer {
             }
             _ => {}
         }
-        let Some(view) = status.view.filter(|_| status.phase == Phase::Live) else { return false };
+        let live = status.phase == Phase::Live && membership.has_quorum();
+        let Some(view) = status.view.filter(|_| live) else { return false };
         let ticket = membership.invite(&self.addresses).ok().filter(|_| leads_others);
         let bars = membership.unite_bars(now, &barred);
         // Last night's bars are put to the people, but keep nobody out of this morning's call.
@@ -302,6 +315,8 @@ impl Peer {
             }
         }
         self.calls[trial].part = Part::default();
+        self.calls[trial].shut_out = Arc::default();
+        self.calls[trial].media.exclude(&[]);
         self.retire(now, self.calls[at].id(), into, ticket);
         self.actions.extend(
             [Event::View(view), Event::Phase(status.phase)].map(|event| Action::Event(into, event)),
@@ -314,7 +329,7 @@ impl Peer {
         let next = self.position(successor).expect("entered before the old call is left");
         self.inherit_from(next, at);
         self.calls[at].membership.retire(now, merge);
-        self.calls[at].part = Part::Retired { successor, until: now + PATIENCE };
+        self.calls[at].part = Part::Retired { successor, since: now };
         for earlier in &mut self.calls {
             if let Part::Retired { successor: next, .. } = &mut earlier.part
                 && *next == call
@@ -325,25 +340,28 @@ impl Peer {
         self.actions.push_back(Action::Event(call, Event::Moved { successor }));
     }
 
-    fn wind_down(&mut self, now: Time, at: usize, successor: CallId, until: Time) -> bool {
-        let Some(next) =
-            self.position(successor).filter(|next| now < until && self.calls[*next].is_shown())
+    fn wind_down(&mut self, now: Time, at: usize, successor: CallId, since: Time) -> bool {
+        let next = self.position(successor).filter(|next| self.calls[*next].is_shown());
+        let Some([old, next]) = next.and_then(|next| self.calls.get_disjoint_mut([at, next]).ok())
         else {
             self.calls[at].close(&mut self.actions);
             return true;
         };
-        if let Some(view) = self.calls[next].membership.status(now).view {
-            let seated = view.seats.iter().map(|seat| seat.device);
-            self.calls[at]
-                .media
-                .exclude(&seated.chain(view.barred.iter().copied()).collect::<Vec<_>>());
-            self.calls[at].shut_out = view.barred.clone();
-            if until > now + OVERLAP {
-                self.calls[at].part = Part::Retired { successor, until: now + OVERLAP };
-                // The successor's record has taken its place.
-                self.actions.push_back(self.calls[at].forget());
-            }
+        let (here, there) = (old.membership.status(now).in_touch, next.membership.status(now));
+        old.shut_out = next.membership.view().map(|view| view.barred.clone()).unwrap_or_default();
+        // Whoever is seated in both calls may be listening in either.
+        let moved = there.in_touch.iter().filter(|device| !here.contains(device));
+        old.media.exclude(&Vec::from_iter(moved.chain(old.shut_out.iter()).copied()));
+        let needed = there.view.is_none() || here.iter().any(|it| !old.shut_out.contains(it));
+        if next.moves_to(old.id()) {
+            return false;
+        } else if now - since > if needed { PATIENCE } else { OVERLAP } {
+            old.close(&mut self.actions);
+        } else if !old.is_retired() {
+            old.membership.retire(now, None);
+        } else {
+            return false;
         }
-        false
+        true
     }
 }
