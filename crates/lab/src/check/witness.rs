@@ -99,7 +99,13 @@ impl<'a> Life<'a> {
                 lives[peer].push(Self { number, record });
             }
         }
-        lives.iter_mut().for_each(|lives| lives.sort_by_key(|life| life.number));
+        for lives in &mut lives {
+            lives.sort_by_key(|life| life.number);
+            // Of those born in one instant, only the last is the one that runs from then on.
+            for at in (1..lives.len()).rev() {
+                lives[at - 1].number = lives[at - 1].number.min(lives[at].number.saturating_sub(1));
+            }
+        }
         lives
     }
 

@@ -422,11 +422,19 @@ fn a_drop_excuses_no_gap_between_two_who_have_not_learned_of_it() {
 }
 
 #[test]
-fn a_leaver_with_an_empty_disk_still_counts_toward_a_quorum() {
-    let mut story = Story::new(2, 13_000);
-    story.deed(2000, Deed::Leave(1, 0));
-    story.deed(2010, Deed::Restart(1, DiskState::Empty));
-    assert_breaks(story, Promise::Progress, "peer 1's leave");
+fn a_leaver_counts_toward_a_quorum_unless_a_restart_took_all_that_it_knew() {
+    let leaving = || {
+        let mut story = Story::new(2, 13_000);
+        story.deed(2000, Deed::Leave(1, 0));
+        story
+    };
+    let mut kept = leaving();
+    kept.restart(2010, 1);
+    assert_breaks(kept, Promise::Progress, "peer 1's leave");
+
+    let mut wiped = leaving();
+    wiped.deed(2010, Deed::Restart(1, DiskState::Empty));
+    assert!(!wiped.check().broke(Promise::Progress));
 }
 
 #[test]

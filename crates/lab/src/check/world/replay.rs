@@ -21,7 +21,7 @@ pub fn replay(script: &Script, cast: &Cast, chain: &Chain) -> (Vec<Epoch>, Vec<M
     let faults = turns.iter().filter(|(_, turn)| turn.is_fault()).map(|(at, _)| *at).collect();
     let now = Epoch { peers: vec![State::default(); cast.len()], ..Epoch::default() };
     let (last, gone, ended) = Default::default();
-    let mut builder = Builder { cast, chain, now, last, gone, ended };
+    let mut builder = Builder { cast, chain, now, at: 0, last, gone, ended };
     let (mut turns, mut epochs, mut at) = (turns.into_iter().peekable(), Vec::new(), 0);
     while at <= script.finished {
         while let Some((at, turn)) = turns.next_if(|(time, _)| *time <= at) {
@@ -55,6 +55,8 @@ struct Builder<'a> {
     cast: &'a Cast<'a>,
     chain: &'a Chain,
     now: Epoch,
+    /// The time that is being assessed.
+    at: Micros,
     last: BTreeMap<CallId, &'a Commit>,
     gone: BTreeSet<(Who, CallId)>,
     /// When each peer last forgot each call id.
@@ -127,6 +129,7 @@ impl<'a> Builder<'a> {
 
     /// Works out who has a quorum. Returns when that may next change by news spreading.
     fn assess(&mut self, at: Micros) -> Micros {
+        self.at = at;
         for state in &mut self.now.peers {
             (state.seated, state.connected, state.reachable, state.served) = Default::default();
             (state.home, state.vote) = (None, None);
@@ -254,7 +257,14 @@ impl<'a> Builder<'a> {
         let abandoned = returned || (!seat.claimed && (ended.is_some() || restarted_unaware()));
         let standing =
             if abandoned { Standing::Blank } else { standing(&self.cast[who], view, who, life) };
-        (!released).then_some(standing)
+        // A restart took all that it knew of the call, and its person has no wish to be told.
+        let notes = self.cast[who].notes_until(self.at).iter().rev();
+        let knows =
+            notes.take_while(|noted| noted.life == life).any(|noted| noted.call == view.call);
+        // A lone member that has restarted goes on only by regrouping, which a leaver does not.
+        let alone = view.view.seats.len() == 1;
+        let absent = life > seat.life && !self.now.peers[who].wanted && (alone || !knows);
+        (!released && !absent).then_some(standing)
     }
 
     fn voters(&self, view: &Commit, near: &[Who]) -> impl Iterator<Item = (Who, Standing)> {
