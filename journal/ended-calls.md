@@ -37,6 +37,21 @@ now refuses as well. The newest 64 ended calls are kept.
 The generator was wrong by its own comment, and now adds members with good disks to such a call. Every
 other seed is unchanged. The limit stands, and is in the threat model.
 
+## Forgetting too soon
+
+A stricter checker then counted a listed device that had hung up as a voter, whatever it remembered.
+That found two more ways to forget too soon, each of which froze a call for good.
+
+- A joiner hung up, waited 1.5 s for the leader to act on its request, and left. The leader had acted,
+  but its own vote was stuck on a full disk, and the seat came later (14788, 22382, 96103). The wait now
+  runs only while the leader can write, and not at all before the joiner has seen a view.
+- A leaver restarted with the only copy of the view that released it, saw that it was not listed, and
+  ended the call at once (93040). It now leaves in the usual way, which waits for a majority.
+
+About twenty other seeds of that class were no bug: the person had hung up and the disk was then wiped.
+Such a device cannot know that the call exists, and the checker again leaves it out, but only when a
+restart and not the program took its memory.
+
 ## Played twice
 
 The same search had four seeds in which a frame was played twice (34834, 39899, 67829, 98162). During a

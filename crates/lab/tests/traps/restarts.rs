@@ -39,6 +39,21 @@ fn a_member_that_left_and_restarted_does_not_help_an_old_disk_to_decide_a_view_a
 }
 
 #[test]
+fn a_joiner_that_hangs_up_waits_for_a_leader_whose_disk_is_stalled() {
+    let mut call = Incident::by_hand(2);
+    let ticket = call.start(0, false);
+    call.advance(100).join("1", &ticket);
+    let proposed = |(_, trace): &(_, Trace)| matches!(trace, Trace::Proposed(_));
+    call.step("do = 'disk', who = '0', sync_ms = 3000");
+    call.within(1_000, |call| call.take_traces().iter().any(proposed));
+    call.operate(1, |peer, now| peer.leave(now, ticket.call())).unwrap();
+
+    // Had the joiner forgotten the call by now, its seat would freeze it.
+    call.step("do = 'disk', who = '0', sync_ms = 0").advance(10_000);
+    assert_eq!((call.members(0), call.phase(0)), (vec![0], Some(Phase::Live)));
+}
+
+#[test]
 fn a_founder_with_a_disk_from_when_it_was_alone_makes_no_second_view_two() {
     let mut call = Incident::by_hand(3);
     let ticket = call.start(0, false);

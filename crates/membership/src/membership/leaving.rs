@@ -56,13 +56,13 @@ impl Membership {
             view.as_ref().and_then(|view| view.seat(&self.me.0).filter(|_| view.seats.len() > 1));
         match (self.intent, seat) {
             (Intent::In, _) => {
-                // An old disk did not know that we had left.
+                // The disk did not know that we had left. We may hold the only proof of it.
                 let gone = view.is_some_and(|view| {
                     view.seat(&self.me.0).is_none() && !view.dropped(&self.me.0)
                 });
                 let asked = self.seeker.ticket().is_some() || self.awaits_channel();
                 if gone && !asked && self.tickets.newest().is_none() {
-                    self.end(Ending::Left);
+                    self.leave(now);
                 }
             }
             (Intent::Leaving { since }, _) if now - since > LEAVE_FOR => self.end(Ending::Left),
@@ -100,9 +100,13 @@ impl Membership {
             }
             let leader = *self.presence.reach(view.index(&view.leader).expect("listed"));
             self.presence.probe(now, &mut self.links, &leader.voice, PROBE_EVERY);
-            if !leader.in_touch || leader.status.is(Flag::NoQuorum) {
+            let held_up = [Flag::NoQuorum, Flag::DiskTrouble].map(|it| leader.status.is(it));
+            if !leader.in_touch || held_up.contains(&true) {
                 *chance_at = now;
             }
+        } else {
+            // We cannot see what became of it.
+            *chance_at = now;
         }
         now - *chance_at < WISH_LIFE
     }
