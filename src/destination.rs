@@ -3,7 +3,7 @@
 use std::io::{self, Read};
 use std::path::Path;
 
-use muster_node::{Card, Channel, Opening, TicketError};
+use muster_node::{Card, Channel, Home, Opening, TicketError};
 
 use crate::failure::{Failure, Reason};
 use crate::session::Request;
@@ -30,8 +30,7 @@ pub fn join_request(home: &Path, words: &[String], open: bool) -> Result<Request
     let Ok(channel) = text.parse::<Channel>() else {
         return Err(Reason::DamagedTicket.because(error));
     };
-    let card = std::fs::read_to_string(home.join("card")).ok();
-    match (card.and_then(|text| text.parse::<Card>().ok()), error) {
+    match (Home::peek_card(home)?, error) {
         (Some(card), _) if card.channels().contains(&channel) => {
             let opening = if open { Opening::Alone } else { Opening::WithCompany };
             Ok(Request::Channel { channel, opening })

@@ -134,3 +134,18 @@ fn a_distant_call_is_found_from_a_crowded_lan() {
     site.show_lan("2", 900).operate(2, |peer, _| distant.iter().for_each(|it| peer.add_typed(*it)));
     site.join_channel("2", MED, WithCompany).becomes_call_of("0-2", 6_000);
 }
+
+#[test]
+fn a_revoked_device_neither_enters_nor_leads_anybody_astray() {
+    let mut site = site(4, 1);
+    let lost = site.operate(3, |peer, _| peer.card().unwrap().credential().clone());
+    let notice = site.authority().revoke(&lost);
+    for person in 0..3 {
+        site.operate(person, |peer, _| peer.take_notices([notice.clone()]));
+    }
+    open(&mut site, 3);
+    site.join_channel("0-2", MED, WithCompany).becomes_call_of("0-2", 5_000);
+    for _ in 0..25 {
+        assert!(site.advance(200).are_apart("0-2", "3"));
+    }
+}
