@@ -49,6 +49,7 @@ pub struct MemberPath {
     pub address: Option<SocketAddr>,
     /// The member who forwards, if one does.
     pub relay: Option<String>,
+    pub behind_nat: bool,
     pub round_trip_ms: u64,
     pub loss_percent: u8,
     pub call: String,
@@ -58,12 +59,13 @@ impl MemberPath {
     pub fn describe(&self) -> String {
         let Self { name, round_trip_ms, loss_percent, .. } = self;
         let at = self.address.map_or("no known address".into(), |address| address.to_string());
+        let nat = if self.behind_nat { ", behind a NAT" } else { "" };
         let way = match &self.relay {
-            _ if !self.in_touch => return format!("{name}: out of touch, last at {at}."),
+            _ if !self.in_touch => return format!("{name}: out of touch, last at {at}{nat}."),
             Some(relay) => format!("forwarded by {relay}"),
             None => format!("direct to {at}"),
         };
-        format!("{name}: {way}. Round trip {round_trip_ms} ms, {loss_percent}% lost.")
+        format!("{name}: {way}{nat}. Round trip {round_trip_ms} ms, {loss_percent}% lost.")
     }
 }
 

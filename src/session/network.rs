@@ -54,6 +54,7 @@ fn path(view: &View, route: Route) -> MemberPath {
         in_touch: route.in_touch,
         address: route.health.address,
         relay: route.relay.map(|relay| label(view, &relay)),
+        behind_nat: route.health.hidden,
         round_trip_ms: route.health.round_trip.as_millis() as u64,
         loss_percent: (route.health.loss * 100.0).round() as u8,
         call: view.call().to_string(),

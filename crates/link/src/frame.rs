@@ -1,5 +1,7 @@
 //! What is inside a sealed datagram: frames, one after another.
 
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, Time};
@@ -38,6 +40,10 @@ pub(crate) enum Frame<'a> {
     /// From a relay: a datagram sealed for us.
     Forwarded(#[serde(with = "serde_bytes")] &'a [u8]),
     Shard(#[serde(borrow)] Shard<'a>),
+    /// The address to which this datagram was sent, for a peer that is curious.
+    SentTo(SocketAddr),
+    /// Through a relay: an address at which the sender may be reached directly.
+    TryAt(SocketAddr),
 }
 
 /// What a challenge's sender thinks of the link.
@@ -70,6 +76,10 @@ impl Pulse<'_> {
     pub const BUSY: u8 = 4;
     /// The pulse had to wait for the sender's uplink.
     pub const QUEUED: u8 = 8;
+    /// The sender is behind a NAT.
+    pub const HIDDEN: u8 = 16;
+    /// The sender wants to know where the receiver reaches it.
+    pub const CURIOUS: u8 = 32;
 }
 
 /// What a pulse's sender has seen of its receiver.

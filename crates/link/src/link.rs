@@ -5,10 +5,12 @@ mod doubt;
 mod inbox;
 mod outbox;
 mod paths;
+mod punching;
 mod receive;
 mod vitals;
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ use self::inbox::Inbox;
 use self::outbox::{Conditions, Outbox};
 pub(crate) use self::paths::Path;
 use self::paths::Paths;
+use self::punching::{Punching, Whereabouts};
 pub(crate) use self::receive::Arrival;
 use self::vitals::{RoundTrip, Vitals};
 use crate::coding::Body;
@@ -51,6 +54,7 @@ pub(crate) struct Common {
     pub status: Vec<u8>,
     pub events: VecDeque<LinkEvent>,
     pub uplink: Uplink,
+    pub whereabouts: Whereabouts,
     /// Over all links: the first guess for a new one.
     round_trip: Option<RoundTrip>,
     /// Reused for the frames of each datagram that is composed.
@@ -66,6 +70,7 @@ impl Common {
             status: Vec::new(),
             events: VecDeque::new(),
             uplink: Uplink::default(),
+            whereabouts: Whereabouts::default(),
             round_trip: None,
             frames: Vec::new(),
             marks: false,
@@ -101,6 +106,9 @@ pub(crate) struct Link {
     bulk_stamp: Option<Stamp>,
     asked_at: Option<Time>,
     tried_direct_at: Time,
+    /// Where the peer says that it reaches us, since it last challenged us.
+    known_at: Option<SocketAddr>,
+    punching: Option<Punching>,
     /// When the latest fresh datagram came, by any path.
     seen_at: Option<Time>,
     /// Where the search for a relay goes on.
@@ -135,6 +143,8 @@ impl Link {
             bulk_stamp: None,
             asked_at: None,
             tried_direct_at: now,
+            known_at: None,
+            punching: None,
             seen_at: None,
             next_relay: usize::from(peer.0[0]),
             heartbeat_at: None,
@@ -198,7 +208,7 @@ impl Link {
         }
     }
 
-    pub fn set_hint(&mut self, now: Time, hint: std::net::SocketAddr, common: &mut Common) {
+    pub fn set_hint(&mut self, now: Time, hint: SocketAddr, common: &mut Common) {
         let silent = self.vitals.heard_at.is_none_or(|at| now - at > STALL);
         if self.paths.set_hint(hint, &mut common.random) && silent {
             self.add_errand(Path::Direct(hint), None);
@@ -219,6 +229,7 @@ impl Link {
             loss: self.vitals.loss(),
             direct: self.paths.relay().is_none(),
             address: self.paths.address(),
+            hidden: self.vitals.flags & Pulse::HIDDEN != 0,
         }
     }
 

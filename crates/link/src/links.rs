@@ -94,6 +94,8 @@ pub struct Health {
     pub direct: bool,
     /// The proven address, or else the last hint.
     pub address: Option<SocketAddr>,
+    /// Whether the peer says that it is behind a NAT.
+    pub hidden: bool,
 }
 
 /// Something that arrived.

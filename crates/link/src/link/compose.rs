@@ -140,11 +140,13 @@ impl Link {
         let flags = (u8::from(routed && self.pulse == Some(true)) * Pulse::ASK)
             | (u8::from(self.is_member()) * Pulse::MEMBER)
             | (u8::from(common.uplink.is_busy(now)) * Pulse::BUSY)
-            | (u8::from(!common.uplink.backlog(now).is_zero()) * Pulse::QUEUED);
+            | (u8::from(!common.uplink.backlog(now).is_zero()) * Pulse::QUEUED)
+            | self.punching_flags(common);
         let pulse = self.vitals.pulse(now, flags, &common.status);
         if Frame::Pulse(pulse).append(&mut common.frames, limit) && routed {
             self.pulse = None;
             common.marks = self.paths.direct().is_some();
+            self.append_address(now, limit, common);
         }
     }
 

@@ -15,6 +15,7 @@ const SOURCE_LIFETIME: Duration = ms(500);
 /// A relay that the peer has offered gets copies of our media for this long, unless one is proven.
 const OFFER_LIFETIME: Duration = ms(700);
 const MAX_OFFERS: usize = 6;
+const MAX_CLAIMS: usize = 6;
 
 /// A way to a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +29,8 @@ pub(crate) struct Paths {
     proven: Option<Candidate>,
     hint: Option<Candidate>,
     source: Option<Source>,
+    /// Where a relayed peer says that it may be, newest first. Nothing but challenges goes there.
+    claims: Vec<Candidate>,
     relay: Option<Slot>,
     /// The relay, until the table has taken note of it.
     pub new_relay: Option<Slot>,
@@ -57,6 +60,7 @@ impl Paths {
             proven: None,
             hint: None,
             source: None,
+            claims: Vec::new(),
             relay: None,
             new_relay: None,
             offers: Vec::new(),
@@ -102,6 +106,15 @@ impl Paths {
         let known = self.candidate(address);
         self.hint = known.or_else(|| Some(Candidate { address, nonce: random.bytes() }));
         known.is_none()
+    }
+
+    /// Notes where the peer says that it may be. Returns whether that is worth a challenge.
+    pub fn claim(&mut self, address: SocketAddr, random: &mut Random) -> bool {
+        if self.relay.is_some() && self.candidate(address).is_none() {
+            self.claims.truncate(MAX_CLAIMS - 1);
+            self.claims.insert(0, Candidate { address, nonce: random.bytes() });
+        }
+        self.relay.is_some() && self.candidates().all(|tried| tried.address != address)
     }
 
     /// Notes a fresh datagram of `length` bytes from an unproven address.
@@ -182,7 +195,7 @@ impl Paths {
         match path {
             Path::Direct(address) => {
                 self.proven = Some(Candidate { address, nonce: random.bytes() });
-                self.source = None;
+                (self.source, self.claims) = (None, Vec::new());
                 self.hint.take_if(|hint| hint.address == address);
                 self.forget_relays();
             }
@@ -240,6 +253,6 @@ impl Paths {
     }
 
     fn candidate(&self, address: SocketAddr) -> Option<Candidate> {
-        self.candidates().find(|candidate| candidate.address == address)
+        self.candidates().chain(self.claims.iter().copied()).find(|one| one.address == address)
     }
 }

@@ -68,6 +68,7 @@ impl Link {
                     if matches!(path, Path::Relay(_)) && common.uplink.is_congested(now) => {}
                 Frame::Challenge { nonce, moved, worry } => {
                     effects.moved = moved && trusted;
+                    self.known_at.take_if(|_| matches!(path, Path::Direct(_)));
                     let believed = trusted || self.trusted.is_none();
                     let lost = worry == Worry::Failing
                         || (worry == Worry::Waiting && self.is_talking(now));
@@ -86,6 +87,8 @@ impl Link {
                     common.events.extend(message.map(|bytes| LinkEvent::Message(self.peer, bytes)));
                 }
                 Frame::Shard(_) => effects.shards = true,
+                Frame::SentTo(address) => self.known_at = Some(address),
+                Frame::TryAt(address) => self.handle_address(address, common),
                 Frame::Ack { id, held } => {
                     self.outbox.handle_ack(now, id, held, self.conditions(common));
                 }

@@ -140,7 +140,7 @@ impl Trio {
         let id = self.number(self.now.as_micros() / 200_000);
         let sample = self.samples[self.random.below(2)].clone();
         let peer = self.peers[self.random.below(3)].incarnation();
-        let frame = match self.random.below(11) {
+        let frame = match self.random.below(13) {
             0 => Frame::Media(short),
             1 => {
                 let [counter, loss] = self.random.bytes();
@@ -160,6 +160,8 @@ impl Trio {
                 Frame::Forward { to: *to.0.first_chunk().unwrap(), datagram: &sample }
             }
             6 => Frame::Forwarded(&sample),
+            11 => Frame::SentTo((self.random.bytes::<16>(), c).into()),
+            12 => Frame::TryAt((self.random.bytes::<4>(), c).into()),
             7 | 8 => {
                 let length = self.number(1_500) as u32;
                 let bytes = &noise[..Shape::of_spread(length as usize).map_or(0, |cut| cut.size)];

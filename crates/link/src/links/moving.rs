@@ -10,10 +10,17 @@ use crate::{Incarnation, Time, ms};
 const MOVE_SPACING: Duration = ms(500);
 
 impl Links {
-    /// Says that this host's addresses have changed. Every peer is told at once.
-    pub fn set_addresses(&mut self, now: Time, _own: &[SocketAddr]) {
-        self.moved_at = None;
-        self.announce_move(now);
+    /// Sets this host's addresses, best first. If they have changed, every peer is told at once.
+    pub fn set_addresses(&mut self, now: Time, own: &[SocketAddr]) {
+        if self.common.whereabouts.set_own(now, own) {
+            self.moved_at = None;
+            self.announce_move(now);
+        }
+    }
+
+    /// Where members reach us, that is no address of this host: the outside of a NAT.
+    pub fn mapped(&self) -> &[SocketAddr] {
+        self.common.whereabouts.mapped()
     }
 
     /// The member through whom datagrams go to `peer`, if any.
@@ -30,5 +37,10 @@ impl Links {
                 self.probe(now, &peer);
             }
         }
+    }
+
+    pub(super) fn survey_whereabouts(&mut self, now: Time) {
+        let links = (0..self.table.bound()).filter_map(|slot| self.table.get(slot));
+        self.common.whereabouts.survey(now, links.filter_map(|link| link.reaches_us_at(now)));
     }
 }

@@ -41,6 +41,7 @@ impl Links {
         self.strays.expire(now);
         self.knocks.expire(now);
         self.spreading.expire(now);
+        self.survey_whereabouts(now);
         // Each link in turn goes first, and so now and then finds the uplink's queue empty.
         let first = self.common.random.below(self.table.bound() + 1);
         for slot in (first..self.table.bound()).chain(0..first) {

@@ -3,6 +3,7 @@
 mod costs;
 mod knocks;
 mod messages;
+mod nat;
 mod net;
 mod paths;
 mod proof;

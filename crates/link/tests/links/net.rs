@@ -1,7 +1,7 @@
 //! A seeded network of peers that have nothing but their links, on a virtual clock.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use muster_link::{Health, Incarnation, LinkEvent, Links, Random, Role, Time, ms};
@@ -31,6 +31,7 @@ pub struct Net {
     pub now: Time,
     pub weather: Weather,
     pub peers: Vec<Peer>,
+    pub nats: Vec<Nat>,
     /// Ordered pairs between which nothing passes.
     pub cuts: BTreeSet<(usize, usize)>,
     /// Ordered pairs with a frame every 20 ms. A frame holds its time of sending.
@@ -48,6 +49,8 @@ pub struct Net {
 pub struct Peer {
     pub links: Links,
     pub address: SocketAddr,
+    /// The one that it is behind.
+    pub nat: Option<usize>,
     pub events: Vec<(Time, LinkEvent)>,
     pub wakeups: usize,
     uplink_idle_at: Time,
@@ -80,6 +83,7 @@ impl Net {
         let peer = |n| Peer {
             links: Links::new(random.fork()),
             address: address(n),
+            nat: None,
             events: Vec::new(),
             wakeups: 0,
             uplink_idle_at: now,
@@ -88,6 +92,7 @@ impl Net {
             now,
             weather,
             peers: (0..count).map(peer).collect(),
+            nats: Vec::new(),
             cuts: BTreeSet::new(),
             streams: Vec::new(),
             sent: Vec::new(),
@@ -221,11 +226,25 @@ impl Net {
             let from = self.peers[index].address;
             let packet = Packet { at: now, from, to: transmit.to, bytes: transmit.bytes };
             self.sent.push(packet.clone());
+            let packet = self.translate(index, packet);
             if let Some(at) = self.fate(index, &packet) {
                 self.launched += 1;
                 self.flying.insert((at, self.launched), packet);
             }
         }
+    }
+
+    /// The packet as it arrives. One that a NAT keeps out is left addressed to nobody.
+    fn translate(&mut self, sender: usize, packet: Packet) -> Packet {
+        let (mut from, to, own) = (packet.from, &packet.to, self.peers[sender].nat);
+        let behind = self.owner(*to).and_then(|owner| self.peers[owner].nat);
+        if behind.is_some() {
+            return Packet { to: if behind == own { *to } else { address(255) }, ..packet };
+        }
+        own.inspect(|own| from = self.nats[*own].send(from, *to));
+        let mut others = self.nats.iter().enumerate().filter(|(nat, _)| Some(*nat) != own);
+        let inside = others.find_map(|(_, nat)| nat.receive(from, *to));
+        Packet { from, to: inside.unwrap_or(*to), ..packet }
     }
 
     /// When the packet arrives, if ever.
@@ -257,5 +276,36 @@ impl Net {
 
     fn owner(&self, address: SocketAddr) -> Option<usize> {
         self.peers.iter().position(|peer| peer.address == address)
+    }
+}
+
+/// Lets in only what comes from where a packet has gone. It has no hairpin.
+pub struct Nat {
+    outside: IpAddr,
+    /// A new port for each destination, instead of one for each source.
+    symmetric: bool,
+    ports: BTreeMap<(SocketAddr, Option<SocketAddr>), u16>,
+    holes: BTreeSet<(SocketAddr, SocketAddr)>,
+}
+
+impl Nat {
+    pub fn new(number: usize, symmetric: bool) -> Self {
+        let outside = [198, 51, 100, number as u8].into();
+        Self { outside, symmetric, ports: BTreeMap::new(), holes: BTreeSet::new() }
+    }
+
+    /// The source that the world sees.
+    fn send(&mut self, from: SocketAddr, to: SocketAddr) -> SocketAddr {
+        let next = 50_000 + self.ports.len() as u16;
+        let port = *self.ports.entry((from, self.symmetric.then_some(to))).or_insert(next);
+        let outside = SocketAddr::new(self.outside, port);
+        self.holes.insert((outside, to));
+        outside
+    }
+
+    /// Who gets the packet.
+    fn receive(&self, from: SocketAddr, to: SocketAddr) -> Option<SocketAddr> {
+        let inside = self.ports.iter().find(|(_, port)| **port == to.port())?.0.0;
+        self.holes.contains(&(to, from)).then_some(inside)
     }
 }

@@ -33,16 +33,18 @@ impl Membership {
         direct.filter_map(|route| Some((route.device, route.health.address?)))
     }
 
-    /// Whom a ticket should name, best first, since only a few fit. The leader goes first.
-    /// Next come we, at the first of `addresses`, and one who
+    /// Whom a ticket should name, best first, since only a few fit. A member in the open goes before
+    /// one behind a NAT, and then the leader. Next come we, at the first of `addresses`, and one who
     /// can be reached by the other version of IP.
     pub(super) fn contacts(&self, view: &View, addresses: &[SocketAddr]) -> Vec<Contact> {
         let staying = |seat: &&Reach| seat.in_touch && !seat.status.is(Flag::Leaving);
         let staying = self.presence.seats().iter().filter(staying);
         let mut others: Vec<_> = staying.filter_map(|seat| self.route(seat)).collect();
-        others.sort_by_key(|route| route.device != view.leader);
+        others.sort_by_key(|route| (route.health.hidden, route.device != view.leader));
         let mut others = others.iter().filter_map(|one| Some((one.device, one.health.address?)));
-        let mut ours = addresses.iter().map(|address| (self.me.0, *address));
+        // A NAT may forward our port.
+        let ours = addresses.iter().chain(self.links.mapped().first());
+        let mut ours = ours.map(|address| (self.me.0, *address));
         let first = [others.next(), ours.next(), others.next()];
         let (near, far): (Vec<_>, Vec<_>) =
             ours.partition(|(_, address)| is_link_local(address.ip()));

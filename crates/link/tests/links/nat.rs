@@ -1,0 +1,73 @@
+//! Members behind NATs, and one in the open.
+
+use muster_link::ms;
+
+use crate::net::{CALM, FIELD, MEMBER, Nat, Net, Weather, address};
+
+impl Net {
+    fn hide(&mut self, peers: &[usize], symmetric: bool) {
+        peers.iter().for_each(|peer| self.peers[*peer].nat = Some(self.nats.len()));
+        self.nats.push(Nat::new(self.nats.len(), symmetric));
+    }
+
+    /// Peers 1 and 2 reach peer 0, and know nothing of where the other is.
+    fn behind(nats: &[(&[usize], bool)], weather: Weather, seed: u8) -> Self {
+        let mut net = Self::new(3, weather, seed);
+        nats.iter().for_each(|(peers, symmetric)| net.hide(peers, *symmetric));
+        for (from, to) in (0..3).flat_map(|from| (0..3).map(move |to| (from, to))) {
+            let (now, id, hint) = (net.now, net.id(to), (to == 0).then_some(address(0)));
+            net.peers[from].links.set_addresses(now, &[address(from)]);
+            net.peers[from].links.open(now, id, MEMBER, hint);
+        }
+        net.run(ms(4_000));
+        net.forget();
+        net.streams.push((1, 2));
+        net.run(ms(500));
+        net
+    }
+
+    fn is_direct(&self) -> bool {
+        self.health(1, 2).direct && self.health(2, 1).direct
+    }
+}
+
+#[test]
+fn two_behind_cones_punch_through() {
+    for seed in 0..10 {
+        let net = Net::behind(&[(&[1], false), (&[2], false)], FIELD, seed);
+        assert!(net.is_direct() && net.gap(2) <= ms(60), "seed {seed}");
+        assert!(net.health(0, 1).hidden && !net.health(1, 0).hidden);
+        assert_eq!(net.peers[1].links.mapped(), [net.health(0, 1).address.unwrap()]);
+    }
+}
+
+#[test]
+fn two_behind_one_nat_use_their_own_lan() {
+    let net = Net::behind(&[(&[1, 2], true)], CALM, 1);
+    assert!(net.is_direct());
+    assert_eq!(net.health(1, 2).address, Some(address(2)));
+}
+
+#[test]
+fn a_symmetric_nat_is_relayed_and_soon_tried_seldom() {
+    let mut net = Net::behind(&[(&[1], true), (&[2], false)], CALM, 1);
+    net.run(ms(30_000));
+    assert_eq!(net.gap(2), ms(0));
+    assert_eq!(net.peers[1].links.relay_of(&net.id(2)), Some(net.id(0)));
+    net.forget();
+    net.run(ms(20_000));
+    let tries = net.sent_by(2).filter(|packet| packet.to != address(0)).count();
+    assert!((1..=6).contains(&tries), "{tries}");
+}
+
+#[test]
+fn a_move_to_another_nat_is_relayed_and_then_punched_again() {
+    for (mover, seed) in [1, 2].into_iter().cycle().zip(0..10) {
+        let mut net = Net::behind(&[(&[1], false), (&[2], false)], FIELD, seed);
+        net.hide(&[mover], false);
+        net.peers[mover].address = address(99);
+        net.peers[mover].links.set_addresses(net.now, &[address(99)]);
+        net.run(ms(3_000));
+        assert!(net.is_direct() && net.gap(2) <= ms(500), "seed {seed}: {:?}", net.gap(2));
+    }
+}
