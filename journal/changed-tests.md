@@ -16,7 +16,7 @@ of disks and nonces. Several weaken the checks of time and progress. Four matter
    got worse there. It has 36 members; at 60 the product is known to break promise 5.
 4. The lab hands some stranded returners an invitation, so "the sides merge unaided" is not shown for them.
 
-The second and fourth have since been [made strict](#the-checker-made-strict). The review is kept as written.
+The first, second and fourth have since been [made strict](#the-checker-made-strict). The review is kept as written.
 
 `scenarios/` holds the 13 required scenarios byte for byte, bounds included.
 
@@ -110,7 +110,7 @@ Each failing seed was then replayed under the checker as it was before and after
 
 | Tightening | Commit | Seeds that only it fails | What they show |
 | --- | --- | --- | --- |
-| Old-key frames to a reseated companion count in `rekey_ms`. The record names each frame's seats, and the checker decides who is a member | not yet on main | 0 | |
+| Old-key frames to a reseated companion count in `rekey_ms`. The record names each frame's seats, and the checker decides who is a member | "Count old-key frames to reseated companions" | 0 | |
 | A link that loses over half, or is narrow, excuses only its peer and those who need it for a quorum | `ca0f282` | 0: the search stops at 30% | By hand: a leader whose path takes only 600 bytes is heard, gets no request, and blocks every join for ever. Loss of 60% or 90% at the leader or another member did no harm |
 | A slow disk can write. Only `progress` is excused, from 5 s | `983ea22` | 0: the search stops at 800 ms | By hand: if the quorum needs a voter whose syncs take 4 s, two members duel and a dead peer is not dropped in 28 s. At 2.5 s all is well |
 | `progress` adds up across faults that hit the waiter | `29b3906` | 0 | |

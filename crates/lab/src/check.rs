@@ -14,6 +14,7 @@ mod changes;
 mod disk;
 mod findings;
 mod keyless;
+mod keys;
 mod script;
 mod secrecy;
 mod sframe;

@@ -215,11 +215,6 @@ impl Keychain {
         proposal.is_none_or(|key| key.view.seat(&member.device).is_some())
     }
 
-    /// Whether we use the key of `view` as a member.
-    pub fn is_among_members(&self, view: ViewNumber) -> bool {
-        self.members.get(&self.me.1).is_some_and(|&since| since <= view)
-    }
-
     /// Whether another's frame of `view` may be passed to `peer`, who has a seat in that view.
     pub fn may_forward(&self, view: ViewNumber, peer: &Incarnation) -> bool {
         *peer != self.me.1 && (view > self.certified_number() || self.is_member(peer))

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use muster_link::{DeviceId, Incarnation, Links, Time, ms};
-use muster_membership::{KeyEvent, Probe, ViewNumber};
+use muster_membership::{KeyEvent, Probe, SeatIndex, ViewNumber};
 
 use crate::frame::Frame;
 use crate::keychain::Keychain;
@@ -44,9 +44,8 @@ pub struct Sealed {
     pub view: ViewNumber,
     /// The frame's sequence number.
     pub sequence: u32,
-    /// Whether any member of the sender's newest certified view is meant to get it as such.
-    /// Companions get frames under the key of a seat that the sender has lost, and don't count.
-    pub to_members: bool,
+    /// The seats of that view for whom it was encrypted.
+    pub to: Vec<SeatIndex>,
     /// The SFrame ciphertext, header included.
     pub sframe: Vec<u8>,
 }

@@ -90,9 +90,8 @@ impl Spoken {
             sealer.seal(&self.frame)?
         };
         if cx.probe.trace {
-            let to_members = cx.keys.is_among_members(view.number)
-                && seats.of(view).any(|(_, seat)| cx.keys.is_member(&seat.incarnation));
-            let sealed = Sealed { view: view.number, sequence, to_members, sframe: sframe.clone() };
+            let to = seats.iter().collect();
+            let sealed = Sealed { view: view.number, sequence, to, sframe: sframe.clone() };
             cx.events.push_back(MediaEvent::Sealed(sealed));
         }
         let (routes, sent, lost) = Default::default();

@@ -1,6 +1,5 @@
 //! Times each change of membership until the keys have followed it.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use muster_node::{CallId, Refusal};
@@ -8,6 +7,7 @@ use muster_node::{CallId, Refusal};
 use super::air::Air;
 use super::chain::Commit;
 use super::findings::{Field, Findings, Sample};
+use super::keys::Keys;
 use super::witness::{Who, Witness};
 use super::world::{Epoch, expelled_at, voted_at};
 use super::{Case, MS, Micros, NEVER, SECOND};
@@ -22,20 +22,12 @@ const SETTLING_ROUND_TRIPS: Micros = 10;
 struct Changes<'a> {
     case: &'a Case<'a>,
     air: &'a Air,
-    keys: Vec<Keys>,
-}
-
-/// When one peer took up and put down the keys of each call id.
-#[derive(Default)]
-struct Keys {
-    /// When it saved each view.
-    saved: BTreeMap<(CallId, u32), Micros>,
-    /// Its last frame under that view's key or an older one: to anybody, and to its members.
-    last_use: BTreeMap<(CallId, u32), [Micros; 2]>,
+    keys: Vec<Keys<'a>>,
 }
 
 pub fn check(case: &Case, air: &Air, findings: &mut Findings) {
-    let changes = Changes { case, air, keys: case.cast.iter().map(Keys::new).collect() };
+    let keys = case.cast.iter().map(|witness| Keys::new(witness, case.chain)).collect();
+    let changes = Changes { case, air, keys };
     for commit in &case.chain.commits {
         if let Some(before) = case.chain.before(commit) {
             changes.rekey(before, commit, findings);
@@ -124,7 +116,8 @@ impl Changes<'_> {
     ) -> Vec<(Who, Micros)> {
         let switch = |who: Who| {
             let stay = self.air.stays[who].around(from)?;
-            let done = self.keys[who].switched(view.call, view.id.number, to_members);
+            let done =
+                self.keys[who].switched(view, |to| !to_members || view.view.seat(to).is_some());
             Some((who, done.min(stay.end).min(self.moved_at(who, view.call, from, done))))
         };
         (0..self.keys.len()).filter(|&who| counts(who)).filter_map(switch).collect()
@@ -312,35 +305,5 @@ impl Changes<'_> {
                 format!("peer {peer} ended in view {number}, but {last} was committed at {at}");
             findings.violate(Promise::Progress, detail);
         }
-    }
-}
-
-impl Keys {
-    fn new(witness: &Witness) -> Self {
-        let mut keys = Self::default();
-        for noted in &witness.notes {
-            if let Note::Saved(id) = noted.note {
-                keys.saved.entry((noted.call, id.number)).or_insert(noted.at);
-            }
-        }
-        for lane in &witness.lanes {
-            let [any, members] = keys.last_use.entry((lane.call, lane.view)).or_default();
-            *any = lane.used.end.max(*any);
-            *members = if lane.to_members { lane.used.end.max(*members) } else { *members };
-        }
-        let mut older: BTreeMap<CallId, [Micros; 2]> = BTreeMap::new();
-        for ((call, _), last) in &mut keys.last_use {
-            let older = older.entry(*call).or_default();
-            *older = [older[0].max(last[0]), older[1].max(last[1])];
-            *last = *older;
-        }
-        keys
-    }
-
-    fn switched(&self, call: CallId, number: u32, to_members: bool) -> Micros {
-        let saved = self.saved.range((call, number)..=(call, u32::MAX)).next();
-        let used = self.last_use.range((call, 0)..(call, number)).next_back();
-        let used = used.map_or(0, |(_, last)| last[usize::from(to_members)]);
-        saved.map_or(NEVER, |(_, at)| used.max(*at))
     }
 }

@@ -72,7 +72,8 @@ pub struct Lane<'a> {
     pub call: CallId,
     pub view: u32,
     pub key_id: u64,
-    pub to_members: bool,
+    /// Each set of seats that it was for in turn, with the time of their last frame.
+    pub audiences: Vec<(&'a [u8], Micros)>,
     pub counters: Vec<u64>,
     /// From its first encryption to its last.
     pub used: Range<Micros>,
@@ -219,14 +220,14 @@ impl<'a> Cast<'a> {
                         me.garbled.push((*speaker, next.wrapping_sub(1)));
                     }
                 }
-                Entry::Lane { slot, view, key_id, to_members } => {
+                Entry::Lane { slot, view, key_id } => {
                     lanes.push(call_of(slot).map(|_| me.lanes.len()));
                     me.lanes.extend(call_of(slot).map(|call| Lane {
                         life: life.number,
                         call,
                         view,
                         key_id,
-                        to_members,
+                        audiences: Vec::new(),
                         counters: Vec::new(),
                         used: Range { start: NEVER, end: 0 },
                         samples: Vec::new(),
@@ -236,6 +237,11 @@ impl<'a> Cast<'a> {
                 Entry::Sealed { lane, sequence, counter, delay } => {
                     if let Some(&Some(lane)) = lanes.get(lane) {
                         me.sealed(lane, sequence, counter, delay);
+                    }
+                }
+                Entry::Audience { lane, seats } => {
+                    if let Some(&Some(lane)) = lanes.get(lane) {
+                        me.lanes[lane].audiences.push((seats, 0));
                     }
                 }
                 Entry::Sample { lane, sframe } => {
@@ -342,6 +348,9 @@ impl<'a> Witness<'a> {
         let lane = &mut self.lanes[lane];
         lane.counters.push(lane.counters.last().unwrap_or(&0).wrapping_add_signed(counter));
         (lane.sequence, lane.used) = (sequence, lane.used.start.min(at)..lane.used.end.max(at));
+        if let Some((_, last)) = lane.audiences.last_mut() {
+            *last = at.max(*last);
+        }
     }
 }
 

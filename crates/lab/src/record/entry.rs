@@ -31,7 +31,9 @@ pub(crate) enum Entry<'a> {
     /// The stream's last frame is not what its speaker said.
     Garbled { stream: usize },
     /// Opens the next lane: what this peer encrypts under one key.
-    Lane { slot: Slot, view: u32, key_id: u64, to_members: bool },
+    Lane { slot: Slot, view: u32, key_id: u64 },
+    /// From now on the lane's frames are for these seats of its view.
+    Audience { lane: usize, seats: &'a [u8] },
     /// A frame was encrypted. Its sequence number and counter are given as steps from the last.
     Sealed { lane: usize, sequence: i32, counter: i64, delay: i32 },
     /// The lane's last frame, as sent.

@@ -55,7 +55,8 @@ struct Stream {
 }
 
 struct Lane {
-    key: (u32, u64, bool),
+    key: (u32, u64),
+    audience: Vec<u8>,
     id: usize,
     sequence: u32,
     counter: u64,
@@ -203,17 +204,22 @@ impl<S: Sink> Recorder<S> {
         let Some(Header { key_id, counter, .. }) = Header::parse(&sealed.sframe) else {
             return self.note(now, slot, Note::Unreadable);
         };
-        let (view, to_members) = (sealed.view.0, sealed.to_members);
-        let key = (view, key_id, to_members);
+        let view = sealed.view.0;
+        let key = (view, key_id);
         let lanes = &mut self.calls[slot].lanes;
         let at = lanes.iter().position(|lane| lane.key == key).unwrap_or_else(|| {
-            self.out.put(&Entry::Lane { slot, view, key_id, to_members });
+            self.out.put(&Entry::Lane { slot, view, key_id });
             lanes.truncate(RECENT - 1);
-            lanes.push_front(Lane { key, id: self.lanes, sequence: 0, counter: 0, frames: 0 });
+            let (audience, sequence, counter, frames) = Default::default();
+            lanes.push_front(Lane { key, id: self.lanes, audience, sequence, counter, frames });
             self.lanes += 1;
             0
         });
         let lane = &mut lanes[at];
+        if lane.audience != sealed.to {
+            lane.audience.clone_from(&sealed.to);
+            self.out.put(&Entry::Audience { lane: lane.id, seats: &sealed.to });
+        }
         self.out.put(&Entry::Sealed {
             lane: lane.id,
             sequence: sealed.sequence.wrapping_sub(lane.sequence) as i32,

@@ -111,8 +111,7 @@ fn a_leaked_secret_breaks_secrecy() {
 #[test]
 fn frames_that_no_member_can_open_make_the_run_uncheckable() {
     let mut story = Story::new(2, 2000);
-    let sealed =
-        Sealed { view: ViewNumber(2), sequence: 70, to_members: true, sframe: vec![0; 40] };
+    let sealed = Sealed { view: ViewNumber(2), sequence: 70, to: vec![1], sframe: vec![0; 40] };
     story.act(1400, 0, Action::Sealed(CALL, sealed));
     let report = story.check();
     assert_eq!(report.exit_status(), 2);
@@ -340,6 +339,27 @@ fn a_run_must_end_in_one_view_with_all_hearing_each_other() {
     let mut story = Story::new(3, 5000);
     story.commit(Change { untold: vec![2], ..change(2000, &[0, 1], &[0, 1, 2]) });
     assert_breaks(story, Promise::Progress, "peer 2 ended in view 2");
+}
+
+#[test]
+fn an_old_key_for_a_companion_breaks_time_once_the_companion_is_seated_again() {
+    let returned = |members: &[usize]| {
+        let mut story = Story::new(5, 7000);
+        let old = story.last();
+        story.deed(1500, split(&[0, 1, 2], &[3, 4]));
+        story.commit(Change { dropped: vec![3, 4], ..change(2000, &[0, 1, 2], &[0, 1, 2]) });
+        story.deed(3000, Deed::Heal);
+        story.commit(change(3000, &[0, 1], members));
+        let Action::Sealed(_, sealed) = story.seal(3, &old, 300, 300) else { unreachable!() };
+        story.act(6020, 3, Action::Sealed(CALL, Sealed { to: vec![4], ..sealed }));
+        story
+    };
+    assert_breaks(
+        returned(&[0, 1, 2, 3, 4]),
+        Promise::Time,
+        "peer 3 did not change to view 4's key",
+    );
+    assert_eq!(returned(&[0, 1, 2, 3]).check().timed.rekey_ms.max, Some(50.0));
 }
 
 #[test]

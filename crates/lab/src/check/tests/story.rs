@@ -226,7 +226,8 @@ impl Story {
         let key_id = u64::from(view.number.0) << 8 | speaker as u64;
         let key = Key::of_view(&self.secret(view), &view.hash(), key_id);
         let sframe = key.seal(key_id, counter.into(), &self.frame(speaker, sequence).payload);
-        Action::Sealed(CALL, Sealed { view: view.number, sequence, to_members: true, sframe })
+        let to = (0..view.seats.len() as u8).collect();
+        Action::Sealed(CALL, Sealed { view: view.number, sequence, to, sframe })
     }
 
     pub fn check(mut self) -> Report {

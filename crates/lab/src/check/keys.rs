@@ -1,0 +1,59 @@
+//! When one peer took up and put down the keys of each view.
+
+use std::collections::BTreeMap;
+
+use muster_node::{CallId, DeviceId};
+
+use super::chain::{Chain, Commit};
+use super::witness::{Lane, Witness};
+use super::{Micros, NEVER};
+use crate::record::entry::Note;
+
+pub struct Keys<'a> {
+    chain: &'a Chain,
+    /// When it saved each view.
+    saved: BTreeMap<(CallId, u32), Micros>,
+    /// In order of view, each with the time of the last frame under that key or an older one.
+    lanes: BTreeMap<CallId, Vec<(&'a Lane<'a>, Micros)>>,
+}
+
+impl<'a> Keys<'a> {
+    pub fn new(witness: &'a Witness, chain: &'a Chain) -> Self {
+        let mut keys = Self { chain, saved: BTreeMap::new(), lanes: BTreeMap::new() };
+        for noted in &witness.notes {
+            if let Note::Saved(id) = noted.note {
+                keys.saved.entry((noted.call, id.number)).or_insert(noted.at);
+            }
+        }
+        let mut lanes: Vec<_> = witness.lanes.iter().collect();
+        lanes.sort_by_key(|lane| lane.view);
+        for lane in lanes {
+            let older = keys.lanes.entry(lane.call).or_default();
+            let last_use = older.last().map_or(0, |(_, at)| *at).max(lane.used.end);
+            older.push((lane, last_use));
+        }
+        keys
+    }
+
+    /// When it had saved `view` or a later one, and had sent its last frame under an older key to
+    /// a device that `counts`.
+    pub fn switched(&self, view: &Commit, counts: impl Fn(&DeviceId) -> bool) -> Micros {
+        let (call, number) = (view.call, view.id.number);
+        let saved = self.saved.range((call, number)..=(call, u32::MAX)).next();
+        let mut done = saved.map_or(NEVER, |(_, at)| *at);
+        let lanes = self.lanes.get(&call).map_or(&[][..], Vec::as_slice);
+        let older = &lanes[..lanes.partition_point(|(lane, _)| lane.view < number)];
+        for (lane, last_use) in older.iter().rev() {
+            if *last_use <= done {
+                break;
+            }
+            let Some(old) = self.chain.get(call, lane.view) else { continue };
+            let counted = |&seat: &u8| {
+                old.view.seats.get(usize::from(seat)).is_none_or(|seat| counts(&seat.device))
+            };
+            let audiences = lane.audiences.iter().filter(|(seats, _)| seats.iter().any(counted));
+            done = audiences.map(|(_, last)| *last).fold(done, Micros::max);
+        }
+        done
+    }
+}
