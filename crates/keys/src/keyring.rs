@@ -34,7 +34,7 @@ pub(crate) type Config = WithKeyPackageRepo<
 /// One incarnation's MLS client.
 pub struct Keyring {
     client: Client<Config>,
-    suite: Suite,
+    pub(crate) suite: Suite,
     credentials: Credentials,
     packages: Packages,
 }

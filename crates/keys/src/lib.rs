@@ -9,6 +9,7 @@
 mod credential;
 mod epoch;
 mod keyring;
+mod loan;
 mod packages;
 mod suite;
 
@@ -22,6 +23,7 @@ use zeroize::Zeroizing;
 
 pub use epoch::Epoch;
 pub use keyring::Keyring;
+pub use loan::Borrower;
 
 /// Who holds a leaf: the leaf's signature key, and its credential.
 pub type Holder = (DeviceId, Incarnation);
