@@ -4,7 +4,7 @@ use mls_rs::mls_rs_codec::MlsEncode;
 use mls_rs::{CipherSuite, CipherSuiteProvider, CryptoProvider};
 use mls_rs_crypto_awslc::AwsLcCryptoProvider;
 use muster_keys::{Epoch, Holder, KeyError, Keying, Keyring};
-use muster_link::{CallId, DeviceId, Identity, Incarnation, Random};
+use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Random};
 
 const CALL: CallId = CallId([7; 16]);
 
@@ -263,4 +263,19 @@ fn no_accepted_key_package_can_jam_the_group() {
         }
     }
     assert!(accepted > 100, "only {accepted} got past the checks");
+}
+
+#[test]
+fn a_lent_secret_opens_only_for_its_borrower_and_its_view() {
+    let ((rings, epochs), view) = (group(2), Digest([1; 32]));
+    let (borrower, other) = (rings[1].borrower(), rings[1].borrower());
+    let sealed = rings[0].lend(&epochs[0], view, borrower.public()).unwrap();
+    assert_eq!(*borrower.open(view, &sealed).unwrap().0, secret(&epochs[1]));
+    assert!(
+        other.open(view, &sealed).is_none() && borrower.open(Digest([2; 32]), &sealed).is_none()
+    );
+    assert!(borrower.open(view, &sealed[1..]).is_none());
+    assert!(
+        [&[0; 32][..], &[9; 3]].iter().all(|key| rings[0].lend(&epochs[0], view, key).is_none())
+    );
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use muster_link::{DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
-use crate::Ballot;
 use crate::step::Step;
+use crate::{Ballot, Vote};
 
 /// The acceptor of single-decree Paxos. It must be on disk before its answer is sent.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,6 +21,7 @@ pub(crate) struct Accepted {
     pub ballot: Ballot,
     pub view: Digest,
     pub step: Arc<Step>,
+    pub vote: Vote,
 }
 
 impl Acceptor {

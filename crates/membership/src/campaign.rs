@@ -5,7 +5,7 @@ use crate::proposal::{Attempt, Promise, Proposal, Warrant};
 use crate::step::Step;
 use crate::{Ballot, Certificate, SeatIndex, Standing, View};
 use muster_link::{DeviceId, Digest, Incarnation, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// How far our own ballot has come.
@@ -28,6 +28,8 @@ pub(crate) struct Effort {
     pub began_at: Time,
     pub sent_at: Time,
     pub outbid_at: Option<Time>,
+    /// Those who have promised a higher ballot.
+    pub refusers: BTreeSet<DeviceId>,
 }
 
 #[derive(Default)]
@@ -40,6 +42,12 @@ pub(crate) struct Canvass {
 
 pub(crate) struct Count {
     pub proposal: Arc<Proposal>,
+    pub tally: Tally,
+}
+
+/// The votes so far for one step in one ballot.
+pub(crate) struct Tally {
+    pub step: Arc<Step>,
     pub next: Arc<View>,
     pub certificate: Certificate,
 }
@@ -58,6 +66,11 @@ impl Campaign {
                 Some((&effort.attempt, Some(effort)))
             }
         }
+    }
+
+    /// Whether we have a ballot that needs a first phase.
+    pub fn is_takeover(&self) -> bool {
+        self.attempt().is_some_and(|(attempt, _)| attempt.ballot.round > 0)
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -100,8 +113,14 @@ impl Canvass {
     }
 }
 
+impl Tally {
+    pub fn new(ballot: Ballot, step: Arc<Step>, next: Arc<View>) -> Self {
+        Self { step, next, certificate: Certificate { ballot, votes: Vec::new() } }
+    }
+}
+
 impl Effort {
     pub fn new(now: Time, attempt: Attempt) -> Self {
-        Self { attempt, began_at: now, sent_at: now, outbid_at: None }
+        Self { attempt, began_at: now, sent_at: now, outbid_at: None, refusers: BTreeSet::new() }
     }
 }

@@ -12,6 +12,7 @@ use serde_bytes::ByteBuf;
 
 use crate::history::History;
 use crate::limits::KEYING_BYTES;
+use crate::membership::Loan;
 use crate::message::Application;
 use crate::step::keying_digest;
 use crate::tuning::KEYING_LIFE;
@@ -34,6 +35,8 @@ pub(crate) struct GroupKey {
     pub wanted_since: Option<Time>,
     /// Only a new seat can give us the key.
     pub lost: bool,
+    /// Until then, we borrow the frame keys.
+    pub loan: Option<Loan>,
 }
 
 pub(crate) struct Shelved {
@@ -65,6 +68,7 @@ impl GroupKey {
             shelf: VecDeque::new(),
             wanted_since: None,
             lost: false,
+            loan: None,
         }
     }
 
@@ -126,6 +130,11 @@ impl GroupKey {
             self.current = None;
         }
         winner.map(|(_, epoch)| self.adopt(view, epoch))
+    }
+
+    /// The secret of `view`, if we have it, sealed for the borrower that owns `public`.
+    pub fn lend(&self, view: &View, public: &[u8]) -> Option<Vec<u8>> {
+        self.keyring.lend(self.epoch_of(view.number)?, view.hash(), public)
     }
 
     /// Gives up a group in which we cannot commit.

@@ -4,6 +4,7 @@
 //! which looks at the state as it is now and does whatever is due. So there is no lost wake-up to
 //! recover from: a message that goes missing leaves something due.
 
+mod borrowing;
 mod catching_up;
 mod channel;
 mod commands;
@@ -33,6 +34,7 @@ use std::sync::Arc;
 use muster_keys::{Holder, Keyring};
 use muster_link::{CallId, Identity, Incarnation, LinkEvent, Links, Random, Time, ms, wire};
 
+pub(crate) use self::borrowing::Loan;
 use self::catching_up::CatchUp;
 pub use self::channel::{Opening, Post};
 use self::dropping::Inquiry;
@@ -306,6 +308,7 @@ impl Membership {
 
     /// The work of a listed member.
     fn take_part(&mut self, now: Time, view: &Arc<View>) {
+        self.borrow_key(now, view);
         self.renew_own_wishes(now, view);
         self.agenda.prune(now, view, self.presence.round_trip());
         let election = self.elect(now, view);
@@ -365,6 +368,8 @@ impl Membership {
                 self.handle_testimony(sender.0, nonce, testimony)
             }
             Message::Poll(question, answer) => self.handle_poll(now, sender.0, &question, answer),
+            Message::Borrow(public) => self.lend_key(now, view, sender, &public),
+            Message::Lent(number, sealed) => self.handle_lent(sender, number, &sealed),
             Message::WantTicket => self.give_ticket(now, view, sender),
             Message::Regrouped(ticket) => self.handle_offer(now, ticket),
             Message::Merge(ticket) if !view.charter.ancestors.is_empty() => {

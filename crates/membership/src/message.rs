@@ -44,6 +44,10 @@ pub(crate) enum Message {
     Chain(Chain, Addresses),
     /// A view's keying, with the tree for a peer that it welcomes.
     Keys(ViewNumber, Arc<Keying>, Option<Arc<ByteBuf>>),
+    /// The sender has a seat and no key, and this is an HPKE key to seal one to.
+    Borrow(ByteBuf),
+    /// The secret from which a view's frame keys come, sealed to that.
+    Lent(ViewNumber, ByteBuf),
     WantTicket,
     Ticket(TicketSecret),
     /// The sender has regrouped, and this leads to the successor.
@@ -168,7 +172,7 @@ impl Answer {
 pub(crate) struct Status {
     pub view: ViewNumber,
     /// The default, all clear, is a member with nothing wrong.
-    flags: u8,
+    flags: u16,
     /// The kbit/s of its uplink if that is thin, or else 0.
     pub thin_kbit: u16,
 }
@@ -185,6 +189,8 @@ pub(crate) enum Flag {
     NoTicket,
     /// It has gone on to a successor, and will not vote here again.
     Retired,
+    /// It has started a first phase, and not given that ballot up.
+    Campaigning,
 }
 
 impl Status {
@@ -195,7 +201,7 @@ impl Status {
     }
 
     pub fn set(&mut self, flag: Flag, set: bool) {
-        self.flags = self.flags & !(1 << flag as u8) | u8::from(set) << flag as u8;
+        self.flags = self.flags & !(1 << flag as u8) | u16::from(set) << flag as u8;
     }
 
     /// The flags that bear on who should lead.

@@ -38,7 +38,8 @@ pub enum KeyEvent {
     Staged(Arc<View>, EpochSecret),
     /// The newest certified view. Numbers rise, but may skip, and it need not seat this peer.
     Certified(Arc<View>),
-    /// The key of a certified view that seats this incarnation. Numbers rise.
+    /// The key of a certified view that seats this incarnation. After a borrowed key, older ones may
+    /// still follow, and are of no use.
     Keyed(Arc<View>, EpochSecret),
     /// This view and all before it are on disk, so frames may be sent under their keys.
     Saved(ViewNumber),

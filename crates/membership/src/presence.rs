@@ -162,7 +162,7 @@ impl Presence {
     ) {
         let pace =
             Role::Member(heartbeat(view.seats.len(), view.leader == me.0 && !self.is_thin()));
-        let listed = view.seat(&me.0).is_some();
+        let (listed, patience) = (view.seat(&me.0).is_some(), self.patience());
         self.contacts.retain(|peer, contact| {
             let seat = view.seat(&contact.device);
             let seated = seat.is_some_and(|seat| seat.incarnation == *peer);
@@ -175,7 +175,7 @@ impl Presence {
                 contact.used_at = contact.used_at.max(heard_at());
             }
             if !seated && contact.seated_at.take().is_some() {
-                contact.may_be_deaf = now - heard_at() < PROBE_FOR / 3;
+                contact.may_be_deaf = now - heard_at() < patience;
             }
             let member =
                 companion || (listed && seat.is_some() && (seated || now - heard_at() < PROBE_FOR));

@@ -174,7 +174,16 @@ impl Record {
 
     pub fn is_troubled(&self, now: Time) -> bool {
         !self.is_writable()
-            || self.writing.as_ref().is_some_and(|(since, _)| now - *since > SLOW_WRITE)
+            || self
+                .writing
+                .as_ref()
+                .is_some_and(|(since, _)| self.took.max(now - *since) > SLOW_WRITE)
+    }
+
+    /// Whether an answer to a ballot waits for a write, and passes `test`.
+    pub fn holds_answer(&self, test: impl Fn(&Message) -> bool) -> bool {
+        let mut held = self.writing.iter().flat_map(|(_, held)| held).chain(&self.queued.held);
+        held.any(|held| matches!(held, Held::Send(_, message) if test(message)))
     }
 
     pub fn is_writing(&self) -> bool {

@@ -1,11 +1,11 @@
 //! The state of the vote on the next view. It starts afresh with every view.
 
-use crate::campaign::Campaign;
+use crate::campaign::{Campaign, Tally};
 use crate::proposal::Attempt;
 use crate::step::Step;
 use crate::{Ballot, Certificate, View};
 use muster_keys::Holder;
-use muster_link::{Digest, Time};
+use muster_link::{Digest, Incarnation, Time};
 use std::sync::Arc;
 
 /// All that is known of the vote on the next view and need not survive a restart.
@@ -31,6 +31,10 @@ pub(crate) struct Round {
     /// The highest first phase that we have yet to agree to, and when it came.
     pub prepare: Option<(Attempt, Time)>,
     pub proposals: Vec<(Arc<View>, Arc<Step>)>,
+    /// The votes that we have been shown for the ballot in which we last voted.
+    pub recount: Option<Tally>,
+    /// Whom we last showed our own vote unasked.
+    pub shown_to: Option<Incarnation>,
     /// A certificate that overtook its proposal.
     pub certificate: Option<(Digest, Certificate)>,
 }
@@ -50,6 +54,8 @@ impl Round {
             founding_since: None,
             prepare: None,
             proposals: Vec::new(),
+            recount: None,
+            shown_to: None,
             certificate: None,
         }
     }

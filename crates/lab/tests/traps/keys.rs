@@ -2,7 +2,7 @@
 
 use muster_lab::sim::Incident;
 
-use crate::{PROMISED_GAP, UNNOTICED, churn_views};
+use crate::{PROMISED_GAP, UNNOTICED, churn_views, took_path};
 
 #[test]
 fn everybody_hears_everybody_though_one_member_misses_each_of_ten_joins() {
@@ -66,4 +66,17 @@ fn a_laggard_takes_a_commit_from_the_member_whom_it_removes() {
     assert!(call.longest_gap("5,6") <= UNNOTICED);
     call.heal().becomes_call_of("0-3,5,6", 1_000);
     call.finish();
+}
+
+#[test]
+fn a_laggard_that_meets_only_a_newcomer_borrows_the_key() {
+    let mut call = Incident::with_members(5);
+    call.split(&["0-2,4,5", "3"]);
+    churn_views(&mut call, 0, 3);
+    call.make("5", "join").within(500, |call| call.view_number(5) > 0);
+    // The newcomer has none of the commits before its own, and the two are no quorum.
+    call.split(&["0-2,4", "3,5"]).within(1_500, |call| call.all_hear("3,5"));
+    assert!(took_path(&mut call, "key borrowed"));
+    assert!(call.listen().advance(5_000).longest_gap("3,5") <= UNNOTICED);
+    call.heal().becomes_call_of("0-5", 1_000);
 }

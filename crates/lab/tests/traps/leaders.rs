@@ -166,3 +166,34 @@ fn a_leaver_that_restarts_is_let_go_though_it_has_links_to_only_a_few() {
     call.restart("11", "intact").within(1_000, |call| call.members(0).len() == 11);
     call.finish();
 }
+
+#[test]
+fn a_takeover_that_needs_a_disk_of_four_seconds_is_left_to_finish() {
+    let mut call = Incident::with_members(3);
+    call.step("do = 'disk', who = '2', sync_ms = 4000").restart("0", "intact");
+    call.within(13_000, |call| call.phase(0) == Some(Phase::Live));
+    let began = |(_, trace): &&(usize, Trace)| matches!(trace, Trace::Rare("first phase"));
+    assert!(call.take_traces().iter().filter(began).count() <= 2);
+}
+
+#[test]
+fn a_promise_to_a_ballot_that_died_with_its_proposer_delays_nobody() {
+    let mut call = Incident::with_members(2);
+    // Peer 1 promises its own ballot, and that outlives it.
+    call.make("0", "pause").advance(500).restart("1", "intact").advance(100);
+    call.make("0", "resume").within(250, |call| call.phase(1) == Some(Phase::Live));
+    call.becomes_call_of("0,1", 500);
+    call.finish();
+}
+
+#[test]
+fn a_view_that_was_chosen_is_recovered_from_its_votes_though_its_voters_restarted() {
+    let mut call = Incident::with_members(5);
+    call.split(&["0-3,5", "4"]).step("do = 'kill', who = 'leader', when = 'chosen'");
+    call.make("5", "join").advance(100).restart("1,2", "intact").take_traces();
+    // One sure vote of five is no quorum, so no ballot can be held. But the old votes were sure.
+    call.within(1_500, |call| call.members(3).contains(&5));
+    assert!(took_path(&mut call, "recount"));
+    call.heal().restart("0", "intact").becomes_call_of("0-5", 2_000);
+    call.finish();
+}

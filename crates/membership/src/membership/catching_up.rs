@@ -149,7 +149,8 @@ impl Membership {
         if now < due {
             return self.wake_by(due);
         }
-        let untried = sources.iter().find(|(_, peer, _)| *tries > 0 && !asked.contains(peer));
+        let untried =
+            sources.iter().find(|(_, peer, _)| (*tries > 0 || lacks_key) && !asked.contains(peer));
         let (_, source, _) = *untried.unwrap_or_else(|| {
             asked.clear();
             &sources[0]

@@ -14,6 +14,9 @@ use crate::presence::Reach;
 use crate::tuning::{BUSY_FOR, BUSY_TICK, LULL, PROBE_EVERY, REPEAT_EVERY, WATCHERS, heartbeat};
 use crate::{Motion, SeatIndex, Standing, View};
 
+/// What slow disks may add to one phase of a ballot.
+const SLOWEST_BALLOT: Duration = ms(10_000);
+
 /// How the leadership looks from here.
 pub(super) struct Election {
     /// The members who could propose, best first. We are always among them.
@@ -161,10 +164,22 @@ impl Membership {
             let leader = self.presence.reach(leader).voice;
             self.send(now, leader, Message::Paxos(view.number, Paxos::Busy(promised)));
         }
-        waited > 3 * patience
+        waited > patience + self.rival_patience()
     }
 
-    /// How long somebody else's ballot is given. It grows with each round, so that slow disks and
+    /// How long the ballot of a member who is still there is left alone. To outbid it would only make
+    /// every voter write again.
+    pub(super) fn rival_patience(&self) -> Duration {
+        2 * self.ballot_patience()
+            + if self.needs_slow_disks() { SLOWEST_BALLOT } else { Duration::ZERO }
+    }
+
+    /// Whether no ballot can win without a member whose disk is in trouble.
+    pub(super) fn needs_slow_disks(&self) -> bool {
+        !self.presence.has_quorum(|seat| !seat.status.is(Flag::DiskTrouble))
+    }
+
+    /// How long a ballot should take. It grows with each round, so that slow disks and
     /// thin links end a duel too.
     pub(super) fn ballot_patience(&self) -> Duration {
         (ms(250) + 3 * self.presence.round_trip()) * (2 + self.round.highest.min(12)) / 2

@@ -3,22 +3,27 @@
 mod canvassing;
 mod composing;
 mod proposing;
+mod recounting;
 
 use std::sync::Arc;
 
-use muster_link::{Signature, Time, ms};
+use muster_link::{DeviceId, Signature, Time, ms};
 
 use super::Membership;
 use super::election::Election;
-use crate::campaign::Campaign;
+use crate::campaign::{Campaign, Effort};
 use crate::message::{Flag, Message, Paxos};
 use crate::presence::Reach;
 use crate::proposal::{Attempt, Warrant, hand_over, is_handed_over};
 use crate::tuning::REPEAT_EVERY;
 use crate::{Ballot, SeatIndex, Trace, View};
 
+/// Up to this round, a ballot that cannot win is given up at once.
+const QUICK_ROUNDS: u32 = 2;
+
 impl Membership {
     pub(super) fn lead(&mut self, now: Time, view: &Arc<View>, election: &Election) {
+        self.volunteer_vote(now, view, election);
         if self.must_give_up(now, view, election) {
             self.round.campaign = Campaign::Idle { until: now };
         } else if self.overlooks_voters(now) {
@@ -33,7 +38,7 @@ impl Membership {
                 let due = now >= *until && election.our_turn.is_some_and(|turn| now >= turn);
                 // The ballot of a rival whom we still hear gets time, unless only we have the key.
                 let fresh =
-                    self.round.answered_at.is_some_and(|at| now - at < self.ballot_patience());
+                    self.round.answered_at.is_some_and(|at| now - at < self.rival_patience());
                 let able = |rival: &Reach| rival.holds_key() || !self.has_key();
                 if due && !(fresh && self.rival(election).is_some_and(able)) {
                     self.prepare(now, view);
@@ -54,12 +59,13 @@ impl Membership {
         }
     }
 
-    /// Another member, still in touch, whose first phase we have answered and have not outbid.
+    /// Another member whose first phase we have answered and not outbid, and who is still at it.
     fn rival(&self, election: &Election) -> Option<&Reach> {
         let ballot =
             self.acceptor.promised().filter(|it| it.round > 0 && Some(*it) > self.round.ours)?;
         let seat = election.candidates.contains(&ballot.proposer).then_some(ballot.proposer)?;
-        Some(self.presence.reach(seat)).filter(|rival| rival.device != self.me.0)
+        Some(self.presence.reach(seat))
+            .filter(|rival| rival.device != self.me.0 && rival.status.is(Flag::Campaigning))
     }
 
     /// Whether our ballot fails to name restarted members whose votes it needs.
@@ -76,13 +82,24 @@ impl Membership {
         let Some((attempt, effort)) = self.round.campaign.attempt() else { return false };
         let patience = self.ballot_patience();
         let slow = effort.is_some_and(|effort| now - effort.began_at > patience);
-        let outbid = match effort {
-            Some(effort) => effort.outbid_at.is_some_and(|at| now - at > patience / 2),
-            None => self.acceptor.promised().is_some_and(|promised| promised > attempt.ballot),
+        let lost = |effort: &Effort| {
+            let Some(outbid_at) = effort.outbid_at else { return false };
+            // The higher ballot may be long dead. If not, its first phase is here within a trip.
+            // In later rounds it may be that of a rival who cannot reach us, and needs time.
+            let doomed = attempt.ballot.round <= QUICK_ROUNDS
+                && !self.presence.has_quorum(|seat| !effort.refusers.contains(&seat.device));
+            now - outbid_at > if doomed { self.presence.round_trip() / 2 } else { patience / 2 }
         };
+        let outbid = effort.is_some_and(lost)
+            || (self.acceptor.promised().is_some_and(|promised| promised > attempt.ballot)
+                && !matches!(self.round.campaign, Campaign::Proposing(..)));
         // Once somebody has promised, the ballot has outbid the leader and must be finished.
         let unanswered = matches!(&self.round.campaign, Campaign::Preparing(_, canvass) if canvass.promises.is_empty());
-        let needless = unanswered && slow && view.leader != self.me.0 && !election.contested;
+        let needless = unanswered
+            && slow
+            && view.leader != self.me.0
+            && !election.contested
+            && !self.needs_slow_disks();
         outbid || needless
     }
 
@@ -95,7 +112,7 @@ impl Membership {
                 (effort, REPEAT_EVERY, paxos, canvass.promises.keys().copied().collect())
             }
             Campaign::Proposing(effort, count) => {
-                let voters = count.certificate.votes.iter().map(|vote| vote.seat);
+                let voters = count.tally.certificate.votes.iter().map(|vote| vote.seat);
                 (effort, ms(1_000), Paxos::Propose(count.proposal.clone()), voters.collect())
             }
             _ => return,
@@ -116,13 +133,14 @@ impl Membership {
         }
     }
 
-    pub(super) fn handle_busy(&mut self, now: Time, promised: Ballot) {
+    pub(super) fn handle_busy(&mut self, now: Time, refuser: DeviceId, promised: Ballot) {
         self.round.highest = self.round.highest.max(promised.round);
         match &mut self.round.campaign {
             Campaign::Preparing(effort, _) | Campaign::Proposing(effort, _)
                 if promised > effort.attempt.ballot =>
             {
                 effort.outbid_at.get_or_insert(now);
+                effort.refusers.insert(refuser);
             }
             Campaign::Ready(attempt, _) if promised > attempt.ballot => {
                 self.round.campaign = Campaign::Idle { until: now }

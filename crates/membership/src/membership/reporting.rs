@@ -89,6 +89,7 @@ impl Membership {
             (Flag::Leaving, !self.intent.is_in()),
             (Flag::DiskTrouble, self.record.as_ref().is_some_and(|record| record.is_troubled(now))),
             (Flag::Retired, self.retired),
+            (Flag::Campaigning, self.round.campaign.is_takeover()),
             (Flag::Blank, self.notes.blank),
             (Flag::NoTicket, self.view().is_none_or(|view| self.tickets.open(view).is_none())),
         ];

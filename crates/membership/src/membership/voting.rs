@@ -47,8 +47,12 @@ impl Membership {
                 if attempt.ballot.proposer == seat && attempt.proposer == sender.1 =>
             {
                 self.round.highest = self.round.highest.max(attempt.ballot.round);
+                self.show_vote(now, &view, sender.1);
+                // One that we do not agree to must not hide the leader's, to which we always do.
                 if self.round.prepare.as_ref().is_none_or(|(held, _)| {
-                    held.ballot.proposer == seat || held.ballot < attempt.ballot
+                    held.ballot.proposer == seat
+                        || held.ballot < attempt.ballot
+                        || view.leader == sender.0
                 }) {
                     self.round.prepare = Some((attempt, now));
                 }
@@ -59,7 +63,7 @@ impl Membership {
             (Paxos::Vote(ballot, vote), Some(seat)) if vote.seat == seat => {
                 self.count_vote(now, &view, ballot, vote)
             }
-            (Paxos::Busy(ballot), Some(_)) => self.handle_busy(now, ballot),
+            (Paxos::Busy(ballot), Some(_)) => self.handle_busy(now, sender.0, ballot),
             (Paxos::Handover(signature), Some(_)) => self.handle_handover(&view, signature),
             _ => {}
         }
@@ -81,11 +85,13 @@ impl Membership {
     /// Promises only if we agree that a takeover is called for. So the first phase is also the
     /// question whether the others agree, and one member with a bad link disturbs nobody.
     pub(super) fn answer_prepare(&mut self, now: Time, view: &View, election: &Election) {
-        let joined_in = self.acceptor.promised().is_some_and(|ballot| ballot.round > 0);
+        // A promise costs only the vote in round 0, which these have lost already.
+        let costs_nothing = view.seat_of(self.me).is_none()
+            || self.acceptor.promised().is_some_and(|ballot| ballot.round > 0);
         let agrees = |(attempt, came_at): &mut (Attempt, Time)| {
             let from_leader = view.index(&view.leader) == Some(attempt.ballot.proposer);
             let bears_out = election.overdue && now - *came_at < PROBE_EVERY;
-            joined_in || from_leader || election.contested || bears_out
+            costs_nothing || from_leader || election.contested || bears_out
         };
         if let Some((attempt, _)) = self.round.prepare.take_if(agrees) {
             self.promise(now, view, &attempt);
@@ -139,12 +145,10 @@ impl Membership {
     fn vote(&mut self, now: Time, view: &View, proposal: &Proposal, next: &Arc<View>) {
         let Proposal { attempt, step, .. } = proposal;
         let Some((seat, standing)) = self.voter(now, view, attempt) else { return };
-        if self.acceptor.accept(Accepted {
-            ballot: attempt.ballot,
-            view: next.hash(),
-            step: step.clone(),
-        }) {
-            let vote = Vote::new(next, attempt.ballot, seat, standing, &self.who.identity);
+        let vote = Vote::new(next, attempt.ballot, seat, standing, &self.who.identity);
+        let accepted =
+            Accepted { ballot: attempt.ballot, view: next.hash(), step: step.clone(), vote };
+        if self.acceptor.accept(accepted) {
             let voted = Held::Voted(next.clone(), attempt.ballot);
             self.answer(now, view, attempt, Paxos::Vote(attempt.ballot, vote), Some(voted));
         }
@@ -182,6 +186,17 @@ impl Membership {
         answer: Paxos,
         also: Option<Held>,
     ) {
+        // A request that is repeated while we write must not queue a second write behind the first.
+        let same = |held: &Message| match (held, &answer) {
+            (Message::Paxos(number, Paxos::Promise(ballot, ..)), Paxos::Promise(..))
+            | (Message::Paxos(number, Paxos::Vote(ballot, _)), Paxos::Vote(..)) => {
+                (*number, *ballot) == (view.number, attempt.ballot)
+            }
+            _ => false,
+        };
+        if self.record.as_ref().is_some_and(|record| record.holds_answer(same)) {
+            return;
+        }
         self.round.answered_at = Some(now);
         let answer = Held::Send(attempt.proposer, Message::Paxos(view.number, answer));
         self.save(Item::Acceptor(self.acceptor.clone()), also.into_iter().chain([answer]));

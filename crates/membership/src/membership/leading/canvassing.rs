@@ -28,6 +28,7 @@ impl Membership {
             roll: restarted.map(|seat| seat.voice).collect(),
         };
         self.trace(Trace::Rare("first phase"));
+        self.show_vote(now, view, self.me.1);
         self.send_to_members(now, &Message::Paxos(view.number, Paxos::Prepare(attempt.clone())));
         self.round.campaign = Campaign::Preparing(Effort::new(now, attempt), Canvass::default());
         self.conclude_canvass(now, view);

@@ -1,13 +1,13 @@
 //! The second phase: sending a proposal, counting its votes, and announcing the result.
 
-use crate::campaign::{Campaign, Count, Effort};
+use crate::campaign::{Campaign, Count, Effort, Tally};
 use crate::history::{Certified, Chain};
 use crate::membership::Membership;
 use crate::message::{Message, Paxos};
 use crate::proposal::{Attempt, Proposal, Warrant};
 use crate::step::Step;
 use crate::tuning::THIN_FOLLOWERS;
-use crate::{Ballot, Certificate, Sabotage, Trace, View, Vote};
+use crate::{Ballot, Sabotage, Trace, View, Vote};
 use muster_link::{Time, wire};
 use std::sync::Arc;
 
@@ -42,9 +42,8 @@ impl Membership {
             step.requests()
                 .for_each(|request| self.send(now, request.claim.incarnation, keys.clone()));
         }
-        let certificate = Certificate { ballot: attempt.ballot, votes: Vec::new() };
-        self.round.campaign =
-            Campaign::Proposing(Effort::new(now, attempt), Count { proposal, next, certificate });
+        let count = Count { proposal, tally: Tally::new(attempt.ballot, step, next) };
+        self.round.campaign = Campaign::Proposing(Effort::new(now, attempt), count);
     }
 
     pub(in crate::membership) fn count_vote(
@@ -54,25 +53,28 @@ impl Membership {
         ballot: Ballot,
         vote: Vote,
     ) {
-        let Campaign::Proposing(_, Count { proposal, next, certificate }) =
-            &mut self.round.campaign
-        else {
-            return;
+        let skips_vote = self.who.probe.breaks(Sabotage::SkipVote);
+        let (tally, ours) = match &mut self.round.campaign {
+            Campaign::Proposing(effort, count) if effort.attempt.ballot == ballot => {
+                (Some(&mut count.tally), true)
+            }
+            _ => (self.recount(view, ballot), false),
         };
+        let Some(Tally { step, next, certificate }) = tally else { return };
         let Err(at) = certificate.votes.binary_search_by_key(&vote.seat, |counted| counted.seat)
         else {
             return;
         };
-        if ballot != certificate.ballot
-            || !vote.is_signed(&view.seats[usize::from(vote.seat)].device, next, ballot)
-        {
+        if !vote.is_signed(&view.seats[usize::from(vote.seat)].device, next, ballot) {
             return;
         }
         certificate.votes.insert(at, vote);
-        if certificate.is_quorum(view, next) || self.who.probe.breaks(Sabotage::SkipVote) {
-            let certified =
-                Certified { step: proposal.step.clone(), certificate: certificate.clone() };
+        if certificate.is_quorum(view, next) || skips_vote {
+            let certified = Certified { step: step.clone(), certificate: certificate.clone() };
             let next = next.clone();
+            if !ours {
+                self.trace(Trace::Rare("recount"));
+            }
             self.announce(now, view, next, Arc::new(certified));
         }
     }
