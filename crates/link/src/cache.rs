@@ -15,6 +15,12 @@ pub fn warm<T: ?Sized>(value: &T) {
     warm_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
+/// Starts to fetch the room for the first `count` items of a buffer that is about to be filled.
+#[inline]
+pub fn warm_start<T>(buffer: &Vec<T>, count: usize) {
+    warm_bytes(buffer.as_ptr().cast(), count.min(buffer.capacity()) * size_of::<T>());
+}
+
 /// Starts to fetch `length` bytes from `start`, which may be any address at all.
 #[inline]
 pub fn warm_bytes(start: *const u8, length: usize) {

@@ -17,14 +17,14 @@ macro_rules! id {
         #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
         pub struct $name(pub [u8; $len]);
 
-        /// The order of the bytes. Maps are searched for every frame, and the first word nearly
-        /// always decides, which spares a call to `memcmp`.
+        /// The order of the bytes. Maps are searched for every frame, and comparing a word at a
+        /// time spares a call to `memcmp`.
         impl Ord for $name {
             #[inline]
             fn cmp(&self, other: &Self) -> Ordering {
-                let head = |id: &Self| id.0.first_chunk().map(|head| u64::from_be_bytes(*head));
-                let rest = || if self == other { Ordering::Equal } else { self.0.cmp(&other.0) };
-                head(self).cmp(&head(other)).then_with(rest)
+                let word = |id: &Self, at: usize| u64::from_be_bytes(id.0.as_chunks().0[at]);
+                let differs = (0..$len / 8).find(|&at| word(self, at) != word(other, at));
+                differs.map_or(Ordering::Equal, |at| word(self, at).cmp(&word(other, at)))
             }
         }
 

@@ -273,7 +273,7 @@ impl Keychain {
         laggards: impl Iterator<Item = (Incarnation, ViewNumber)>,
     ) -> Vec<Audience> {
         let mut audiences: Vec<Audience> = Vec::new();
-        let mut served = vec![self.me.1];
+        let mut served = Vec::new();
         let mut add = |key: &Key, seats: Seats, as_members: bool| {
             let same = |it: &&mut Audience| {
                 (it.view.number, it.as_members) == (key.view.number, as_members)
@@ -291,8 +291,10 @@ impl Keychain {
             }
         }
         if let Some(key) = self.current() {
-            let unserved = Seats::matching(&key.view, |seat| !served.contains(&seat.incarnation));
-            let member = |seat: &Seat| self.serves_member(now, key, &seat.incarnation);
+            let unserved = |peer: &Incarnation| *peer != self.me.1 && !served.contains(peer);
+            let unserved = Seats::matching(&key.view, |seat| unserved(&seat.incarnation));
+            let newest = key.view.number == self.certified_number();
+            let member = |seat: &Seat| newest || self.serves_member(now, key, &seat.incarnation);
             add(key, unserved.filter(&key.view, member), true);
             if self.companions.need(key.view.number) {
                 let gets = |seat: &Seat| {

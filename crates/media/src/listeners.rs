@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_link::cache::FlatMap;
+use muster_link::cache::{FlatMap, warm};
 use muster_link::{Incarnation, Time, ms};
 
 /// Scores of lost frames fade by this much with every frame, and so settle at 33 times the loss.
@@ -69,6 +69,10 @@ impl Listeners {
             forwarder.failures = MAX_DOUBLINGS.min(forwarder.failures + repeats);
             (forwarder.failed_at, forwarder.dropped) = (Some(now), 0.0);
         }
+    }
+
+    pub fn warm(&self) {
+        warm(self.0.as_slice());
     }
 
     /// Called for every frame.

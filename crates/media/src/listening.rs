@@ -30,6 +30,8 @@ const NEAR: u32 = 3;
 const REPEAT_BEHIND: Duration = ms(50);
 /// With this many others talking, bundles save more than half of the packets.
 const CROWD: usize = 12;
+/// With this many talking, a listener's patience saves half of its wakes.
+const SEVERAL: usize = 4;
 /// How long after its last frame a forwarder expects another that must be passed on at once.
 const HURRY_FOR: Duration = ms(200);
 /// Routine reports go to each speaker this often, and to all together no more often than that.
@@ -257,18 +259,21 @@ impl Listening {
         self.crowded
     }
 
+    /// How many talked at the last survey, unless that is long past.
+    pub fn count(&self, now: Time) -> usize {
+        if now - self.surveyed_at > HURRY_FOR { 0 } else { self.talkers }
+    }
+
     /// How long packets may lie unread, or `None` if nobody is heard. A wake costs more than the
-    /// frames that it handles, so a speaker who hears several others reads them on its own beat.
-    pub fn patience(&self, now: Time, talking: bool) -> Option<Duration> {
-        if self.talkers == 0 || now - self.surveyed_at > HURRY_FOR {
-            return None;
-        }
+    /// frames that it handles, so a speaker who hears several others reads them on its own beat,
+    /// and a listener twice in a period. The talkers `heard` are those of all the device's calls.
+    pub fn patience(&self, now: Time, talking: bool, heard: usize) -> Option<Duration> {
         let awaited = self.forwarded_at.is_some_and(|at| now - at < HURRY_FOR);
-        Some(match (talking, self.crowded) {
-            _ if awaited || self.talkers == 1 => Duration::ZERO,
-            (true, _) => HOLD,
-            (false, true) => PERIOD / 2,
-            (false, false) => Duration::ZERO,
+        (self.count(now) > 0).then_some(match (talking, heard) {
+            _ if awaited => Duration::ZERO,
+            (true, 2..) => HOLD,
+            (false, SEVERAL..) => PERIOD / 2,
+            _ => Duration::ZERO,
         })
     }
 

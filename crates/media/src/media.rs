@@ -178,8 +178,14 @@ impl Media {
     }
 
     /// How long packets and timers may wait for the next wake. `None` while nobody is heard.
-    pub fn patience(&self, now: Time) -> Option<Duration> {
-        self.listening.patience(now, self.is_talking(now))
+    /// `heard` is the sum of [`Self::talkers`] over all the device's calls.
+    pub fn patience(&self, now: Time, heard: usize) -> Option<Duration> {
+        self.listening.patience(now, self.is_talking(now), heard)
+    }
+
+    /// About how many others talk.
+    pub fn talkers(&self, now: Time) -> usize {
+        self.listening.count(now)
     }
 
     /// Whether so many talk that even a hurried listener should read several packets at a time.
@@ -190,6 +196,7 @@ impl Media {
     /// Starts to fetch what a period's frames will need: see [`muster_link::cache`].
     pub fn warm(&self, now: Time, links: &Links) {
         self.listening.warm();
+        self.speaking.warm();
         self.shared.outbox.warm();
         self.shared.keys.warm();
         links.warm(now);

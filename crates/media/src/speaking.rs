@@ -311,6 +311,11 @@ impl Speaking {
         self.excluded = devices.to_vec();
     }
 
+    pub fn warm(&self) {
+        self.listeners.warm();
+        self.history.front().into_iter().chain(self.history.back()).for_each(Spoken::warm);
+    }
+
     /// How long ago our last frame was.
     pub fn silence(&self, now: Time) -> Option<Duration> {
         self.history.back().map(|last| now - last.at)

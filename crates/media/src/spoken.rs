@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use muster_link::cache::warm;
 use muster_link::{Incarnation, Time};
 use muster_membership::{Sabotage, SeatIndex, View, ViewNumber};
 
@@ -42,6 +43,11 @@ impl Spoken {
     /// Whether it went straight to every listener.
     pub fn is_meshed(&self) -> bool {
         self.versions.iter().all(|version| version.routes.forwarded.is_empty())
+    }
+
+    pub fn warm(&self) {
+        warm(self);
+        warm(&*self.versions);
     }
 
     pub fn new(at: Time, queued: Duration, frame: Frame) -> Self {

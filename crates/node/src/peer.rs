@@ -282,14 +282,38 @@ impl Peer {
     /// For how long a driver that wants to save wakes may put off the timers, and the datagrams
     /// that start with one of [`crate::UNHURRIED`].
     pub fn patience(&self, now: Time) -> Duration {
-        let least = self.calls.iter().filter_map(|call| call.patience(now)).min();
+        let heard = self.calls.iter().map(|call| call.media.talkers(now)).sum();
+        let least = self.calls.iter().filter_map(|call| call.patience(now, heard)).min();
         least.filter(|_| now >= self.wary_until).unwrap_or_default()
+    }
+
+    /// Starts to fetch what the first wake after `slept_at` will need: see [`crate::cache`]. A
+    /// patient peer has a frame from nearly every talker to handle.
+    pub fn warm(&mut self, slept_at: Time) {
+        muster_link::cache::warm(&*self.calls);
+        if !self.patience(slept_at).is_zero() {
+            self.calls.iter_mut().for_each(|call| call.warm(slept_at));
+        }
     }
 
     /// The next thing to do.
     pub fn poll_action(&mut self, now: Time) -> Option<Action> {
         loop {
             match self.next_action(now)? {
+                Action::Play(call, speaker, frame) if self.repeats(now, call, speaker, &frame) => {}
+                action => return Some(action),
+            }
+        }
+    }
+
+    /// The next [`Action::Play`] of the datagrams so far. A driver that has more of those to pass on
+    /// may ask in between, so that one frame after another goes through the same memory.
+    pub fn poll_frame(&mut self, now: Time) -> Option<Action> {
+        if self.actions.is_empty() {
+            self.calls.iter_mut().for_each(|call| call.take_in(now, &mut self.actions));
+        }
+        loop {
+            match self.actions.pop_front_if(|action| matches!(action, Action::Play(..)))? {
                 Action::Play(call, speaker, frame) if self.repeats(now, call, speaker, &frame) => {}
                 action => return Some(action),
             }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use muster_node::cache::warm;
 use muster_node::{
     Action, CallId, Certificate, DeviceId, Digest, Event, Frame, Motion, Phase, Sealed, Time,
     Trace, View,
@@ -134,6 +135,17 @@ impl<S: Sink> Recorder<S> {
         let Traffic { last, packets, bytes, .. } = std::mem::take(&mut self.traffic);
         if packets > 0 {
             self.out.put_at(last, &Entry::Traffic { packets, bytes });
+        }
+    }
+
+    /// Starts to fetch what the record of each frame needs.
+    pub fn warm(&self) {
+        warm(&*self.calls);
+        warm(&*self.out.buffer);
+        self.out.sink.warm();
+        for call in &self.calls {
+            warm(&*call.streams);
+            call.lanes.front().inspect(|lane| warm(*lane));
         }
     }
 

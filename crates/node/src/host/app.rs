@@ -25,6 +25,9 @@ pub trait App: 'static {
         crate::now()
     }
 
+    /// Starts to fetch what it reads in every wake, with [`crate::cache`].
+    fn warm(&self) {}
+
     /// When [`Self::handle_timeout`] is next due.
     fn poll_timeout(&self) -> Option<Time> {
         None

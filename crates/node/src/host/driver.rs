@@ -7,12 +7,16 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use muster_link::cache::{warm, warm_bytes};
+
 use super::app::{App, Context, Handle, Task};
 use super::linux::Ready;
 use crate::{Action, Change, Disk, Neighbours, Peer, Store, Time, Transmit};
 
 /// The datagrams that one sleep may gather. A socket buffer of the usual size holds twice as many.
 const PLENTY: u32 = 96;
+/// How many bytes of stack the handling of a frame takes.
+const STACK: usize = 3_072;
 
 /// Runs a peer and its application on one thread. A second thread writes to disk, so audio never
 /// waits for a sync. [`crate::Node`] sets one up in the usual way.
@@ -121,9 +125,19 @@ impl<S: Socket, A: App> Driver<S, A> {
         Ok(ready)
     }
 
+    /// Starts to fetch what every wake reads: see [`muster_link::cache`].
+    fn warm(&mut self) {
+        let top = 0_u8;
+        warm(self);
+        warm_bytes((&raw const top).wrapping_sub(STACK), STACK);
+        self.peer.warm(self.woke_at);
+        self.app.warm();
+    }
+
     /// Sleeps once, and does all that is then due. Returns whether to go on.
     fn wake(&mut self) -> io::Result<bool> {
         let ready = self.sleep()?;
+        self.warm();
         let now = self.app.now();
         let slept = now - std::mem::replace(&mut self.woke_at, now);
         let is_due = |timer: Option<Time>| timer.is_some_and(|due| due <= now);
@@ -132,6 +146,11 @@ impl<S: Socket, A: App> Driver<S, A> {
         self.socket.receive(now, ready.socket, &mut |arrived, from, datagram| {
             cx.peer.handle_datagram(arrived, from, datagram);
             datagrams += 1;
+            while let Some(frame) = cx.peer.poll_frame(now) {
+                if self.app.permits(&mut cx, &frame) {
+                    self.app.handle_action(&mut cx, frame);
+                }
+            }
         });
         self.fills_in = (slept * PLENTY).checked_div(datagrams).unwrap_or(Duration::MAX);
         if ready.bell {

@@ -1,5 +1,6 @@
 //! All that is particular to Linux: the clock and sleeping here, the socket and interfaces below.
 
+mod batch;
 mod interfaces;
 mod udp;
 

@@ -75,12 +75,16 @@ impl Call {
     }
 
     /// While the call changes, every wait delays somebody's first word.
-    pub fn patience(&self, now: Time) -> Option<Duration> {
+    pub fn patience(&self, now: Time, heard: usize) -> Option<Duration> {
         match (now < self.changing_until, self.media.is_crowded()) {
-            (false, _) => self.media.patience(now),
+            (false, _) => self.media.patience(now, heard),
             (true, true) => Some(CROWDED_PATIENCE),
             (true, false) => Some(Duration::ZERO),
         }
+    }
+
+    pub fn warm(&mut self, now: Time) {
+        self.media.warm(now, self.membership.links());
     }
 
     /// Lets the three layers work until all are idle. Datagrams come last, so that a trace always
@@ -93,8 +97,24 @@ impl Call {
     }
 
     fn work(&mut self, now: Time, actions: &mut VecDeque<Action>) {
+        self.take_in(now, actions);
+        while !self.over
+            && let Some(output) = self.membership.poll_output(now)
+        {
+            self.changing_until = now + CHANGE;
+            self.handle_output(now, output, actions);
+            self.pass_events(now, actions);
+        }
+    }
+
+    /// Hands what has arrived to its layer. Nobody takes any initiative, or judges a silence.
+    pub fn take_in(&mut self, now: Time, actions: &mut VecDeque<Action>) {
         self.membership.set_merging(matches!(self.part, Part::Merging { .. }));
         self.media.set_quorate(now, self.membership.is_quorate());
+        self.pass_events(now, actions);
+    }
+
+    fn pass_events(&mut self, now: Time, actions: &mut VecDeque<Action>) {
         while !self.over {
             if let Some(event) = self.membership.links().poll_event() {
                 match event {
@@ -110,9 +130,6 @@ impl Call {
                 }
             } else if let Some(event) = self.media.poll_event() {
                 self.handle_media(event, actions);
-            } else if let Some(output) = self.membership.poll_output(now) {
-                self.changing_until = now + CHANGE;
-                self.handle_output(now, output, actions);
             } else {
                 break;
             }

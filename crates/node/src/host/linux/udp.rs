@@ -1,39 +1,29 @@
 //! The real socket: one UDP port, read in two lanes and in batches.
 
-use std::io::{self, IoSlice, IoSliceMut};
+use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::{Duration, SystemTime};
 
 use nix::libc::{BPF_ABS, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, sock_filter, sock_fprog};
-use nix::sys::socket::{
-    self, AddressFamily, ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg, SockFlag, SockType,
-    SockaddrStorage, sockopt,
-};
-use nix::sys::time::TimeSpec;
+use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, SockaddrStorage, sockopt};
 
-use super::from_kernel;
+use super::batch::{BATCH, Batch, Received};
 use crate::host::scopes::Scopes;
 use crate::{Inlet, Lanes, Socket, Time, Transmit, UNHURRIED};
 
-/// No datagram of ours is longer. A longer one is cut short, and so fails its seal.
-const MAX_DATAGRAM: usize = 1_280;
-/// Datagrams in one system call.
-const BATCH: usize = 32;
 /// Batches read in one wake. A backlog is read before the timers judge anybody silent, but a flood
 /// cannot keep them from running.
-const MAX_BATCHES: usize = 16;
+const MAX_BATCHES: usize = 20;
 /// Asked for in each direction; the kernel may grant less. Memory is used only while data waits.
 const SOCKET_BUFFER: usize = 4 << 20;
 
 /// A real UDP socket that moves many datagrams in each system call. It stays on one thread.
 pub struct Udp {
     port: Port,
-    incoming: MultiHeaders<SockaddrStorage>,
-    outgoing: MultiHeaders<SockaddrStorage>,
-    /// Allocated as zeros, so the slots that no burst has reached take no memory.
-    buffer: Vec<u8>,
-    destinations: Vec<Option<SockaddrStorage>>,
+    batch: Batch,
+    /// How many datagrams the last read found.
+    found: usize,
     scopes: Scopes,
 }
 
@@ -43,14 +33,7 @@ impl Udp {
 
     /// Takes a port from [`bind`].
     pub fn new(port: Port) -> Self {
-        Self {
-            port,
-            incoming: MultiHeaders::preallocate(BATCH, Some(nix::cmsg_space!(TimeSpec))),
-            outgoing: MultiHeaders::preallocate(BATCH, None),
-            buffer: vec![0; BATCH * MAX_DATAGRAM],
-            destinations: Vec::new(),
-            scopes: Scopes::default(),
-        }
+        Self { port, batch: Batch::new(), found: 0, scopes: Scopes::default() }
     }
 
     /// The address that it is bound to.
@@ -58,48 +41,21 @@ impl Udp {
         self.port.local_addr()
     }
 
-    /// Returns how many datagrams there were.
-    fn receive_batch(&mut self, now: Time, unhurried: bool, each: &mut Inlet) -> usize {
-        let (slots, _) = self.buffer.as_chunks_mut::<MAX_DATAGRAM>();
-        let slots: &mut [_; BATCH] = slots.try_into().expect("one slot for each datagram");
-        let mut slices = slots.each_mut().map(|slot| [IoSliceMut::new(slot)]);
+    /// Returns whether more may be waiting.
+    fn receive_batch(&mut self, now: Time, unhurried: bool, each: &mut Inlet) -> bool {
         let lane = if unhurried { &self.port.0.unhurried } else { &self.port.0.prompt };
-        let (fd, flags) = (lane.as_raw_fd(), MsgFlags::MSG_DONTWAIT);
-        let Ok(received) = socket::recvmmsg(fd, &mut self.incoming, &mut slices, flags, None)
-        else {
-            return 0;
-        };
-        let wall = SystemTime::UNIX_EPOCH.elapsed().ok().filter(|_| unhurried);
-        let mut heads = [(now, None, 0); BATCH];
-        let mut count = 0;
-        for (head, message) in heads.iter_mut().zip(received) {
-            let wait = wall.and_then(|wall| wait(&message, wall)).unwrap_or_default();
+        let room = (self.found * 3 / 2 + 3).min(BATCH);
+        let mut wall = None;
+        self.found = self.batch.receive(lane.as_fd(), room, |Received { from, stamp, bytes }| {
+            let wait = stamp.filter(|_| unhurried).and_then(|stamp| {
+                let wall = wall.get_or_insert_with(|| SystemTime::UNIX_EPOCH.elapsed().ok());
+                wall.as_ref()?.checked_sub(stamp).filter(|&wait| wait < Self::LONGEST_WAIT)
+            });
             let arrived =
-                Time::from_micros(now.as_micros().saturating_sub(wait.as_micros() as u64));
-            *head = (arrived, message.address.as_ref().and_then(from_kernel), message.bytes);
-            count += 1;
-        }
-        for (&(arrived, from, length), slot) in heads[..count].iter().zip(slots) {
-            if let Some(from) = from {
-                each(arrived, self.scopes.strip(now, from), &mut slot[..length]);
-            }
-        }
-        count
-    }
-
-    /// Returns how many datagrams are done with. One that the kernel refuses is lost, as it might
-    /// be on any link, and does not hold up the rest.
-    fn send_batch(&mut self, batch: &[Transmit]) -> usize {
-        let batch = &batch[..batch.len().min(BATCH)];
-        let slices: [_; BATCH] =
-            std::array::from_fn(|at| [IoSlice::new(batch.get(at).map_or(&[], |one| &one.bytes))]);
-        // Linux takes an IPv4 destination on an IPv6 socket as it is.
-        self.destinations.clear();
-        self.destinations.extend(batch.iter().map(|one| Some(SockaddrStorage::from(one.to))));
-        let (fd, flags) = (self.port.0.unhurried.as_raw_fd(), MsgFlags::MSG_DONTWAIT);
-        let slices = &slices[..batch.len()];
-        let sent = socket::sendmmsg(fd, &mut self.outgoing, slices, &self.destinations, [], flags);
-        sent.map_or(0, Iterator::count).max(1)
+                now.as_micros().saturating_sub(wait.unwrap_or_default().as_micros() as u64);
+            each(Time::from_micros(arrived), self.scopes.strip(now, from), bytes);
+        });
+        self.found == room
     }
 }
 
@@ -112,7 +68,7 @@ impl Socket for Udp {
     fn receive(&mut self, now: Time, readable: Lanes<bool>, each: &mut Inlet) {
         for (unhurried, readable) in [(true, readable.unhurried), (false, readable.prompt)] {
             for _ in 0..MAX_BATCHES {
-                if !readable || self.receive_batch(now, unhurried, each) < BATCH {
+                if !readable || !self.receive_batch(now, unhurried, each) {
                     break;
                 }
             }
@@ -123,18 +79,11 @@ impl Socket for Udp {
         self.scopes.restore(now, batch);
         let mut done = 0;
         while done < batch.len() {
-            done += self.send_batch(&batch[done..]);
+            // One that the kernel refuses is lost, as it might be on any link, and holds up no other.
+            done += self.batch.send(self.port.0.unhurried.as_fd(), &batch[done..]).max(1);
         }
         batch.clear();
     }
-}
-
-/// How long before `wall` the kernel took in `message`, if it says.
-fn wait(message: &RecvMsg<SockaddrStorage>, wall: Duration) -> Option<Duration> {
-    let ControlMessageOwned::ScmTimestampns(arrived) = message.cmsgs().ok()?.next()? else {
-        return None;
-    };
-    wall.checked_sub(arrived.into()).filter(|&wait| wait < Udp::LONGEST_WAIT)
 }
 
 /// A peer's port: a socket for each lane, between which the kernel sorts what arrives.
