@@ -1,9 +1,9 @@
 //! Calls that lose their majority, and their successors.
 
 use muster_lab::sim::Incident;
-use muster_node::{CallId, CommandError, Phase};
+use muster_node::{CallId, CommandError, Event, Phase, Refusal};
 
-use crate::{PROMISED_GAP, UNNOTICED, bars, call_by_hand, move_to_expel};
+use crate::{PROMISED_GAP, UNNOTICED, bars, call_by_hand, churn_views, move_to_expel};
 
 /// These people press regroup, one after the other.
 fn regroup(call: &mut Incident, people: &[usize]) -> CallId {
@@ -164,4 +164,55 @@ fn somebody_who_restarts_can_follow_to_a_successor_that_never_knew_them() {
     call.within(3_000, |call| call.status(3).unwrap().regroup_offer == Some(successor));
     regroup(&mut call, &[3]);
     call.becomes_call_of("1-3", 1_000);
+}
+
+#[test]
+fn a_heal_just_after_a_regroup_costs_those_who_stayed_behind_no_gap() {
+    let mut call = call_by_hand(5);
+    let original = call.calls(0);
+    call.split(&["0,1", "2,3", "4"]).advance(2_000).listen();
+    regroup(&mut call, &[2]);
+    call.advance(100).heal().becomes_call_of("0-4", 2_000).advance(5_000);
+    assert_eq!(call.calls(2), original);
+    assert!(call.longest_gap("2,3") <= UNNOTICED, "{} ms", call.longest_gap("2,3"));
+}
+
+#[test]
+fn somebody_who_has_yet_to_follow_goes_on_hearing_for_a_while() {
+    let mut call = call_by_hand(4);
+    call.make("0,1", "kill").advance(2_000).listen();
+    regroup(&mut call, &[2]);
+    call.advance(10_000);
+    regroup(&mut call, &[3]);
+    call.becomes_call_of("2,3", 1_000).advance(5_000);
+    assert!(call.longest_gap("2,3") <= UNNOTICED, "{} ms", call.longest_gap("2,3"));
+}
+
+#[test]
+fn a_restart_just_after_a_merge_goes_on_in_the_call_that_won() {
+    let mut call = call_by_hand(3);
+    let original = call.calls(0);
+    call.split(&["0,1", "2"]).advance(3_000);
+    regroup(&mut call, &[2]);
+    call.advance(20_000).heal().becomes_call_of("0-2", 2_000).restart("2", "intact");
+    assert_eq!(call.calls(2), original);
+    call.becomes_call_of("0-2", 1_000);
+}
+
+#[test]
+fn a_follower_whose_ticket_the_successor_has_cancelled_is_told_so() {
+    let mut call = call_by_hand(3);
+    call.split(&["0,1,3", "2"]).advance(3_000);
+    let ticket = call.invite(0);
+    call.join("3", &ticket).becomes_call_of("0,1,3", 1_000);
+    let successor = regroup(&mut call, &[2]);
+    call.advance(100);
+    churn_views(&mut call, 2, 1);
+    call.make("0", "kill").restart("1,3", "intact").heal();
+    call.within(3_000, |call| call.status(1).unwrap().regroup_offer == Some(successor));
+    regroup(&mut call, &[1]);
+    call.within(5_000, |call| call.status(3).unwrap().regroup_offer == Some(successor));
+    regroup(&mut call, &[3]);
+    let refusal = |event: &_| matches!(event, (3, Event::Refused(Refusal::Cancelled)));
+    call.within(500, |call| call.take_events().iter().any(refusal));
 }

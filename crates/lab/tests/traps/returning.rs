@@ -34,3 +34,25 @@ fn a_dropped_member_is_found_though_all_the_others_have_moved() {
     call.make("0", "move").advance(1_000).make("1", "move").advance(10_000);
     call.restart("2", "intact").becomes_call_of("0-2", 2_000);
 }
+
+#[test]
+fn a_dropped_member_is_found_though_all_whom_it_knew_have_left() {
+    let mut call = call_by_hand(3);
+    call.make("2", "kill").advance(5_000);
+    let ticket = call.invite(0);
+    call.join("3", &ticket).becomes_call_of("0,1,3", 1_000);
+    for person in [0, 1] {
+        call.advance(500).command(person, |peer, now, id| peer.leave(now, id)).unwrap();
+    }
+    call.advance(10_000).restart("2", "intact").becomes_call_of("2,3", 2_000);
+}
+
+#[test]
+fn a_member_that_restarts_and_hangs_up_gets_its_leave_recorded() {
+    for leaver in 0..9 {
+        let mut call = call_by_hand(9);
+        call.restart(&leaver.to_string(), "intact");
+        call.command(leaver, |peer, now, id| peer.leave(now, id)).unwrap();
+        call.within(1_500, |call| call.calls(leaver).is_empty());
+    }
+}

@@ -199,8 +199,7 @@ impl Membership {
             until => until.and_then(|until| history.plan(have, needed, until)),
         };
         if let Some(chain) = chain {
-            let hints =
-                if chain.last() == view.number { self.hints(view, |_| true) } else { Vec::new() };
+            let hints = if chain.last() == view.number { self.all_hints(view) } else { Vec::new() };
             self.send(now, asker.1, Message::Chain(chain, hints));
         }
         keys.into_iter().for_each(|keys| self.send(now, asker.1, keys));

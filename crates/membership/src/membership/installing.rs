@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_link::Time;
+use muster_link::{DeviceId, Time};
 
 use super::Membership;
 use crate::acceptor::Acceptor;
@@ -100,7 +100,14 @@ impl Membership {
     pub(super) fn note_addresses(&mut self, view: &View, hints: &Addresses) {
         let mut changed = false;
         for (index, address) in hints {
-            let Some(seat) = view.seats.get(usize::from(*index)) else { continue };
+            let index = usize::from(*index);
+            let Some(seat) = view.seats.get(index) else {
+                let gone = dropped(view).nth(index - view.seats.len());
+                if let Some(device) = gone.filter(|it| !self.notes.addresses.contains_key(it)) {
+                    changed |= self.notes.addresses.insert(device, *address).is_none();
+                }
+                continue;
+            };
             let heard = self
                 .presence
                 .seats()
@@ -124,6 +131,15 @@ impl Membership {
         seats.filter_map(|(seat, index)| Some((index, address(seat)?))).collect()
     }
 
+    /// The same for all seats and all the dropped, who must be found even after all whom they knew
+    /// have gone.
+    pub(super) fn all_hints(&self, view: &View) -> Addresses {
+        let gone = dropped(view).zip(view.seats.len()..).filter_map(|(device, index)| {
+            Some((index.try_into().ok()?, *self.notes.addresses.get(&device)?))
+        });
+        self.hints(view, |_| true).into_iter().chain(gone).collect()
+    }
+
     pub(super) fn arrange_links(&mut self, now: Time, view: &View) {
         if let Some((_, unseated_at)) =
             self.former_side.as_mut().filter(|_| view.dropped(&self.me.0))
@@ -145,4 +161,8 @@ impl Membership {
         let ancestors = view.charter.ancestors.iter().map(|(call, _)| *call);
         self.links.set_gates(&[self.call].into_iter().chain(ancestors).collect::<Vec<_>>());
     }
+}
+
+fn dropped(view: &View) -> impl Iterator<Item = DeviceId> + '_ {
+    view.absent.iter().filter(|gone| gone.dropped).map(|gone| gone.device)
 }

@@ -3,6 +3,7 @@
 use muster_link::{DeviceId, Identity, Time};
 
 use super::Membership;
+use crate::Refusal;
 use crate::message::Answer;
 use crate::voucher::Voucher;
 
@@ -44,7 +45,7 @@ impl Membership {
             }
             // A newcomer cannot tell who has been barred since, so those whom its ticket names go first.
             None => {
-                self.seeker.is_unanswered(now)
+                (self.seeker.is_unanswered(now) || self.refusal == Some(Refusal::CutOff))
                     && self.seeker.ticket().is_none_or(|ticket| !ticket.asks)
                     && self.notes.vouchers.of(&voucher.ticket).is_some()
             }

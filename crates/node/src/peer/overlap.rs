@@ -17,20 +17,27 @@ pub(super) struct Overlap {
     played: BTreeSet<FrameId>,
     /// The same, oldest first.
     by_age: VecDeque<(Time, FrameId)>,
+    /// Frames that came before a move ended may be played after.
+    watch_until: Time,
 }
 
 impl Overlap {
-    pub fn is_empty(&self) -> bool {
-        self.by_age.is_empty()
+    /// Notes that a move is under way.
+    pub fn watch(&mut self, now: Time) {
+        self.watch_until = now + REMEMBER_FOR;
     }
 
-    /// Whether `frame` has been played. If not, and we are `moving`, it now counts as played.
-    pub fn repeats(&mut self, now: Time, frame: FrameId, moving: bool) -> bool {
+    pub fn is_idle(&self, now: Time) -> bool {
+        now >= self.watch_until && self.by_age.is_empty()
+    }
+
+    /// Whether `frame` has been played. If not, it now counts as played.
+    pub fn repeats(&mut self, now: Time, frame: FrameId) -> bool {
         while let Some((_, old)) = self.by_age.pop_front_if(|(at, _)| now - *at > REMEMBER_FOR) {
             self.played.remove(&old);
         }
         let repeats = self.played.contains(&frame);
-        if moving && !repeats {
+        if now < self.watch_until && !repeats {
             self.played.insert(frame);
             self.by_age.push_back((now, frame));
         }

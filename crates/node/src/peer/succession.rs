@@ -59,6 +59,11 @@ impl Call {
         self.membership.is_retired()
     }
 
+    /// Why a trial has just ended.
+    fn final_refusal(&self, now: Time) -> Option<Refusal> {
+        self.is_over().then(|| self.membership.status(now).refusal)?
+    }
+
     fn moves_to(&self, relative: CallId) -> bool {
         matches!(self.part, Part::Merging { into, .. } if into == relative)
     }
@@ -206,12 +211,11 @@ impl Peer {
         speaker: DeviceId,
         frame: &Frame,
     ) -> bool {
-        let moving = self.calls.iter().any(|call| !matches!(call.part, Part::Own { .. }));
-        if !moving && self.overlap.is_empty() {
+        if self.overlap.is_idle(now) {
             return false;
         }
         let root = self.position(call).and_then(|at| self.calls[at].root()).unwrap_or(call);
-        self.overlap.repeats(now, (root, speaker, frame.sequence), moving)
+        self.overlap.repeats(now, (root, speaker, frame.sequence))
     }
 
     /// Takes each move a step further. True if that may have given a call more to do.
@@ -220,6 +224,9 @@ impl Peer {
             !call.is_over() && (call.lead.is_some() || !matches!(call.part, Part::Own { .. }))
         };
         let moving: Vec<_> = self.calls.iter().filter(moving).map(Call::id).collect();
+        if self.calls.iter().any(|call| !matches!(call.part, Part::Own { .. })) {
+            self.overlap.watch(now);
+        }
         moving.into_iter().fold(false, |stirred, call| self.step(now, call) | stirred)
     }
 
@@ -242,6 +249,11 @@ impl Peer {
             }
             (Some(Lead::Merge(ticket)), Part::Own { merge_after }) if now >= *merge_after => {
                 self.try_out(now, call, &ticket, true);
+            }
+            // It may be the last word of those who were our quorum.
+            (lead @ Some(Lead::Merge(_)), Part::Own { .. }) => {
+                self.calls[at].lead = lead;
+                return false;
             }
             (Some(Lead::Merge(ticket)), &Part::Merging { into, .. })
                 if into == ticket.call() || self.is_turned_away(now, into) =>
@@ -272,6 +284,10 @@ impl Peer {
 
     fn pursue_merge(&mut self, now: Time, at: usize) -> bool {
         let Part::Merging { into, until, leads_others } = self.calls[at].part else { return false };
+        // The person has asked to follow, and must hear that they need a new ticket for it.
+        let refused = self.position(into).and_then(|trial| self.calls[trial].final_refusal(now));
+        let refused = refused.filter(|_| !leads_others).map(Event::Refused);
+        self.actions.extend(refused.map(|event| Action::Event(self.calls[at].id(), event)));
         let Some(trial) = self.position(into).filter(|_| now < until) else {
             self.calls[at].membership.renew_offer();
             let rest = if leads_others { REST } else { Duration::ZERO };
