@@ -38,6 +38,11 @@ moves to expel and votes yes. Views, steps and their validity did not change at 
 A cut-off side does not even open the question. A question lapses after five minutes and is then
 remembered as failed, so one opened during a long split would be dead at the heal.
 
+A holder first waited a minute between motions, so as not to nag guests. In 4 of 400 seeded mixes of
+splits, restarts and blackouts, the tablet then stayed in. All were calls of three: the third member
+was dropped, the question failed because two cannot expel, and when the third came back nobody asked
+again. The wait now follows only somebody's no.
+
 A signed list with a serial number would have been simpler to spread than a set. But an office restored
 from an old backup would issue a newer list that lacks the later revocations, and let those devices
 back in. A set that only grows cannot forget.

@@ -246,9 +246,9 @@ pub fn listed(items: &[impl ToString]) -> String {
     if items.is_empty() { "none".into() } else { items.join(", ") }
 }
 
-fn lines(items: impl ExactSizeIterator<Item = impl Display>) -> String {
+pub fn lines(items: impl ExactSizeIterator<Item = impl Display>) -> String {
     let more = items.len().checked_sub(MAX_LISTED).filter(|more| *more > 0);
-    let more = more.map(|more| format!("\n  and {more} more (--json lists all)"));
+    let more = more.map(|more| format!("\n  and {more} more"));
     items.take(MAX_LISTED).map(|item| format!("\n  {item}")).chain(more).collect()
 }
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use muster_node::{Authority, Card, Disk, Entry, Folder, Name, Register, fresh_random};
 
-use super::news::{Holder, News, Organisation};
+use super::news::{Holder, News, Organisation, lines};
 use super::{device, files, rows};
 use crate::failure::{Failure, Reason};
 use crate::roster::MIN_ID;
@@ -158,9 +158,10 @@ impl Office {
             (&[entry], _) | ([], Some(entry)) => return Ok(entry.clone()),
             ([], None) => format!("no card has the callsign, name or device id {who:?}"),
             (several, _) => {
-                let choices = several.iter().map(|entry| format!("\n  {}", Holder::of(entry)));
-                let choices: String = choices.collect();
-                format!("{who:?} fits more than one card: give the device id of one{choices}")
+                let choices = lines(several.iter().map(|entry| Holder::of(entry)));
+                format!(
+                    "{who:?} fits more than one card: give the callsign or device id of one{choices}"
+                )
             }
         };
         Err(Reason::NotPossible.because(problem))

@@ -88,6 +88,15 @@ impl Polls {
         about.filter(|asked| self.has_failed(asked.id)).count()
     }
 
+    /// When expelling `subject` last failed with somebody against it, and not for want of members.
+    pub fn last_defended(&self, subject: &DeviceId) -> Option<Time> {
+        let defended = self.0.values().filter(|Tally { question, answers, .. }| {
+            (question.motion, &question.subject) == (Motion::Expel, subject)
+                && answers.values().any(|(yes, _)| !yes)
+        });
+        defended.filter_map(|tally| Some(tally.closed?.0)).max()
+    }
+
     pub fn has_failed(&self, id: PollId) -> bool {
         self.0.get(&id).is_some_and(|tally| matches!(tally.closed, Some((_, false))))
     }

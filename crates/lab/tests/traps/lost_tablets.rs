@@ -1,7 +1,7 @@
 //! Cards and notices: who looks verified, how a notice spreads, and what it can and cannot do.
 
 use muster_lab::sim::Incident;
-use muster_node::{Authority, Ending, Notice, Opening, Person, Phase, Refusal};
+use muster_node::{Authority, Digest, Ending, Notice, Opening, Person, Phase, Random, Refusal};
 
 use crate::{UNNOTICED, bars, endings};
 
@@ -175,4 +175,43 @@ fn a_lost_tablet_neither_enters_a_channel_nor_draws_anybody_into_its_own_call() 
     all.restart("3", "empty").show_lan("3", 0).take_events();
     all.join_channel("3", "MED-1", Opening::WithCompany).advance(3_000);
     assert_eq!(endings(&mut all, 3).last(), Some(&Ending::Refused(Refusal::Revoked)));
+}
+
+#[test]
+fn a_lost_tablet_is_put_out_whatever_else_goes_wrong() {
+    // In the last two, the question fails while the call is down to two members.
+    for seed in (0..20u32).chain([81, 343]) {
+        let mut random = Random::from_seed(Digest::of("seed", &seed).0);
+        let size = 3 + random.below(4);
+        let network = "network = { delay_ms = 10, jitter_ms = 10, loss_percent = 3 }";
+        let mut call = Incident::by_hand_with(size, &format!("seed = {seed}\n{network}"));
+        (0..size).for_each(|peer| _ = call.enrol(peer, &organisation(1).card(&person(peer), 0)));
+        gather(&mut call, size);
+        let lost = random.below(size);
+        let (holder, everybody) =
+            ((lost + 1 + random.below(size - 1)) % size, format!("0-{}", size - 1));
+        let faults = 1 + random.below(3);
+        let given_before = random.below(faults);
+        for fault in 0..faults {
+            if fault == given_before {
+                give(&mut call, holder, [notice_about(lost)]);
+                call.advance(5 + random.below(60) as u64);
+            }
+            let cut = random.below(size - 1);
+            let sides = [format!("0-{cut}"), format!("{}-{}", cut + 1, size - 1)];
+            match random.below(4) {
+                0 => call.split(&[&sides[0], &sides[1]]),
+                1 => call.make(&everybody, "power_loss").restart(&everybody, "intact"),
+                _ => call.restart(&random.below(size).to_string(), "intact"),
+            };
+            call.advance(random.below(4_000) as u64);
+        }
+        let rest: Vec<_> =
+            (0..size).filter(|peer| *peer != lost).map(|it| it.to_string()).collect();
+        println!("seed {seed}: {size} members, {lost} lost, {holder} told");
+        call.heal().within(15_000, |call| bars(call, holder, lost));
+        call.becomes_call_of(&rest.join(","), 5_000);
+        // Frames that left before the removal may take 20 ms to arrive.
+        assert!(call.advance(20).are_apart(&rest.join(","), &lost.to_string()));
+    }
 }

@@ -3,8 +3,6 @@
 //! A notice is an opinion, like a person's. It shuts this peer's door and casts its yes, and the
 //! removal is still a majority's. So no view is valid or not by who holds what.
 
-use std::collections::BTreeMap;
-
 use muster_link::{DeviceId, Incarnation, Time, wire};
 use muster_org::{Credential, Mark, Notice, Notices};
 
@@ -15,15 +13,13 @@ use crate::{Motion, Output, View};
 pub(super) struct Enrolment {
     notices: Notices,
     acquaintances: Acquaintances,
-    /// When we last moved to expel each revoked device that the view still knows.
-    moved_at: BTreeMap<DeviceId, Time>,
     due: Time,
 }
 
 impl Enrolment {
     pub fn new(me: Incarnation) -> Self {
-        let (notices, moved_at, due) = Default::default();
-        Self { notices, acquaintances: Acquaintances::new(me), moved_at, due }
+        let (notices, due) = Default::default();
+        Self { notices, acquaintances: Acquaintances::new(me), due }
     }
 }
 
@@ -84,12 +80,14 @@ impl Membership {
             // An error says that the question is about us.
             _ = self.answer_poll(poll.id, poll.motion == Motion::Expel);
         }
-        self.enrolment.moved_at.retain(|_, at| now - *at < MOVE_AGAIN);
         let dropped = view.absent.iter().filter(|gone| gone.dropped).map(|gone| gone.device);
         for device in view.seats.iter().map(|seat| seat.device).chain(dropped) {
-            let is_new = !self.enrolment.moved_at.contains_key(&device);
-            if self.revoked(&device) && is_new && self.expel(now, device).is_ok() {
-                self.enrolment.moved_at.insert(device, now);
+            if self.revoked(&device)
+                && self.polls.expelling(&device).is_none()
+                && self.polls.last_defended(&device).is_none_or(|at| now - at >= MOVE_AGAIN)
+            {
+                // A call that is cut off or too small is tried again.
+                _ = self.expel(now, device);
             }
         }
     }
