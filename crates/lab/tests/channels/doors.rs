@@ -149,3 +149,14 @@ fn a_revoked_device_neither_enters_nor_leads_anybody_astray() {
         assert!(site.advance(200).are_apart("0-2", "3"));
     }
 }
+
+#[test]
+fn somebody_who_hangs_up_can_come_straight_back() {
+    let mut site = site(3, 1);
+    gather(&mut site, "0-2");
+    for pause in [0, 15, 40, 500] {
+        site.command(2, |peer, now, call| peer.leave(now, call)).unwrap();
+        site.advance(pause).join_channel("2", MED, WithCompany).advance(500);
+        site.becomes_call_of("0-2", 2_000);
+    }
+}

@@ -38,8 +38,6 @@ pub struct Post {
     /// What the person has asked for, until they are on the air.
     opening: Option<Opening>,
     lookout: Lookout,
-    /// Calls in which the person has hung up. One without a quorum cannot take them back.
-    leaving: Vec<CallId>,
 }
 
 impl Post {
@@ -54,7 +52,6 @@ impl Post {
             pass: card.credential().pass(),
             opening: None,
             lookout: Lookout::default(),
-            leaving: Vec::new(),
         })
     }
 
@@ -70,9 +67,8 @@ impl Membership {
         who: Who,
         random: Random,
         channel: &Channel,
-        leaving: Vec<CallId>,
     ) -> Result<Self, CommandError> {
-        let post = Post { leaving, ..Post::new(who.card.as_ref(), channel)? };
+        let post = Post::new(who.card.as_ref(), channel)?;
         let mut stand_in = Self::new(now, who, random, post.gate);
         stand_in.links.set_gates(&[post.gate]);
         stand_in.post = Some(post);

@@ -3,7 +3,7 @@
 use muster_link::{CallId, Time};
 use muster_membership::{CommandError, Membership, Opening};
 
-use super::{Call, Peer};
+use super::Peer;
 use crate::Channel;
 
 impl Peer {
@@ -26,10 +26,8 @@ impl Peer {
         let call = match held {
             Some(call) => call.id(),
             None => {
-                let leaving = self.calls.iter().filter(|call| !call.membership.is_off_hook());
-                let (who, leaving) = (self.who.clone(), leaving.map(Call::id).collect());
                 let stand_in =
-                    Membership::stand_in(now, who, self.random.fork(), channel, leaving)?;
+                    Membership::stand_in(now, self.who.clone(), self.random.fork(), channel)?;
                 // One that has just hung up or moved on has the same id.
                 if let Some(at) = self.position(stand_in.call()) {
                     self.calls.remove(at);
@@ -39,5 +37,12 @@ impl Peer {
         };
         self.membership(call)?.look_for_call(now, opening);
         Ok(call)
+    }
+
+    /// Whether the peer has hung up in this call of a channel, and that is not yet recorded. To ask
+    /// for it again is to wait for the record, for ever if the call freezes.
+    pub(super) fn is_leaving_channel(&self, call: CallId) -> bool {
+        let held = self.position(call).map(|at| &self.calls[at].membership);
+        held.is_some_and(|held| held.channel().is_some() && !held.is_off_hook())
     }
 }

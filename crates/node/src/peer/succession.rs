@@ -237,7 +237,9 @@ impl Peer {
             (Some(Lead::Regroup), Part::Own { merge_after }) if now >= *merge_after => {
                 return self.regroup(now, call).is_ok();
             }
-            (Some(Lead::Redirect(ticket)), Part::Own { .. }) => {
+            (Some(Lead::Redirect(ticket)), Part::Own { .. })
+                if !self.is_leaving_channel(ticket.call()) =>
+            {
                 self.actions
                     .push_back(Action::Event(call, Event::Moved { successor: ticket.call() }));
                 self.calls[at].close(&mut self.actions);
@@ -300,8 +302,8 @@ impl Peer {
         membership.renew_ticket(now, &own.membership);
         let status = membership.status(now);
         match status.refusal.filter(|_| own.membership.channel().is_some()) {
-            Some(Refusal::Barred) => {
-                own.membership.handle_rebuff(Refusal::Barred);
+            Some(refusal @ (Refusal::Barred | Refusal::Revoked)) => {
+                own.membership.handle_rebuff(refusal);
                 own.part = Part::Own { merge_after: now + REBUFFED };
                 return true;
             }

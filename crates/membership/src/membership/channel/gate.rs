@@ -45,7 +45,6 @@ impl Membership {
             return;
         }
         let (on_air, in_a_call) = (usize::from(bearer.seats), answer.call != post.gate);
-        let hung_up = post.leaving.contains(&answer.call);
         if !(answer.call == self.call && self.presence.is_quorate()) {
             let sighting = Sighting { device: answer.device, at: now, on_air, opens: bearer.opens };
             post.lookout.handle_sighting(from, sighting);
@@ -61,7 +60,7 @@ impl Membership {
             }
         } else if answer.quorate {
             self.handle_relative(now, from, answer);
-        } else if on_air > 0 && !hung_up && self.is_stand_in() {
+        } else if on_air > 0 && self.is_stand_in() {
             // It cannot admit anybody now, but it may heal, or miss this very device's vote.
             let ticket = self.ticket_to(from, answer);
             self.outputs.push_back(Output::Redirect(ticket));
