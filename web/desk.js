@@ -52,10 +52,11 @@ export function drawDesk(desk, send) {
 }
 
 /** @param {HTMLElement} button @param {Tile} tile @param {Send} send */
-function drawTile(button, { name, mood, state, place, call, chosen }, send) {
-  write(find(button, ".name"), name);
+function drawTile(button, { name, mood, state, place, call, chosen, speaking }, send) {
+  write(find(button, "bdi"), name);
   write(find(button, ".state"), state);
   Object.assign(button.dataset, { mood, place });
+  button.classList.toggle("speaking", speaking);
   button.ariaPressed = place === "in" ? String(chosen) : null;
   button.ariaHasPopup = place === "waiting" ? "dialog" : null;
   button.onclick = () => {

@@ -33,6 +33,7 @@ export interface Tile {
   state: string;
   place: "out" | "refused" | "waiting" | "in";
   call: string | null;
+  speaking: boolean;
   chosen: boolean;
 }
 

@@ -3,7 +3,7 @@
 use muster_node::{Direction, RingId};
 use serde::Serialize;
 
-use super::scene::{Banner, CallScene, Mood};
+use super::scene::{Banner, CallScene, Mood, Person};
 use crate::report::{ChannelState, Place};
 use crate::ring_news::{Progress, RingNews};
 use crate::session::Glance;
@@ -25,6 +25,8 @@ pub struct Tile {
     /// The id of its call, or of the search for one.
     pub call: Option<String>,
     pub chosen: bool,
+    /// Whether somebody else is.
+    pub speaking: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize)]
@@ -62,6 +64,7 @@ impl Desk {
                 place,
                 call: channel.call.clone(),
                 chosen,
+                speaking: call.and_then(speaker).is_some(),
             }
         };
         let missed = glance.missed.iter();
@@ -78,7 +81,7 @@ impl RingScene {
             (Progress::Looking, _) => "Asking the devices in reach.",
             (Progress::Ringing, Direction::Outgoing) => "Your microphone opens when they answer.",
             (Progress::Ringing, Direction::Incoming) => {
-                "Your organisation vouches for this name. Answering opens your microphone."
+                "The name is verified. Answering opens your microphone."
             }
             _ => "Nobody hears you yet.",
         };
@@ -109,11 +112,14 @@ pub fn standby(desk: Option<&Desk>) -> Banner {
     Banner::new(Mood::Calm, "Standing by", detail)
 }
 
+fn speaker(call: &CallScene) -> Option<&Person> {
+    call.people.iter().find(|person| person.speaking && !person.me)
+}
+
 fn activity(call: &CallScene) -> String {
-    let speaker = call.people.iter().find(|person| person.speaking && !person.me);
-    match speaker {
+    match speaker(call) {
         _ if call.banner.mood != Mood::Good => call.banner.headline.clone(),
-        Some(person) => format!("Speaking: {}", person.name),
+        Some(person) => format!("{} is speaking", person.name),
         None => format!("{} on the air", call.people.iter().filter(|person| !person.away).count()),
     }
 }

@@ -236,7 +236,9 @@ impl Button {
             (_, Some(Heard { by: 0, .. })) => (Mood::Bad, "Nobody hears you".into()),
             (_, Some(Heard { by, of })) => (Mood::Good, format!("Heard by {by} of {of}")),
         };
-        let headline = among.map_or(verb.into(), |call| format!("{verb} on {}", title(call)));
+        let headline = among.map_or(verb.into(), |call| {
+            format!("{verb} {} {}", if call.rung { "to" } else { "on" }, title(call))
+        });
         Self { state, banner: Banner::new(mood, headline, detail) }
     }
 

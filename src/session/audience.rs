@@ -61,8 +61,10 @@ impl Audience {
         self.waiters.push(waiter);
     }
 
+    /// Whether a command waits for something that takes looking for. A seat is announced, and on a
+    /// channel may take hours.
     pub fn is_waiting(&self) -> bool {
-        !self.waiters.is_empty()
+        self.waiters.iter().any(|waiter| waiter.until != Until::Seated)
     }
 
     /// The calls in which a command waits for this.

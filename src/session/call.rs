@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{CallId, CallStatus, Channel, Context, DeviceId, Phase, Refusal, Time, View};
+use muster_node::{
+    CallId, CallStatus, Channel, Context, DeviceId, Name, Phase, Refusal, Time, View,
+};
 
 use super::hearing::Hearing;
 use super::safety::Milestones;
@@ -22,6 +24,7 @@ pub struct Call {
     pub stage: Stage,
     /// The channel that it is a call of, or stands in for.
     pub channel: Option<Channel>,
+    pub rung: bool,
     /// The channel's call that the peer moved here from, and when.
     pub came_from: Option<(CallId, Time)>,
     /// The last view that seated this peer.
@@ -58,6 +61,7 @@ impl Call {
         Self {
             stage,
             channel: None,
+            rung: false,
             came_from: None,
             view: None,
             hearing: Hearing::default(),
@@ -79,14 +83,20 @@ impl Call {
         self.is_open() && self.stage != Stage::Spare
     }
 
-    pub fn is_rung(&self) -> bool {
-        self.view.as_ref().is_some_and(|view| view.charter.rung)
+    /// The other person of a rung call of two, after whom the screens name it.
+    pub fn partner(&self, me: DeviceId) -> Option<&Name> {
+        let seats = &self.view.as_ref().filter(|view| self.rung && view.seats.len() == 2)?.seats;
+        seats.iter().find(|seat| seat.device != me).map(|seat| &seat.name)
     }
 
     /// Why the peer has hung up, if it has done so by itself.
     pub fn desertion(&self) -> Option<Parting> {
-        let view = self.view.as_ref().filter(|_| self.is_rung() && self.is_open())?;
-        Some(if view.seats.len() == 1 { Parting::OtherLeft } else { Parting::OtherLost })
+        let alone = self.view.as_ref().is_some_and(|view| view.seats.len() == 1);
+        (self.rung && self.is_open()).then_some(if alone {
+            Parting::OtherLeft
+        } else {
+            Parting::OtherLost
+        })
     }
 
     pub fn title(&self) -> &str {
@@ -144,7 +154,7 @@ impl Call {
             regroup_offer: status.regroup_offer.map(|call| call.to_string()),
             refusal: status.refusal.map(|refusal| self.explain(refusal)),
             writable: status.writable,
-            rung: self.is_rung(),
+            rung: self.rung,
         }
     }
 }

@@ -354,6 +354,7 @@ impl Session {
         let id = status.call;
         let Some(call) = self.calls.get_mut(&id) else { return };
         call.channel.clone_from(&status.channel);
+        call.rung |= cx.peer.is_rung(id);
         if call.owes_ticket
             && call.is_shown()
             && let Ok(report) = requests::ticket(cx, id)

@@ -186,7 +186,11 @@ impl Session {
             let quiet =
                 matches!(status.refusal, None | Some(Refusal::NoCall | Refusal::Unreachable));
             let hidden = call.is_waiting() && quiet || self.rings.is_connecting(status.call);
-            (!hidden).then(|| (status.call, call.state(cx, status, self.device)))
+            let mut state = call.state(cx, status, self.device);
+            if let Some(other) = call.partner(self.device) {
+                state.view.call_name = other.to_string();
+            }
+            (!hidden).then_some((status.call, state))
         };
         Glance {
             name: self.name.to_string(),
@@ -283,6 +287,7 @@ impl Session {
                 Reply::Later(call, Until::Counted(poll.subject, now + PATIENCE))
             }
             Order::Talk => {
+                status.view.as_ref().ok_or(CommandError::NotSeated)?;
                 self.open_microphone(cx, call)?;
                 let report = Arc::new(Report::Microphone { open: true, call: call.to_string() });
                 sink.send(report.clone());
@@ -349,7 +354,7 @@ impl Session {
                 // Channels are always there, so any other call is the one that is meant.
                 let rank = |status: &CallStatus| {
                     let call = &self.calls[&status.call];
-                    (call.is_rung(), self.stays_up && call.channel.is_none(), !call.is_waiting())
+                    (call.rung, self.stays_up && call.channel.is_none(), !call.is_waiting())
                 };
                 calls.retain(|status| self.calls[&status.call].is_shown());
                 let best = calls.iter().map(rank).max();

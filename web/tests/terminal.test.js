@@ -1,11 +1,11 @@
 // The terminal's screen, in tmux.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { ENV, eventually, MUSTER, Peer } from "./rig.js";
+import { ENV, enrol, eventually, MUSTER, Peer } from "./rig.js";
 
 /** Runs a peer in a terminal, which then says whether its settings are as before. @param {Peer} peer @param {string[]} args */
 function inTerminal(peer, ...args) {
@@ -80,6 +80,31 @@ test("holding Space talks, and letting go stops", async (t) => {
   terminal.type("o");
   await terminal.shows(/Open microphone\. Heard by 1 of 1/);
   terminal.type("h", "y");
+  await terminal.shows(/status 0\s+restored/);
+});
+
+test("a terminal that is up opens a channel, rings, and answers", async (t) => {
+  const [ana, ben] = enrol(t, "Ana Silva,A-1,MED-1", "Ben Okafor,B-2,MED-1");
+  await ben.start("up", "--audio=synthetic");
+  const terminal = inTerminal(ana, "up", `--via=${ben.ask("status").listen}`);
+  await terminal.shows(/1 MED-1: No call yet[\s\S]*Standing by/);
+  terminal.type("c", "ben okafor", "Enter");
+  await terminal.shows(/Ringing Ben Okafor \(B-2\)/);
+  ben.ask("decline");
+  await terminal.shows(/Ben Okafor \(B-2\) declined/);
+
+  terminal.type("1", "y");
+  await terminal.shows(/2 in the call/);
+  spawn(MUSTER, ["ring", "A-1", `--home=${ben.home}`]);
+  await terminal.shows(/Ben Okafor \(B-2\) is ringing[\s\S]*a: answer {3}d: decline/);
+  await sleep(800);
+  terminal.type("a");
+  await eventually("both are in", () => ben.ask("status").calls[1]?.members.length === 2);
+  ben.ask("leave");
+  await terminal.shows(/The other person hung up/);
+  terminal.type("h", "y");
+  await terminal.shows(/1 MED-1: Not joined/);
+  terminal.type("C-c");
   await terminal.shows(/status 0\s+restored/);
 });
 

@@ -79,6 +79,11 @@ impl Peer {
         self.ringing.phone.as_ref()?.ring()
     }
 
+    /// Whether `call` answers a ring. The peer hangs such a call up when nobody else is left in it.
+    pub fn is_rung(&self, call: CallId) -> bool {
+        self.position(call).is_some_and(|at| is_rung(&self.calls[at].membership))
+    }
+
     /// Does what is due. True if that may have given a call more to do.
     pub(super) fn pursue_rings(&mut self, now: Time) -> bool {
         let _ = self.with_phone(|phone, peer| {
@@ -108,9 +113,7 @@ impl Peer {
     }
 
     fn rung_calls(&self, now: Time) -> impl Iterator<Item = CallStatus> {
-        let rung = |call: &&Membership| {
-            call.view().is_some_and(|view| view.charter.rung) && call.is_off_hook()
-        };
+        let rung = |call: &&Membership| is_rung(call) && call.is_off_hook();
         let calls = self.calls.iter().filter(|call| call.is_shown()).map(|call| &call.membership);
         calls.filter(rung).map(move |call| call.status(now))
     }
@@ -143,4 +146,8 @@ impl Peer {
         self.ringing.phone = Some(phone);
         Ok(result)
     }
+}
+
+fn is_rung(call: &Membership) -> bool {
+    call.view().is_some_and(|view| view.charter.rung)
 }

@@ -1,0 +1,114 @@
+// A person who is up: their channels, and ringing.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { button, confirm, enrol, eventually, hold, isUsable, sees, shoot } from "./rig.js";
+import { listen } from "./speech.js";
+
+/** @import { Page } from "playwright-core" */
+
+/** @param {Page} page @param {string} name */
+async function ring(page, name) {
+  await button(page, /^Ring/).press("Enter");
+  await page.keyboard.type(name);
+  await page.keyboard.press("Enter");
+}
+
+/** A new ring ignores taps at first. @param {Page} page @param {string} verb */
+async function respond(page, verb) {
+  await button(page, verb).waitFor();
+  await sleep(800);
+  await button(page, verb).tap();
+}
+
+test("a ring is heard, answered, talked on and hung up, or else declined or missed", async (t) => {
+  const [ana, ben] = enrol(t, "<b>Ana Silva,MED-1,", "Ben Okafor,LOG-2,");
+  await ben.up(await ana.up());
+  const [anas, bens] = await Promise.all([ana.page(), ben.page()]);
+  await sees(bens, "Standing by");
+
+  await ring(anas, "ben  okafor");
+  await sees(anas, "Ringing Ben Okafor (LOG-2)");
+  await bens.getByRole("alertdialog", { name: "<b>Ana Silva (MED-1) is ringing" }).waitFor();
+  assert.match(await bens.title(), /is ringing/);
+  await eventually("the ring is heard", async () => Math.max(...(await listen(bens))) > 0.1);
+  await Promise.all([shoot(anas, "ringing-out"), shoot(bens, "ringing-in")]);
+  await isUsable(bens);
+  await bens.keyboard.press("Space");
+  await bens.keyboard.press("Enter");
+  assert.equal(ben.ask("status").ring.state, "ringing");
+
+  await respond(bens, "Answer");
+  for (const page of [anas, bens]) {
+    await sees(page, "Open microphone");
+    await sees(page, "Heard by 1 of 1");
+  }
+  await shoot(bens, "rung-call");
+  await isUsable(bens);
+  await button(anas, "Hang up").tap();
+  await confirm(anas, "Hang up");
+  await sees(bens, "The other person hung up.");
+  await sees(bens, "Standing by");
+
+  await ring(anas, "log-2");
+  await respond(bens, "Decline");
+  await sees(anas, "Ben Okafor (LOG-2) declined.");
+
+  await ring(anas, "log-2");
+  await respond(anas, "Cancel");
+  await button(bens, "Ring 1 missed").tap();
+  await shoot(bens, "missed");
+  await isUsable(bens);
+  await button(bens, "Ring back MED-1").tap();
+  await respond(anas, "Answer");
+  await sees(bens, "2 in the call.");
+  await button(bens, "Ring One person").waitFor();
+  assert.equal(await bens.locator("body b").count(), 0);
+});
+
+test("channels are opened, joined muted, talked on, left and joined again", async (t) => {
+  const channels = "MED-1 LOG-1 SEARCH-AND-RESCUE-NORTH-VALLEY-2";
+  const [ana, ben] = enrol(t, `Ana Silva,A-1,${channels}`, `Ben Okafor,B-2,${channels}`);
+  await ben.up(await ana.up());
+  const [anas, bens] = await Promise.all([ana.page(), ben.page()]);
+  await button(bens, "MED-1 No call yet").waitFor();
+  await shoot(bens, "standby");
+  await isUsable(bens);
+
+  await button(anas, "MED-1 No call yet").tap();
+  await shoot(anas, "open");
+  await isUsable(anas);
+  await confirm(anas, "Open");
+  await button(bens, "MED-1 2 on the air").waitFor();
+  await sees(bens, "Muted");
+
+  // A channel that comes alive takes neither the button nor the sentence.
+  await hold(bens);
+  await sees(bens, "Heard by 1 of 1");
+  ana.ask("join", "LOG-1", "--open");
+  await button(bens, "LOG-1 2 on the air").waitFor();
+  await sees(bens, "Talking on MED-1");
+  await button(anas, "MED-1 Ben Okafor (B-2) is speaking").waitFor();
+  await bens.mouse.up();
+  await shoot(anas, "channels");
+  await isUsable(anas);
+
+  await button(bens, /^LOG-1/).tap();
+  await sees(bens, "Hold to talk on LOG-1");
+  await button(bens, "Leave").tap();
+  await confirm(bens, "Leave");
+  await button(anas, "LOG-1 Alone in the call").waitFor();
+  await button(bens, "LOG-1 Not joined").tap();
+  await button(anas, "LOG-1 2 on the air").waitFor();
+
+  // After a rung call, the button is back on the channel that it was on.
+  await button(anas, "Ben Okafor (B-2) verified").tap();
+  await shoot(anas, "person");
+  await confirm(anas, "Ring");
+  await respond(bens, "Answer");
+  await sees(anas, "Open microphone to Ben Okafor");
+  await shoot(anas, "rung-among-channels");
+  ben.ask("leave");
+  await sees(anas, "Hold to talk on LOG-1");
+});
