@@ -6,11 +6,11 @@
 use std::cmp::Reverse;
 use std::net::SocketAddr;
 
-use muster_link::{DeviceId, Time, ms, wire};
+use muster_link::{DeviceId, Time, ms};
 
 use super::Membership;
 use crate::campaign::Campaign;
-use crate::message::{Answer, Application, Verdict};
+use crate::message::{Answer, Verdict};
 use crate::ticket::Contact;
 use crate::tuning::REPEAT_EVERY;
 use crate::{Output, Refusal, Ticket, View, ViewNumber};
@@ -64,12 +64,7 @@ impl Membership {
         (self.scout.due, self.scout.turn) = (now + pace, self.scout.turn + 1);
         let turn = self.scout.turn + usize::from(self.me.1.0[0]);
         if let Some(address) = missing.get(turn % missing.len().max(1)) {
-            self.links.knock(
-                now,
-                root.unwrap_or(self.call),
-                *address,
-                &wire::encode(&None::<Application>),
-            );
+            self.links.knock(now, root.unwrap_or(self.call), *address, &Self::enquiry());
         }
     }
 

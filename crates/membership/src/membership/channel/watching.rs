@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use muster_link::{Time, ms, wire};
+use muster_link::{Time, ms};
 
 use super::{Membership, Opening};
 use crate::lookout::Field;
-use crate::message::{Application, Flag};
+use crate::message::Flag;
 use crate::{Charter, Output, Refusal, ViewNumber};
 
 /// How long each of those who would open the call waits for the one before it.
@@ -40,7 +40,7 @@ impl Membership {
                 offset: usize::from(u16::from_le_bytes([self.me.1.0[0], self.me.1.0[1]])),
             };
             for to in post.lookout.take_turn(now, field) {
-                self.links.knock(now, post.gate, to, &wire::encode(&None::<Application>));
+                self.links.knock(now, post.gate, to, &Self::enquiry());
             }
         }
         let (due, swept_at) = (post.lookout.due(), post.lookout.swept_at());
