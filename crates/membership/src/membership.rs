@@ -51,7 +51,6 @@ use crate::evidence::Notice;
 use crate::group_key::GroupKey;
 use crate::history::History;
 use crate::message::{Message, Paxos, Status};
-use crate::papers::PAPERS;
 use crate::polls::Polls;
 use crate::presence::Presence;
 use crate::record::{Notes, Record, Restored};
@@ -237,9 +236,6 @@ impl Membership {
         self.notice_sleep(now);
         match event {
             LinkEvent::Status(from, status) => return self.handle_status(now, from, &status),
-            LinkEvent::Message(from, message) if message.first() == Some(&PAPERS) => {
-                self.handle_papers(now, from, &message[1..])
-            }
             LinkEvent::Message(from, message) => {
                 self.inbox.extend(wire::decode(&message).map(|message| (from, message)))
             }
@@ -351,6 +347,7 @@ impl Membership {
                 self.handle_fetch(now, &view, sender, have, keyed)
             }
             (Message::Escort(escort), _) => self.handle_escort(now, sender, escort),
+            (Message::Papers(papers), _) => self.handle_papers(now, sender, papers),
             (Message::TryAt(address), _) => self.handle_referral(now, from, address),
             (Message::Wish(wish), Some(view)) => _ = self.take_wish(now, &view, wish, false),
             (Message::Ticket(secret), Some(view)) => self.tickets.learn_if_open(secret, &view),

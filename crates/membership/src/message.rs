@@ -10,6 +10,7 @@ use serde_bytes::ByteBuf;
 
 use crate::evidence::{Notice, Query, Question, Request, Testimony};
 use crate::history::Chain;
+use crate::papers::Papers;
 use crate::proposal::{Attempt, Promise, Proposal};
 use crate::step::Step;
 use crate::ticket::TicketSecret;
@@ -54,6 +55,7 @@ pub(crate) enum Message {
     Regrouped(Ticket),
     /// This call has met a stronger one of the same descent, and this leads there.
     Merge(Ticket),
+    Papers(Papers),
 }
 
 impl Message {

@@ -10,25 +10,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use muster_link::{DeviceId, Digest, Incarnation, Time, ms};
+use muster_link::{DeviceId, Digest, Incarnation, Time};
 use muster_org::{Credential, Mark, Notice, Notices, Page, Summary};
 use serde::{Deserialize, Serialize};
 
 use crate::presence::Reach;
+use crate::tuning::{PAGE_PATIENCE, SHOW_AFTER, SHOW_AGAIN, SHOW_EVERY};
 
-/// The first byte of [`Papers`] on a link. No [`crate::message::Message`] starts with it.
-pub(crate) const PAPERS: u8 = 0x7f;
-
-/// How long after meeting a member we show it our credential. By then a joiner is on the air.
-pub const SHOW_AFTER: Duration = ms(250);
-/// The time between showings to different members.
-pub const SHOW_EVERY: Duration = ms(20);
-/// How soon a member who has shown nothing in return is asked.
-pub const SHOW_AGAIN: Duration = ms(3_000);
-/// How long a page of notices may take.
-pub const PAGE_PATIENCE: Duration = ms(2_000);
-/// How soon a revoked device that the people have spared is put to them again.
-pub const MOVE_AGAIN: Duration = ms(60_000);
 /// An answer with this many notices is part of a backlog.
 const BACKLOG: usize = 12;
 const SERVED_AT_ONCE: usize = 3;

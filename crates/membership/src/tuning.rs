@@ -51,6 +51,17 @@ pub const POLL_LIFE: Duration = ms(300_000);
 /// How often a member repeats its answer, for those who missed it or came later.
 pub const POLL_REPEAT: Duration = ms(1_500);
 
+/// How long after meeting a member we show it our credential. By then a joiner is on the air.
+pub const SHOW_AFTER: Duration = ms(250);
+/// The time between showings to different members.
+pub const SHOW_EVERY: Duration = ms(20);
+/// How soon a member who has shown nothing in return is asked.
+pub const SHOW_AGAIN: Duration = ms(3_000);
+/// How long a page of notices may take.
+pub const PAGE_PATIENCE: Duration = ms(2_000);
+/// How soon a revoked device that the people have spared is put to them again.
+pub const MOVE_AGAIN: Duration = ms(60_000);
+
 /// A thin uplink that has this much to send takes on no fetch that can wait.
 pub const CONGESTED: Duration = ms(200);
 /// How long after its fetch a member sends an entrant the views that lead to its seat.

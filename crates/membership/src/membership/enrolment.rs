@@ -3,11 +3,14 @@
 //! A notice is an opinion, like a person's. It shuts this peer's door and casts its yes, and the
 //! removal is still a majority's. So no view is valid or not by who holds what.
 
-use muster_link::{DeviceId, Incarnation, Time, wire};
+use muster_keys::Holder;
+use muster_link::{DeviceId, Incarnation, Time};
 use muster_org::{Credential, Mark, Notice, Notices};
 
 use super::Membership;
-use crate::papers::{Acquaintances, MOVE_AGAIN, PAPERS, Papers, SHOW_AFTER};
+use crate::message::Message;
+use crate::papers::{Acquaintances, Papers};
+use crate::tuning::{MOVE_AGAIN, SHOW_AFTER};
 use crate::{Motion, Output, View};
 
 pub(super) struct Enrolment {
@@ -107,17 +110,11 @@ impl Membership {
         *due = next.map_or(*due, |next| next.min(*due));
         let show = showing.map(|(to, showing)| (to, Papers::Show(Box::new(showing))));
         for (to, papers) in want.into_iter().chain(show) {
-            self.send_papers(now, to, papers);
+            self.send(now, to, Message::Papers(papers));
         }
     }
 
-    fn send_papers(&mut self, now: Time, to: Incarnation, papers: Papers) {
-        self.links.send(now, &to, &wire::encode(&(PAPERS, papers)));
-    }
-
-    pub(super) fn handle_papers(&mut self, now: Time, from: Incarnation, message: &[u8]) {
-        let device = self.presence.contact(&from).map(|contact| contact.device);
-        let Some((device, papers)) = device.zip(wire::decode(message)) else { return };
+    pub(super) fn handle_papers(&mut self, now: Time, (device, from): Holder, papers: Papers) {
         let Some(card) = self.who.card.as_ref().filter(|_| !self.revoked(&device)) else { return };
         let acquaintances = &mut self.enrolment.acquaintances;
         if let Papers::Show(showing) = &papers
@@ -138,13 +135,13 @@ impl Membership {
             Papers::Want(page) => {
                 let (notices, next) = self.enrolment.notices.missing_from(&page);
                 if acquaintances.may_serve(now, from, notices.len()) {
-                    self.send_papers(now, from, Papers::Give(notices, next));
+                    self.send(now, from, Message::Papers(Papers::Give(notices, next)));
                 }
             }
             Papers::Give(notices, next) if acquaintances.handle_page(now, from, next.is_some()) => {
                 self.learn(notices);
                 if let Some(page) = next.map(|next| self.enrolment.notices.page(next)) {
-                    self.send_papers(now, from, Papers::Want(page));
+                    self.send(now, from, Message::Papers(Papers::Want(page)));
                 }
             }
             Papers::Give(..) => {}
