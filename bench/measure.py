@@ -49,11 +49,11 @@ def named(name: str) -> str:
 
 
 class Peers(ExitStack):
-    """Plain `muster` processes on loopback, each with a new home. They die with the `with` block."""
+    """Plain `muster` processes, each with a new home. They die with the `with` block."""
 
-    def __init__(self, muster: Path) -> None:
+    def __init__(self, muster: Path, listen: str = "127.0.0.1:0") -> None:
         super().__init__()
-        self.muster = muster
+        self.muster, self.listen = muster, listen
         self.pids: list[int] = []
         self.homes = self.enter_context(tempfile.TemporaryDirectory())
         self.dying = self.enter_context(ExitStack())
@@ -66,7 +66,7 @@ class Peers(ExitStack):
             "--home",
             self.home(len(self.pids)),
             "--listen",
-            "127.0.0.1:0",
+            self.listen,
             "--json",
         ]
         peer = subprocess.Popen(command, stdout=subprocess.PIPE)
