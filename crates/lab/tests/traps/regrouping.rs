@@ -216,3 +216,14 @@ fn a_follower_whose_ticket_the_successor_has_cancelled_is_told_so() {
     let refusal = |event: &_| matches!(event, (3, Event::Refused(Refusal::Cancelled)));
     call.within(500, |call| call.take_events().iter().any(refusal));
 }
+
+#[test]
+fn somebody_who_hung_up_in_a_frozen_call_and_joins_again_is_led_to_the_successor() {
+    let mut call = call_by_hand(4);
+    let ticket = call.invite(2);
+    call.make("0,1", "kill").advance(2_000);
+    call.command(3, |peer, now, id| peer.leave(now, id)).unwrap();
+    let successor = regroup(&mut call, &[2]);
+    call.advance(20_000).join("3", &ticket).becomes_call_of("2,3", 2_000);
+    assert_eq!(call.calls(3), [successor]);
+}

@@ -28,7 +28,7 @@ impl Membership {
         }
         let verdict = match (ancestor, application) {
             // Somebody who has hung up leads nobody here.
-            (Some(_), _) if !self.intent.is_in() => None,
+            (Some(_), _) if !self.intent.wants_in() => None,
             (Some((_, parted_at)), _) => {
                 Some(Verdict::Regrouped { parted_at: *parted_at, depth: ancestors.len() as u8 })
             }

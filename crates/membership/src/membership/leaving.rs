@@ -29,12 +29,16 @@ impl Intent {
     pub fn is_in(self) -> bool {
         self == Intent::In
     }
+
+    pub fn wants_in(self) -> bool {
+        !matches!(self, Intent::Leaving { .. })
+    }
 }
 
 impl Membership {
     /// Hangs up.
     pub fn leave(&mut self, now: Time) {
-        if !matches!(self.intent, Intent::Leaving { .. }) {
+        if self.intent.wants_in() {
             self.set_intent(Intent::leaving(now));
         }
     }

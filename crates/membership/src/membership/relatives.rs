@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use muster_link::{DeviceId, Time, ms};
 
 use super::Membership;
+use super::leaving::Intent;
 use crate::campaign::Campaign;
 use crate::message::{Answer, Verdict};
 use crate::ticket::Contact;
@@ -81,9 +82,12 @@ impl Membership {
         self.seeker.handle_heard(now, from);
         let can_seat_us = answer.quorate || answer.misses_you;
         let ticket = self.ticket_to(from, answer);
-        let Some(view) = self.view().filter(|_| self.record.is_some()).cloned() else {
+        // Whoever has hung up in a frozen call and asks again is led on, as a newcomer is.
+        let asks_again = self.intent == Intent::Rejoining && self.is_stranded(now);
+        let Some(view) = self.view().filter(|_| self.record.is_some() && !asks_again).cloned()
+        else {
             match can_seat_us {
-                _ if !self.intent.is_in() || self.seeker.is_sponsored(now) => {}
+                _ if !self.intent.wants_in() || self.seeker.is_sponsored(now) => {}
                 true => self.outputs.push_back(Output::Redirect(ticket)),
                 false => self.refuse(Refusal::CutOff),
             }

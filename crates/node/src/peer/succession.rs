@@ -232,7 +232,9 @@ impl Peer {
 
     fn step(&mut self, now: Time, call: CallId) -> bool {
         let Some(at) = self.position(call) else { return false };
-        let lead = self.calls[at].lead.take().filter(|_| self.calls[at].membership.is_off_hook());
+        let off_hook = self.calls[at].membership.is_off_hook();
+        let lead =
+            self.calls[at].lead.take().filter(|it| off_hook || matches!(it, Lead::Redirect(_)));
         match (lead, &self.calls[at].part) {
             (Some(Lead::Regroup), Part::Own { merge_after }) if now >= *merge_after => {
                 return self.regroup(now, call).is_ok();
@@ -242,9 +244,16 @@ impl Peer {
             {
                 self.actions
                     .push_back(Action::Event(call, Event::Moved { successor: ticket.call() }));
-                self.calls[at].close(&mut self.actions);
+                if off_hook {
+                    self.calls[at].close(&mut self.actions);
+                } else {
+                    // Its leave has yet to be recorded, and until then it keeps its vote.
+                    self.calls[at].membership.leave(now);
+                    self.calls[at].part = Part::Trial(None);
+                }
                 let post = self.calls[at].membership.post();
                 let entered = self.enter(now, &ticket);
+                self.calls[entered].part = Part::default();
                 self.calls[entered].membership.take_over_post(now, post);
                 // It may be a trial that we had given up.
                 self.calls[entered].part = Part::default();
