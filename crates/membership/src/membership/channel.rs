@@ -80,10 +80,10 @@ impl Membership {
         self.post.as_ref().map(|post| &post.channel)
     }
 
-    /// Sweeps every known address for the channel's call, unless this peer is on the air in one.
+    /// Sweeps every known address for the channel's call, unless this peer is live in one.
     pub fn look_for_call(&mut self, now: Time, opening: Opening) {
-        let on_air = self.is_on_air();
-        if let Some(post) = self.post.as_mut().filter(|_| !on_air) {
+        let live = self.is_on_air() && self.presence.is_quorate();
+        if let Some(post) = self.post.as_mut().filter(|_| !live) {
             post.opening = Some(opening);
             post.lookout.start_sweep(now);
             self.stirred = true;

@@ -38,11 +38,4 @@ impl Peer {
         self.membership(call)?.look_for_call(now, opening);
         Ok(call)
     }
-
-    /// Whether the peer has hung up in this call of a channel, and that is not yet recorded. To ask
-    /// for it again is to wait for the record, for ever if the call freezes.
-    pub(super) fn is_leaving_channel(&self, call: CallId) -> bool {
-        let held = self.position(call).map(|at| &self.calls[at].membership);
-        held.is_some_and(|held| held.channel().is_some() && !held.is_off_hook())
-    }
 }

@@ -239,9 +239,7 @@ impl Peer {
             (Some(Lead::Regroup), Part::Own { merge_after }) if now >= *merge_after => {
                 return self.regroup(now, call).is_ok();
             }
-            (Some(Lead::Redirect(ticket)), Part::Own { .. })
-                if !self.is_leaving_channel(ticket.call()) =>
-            {
+            (Some(Lead::Redirect(ticket)), Part::Own { .. }) => {
                 self.actions
                     .push_back(Action::Event(call, Event::Moved { successor: ticket.call() }));
                 if off_hook {
@@ -317,8 +315,8 @@ impl Peer {
                 return true;
             }
             // A channel may have another call to offer by now.
-            Some(Refusal::NoCall | Refusal::CutOff) if !leads_others => {
-                own.part = Part::Merging { into, until: now, leads_others };
+            Some(Refusal::NoCall | Refusal::CutOff) => {
+                own.part = Part::Merging { into, until: now, leads_others: false };
                 return true;
             }
             _ => {}

@@ -6,6 +6,7 @@ use muster_link::{Time, ms};
 
 use super::{Membership, Opening};
 use crate::lookout::Field;
+use crate::membership::leaving::Intent;
 use crate::message::Flag;
 use crate::{Charter, Output, Refusal, ViewNumber};
 
@@ -17,10 +18,18 @@ const MAX_TURNS: usize = 3;
 impl Membership {
     /// Knocks at the channel's gate, and says so or opens a call if nobody is on the air.
     pub(in crate::membership) fn look_out(&mut self, now: Time) {
+        // Somebody who hung up and came back waits for that leave to be recorded. If it cannot be,
+        // they take it back, or they could neither talk here nor go on to another call.
+        if self.post.is_some() && self.intent == Intent::Rejoining && self.is_stranded(now) {
+            self.notices.clear();
+            self.set_intent(Intent::In);
+        }
         let members = self.seats_on_air() as u32;
         let leads = self.view().is_some_and(|view| view.leader == self.me.0);
         let Some(post) = self.post.as_mut().filter(|_| self.intent.is_in()) else { return };
-        post.opening.take_if(|_| members > 0);
+        // To open a call from one that is cut off is to regroup, which only a person may ask for.
+        let content = |opening: &mut _| *opening != Opening::Alone || self.presence.is_quorate();
+        post.opening.take_if(|opening| members > 0 && content(opening));
         if post.lookout.is_due(now) {
             // One who is leaving, or has moved on, may be in another call of the channel.
             let here = self.presence.seats().iter().filter(|seat| {
@@ -45,7 +54,7 @@ impl Membership {
         }
         let (due, swept_at) = (post.lookout.due(), post.lookout.swept_at());
         self.wake_by(due);
-        if let Some(swept_at) = swept_at.filter(|_| members == 0) {
+        if let Some(swept_at) = swept_at.filter(|_| members == 0 || self.awaits_channel()) {
             self.consider_opening(now, swept_at);
         } else if members > 0 && !self.has_key() && self.is_stranded(now) {
             // The call froze, or moved on, between giving us a seat and giving us its key.
