@@ -282,6 +282,8 @@ impl Session {
     fn move_on(&mut self, cx: &mut Context, id: CallId, successor: CallId) {
         let moved_on = Call { successor: Some(successor), ..Call::new(Stage::Over) };
         let old = self.calls.insert(id, moved_on).expect("each event has its call");
+        // The peer may be going back to a call that it has only just moved on from.
+        self.calls.retain(|held, call| *held != successor || call.stage != Stage::Over);
         let new = self.calls.entry(successor).or_insert_with(|| Call::new(old.stage));
         if !old.is_open() {
             new.stage = old.stage;

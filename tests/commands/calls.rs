@@ -126,6 +126,19 @@ fn a_cut_off_call_refuses_newcomers_until_it_regroups() {
 }
 
 #[test]
+fn a_member_that_regrouped_too_soon_is_back_in_the_call_when_the_others_wake() {
+    let devices = ["Ann", "Bob", "Cy"].map(Device::new);
+    let [ann, bob, mut cy] = call_of(&devices);
+    [&ann, &bob].iter().for_each(|other| other.signal(Signal::SIGSTOP));
+    cy.phase("cut_off");
+    devices[2].ask(&["regroup"]);
+    cy.view_of(&["Cy"]);
+    [&ann, &bob].iter().for_each(|other| other.signal(Signal::SIGCONT));
+    cy.until("view", |view| view["members"].as_array().is_some_and(|all| all.len() == 3));
+    Device::new("Di").join(&devices[2].invite(&[])).hears(&["Ann", "Bob", "Cy"]);
+}
+
+#[test]
 fn one_peer_is_in_several_calls() {
     let [ann, bob, cy] = ["Ann", "Bob", "Cy"].map(Device::new);
     let (_north, north) = ann.call(&["--call", "North"]);
