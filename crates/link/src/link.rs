@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use self::doubt::Doubt;
 use self::inbox::Inbox;
+pub(crate) use self::outbox::SMALL;
 use self::outbox::{Conditions, Outbox};
 pub(crate) use self::paths::Path;
 use self::paths::Paths;
@@ -165,8 +166,12 @@ impl Link {
 
     /// Whether the peer is a member, knows it, and has missed neither a heartbeat nor a reply.
     pub fn can_carry(&self, now: Time) -> bool {
-        self.can_relay(now)
-            && self.vitals.flags & Pulse::MEMBER != 0
+        self.can_relay(now) && self.counts_us(now)
+    }
+
+    /// Whether the peer has lately said that it takes us for a fellow member.
+    pub fn counts_us(&self, now: Time) -> bool {
+        self.vitals.flags & Pulse::MEMBER != 0
             && self.vitals.heard_at.is_some_and(|at| now - at <= SLOWEST_HEARTBEAT + STALL)
     }
 
@@ -255,6 +260,11 @@ impl Link {
         let unanswered = |doubt: &Doubt| self.vitals.heard_at.is_some_and(|at| at < doubt.since);
         let silent = self.is_failing(now) && self.doubt.as_ref().is_some_and(unanswered);
         self.outbox.push(now, body, self.conditions(common), silent);
+    }
+
+    /// Gives up sending `body`, and returns whether the peer still lacked it.
+    pub fn withdraw(&mut self, body: &Arc<Body>) -> bool {
+        self.outbox.withdraw(body)
     }
 
     pub fn probe(&mut self, now: Time, common: &Common) {

@@ -37,8 +37,8 @@ const MAX_BACKLOG: Duration = ms(250);
 const LIGHT: u64 = 600;
 const LOADED: u64 = 1_800;
 const MAX_AHEAD: u64 = 14_000;
-/// While a cap could go unseen, bulk for more guests than this in one busy spell is paced.
-const CROWD: usize = 6;
+/// While a cap could go unseen, this many links are a crowd if half are guests who are being served.
+const CROWD: usize = 8;
 /// Under load, media asks for a report once in this many bytes.
 const GAUGE_SPACING: u64 = 700;
 /// An uplink is unlikely to be slower than this, even if a cap has just appeared.
@@ -66,8 +66,8 @@ pub(crate) struct Uplink {
     media_at: Time,
     /// The bytes that may still have been in its queue, at worst, and when.
     ahead: (u64, Time),
-    /// The guests who have had bulk since the uplink was last at rest, while a cap could go unseen.
-    served: Vec<Tag>,
+    /// The guests who have just been sent a message, and when, while a cap could go unseen.
+    served: Vec<(Tag, Time)>,
     /// The bytes sent since a report was last asked for.
     ungauged: u64,
     gauges: Bucket<16, 3>,
@@ -142,14 +142,13 @@ impl Uplink {
     }
 
     /// Assumes a cap before a crowd's fetches could hide one for good.
-    pub fn served_guest(&mut self, now: Time, to: Tag) {
-        if !self.capacity.is_blind() || self.ahead(now) < LOADED {
+    pub fn serve_guest(&mut self, now: Time, to: Tag) {
+        self.served.retain(|&(guest, at)| guest != to && now - at < MAX_BACKLOG);
+        self.served.extend(self.capacity.is_blind().then_some((to, now)));
+        if self.served.len() > CROWD / 2 && self.links >= CROWD {
             self.served.clear();
-        } else if !self.served.contains(&to) {
-            self.served.push(to);
-        }
-        if self.served.len() > CROWD {
-            self.handle_flood(now);
+            self.capacity.take_care(now);
+            self.recount_backlog(now);
         }
     }
 

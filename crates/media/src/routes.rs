@@ -120,7 +120,7 @@ impl Planner<'_> {
             }
             column.clear();
             column.extend(seats.map(|(index, seat)| self.candidate(index, seat)));
-            let first = self.first_choice(&column, my_seat / width * width);
+            let first = self.first_choice(&column, my_seat / width * width, my_seat);
             column.rotate_left(first);
             match self.forwarder(&column) {
                 Some((forwarder, flaws)) if !roomy || flaws <= Flaws::TOLERABLE => {
@@ -138,14 +138,16 @@ impl Planner<'_> {
     }
 
     /// Where in `column` the search for a forwarder starts. Our row starts at seat `row`.
-    fn first_choice(&self, column: &[Candidate], row: usize) -> usize {
+    fn first_choice(&self, column: &[Candidate], row: usize, me: usize) -> usize {
         let Shape::Tree(talkers) = &self.shape else {
             return column.partition_point(|other| usize::from(other.index) < row);
         };
         // All talkers rank themselves alike, and so choose different members without a word.
         let rank = talkers.iter().filter(|&&talker| talker < self.links.incarnation()).count();
         let idle = (0..column.len()).filter(|&at| !self.is_busy(column[at].seat));
-        let turn = rank * idle.clone().count() / (talkers.len() + 1);
+        // Those who begin together have one rank, and are told apart by their seats.
+        let share = idle.clone().count().div_ceil(talkers.len() + 1).max(1);
+        let turn = rank * idle.clone().count() / (talkers.len() + 1) + me % (share - share / 4);
         idle.clone().nth(turn).unwrap_or(0)
     }
 

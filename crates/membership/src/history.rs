@@ -129,6 +129,11 @@ impl History {
             spare -= self.entries[start].bytes;
             start -= 1;
         }
+        // A jump is no use if the steps that it skips are shorter than its base.
+        let skipped =
+            |at| self.entries.range(at + 1..=start).map(|entry| entry.bytes).sum::<usize>();
+        let base = || wire::encode(&self.entries[start].view).len();
+        let start = known.filter(|&at| at < start && skipped(at) <= base()).unwrap_or(start);
         // A long chain goes in batches, and a jump must show its endorsers at once.
         let fits = |start: usize| {
             let mut bytes = 0;

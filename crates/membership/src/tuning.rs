@@ -71,9 +71,11 @@ pub const MIN_WELCOMERS: usize = 4;
 /// In a call this large, a thin leader has no room to acknowledge votes.
 pub const MANY_ANSWERS: usize = 16;
 /// How long a newcomer on a thin uplink waits for its escort before it fetches again.
-pub const AWAIT_ESCORT: Duration = ms(2_000);
+pub const AWAIT_ESCORT: Duration = ms(4_000);
+/// The time in which every member finds a cap that they all have.
+pub const CAPS_KNOWN: Duration = ms(3_000);
 /// The most seats that a leader on a thin uplink gives in one view.
-pub const THIN_ENTRANTS: usize = 10;
+pub const THIN_ENTRANTS: usize = 16;
 /// The most entrants to whom such a leader sends a view. The others fetch it from a member.
 pub const THIN_FOLLOWERS: usize = 3;
 

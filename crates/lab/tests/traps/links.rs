@@ -111,3 +111,18 @@ fn the_others_notice_nothing_of_a_member_that_loses_most_packets_one_way() {
         assert!(call.longest_gap("0-5") <= PROMISED_GAP);
     }
 }
+
+#[test]
+fn a_cap_that_appears_in_mid_call_breaks_no_promise() {
+    for queue_ms in [200, 50] {
+        let mut call = Incident::from_scenario(&format!(
+            "peers = 30\nmedia = {{ talk = 'turns', talkers = 2, spurt_s = 1 }}\n\
+             network = {{ delay_ms = 25, jitter_ms = 10, loss_percent = 1, queue_ms = {queue_ms} }}\n\
+             call = [{{ name = 'call', members = '0-29' }}]\n\
+             step = [{{ at_s = 1, do = 'network', uplink_kbit = 800 }}]"
+        ));
+        call.advance(1_100).make("7", "leave").advance(3_000);
+        assert_eq!(call.members(0).len(), 29);
+        call.finish();
+    }
+}

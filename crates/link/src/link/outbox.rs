@@ -14,7 +14,7 @@ use crate::{MAX_MESSAGE, Time, ms};
 /// A message is given up after this long without progress, or ten timeouts if that is longer.
 const LIFETIME: Duration = ms(3_000);
 /// Up to this length a message is not bulk: it goes first, and is not paced.
-const SMALL: usize = 400;
+pub(crate) const SMALL: usize = 400;
 /// When nothing is known of what was lost, a round sends at most this many fragments.
 const BLIND_ROUND: usize = 4;
 const MAX_MESSAGES: usize = 128;
@@ -93,6 +93,10 @@ impl Outbox {
         {
             self.messages.remove(0);
         }
+    }
+
+    pub fn withdraw(&mut self, body: &Arc<Body>) -> bool {
+        self.messages.extract_if(.., |message| Arc::ptr_eq(&message.body, body)).count() > 0
     }
 
     /// Whether a fragment of a bulk message is due, or else of a small one.

@@ -9,7 +9,9 @@ use crate::datagram::Kind;
 use crate::frame::Frame;
 use crate::link::{Link, Path};
 use crate::table::Slot;
-use crate::{Time, is_media};
+use crate::{Time, is_media, ms};
+
+const THIN_OPENING: std::time::Duration = ms(1_000);
 
 /// The search for relays, over all links.
 #[derive(Default)]
@@ -48,7 +50,11 @@ impl Links {
 
     /// Challenges the peer in `slot` through the favourite, and through the next `count` members.
     pub(super) fn search(&mut self, now: Time, slot: Slot, count: usize) {
+        // On thin uplinks the other end of a new link is often opened much later.
+        let health = self.table[slot].health(&self.common);
+        let opening = health.heard_at.is_none() && now - health.opened_at < THIN_OPENING;
         if self.common.uplink.is_congested(now)
+            || (opening && self.common.uplink.is_thin())
             || self.table[slot].is_no_worse_than_others(now, &self.common)
         {
             return;

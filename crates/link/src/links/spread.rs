@@ -6,12 +6,13 @@
 //! a dead or slow member is made up for by the others.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use super::Links;
 use crate::coding::{Body, Pieces, Shape};
 use crate::frame::{Frame, Shard};
+use crate::link::SMALL;
 use crate::table::Slot;
 use crate::{Digest, Incarnation, LinkEvent, MAX_MESSAGE, Time, Transmit, ms, wire};
 
@@ -28,6 +29,7 @@ const CARRIER_LOSS: f32 = 0.03;
 const SHARD_LIFETIME: Duration = ms(1_500);
 /// The queue of the shards that start here.
 const OWN: usize = 0;
+const MAX_UNSPREAD: usize = 4;
 const MAX_WAITING: usize = 256;
 const MAX_ASSEMBLIES: usize = 16;
 const ASSEMBLY_LIFETIME: Duration = ms(3_000);
@@ -39,6 +41,8 @@ pub(super) struct Spreading {
     waiting: [VecDeque<(Incarnation, Time, Vec<u8>)>; 3],
     /// Oldest first.
     assemblies: VecDeque<Assembly>,
+    /// The latest broadcasts that were sent whole with no cap known, while any link still has them.
+    unspread: VecDeque<Weak<Body>>,
     /// Until when shards are taken from peers that are not yet fellow members.
     expects_until: Time,
 }
@@ -93,13 +97,17 @@ impl Links {
     /// may be spread by members. It then comes as [`LinkEvent::Spread`], and now and then not at all.
     pub fn broadcast(&mut self, now: Time, to: &[Incarnation], message: &[u8]) {
         let slots: Vec<_> = to.iter().filter_map(|peer| self.table.find(peer)).collect();
-        let slow = self.common.uplink.time_to_send((message.len() + 100) * slots.len());
-        let wanted = slow > SPREAD_ABOVE;
+        let each = (message.len() + 100) * if message.len() <= SMALL { 2 } else { 1 };
+        let wanted = self.common.uplink.time_to_send(each * slots.len()) > SPREAD_ABOVE;
         let shape = Shape::of_spread(message.len()).filter(|_| wanted && slots.len() <= MAX_SHARE);
         let carriers = shape.map_or(Vec::new(), |_| self.carriers(now, &slots));
         let Some(shape) = shape.filter(|_| carriers.len() >= MIN_CARRIERS) else {
-            self.fan_out(now, &slots, message);
-            return self.put_first(&slots);
+            let body = self.fan_out(now, &slots, message);
+            if self.common.uplink.capacity().is_none() {
+                self.spreading.unspread.truncate(MAX_UNSPREAD - 1);
+                self.spreading.unspread.push_front(body);
+            }
+            return;
         };
         let losses = carriers.iter().map(|&slot| self.table[slot].health(&self.common).loss);
         let loss = 3.0 * losses.sum::<f32>() / carriers.len() as f32 + CARRIER_LOSS;
@@ -116,6 +124,21 @@ impl Links {
                 shard(&body, index),
                 crew[1..].iter().chain(rest).copied(),
             );
+        }
+    }
+
+    /// Broadcasts again what a newly found cap has caught on its way to everybody.
+    pub(super) fn respread(&mut self, now: Time) {
+        while self.common.uplink.capacity().is_some()
+            && let Some(body) = self.spreading.unspread.pop_back()
+        {
+            let Some(body) = body.upgrade() else { continue };
+            let lacking = (0..self.table.bound()).filter_map(|slot| {
+                let link = self.table.get_mut(slot)?;
+                link.withdraw(&body).then_some(link.peer)
+            });
+            let lacking: Vec<_> = lacking.collect();
+            self.broadcast(now, &lacking, body.message());
         }
     }
 
@@ -137,6 +160,19 @@ impl Links {
                 self.queue_shard(now, slot, shard(&body, index % shape.total), [].into_iter());
             }
         }
+    }
+
+    /// Whether media takes much of the uplink of `peer`, who may be ourselves.
+    pub fn is_busy(&self, now: Time, peer: &Incarnation) -> bool {
+        match self.table.find(peer) {
+            Some(slot) => self.table[slot].is_busy(),
+            None => *peer == self.incarnation() && self.common.uplink.is_busy(now),
+        }
+    }
+
+    /// Whether `peer` has just said that it takes us for a fellow member.
+    pub fn is_counted_by(&self, now: Time, peer: &Incarnation) -> bool {
+        self.table.find(peer).is_some_and(|slot| self.table[slot].counts_us(now))
     }
 
     /// Whether `peer` is a member that is reached directly, and has room on its uplink.
@@ -248,15 +284,20 @@ impl Links {
         }
     }
 
-    fn fan_out(&mut self, now: Time, slots: &[Slot], message: &[u8]) {
+    fn fan_out(&mut self, now: Time, slots: &[Slot], message: &[u8]) -> Weak<Body> {
         if message.len() > MAX_MESSAGE {
-            return;
+            return Weak::new();
         }
         let body = Arc::new(Body::new(message, Shape::of(message.len())));
         for &slot in slots {
-            self.table[slot].send(now, &body, &self.common);
+            let link = &mut self.table[slot];
+            if !link.is_member() && message.len() > SMALL / 2 {
+                self.common.uplink.serve_guest(now, link.seal.tag());
+            }
+            link.send(now, &body, &self.common);
             self.settle(now, slot);
         }
+        Arc::downgrade(&body)
     }
 }
 

@@ -4,7 +4,7 @@
 use super::Links;
 use crate::datagram::Kind;
 use crate::frame::Frame;
-use crate::link::Path;
+use crate::link::{Link, Path};
 use crate::table::Slot;
 use crate::uplink::Class;
 use crate::{Time, Transmit, is_media};
@@ -46,11 +46,6 @@ impl Links {
         self.common.uplink.time_to_send(bytes + self.spreading.own_bytes())
     }
 
-    /// Lets these links send their bulk before the others.
-    pub(super) fn put_first(&mut self, slots: &[Slot]) {
-        self.queues[BULK].make_contiguous().sort_by_key(|slot| !slots.contains(slot));
-    }
-
     /// Asks for a report on one of the oldest links that work, in turn.
     fn gauge(&mut self, now: Time) {
         let usable = |&slot: &Slot| self.table.get(slot).is_some_and(|link| link.can_gauge(now));
@@ -63,6 +58,7 @@ impl Links {
     }
 
     fn next_control(&mut self, now: Time) -> Option<Transmit> {
+        self.respread(now);
         if !self.queues[SIGNALS].is_empty() {
             self.wait_for_room(now, Class::Signal)?;
             if let Some(transmit) = self.next_signal(now) {
@@ -136,14 +132,19 @@ impl Links {
 
     fn next_bulk(&mut self, now: Time) -> Option<Transmit> {
         loop {
+            // On a capped uplink, guests wait for members.
+            let is_member = |&slot: &Slot| self.table.get(slot).is_some_and(Link::is_member);
+            let queue = &mut self.queues[BULK];
+            let member =
+                self.common.uplink.capacity().and_then(|_| queue.iter().position(is_member));
+            if let Some(slot) = member.and_then(|place| queue.remove(place)) {
+                queue.push_front(slot);
+            }
             let slot = self.dequeue(BULK)?;
             let link = &mut self.table[slot];
             if link.has_fragment(now, true)
                 && let Some((path, bytes, keep_turn)) = link.compose_bulk(now, &mut self.common)
             {
-                if !link.is_member() {
-                    self.common.uplink.served_guest(now, link.seal.tag());
-                }
                 if keep_turn {
                     link.queued[BULK] = true;
                     self.queues[BULK].push_front(slot);

@@ -40,10 +40,6 @@ pub(super) const GUESS: u32 = 1_000_000;
 const LEAST_SUSPICION: u32 = 400_000;
 /// How long a prompt burst vouches for its rate.
 const PROOF_LIFETIME: Duration = ms(1_500);
-/// A cap that nothing has run into for this long is forgotten.
-const CAP_LIFETIME: Duration = ms(60_000);
-/// The same for one that was only suspected.
-const SUSPICION_LIFETIME: Duration = ms(20_000);
 
 /// What became of one marked datagram.
 #[derive(Clone, Copy)]
@@ -59,6 +55,31 @@ pub(super) struct Sample {
     pub outward: bool,
 }
 
+/// Why a cap is believed.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Ground {
+    /// There is no sign of one, but it could go unseen.
+    #[default]
+    Caution,
+    /// The leader has one, or our listeners complain.
+    Suspicion,
+    Waits,
+    /// A lower one was measured, and then beaten.
+    Trial,
+}
+
+impl Ground {
+    /// How long the cap lasts if nothing runs into it.
+    fn lifetime(self) -> Duration {
+        ms(match self {
+            Self::Caution => 700,
+            Self::Trial => 2_000,
+            Self::Suspicion => 20_000,
+            Self::Waits => 60_000,
+        })
+    }
+}
+
 impl Sample {
     fn is_calibrated(&self) -> bool {
         self.doubt <= MAX_DOUBT
@@ -67,8 +88,7 @@ impl Sample {
 
 pub(super) struct Capacity {
     cap: Option<u32>,
-    /// Whether any wait bears the cap out.
-    measured: bool,
+    ground: Ground,
     expires_at: Time,
     /// What was sent before this may have been dropped, and seem to have been carried.
     lowered_at: Time,
@@ -86,10 +106,10 @@ pub(super) struct Capacity {
 
 impl Default for Capacity {
     fn default() -> Self {
-        let (cap, measured, expires_at, lowered_at, proof, tried, sight, previous) =
+        let (cap, ground, expires_at, lowered_at, proof, tried, sight, previous) =
             Default::default();
         let (scores, noise) = ([0; RUNGS], ms(5));
-        Self { cap, measured, expires_at, lowered_at, scores, proof, tried, sight, noise, previous }
+        Self { cap, ground, expires_at, lowered_at, scores, proof, tried, sight, noise, previous }
     }
 }
 
@@ -99,7 +119,7 @@ impl Capacity {
     }
 
     pub fn is_measured(&self) -> bool {
-        self.cap.is_some() && self.measured
+        self.cap.is_some() && matches!(self.ground, Ground::Waits | Ground::Trial)
     }
 
     /// The rate at which the latest prompt burst left, if that was sent no earlier than `since`.
@@ -117,15 +137,20 @@ impl Capacity {
         let cap = cap.max(LEAST_SUSPICION);
         let belied = now - self.proof.0 < PROOF_LIFETIME && self.proof.1 / 2 > cap;
         if self.cap.is_none() && !belied {
-            self.set(now, Some(cap), false);
+            self.set(now, Some(cap), Ground::Suspicion);
         }
+    }
+
+    /// Tries a low cap for a moment.
+    pub fn take_care(&mut self, now: Time) {
+        self.set(now, Some(GUESS), Ground::Caution);
     }
 
     /// Returns false if a cap that low is known already.
     pub fn handle_flood(&mut self, now: Time) -> bool {
         let news = self.cap.is_none_or(|cap| cap > GUESS * 5 / 4);
         if news {
-            self.set(now, Some(GUESS), false);
+            self.set(now, Some(GUESS), Ground::Suspicion);
         }
         news
     }
@@ -151,8 +176,11 @@ impl Capacity {
             let rate = bit_rate(mark.burst, queued + doubt + BASE_ERROR + MARGIN / 2);
             self.proof = self.proof.max((mark.place.at, rate));
             self.tried |= sample.seen_at_rest && rate > 2 * GUESS;
-            if !self.measured && self.cap.is_some_and(|cap| rate / 2 > cap) {
-                self.set(now, None, false);
+            if self.ground != Ground::Waits
+                && sample.seen_at_rest
+                && self.cap.is_some_and(|cap| rate / 2 > cap)
+            {
+                self.set(now, None, Ground::Suspicion);
             }
         }
         let idle = self.cap.is_none() && queued <= slop && self.scores == [0; RUNGS];
@@ -214,9 +242,9 @@ impl Capacity {
         let fastest = sample.queued.checked_sub(slop).map_or(NO_CAP, |wait| rung(rate(wait)));
         let (fits, present) = (slowest..=fastest, self.cap.map_or(NO_CAP, rung));
         if let Some(cap) = self.cap.filter(|_| fits.contains(&present) && fastest < NO_CAP) {
-            self.expires_at = now + CAP_LIFETIME;
+            self.expires_at = now + Ground::Waits.lifetime();
             if fastest - slowest <= NARROW {
-                (self.cap, self.measured) = (Some(cap - cap / 16 + likeliest / 16), true);
+                (self.cap, self.ground) = (Some(cap - cap / 16 + likeliest / 16), Ground::Waits);
             }
         }
         // Any short wait fits an uplink that is only just fast enough, so that alone proves nothing.
@@ -228,7 +256,8 @@ impl Capacity {
             // Nothing waited, so only a bound is known. The next try is as far beyond it.
             (least, NO_CAP) => {
                 let beyond = least.saturating_sub(present).min(RUNGS_AN_OCTAVE as usize);
-                Some(rate_of(least + beyond)).filter(|&cap| cap < THIN && self.measured)
+                Some(rate_of(least + beyond))
+                    .filter(|&cap| cap < THIN / 2 && self.ground == Ground::Waits)
             }
             (least, most) => {
                 let rate = likeliest.clamp(rate_of(least), rate_of(most));
@@ -236,7 +265,7 @@ impl Capacity {
                 Some(if inflated { rate.min(GUESS) } else { rate })
             }
         };
-        self.set(now, cap, most < NO_CAP);
+        self.set(now, cap, if most < NO_CAP { Ground::Waits } else { Ground::Trial });
     }
 
     /// Returns the best rungs, if they have won.
@@ -251,13 +280,13 @@ impl Capacity {
         self.scores.iter().position(is_top).zip(self.scores.iter().rposition(is_top))
     }
 
-    fn set(&mut self, now: Time, cap: Option<u32>, measured: bool) {
+    fn set(&mut self, now: Time, cap: Option<u32>, ground: Ground) {
         if cap.is_some_and(|cap| self.cap.is_none_or(|before| cap < before / 4 * 3)) {
             (self.lowered_at, self.proof.1) = (now, 0);
         }
-        (self.cap, self.measured, self.scores) = (cap, measured, [0; RUNGS]);
+        (self.cap, self.ground, self.scores) = (cap, ground, [0; RUNGS]);
         self.tried = true;
-        self.expires_at = now + if measured { CAP_LIFETIME } else { SUSPICION_LIFETIME };
+        self.expires_at = now + ground.lifetime();
     }
 }
 

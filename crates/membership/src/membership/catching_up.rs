@@ -90,8 +90,11 @@ impl Membership {
 
     /// Asks for the views and keyings that we know we lack.
     pub(super) fn fetch(&mut self, now: Time) {
-        if now < self.catch_up.rests_until && self.catch_up.early.is_empty() {
-            return self.wake_by(self.catch_up.rests_until);
+        if now < self.catch_up.rests_until
+            && self.catch_up.early.is_empty()
+            && !self.seems_seated(now)
+        {
+            return self.wake_by(now + BUSY_TICK);
         }
         let (have, trip) = (self.number(), self.presence.round_trip());
         // A newcomer has no view to tell it whose uplink is thin, but has been told of the cap.
@@ -115,7 +118,9 @@ impl Membership {
                 let health = self.links.health(peer)?;
                 let age =
                     |at: Option<Time>| now - at.unwrap_or(health.opened_at).max(contact.met_at);
-                let spared = Some(contact.device) == spared || now < contact.busy_until;
+                let spared = Some(contact.device) == spared
+                    || now < contact.busy_until
+                    || self.links.is_busy(now, peer);
                 let rank = (doubtful(contact), spared, age(health.in_touch_at));
                 (age(health.heard_at) < self.presence.patience()).then_some((
                     rank,
@@ -203,7 +208,7 @@ impl Membership {
             self.send(now, asker.1, Message::Chain(chain, hints));
         }
         keys.into_iter().for_each(|keys| self.send(now, asker.1, keys));
-        if waits && have > ViewNumber::default() {
+        if waits && (have > ViewNumber::default() || self.is_proposed(asker)) {
             self.escort(now, asker.1, view.number);
         }
     }
@@ -213,6 +218,7 @@ impl Membership {
         let able = self.presence.seats().iter().filter(|seat| {
             seat.in_touch && seat.device != view.leader && !seat.status.is(Flag::Keyless)
         });
+        let able = able.filter(|seat| !self.links.is_busy(now, &seat.voice));
         let addresses: Vec<_> = able.filter_map(|seat| self.address_of(&seat.voice)).collect();
         if may_see && !addresses.is_empty() {
             let address = addresses[self.random.below(addresses.len())];

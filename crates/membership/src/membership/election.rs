@@ -32,7 +32,7 @@ pub(super) struct Election {
 }
 
 /// What stands in the way of leading, worst first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Handicap {
     no_quorum: bool,
     pub keyless: bool,

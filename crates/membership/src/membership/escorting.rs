@@ -11,11 +11,17 @@ use super::Membership;
 use crate::message::Message;
 use crate::presence::Escort;
 use crate::step::Step;
-use crate::tuning::{AWAIT_ESCORT, ESCORT_FOR, GUEST_LIFE, MIN_WELCOMERS};
+use crate::tuning::{AWAIT_ESCORT, ESCORT_FOR, GUEST_LIFE, MIN_WELCOMERS, THIN_FOLLOWERS};
 use crate::{Seat, View, ViewNumber};
 
+/// Whether `view` has so many entrants that each escort had better send its own all the keys. A
+/// crowd has waited for several views, and so does not know most of those who would send shards.
+fn is_crowded(view: &View) -> bool {
+    view.seats.iter().filter(|seat| seat.since == view.number).count() > THIN_FOLLOWERS
+}
+
 impl Membership {
-    /// After a fetch that brought no seat: gets ready to hear from every member.
+    /// After a fetch that brought no seat: waits to be told whom to fetch from next.
     pub(super) fn await_escort(&mut self, now: Time) {
         self.catch_up.rests_until = now;
         let Some(view) = self.view().cloned() else { return };
@@ -27,7 +33,19 @@ impl Membership {
         if view.seat(&self.me.0).is_none() {
             self.catch_up.rests_until = now + AWAIT_ESCORT;
         }
+        self.await_welcome(now);
+    }
+
+    /// Whether a member takes us for one, which shows that a view that we lack has seated us.
+    pub(super) fn seems_seated(&self, now: Time) -> bool {
+        let mut seats = self.view().into_iter().flat_map(|view| &view.seats);
+        seats.any(|seat| self.links.is_counted_by(now, &seat.incarnation))
+    }
+
+    /// Opens the links by which the shards of our keys will come.
+    fn await_welcome(&mut self, now: Time) {
         self.links.expect_contributions(now);
+        let Some(view) = self.view().cloned() else { return };
         for seat in view.seats.iter().filter(|seat| seat.device != self.me.0) {
             if self.presence.contact(&seat.incarnation).is_none() {
                 self.presence.meet(now, &mut self.links, (seat.device, seat.incarnation), None);
@@ -54,14 +72,14 @@ impl Membership {
             return;
         }
         // Who an incarnation is, we take only from a view or from somebody whom the ticket names.
-        let known = seats(escort) || self.seeker.ticket_names(&sender.0);
+        let vouched = self.record.is_none() && self.seeker.ticket_names(&sender.0);
+        let known = vouched || seats(escort);
+        self.await_welcome(now);
         if known && self.presence.meet(now, &mut self.links, escort, None) {
-            self.links.expect_contributions(now);
-            self.send(
-                now,
-                escort.1,
-                Message::Fetch { have: self.number(), keyed: self.key.keyed() },
-            );
+            // A newcomer that may trust its escort needs no proof that leads from its own view.
+            self.seeker.vouched = vouched.then_some(escort.0).or(self.seeker.vouched);
+            let have = if vouched { ViewNumber::default() } else { self.number() };
+            self.send(now, escort.1, Message::Fetch { have, keyed: self.key.keyed() });
             self.catch_up.rests_until = now + 3 * self.presence.round_trip();
         } else {
             self.catch_up.rests_until = now;
@@ -80,7 +98,9 @@ impl Membership {
                 contact.admitted_until = now + GUEST_LIFE;
             }
         }
-        if let Some(shelved) = self.key.shelved(&step.keying).filter(|it| it.tree.is_some()) {
+        if let Some(shelved) = self.key.shelved(&step.keying).filter(|it| it.tree.is_some())
+            && !is_crowded(next)
+        {
             let keys = Message::Keys(next.number, shelved.keying.clone(), shelved.tree.clone());
             self.links.contribute(now, &entrants, &wire::encode(&keys), (rank, welcomers.len()));
         }
@@ -93,6 +113,11 @@ impl Membership {
         if self.presence.is_thin() && old.len() >= MIN_WELCOMERS { old } else { Vec::new() }
     }
 
+    /// Whether the latest proposal seats `peer`.
+    pub(super) fn is_proposed(&self, peer: Holder) -> bool {
+        self.round.proposals.first().is_some_and(|(next, _)| next.seat_of(peer).is_some())
+    }
+
     /// Notes that `peer`, which waits for a seat, has been sent view `view`.
     pub(super) fn escort(&mut self, now: Time, peer: Incarnation, view: ViewNumber) {
         let thin = self.presence.is_thin() && self.view().is_some_and(|v| v.leader != self.me.0);
@@ -101,14 +126,16 @@ impl Membership {
         }
     }
 
-    /// Sends `view` to those whom we escort and it seats. Their keys come from everybody.
+    /// Sends `view` to those whom we escort and it seats. Unless they are many, their keys come
+    /// from everybody.
     pub(super) fn update_escorted(&mut self, now: Time, view: &View) {
         for seat in view.seats.iter().filter(|seat| seat.since == view.number) {
             let contact = self.presence.contact_mut(&seat.incarnation);
             let escort = contact.and_then(|contact| contact.escort.take());
             if let Some(escort) = escort.filter(|escort| now < escort.until) {
                 let entrant = (seat.device, seat.incarnation);
-                self.handle_fetch(now, view, entrant, escort.view, view.number);
+                let keyed = if is_crowded(view) { ViewNumber::default() } else { view.number };
+                self.handle_fetch(now, view, entrant, escort.view, keyed);
             }
         }
     }

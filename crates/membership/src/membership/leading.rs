@@ -4,10 +4,11 @@ mod canvassing;
 mod composing;
 mod proposing;
 mod recounting;
+mod relieving;
 
 use std::sync::Arc;
 
-use muster_link::{DeviceId, Signature, Time, ms};
+use muster_link::{DeviceId, Signature, Time, ms, wire};
 
 use super::Membership;
 use super::election::Election;
@@ -50,6 +51,13 @@ impl Membership {
                     && self.presence.reach(election.candidates[0]).holds_key() =>
             {
                 self.hand_over(now, view, election.candidates[0])
+            }
+            Campaign::Ready(_, Warrant::Leader)
+                if !election.contested
+                    && !election.expels_leader
+                    && let Some(heir) = self.relief(now, view, election) =>
+            {
+                self.hand_over(now, view, heir)
             }
             Campaign::Ready(..) if self.presence.is_quorate() => {
                 self.propose_changes(now, view, election)
@@ -113,7 +121,9 @@ impl Membership {
             }
             Campaign::Proposing(effort, count) => {
                 let voters = count.tally.certificate.votes.iter().map(|vote| vote.seat);
-                (effort, ms(1_000), Paxos::Propose(count.proposal.clone()), voters.collect())
+                // A proposal that was spread has had no acknowledgement, and no resend.
+                let every = if self.presence.is_thin() { REPEAT_EVERY } else { ms(1_000) };
+                (effort, every, Paxos::Propose(count.proposal.clone()), voters.collect())
             }
             _ => return,
         };
@@ -128,8 +138,11 @@ impl Membership {
             .iter()
             .zip(0..)
             .filter(|(seat, index)| seat.in_touch && !answered.contains(index));
-        for voice in missing.map(|(seat, _)| seat.voice).collect::<Vec<_>>() {
-            self.send(now, voice, message.clone());
+        let missing: Vec<_> = missing.map(|(seat, _)| seat.voice).collect();
+        if self.presence.is_thin() && message.proves_its_origin() {
+            self.links.broadcast(now, &missing, &wire::encode(&message));
+        } else {
+            missing.into_iter().for_each(|voice| self.send(now, voice, message.clone()));
         }
     }
 

@@ -94,7 +94,10 @@ impl Membership {
             (Flag::NoTicket, self.view().is_none_or(|view| self.tickets.open(view).is_none())),
         ];
         let mut status = Status::new(self.number(), flags);
-        let thin = self.links.measured_uplink().filter(|bits| *bits < muster_link::THIN);
+        // A leader's word slows the whole call, so a suspicion is not enough.
+        let leads = self.view().is_some_and(|view| view.leader == self.me.0);
+        let cap = if leads { self.links.measured_uplink() } else { self.links.uplink() };
+        let thin = cap.filter(|bits| *bits < muster_link::THIN);
         status.thin_kbit = thin.map_or(0, |bits| (bits / 1_000) as u16);
         status
     }

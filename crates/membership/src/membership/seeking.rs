@@ -31,7 +31,7 @@ pub(super) struct Seeker {
     /// What a member that refused our voucher has open.
     pub open_tickets: OpenTickets,
     /// The last member that we believed for its voucher alone.
-    vouched: Option<DeviceId>,
+    pub vouched: Option<DeviceId>,
     application: Option<Application>,
     /// The newest view that a member has told us to base our request on.
     basis: ViewNumber,

@@ -131,7 +131,7 @@ impl Membership {
         };
         let mut mandates = self.polls.mandates(view);
         mandates.retain(|mandate| ballot.round > 0 || mandate.question.subject != view.leader);
-        let max_entrants = if self.presence.is_thin() { THIN_ENTRANTS } else { usize::MAX };
+        let max_entrants = if self.links.uplink().is_some() { THIN_ENTRANTS } else { usize::MAX };
         self.agenda.fill(&mut draft, mandates, max_entrants, may_enter);
         draft
     }

@@ -97,7 +97,7 @@ impl Membership {
             .collect();
         followers.sort_unstable();
         followers.dedup();
-        if self.presence.is_thin() {
+        if self.links.uplink().is_some() {
             followers =
                 certified.step.requests().map(|request| request.claim.incarnation).collect();
             let told = followers.split_off(followers.len().min(THIN_FOLLOWERS));

@@ -1,0 +1,35 @@
+//! When a thin uplink makes the leader a poor one, though nothing is wrong with it.
+
+use muster_link::Time;
+
+use crate::membership::Membership;
+use crate::membership::election::{Election, Handicap};
+use crate::presence::Reach;
+use crate::tuning::{CAPS_KNOWN, MANY_ANSWERS};
+use crate::{SeatIndex, View};
+
+impl Membership {
+    /// Who could lead a large call much faster than we, whose uplink is thin: a member whose own is
+    /// wide, or else, once there is work, one who is not talking while we are.
+    pub(super) fn relief(&self, now: Time, view: &View, election: &Election) -> Option<SeatIndex> {
+        let thin_for =
+            now - self.presence.thin_since.filter(|_| view.seats.len() >= MANY_ANSWERS)?;
+        let expelled = self.being_expelled(view);
+        let able = |seat: &&SeatIndex| {
+            let reach = self.presence.reach(**seat);
+            self.links.is_idle(now, &reach.voice)
+                && Handicap::of(reach, &expelled) == Handicap::default()
+                && view.seats[usize::from(**seat)].since < view.number
+        };
+        let is_wide = |seat: &Reach| seat.status.thin_kbit == 0;
+        let wide = self.presence.seats().iter().filter(|seat| seat.in_touch && is_wide(seat));
+        let others_are_wide = thin_for > CAPS_KNOWN && wide.count() > view.seats.len() / 3;
+        let mut able = election.candidates.iter().filter(able).copied();
+        match others_are_wide {
+            true => able.find(|seat| is_wide(self.presence.reach(*seat))),
+            false => able
+                .next()
+                .filter(|_| self.links.is_busy(now, &self.me.1) && !self.agenda.is_empty()),
+        }
+    }
+}
