@@ -1,5 +1,8 @@
 //! Calls that lose their majority, and their successors.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use muster_lab::sim::Incident;
 use muster_node::{CallId, CommandError, Event, Phase, Refusal};
 
@@ -226,4 +229,21 @@ fn somebody_who_hung_up_in_a_frozen_call_and_joins_again_is_led_to_the_successor
     let successor = regroup(&mut call, &[2]);
     call.advance(20_000).join("3", &ticket).becomes_call_of("2,3", 2_000);
     assert_eq!(call.calls(3), [successor]);
+}
+
+#[test]
+fn somebody_who_leaves_the_successor_gets_no_more_audio_through_the_old_call() {
+    let mut call = call_by_hand(6);
+    call.make("0-2", "kill").advance(2_000);
+    regroup(&mut call, &[3, 4]);
+    call.advance(500).command(4, |peer, now, id| peer.leave(now, id)).unwrap();
+    call.advance(500);
+    let frames = Rc::new(Cell::new(0));
+    let counted = frames.clone();
+    call.drop_datagrams(move |sender, receiver, _| {
+        counted.set(counted.get() + usize::from((sender, receiver) == (3, 4)));
+        false
+    });
+    assert!(call.advance(1_000).hears(5, 3), "the overlap goes on");
+    assert!(frames.get() < 30, "{} packets, where audio takes 50", frames.get());
 }

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use muster_link::{CallId, DeviceId, Time, ms};
 use muster_media::Frame;
-use muster_membership::{Bars, CommandError, Event, Phase, Refusal, Regrouping, Ticket, View};
+use muster_membership::{
+    Bars, CommandError, Event, Phase, Refusal, Regrouping, Ticket, View, ViewNumber,
+};
 
 use super::call::Call;
 use super::{Action, Peer};
@@ -34,8 +36,11 @@ pub(super) enum Part {
     /// Members of our own call, whose view this is, are heard through it if they have moved first.
     Trial(Option<Arc<View>>),
     /// The person has moved on. If the peer tries to go back, this is its trial too.
-    Retired { successor: CallId, since: Time },
+    Retired { successor: CallId, since: Since },
 }
+
+/// When a call was left, and the successor's view then.
+type Since = (Time, ViewNumber);
 
 /// Word of where a call goes on.
 pub(super) enum Lead {
@@ -354,7 +359,8 @@ impl Peer {
         let next = self.position(successor).expect("entered before the old call is left");
         self.inherit_from(next, at);
         self.calls[at].membership.retire(now, merge);
-        self.calls[at].part = Part::Retired { successor, since: now };
+        let view = self.calls[next].membership.view().map(|view| view.number).unwrap_or_default();
+        self.calls[at].part = Part::Retired { successor, since: (now, view) };
         for earlier in &mut self.calls {
             if let Part::Retired { successor: next, .. } = &mut earlier.part
                 && *next == call
@@ -365,7 +371,13 @@ impl Peer {
         self.actions.push_back(Action::Event(call, Event::Moved { successor }));
     }
 
-    fn wind_down(&mut self, now: Time, at: usize, successor: CallId, since: Time) -> bool {
+    fn wind_down(
+        &mut self,
+        now: Time,
+        at: usize,
+        successor: CallId,
+        (since, from_view): Since,
+    ) -> bool {
         let next = self.position(successor).filter(|next| self.calls[*next].is_shown());
         let Some([old, next]) = next.and_then(|next| self.calls.get_disjoint_mut([at, next]).ok())
         else {
@@ -375,8 +387,10 @@ impl Peer {
         let (here, there) = (old.membership.status(now).in_touch, next.membership.status(now));
         old.shut_out = next.membership.view().map(|view| view.barred.clone()).unwrap_or_default();
         // Whoever is seated in both calls may be listening in either.
-        let moved = there.in_touch.iter().filter(|device| !here.contains(device));
-        old.media.exclude(&Vec::from_iter(moved.chain(old.shut_out.iter()).copied()));
+        let moved = there.in_touch.iter().copied().filter(|device| !here.contains(device));
+        let gone = there.view.iter().flat_map(|view| &view.absent);
+        let left = gone.filter(|it| !it.dropped && it.since > from_view).map(|it| it.device);
+        old.media.exclude(&Vec::from_iter(moved.chain(left).chain(old.shut_out.iter().copied())));
         let needed = there.view.is_none() || here.iter().any(|it| !old.shut_out.contains(it));
         if next.moves_to(old.id()) {
             return false;
