@@ -16,9 +16,9 @@ from statistics import median
 from measure import Json, Peers, Row, Table, options
 
 ADDRESS = "10.9.0.1"
-SETTLE_S, SECONDS = 60, 20
+# Discovery is busy at first, and then repeats itself every two minutes.
+SETTLE_S, SECONDS = 120, 120
 RINGS = 5
-CHANNELS = "MED-1 LOG-1 SAR-1"
 
 
 def site(muster: Path, devices: int) -> Row:
@@ -28,7 +28,9 @@ def site(muster: Path, devices: int) -> Row:
             return [str(muster), *words, "--json", "--home", peers.home(device)]
 
         def ask(device: int, *words: str) -> Json:
-            reply: Json = json.loads(subprocess.check_output(command(device, *words)).splitlines()[-1])
+            reply: Json = json.loads(
+                subprocess.check_output(command(device, *words)).splitlines()[-1]
+            )
             return reply
 
         def timed(device: int, words: list[str], done: Callable[[], bool]) -> float:
@@ -49,21 +51,27 @@ def site(muster: Path, devices: int) -> Row:
             return rang, heard
 
         roster, cards = Path(peers.homes, "roster.csv"), Path(peers.homes, "cards")
-        rows = [f"Person {n},P{n},{CHANNELS}" for n in range(devices)]
+        rows = [f"Person {n},P{n},TEAM-{n // 10} SITE-{n // 50} ALL" for n in range(devices)]
         roster.write_text("\n".join(["name,callsign,channels", *rows]))
         ask(devices, "org", "create", "Relief")
         ask(devices, "org", "enrol", "--roster", str(roster), "--out", str(cards))
         callees = {1 + n * (devices - 2) // (RINGS - 1) for n in range(RINGS)}
+        quiet = [n for n in range(1, devices) if n not in callees]
         for n in range(devices):
             ask(n, "init", str(cards / f"P{n}.card"))
-            audio = "synthetic" if n in {0, *callees} else "voice"
+            audio = "voice" if n in quiet else "synthetic"
             peers.start("up", "--audio", audio, until="started")
         time.sleep(SETTLE_S)
-        idle = [cpu for n, (cpu, _) in enumerate(peers.costs(SECONDS)) if n not in {0, *callees}]
+        costs = peers.costs(SECONDS)
+        idle = [costs[n][0] for n in quiet]
         by_callsign = [ring(n, f"P{n}") for n in callees]
         by_name = [ring(n, f"person {n}") for n in callees]
+        ask(quiet[0], "join", "TEAM-0", "--open")
+        time.sleep(10)
+        costs = peers.costs(10)
         return (
             median(idle),
+            median(costs[n][0] for n in quiet if n < 10),
             median(rang for rang, _ in by_callsign),
             median(rang for rang, _ in by_name),
             median(heard for _, heard in by_callsign + by_name),
@@ -81,7 +89,13 @@ def main() -> None:
         )
         again = ["sh", "-c", f'{network} && MUSTER_ISOLATED=1 exec "$@"', "sh", sys.executable]
         os.execvp("unshare", ["unshare", "--map-root-user", "--net", *again, *sys.argv])
-    table = Table("idle, % of a core", "callsign to ringing, ms", "name, ms", "answer to audio, ms")
+    table = Table(
+        "idle, % of a core",
+        "on a silent channel of 10",
+        "callsign to ringing, ms",
+        "name, ms",
+        "answer to audio, ms",
+    )
     for _ in range(args.runs):
         for size in args.sizes:
             table.add(f"{size} devices", *site(args.muster, size))
