@@ -287,12 +287,12 @@ impl Peer {
         least.filter(|_| now >= self.wary_until).unwrap_or_default()
     }
 
-    /// Starts to fetch what the first wake after `slept_at` will need: see [`crate::cache`]. A
-    /// patient peer has a frame from nearly every talker to handle.
-    pub fn warm(&mut self, slept_at: Time) {
+    /// Starts to fetch what a wake will need: see [`crate::cache`]. One that was `put_off` within
+    /// [`Self::patience`] has a frame from nearly every talker to handle.
+    pub fn warm(&mut self, now: Time, put_off: bool) {
         muster_link::cache::warm(&*self.calls);
-        if !self.patience(slept_at).is_zero() {
-            self.calls.iter_mut().for_each(|call| call.warm(slept_at));
+        if put_off {
+            self.calls.iter_mut().for_each(|call| call.warm(now));
         }
     }
 

@@ -76,3 +76,19 @@ fn junk_from_a_member_changes_nothing() {
     let frames = call.listen(500);
     assert_eq!(call.gap_ms(0..3, &frames), 0);
 }
+
+#[test]
+fn a_listener_is_patient_only_with_several_talkers_in_all_its_calls() {
+    let mut call = Call::silent(4, 4);
+    let patience = |call: &Call, elsewhere: usize| {
+        let media = &call.peers[0].media;
+        media.patience(call.now, media.talkers(call.now) + elsewhere).map(|wait| wait.as_millis())
+    };
+    assert_eq!(patience(&call, 18), None);
+    call.talk(1..3);
+    call.run(400);
+    assert_eq!([0, 1, 2, 18].map(|others| patience(&call, others)), [0, 0, 10, 10].map(Some));
+    call.talk([]);
+    call.run(1_000);
+    assert_eq!(patience(&call, 18), None);
+}

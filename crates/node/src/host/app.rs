@@ -36,7 +36,8 @@ pub trait App: 'static {
     /// Runs the application's own timer.
     fn handle_timeout(&mut self, _cx: &mut Context) {}
 
-    /// A descriptor to watch, such as a pipe of sound or commands.
+    /// A descriptor to watch, such as a pipe of sound or commands. To replace it, open the new one
+    /// before closing the old.
     fn input(&self) -> Option<BorrowedFd<'_>> {
         None
     }

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use muster_link::cache::{warm, warm_bytes};
 
 use super::app::{App, Context, Handle, Task};
-use super::linux::Ready;
+use super::linux::{Group, Ready};
 use crate::{Action, Change, Disk, Neighbours, Peer, Store, Time, Transmit};
 
 /// The datagrams that one sleep may gather. A socket buffer of the usual size holds twice as many.
@@ -31,6 +31,8 @@ pub struct Driver<S, A> {
     /// Where to report whom the peer has met.
     pub(super) address_book: Option<Sender<Neighbours>>,
     outgoing: Vec<Transmit>,
+    /// All that may end a patient sleep early.
+    group: Group,
     woke_at: Time,
     /// How long [`PLENTY`] would take to arrive, at the rate of the last wake.
     fills_in: Duration,
@@ -50,7 +52,8 @@ pub type Inlet<'a> = dyn FnMut(Time, SocketAddr, &mut [u8]) + 'a;
 
 /// Carries datagrams.
 pub trait Socket {
-    /// What the driver sleeps on. It may change between wakes.
+    /// What the driver sleeps on. It may change between wakes, if the new descriptors are opened
+    /// before the old ones are closed.
     fn sources(&self) -> Lanes<Option<BorrowedFd<'_>>>;
     /// Passes on what has arrived in the lanes that may be `readable`, without waiting. Called at
     /// the start of every wake.
@@ -87,6 +90,7 @@ impl<S: Socket, A: App> Driver<S, A> {
             writer,
             address_book,
             outgoing,
+            group: Group::default(),
             woke_at,
             fills_in,
         })
@@ -109,8 +113,7 @@ impl<S: Socket, A: App> Driver<S, A> {
 
     /// A patient peer is left asleep through its own timers and the unhurried lane, which it
     /// attends to in the next wake, whatever causes that.
-    fn sleep(&self) -> io::Result<Ready> {
-        let patience = self.peer.patience(self.woke_at).min(self.fills_in);
+    fn sleep(&mut self, patience: Duration) -> io::Result<Ready> {
         let (mut sources, held) = (self.socket.sources(), self.socket.poll_timeout());
         let unhurried = if patience.is_zero() {
             [self.peer.poll_timeout(), held.unhurried]
@@ -119,25 +122,32 @@ impl<S: Socket, A: App> Driver<S, A> {
             [Some(self.woke_at + patience), None]
         };
         let timers = [self.app.poll_timeout(), held.prompt].into_iter().chain(unhurried);
-        let limit = timers.flatten().min().map(|due| due - self.app.now());
-        let mut ready = self.handle.bell().sleep(sources, self.app.input(), limit)?;
+        let due = timers.flatten().min();
+        let limit = || due.map(|due| due - self.app.now());
+        let (bell, input) = (self.handle.bell(), self.app.input());
+        let quiet = sources.prompt.is_some() && {
+            self.group.follow([Some(bell.as_fd()), sources.prompt, input]);
+            !patience.is_zero() && self.group.is_quiet_for(limit())
+        };
+        let mut ready = if quiet { Ready::default() } else { bell.sleep(sources, input, limit())? };
         ready.socket.unhurried |= !patience.is_zero();
         Ok(ready)
     }
 
     /// Starts to fetch what every wake reads: see [`muster_link::cache`].
-    fn warm(&mut self) {
+    fn warm(&mut self, put_off: bool) {
         let top = 0_u8;
         warm(self);
         warm_bytes((&raw const top).wrapping_sub(STACK), STACK);
-        self.peer.warm(self.woke_at);
         self.app.warm();
+        self.peer.warm(self.woke_at, put_off);
     }
 
     /// Sleeps once, and does all that is then due. Returns whether to go on.
     fn wake(&mut self) -> io::Result<bool> {
-        let ready = self.sleep()?;
-        self.warm();
+        let patience = self.peer.patience(self.woke_at).min(self.fills_in);
+        let ready = self.sleep(patience)?;
+        self.warm(!patience.is_zero());
         let now = self.app.now();
         let slept = now - std::mem::replace(&mut self.woke_at, now);
         let is_due = |timer: Option<Time>| timer.is_some_and(|due| due <= now);

@@ -1,6 +1,7 @@
 //! All that is particular to Linux: the clock and sleeping here, the socket and interfaces below.
 
 mod batch;
+mod group;
 mod interfaces;
 mod udp;
 
@@ -15,6 +16,7 @@ use nix::sys::eventfd::{EfdFlags, EventFd};
 use nix::sys::socket::SockaddrStorage;
 use nix::time::{ClockId, clock_gettime};
 
+pub(super) use self::group::Group;
 pub(super) use self::interfaces::Changes;
 pub use self::interfaces::{Interface, addresses, interfaces};
 pub use self::udp::{Port, Udp, bind};
@@ -42,10 +44,17 @@ fn from_kernel(address: &SockaddrStorage) -> Option<SocketAddr> {
 pub(super) struct Bell(EventFd);
 
 /// Which sources have something to read.
+#[derive(Default)]
 pub(super) struct Ready {
     pub bell: bool,
     pub socket: Lanes<bool>,
     pub input: bool,
+}
+
+impl AsFd for Bell {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
 }
 
 impl Bell {

@@ -1,0 +1,71 @@
+//! Several descriptors that are seldom readable, watched as one.
+//!
+//! A sleep makes the kernel read cold memory for each descriptor that it watches, coming and going.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::time::Duration;
+
+use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
+
+type Members<'a> = [Option<BorrowedFd<'a>>; 3];
+
+#[derive(Default)]
+pub struct Group {
+    numbers: [Option<RawFd>; 3],
+    /// `None` if a member cannot be watched in this way, as a plain file cannot.
+    epoll: Option<Epoll>,
+}
+
+impl Group {
+    /// Starts again if the members are not those of the last time.
+    pub fn follow(&mut self, members: Members) {
+        let numbers = members.map(|member| member.map(|fd| fd.as_raw_fd()));
+        if numbers != self.numbers {
+            *self = Self { numbers, epoll: gather(members).ok() };
+        }
+    }
+
+    /// True after sleeping for all of `limit`. False as soon as a member may be readable.
+    pub fn is_quiet_for(&self, limit: Option<Duration>) -> bool {
+        // `epoll_wait` counts in whole milliseconds, and its finer sibling needs Linux 5.11.
+        self.epoll.as_ref().is_some_and(|epoll| {
+            let mut watched = [PollFd::new(epoll.0.as_fd(), PollFlags::POLLIN)];
+            ppoll(&mut watched, limit.map(Into::into), None) == Ok(0)
+        })
+    }
+}
+
+fn gather(members: Members) -> io::Result<Epoll> {
+    let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+    for member in members.into_iter().flatten() {
+        epoll.add(member, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
+    }
+    Ok(epoll)
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::sys::eventfd::EventFd;
+
+    use super::*;
+
+    #[test]
+    fn it_is_quiet_only_while_every_present_member_is() {
+        let [old, new] = [(); 2].map(|()| EventFd::new().unwrap());
+        let mut group = Group::default();
+        let mut is_quiet = |member: BorrowedFd| {
+            group.follow([None, Some(member), None]);
+            group.is_quiet_for(Some(Duration::ZERO))
+        };
+        assert!(is_quiet(old.as_fd()));
+        old.write(1).unwrap();
+        assert!(!is_quiet(old.as_fd()) && is_quiet(new.as_fd()));
+        new.write(1).unwrap();
+        assert!(!is_quiet(new.as_fd()));
+        new.read().unwrap();
+        assert!(is_quiet(new.as_fd()));
+        assert!(!is_quiet(tempfile::tempfile().unwrap().as_fd()));
+    }
+}
