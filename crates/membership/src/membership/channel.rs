@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{Membership, Who};
 use crate::lookout::Lookout;
 use crate::tuning::REPEAT_EVERY;
-use crate::{CommandError, Refusal, View};
+use crate::{CommandError, View};
 
 /// When a peer that finds no call on a channel opens one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,11 +135,6 @@ impl Membership {
     /// Says whether this peer is on its way to a relative. A call of one then admits nobody.
     pub fn set_merging(&mut self, merging: bool) {
         self.merging = merging;
-    }
-
-    /// Tells the person why another call of the channel will not have them.
-    pub fn handle_rebuff(&mut self, refusal: Refusal) {
-        self.refuse(refusal);
     }
 
     pub(super) fn is_giving_way(&self) -> bool {

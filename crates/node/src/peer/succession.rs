@@ -300,7 +300,8 @@ impl Peer {
         let Part::Merging { into, until, leads_others } = self.calls[at].part else { return false };
         // The person has asked to follow, and must hear that they need a new ticket for it.
         let refused = self.position(into).and_then(|trial| self.calls[trial].final_refusal(now));
-        let refused = refused.filter(|_| !leads_others).map(Event::Refused);
+        let alone = self.calls[at].membership.is_alone_on_channel();
+        let refused = refused.filter(|_| !leads_others || alone).map(Event::Refused);
         self.actions.extend(refused.map(|event| Action::Event(self.calls[at].id(), event)));
         let Some(trial) = self.position(into).filter(|_| now < until) else {
             self.calls[at].membership.renew_offer();
@@ -313,9 +314,9 @@ impl Peer {
         let membership = &mut other.membership;
         membership.renew_ticket(now, &own.membership);
         let status = membership.status(now);
-        match status.refusal.filter(|_| own.membership.channel().is_some()) {
-            Some(refusal @ (Refusal::Barred | Refusal::Revoked)) => {
-                own.membership.handle_rebuff(refusal);
+        let frozen = (status.phase == Phase::CutOff).then_some(Refusal::CutOff);
+        match status.refusal.or(frozen).filter(|_| own.membership.channel().is_some()) {
+            Some(Refusal::Barred | Refusal::Revoked) => {
                 own.part = Part::Own { merge_after: now + REBUFFED };
                 return true;
             }
