@@ -229,3 +229,40 @@ impl Word {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use muster_org::{Authority, Person};
+
+    use super::*;
+
+    fn card(organisation: u8, callsign: &str) -> Card {
+        let name: Name = callsign.parse().unwrap();
+        let person = Person { name: name.clone(), callsign: name.clone(), channels: Vec::new() };
+        Authority::new(name, &[organisation; 32]).card(&person, 0)
+    }
+
+    /// Whether Ben believes a caller who has got through his gate, shows `shown`, and signs the
+    /// line with `signer`'s key and with this change to the nonce.
+    fn is_believed(shown: &Card, signer: &Card, change: u8) -> bool {
+        let (now, ben) = (Time::default(), card(1, "Ben"));
+        let mut doorbell = Lines::new(Direction::Incoming, ben, Random::from_seed([1; 32]));
+        let caller = Links::new(Random::from_seed([2; 32])).incarnation();
+        doorbell.open(now, caller, [0; 16], ([192, 0, 2, 1], 1).into());
+        let line = (caller, doorbell.links.incarnation(), [change; 16]);
+        let (credential, signature) =
+            (shown.credential().clone(), signer.identity().sign(PURPOSE, &line));
+        let message = wire::encode(&Message { credential, signature, word: Word::Here });
+        doorbell.handle_message(now, caller, &message);
+        doorbell.proven().count() == 1
+    }
+
+    #[test]
+    fn knowing_the_gate_proves_nothing() {
+        let (ana, eve, foreign) = (card(1, "Ana"), card(1, "Eve"), card(2, "Ana"));
+        assert!(is_believed(&ana, &ana, 0));
+        assert!(!is_believed(&ana, &eve, 0), "somebody else's credential");
+        assert!(!is_believed(&foreign, &foreign, 0), "another organisation's");
+        assert!(!is_believed(&ana, &ana, 1), "a signature of an earlier line");
+    }
+}

@@ -227,24 +227,17 @@ impl Phone {
                 self.count_ring(now, who.device)
             }
         };
-        if let Some(miss) = refusal {
-            return self
-                .doorbell
-                .get(&line)
-                .into_iter()
-                .for_each(|l| l.end(now, Some(miss.clone())));
+        let Some(open) = self.doorbell.get(&line) else { return };
+        if refusal.is_some() {
+            return open.end(now, refusal);
         }
-        if let Some(line) = self.doorbell.get(&line) {
-            peer.remember(who.device, line.address);
-        }
+        peer.remember(who.device, open.address);
         let busy = self.current.is_some() || peer.is_in_rung_call(now);
+        let state = if busy { RingState::Missed(Miss::Busy) } else { RingState::Ringing };
         let ring = self.new_ring(Incoming, who.name.clone(), Some(who), RingState::Ringing);
+        // A ring that finds us busy is current only for as long as it takes to end it.
         let other = self.current.replace(Current { ring, until: now, with: With::Caller(line) });
-        self.enter(
-            now,
-            peer,
-            if busy { RingState::Missed(Miss::Busy) } else { RingState::Ringing },
-        );
+        self.enter(now, peer, state);
         self.current = self.current.take().or(other);
     }
 
