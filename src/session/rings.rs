@@ -5,7 +5,7 @@ use std::time::Duration;
 use muster_node::{
     CallId, Context, Direction, Miss, Name, Ring, RingError, RingId, RingState, Time,
 };
-use muster_voice::Tone;
+use muster_voice::{Microphone, Tone};
 use serde::{Deserialize, Serialize};
 
 use super::call::{Call, Stage};
@@ -131,11 +131,12 @@ impl Session {
         self.audience.announce(news);
     }
 
-    /// Both people asked for this call, so it is like a telephone's: the microphone opens. But a
-    /// sentence that is under way on another call stays there.
+    /// Both people asked for this call, so it is like a telephone's: the microphone opens. A
+    /// sentence on another call stays there while the button is held. An open microphone must move,
+    /// or a whole channel would hear what was meant for one person.
     fn pick_up(&mut self, cx: &mut Context, call: CallId) {
-        let talking = self.sound.as_ref().is_some_and(|sound| sound.is_talking_by_hand());
-        if !talking {
+        let microphone = self.sound.as_ref().map(|sound| sound.talk().microphone());
+        if !matches!(microphone, Some(Microphone::Pressed(_))) {
             // It fails only where there is no sound at all.
             let _ = self.open_microphone(cx, call);
         }

@@ -195,11 +195,6 @@ impl Sound {
         lock(&self.lease).is_some_and(|(_, at)| muster_node::now() < at + LEASE)
     }
 
-    /// Whether the person has the microphone live.
-    pub fn is_talking_by_hand(&self) -> bool {
-        self.options.mic.is_none() && self.talk().target().is_some()
-    }
-
     /// Whether there is anything to play, or anybody to talk to.
     pub fn is_needed(&self) -> bool {
         self.need.holds()

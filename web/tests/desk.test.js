@@ -102,7 +102,9 @@ test("channels are opened, joined muted, talked on, left and joined again", asyn
   await button(bens, "LOG-1 Not joined").tap();
   await button(anas, "LOG-1 2 on the air").waitFor();
 
-  // After a rung call, the button is back on the channel that it was on.
+  // An open microphone moves to a rung call, and afterwards is back on its channel, muted.
+  await button(anas, "Keep microphone open").tap();
+  await sees(anas, "Open microphone on LOG-1");
   await button(anas, "Ben Okafor (B-2) verified").tap();
   await shoot(anas, "person");
   await confirm(anas, "Ring");
