@@ -197,3 +197,11 @@ fn a_view_that_was_chosen_is_recovered_from_its_votes_though_its_voters_restarte
     call.heal().restart("0", "intact").becomes_call_of("0-5", 2_000);
     call.finish();
 }
+
+#[test]
+fn the_subject_of_a_half_voted_expulsion_lets_the_restarted_finish_it() {
+    let mut call = Incident::with_members(3);
+    call.step("do = 'kill', who = '0,1', when = 'proposed'").make("2", "expel").advance(1_000);
+    // Every vote is needed, and only the subject still has the key.
+    call.restart("0,1", "intact").becomes_call_of("0,1", 3_000);
+}

@@ -25,6 +25,11 @@ const QUICK_ROUNDS: u32 = 2;
 impl Membership {
     pub(super) fn lead(&mut self, now: Time, view: &Arc<View>, election: &Election) {
         self.volunteer_vote(now, view, election);
+        // Whoever shares our vote to expel us promises us nothing, so we could only outbid them.
+        if self.acceptor.doubted().contains(&self.me.0) && !self.is_proposing() {
+            self.round.campaign = Campaign::Idle { until: now };
+            return;
+        }
         if self.must_give_up(now, view, election) {
             self.round.campaign = Campaign::Idle { until: now };
         } else if self.overlooks_voters(now) {
@@ -67,6 +72,10 @@ impl Membership {
         }
     }
 
+    fn is_proposing(&self) -> bool {
+        matches!(self.round.campaign, Campaign::Proposing(..))
+    }
+
     /// Another member whose first phase we have answered and not outbid, and who is still at it.
     fn rival(&self, election: &Election) -> Option<&Reach> {
         let ballot =
@@ -100,7 +109,7 @@ impl Membership {
         };
         let outbid = effort.is_some_and(lost)
             || (self.acceptor.promised().is_some_and(|promised| promised > attempt.ballot)
-                && !matches!(self.round.campaign, Campaign::Proposing(..)));
+                && !self.is_proposing());
         // Once somebody has promised, the ballot has outbid the leader and must be finished.
         let unanswered = matches!(&self.round.campaign, Campaign::Preparing(_, canvass) if canvass.promises.is_empty());
         let needless = unanswered
