@@ -73,7 +73,8 @@ fn is_invited(case: &Case, who: Who, by: Micros) -> bool {
 }
 
 /// How many voters the chooser had a path to, at any time while the view was being decided. Votes
-/// wait in a paused peer's socket, so a pause breaks no path.
+/// wait in a paused peer's socket, so a pause breaks no path. A path that leads only to the
+/// chooser counts for a member who did vote, since votes that are shown make a certificate.
 fn reached(case: &Case, before: &Commit, commit: &Commit) -> usize {
     // Real peers outlive the run for a moment, in the world as it last stood.
     let from = (commit.proposed - STEP_SLACK).min(case.script.finished);
@@ -82,7 +83,9 @@ fn reached(case: &Case, before: &Commit, commit: &Commit) -> usize {
         let cut = [who, commit.by].iter().any(|&end| epoch.peers[end].is_isolated());
         let relays = |&who: &Who| epoch.peers[who].zone.is_none() && !epoch.peers[who].dead;
         let relayed = before.seats.keys().chain(commit.seats.keys()).any(relays);
-        !epoch.peers[who].dead && !cut && (relayed || !epoch.parts(who, commit.by))
+        let shown = epoch.leaks(who, commit.by)
+            && commit.votes.iter().any(|&(at, voter, _)| voter == who && at <= commit.at);
+        !epoch.peers[who].dead && !cut && (relayed || shown || !epoch.parts(who, commit.by))
     };
     let voters = before.seats.keys();
     voters.filter(|&&who| who == commit.by || epochs.iter().any(|epoch| linked(epoch, who))).count()

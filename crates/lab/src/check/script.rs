@@ -26,8 +26,8 @@ pub struct Script<'a> {
     pub peers: Vec<Part<'a>>,
     /// The peers that have a step in each call.
     pub casts: Vec<BTreeSet<PeerIndex>>,
-    /// Each split or heal, with every peer's zone. Those in no zone reach all.
-    pub splits: Vec<(Micros, Vec<Option<u16>>)>,
+    /// Each split or heal, with every peer's zone and whether it is one-way. Those in no zone reach all.
+    pub splits: Vec<(Micros, Vec<Option<u16>>, bool)>,
 }
 
 /// What the director did to one peer.
@@ -87,9 +87,9 @@ impl<'a> Script<'a> {
                 for (zone, side) in parted.enumerate() {
                     side.iter().for_each(|&peer| zones[peer] = Some(zone as u16));
                 }
-                self.splits.push((at, zones));
+                self.splits.push((at, zones, *one_way));
             }
-            Deed::Heal => self.splits.push((at, vec![None; self.peers.len()])),
+            Deed::Heal => self.splits.push((at, vec![None; self.peers.len()], false)),
             _ => {}
         }
     }

@@ -37,6 +37,8 @@ pub struct Epoch {
     pub open: bool,
     /// A running member is in no zone, and so relays between all of them.
     pub bridged: bool,
+    /// The split stops only what zone 0 sends to zone 1.
+    pub one_way: bool,
     pub peers: Vec<State>,
 }
 
@@ -132,6 +134,11 @@ impl Epoch {
     /// Whether a split keeps the two apart, with nobody to relay between them.
     pub fn parts(&self, a: Who, b: Who) -> bool {
         !self.bridged && self.splits(a, b)
+    }
+
+    /// Whether a split lets what `from` sends get to `to`, though nothing gets back.
+    pub fn leaks(&self, from: Who, to: Who) -> bool {
+        self.one_way && (self.peers[from].zone, self.peers[to].zone) == (Some(1), Some(0))
     }
 
     /// Whether the two are on different sides of a split.

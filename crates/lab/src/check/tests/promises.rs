@@ -164,6 +164,19 @@ fn a_commit_on_the_small_side_breaks_minority() {
 }
 
 #[test]
+fn across_a_one_way_split_only_votes_that_could_arrive_count() {
+    let breaks = |mute: &[usize], deaf: &[usize], voters: &[usize]| {
+        let mut story = joining(3000);
+        story.deed(1500, Deed::Split { sides: vec![mute.into(), deaf.into()], one_way: true });
+        story.commit(change(2000, voters, &[0, 1, 2, 3]));
+        story.check().broke(Promise::Minority)
+    };
+    assert!(!breaks(&[0, 3], &[1, 2], &[0, 1]));
+    assert!(breaks(&[0, 3], &[1, 2], &[0]), "those whom it hears did not vote");
+    assert!(breaks(&[1, 2], &[0, 3], &[0, 1]), "it hears nobody");
+}
+
+#[test]
 fn a_view_just_after_the_run_is_judged_by_how_things_last_stood() {
     let mut story = Story::new(3, 3000);
     story.commit(change(3500, &[0, 1], &[0, 1]));

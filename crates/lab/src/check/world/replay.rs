@@ -38,7 +38,8 @@ pub fn replay(script: &Script, cast: &Cast, chain: &Chain) -> (Vec<Epoch>, Vec<M
 /// Something that changes the world.
 enum Turn<'a> {
     Deed(Who, &'a Deed),
-    Split(&'a [Option<u16>]),
+    /// Each peer's zone, and whether the first zone still hears the second.
+    Split(&'a [Option<u16>], bool),
     Commit(&'a Commit),
     /// The peer has no more part in the call with this id, though a view may seat it.
     Gone(Who, CallId),
@@ -67,7 +68,8 @@ impl<'a> Builder<'a> {
     fn apply(&mut self, at: Micros, turn: Turn<'a>) {
         match turn {
             Turn::Deed(who, deed) => self.suffer(at, who, deed),
-            Turn::Split(zones) => {
+            Turn::Split(zones, one_way) => {
+                self.now.one_way = one_way;
                 let peers = self.now.peers.iter_mut().zip(self.cast.iter());
                 peers.for_each(|(state, witness)| state.zone = zones[witness.peer]);
             }
@@ -309,7 +311,7 @@ impl Turn<'_> {
                     | Network(..)
                     | Disk { .. }
             ),
-            Turn::Split(zones) => zones.iter().any(Option::is_some),
+            Turn::Split(zones, _) => zones.iter().any(Option::is_some),
             _ => false,
         }
     }
@@ -396,7 +398,9 @@ fn holds_successor(witness: &Witness, chain: &Chain, restored: &Noted) -> bool {
 fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Chain) -> Vec<(Micros, Turn<'a>)> {
     let mut turns: Vec<_> =
         chain.commits.iter().map(|view| (view.at, Turn::Commit(view))).collect();
-    turns.extend(script.splits.iter().map(|(at, zones)| (*at, Turn::Split(zones))));
+    turns.extend(
+        script.splits.iter().map(|(at, zones, one_way)| (*at, Turn::Split(zones, *one_way))),
+    );
     turns.extend(chain.doubts.values().flat_map(BTreeMap::values).map(|at| (*at, Turn::Reassess)));
     for (who, witness) in cast.iter().enumerate() {
         turns.extend(witness.part.deeds.iter().map(|(at, deed)| (*at, Turn::Deed(who, deed))));
