@@ -67,6 +67,13 @@ impl Companions {
         oldest: Option<ViewNumber>,
     ) {
         let kept = |holder| next.seat_of(holder).is_some_and(|seat| seat.since <= last.number);
+        // Two who were seated together again, and are parted anew, do not go back to older keys.
+        let again = |holder| {
+            [me, holder].iter().all(|it| last.seat_of(*it).is_some()) && !(kept(me) && kept(holder))
+        };
+        for parting in &mut self.partings {
+            parting.peers.retain(|peer, device| !again((*device, *peer)));
+        }
         if let Some(oldest) = oldest.filter(|_| last.seat_of(me).is_some()) {
             let holders = last.seats.iter().map(|seat| (seat.device, seat.incarnation));
             // A member of the majority keeps nothing for those whom it drops.

@@ -139,6 +139,18 @@ fn a_companion_that_leaves_and_joins_again_is_a_companion_no_more() {
 }
 
 #[test]
+fn a_companion_that_is_back_and_is_dropped_again_does_not_revive_the_old_key() {
+    let mut call = split();
+    let old = call.peers[4].sealed[0].1.view;
+    call.commit((4..7).map(Join));
+    call.run(4_000);
+    let (dropped_at, view) = (call.now, call.decide([Drop(5)]));
+    call.install([0, 1, 2, 3, 4, 6], &view);
+    call.run(500);
+    assert!(call.last_sealed(4, old).unwrap() < dropped_at);
+}
+
+#[test]
 fn a_key_that_nothing_replaces_lasts_for_a_day() {
     let mut call = Call::new(2, 2);
     call.commit([]);
