@@ -36,6 +36,9 @@ pub enum Reason {
     NoPeer = 22,
     BadHome = 23,
     BadAddress = 24,
+    NoSound = 25,
+    /// The peer at an address speaks another wire format.
+    OtherVersion = 26,
     Declined = 30,
     NoAnswer = 31,
     Busy = 32,
@@ -43,8 +46,6 @@ pub enum Reason {
     /// A name fits several people.
     Ambiguous = 34,
     RingCancelled = 35,
-    BadLog = 50,
-    NoSound = 25,
     /// A member holds a notice about this device.
     Revoked = 40,
     BadCard = 41,
@@ -52,6 +53,7 @@ pub enum Reason {
     BadRoster = 43,
     /// The home has no card, or no organisation's key, and the command needs one.
     NoOrganisation = 44,
+    BadLog = 50,
 }
 
 impl Reason {

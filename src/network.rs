@@ -4,7 +4,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 
 use clap::Args;
 use clap::builder::FalseyValueParser;
-use muster_node::DEFAULT_PORT;
+use muster_node::{DEFAULT_PORT, WIRE_VERSION};
 use serde::{Deserialize, Serialize};
 
 use crate::report::SoundState;
@@ -12,6 +12,8 @@ use crate::report::SoundState;
 /// What to try when nobody answers.
 pub const NO_PATH: &str = "check that you are on a member's network, ask for a new ticket, or give \
     a member's address with --via. `muster doctor` tests the way";
+
+pub const SAME_VERSION: &str = "The two cannot talk until both have the same version.";
 
 /// Where a peer listens, and how it finds others.
 #[derive(Args)]
@@ -67,6 +69,11 @@ impl MemberPath {
         };
         format!("{name}: {way}{nat}. Round trip {round_trip_ms} ms, {loss_percent}% lost.")
     }
+}
+
+pub fn other_version(address: SocketAddr, version: u8) -> String {
+    let age = if version > WIRE_VERSION { "a newer" } else { "an older" };
+    format!("The device at {address} runs {age} version of Muster.")
 }
 
 pub fn list(addresses: impl IntoIterator<Item = impl ToString>) -> String {

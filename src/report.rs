@@ -110,6 +110,11 @@ pub enum Report {
     Via {
         addresses: Vec<std::net::SocketAddr>,
     },
+    /// A neighbour speaks another wire format.
+    OtherVersion {
+        address: std::net::SocketAddr,
+        version: u8,
+    },
     /// What `doctor` asks of a running peer.
     Network(NetworkState),
     /// One of the doctor's results.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use muster_node::Kind;
 
+use crate::network;
 use crate::report::{
     CallState, ChannelState, Heard, Members, Parting, Place, Proposal, Question, Report, Speaker,
     Standing,
@@ -61,7 +62,11 @@ impl Narrator {
             Report::Page { address } => return Some(address.clone()),
             Report::NoPage(why) => return Some(sentence(&why.message)),
             Report::Via { addresses } => {
-                return Some(format!("Also looking at {}.", crate::network::list(addresses)));
+                return Some(format!("Also looking at {}.", network::list(addresses)));
+            }
+            Report::OtherVersion { address, version } => {
+                let other = network::other_version(*address, *version);
+                return Some(format!("{other} {}", network::SAME_VERSION));
             }
             Report::Check(check) => return Some(check.describe()),
             Report::Path(path) => return Some(format!("{:20}{}", "", path.describe())),

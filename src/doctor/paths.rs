@@ -10,7 +10,7 @@ use muster_node::{
 
 use super::Check;
 use crate::failure::{Failure, Reason};
-use crate::network::{NetworkState, list};
+use crate::network::{NetworkState, SAME_VERSION, list, other_version};
 use crate::report::Report;
 
 const SILENT: &str = "Check the address and port with `muster doctor` on that device, that Muster \
@@ -52,13 +52,26 @@ impl Inquiry<'_> {
             return;
         };
         let of = |addresses: &[SocketAddr]| -> Vec<_> {
-            found.iter().filter(|one| addresses.contains(&one.address)).copied().collect()
+            let ours = found.iter().filter(|one| one.other_version.is_none());
+            ours.filter(|one| addresses.contains(&one.address)).copied().collect()
         };
+        for one in &found {
+            let Some(version) = one.other_version else { continue };
+            let other = Check::ok("version", other_version(one.address, version));
+            let wanted = self.given.contains(&one.address) || named.contains(&one.address);
+            check(if wanted {
+                other.fail(Reason::OtherVersion, SAME_VERSION)
+            } else {
+                other.note(SAME_VERSION)
+            });
+        }
         neighbours(&of(&nearby), &of(&met)).into_iter().for_each(&mut check);
         of(&self.given).iter().for_each(|one| check(address(one, &own, true)));
         let also = of(&typed).into_iter().filter(|one| !self.given.contains(&one.address));
         also.for_each(|one| check(address(&one, &own, false)));
-        call.inspect(|_| check(ticket(&of(&named), &found)));
+        if call.is_some() && (named.is_empty() || !of(&named).is_empty()) {
+            check(ticket(&of(&named), &found));
+        }
 
         let paths = self.peer.map_or(&[][..], |peer| &peer.paths);
         if !paths.is_empty() {

@@ -4,7 +4,9 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use muster_node::{Authority, Card, Disk, Entry, Folder, Name, Register, fresh_random};
+use muster_node::{
+    Authority, Card, Disk, Entry, Folder, HomeError, Name, PaperError, Register, fresh_random,
+};
 
 use super::news::{Holder, News, Organisation, lines};
 use super::{device, files, rows};
@@ -185,10 +187,11 @@ impl Cabinet {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             bytes => bytes.map_err(|error| unusable(&self.home, error))?,
         };
-        String::from_utf8_lossy(&text).parse().map(Some).map_err(|_| {
-            Reason::NoOrganisation.because(format!(
+        String::from_utf8_lossy(&text).parse().map(Some).map_err(|error| match error {
+            PaperError::Version(_) => HomeError::Version(path).into(),
+            _ => Reason::NoOrganisation.because(format!(
                 "{path:?} is damaged: move it away, and run `muster org restore` on a backup"
-            ))
+            )),
         })
     }
 }
@@ -201,5 +204,5 @@ fn taken(home: &Path, held: &Register) -> Failure {
 }
 
 fn unusable(home: &Path, error: io::Error) -> Failure {
-    muster_node::HomeError::Io(home.to_owned(), error).into()
+    HomeError::Io(home.to_owned(), error).into()
 }

@@ -171,7 +171,10 @@ fn is_news(report: &Report) -> bool {
         Report::Poll(poll) => poll.carried.is_some(),
         _ => matches!(
             report,
-            Report::NoPage(_) | Report::RecordLost { .. } | Report::NoAnswer { .. }
+            Report::NoPage(_)
+                | Report::OtherVersion { .. }
+                | Report::RecordLost { .. }
+                | Report::NoAnswer { .. }
         ),
     }
 }

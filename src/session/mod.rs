@@ -315,6 +315,7 @@ impl Session {
     /// Acts on every deadline, and ends the session if nothing is left to stay for.
     fn review(&mut self, cx: &mut Context) {
         self.follow_move(cx);
+        self.report_other_versions(cx);
         self.review_channels(cx);
         self.review_ring(cx);
         let statuses = cx.peer.status(cx.now);

@@ -14,6 +14,8 @@ pub struct Whereabouts {
     pub discovery: bool,
     /// The peer's best address, when last looked at.
     address: Option<SocketAddr>,
+    /// How many neighbours of another version have been reported.
+    other_versions: usize,
 }
 
 impl Session {
@@ -29,6 +31,13 @@ impl Session {
         let before = self.whereabouts.address.replace(*best);
         if before.is_some_and(|before| !present.any(|at| *at == before)) {
             self.calls.values_mut().for_each(|call| call.owes_ticket |= call.view.is_some());
+        }
+    }
+
+    pub(super) fn report_other_versions(&mut self, cx: &Context) {
+        for &(address, version) in &cx.peer.other_versions()[self.whereabouts.other_versions..] {
+            self.whereabouts.other_versions += 1;
+            self.audience.announce(Report::OtherVersion { address, version });
         }
     }
 

@@ -13,3 +13,4 @@ mod sound;
 mod support;
 mod tickets;
 mod up;
+mod versions;

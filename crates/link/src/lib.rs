@@ -21,6 +21,7 @@ mod strays;
 mod table;
 mod time;
 mod uplink;
+mod version;
 mod window;
 pub mod wire;
 
@@ -34,4 +35,5 @@ pub use links::*;
 pub use name::{Name, NameError};
 pub use random::Random;
 pub use time::{Time, ms};
+pub use version::{Mismatches, WIRE_VERSION};
 pub use window::Window;

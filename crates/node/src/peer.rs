@@ -251,6 +251,7 @@ impl Peer {
             && !self.ringing.handle_datagram(now, from, datagram)
         {
             self.wary_until = now + WARY_FOR;
+            self.handle_other_version(now, from, datagram);
             self.calls
                 .iter_mut()
                 .for_each(|call| call.membership.links().handle_stray(now, from, datagram));

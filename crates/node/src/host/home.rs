@@ -9,10 +9,15 @@ use data_encoding::HEXLOWER;
 use zeroize::Zeroizing;
 
 use crate::store::notices;
-use crate::{Card, Disk, Folder, Identity, Notice, fresh_random};
+use crate::{Card, Disk, Folder, Identity, Notice, PaperError, fresh_random};
 
 const CALLS: &str = "calls";
 const CARD: &str = "card";
+/// The version of the home as a whole. It speaks for the files that have no room for their own:
+/// the settings, the addresses and the tombstones. It rises whenever any file's does.
+const FORMAT: &str = "format";
+const FORMAT_LABEL: &str = "muster-home ";
+const FORMAT_VERSION: u32 = 1;
 const IDENTITY: &str = "identity";
 const IDENTITY_LABEL: &str = "muster-identity";
 const IDENTITY_VERSION: &str = "1";
@@ -38,8 +43,8 @@ pub enum HomeError {
          become a new device"
     )]
     DamagedIdentity(PathBuf),
-    /// The identity is in another release's format. It is left as it is.
-    #[error("the identity in {0} was made by another version of Muster")]
+    /// This file is in another release's format. Nothing has been changed.
+    #[error("{0} was made by another version of Muster: run that version, or use another home")]
     Version(PathBuf),
     /// The card is not what was written. It is left as it is.
     #[error("the card in {0} is damaged: give the original to `muster init` again")]
@@ -67,7 +72,10 @@ impl Home {
             bytes => Zeroizing::new(bytes.map_err(|error| HomeError::Io(path.to_owned(), error))?),
         };
         let card = String::from_utf8_lossy(&text).parse();
-        card.map(Some).map_err(|_| HomeError::DamagedCard(path.join(CARD)))
+        card.map(Some).map_err(|error| match error {
+            PaperError::Version(_) => HomeError::Version(path.join(CARD)),
+            _ => HomeError::DamagedCard(path.join(CARD)),
+        })
     }
 
     /// The same for the notices that it has saved.
@@ -84,7 +92,11 @@ impl Home {
             TryLockError::WouldBlock => HomeError::InUse(path.to_owned()),
             TryLockError::Error(error) => failed(error),
         })?;
+        check_format(path)?;
         if let Some(card) = new_card {
+            if let Err(later @ HomeError::Version(_)) = Self::peek_card(path) {
+                return Err(later);
+            }
             folder.replace(CARD, card.text().as_bytes()).map_err(failed)?;
         }
         let card = Self::peek_card(path)?;
@@ -142,6 +154,18 @@ impl Drop for Home {
     fn drop(&mut self) {
         let _ = self.lock.unlock();
     }
+}
+
+/// A home that states no format is new, or lost the line in a power cut, and is given ours.
+fn check_format(home: &Path) -> Result<(), HomeError> {
+    let line = std::fs::read_to_string(home.join(FORMAT)).unwrap_or_default();
+    match line.trim().strip_prefix(FORMAT_LABEL).and_then(|number| number.parse().ok()) {
+        Some(FORMAT_VERSION) => {}
+        Some(_) => return Err(HomeError::Version(home.to_owned())),
+        // A full disk must not keep anybody from talking.
+        None => _ = std::fs::write(home.join(FORMAT), format!("{FORMAT_LABEL}{FORMAT_VERSION}\n")),
+    }
+    Ok(())
 }
 
 /// One line: a label, a version, the seed, and the public key, which doubles as a checksum.

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use muster_link::{Hail, LinkEvent, Links, ms};
+use muster_link::{Hail, LinkEvent, Links, Mismatches, ms};
 use muster_membership::Membership;
 
 use super::lan::Lan;
@@ -27,6 +27,8 @@ pub struct Sounding {
     pub reply: Option<(Duration, SocketAddr)>,
     /// Whether a member of the call that was asked for answered there.
     pub in_call: bool,
+    /// The wire format of a peer that said that it speaks another.
+    pub other_version: Option<u8>,
 }
 
 /// The peers that multicast DNS shows on the interfaces of `bound`. Nothing is announced.
@@ -52,7 +54,8 @@ pub fn sound_out(
         let ([a, b, c, d, e], [f, g]) = (salt, (target as u16).to_be_bytes());
         Hail([a, b, c, d, e, f, g, turn])
     };
-    let silent = |&(address, _): &_| Sounding { address, reply: None, in_call: false };
+    let silent =
+        |&(address, _): &_| Sounding { address, reply: None, in_call: false, other_version: None };
     let mut found: Vec<_> = targets.iter().map(silent).collect();
     let is_open = |found: &[Sounding], at: usize| {
         found[at].reply.is_none() || targets[at].1.is_some() && !found[at].in_call
@@ -74,6 +77,9 @@ pub fn sound_out(
                     && let Some(one) = found.get_mut(usize::from(u16::from_be_bytes([f, g])))
                 {
                     one.reply.get_or_insert((now - sent_at(turn), seen_at));
+                }
+                if let Some(one) = found.iter_mut().find(|one| one.address == from) {
+                    one.other_version = one.other_version.or(Mismatches::replied(datagram));
                 }
                 links.handle_datagram(now, from, datagram);
             });

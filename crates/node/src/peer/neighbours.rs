@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_link::{CallId, DeviceId, Hail, Hails, Time};
+use muster_link::{CallId, DeviceId, Hail, Hails, Mismatches, Time};
 use muster_membership::{Neighbours, Route};
 
 use super::{Action, Peer};
@@ -14,11 +14,15 @@ const ROUND: Duration = Duration::from_secs(1);
 const EAGER_ROUNDS: u32 = 600;
 /// After that, hails only keep a NAT open, which commonly takes one in 30 s.
 const KEEP_OPEN: Duration = Duration::from_secs(15);
+/// How many neighbours of another version are named in one run of a peer.
+const MAX_OTHER_VERSIONS: usize = 8;
 
 /// What keeps the list current, and the way to typed addresses open.
 #[derive(Default)]
 pub(super) struct Upkeep {
     hails: Hails,
+    mismatches: Mismatches,
+    other_versions: Vec<(SocketAddr, u8)>,
     remember_at: Time,
     /// Whether [`Neighbours::met`] has changed since the host last took it.
     unsaved: bool,
@@ -76,6 +80,24 @@ impl Peer {
     /// How each other member of a call is reached.
     pub fn routes(&self, call: CallId) -> Vec<Route> {
         self.position(call).iter().flat_map(|at| self.calls[*at].membership.routes()).collect()
+    }
+
+    /// The first few neighbours that have said that they speak another wire format, and which.
+    /// It only grows.
+    pub fn other_versions(&self) -> &[(SocketAddr, u8)] {
+        &self.upkeep.other_versions
+    }
+
+    pub(super) fn handle_other_version(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
+        self.actions.extend(self.upkeep.mismatches.reply(now, from, datagram).map(Action::Send));
+        let known = &mut self.upkeep.other_versions;
+        if let Some(version) = Mismatches::replied(datagram)
+            && known.len() < MAX_OTHER_VERSIONS
+            && known.iter().all(|(at, _)| *at != from)
+            && self.neighbours.ranked().contains(&from)
+        {
+            known.push((from, version));
+        }
     }
 
     /// Returns whether the datagram is a hail, or the reply to one.
