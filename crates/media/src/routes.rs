@@ -11,6 +11,7 @@ use std::time::Duration;
 use muster_link::{Health, Incarnation, Links, Time, ms};
 use muster_membership::{Seat, SeatIndex, View};
 
+use crate::frame::PERIOD;
 use crate::keychain::Keychain;
 use crate::listeners::{Listener, Listeners};
 use crate::seats::Seats;
@@ -112,7 +113,8 @@ impl Planner<'_> {
         };
         let mut routes = Routes::default();
         let mut column = Vec::new();
-        for place in 0..width {
+        // Columns take turns at the spare packets, or the dead of the first could use them all.
+        for place in (0..width).map(|place| (place + self.turn()) % width) {
             let seats = audience.of(self.view).filter(|(at, _)| usize::from(*at) % width == place);
             if matches!(self.shape, Shape::Grid) && place == my_seat % width && roomy {
                 seats.for_each(|(index, _)| routes.direct.insert(index));
@@ -175,7 +177,16 @@ impl Planner<'_> {
                 break;
             }
         }
-        best
+        let Some((_, least)) = best.filter(|(_, flaws)| flaws.unheard) else { return best };
+        // One who has had no frame cannot complain, so each is tried in turn until one reports.
+        let untried = column.iter().filter(|other| self.is_alive(other) && self.is_overdue(other));
+        let next = untried.clone().nth(self.turn() % untried.count().max(1));
+        next.map(|other| (other.index, least)).or(best)
+    }
+
+    /// Counts the frames of this talk.
+    fn turn(&self) -> usize {
+        ((self.now - self.spurt_at).as_micros() / PERIOD.as_micros()) as usize
     }
 
     fn flaws(&self, candidate: &Candidate, fastest: Duration, shaken_at: Option<Time>) -> Flaws {

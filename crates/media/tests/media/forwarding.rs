@@ -202,6 +202,19 @@ fn a_tree_does_not_keep_a_forwarder_that_was_dead_before_the_first_word() {
 }
 
 #[test]
+fn a_tree_finds_the_few_who_are_left_when_the_first_word_follows_a_split() {
+    let mut call = thin();
+    call.talk([]);
+    call.run(3_000);
+    let with_us = |at: &usize| at % 7 == 1;
+    (0..MEMBERS).filter(with_us).for_each(|at| call.network.ports[at].side = 1);
+    call.talk([1]);
+    let frames = call.listen(1_000);
+    let gap = call.gap_ms((0..MEMBERS).filter(with_us), &frames);
+    assert!(gap <= 300, "{gap} ms");
+}
+
+#[test]
 fn an_uplink_that_shrinks_in_mid_sentence_is_noticed_and_so_is_its_recovery() {
     let mut call = Call::silent(MEMBERS, MEMBERS);
     call.talk([1]);
