@@ -1,12 +1,55 @@
 //! When two staying peers could have no key in common, whatever the protocol did. Their gap is
 //! reported, but it is held to the promise of progress and not to the promise of time.
 
+use std::ops::Range;
+
+use super::chain::Commit;
 use super::spans::Spans;
 use super::witness::Who;
-use super::{Case, NEVER};
+use super::{Case, Micros, NEVER};
+use crate::record::Deed;
 
 pub fn without_common_key(case: &Case, a: Who, b: Who) -> Spans {
-    [(a, b), (b, a)].into_iter().flat_map(|(out, other)| shut_out(case, out, other)).collect()
+    let shut = [(a, b), (b, a)].into_iter().flat_map(|(out, other)| shut_out(case, out, other));
+    shut.chain(yet_to_meet(case, a, b)).collect()
+}
+
+/// When the two were in different relatives, and had not both used their seats in any one view since
+/// either last restarted or hung up. Secrecy then forbids them a common key.
+fn yet_to_meet(case: &Case, a: Who, b: Who) -> Spans {
+    let Case { cast, chain, world, .. } = case;
+    let homes = |at: Micros| cast[a].home(at).zip(cast[b].home(at));
+    let apart = world.when(0..NEVER, |epoch| homes(epoch.span.start).is_some_and(|(a, b)| a != b));
+    let mut starts = [vec![0], fresh_starts(case, a), fresh_starts(case, b)].concat();
+    starts.sort_unstable();
+    let spells = starts.iter().zip(starts.iter().skip(1).chain([&NEVER]));
+    let spells = spells.map(|(from, until)| *from..*until).filter(|it| apart.touches(it.clone()));
+    let unmet = spells.map(|Range { start, end }| {
+        let met = |view: &Commit| {
+            let [a, b] = [a, b].map(|who| seat_used_at(case, view, who, start));
+            Some(view.at.max(a?).max(b?))
+        };
+        start..chain.commits.iter().filter_map(met).min().map_or(end, |at| at.clamp(start, end))
+    });
+    unmet.collect::<Spans>().intersect(&apart)
+}
+
+/// When the peer restarted or hung up.
+fn fresh_starts(case: &Case, who: Who) -> Vec<Micros> {
+    let is_fresh = |deed: &Deed| match *deed {
+        Deed::Leave(_, call) => call == case.cast.call,
+        _ => matches!(deed, Deed::Restart(..)),
+    };
+    case.cast[who].part.deeds.iter().filter(|(_, deed)| is_fresh(deed)).map(|(at, _)| *at).collect()
+}
+
+/// When the peer first went live with its seat in `view`, counting from its last fresh start by `time`.
+fn seat_used_at(case: &Case, view: &Commit, who: Who, time: Micros) -> Option<Micros> {
+    let witness = &case.cast[who];
+    let seat = view.seats.get(&who).filter(|seat| seat.life == witness.part.life_at(time))?;
+    let given = case.chain.get(view.call, seat.since).map_or(0, |given| given.at);
+    let fresh = fresh_starts(case, who).into_iter().rfind(|at| *at <= time).unwrap_or(0);
+    witness.live_from(view.call, given.max(fresh))
 }
 
 /// When `other` knew of a view that omits `out`, and no quorum could seat `out` again.
