@@ -292,7 +292,10 @@ impl Changes<'_> {
         let served = world.when(since..end + 1, |epoch| epoch.peers[who].is_owed_progress());
         let settled = served.intersect(&self.air.stays[who]);
         let saved = cast[who].notes.iter().rev().find_map(|noted| match noted.note {
-            Note::Saved(id) => Some((noted.call, id.number)),
+            // It may still be a leaver in a relative, and save views there.
+            Note::Saved(id) if cast[who].home(end) == Some(noted.call) => {
+                Some((noted.call, id.number))
+            }
             _ => None,
         });
         if let Some((call, number)) = saved
