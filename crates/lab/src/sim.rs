@@ -142,7 +142,7 @@ impl Sim {
                     }
                 }
                 Command::Move(peer) => self.hosts[peer].relocate(),
-                Command::Disk(peer, setting) => self.hosts[peer].set_disk(setting),
+                Command::Disk(peer, setting) => self.hosts[peer].set_disk(self.now, setting),
                 Command::Network(change) => self.network.apply(&change),
                 // The state machine has no wall clock to be wrong.
                 Command::Clock(..) | Command::Stage(_) => {}

@@ -75,7 +75,7 @@ impl Host {
             DiskState::Empty => SimDisk::default(),
         });
         self.store.disk().fuse = None;
-        self.set_disk(briefing.disk);
+        self.set_disk(now, briefing.disk);
         let mut config = briefing.config(self.address);
         if let Some(card) = &self.card {
             (config.identity, config.card) = (card.identity().clone(), Some(card.clone()));
@@ -138,7 +138,14 @@ impl Host {
         }
     }
 
-    pub fn set_disk(&mut self, setting: DiskSetting) {
+    /// On a disk that recovers, only the sync under way stays slow.
+    pub fn set_disk(&mut self, now: Time, setting: DiskSetting) {
+        let mut latest = now + self.sync;
+        let recovers = self.process.as_mut().filter(|_| setting.sync < self.sync);
+        for (ends, _) in recovers.into_iter().flat_map(|process| &mut process.writes) {
+            latest = latest + 2 * setting.sync;
+            *ends = latest.min(*ends);
+        }
         (self.sync, self.store.disk().full) = (setting.sync, setting.full);
     }
 
