@@ -315,6 +315,10 @@ impl<S: Sink> Actor<S> {
         };
         let at = view.charter.ancestors.iter().find_map(|(parent, _)| find(parent))?;
         self.learn_id(at, id);
+        // The peer died before the director heard of the move.
+        if matches!(action, Action::Trace(_, Trace::Restored(_))) {
+            self.roles[at].id.get_or_insert(id);
+        }
         Some(at)
     }
 

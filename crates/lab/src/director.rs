@@ -98,6 +98,8 @@ enum Cue {
     /// The end of the absence that churn began at this time.
     Return(PeerIndex, Time),
     Ask(CallIndex, PeerIndex),
+    /// See whether anybody who is cut off has lost the way.
+    Strays,
     Expel(CallIndex, PeerIndex),
     /// Press again, until this time.
     Regroup(CallIndex, PeerIndex, Time),
@@ -211,11 +213,12 @@ impl Director {
             Cue::Churn(churner) => self.churn(churner),
             Cue::Return(peer, since) => self.end_absence(peer, since),
             Cue::Ask(call, peer) => self.ask_if_due(call, peer),
+            Cue::Strays => self.help_strays(),
             Cue::Expel(call, peer) => self.propose_expulsion(call, peer),
             Cue::Regroup(call, peer, until) => self.press_regroup(call, peer, until),
             Cue::Talk(call) => self.review_talk(call),
             Cue::End => self.end(self.now),
-            Cue::Finish => self.finish(),
+            Cue::Finish => self.finish_if_settled(),
         }
     }
 

@@ -206,3 +206,51 @@ fn a_run_outlasts_the_limit_of_a_wait_that_began_on_a_slow_network() {
     let report = call.report();
     assert!(report.broke(Promise::Progress) && report.failures.is_empty(), "{report}");
 }
+
+#[test]
+fn a_disk_that_recovers_finishes_its_queue_after_one_more_slow_sync() {
+    let mut call = Incident::by_hand(1);
+    call.step("do = 'disk', who = '0', sync_ms = 800");
+    let calls = [(); 3].map(|()| call.start(0, false).call());
+    call.step("do = 'disk', who = '0', sync_ms = 0").advance(900);
+    let statuses = call.operate(0, |peer, now| peer.status(now));
+    assert_eq!(statuses.iter().filter(|status| status.view.is_some()).count(), calls.len());
+}
+
+#[test]
+fn two_who_came_on_the_air_in_different_relatives_are_owed_progress_but_not_time() {
+    let mut call = Incident::with_members(3);
+    call.split(&["0,1", "2"]).advance(3_000).make("2", "regroup").advance(1_000);
+    call.step("do = 'network', who = '0-2', delay_ms = 100").make("0,1", "pause");
+    call.advance(10)
+        .heal()
+        .restart("2", "intact")
+        .make("0,1", "resume")
+        .becomes_call_of("0-2", 5_000);
+    let report = call.finish();
+    assert!(report.timed.gap_ms.max > Some(500.0), "{report}");
+}
+
+#[test]
+fn the_cut_off_are_handed_a_ticket_once_no_address_works() {
+    let mut call = Incident::with_members(2);
+    call.split(&["0", "1"]).advance(2_000).make("0,1", "move").advance(1_000);
+    call.heal().becomes_call_of("0,1", 3_000);
+    call.finish();
+}
+
+#[test]
+fn an_old_disk_that_has_moved_is_handed_a_ticket_once_no_address_on_it_works() {
+    let mut call = Incident::with_members(2);
+    call.make("1", "snapshot").advance(100).make("0", "move").advance(5_000);
+    call.make("1", "kill").make("1", "move").restart("1", "old").becomes_call_of("0,1", 4_000);
+    call.finish();
+}
+
+#[test]
+fn those_who_voted_against_a_bar_accept_it_in_a_merge() {
+    let mut call = Incident::with_members(7);
+    call.split(&["0-3", "4-6"]).advance(3_000).make("4", "regroup").advance(1_000);
+    call.step("do = 'expel', who = '0', vote_no = '1-3'").advance(1_500);
+    call.heal().becomes_call_of("1-6", 5_000);
+}

@@ -28,7 +28,7 @@ pub(super) struct Person {
     pub cut: bool,
     pub out_of_reach: bool,
     pub disk: DiskSetting,
-    pub has_snapshot: bool,
+    pub snapshot_at: Option<Time>,
     pub moved_at: Option<Time>,
     /// How, from which call and when churn took it away.
     pub absence: Option<(Absence, CallIndex, Time)>,
@@ -106,7 +106,7 @@ impl Cast {
             cut: false,
             out_of_reach: false,
             disk: DiskSetting::default(),
-            has_snapshot: false,
+            snapshot_at: None,
             moved_at: None,
             absence: None,
             calls: Vec::new(),

@@ -37,7 +37,7 @@ impl Director {
             Kill => self.kill(peer, false),
             PowerLoss => self.kill(peer, true),
             Snapshot => {
-                self.cast.peers[peer].has_snapshot = true;
+                self.cast.peers[peer].snapshot_at = Some(self.now);
                 self.note(Deed::Other);
                 self.command(Command::Snapshot(peer));
             }
@@ -47,6 +47,9 @@ impl Director {
             Resume => self.resume(peer),
             Network(patch) => self.tune(Peers::from_iter([peer]), *patch),
             Move => {
+                if self.cast.peers.iter().all(|peer| peer.moved_at.is_none()) {
+                    self.cue(self.now, Cue::Strays);
+                }
                 self.cast.peers[peer].moved_at = Some(self.now);
                 self.note(Deed::Move(peer));
                 self.command(Command::Move(peer));
@@ -181,7 +184,7 @@ impl Director {
     }
 
     pub(super) fn restart(&mut self, peer: PeerIndex, disk: DiskState) {
-        if disk == DiskState::Old && !self.cast.peers[peer].has_snapshot {
+        if disk == DiskState::Old && self.cast.peers[peer].snapshot_at.is_none() {
             let why = format!("peer {peer} was to restart with an old disk, but has no snapshot");
             return self.log.failures.push(why);
         }
@@ -189,6 +192,13 @@ impl Director {
         if self.cast.peers[peer].process != Process::Down {
             self.command(Command::Kill(peer));
             self.died(peer);
+        }
+        // An old disk has only the addresses of its day.
+        if let Some(at) = self.cast.peers[peer].snapshot_at.filter(|_| disk == DiskState::Old) {
+            for call in self.cast.peers[peer].calls.clone() {
+                let member = self.cast.member(call, peer);
+                member.lost_at = member.lost_at.min(at);
+            }
         }
         self.start(peer, disk);
     }
@@ -352,7 +362,7 @@ impl Director {
         }
     }
 
-    fn brief_voter(&mut self, call: CallIndex, voter: PeerIndex) {
+    pub(super) fn brief_voter(&mut self, call: CallIndex, voter: PeerIndex) {
         for (subject, against) in self.cast.calls[call].defenders.clone() {
             let stance = Task::Stance(self.cast.peers[subject].device, !against.contains(voter));
             self.order(call, voter, stance);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_node::{Random, Ticket, Time};
+use muster_node::{Phase, Random, Ticket, Time};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -64,6 +64,19 @@ impl Director {
         };
         let lost = |who: &PeerIndex| moved(who) || !self.cast.peers[*who].is_up();
         moved(&peer) && members[&peer].knew.iter().all(lost)
+    }
+
+    /// One who is cut off keeps its seat, so no refusal tells that it has lost the way.
+    pub(super) fn help_strays(&mut self) {
+        for call in 0..self.cast.calls.len() {
+            let cut_off = |member: &Member| member.belongs() && member.phase == Some(Phase::CutOff);
+            for peer in self.cast.present(call, cut_off) {
+                if self.has_lost_the_way(call, peer) {
+                    self.ask_again(call, peer);
+                }
+            }
+        }
+        self.cue(self.now + NOTICES_A_CUT, Cue::Strays);
     }
 
     pub(super) fn refused(&mut self, call: CallIndex, peer: PeerIndex) {
@@ -128,11 +141,15 @@ impl Director {
         };
         asking.handed = true;
         asking.due = asking.due.filter(|_| asking.refused);
+        let forgotten = asking.refused && asking.due.is_none();
         let ticket = match member.intruder {
             true => ticket.counterfeit(&mut Random::from_seed(self.dice.random())),
             false => ticket,
         };
         self.order(call, guest, Task::Join(ticket));
+        if forgotten {
+            self.ask_after(call, guest, ASK_AGAIN);
+        }
     }
 
     fn ask(&mut self, call: CallIndex, peer: PeerIndex) {

@@ -8,6 +8,7 @@ use super::Director;
 use super::cast::{Member, Person, Process};
 use crate::orders::{News, Notice, Roster, Task};
 use crate::record::{CallIndex, PeerIndex};
+use crate::scenario::Peers;
 
 impl Director {
     /// Takes a notice. Those of one peer must come in order, over all its lives.
@@ -125,6 +126,12 @@ impl Director {
         }
         if newly_barred {
             state.expulsions.retain(|peer| !state.members[peer].barred);
+            // Those who stood by the barred accept the vote, should a merge put it to them again.
+            let barred = state.defenders.iter_mut().filter(|(peer, _)| state.members[peer].barred);
+            barred.for_each(|(_, against)| *against = Peers::default());
+            for voter in state.members.keys().copied().collect::<Vec<_>>() {
+                self.brief_voter(call, voter);
+            }
             self.review_talk(call);
         }
     }

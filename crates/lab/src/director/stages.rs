@@ -49,6 +49,11 @@ impl Director {
         }
     }
 
+    /// A request or a drop that was under way unseen may have come to light since the calls settled.
+    pub(super) fn finish_if_settled(&mut self) {
+        if self.every_call(Self::has_settled) { self.finish() } else { self.review_stage() }
+    }
+
     pub(super) fn finish(&mut self) {
         for step in self.script.unfired().filter(|step| step.until.is_none()) {
             self.log.failures.push(format!("the step at line {} never fired", step.line));
