@@ -7,11 +7,10 @@ use clap::{Args, Parser, Subcommand, ValueEnum};
 use muster_lab::cli::LabCommand;
 use muster_node::{Kind, Name};
 
-use crate::destination::join_request;
 use crate::doctor::Doctor;
 use crate::failure::{Failure, Reason};
 use crate::network::{NetworkOptions, parse_via};
-use crate::session::{Audio, Dial, Order, Request};
+use crate::session::Audio;
 use crate::sound::SoundOptions;
 
 /// Encrypted group calls with no server.
@@ -166,7 +165,7 @@ pub struct Start {
     plain: bool,
     /// Add the call to the peer that is already running
     #[arg(long, conflicts_with_all = ["name", "listen", "audio"])]
-    add: bool,
+    pub add: bool,
     #[command(flatten)]
     common: Common,
 }
@@ -176,7 +175,7 @@ pub struct Start {
 pub struct Target {
     /// Which call, by name or the start of its id, if the peer is in several
     #[arg(long, value_name = "NAME")]
-    call: Option<String>,
+    pub call: Option<String>,
     #[command(flatten)]
     common: Common,
 }
@@ -195,16 +194,6 @@ impl From<Named> for Target {
     fn from(Named { name, target }: Named) -> Self {
         Self { call: target.call.or((!name.is_empty()).then(|| name.join(" "))), ..target }
     }
-}
-
-/// What a command comes to.
-pub struct Plan {
-    pub home: PathBuf,
-    pub request: Request,
-    /// Typed addresses, which a peer that is already running must be given first.
-    pub via: Vec<SocketAddr>,
-    /// None if the request is for a peer that is already running.
-    pub start: Option<Start>,
 }
 
 impl Common {
@@ -251,45 +240,5 @@ impl PeerCommand {
 
     pub fn stdout_is_sound(&self) -> bool {
         matches!(self, Self::Up(start) | Self::Ring { start, .. } | Self::Call { start, .. } | Self::Join { start, .. } if start.sound.takes_stdout())
-    }
-
-    pub fn plan(self) -> Result<Plan, Failure> {
-        let home = self.common().home()?;
-        let order = |target: Target, order| (Request::Order { call: target.call, order }, None);
-        let (request, start) = match self {
-            Self::Up(start) => (Request::Up, Some(start)),
-            Self::Call { ask, new, title, start } => {
-                (Request::Call { title, ask, new }, Some(start))
-            }
-            Self::Join { words, start, .. } if words == ["-"] && start.sound.takes_stdin() => {
-                let problem = "standard input cannot carry both the ticket and the sound";
-                return Err(Reason::NotPossible.because(problem));
-            }
-            Self::Join { words, open, start } => (join_request(&home, &words, open)?, Some(start)),
-            Self::Ring { whom, start } => {
-                let words = Vec::from_iter(whom.iter().flat_map(|word| word.split_whitespace()));
-                let name = words.join(" ").parse().map_err(|e| Reason::NotPossible.because(e))?;
-                (Request::Dial(Dial::Ring(name)), Some(start))
-            }
-            Self::Answer(_) => (Request::Dial(Dial::Answer(None)), None),
-            Self::Decline(_) => (Request::Dial(Dial::Decline(None)), None),
-            Self::Events(_) => (Request::Events, None),
-            Self::Page(_) => (Request::Page, None),
-            Self::Via { addresses, .. } => (Request::Via(addresses), None),
-            Self::Status(target) => (Request::Status { call: target.call }, None),
-            Self::Invite { cancel: false, target } => order(target, Order::Invite),
-            Self::Invite { cancel: true, target } => order(target, Order::CancelTickets),
-            Self::Expel { name, target } => order(target, Order::Expel(name.join(" "))),
-            Self::Vote { answer: None, target, .. } => order(target, Order::ListPolls),
-            Self::Vote { answer: Some(answer), name, target } => {
-                let about = (!name.is_empty()).then(|| name.join(" "));
-                order(target, Order::Vote { yes: answer == Answer::Yes, about })
-            }
-            Self::Talk(named) => order(named.into(), Order::Talk),
-            Self::Leave(named) => order(named.into(), Order::Leave),
-            Self::Regroup(target) => order(target, Order::Regroup),
-        };
-        let via = start.iter().flat_map(|start| start.network.via.clone()).collect();
-        Ok(Plan { home, request, via, start: start.filter(|start| !start.add) })
     }
 }

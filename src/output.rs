@@ -31,8 +31,9 @@ impl Output {
         text.map_or(Ok(()), |text| out.write_all((text + "\n").as_bytes()))
     }
 
-    /// Says why the command failed, wherever that can still be said.
-    pub fn fail(&mut self, failure: Failure) -> ExitCode {
+    /// Runs a command. If it fails, this says why, wherever that can still be said.
+    pub fn finish(mut self, command: impl FnOnce(&mut Self) -> Result<(), Failure>) -> ExitCode {
+        let Err(failure) = command(&mut self) else { return ExitCode::SUCCESS };
         let status = ExitCode::from(failure.reason as u8);
         if !self.aside || self.narrator.is_some() {
             let _ = writeln!(io::stderr(), "muster: {}", failure.message);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::doctor::Check;
 use crate::failure::Failure;
 use crate::network::{MemberPath, NetworkState};
-use crate::org::{Disowned, Membership, News, Vetting};
+use crate::org::{Cardholder, Disowned, News, Vetting};
 use crate::ring_news::{MissedRing, RingNews};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,7 +95,7 @@ pub enum Report {
         name: String,
         device: String,
         listen: String,
-        card: Option<Membership>,
+        card: Option<Cardholder>,
         calls: Vec<CallState>,
         sound: Vec<SoundState>,
         channels: Vec<ChannelState>,

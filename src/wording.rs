@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use muster_node::Kind;
 
+use crate::names::tag;
 use crate::network;
 use crate::report::{
     CallState, ChannelState, Heard, Members, Parting, Place, Proposal, Question, Report, Speaker,
     Standing,
 };
 use crate::ring_news::{MissedRing, RingNews};
-use crate::roster::tag;
 
 /// A longer list of names is cut short.
 const MAX_NAMES: usize = 8;

@@ -13,7 +13,7 @@ use super::story::Story;
 use super::{Entry, Line, print};
 use crate::args::Common;
 use crate::failure::{Failure, Reason};
-use crate::roster::{find, tag};
+use crate::names::{find, tag};
 
 #[derive(Args)]
 pub struct LogCommand {

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use jiff::tz::TimeZone;
 
 use super::story::{Happening, Row, Story};
-use crate::roster::tag;
+use crate::names::tag;
 
 const COLUMNS: [&str; 10] = [
     "time",

@@ -9,7 +9,7 @@ use muster_node::{ChainLink, DeviceId, Digest, Fate, Finding, View, ViewNumber};
 use serde::Serialize;
 
 use super::{Entry, Line};
-use crate::roster::{label, tag};
+use crate::names::{label, tag};
 use crate::session::safety_code;
 
 /// One thing that happened.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use muster_node::{Card, Home, HomeError, Notice, Notices, PaperError, Store, ViewNumber};
 
 use super::files;
-use super::news::{Disowned, Membership, News};
+use super::news::{Cardholder, Disowned, News};
 use crate::control;
 use crate::failure::{Failure, Reason};
 use crate::output::Output;
@@ -34,7 +34,7 @@ pub fn init(path: &Path, words: &[String], replace: bool) -> Result<News, Failur
         Err(error) => return Err(error.into()),
     }
     Home::enrol(path, &card)?;
-    Ok(News::Initialised(Membership::of(&card)))
+    Ok(News::Initialised(Cardholder::of(&card)))
 }
 
 /// The home becomes another device, and its saved calls are of no use to that. A person's own

@@ -9,7 +9,7 @@ use muster_node::{Card, Credential, Entry, Folder, Register};
 
 use super::news::{Enrolment, Holder, Leftover, News, Organisation, Why};
 use super::office::Office;
-use super::{files, rows, sheet};
+use super::{files, roster, sheet};
 use crate::failure::{Failure, Reason};
 
 const SHEET: &str = "cards.html";
@@ -17,7 +17,7 @@ const SHEET: &str = "cards.html";
 const NOTICES: &str = "revoked.notices";
 
 pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<News, Failure> {
-    let people = rows::parse(&files::read(roster, Reason::BadRoster)?).map_err(|problem| {
+    let people = roster::parse(&files::read(roster, Reason::BadRoster)?).map_err(|problem| {
         Reason::BadRoster
             .because(format!("no card was written, because of {roster:?}:\n  {problem}"))
     })?;

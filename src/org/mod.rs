@@ -5,7 +5,7 @@ mod enrol;
 mod files;
 mod news;
 mod office;
-mod rows;
+mod roster;
 mod sheet;
 mod vetting;
 
@@ -15,7 +15,7 @@ use std::process::ExitCode;
 use clap::Subcommand;
 use muster_node::Name;
 
-pub use self::news::{Disowned, Membership, News};
+pub use self::news::{Cardholder, Disowned, News};
 use self::office::Office;
 pub use self::vetting::Vetting;
 use crate::args::Common;
@@ -106,10 +106,9 @@ impl EnrolmentCommand {
             | OrgCommand::Backup { common, .. }
             | OrgCommand::Restore { common, .. },
         )) = &self;
-        let mut output = Output::new(common.json, false);
-        let news = common.home().and_then(|home| self.carry_out(home));
-        let printed = news.and_then(|news| Ok(output.print(&Report::Enrolment(news))?));
-        printed.map_or_else(|failure| output.fail(failure), |()| ExitCode::SUCCESS)
+        let home = common.home();
+        Output::new(common.json, false)
+            .finish(|output| Ok(output.print(&Report::Enrolment(self.carry_out(home?)?))?))
     }
 
     fn carry_out(self, home: PathBuf) -> Result<News, Failure> {

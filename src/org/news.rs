@@ -5,7 +5,7 @@ use std::fmt::{self, Display};
 use muster_node::{Card, Entry, Notice, Register};
 use serde::{Deserialize, Serialize};
 
-use crate::roster::tag;
+use crate::names::tag;
 
 /// A longer list is cut short in words. JSON has all of it.
 const MAX_LISTED: usize = 20;
@@ -30,7 +30,7 @@ pub enum News {
         file: String,
     },
     Restored(Organisation),
-    Initialised(Membership),
+    Initialised(Cardholder),
     NoticesTaken {
         new: Vec<Disowned>,
         held: usize,
@@ -88,7 +88,7 @@ pub enum Why {
 
 /// What a device's own card says.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Membership {
+pub struct Cardholder {
     #[serde(flatten)]
     holder: Holder,
     organisation: String,
@@ -125,7 +125,7 @@ impl Holder {
     }
 }
 
-impl Membership {
+impl Cardholder {
     pub fn of(card: &Card) -> Self {
         Self {
             holder: Holder::of(card.credential()),
@@ -232,7 +232,7 @@ impl Display for Leftover {
     }
 }
 
-impl Display for Membership {
+impl Display for Cardholder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Holder { name, callsign, .. } = &self.holder;
         let organisation = tag(&self.organisation, &self.organisation_id);

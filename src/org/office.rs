@@ -9,9 +9,9 @@ use muster_node::{
 };
 
 use super::news::{Holder, News, Organisation, lines};
-use super::{device, files, rows};
+use super::{device, files, roster};
 use crate::failure::{Failure, Reason};
-use crate::roster::MIN_ID;
+use crate::names::MIN_ID;
 
 const FOLDER: &str = "organisation";
 const REGISTER: &str = "register";
@@ -144,7 +144,7 @@ impl Office {
                 .then(|| Entry::clone(card.credential()))
                 .ok_or(Reason::NotPossible.because("that card is another organisation's"));
         }
-        let wanted = rows::tidy(who).to_uppercase();
+        let wanted = roster::tidy(who).to_uppercase();
         let id = wanted.rsplit('#').next().unwrap_or_default().to_lowercase();
         let by_callsign = |entry: &&Entry| entry.callsign.folded() == wanted;
         let by_name = |entry: &&Entry| entry.name.folded() == wanted;

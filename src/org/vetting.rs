@@ -4,7 +4,7 @@ use muster_node::{CallId, Peer};
 use serde::{Deserialize, Serialize};
 
 use super::news::{Disowned, Holder};
-use crate::roster::tag;
+use crate::names::tag;
 
 /// Unlike a view, it is this peer's own: each checks against its own card.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -3,7 +3,8 @@
 use muster_node::{Direction, RingId};
 use serde::Serialize;
 
-use super::scene::{Banner, CallScene, Mood, Person};
+use super::call_scene::{CallScene, Person};
+use super::scene::{Banner, Mood};
 use crate::report::{ChannelState, Place};
 use crate::ring_news::{Progress, RingNews};
 use crate::session::Glance;

@@ -1,6 +1,8 @@
 //! The screens: the page and the terminal. Both draw one [`Scene`] and send the same [`Act`]s, from
 //! threads of their own, so neither decides anything and neither can hold up the peer.
 
+mod button;
+mod call_scene;
 mod desk;
 mod feedback;
 mod page;
@@ -17,9 +19,10 @@ use muster_node::{Handle, Opening};
 use muster_voice::{Talk, Tone};
 use serde::{Deserialize, Serialize};
 
+use self::button::Button;
 use self::feedback::Feedback;
 use self::page::Page;
-use self::scene::{Button, Scene};
+use self::scene::Scene;
 use crate::failure::{Failure, Reason};
 use crate::report::Report;
 use crate::session::{Dial, Order, Request, Session, Sink};

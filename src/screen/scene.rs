@@ -1,13 +1,13 @@
 //! All that a screen shows, in the words that it shows. Every string is plain text.
 
-use muster_node::{CallId, Kind};
-use muster_voice::Microphone;
+use muster_node::CallId;
 use serde::Serialize;
 
+use super::button::Button;
+use super::call_scene::{CallScene, title};
 use super::desk::{self, Desk, RingScene};
 use crate::failure::Failure;
-use crate::report::{CallState, Heard, Proposal, Question, Report, SafetyCode, Standing};
-use crate::roster::tag;
+use crate::report::{CallState, Report};
 use crate::session::Glance;
 use crate::wording::{self, sentence};
 
@@ -29,28 +29,6 @@ pub struct Scene {
     pub ending: Option<Banner>,
 }
 
-/// The talk button.
-#[derive(Clone, PartialEq, Serialize)]
-pub struct Button {
-    pub state: Switch,
-    #[serde(flatten)]
-    pub banner: Banner,
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Switch {
-    Muted,
-    Pressed,
-    Open,
-    /// A file talks, and no button is needed.
-    Unattended,
-    /// There is no working microphone.
-    Missing,
-    /// There is no call to talk on, or no real sound.
-    Useless,
-}
-
 /// A state in words. Its colour only repeats them.
 #[derive(Clone, PartialEq, Serialize)]
 pub struct Banner {
@@ -68,66 +46,6 @@ pub enum Mood {
     Bad,
 }
 
-#[derive(Clone, PartialEq, Serialize)]
-pub struct CallScene {
-    pub id: String,
-    pub name: String,
-    /// Whether the button talks on this call.
-    pub chosen: bool,
-    pub banner: Banner,
-    /// The members, then those who were lately dropped and can still be expelled.
-    pub people: Vec<Person>,
-    pub questions: Vec<Ask>,
-    /// What regrouping would do, if it is possible.
-    pub regroup: Option<&'static str>,
-    pub leaving: Leaving,
-    /// Whether its channel's tile says all that there is to say.
-    pub folded: bool,
-    /// Whether this peer is alone in it, and others need a ticket.
-    #[serde(skip)]
-    pub wants_company: bool,
-    pub seated: bool,
-    pub safety_codes: Vec<SafetyCode>,
-}
-
-/// What leaving a call is called, and what comes of it.
-#[derive(Clone, PartialEq, Serialize)]
-pub struct Leaving {
-    pub verb: &'static str,
-    pub detail: &'static str,
-}
-
-#[derive(Clone, PartialEq, Serialize)]
-pub struct Person {
-    /// What to give to `Order::Expel`.
-    pub id: String,
-    pub name: String,
-    /// What to ring, if this is somebody else of the organisation.
-    pub callsign: Option<String>,
-    pub marks: Vec<&'static str>,
-    pub me: bool,
-    pub speaking: bool,
-    pub away: bool,
-}
-
-/// An open vote.
-#[derive(Clone, PartialEq, Serialize)]
-pub struct Ask {
-    /// What to give to `Order::Vote`.
-    pub id: String,
-    pub question: String,
-    pub tally: String,
-    pub answerable: bool,
-}
-
-/// What is known against this device being heard in one call, whoever is there.
-#[derive(Clone, Copy, PartialEq)]
-enum Voice {
-    Unquestioned,
-    Unheard,
-    Missing,
-}
-
 impl Scene {
     /// `speaking` holds the ids of those who make a sound; with no decoder, every frame counts.
     /// `faults` are the first notices.
@@ -139,39 +57,7 @@ impl Scene {
         mut faults: Vec<String>,
     ) -> Self {
         let call = |(id, state): &(CallId, CallState)| {
-            let talking = Some(*id) == chosen && button.is_live();
-            let voice = match button.state {
-                Switch::Missing => Voice::Missing,
-                _ if talking && button.banner.mood == Mood::Bad => Voice::Unheard,
-                _ => Voice::Unquestioned,
-            };
-            let mut channels = glance.channels.iter().flatten();
-            let channel = channels.any(|channel| channel.call.as_ref() == Some(&state.view.call));
-            let regroup = regroup(state).filter(|_| !state.rung);
-            let aside = chosen.is_some_and(|chosen| {
-                chosen != *id && glance.calls.iter().any(|call| call.0 == chosen)
-            });
-            let (verb, detail) = match (channel, state.rung) {
-                (true, _) => ("Leave", "You stay out until you choose the channel again."),
-                (_, true) => ("Hang up", "A call of two ends for both."),
-                _ => ("Hang up", "Coming back takes a ticket."),
-            };
-            CallScene {
-                id: state.view.call.clone(),
-                name: title(state),
-                chosen: Some(*id) == chosen,
-                banner: standing(state, voice),
-                people: people(state, &glance.device, speaking, talking),
-                questions: state.polls.iter().map(ask).collect(),
-                regroup,
-                leaving: Leaving { verb, detail },
-                folded: channel && aside && state.polls.is_empty() && regroup.is_none(),
-                wants_company: !channel
-                    && !state.rung
-                    && state.view.members.len() + state.dropped.len() == 1,
-                seated: state.view.number > 0,
-                safety_codes: state.safety_codes.clone(),
-            }
+            CallScene::new(glance, *id, state, &button, chosen, speaking)
         };
         let calls: Vec<_> = glance.calls.iter().map(call).collect();
         let desk = Desk::new(glance, &calls);
@@ -213,232 +99,15 @@ impl Scene {
     }
 }
 
-impl Button {
-    /// `among` is the call that it talks on, if there are others.
-    pub fn new(microphone: Microphone, heard: Option<Heard>, among: Option<&CallState>) -> Self {
-        let (state, verb) = match microphone {
-            Microphone::Muted => (Switch::Muted, "Hold to talk"),
-            Microphone::Stuck => (Switch::Muted, "Let go, then hold to talk"),
-            Microphone::Pressed(_) => (Switch::Pressed, "Talking"),
-            Microphone::Open => (Switch::Open, "Open microphone"),
-            Microphone::Unattended => (Switch::Unattended, "Sending from --mic"),
-        };
-        let (mood, detail) = match (state, heard) {
-            _ if microphone == Microphone::Stuck => (Mood::Doubtful, "Muted".into()),
-            (Switch::Muted, None) => (Mood::Calm, "Muted".into()),
-            (Switch::Muted, Some(Heard { by: 0, .. })) => {
-                (Mood::Doubtful, "Muted. Nobody heard that".into())
-            }
-            (Switch::Muted, Some(Heard { by, of })) => {
-                (Mood::Calm, format!("Muted. Last heard by {by} of {of}"))
-            }
-            (_, None) => (Mood::Doubtful, "Waiting for listeners".into()),
-            (_, Some(Heard { by: 0, .. })) => (Mood::Bad, "Nobody hears you".into()),
-            (_, Some(Heard { by, of })) => (Mood::Good, format!("Heard by {by} of {of}")),
-        };
-        let headline = among.map_or(verb.into(), |call| {
-            format!("{verb} {} {}", if call.rung { "to" } else { "on" }, title(call))
-        });
-        Self { state, banner: Banner::new(mood, headline, detail) }
-    }
-
-    pub fn without_sound() -> Self {
-        Self::useless("No voice", "This peer was started with --audio")
-    }
-
-    pub fn without_microphone() -> Self {
-        let banner = Banner::new(Mood::Doubtful, "No microphone", "Nobody can hear you");
-        Self { state: Switch::Missing, banner }
-    }
-
-    pub fn without_call() -> Self {
-        Self::useless("In no call", "Muted")
-    }
-
-    fn useless(headline: &str, detail: &str) -> Self {
-        Self { state: Switch::Useless, banner: Banner::new(Mood::Calm, headline, detail) }
-    }
-
-    fn is_live(&self) -> bool {
-        matches!(self.state, Switch::Pressed | Switch::Open | Switch::Unattended)
-    }
-}
-
 impl Banner {
     pub fn new(mood: Mood, headline: impl Into<String>, detail: impl Into<String>) -> Self {
         Self { mood, headline: headline.into(), detail: detail.into() }
     }
 }
 
-fn title(call: &CallState) -> String {
-    // A ticket does not say what its call is named.
-    Some(&call.view.call_name).filter(|name| !name.is_empty()).map_or("New call", |n| n).to_owned()
-}
-
-/// It is good news only if somebody is there, and could hear.
-fn standing(call: &CallState, voice: Voice) -> Banner {
-    const FROZEN: &str = "Nobody can join or be removed.";
-    const ALONE: &str = "Nobody can hear you.";
-    let (reached, count) = (call.in_touch.len(), call.view.members.len());
-    let why = call.refusal.as_ref().map(|why| format!("Waiting: {}.", why.message));
-    let (mood, headline, detail) = match call.phase {
-        Standing::Joining => {
-            (Mood::Doubtful, "Asking to join".into(), why.unwrap_or("Nobody hears you yet.".into()))
-        }
-        Standing::Leaving => (Mood::Calm, "Hanging up".into(), String::new()),
-        _ if call.phase == Standing::Returning || count == 0 => {
-            (Mood::Bad, "Off the air".into(), why.unwrap_or("Going back into the call.".into()))
-        }
-        Standing::CutOff if reached > 1 && voice == Voice::Unquestioned => {
-            let headline = format!("Cut off: {reached} of {count}");
-            (Mood::Doubtful, headline, format!("You can talk. {FROZEN}"))
-        }
-        Standing::CutOff => {
-            (Mood::Bad, format!("Cut off: {reached} of {count}"), format!("{ALONE} {FROZEN}"))
-        }
-        _ if count == 1 => (Mood::Doubtful, "Alone in the call".into(), ALONE.into()),
-        _ if reached <= 1 => (Mood::Bad, "Out of touch".into(), ALONE.into()),
-        _ if voice == Voice::Missing => (Mood::Doubtful, "Listening only".into(), company(call)),
-        _ if voice == Voice::Unheard => {
-            (Mood::Bad, "Not heard".into(), "No listener reports your sound.".into())
-        }
-        _ => (Mood::Good, "On the air".into(), company(call)),
-    };
-    Banner { mood, headline, detail }
-}
-
-/// Recorders and gateways are counted here too, because a long list can hide their marks.
-fn company(call: &CallState) -> String {
-    let mut text = match (call.in_touch.len(), call.view.members.len()) {
-        (reached, count) if reached == count => format!("{count} in the call."),
-        (reached, count) => format!("{reached} of {count} in touch."),
-    };
-    for (kind, word) in [(Kind::Recorder, "recorder"), (Kind::Gateway, "gateway")] {
-        match call.view.kinds.iter().filter(|other| **other == kind).count() {
-            0 => {}
-            1 => text += &format!(" 1 {word}."),
-            count => text += &format!(" {count} {word}s."),
-        }
-    }
-    text
-}
-
-fn people(call: &CallState, me: &str, speaking: Option<&[String]>, talking: bool) -> Vec<Person> {
-    let view = &call.view;
-    let member = |((name, id), kind): ((&String, &String), &Kind)| {
-        let (me, away) = (id == me, !call.in_touch.contains(name));
-        // One device can share several calls with this one, and talks on only one of them.
-        let here = call.playing.contains(id);
-        let speaking =
-            if me { talking } else { here && speaking.is_none_or(|all| all.contains(id)) };
-        let marks = [
-            (me, "you"),
-            (*kind == Kind::Recorder, "recorder"),
-            (*kind == Kind::Gateway, "gateway"),
-            (speaking, "speaking"),
-            (away, "out of touch"),
-        ];
-        let marks = marks.iter().filter(|mark| mark.0).map(|mark| mark.1);
-        let marks = call.vetting.mark(id).into_iter().chain(marks).collect();
-        let verified = call.vetting.verified.iter().find(|one| one.device == *id && !me);
-        let callsign = verified.map(|one| one.callsign.clone());
-        Person {
-            id: id.clone(),
-            name: call.vetting.title(name, id),
-            callsign,
-            marks,
-            me,
-            speaking,
-            away,
-        }
-    };
-    let dropped = |tag: &String| Person {
-        id: tag.clone(),
-        name: tag.clone(),
-        callsign: None,
-        marks: vec!["dropped"],
-        me: false,
-        speaking: false,
-        away: true,
-    };
-    let members = view.members.iter().zip(&view.devices).zip(&view.kinds).map(member);
-    members.chain(call.dropped.iter().map(dropped)).collect()
-}
-
-fn ask(poll: &Question) -> Ask {
-    let subject = tag(&poll.name, &poll.device);
-    let question = match poll.motion {
-        _ if poll.about_me => "The others are voting on expelling you".into(),
-        Proposal::Admit => format!("Let {subject} in?"),
-        Proposal::Expel => format!("Expel {subject}?"),
-    };
-    let answerable = poll.mine.is_none() && !poll.about_me;
-    Ask { id: poll.device.clone(), question, tally: wording::tally(poll), answerable }
-}
-
-fn regroup(call: &CallState) -> Option<&'static str> {
-    let afresh = "If the others are gone for good, regroup: those still here go on in a new call.";
-    let follow = "Another member has regrouped. Regroup to follow them into the new call.";
-    let stranded = call.phase == Standing::CutOff
-        || call.phase == Standing::Returning && call.refusal.is_some();
-    call.regroup_offer.as_ref().map(|_| follow).or(stranded.then_some(afresh))
-}
-
 fn news(report: &Report) -> Option<String> {
     match report {
         Report::Ended { why: Some(why), .. } => Some(format!("Out of a call: {}.", why.message)),
         _ => wording::Narrator::default().tell(report),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::report::Members;
-
-    fn words(phase: Standing, reached: usize, count: usize, voice: Voice) -> (Mood, String) {
-        let names = |count| vec![String::new(); count];
-        let call = CallState {
-            view: Members { members: names(count), ..Members::default() },
-            phase,
-            vetting: Default::default(),
-            in_touch: names(reached),
-            dropped: Vec::new(),
-            speakers: Vec::new(),
-            playing: Vec::new(),
-            heard_by: None,
-            safety_codes: Vec::new(),
-            polls: Vec::new(),
-            regroup_offer: None,
-            refusal: None,
-            writable: true,
-            rung: false,
-        };
-        let Banner { mood, headline, detail } = standing(&call, voice);
-        (mood, format!("{headline}. {detail}"))
-    }
-
-    #[test]
-    fn nothing_reassures_somebody_whom_nobody_can_hear() {
-        use Standing::*;
-        use Voice::*;
-        let hopeless = [
-            (0, 0, Unquestioned),
-            (1, 1, Unquestioned),
-            (1, 4, Unquestioned),
-            (4, 4, Unheard),
-            (4, 4, Missing),
-        ];
-        for phase in [Joining, Returning, Live, CutOff, Leaving] {
-            for (reached, count, voice) in hopeless {
-                let (mood, text) = words(phase, reached, count, voice);
-                assert_ne!(mood, Mood::Good, "{text}");
-                assert!(!text.contains("On the air") && !text.contains("can talk"), "{text}");
-            }
-        }
-        assert_eq!(
-            words(Live, 3, 4, Unquestioned),
-            (Mood::Good, "On the air. 3 of 4 in touch.".into())
-        );
     }
 }

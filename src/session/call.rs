@@ -9,9 +9,9 @@ use muster_node::{
 
 use super::hearing::Hearing;
 use super::safety::Milestones;
+use crate::names::{self, label};
 use crate::org::Vetting;
 use crate::report::{CallState, Members, Parting, Question};
-use crate::roster::{self, label};
 
 /// How long a hang-up waits for the others to record it. With the exit, it is under 3 s.
 pub const HANG_UP: Duration = Duration::from_millis(2_700);
@@ -141,7 +141,7 @@ impl Call {
             names(view, &mut view.absent.iter().filter(|one| one.dropped).map(|one| &one.device))
         };
         CallState {
-            view: view.map_or_else(unseated, roster::members),
+            view: view.map_or_else(unseated, names::members),
             phase: status.phase.into(),
             vetting: Vetting::new(cx.peer, status.call),
             in_touch: view.map(|view| names(view, &mut status.in_touch.iter())).unwrap_or_default(),

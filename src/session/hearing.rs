@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use muster_node::{DeviceId, Time, View};
 
+use crate::names::{label, tag};
 use crate::report::Speaker;
-use crate::roster::{label, tag};
 
 /// How long after a frame its speaker counts as being played.
 const LATELY: Duration = Duration::from_millis(500);

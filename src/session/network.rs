@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 use muster_node::{Context, Route, View};
 
 use super::Session;
+use crate::names::label;
 use crate::network::{MemberPath, NetworkState};
 use crate::report::Report;
-use crate::roster::label;
 
 #[derive(Default)]
 pub struct Whereabouts {

@@ -7,8 +7,9 @@ use textwrap::core::display_width;
 
 use super::view::{Sheet, View};
 use crate::screen::Invitation;
+use crate::screen::call_scene::{CallScene, Person};
 use crate::screen::desk::{Desk, Tile};
-use crate::screen::scene::{Banner, CallScene, Mood, Person, Scene};
+use crate::screen::scene::{Banner, Mood, Scene};
 
 const KEYS: [&str; 2] = [
     "Hold Space: talk   o: open microphone, or mute   h: hang up",

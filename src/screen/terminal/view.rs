@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 use crossterm::event::KeyCode;
 
 use crate::report::Place;
+use crate::screen::button::Switch;
+use crate::screen::call_scene::{Ask, CallScene, Person};
 use crate::screen::desk::RingScene;
-use crate::screen::scene::{Ask, CallScene, Person, Scene, Switch};
+use crate::screen::scene::Scene;
 use crate::screen::{Act, Invitation, Screens};
 use crate::session::{Dial, Order};
 use crate::wording::sentence;

@@ -27,12 +27,7 @@ const NAME: &str = "name";
 const LINGER: Duration = Duration::from_millis(250);
 
 /// Runs a peer until it has nothing left to stay for.
-pub fn serve(
-    home: &Path,
-    start: Start,
-    request: Request,
-    mut output: Output,
-) -> Result<(), Failure> {
+pub fn run(home: &Path, start: Start, request: Request, mut output: Output) -> Result<(), Failure> {
     start.sound.check(start.audio)?;
     let (wants_page, wants_terminal) = (start.wants_page(), start.wants_terminal());
     let mut home = match Home::open(home) {

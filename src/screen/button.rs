@@ -1,0 +1,80 @@
+//! The talk button, in words.
+
+use super::call_scene::title;
+use super::scene::{Banner, Mood};
+use crate::report::{CallState, Heard};
+use muster_voice::Microphone;
+use serde::Serialize;
+
+/// The talk button.
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Button {
+    pub state: Switch,
+    #[serde(flatten)]
+    pub banner: Banner,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Switch {
+    Muted,
+    Pressed,
+    Open,
+    /// A file talks, and no button is needed.
+    Unattended,
+    /// There is no working microphone.
+    Missing,
+    /// There is no call to talk on, or no real sound.
+    Useless,
+}
+
+impl Button {
+    /// `among` is the call that it talks on, if there are others.
+    pub fn new(microphone: Microphone, heard: Option<Heard>, among: Option<&CallState>) -> Self {
+        let (state, verb) = match microphone {
+            Microphone::Muted => (Switch::Muted, "Hold to talk"),
+            Microphone::Stuck => (Switch::Muted, "Let go, then hold to talk"),
+            Microphone::Pressed(_) => (Switch::Pressed, "Talking"),
+            Microphone::Open => (Switch::Open, "Open microphone"),
+            Microphone::Unattended => (Switch::Unattended, "Sending from --mic"),
+        };
+        let (mood, detail) = match (state, heard) {
+            _ if microphone == Microphone::Stuck => (Mood::Doubtful, "Muted".into()),
+            (Switch::Muted, None) => (Mood::Calm, "Muted".into()),
+            (Switch::Muted, Some(Heard { by: 0, .. })) => {
+                (Mood::Doubtful, "Muted. Nobody heard that".into())
+            }
+            (Switch::Muted, Some(Heard { by, of })) => {
+                (Mood::Calm, format!("Muted. Last heard by {by} of {of}"))
+            }
+            (_, None) => (Mood::Doubtful, "Waiting for listeners".into()),
+            (_, Some(Heard { by: 0, .. })) => (Mood::Bad, "Nobody hears you".into()),
+            (_, Some(Heard { by, of })) => (Mood::Good, format!("Heard by {by} of {of}")),
+        };
+        let headline = among.map_or(verb.into(), |call| {
+            format!("{verb} {} {}", if call.rung { "to" } else { "on" }, title(call))
+        });
+        Self { state, banner: Banner::new(mood, headline, detail) }
+    }
+
+    pub fn without_sound() -> Self {
+        Self::useless("No voice", "This peer was started with --audio")
+    }
+
+    pub fn without_microphone() -> Self {
+        let banner = Banner::new(Mood::Doubtful, "No microphone", "Nobody can hear you");
+        Self { state: Switch::Missing, banner }
+    }
+
+    pub fn without_call() -> Self {
+        Self::useless("In no call", "Muted")
+    }
+
+    fn useless(headline: &str, detail: &str) -> Self {
+        Self { state: Switch::Useless, banner: Banner::new(Mood::Calm, headline, detail) }
+    }
+
+    pub fn is_live(&self) -> bool {
+        matches!(self.state, Switch::Pressed | Switch::Open | Switch::Unattended)
+    }
+}

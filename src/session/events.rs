@@ -1,0 +1,100 @@
+//! What the session makes of each event of a call.
+
+use muster_node::{CallId, Context, Ending, Event, Phase, Refusal};
+use muster_voice::Tone;
+
+use super::Session;
+use super::call::{Call, Stage};
+use crate::failure::Failure;
+use crate::names::{self};
+use crate::report::{Parting, Question, Report};
+
+impl Session {
+    pub(super) fn handle_event(&mut self, cx: &mut Context, id: CallId, event: Event) {
+        self.log.handle_event(id, &event);
+        self.next_review = Some(cx.now);
+        let entry = self.calls.entry(id).or_insert_with(|| Call::new(Stage::Wanted));
+        let call = id.to_string();
+        if let (Event::Phase(Phase::Leaving) | Event::Ended(Ending::Left), Some(how)) =
+            (&event, entry.desertion())
+        {
+            self.sound.iter().for_each(|sound| sound.sound(Tone::OffAir));
+            self.end(id, how, None);
+        }
+        let entry = self.calls.get_mut(&id).expect("it was just entered");
+        let report = match event {
+            Event::Ended(ending) => {
+                match ending {
+                    Ending::Left => self.end(id, Parting::Left, None),
+                    Ending::Expelled => self.end(id, Parting::Expelled, Some(Refusal::Barred)),
+                    Ending::Refused(refusal) => self.end(id, Parting::Refused, Some(refusal)),
+                    Ending::Moved => {}
+                }
+                self.calls.remove(&id);
+                return;
+            }
+            Event::Committed(_) => return,
+            Event::Moved { successor } => return self.move_on(cx, id, successor),
+            _ if entry.stage == Stage::Over => return,
+            Event::View(view) => {
+                entry.install(view.clone());
+                Report::View(names::members(&view))
+            }
+            // The founder of a call asks nobody.
+            Event::Phase(Phase::Joining) if entry.stage == Stage::Wanted || entry.muted => return,
+            Event::Phase(phase) => Report::Phase { phase: phase.into(), call },
+            Event::Refused(
+                refusal @ (Refusal::Unreachable | Refusal::NoCall | Refusal::CutOff),
+            ) => Report::Refused { why: entry.explain(refusal), call },
+            // The others end the attempt, and are reported as its failure.
+            Event::Refused(_) if matches!(entry.stage, Stage::Joining(_)) => return,
+            Event::Refused(refusal) => Report::Refused { why: refusal.into(), call },
+            Event::Poll(poll) => Report::Poll(Question::new(id, &poll, self.device)),
+            Event::RegroupOffered { successor } => {
+                Report::RegroupOffered { successor: successor.to_string(), call }
+            }
+            Event::Writable(writable) => Report::Writable { writable, call },
+        };
+        if entry.stage != Stage::Spare {
+            self.sound.iter().for_each(|sound| sound.handle_report(&report));
+            self.audience.tell(id, report);
+        }
+    }
+
+    fn move_on(&mut self, cx: &mut Context, id: CallId, successor: CallId) {
+        let moved_on = Call { successor: Some(successor), ..Call::new(Stage::Over) };
+        let old = self.calls.insert(id, moved_on).expect("each event has its call");
+        // The peer may be going back to a call that it has only just moved on from.
+        self.calls.retain(|held, call| *held != successor || call.stage != Stage::Over);
+        let new = self.calls.entry(successor).or_insert_with(|| Call::new(old.stage));
+        if !old.is_open() {
+            new.stage = old.stage;
+            let _ = cx.peer.leave(cx.now, successor);
+        }
+        (new.hearing, new.muted) = (old.hearing, old.muted);
+        // To the person, finding a channel's call is no move.
+        let found = old.channel.is_some() && old.view.is_none();
+        new.came_from = (old.channel.is_some() && !found).then_some((id, cx.now));
+        new.channel = old.channel;
+        if new.is_shown() && !found {
+            self.audience.announce(moved(id, successor));
+        }
+        self.sound.iter().for_each(|sound| sound.talk().follow(id, successor));
+        self.audience.redirect(id, successor);
+    }
+
+    pub(super) fn end(&mut self, id: CallId, how: Parting, refusal: Option<Refusal>) {
+        let Some(call) = self.calls.get_mut(&id).filter(|call| call.stage != Stage::Over) else {
+            return;
+        };
+        let failure = refusal.map(Failure::from);
+        if std::mem::replace(&mut call.stage, Stage::Over) != Stage::Spare {
+            self.audience.end(id, how, failure.as_ref());
+            self.failure = failure.filter(|_| !self.stays_up);
+        }
+    }
+}
+
+pub(super) fn moved(call: CallId, successor: CallId) -> Report {
+    Report::Moved { successor: successor.to_string(), call: call.to_string() }
+}

@@ -1,0 +1,75 @@
+//! How things stand, for the screens and for `status`.
+
+use std::sync::Arc;
+
+use muster_node::{CallId, CallStatus, Context, Refusal};
+
+use super::Session;
+use super::call::Call;
+use crate::failure::Failure;
+use crate::org::Cardholder;
+use crate::report::{CallState, ChannelState, Report};
+use crate::ring_news::{MissedRing, RingNews};
+
+/// What the screens are drawn from.
+pub struct Glance {
+    pub name: String,
+    pub device: String,
+    /// The calls that the person is in or asks to be, and that there is something to say of.
+    pub calls: Vec<(CallId, CallState)>,
+    /// None without a card.
+    pub channels: Option<Vec<ChannelState>>,
+    pub ring: Option<RingNews>,
+    pub missed: Vec<MissedRing>,
+    /// What has lately happened and left no trace in `calls`.
+    pub news: Vec<Arc<Report>>,
+}
+
+impl Session {
+    pub fn glance(&mut self, cx: &mut Context) -> Glance {
+        let state = |status: &CallStatus| {
+            let call = self.calls.get(&status.call).filter(|call| call.is_shown())?;
+            let quiet =
+                matches!(status.refusal, None | Some(Refusal::NoCall | Refusal::Unreachable));
+            let hidden = call.is_waiting() && quiet || self.rings.is_connecting(status.call);
+            let mut state = call.state(cx, status, self.device);
+            if let Some(other) = call.partner(self.device) {
+                state.view.call_name = other.to_string();
+            }
+            (!hidden).then_some((status.call, state))
+        };
+        Glance {
+            name: self.name.to_string(),
+            device: self.device.to_string(),
+            calls: cx.peer.status(cx.now).iter().filter_map(state).collect(),
+            channels: self.channels(cx),
+            ring: cx.peer.current_ring().map(RingNews::new),
+            missed: self.rings.missed(cx.now),
+            news: self.audience.news(),
+        }
+    }
+
+    pub(super) fn status(&self, cx: &mut Context, name: Option<String>) -> Result<Report, Failure> {
+        let calls = if name.is_some() { vec![self.pick(cx, name)?] } else { self.open_calls(cx) };
+        Ok(Report::Status {
+            name: self.name.to_string(),
+            device: self.device.to_string(),
+            listen: self.listen.clone(),
+            card: cx.peer.card().map(Cardholder::of),
+            sound: self.sound.iter().flat_map(|sound| sound.states()).collect(),
+            channels: self.channels(cx).unwrap_or_default(),
+            ring: cx.peer.current_ring().map(|ring| RingNews::new(ring).into()),
+            missed: self.rings.missed(cx.now),
+            calls: calls
+                .iter()
+                .map(|status| self.calls[&status.call].state(cx, status, self.device))
+                .collect(),
+        })
+    }
+
+    pub(super) fn open_calls(&self, cx: &mut Context) -> Vec<CallStatus> {
+        let mut calls = cx.peer.status(cx.now);
+        calls.retain(|status| self.calls.get(&status.call).is_some_and(Call::is_open));
+        calls
+    }
+}

@@ -1,0 +1,155 @@
+//! Carrying out an order, in the one call that it means.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_node::{CallId, CallStatus, CommandError, Context, Poll};
+
+use super::audience::Until;
+use super::call::Stage;
+use super::events::moved;
+use super::serving::Reply;
+use super::{Order, Session, Sink};
+use crate::failure::{Failure, Reason};
+use crate::names::{find, tag};
+use crate::report::{Question, Report};
+
+/// How long a command waits for a new ticket or for its vote to be counted.
+pub(super) const PATIENCE: Duration = Duration::from_secs(10);
+
+impl Session {
+    pub(super) fn obey(
+        &mut self,
+        cx: &mut Context,
+        status: &CallStatus,
+        order: Order,
+        sink: &mut Sink,
+    ) -> Result<Reply, Failure> {
+        let (now, call) = (cx.now, status.call);
+        Ok(match order {
+            Order::Invite => Reply::Now(ticket(cx, call)?),
+            Order::CancelTickets => {
+                cx.peer.cancel_tickets(now, call)?;
+                // The ticket still owed, if any, is one of those being cancelled.
+                self.calls.entry(call).and_modify(|call| call.owes_ticket = false);
+                Reply::Later(call, Until::Ticket(now + PATIENCE))
+            }
+            Order::Expel(name) => {
+                let view = status.view.as_ref().ok_or(CommandError::NotSeated)?;
+                let verified = cx.peer.verified(call);
+                let seated = view.seats.iter().flat_map(|seat| {
+                    let verified = verified.iter().find(|it| it.device == seat.device);
+                    let names = [Some(&seat.name), verified.map(|it| &it.callsign)];
+                    names.into_iter().flatten().map(|name| (name.as_str(), seat.device))
+                });
+                let absent = view.absent.iter().map(|one| (one.name.as_str(), one.device));
+                let device = find("member", &name, &seated.chain(absent).collect::<Vec<_>>())?;
+                let id = cx.peer.expel(now, call, device)?;
+                status.polls.iter().filter(|poll| poll.id == id).try_for_each(unanswered)?;
+                Reply::Later(call, Until::Counted(device, now + PATIENCE))
+            }
+            Order::ListPolls => {
+                let polls = status
+                    .polls
+                    .iter()
+                    .map(|poll| Question::new(call, poll, self.device))
+                    .collect();
+                Reply::Now(Report::Polls { polls })
+            }
+            Order::Vote { yes, about } => {
+                let poll = pick_poll(status, about)?;
+                if poll.subject == self.device {
+                    return Err(Reason::NotPossible
+                        .because("the vote is about this device, so it has no say"));
+                }
+                unanswered(poll)?;
+                cx.peer.vote(now, call, poll.id, yes)?;
+                Reply::Later(call, Until::Counted(poll.subject, now + PATIENCE))
+            }
+            Order::Talk => {
+                status.view.as_ref().ok_or(CommandError::NotSeated)?;
+                self.open_microphone(cx, call)?;
+                let report = Arc::new(Report::Microphone { open: true, call: call.to_string() });
+                sink.send(report.clone());
+                self.audience.announce(report);
+                Reply::Later(call, Until::Muted)
+            }
+            Order::Leave => {
+                self.fallback = None;
+                self.calls.entry(call).and_modify(|call| call.stage = Stage::Wanted);
+                self.hang_up(cx, call);
+                if let Some(report) = status.channel.as_ref().and_then(|on| self.stay_out(on, true))
+                {
+                    sink.send(report.clone());
+                    self.audience.announce(report);
+                }
+                Reply::Later(call, Until::Ended)
+            }
+            Order::Regroup => {
+                self.fallback = None;
+                // On a channel the peer follows unasked, which may be just before its person asks.
+                let followed = self.calls[&call].came_from.filter(|(_, at)| now - *at < PATIENCE);
+                Reply::Now(match (cx.peer.regroup(now, call), followed) {
+                    (Err(CommandError::HasQuorum), Some((from, _))) => moved(from, call),
+                    (successor, _) => moved(call, successor?),
+                })
+            }
+        })
+    }
+
+    /// The call that `--call` names, or else the only one.
+    pub(super) fn pick(
+        &self,
+        cx: &mut Context,
+        name: Option<String>,
+    ) -> Result<CallStatus, Failure> {
+        let mut calls = self.open_calls(cx);
+        let title = |status: &CallStatus| (self.calls[&status.call].title(), status.call);
+        match name {
+            Some(name) => {
+                let id = find("call", &name, &calls.iter().map(title).collect::<Vec<_>>())?;
+                calls.retain(|status| status.call == id);
+            }
+            None => {
+                // Channels are always there, so any other call is the one that is meant.
+                let rank = |status: &CallStatus| {
+                    let call = &self.calls[&status.call];
+                    (call.rung, self.stays_up && call.channel.is_none(), !call.is_waiting())
+                };
+                calls.retain(|status| self.calls[&status.call].is_shown());
+                let best = calls.iter().map(rank).max();
+                calls.retain(|status| Some(rank(status)) == best);
+            }
+        }
+        if calls.len() > 1 {
+            let tags: Vec<_> = calls.iter().map(title).map(|(name, id)| tag(name, id)).collect();
+            let problem = format!("this peer is in several calls: --call {}", tags.join(" or "));
+            return Err(Reason::NotPossible.because(problem));
+        }
+        calls.pop().ok_or(Reason::NotPossible.because("this peer is in no call"))
+    }
+}
+
+pub(super) fn ticket(cx: &mut Context, call: CallId) -> Result<Report, CommandError> {
+    let ticket = cx.peer.invite(cx.now, call)?.to_string();
+    Ok(Report::Ticket { ticket, call: call.to_string() })
+}
+
+fn unanswered(poll: &Poll) -> Result<(), Failure> {
+    let problem = "this device has already voted on that, and an answer cannot be changed";
+    poll.mine.map_or(Ok(()), |_| Err(Reason::NotPossible.because(problem)))
+}
+
+fn pick_poll(status: &CallStatus, about: Option<String>) -> Result<&Poll, Failure> {
+    let subjects: Vec<_> = status.polls.iter().map(|p| (p.name.as_str(), p.subject)).collect();
+    let subject = match (about, &subjects[..]) {
+        (_, []) => return Err(Reason::NotPossible.because("no vote is open")),
+        (Some(name), _) => find("subject of a vote", &name, &subjects)?,
+        (None, [(_, only)]) => *only,
+        (None, _) => {
+            let problem = "several votes are open: add whom you mean, as `muster vote` lists them";
+            return Err(Reason::NotPossible.because(problem));
+        }
+    };
+    Ok(status.polls.iter().find(|poll| poll.subject == subject).ok_or(CommandError::NoSuchPoll)?)
+}

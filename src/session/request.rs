@@ -1,0 +1,67 @@
+//! What the commands and the screens ask of a running peer.
+
+use muster_node::{Channel, Name, Notice, Opening, Ticket};
+use serde::{Deserialize, Serialize};
+
+use super::Dial;
+use crate::failure::Failure;
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    Up,
+    /// A request that would have started a peer. A running one takes it over, or fails in this way.
+    HandOver(Box<Request>, Failure),
+    Call {
+        title: Option<Name>,
+        ask: bool,
+        new: bool,
+    },
+    Join(Option<Ticket>),
+    Channel {
+        channel: Channel,
+        opening: Opening,
+    },
+    Dial(Dial),
+    /// Ends every `talk`.
+    Mute,
+    /// For the peer to check, keep and pass on. It gets no reply.
+    Notices(Vec<Notice>),
+    Events,
+    Via(Vec<std::net::SocketAddr>),
+    Network,
+    /// Never reaches the session: the screens answer it.
+    Page,
+    Status {
+        call: Option<String>,
+    },
+    Order {
+        call: Option<String>,
+        order: Order,
+    },
+}
+
+/// A request that concerns exactly one call.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Order {
+    Invite,
+    CancelTickets,
+    Expel(String),
+    ListPolls,
+    Vote { yes: bool, about: Option<String> },
+    Talk,
+    Leave,
+    Regroup,
+}
+
+impl Request {
+    /// What the client's going away comes to, if it has not had its last report.
+    pub fn undoing(&self) -> Option<Self> {
+        match self {
+            Self::Order { order: Order::Talk, .. } => Some(Self::Mute),
+            Self::Dial(Dial::Ring(_)) => Some(Self::Dial(Dial::Cancel)),
+            Self::HandOver(request, _) => request.undoing(),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The regular look at every call: what is overdue, and whether anything is left to stay for.
+
+use std::time::Duration;
+
+use muster_node::{CallStatus, Context, Refusal};
+
+use super::call::{Call, HANG_UP, Stage};
+use super::orders::ticket;
+use super::{Farewell, SECOND, Session};
+use crate::org::Disowned;
+use crate::report::{Parting, Report};
+
+/// How often deadlines are looked at while there are any.
+const BRISK: Duration = Duration::from_millis(50);
+
+impl Session {
+    /// Acts on every deadline, and ends the session if nothing is left to stay for.
+    pub(super) fn review(&mut self, cx: &mut Context) {
+        self.follow_move(cx);
+        self.report_other_versions(cx);
+        self.review_channels(cx);
+        self.review_ring(cx);
+        let statuses = cx.peer.status(cx.now);
+        for status in &statuses {
+            self.review_call(cx, status);
+        }
+        self.review_fallback(cx, &statuses);
+        self.update_sound(&statuses);
+        self.review_talk();
+        if self.next_second <= cx.now {
+            self.next_second = cx.now + SECOND;
+            self.report_hearing();
+            self.log.review(cx.now);
+        }
+        let done = self.calls.values().all(|call| matches!(call.stage, Stage::Spare | Stage::Over));
+        if done && !self.stays(cx) {
+            // A join that failed must not cost the person the calls that were saved.
+            if self.failure.is_none() {
+                self.hang_up_all(cx);
+            }
+            let _audience = std::mem::take(&mut self.audience);
+            let _ = self.finished.send(Farewell { failure: self.failure.take(), _audience });
+            return cx.stop();
+        }
+        self.audience.release(cx.now);
+        let pending = |call: &Call| {
+            call.owes_ticket && call.is_shown()
+                || matches!(call.stage, Stage::Joining(_)) && call.channel.is_none()
+                || matches!(call.stage, Stage::Leaving(_))
+        };
+        let brisk = self.calls.values().any(pending)
+            || self.audience.is_waiting()
+            || cx.peer.current_ring().is_some();
+        let next = if brisk || self.fallback.is_some() { cx.now + BRISK } else { self.next_second };
+        self.next_review = Some(next.min(self.next_second));
+    }
+
+    fn review_call(&mut self, cx: &mut Context, status: &CallStatus) {
+        let id = status.call;
+        let Some(call) = self.calls.get_mut(&id) else { return };
+        call.channel.clone_from(&status.channel);
+        call.rung |= cx.peer.is_rung(id);
+        if call.owes_ticket
+            && call.is_shown()
+            && let Ok(report) = ticket(cx, id)
+        {
+            call.owes_ticket = false;
+            self.audience.tell(id, report);
+        }
+        let revoked = cx.peer.revoked_listeners(id);
+        let revoked = revoked.iter().filter(|_| call.is_shown());
+        for notice in revoked.clone().filter(|it| !call.overheard_by.contains(&it.device)) {
+            self.audience
+                .tell(id, Report::Overheard { by: Disowned::of(notice), call: id.to_string() });
+        }
+        call.overheard_by = revoked.map(|notice| notice.device).collect();
+        if let Some(refusal) = call.lost_patience(cx.now, status) {
+            self.hang_up(cx, id);
+            self.end(id, Parting::Refused, Some(refusal));
+        } else if matches!(call.stage, Stage::Leaving(since) if cx.now - since >= HANG_UP) {
+            self.end(id, Parting::LeftUnrecorded, None);
+        }
+    }
+
+    fn review_fallback(&mut self, cx: &mut Context, statuses: &[CallStatus]) {
+        let open = |status: &&CallStatus| self.calls.get(&status.call).is_some_and(Call::is_open);
+        let saved: Vec<_> = statuses.iter().filter(open).collect();
+        let answered = |status: &&CallStatus| {
+            status.view.is_some() || status.in_touch.len() > 1 || {
+                !matches!(status.refusal, None | Some(Refusal::Unreachable | Refusal::NoCall))
+            }
+        };
+        if saved.iter().any(answered) {
+            self.fallback = None;
+        }
+        let due = self.fallback.take_if(|(due, ..)| *due <= cx.now || saved.is_empty());
+        let Some((_, title, ask)) = due else { return };
+        for status in saved {
+            self.audience.announce(Report::NoAnswer { call: status.call.to_string() });
+        }
+        self.restage(Stage::Wanted, Stage::Spare);
+        self.start_call(cx, title, ask);
+    }
+
+    fn report_hearing(&mut self) {
+        for (id, call) in self.calls.iter_mut().filter(|(_, call)| call.is_shown()) {
+            let Some(view) = &call.view else { continue };
+            call.hearing.turn(view);
+            let speakers = call.hearing.speakers();
+            self.audience.announce(Report::Hearing { speakers, call: id.to_string() });
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! How a session begins: the saved calls, and the request that the process was started for.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use muster_node::{CallId, Context, Phase};
+
+use super::call::{Call, Stage};
+use super::{Request, Session, Sink};
+use crate::failure::Reason;
+use crate::report::Report;
+
+/// How long `call` waits for a sign of life in a saved call before it starts a new one.
+const RESUME: Duration = Duration::from_secs(3);
+
+impl Session {
+    /// Takes over the saved calls, and carries out the request that the process was started for.
+    pub fn begin(
+        &mut self,
+        cx: &mut Context,
+        listen: SocketAddr,
+        lost: &[CallId],
+        request: Request,
+        stdout: Sink,
+    ) {
+        self.listen = listen.to_string();
+        self.next_review = Some(cx.now);
+        self.audience.follow(stdout);
+        self.audience.announce(Report::Started {
+            name: self.name.to_string(),
+            device: self.device.to_string(),
+            listen: self.listen.clone(),
+        });
+        for call in lost {
+            self.audience.announce(Report::RecordLost { call: call.to_string() });
+        }
+        for saved in cx.peer.status(cx.now) {
+            let stage = if saved.phase == Phase::Leaving { Stage::Over } else { Stage::Spare };
+            self.calls.insert(saved.call, Call { channel: saved.channel, ..Call::new(stage) });
+        }
+        let resumes = match request {
+            Request::Up => {
+                self.stays_up = true;
+                self.calls.values_mut().for_each(|call| call.muted = true);
+                true
+            }
+            Request::Call { title, ask, new: false } if self.calls.values().any(Call::is_open) => {
+                self.fallback = Some((cx.now + RESUME, title, ask));
+                true
+            }
+            Request::Call { title, ask, .. } => {
+                for (id, call) in &mut self.calls {
+                    call.stage = Stage::Over;
+                    let _ = cx.peer.leave(cx.now, *id);
+                }
+                self.start_call(cx, title, ask);
+                false
+            }
+            Request::Join(Some(ticket)) => {
+                self.join(cx, &ticket);
+                false
+            }
+            Request::Channel { channel, opening } => {
+                self.failure = self.join_channel(cx, &channel, opening).err();
+                false
+            }
+            Request::Dial(dial) => {
+                self.failure = self.dial(cx, dial, Sink::new().0).err();
+                false
+            }
+            _ => true,
+        };
+        if resumes {
+            self.restage(Stage::Spare, Stage::Wanted);
+        }
+        if !self.stays(cx) && !self.calls.values().any(Call::is_open) {
+            let problem = "no call is saved: give a channel or a ticket";
+            self.failure.get_or_insert(Reason::NotPossible.because(problem));
+        }
+        for (call, event) in std::mem::take(&mut self.early) {
+            self.handle_event(cx, call, event);
+        }
+    }
+}
