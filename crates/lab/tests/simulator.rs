@@ -225,6 +225,7 @@ fn two_who_came_on_the_air_in_different_relatives_are_owed_progress_but_not_time
     call.advance(10)
         .heal()
         .restart("2", "intact")
+        .advance(1)
         .make("0,1", "resume")
         .becomes_call_of("0-2", 5_000);
     let report = call.finish();
