@@ -27,7 +27,9 @@ const MAX_PARTINGS: usize = 8;
 pub struct Companions {
     /// Oldest first.
     partings: Vec<Parting>,
-    /// We reach no quorum.
+    /// We have reached a quorum. Until then we are joining, and of no minority.
+    arrived: bool,
+    /// We reach none now.
     cut_off: bool,
     /// When that last changed.
     changed_at: Option<Time>,
@@ -48,7 +50,8 @@ struct Parting {
 impl Companions {
     /// Notes whether we reach a quorum, and returns whether that is news.
     pub fn set_quorate(&mut self, now: Time, quorate: bool) -> bool {
-        let news = std::mem::replace(&mut self.cut_off, !quorate) == quorate;
+        self.arrived |= quorate;
+        let news = self.arrived && std::mem::replace(&mut self.cut_off, !quorate) == quorate;
         if news {
             self.changed_at = Some(now);
             self.partings.iter_mut().for_each(|it| it.ends_at = it.ends_at.map(|_| now + KEEP));

@@ -76,6 +76,7 @@ impl Call {
         let view = Keyed(Arc::new(nothing().into()), EpochSecret(random.bytes().into()));
         let mut call = Self { peers, network, now: Time::default(), view, random };
         call.commit((0..members).map(Change::Join));
+        call.peers[..members].iter_mut().for_each(|peer| peer.media.set_quorate(call.now, true));
         call.run(1_000);
         call
     }

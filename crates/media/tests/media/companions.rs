@@ -53,6 +53,18 @@ fn a_minority_hears_itself_though_only_some_of_it_was_dropped() {
 }
 
 #[test]
+fn a_newcomer_is_of_no_minority_and_keeps_nothing_for_the_dropped() {
+    let mut call = Call::new(4, 5);
+    call.peers[4].media.set_quorate(call.now, false);
+    call.commit([Join(4)]);
+    call.peers[4].media.set_quorate(call.now, true);
+    call.run(1_500);
+    call.commit([Drop(3)]);
+    let frames = call.listen(500);
+    assert_eq!((call.heard(4, 3, &frames), call.heard(3, 4, &frames)), (0, 0));
+}
+
+#[test]
 fn companions_who_did_not_catch_up_alike_find_the_key_that_they_share() {
     let mut call = Call::new(7, 7);
     let start = call.run(2_000).end;
