@@ -80,3 +80,14 @@ fn a_laggard_that_meets_only_a_newcomer_borrows_the_key() {
     assert!(call.listen().advance(5_000).longest_gap("3,5") <= UNNOTICED);
     call.heal().becomes_call_of("0-5", 1_000);
 }
+
+#[test]
+fn a_laggard_asks_the_one_member_who_hears_it_before_the_many_who_do_not() {
+    let mut call = Incident::with_members(10);
+    call.step("do = 'network', delay_ms = 70").advance(3_000);
+    call.step("do = 'split', sides = ['9', '0-8'], one_way = true").advance(1_000);
+    let before = call.view_number(0);
+    call.step("do = 'join', who = '10', via = 9");
+    call.within(1_000, |call| call.view_number(10) > before);
+    call.within(1_000, |call| call.view_number(9) > before);
+}

@@ -121,7 +121,9 @@ impl Membership {
                 let spared = Some(contact.device) == spared
                     || now < contact.busy_until
                     || self.links.is_busy(now, peer);
-                let rank = (doubtful(contact), spared, age(health.in_touch_at));
+                let unheard = age(health.in_touch_at);
+                let deaf = unheard >= self.presence.patience();
+                let rank = ((deaf, doubtful(contact)), spared, unheard);
                 (age(health.heard_at) < self.presence.patience()).then_some((
                     rank,
                     *peer,
