@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_node::{Action, Card, Change, Peer, Store, Time, Write};
+use muster_node::{Action, Card, Change, Disk, Peer, Store, Time, Write};
 use rand::RngExt;
 
 use super::disk::SimDisk;
@@ -147,6 +147,11 @@ impl Host {
             *ends = latest.min(*ends);
         }
         (self.sync, self.store.disk().full) = (setting.sync, setting.full);
+    }
+
+    /// Its files, which outlive the process.
+    pub fn disk(&mut self) -> &mut impl Disk {
+        self.store.disk()
     }
 
     /// The peer, while its process exists.

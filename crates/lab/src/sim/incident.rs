@@ -11,7 +11,7 @@ mod witness;
 use std::time::Duration;
 
 use clap::ValueEnum;
-use muster_node::{CallId, CallStatus, DeviceId, Event, Peer, Phase, Time, Trace};
+use muster_node::{CallId, CallStatus, DeviceId, Disk, Event, Peer, Phase, Time, Trace};
 
 pub(super) use self::witness::Witness;
 use super::host::Input;
@@ -184,6 +184,13 @@ impl Incident {
     /// `peer`'s place in the call.
     pub fn phase(&mut self, peer: PeerIndex) -> Option<Phase> {
         self.status(peer).map(|status| status.phase)
+    }
+
+    /// Whether any of `peer`'s files holds these bytes.
+    pub fn has_on_disk(&mut self, peer: PeerIndex, bytes: &[u8]) -> bool {
+        let disk = self.sim.hosts[peer].disk();
+        let mut files = disk.list().unwrap().into_iter().map(|name| disk.read(&name).unwrap());
+        files.any(|file| file.windows(bytes.len()).any(|part| part == bytes))
     }
 
     /// The most bytes that any peer's record of a call has held.

@@ -8,6 +8,7 @@ mod keys;
 mod leaders;
 mod links;
 mod lost_tablets;
+mod merging;
 mod regrouping;
 mod restarts;
 mod returning;

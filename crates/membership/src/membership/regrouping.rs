@@ -99,6 +99,7 @@ impl Membership {
     /// again and be let in by them.
     pub fn inherit(&mut self, relative: &Self) {
         self.tickets.inherit(&relative.tickets);
+        self.seeker.came_from = relative.view().cloned();
         relative.notes.vouchers.all().iter().for_each(|it| self.notes.vouchers.add(*it));
         for (device, address) in &relative.notes.addresses {
             self.notes.addresses.entry(*device).or_insert(*address);
@@ -106,12 +107,18 @@ impl Membership {
         self.save_notes();
     }
 
-    /// Stops taking part, because the person has gone on to another call. If that is a relative
-    /// that won, `merge` leads the others there.
-    pub fn retire(&mut self, now: Time, merge: Option<Ticket>) {
-        if let Some(ticket) = merge {
-            self.send_to_members(now, &Message::Merge(ticket));
+    /// Gives our members a ticket for a relative that has won, but not those whom its view bars:
+    /// with the ticket they could come back as new devices.
+    pub fn lead_to(&mut self, now: Time, winner: &View, ticket: &Ticket) {
+        for seat in self.presence.seats().to_vec() {
+            if seat.device != self.me.0 && !winner.barred.contains(&seat.device) {
+                self.send(now, seat.voice, Message::Merge(ticket.clone()));
+            }
         }
+    }
+
+    /// Stops taking part, because the person has gone on to another call.
+    pub fn retire(&mut self) {
         self.links.set_gates(&[]);
         (self.retired, self.notes.retired, self.stirred) = (true, true, true);
         self.save_notes();

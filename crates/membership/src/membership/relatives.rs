@@ -32,7 +32,8 @@ pub enum Bars {
 pub(super) struct Scout {
     due: Time,
     turn: usize,
-    /// Where a relative's knock, or else a datagram that we could not open, came from.
+    /// Where a relative's knock, or else a datagram that we could not open, came from. That can be
+    /// forged, so it earns one knock.
     pub lead: Option<SocketAddr>,
 }
 
@@ -65,6 +66,7 @@ impl Membership {
         (self.scout.due, self.scout.turn) = (now + pace, self.scout.turn + 1);
         let turn = self.scout.turn + usize::from(self.me.1.0[0]);
         if let Some(address) = missing.get(turn % missing.len().max(1)) {
+            self.scout.lead.take_if(|lead| lead == address);
             self.links.knock(now, root.unwrap_or(self.call), *address, &Self::enquiry());
         }
     }

@@ -30,8 +30,10 @@ pub(super) struct Seeker {
     ticket: Option<Ticket>,
     /// What a member that refused our voucher has open.
     pub open_tickets: OpenTickets,
-    /// The last member that we believed for its voucher alone.
+    /// The last member that we believed for its voucher alone, until we are in.
     pub vouched: Option<DeviceId>,
+    /// The view of the relative whose vouchers we inherited. It tells which of them still count.
+    pub came_from: Option<Arc<View>>,
     application: Option<Application>,
     /// The newest view that a member has told us to base our request on.
     basis: ViewNumber,
@@ -149,7 +151,7 @@ impl Membership {
         let settled = self.presence.is_quorate() && back && now >= self.seeker.doubt_until;
         let listed = view.as_ref().is_none_or(|view| view.seat(&self.me.0).is_some());
         if seated && settled {
-            (self.seeker.bout, self.seeker.seeking_since) = (None, None);
+            (self.seeker.bout, self.seeker.seeking_since, self.seeker.vouched) = Default::default();
             (self.seeker.ticket, self.seeker.basis) =
                 (self.seeker.ticket.take().filter(|_| !self.intent.is_in()), ViewNumber::default());
             match self.key.lost {

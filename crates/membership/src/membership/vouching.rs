@@ -3,9 +3,9 @@
 use muster_link::{DeviceId, Identity, Time};
 
 use super::Membership;
-use crate::Refusal;
 use crate::message::Answer;
 use crate::voucher::Voucher;
+use crate::{Refusal, View};
 
 impl Membership {
     /// Makes a voucher from each secret that we have learned, since a restart wipes the secrets.
@@ -37,17 +37,19 @@ impl Membership {
     /// Whether a stranger has held one of our tickets. It could then have a seat here for the
     /// asking, so its word is as good as a member's.
     pub(super) fn is_vouched_for(&self, now: Time, answer: &Answer) -> bool {
+        let admits = |view: &View, voucher: &Voucher| {
+            !view.charter.ask
+                && !view.barred.contains(&answer.device)
+                && view.tickets.contains(&voucher.ticket)
+        };
         let counts = |voucher: &Voucher| match self.view().filter(|_| self.record.is_some()) {
-            Some(view) => {
-                !view.charter.ask
-                    && !view.barred.contains(&answer.device)
-                    && view.tickets.contains(&voucher.ticket)
-            }
+            Some(view) => admits(view, voucher),
             // A newcomer cannot tell who has been barred since, so those whom its ticket names go first.
             None => {
                 (self.seeker.is_unanswered(now) || self.refusal == Some(Refusal::CutOff))
                     && self.seeker.ticket().is_none_or(|ticket| !ticket.asks)
                     && self.notes.vouchers.of(&voucher.ticket).is_some()
+                    && self.seeker.came_from.as_ref().is_none_or(|view| admits(view, voucher))
             }
         };
         answer.voucher.filter(counts).is_some_and(|voucher| voucher.is_for(&answer.device))

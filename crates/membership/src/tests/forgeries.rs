@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 use muster_link::{Digest, Incarnation, wire};
 
-use super::room::{Room, identity};
+use super::room::{Room, address, identity};
 use crate::evidence::{Act, Notice};
+use crate::history::Chain;
 use crate::message::{Message, Paxos};
 use crate::proposal::{Attempt, Promise, Proposal, Warrant, hand_over};
 use crate::step::{Change, Step};
-use crate::{Ballot, Certificate, Standing, View, Vote};
+use crate::ticket::Contact;
+use crate::{Ballot, Certificate, Content, Standing, Ticket, View, ViewNumber, Vote};
 
 type Overheard = Rc<RefCell<Vec<Message>>>;
 
@@ -215,4 +217,46 @@ fn a_key_is_never_used_if_its_commit_keeps_a_member_whom_the_list_omits() {
 
     room.settle(&[1, 2, 3]);
     assert!(room.peers.values().all(|peer| !peer.secrets.contains(&leaked)));
+}
+
+#[test]
+fn a_member_that_let_a_newcomer_in_is_not_believed_once_it_is_expelled() {
+    // The ticket leads to peer 3, which it does not name, so that peer's voucher is what counts.
+    let mut room = Room::of(4);
+    let contacts = vec![Contact::new(&identity(9).device(), address(3))];
+    let ticket = Ticket { contacts, ..room.ticket(0) };
+    room.join_with(4, &ticket);
+    room.settle(&[0, 1, 2, 3, 4]);
+    room.move_to_expel(0, 3);
+    room.settle(&[0, 1, 2, 4]);
+    room.peers.retain(|&peer, _| peer == 4);
+
+    let view = room.newest();
+    let number = ViewNumber(view.number.0 + 5);
+    let base = Some(Arc::new(View::from(Content { number, ..Content::clone(&view) })));
+    let chain = Message::Chain(Chain { after: number, base, steps: Vec::new() }, Vec::new());
+    let (expelled, knock) = room.application(3, view.number);
+    for _ in 0..50 {
+        room.knock(0, 4, &knock);
+        room.advance(100);
+        room.tell(expelled, 4, &chain);
+    }
+    assert_eq!(room.newest().number, view.number);
+}
+
+/// It has the secret of the cancelled ticket, and so can vouch for any device that it makes up.
+#[test]
+fn whoever_moves_between_relatives_believes_no_holder_of_a_cancelled_ticket() {
+    let mut room = Room::of(4);
+    let expelled = room.peers.remove(&3).unwrap();
+    room.move_to_expel(0, 3);
+    room.settle(&[0, 1, 2]);
+    let relative = room.peers.remove(&2).unwrap().membership;
+    room.peers = [(3, expelled)].into();
+
+    let contacts = vec![Contact::new(&identity(0).device(), address(3))];
+    room.join_with(2, &Ticket::new(room.call(), Default::default(), ViewNumber(1), contacts));
+    room.at(2).inherit(&relative);
+    room.advance(5_000);
+    assert_eq!(room.at(2).view(), None);
 }

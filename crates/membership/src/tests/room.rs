@@ -59,7 +59,7 @@ pub fn who(peer: usize) -> Who {
     Who { identity: identity(peer), card: None, name, kind: Default::default(), probe }
 }
 
-fn address(peer: usize) -> SocketAddr {
+pub fn address(peer: usize) -> SocketAddr {
     ([10, 0, (peer >> 8) as u8, peer as u8], peer as u16).into()
 }
 
@@ -81,7 +81,11 @@ impl Room {
 
     pub fn join(&mut self, peer: usize, via: usize) {
         let ticket = self.ticket(via);
-        let joiner = Membership::join(self.now, who(peer), self.dice.fork(), &ticket);
+        self.join_with(peer, &ticket);
+    }
+
+    pub fn join_with(&mut self, peer: usize, ticket: &Ticket) {
+        let joiner = Membership::join(self.now, who(peer), self.dice.fork(), ticket);
         self.add(peer, joiner);
     }
 

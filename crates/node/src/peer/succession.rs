@@ -118,7 +118,7 @@ impl Peer {
         match self.membership(call)?.regroup(now, &addresses)? {
             Regrouping::Found(successor) => {
                 let successor = self.add(*successor);
-                self.retire(now, call, successor, None);
+                self.retire(now, call, successor);
                 Ok(successor)
             }
             Regrouping::Follow(ticket) => {
@@ -348,18 +348,19 @@ impl Peer {
         self.calls[trial].part = Part::default();
         self.calls[trial].shut_out = Arc::default();
         self.calls[trial].media.exclude(&[]);
-        self.retire(now, self.calls[at].id(), into, ticket);
+        ticket.inspect(|ticket| self.calls[at].membership.lead_to(now, &view, ticket));
+        self.retire(now, self.calls[at].id(), into);
         self.actions.extend(
             [Event::View(view), Event::Phase(status.phase)].map(|event| Action::Event(into, event)),
         );
         true
     }
 
-    fn retire(&mut self, now: Time, call: CallId, successor: CallId, merge: Option<Ticket>) {
+    fn retire(&mut self, now: Time, call: CallId, successor: CallId) {
         let at = self.position(call).expect("a call that the peer is in");
         let next = self.position(successor).expect("entered before the old call is left");
         self.inherit_from(next, at);
-        self.calls[at].membership.retire(now, merge);
+        self.calls[at].membership.retire();
         let view = self.calls[next].membership.view().map(|view| view.number).unwrap_or_default();
         self.calls[at].part = Part::Retired { successor, since: (now, view) };
         for earlier in &mut self.calls {
@@ -398,7 +399,7 @@ impl Peer {
         } else if now - since > if needed { PATIENCE } else { OVERLAP } {
             old.close(&mut self.actions);
         } else if !old.is_retired() {
-            old.membership.retire(now, None);
+            old.membership.retire();
         } else {
             return false;
         }

@@ -1,0 +1,48 @@
+//! What looking for a relative, and merging with it, must not give away.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use muster_lab::sim::Incident;
+
+use crate::{bars, call_by_hand, move_to_expel};
+
+fn regroup(call: &mut Incident, people: &[usize]) {
+    for &person in people {
+        call.advance(100).command(person, |peer, now, id| peer.regroup(now, id)).unwrap();
+    }
+}
+
+/// With that ticket it could come back as a new device.
+#[test]
+fn a_merge_gives_no_ticket_to_somebody_whom_the_winner_bars() {
+    let mut call = call_by_hand(5);
+    call.split(&["0-2", "3,4"]).advance(3_000);
+    move_to_expel(&mut call, 0, 4);
+    call.vote("1", true).within(500, |call| bars(call, 0, 4));
+    regroup(&mut call, &[3, 4]);
+    call.becomes_call_of("3,4", 1_000).advance(1_000).heal();
+
+    // Whoever learns a ticket's secret saves a voucher, which names the ticket.
+    let fresh = call.status(0).unwrap().view.unwrap().tickets[0];
+    for _ in 0..100 {
+        assert!(!call.advance(50).has_on_disk(4, &fresh.0));
+    }
+    assert!(call.is_call_of("0-3") && call.has_on_disk(3, &fresh.0));
+}
+
+#[test]
+fn one_forged_datagram_draws_one_knock_at_most_from_a_successor() {
+    const BYSTANDER: usize = 9;
+    let mut call = call_by_hand(2);
+    call.make("0", "kill").advance(2_000);
+    regroup(&mut call, &[1]);
+    let drawn = Rc::new(Cell::new(0));
+    let count = drawn.clone();
+    call.advance(20_000).drop_datagrams(move |_, to, _| {
+        count.set(count.get() + usize::from(to == BYSTANDER));
+        false
+    });
+    call.inject(BYSTANDER, 1, &[0]).advance(60_000);
+    assert!(drawn.get() <= 1, "{} knocks", drawn.get());
+}
