@@ -83,14 +83,14 @@ pub enum PeerCommand {
     /// Decline whoever is ringing, or stop ringing somebody
     Decline(Common),
     /// Show who is in the call and who is being heard
-    Status(Target),
+    Status(Named),
     /// Print a ticket
     Invite {
         /// First cancel every earlier ticket
         #[arg(long)]
         cancel: bool,
         #[command(flatten)]
-        target: Target,
+        named: Named,
     },
     /// Ask the members to remove somebody for good
     Expel {
@@ -114,7 +114,7 @@ pub enum PeerCommand {
     /// Hang up, or leave a channel and stay out
     Leave(Named),
     /// Carry on in a new call, when the majority is gone for good
-    Regroup(Target),
+    Regroup(Named),
     /// Give the running peer an address at which to look for others
     Via {
         #[arg(required = true, value_name = "HOST[:PORT]", value_parser = parse_via)]
@@ -223,11 +223,11 @@ impl PeerCommand {
             | Self::Ring { start, .. }
             | Self::Call { start, .. }
             | Self::Join { start, .. } => &start.common,
-            Self::Status(target)
+            Self::Status(Named { target, .. })
             | Self::Talk(Named { target, .. })
             | Self::Leave(Named { target, .. })
-            | Self::Regroup(target)
-            | Self::Invite { target, .. }
+            | Self::Regroup(Named { target, .. })
+            | Self::Invite { named: Named { target, .. }, .. }
             | Self::Expel { target, .. }
             | Self::Vote { target, .. } => &target.common,
             Self::Answer(common)

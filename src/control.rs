@@ -5,7 +5,6 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
-use std::os::fd::AsRawFd;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -13,7 +12,7 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
-use muster_node::{Folder, Handle, Home, Stopped};
+use muster_node::{Folder, Handle, Home, Stopped, short_path};
 
 use crate::failure::{Failure, Reason};
 use crate::output::Output;
@@ -164,5 +163,5 @@ fn at_socket<T>(home: &Path, open: impl Fn(PathBuf) -> io::Result<T>) -> io::Res
         return open(folder.join(SOCKET));
     }
     let folder = File::open(folder)?;
-    open(format!("/proc/self/fd/{}/{SOCKET}", folder.as_raw_fd()).into())
+    open(short_path(&folder).join(SOCKET))
 }

@@ -55,9 +55,9 @@ impl PeerCommand {
             Self::Events(_) => (Request::Events, None),
             Self::Page(_) => (Request::Page, None),
             Self::Via { addresses, .. } => (Request::Via(addresses), None),
-            Self::Status(target) => (Request::Status { call: target.call }, None),
-            Self::Invite { cancel: false, target } => order(target, Order::Invite),
-            Self::Invite { cancel: true, target } => order(target, Order::CancelTickets),
+            Self::Status(named) => (Request::Status { call: Target::from(named).call }, None),
+            Self::Invite { cancel: false, named } => order(named.into(), Order::Invite),
+            Self::Invite { cancel: true, named } => order(named.into(), Order::CancelTickets),
             Self::Expel { name, target } => order(target, Order::Expel(name.join(" "))),
             Self::Vote { answer: None, target, .. } => order(target, Order::ListPolls),
             Self::Vote { answer: Some(answer), name, target } => {
@@ -66,7 +66,7 @@ impl PeerCommand {
             }
             Self::Talk(named) => order(named.into(), Order::Talk),
             Self::Leave(named) => order(named.into(), Order::Leave),
-            Self::Regroup(target) => order(target, Order::Regroup),
+            Self::Regroup(named) => order(named.into(), Order::Regroup),
         };
         let via = start.iter().flat_map(|start| start.network.via.clone()).collect();
         Ok(Plan { home, request, via, start: start.filter(|start| !start.add) })

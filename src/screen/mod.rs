@@ -140,7 +140,9 @@ impl Screens {
             button = Button::without_microphone();
         }
         let speaking: Vec<_> = sound.speaking().iter().map(ToString::to_string).collect();
-        let faults = sound.faults().into_iter().map(|fault| fault.message).collect();
+        // While nothing is needed, the page and the devices are let go, and neither is at fault.
+        let faults = sound.faults().into_iter().filter(|_| sound.is_needed());
+        let faults = faults.map(|fault| fault.message).collect();
         let scene = Scene::new(&glance, button, chosen, Some(&speaking), faults);
         Some(Scene { sound: sound.is_needed(), ..scene })
     }

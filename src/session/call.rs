@@ -33,6 +33,8 @@ pub struct Call {
     pub milestones: Milestones,
     /// The revoked devices that the person has been told can hear.
     pub overheard_by: Vec<DeviceId>,
+    /// Whether people come in by ticket, so that each new one is printed unasked.
+    pub invites: bool,
     /// Whether a ticket is to be printed as soon as there is one.
     pub owes_ticket: bool,
     /// Whether sound that has no button, a file's or synthetic, is kept out of it.
@@ -67,6 +69,7 @@ impl Call {
             hearing: Hearing::default(),
             milestones: Milestones::default(),
             overheard_by: Vec::new(),
+            invites: false,
             owes_ticket: false,
             muted: false,
             successor: None,
@@ -105,9 +108,10 @@ impl Call {
     }
 
     pub fn install(&mut self, view: Arc<View>) {
-        // Neither a channel nor a ring needs a ticket, so they have no first one to print.
-        let first = view.charter.channel.is_none() && !view.charter.rung;
-        self.owes_ticket |= self.view.as_ref().map_or(first, |old| old.tickets != view.tickets);
+        // A ticket is a secret, and neither a channel nor a ring needs one.
+        self.invites |= view.charter.channel.is_none() && !view.charter.rung;
+        self.owes_ticket |=
+            self.invites && self.view.as_ref().is_none_or(|old| old.tickets != view.tickets);
         if self.is_shown() || self.stage == Stage::Spare && view.seats.len() > 1 {
             self.stage = Stage::Wanted;
         }

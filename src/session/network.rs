@@ -30,7 +30,7 @@ impl Session {
         let Some(best) = present.clone().next() else { return };
         let before = self.whereabouts.address.replace(*best);
         if before.is_some_and(|before| !present.any(|at| *at == before)) {
-            self.calls.values_mut().for_each(|call| call.owes_ticket |= call.view.is_some());
+            self.calls.values_mut().for_each(|call| call.owes_ticket |= call.invites);
         }
     }
 

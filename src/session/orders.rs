@@ -27,11 +27,17 @@ impl Session {
     ) -> Result<Reply, Failure> {
         let (now, call) = (cx.now, status.call);
         Ok(match order {
-            Order::Invite => Reply::Now(ticket(cx, call)?),
+            Order::Invite => {
+                let report = ticket(cx, call)?;
+                self.calls.entry(call).and_modify(|call| call.invites = true);
+                Reply::Now(report)
+            }
             Order::CancelTickets => {
                 cx.peer.cancel_tickets(now, call)?;
                 // The ticket still owed, if any, is one of those being cancelled.
-                self.calls.entry(call).and_modify(|call| call.owes_ticket = false);
+                self.calls
+                    .entry(call)
+                    .and_modify(|call| (call.invites, call.owes_ticket) = (true, false));
                 Reply::Later(call, Until::Ticket(now + PATIENCE))
             }
             Order::Expel(name) => {

@@ -91,3 +91,17 @@ fn up_joins_each_live_channel_muted_and_stays_out_of_one_that_was_left() {
     let _bens = ben.up(&["--via", &address]);
     becomes(["LOG-1 in", "MED-1 in"]);
 }
+
+#[test]
+fn a_channel_prints_a_new_ticket_only_to_somebody_who_has_asked_for_one() {
+    let [ann, ben] = enrolled([("Ann", "A-1", "MED-1"), ("Ben", "B-2", "MED-1")]);
+    let (mut anns, address) = ann.up(&[]);
+    let (mut bens, _) = ben.up(&["--via", &address]);
+    ann.ask(&["join", "MED-1", "--open"]);
+    anns.view_of(&["Ann", "Ben"]);
+    assert_eq!(ann.invite(&["--cancel", "med-1"]), anns.ticket());
+    bens.until("view", |view| view["number"] == 3);
+    bens.hears(&["Ann"]);
+    bens.hears(&["Ann"]);
+    assert!(!bens.printed("ticket"));
+}

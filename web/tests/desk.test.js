@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { button, confirm, enrol, eventually, hold, isUsable, sees, shoot } from "./rig.js";
+import { button, confirm, enrol, eventually, hold, isUsable, Peer, sees, shoot } from "./rig.js";
 import { listen } from "./speech.js";
 
 /** @import { Page } from "playwright-core" */
@@ -113,4 +113,16 @@ test("channels are opened, joined muted, talked on, left and joined again", asyn
   await shoot(anas, "rung-among-channels");
   ben.ask("leave");
   await sees(anas, "Hold to talk on LOG-1");
+});
+
+test("a page that stands by is not told of the sound card that it would stand in for", async (t) => {
+  const ana = await new Peer(t, "Ana").up();
+  ana.ask("call");
+  await eventually("both devices have failed", () => ana.ask("status").sound.length === 2);
+  ana.ask("leave");
+  const page = await ana.page();
+  await sees(page, "Standing by");
+  // By then nothing needs sound, and the page has let go of its own.
+  await sleep(5000);
+  assert.doesNotMatch(await page.innerText("body"), /Cannot use the/);
 });

@@ -7,7 +7,8 @@ mod udp;
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use nix::errno::Errno;
@@ -26,6 +27,11 @@ use crate::{Lanes, Time};
 pub fn now() -> Time {
     let time = clock_gettime(ClockId::CLOCK_BOOTTIME).expect("Linux has a boot-time clock");
     Time::from_micros(Duration::from(time).as_micros() as u64)
+}
+
+/// A path of a few bytes to an open folder, however deep that is. It lasts while `folder` is open.
+pub fn short_path(folder: &std::fs::File) -> PathBuf {
+    format!("/proc/self/fd/{}", folder.as_raw_fd()).into()
 }
 
 /// An IPv4 peer has one address, whichever kind of socket heard it.

@@ -18,7 +18,7 @@ pub use self::address_book::remembered;
 pub use self::app::{App, Context, Handle, Stopped};
 pub use self::driver::{Driver, Inlet, Lanes, Socket};
 pub use self::home::{Home, HomeError};
-pub use self::linux::{Interface, Port, Udp, addresses, bind, interfaces, now};
+pub use self::linux::{Interface, Port, Udp, addresses, bind, interfaces, now, short_path};
 pub use self::metronome::{FRAME_PERIOD, Metronome};
 pub use self::node::{DEFAULT_PORT, Node, StartError, try_port};
 pub use self::sounding::{Sounding, look_around, sound_out};
