@@ -137,7 +137,15 @@ impl<'a> Builder<'a> {
             (state.home, state.vote) = (None, None);
         }
         let views: Vec<_> = self.last.values().map(|last| (*last, self.members(last))).collect();
-        self.now.bridged = views.iter().any(|(last, members)| self.has_bridge(last, members));
+        let bridged = views.iter().any(|(last, members)| self.has_bridge(last, members));
+        // A member of one relative relays nothing for another.
+        let parted = |(last, members): &(&Commit, Vec<Who>)| {
+            let zones = members.iter().filter_map(|&who| self.now.peers[who].zone);
+            2 * members.len() > last.view.seats.len()
+                && zones.collect::<BTreeSet<_>>().len() > 1
+                && !self.has_bridge(last, members)
+        };
+        self.now.bridged = bridged && !views.iter().any(parted);
         self.now.open = views.iter().any(|(_, members)| !members.is_empty());
         self.now.healthy = false;
         self.now.healthy_ids.clear();
