@@ -45,6 +45,11 @@ pub enum Report {
         successor: String,
         call: String,
     },
+    /// Somebody has knocked with a cancelled ticket.
+    TurnedAway {
+        name: String,
+        call: String,
+    },
     Moved {
         successor: String,
         call: String,

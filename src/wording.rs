@@ -16,6 +16,8 @@ use crate::ring_news::{MissedRing, RingNews};
 const MAX_NAMES: usize = 8;
 const OFFER: &str =
     "Another member has regrouped. `muster regroup` follows them into the new call.";
+const TURNED_AWAY: &str =
+    "has a cancelled ticket. If they belong here, send them a new one from `muster invite`.";
 pub const UNWRITABLE: &str =
     "Cannot write to the home folder: is the disk full? This device takes no part in votes.";
 
@@ -82,6 +84,9 @@ impl Narrator {
             Report::Microphone { open: false, call } => (call, "Muted.".into()),
             Report::Poll(poll) => (&poll.call, question(poll)),
             Report::RegroupOffered { call, .. } => (call, OFFER.into()),
+            Report::TurnedAway { name, call } => {
+                (call, format!("Somebody called {name} {TURNED_AWAY}"))
+            }
             Report::Moved { call, .. } => (call, "Carrying on in a new, regrouped call.".into()),
             Report::Writable { writable: true, call } => (call, "The disk works again.".into()),
             Report::Writable { writable: false, call } => (call, UNWRITABLE.into()),

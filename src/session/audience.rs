@@ -175,6 +175,7 @@ fn is_news(report: &Report) -> bool {
                 | Report::OtherVersion { .. }
                 | Report::RecordLost { .. }
                 | Report::NoAnswer { .. }
+                | Report::TurnedAway { .. }
         ),
     }
 }

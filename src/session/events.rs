@@ -53,6 +53,7 @@ impl Session {
             Event::RegroupOffered { successor } => {
                 Report::RegroupOffered { successor: successor.to_string(), call }
             }
+            Event::TurnedAway(name) => Report::TurnedAway { name: name.to_string(), call },
             Event::Writable(writable) => Report::Writable { writable, call },
         };
         if entry.stage != Stage::Spare {

@@ -100,6 +100,8 @@ pub struct Membership {
     /// What regrouping would follow.
     offer: Option<Offer>,
     scout: Scout,
+    /// Until when nobody who is turned away is reported.
+    door_quiet_until: Time,
     /// Present in a call of a channel on our card.
     post: Option<Post>,
     /// We are on our way to a relative.
@@ -198,6 +200,7 @@ impl Membership {
             former_side: None,
             offer: None,
             scout: Scout::default(),
+            door_quiet_until: now,
             post: None,
             merging: false,
             retired: false,

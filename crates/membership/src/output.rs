@@ -69,6 +69,8 @@ pub enum Event {
         /// The call to use from now on.
         successor: CallId,
     },
+    /// A device that was once invited has asked with a ticket that is cancelled. It gave this name.
+    TurnedAway(Name),
     /// Whether the call's record can be written. A peer that cannot write does not vote.
     Writable(bool),
     /// The call is over for this peer, and its state is gone.
@@ -108,6 +110,11 @@ pub enum Refusal {
     /// The ticket is not open.
     #[error("the ticket has been cancelled: ask a member for a new one")]
     Cancelled,
+    /// This call should merge into a relative, which has none of our tickets open.
+    #[error(
+        "the others are in a call of their own: ask one of them for a new ticket, and join with it"
+    )]
+    Apart,
     /// The device was expelled.
     #[error("this device has been expelled from the call")]
     Barred,

@@ -1,8 +1,9 @@
 //! Calls that lose their majority, and their successors.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use muster_lab::report::Promise;
 use muster_lab::sim::Incident;
 use muster_node::{CallId, CommandError, Event, Phase, Refusal};
 
@@ -246,4 +247,95 @@ fn somebody_who_leaves_the_successor_gets_no_more_audio_through_the_old_call() {
     });
     assert!(call.advance(1_000).hears(5, 3), "the overlap goes on");
     assert!(frames.get() < 30, "{} packets, where audio takes 50", frames.get());
+}
+
+#[test]
+fn a_successor_soon_asks_again_at_a_neighbour_that_only_one_member_knows() {
+    let mut call = Incident::by_hand(3);
+    let ticket = call.start(0, false);
+    call.advance(100).make("0", "snapshot").join("1,2", &ticket).becomes_call_of("0-2", 1_000);
+    call.make("0", "kill").advance(3_000);
+    call.command(1, |peer, now, id| peer.leave(now, id)).unwrap();
+
+    // Peer 0 regroups with a disk that lists nobody, somewhere that peer 2 does not look.
+    call.advance(1_000).split(&["0,1", "2"]).make("0", "move").restart("0", "old").advance(100);
+    let ticket = call.invite(0);
+    call.join("1", &ticket).becomes_call_of("0,1", 1_000);
+    call.advance(2_000).heal().becomes_call_of("0-2", 6_000);
+}
+
+/// Peer 2 regroups alone and admits peer 3. It then leaves, and the original cancels its tickets.
+fn a_successor_that_shares_no_ticket_with_the_original() -> Incident {
+    let mut call = call_by_hand(3);
+    call.split(&["0,1", "2,3"]).advance(3_000);
+    regroup(&mut call, &[2]);
+    let ticket = call.advance(100).invite(2);
+    call.join("3", &ticket).becomes_call_of("2,3", 1_000);
+    call.command(2, |peer, now, id| peer.leave(now, id)).unwrap();
+    churn_views(&mut call, 0, 1);
+    call.advance(5_000).take_events();
+    call
+}
+
+#[test]
+fn both_sides_are_told_once_that_a_merge_needs_a_new_ticket() {
+    let mut call = a_successor_that_shares_no_ticket_with_the_original();
+    let events = call.heal().advance(10_000).take_events();
+    let refused = events.iter().filter(|it| matches!(it, (3, Event::Refused(Refusal::Apart))));
+    assert_eq!(refused.count(), 1);
+    assert!(events.iter().any(|it| matches!(it, (0 | 1, Event::TurnedAway(_)))));
+    assert!(call.are_apart("0,1", "3"));
+}
+
+#[test]
+fn a_new_ticket_completes_a_merge_that_was_refused() {
+    let mut call = a_successor_that_shares_no_ticket_with_the_original();
+    let ticket = call.heal().advance(2_000).invite(0);
+    call.join("3", &ticket).becomes_call_of("0,1,3", 2_000);
+    assert_eq!(call.calls(3), call.calls(0));
+}
+
+#[test]
+fn a_restarted_member_that_is_left_alone_gives_up_an_offer_that_has_gone() {
+    let mut call = call_by_hand(3);
+    call.split(&["0,1", "2"]).advance(3_000);
+    let lost = regroup(&mut call, &[2]);
+    call.drop_datagrams(|sender, _, _| sender == 0);
+    call.command(1, |peer, now, id| peer.leave(now, id)).unwrap();
+    call.advance(50).split(&["0,2", "1"]).restart("0", "intact").drop_nothing();
+    call.within(1_000, |call| call.status(0).unwrap().regroup_offer == Some(lost));
+    call.make("2", "kill").heal().within(4_000, |call| call.phase(0) == Some(Phase::Live));
+}
+
+#[test]
+fn somebody_whose_leave_of_the_original_is_recorded_in_mid_merge_hears_no_gap() {
+    for seed in 0..12 {
+        let network = format!("seed = {seed}\nnetwork.jitter_ms = 40");
+        let mut call = Incident::with_settings(4, &network);
+        call.split(&["0,1", "2,3"]).advance(1_500).make("3", "leave").make("2", "regroup");
+        call.advance(200).step("do = 'join', who = '3', via = 2").becomes_call_of("2,3", 2_000);
+        call.listen().heal().becomes_call_of("0-3", 5_000);
+        assert!(call.longest_gap("2,3") <= 2 * UNNOTICED, "{} ms", call.longest_gap("2,3"));
+        call.finish();
+    }
+}
+
+#[test]
+fn a_frame_from_before_a_merge_is_not_played_again_through_the_call_that_wins() {
+    let mut call = Incident::with_members(4);
+    call.split(&["0,1", "2,3"]).advance(1_500).make("3", "leave").make("2", "regroup");
+    call.advance(200).step("do = 'join', who = '3', via = 2").becomes_call_of("2,3", 2_000);
+
+    // Peer 3 holds both calls, and each frame comes through both. Some copies are held up.
+    let (held, mut count) = (Rc::new(RefCell::new(Vec::new())), 0);
+    let holding = held.clone();
+    call.drop_datagrams(move |sender, receiver, bytes| {
+        count += usize::from((sender, receiver) == (2, 3));
+        let holds = (sender, receiver) == (2, 3) && count % 3 == 0;
+        holding.borrow_mut().extend(holds.then(|| bytes.to_vec()));
+        holds
+    });
+    call.advance(200).drop_nothing().heal().becomes_call_of("0-3", 2_000);
+    held.take().iter().for_each(|bytes| _ = call.inject(2, 3, bytes));
+    assert!(!call.report().broke(Promise::Integrity));
 }

@@ -2,7 +2,7 @@
 
 use muster_lab::sim::Incident;
 
-use crate::call_by_hand;
+use crate::{call_by_hand, churn_views};
 
 /// A call of two whose leader chooses view 3, gives out a ticket, and loses its disk before the
 /// other has heard the result. The other restarts with `disk`, and the leader asks with that ticket.
@@ -55,4 +55,19 @@ fn a_member_that_restarts_and_hangs_up_gets_its_leave_recorded() {
         call.command(leaver, |peer, now, id| peer.leave(now, id)).unwrap();
         call.within(1_500, |call| call.calls(leaver).is_empty());
     }
+}
+
+#[test]
+fn a_leaver_can_join_again_though_nobody_has_the_view_that_records_its_leave() {
+    let mut call = call_by_hand(3);
+    call.drop_datagrams(|_, receiver, _| receiver == 2);
+    call.command(2, |peer, now, id| peer.leave(now, id)).unwrap();
+    churn_views(call.advance(100), 0, 30);
+    let ticket = call.invite(0);
+    call.join("3", &ticket).becomes_call_of("0,1,3", 1_000);
+    for person in [0, 1] {
+        call.advance(500).command(person, |peer, now, id| peer.leave(now, id)).unwrap();
+    }
+    let ticket = call.advance(1_000).invite(3);
+    call.drop_nothing().join("2", &ticket).becomes_call_of("2,3", 3_000);
 }

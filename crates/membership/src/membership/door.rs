@@ -1,9 +1,10 @@
 //! Answering knocks, and taking in the wishes of others.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use muster_keys::Holder;
-use muster_link::{Knock, Time, wire};
+use muster_link::{Knock, Time, ms, wire};
 
 use super::Membership;
 use crate::evidence::{Admission, Objection, Question, Request, key_package_digest};
@@ -11,7 +12,10 @@ use crate::limits::MAX_MEMBERS;
 use crate::message::{Answer, Application, Message, Verdict, Wish};
 use crate::tuning::GUEST_LIFE;
 use crate::voucher::OpenTickets;
-use crate::{Refusal, View};
+use crate::{Event, Refusal, View};
+
+/// How seldom a cancelled ticket may cost a signature check, and the person's attention.
+const QUIET_DOOR: Duration = ms(30_000);
 
 impl Membership {
     pub(super) fn handle_knock(&mut self, now: Time, knock: Knock) {
@@ -99,6 +103,9 @@ impl Membership {
             Err(Objection::Barred) => Verdict::Refused(Refusal::Barred),
             Err(Objection::NoTicket) => Verdict::Refused(Refusal::Cancelled),
         };
+        if verdict == Verdict::Refused(Refusal::Cancelled) {
+            self.report_turned_away(now, view, &request);
+        }
         // A stranger costs no signature check, unless it may have news that a cut-off peer needs.
         let known = view.seat(&claim.device).is_some()
             || view.absentee(&claim.device).is_some()
@@ -130,6 +137,12 @@ impl Membership {
         let asks = admission == Admission::Newcomer && view.charter.ask;
         Some(match admission {
             _ if view.seat(&self.me.0).is_none() => Verdict::Wait,
+            // A quorum that is missing for a moment is nothing to tell a person.
+            Admission::Return | Admission::Newcomer
+                if !self.presence.is_quorate() && !self.is_stranded(now) =>
+            {
+                Verdict::Wait
+            }
             Admission::Return | Admission::Newcomer
                 if !self.presence.is_quorate() || self.is_giving_way() =>
             {
@@ -148,6 +161,18 @@ impl Membership {
                 Verdict::Wait
             }
         })
+    }
+
+    /// Only a person can let in somebody whose ticket is cancelled, so they are told of it.
+    fn report_turned_away(&mut self, now: Time, view: &View, request: &Request) {
+        let was_ours =
+            request.voucher.is_some_and(|it| self.notes.vouchers.of(&it.ticket).is_some());
+        if was_ours && self.presence.is_quorate() && now >= self.door_quiet_until {
+            self.door_quiet_until = now + QUIET_DOOR;
+            if request.is_signed(&view.charter) {
+                self.emit(Event::TurnedAway(request.claim.name.clone()));
+            }
+        }
     }
 
     /// Checks a wish and puts it on the agenda. False if it is void or there is no room.

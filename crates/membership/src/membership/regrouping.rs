@@ -64,6 +64,11 @@ impl Membership {
         Ok(Regrouping::Found(Box::new(successor)))
     }
 
+    /// Whether the call cannot go on, and the peer regroups without being asked.
+    pub fn must_regroup(&self) -> bool {
+        self.view().is_some_and(|view| self.is_orphaned(view))
+    }
+
     /// Whether we have restarted as the only member, so that nobody can check our disk.
     pub(super) fn is_orphaned(&self, view: &View) -> bool {
         view.seats.len() == 1 && view.leader == self.me.0 && view.seat_of(self.me).is_none()

@@ -11,7 +11,7 @@ use muster_link::{DeviceId, Time, ms};
 use super::Membership;
 use super::leaving::Intent;
 use crate::campaign::Campaign;
-use crate::message::{Answer, Verdict};
+use crate::message::{Answer, Message, Verdict};
 use crate::ticket::Contact;
 use crate::tuning::REPEAT_EVERY;
 use crate::{Output, Refusal, Ticket, View, ViewNumber};
@@ -136,6 +136,19 @@ impl Membership {
             bars = Bars::Asking;
         }
         bars
+    }
+
+    /// Tells the members where the relative is that has refused `trial`. It may list one of them.
+    pub fn share_lead(&mut self, now: Time, trial: &Self) {
+        if let Some(ticket) = trial.seeker.ticket() {
+            self.send_to_members(now, &Message::Merge(ticket.clone()));
+        }
+    }
+
+    /// Keeps a relative's ticket, to ask with if this call should give way to it.
+    pub fn keep_for_merge(&mut self, ticket: &Ticket) {
+        self.tickets.learn(ticket.secret.clone());
+        self.stirred = true;
     }
 
     /// A member has gone on to a relative, and says to follow. It can take no further key here, so

@@ -45,6 +45,8 @@ pub(super) struct Seeker {
     /// We slept, and knock until then although nothing seems wrong.
     doubt_until: Time,
     seeking_since: Option<Time>,
+    /// Our view when a member with a quorum first answered from a later one, and when that was.
+    outrun: Option<(ViewNumber, Time)>,
     /// The last request for a seat that left, and when it last had a chance of being taken up.
     pub outstanding: Option<(Arc<Request>, Time)>,
 }
@@ -86,6 +88,11 @@ impl Seeker {
     /// Whether nobody whom we believe has answered for a while.
     pub fn is_unanswered(&self, now: Time) -> bool {
         self.bout.as_ref().is_some_and(|bout| bout.unanswered_for(now) > REPEAT_EVERY)
+    }
+
+    /// For how long we have stayed at view `number`, though told that the call is past it.
+    pub fn outrun_for(&self, now: Time, number: ViewNumber) -> Duration {
+        self.outrun.filter(|(ours, _)| *ours == number).map_or(Duration::ZERO, |(_, at)| now - at)
     }
 
     /// Notes an answer from another call.
@@ -326,6 +333,11 @@ impl Membership {
         from: SocketAddr,
         answer: &Answer,
     ) {
+        let number = self.number();
+        if answer.quorate && answer.view > number {
+            self.seeker.outrun =
+                self.seeker.outrun.filter(|it| it.0 == number).or(Some((number, now)));
+        }
         let Some(bout) = &mut self.seeker.bout else { return };
         let (proceeds, again) =
             (answer.verdict == Verdict::Proceed, request_every(self.links.uplink()));

@@ -22,6 +22,8 @@ pub(super) struct Call {
     pub part: Part,
     /// Where membership has said that this call goes on.
     pub lead: Option<Lead>,
+    /// The relative that has turned us away for want of an open ticket, until the person gives one.
+    pub needs_ticket: Option<CallId>,
     /// Whom the call that has taken this one's place bars.
     pub shut_out: Arc<Vec<DeviceId>>,
     /// Notices from its members, for the peer to collect.
@@ -39,6 +41,7 @@ impl Call {
             media,
             part: Part::default(),
             lead: None,
+            needs_ticket: None,
             shut_out: Arc::default(),
             learnt: Vec::new(),
             writing: false,

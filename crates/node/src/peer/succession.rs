@@ -146,14 +146,18 @@ impl Peer {
         }
     }
 
-    /// Takes a ticket for a call that our own descends from or is moving to, and gives our own.
+    /// Takes a ticket for a call that our own descends from or has tried to move to, and gives our own.
     pub(super) fn join_through_relative(&mut self, now: Time, ticket: &Ticket) -> Option<CallId> {
-        let mut own =
-            self.calls.iter().filter(|call| call.is_shown() && call.membership.is_off_hook());
+        let to = ticket.call();
+        let is_on = |call: &&mut Call| call.is_shown() && call.membership.is_off_hook();
+        let mut own = self.calls.iter_mut().filter(is_on);
         let own =
-            own.find(|call| call.moves_to(ticket.call()) || call.descends_from(ticket.call()))?;
-        let (call, has_quorum) = (own.id(), own.membership.has_quorum());
-        if !has_quorum {
+            own.find(|it| it.moves_to(to) || it.descends_from(to) || it.needs_ticket == Some(to))?;
+        let call = own.id();
+        own.needs_ticket = None;
+        if own.membership.has_quorum() {
+            own.membership.keep_for_merge(ticket);
+        } else {
             self.try_out(now, call, ticket, false);
         }
         Some(call)
@@ -229,7 +233,12 @@ impl Peer {
             !call.is_over() && (call.lead.is_some() || !matches!(call.part, Part::Own { .. }))
         };
         let moving: Vec<_> = self.calls.iter().filter(moving).map(Call::id).collect();
-        if self.calls.iter().any(|call| !matches!(call.part, Part::Own { .. })) {
+        // A peer may also be leaving one relative while it joins another.
+        let overlaps = |(at, call): (usize, &Call)| {
+            !matches!(call.part, Part::Own { .. })
+                || self.calls[..at].iter().any(|it| it.root().is_some() && it.root() == call.root())
+        };
+        if self.calls.iter().enumerate().any(overlaps) {
             self.overlap.watch(now);
         }
         moving.into_iter().fold(false, |stirred, call| self.step(now, call) | stirred)
@@ -296,13 +305,26 @@ impl Peer {
             .is_none_or(|at| self.calls[at].membership.status(now).refusal.is_some())
     }
 
+    /// Tells the person if the trial of `into` has just ended in a refusal that they can mend.
+    fn report_refusal(&mut self, now: Time, at: usize, into: CallId, merges: bool) {
+        let Some(trial) = self.position(into) else { return };
+        let [own, trial] = self.calls.get_disjoint_mut([at, trial]).expect("two calls");
+        let Some(mut refusal) = trial.final_refusal(now) else { return };
+        let is_news = refusal == Refusal::Cancelled && own.needs_ticket.replace(into) != Some(into);
+        // A merge is tried every second, and nobody has asked for it.
+        if merges && !own.membership.is_alone_on_channel() {
+            if !is_news {
+                return;
+            }
+            own.membership.share_lead(now, &trial.membership);
+            refusal = Refusal::Apart;
+        }
+        self.actions.push_back(Action::Event(own.id(), Event::Refused(refusal)));
+    }
+
     fn pursue_merge(&mut self, now: Time, at: usize) -> bool {
         let Part::Merging { into, until, leads_others } = self.calls[at].part else { return false };
-        // The person has asked to follow, and must hear that they need a new ticket for it.
-        let refused = self.position(into).and_then(|trial| self.calls[trial].final_refusal(now));
-        let alone = self.calls[at].membership.is_alone_on_channel();
-        let refused = refused.filter(|_| !leads_others || alone).map(Event::Refused);
-        self.actions.extend(refused.map(|event| Action::Event(self.calls[at].id(), event)));
+        self.report_refusal(now, at, into, leads_others);
         let Some(trial) = self.position(into).filter(|_| now < until) else {
             self.calls[at].membership.renew_offer();
             let rest = if leads_others { REST } else { Duration::ZERO };
@@ -315,6 +337,11 @@ impl Peer {
         membership.renew_ticket(now, &own.membership);
         let status = membership.status(now);
         let frozen = (status.phase == Phase::CutOff).then_some(Refusal::CutOff);
+        // Nobody would press again for a lone member that has restarted, and it can start its own.
+        if status.refusal.is_some() && own.membership.must_regroup() {
+            own.part = Part::Merging { into, until: now, leads_others };
+            return true;
+        }
         match status.refusal.or(frozen).filter(|_| own.membership.channel().is_some()) {
             Some(Refusal::Barred | Refusal::Revoked) => {
                 own.part = Part::Own { merge_after: now + REBUFFED };
@@ -388,11 +415,11 @@ impl Peer {
         };
         let (here, there) = (old.membership.status(now).in_touch, next.membership.status(now));
         old.shut_out = next.membership.view().map(|view| view.barred.clone()).unwrap_or_default();
-        // Whoever is seated in both calls may be listening in either.
-        let moved = there.in_touch.iter().copied().filter(|device| !here.contains(device));
         let gone = there.view.iter().flat_map(|view| &view.absent);
         let left = gone.filter(|it| !it.dropped && it.since > from_view).map(|it| it.device);
-        old.media.exclude(&Vec::from_iter(moved.chain(left).chain(old.shut_out.iter().copied())));
+        // Whoever still takes part in the old call is listening there, whatever the new one records.
+        let moved = there.in_touch.iter().copied().chain(left).filter(|it| !here.contains(it));
+        old.media.exclude(&Vec::from_iter(moved.chain(old.shut_out.iter().copied())));
         let needed = there.view.is_none() || here.iter().any(|it| !old.shut_out.contains(it));
         if next.moves_to(old.id()) {
             return false;

@@ -14,8 +14,10 @@ use crate::tuning::{REPEAT_EVERY, knock_every};
 
 /// The least time between two of a seeker's knocks at one neighbour.
 const REST: Duration = ms(500);
-/// The same, and the time between any two knocks, of a whole call that looks for relatives.
-const SCOUTING: (Duration, Duration) = (ms(500), ms(10_000));
+/// The time between any two knocks of a whole call that looks for relatives.
+const SCOUTING_GAP: Duration = ms(500);
+/// The least time between two of a scout's knocks at one neighbour, whom no other member may know.
+const SCOUTING_REST: Duration = ms(4_000);
 
 impl Membership {
     pub(super) fn ask_around(&mut self, now: Time) {
@@ -27,8 +29,7 @@ impl Membership {
             (Some(bout), _) => (self.call, (seekers_gap(now, bout, company == 0), REST)),
             // A channel has a lookout of its own.
             (None, Some(root)) if self.post.is_none() && self.intent.is_in() => {
-                let members = company as u32 + 1;
-                (root, (SCOUTING.0 * members, SCOUTING.1 * members))
+                (root, (SCOUTING_GAP * (company as u32 + 1), SCOUTING_REST))
             }
             _ => return,
         };
