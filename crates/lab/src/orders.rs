@@ -156,7 +156,7 @@ impl Briefing {
             card: None,
             name: format!("{NAME_PREFIX}{}", self.peer).parse().expect("short and plain"),
             kind: muster_node::Kind::Person,
-            random: Random::from_seed(dice::bytes(self.seed, "life", life)),
+            random: Random::replayable(dice::bytes(self.seed, "life", life)),
             addresses: vec![address],
             probe: Probe { trace: true, sabotage: self.sabotage },
         }
