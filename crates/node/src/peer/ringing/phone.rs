@@ -189,7 +189,11 @@ impl Phone {
             (Some(Word::Over(miss)), _) => Missed(miss),
             (Some(Word::Ringing), Looking) if placed_here => Ringing,
             (Some(Word::Answered(ticket)), Looking | Ringing) if placed_here => {
-                Connecting(peer.join(now, &ticket))
+                // A real answer starts a new call. To give up on one of ours would hang that up.
+                match peer.calls.iter().any(|held| held.answers_to(ticket.call())) {
+                    true => Missed(Miss::Lost),
+                    false => Connecting(peer.join(now, &ticket)),
+                }
             }
             _ if now < *until => return None,
             (_, Ringing) => Missed(Miss::NoAnswer),
@@ -354,3 +358,6 @@ fn title(caller: &Credential, callee: &Credential) -> Name {
     let title = both(&caller.name, &callee.name).or(both(&caller.callsign, &callee.callsign));
     title.unwrap_or_else(|_| caller.name.clone())
 }
+
+#[cfg(test)]
+mod tests;
