@@ -3,23 +3,39 @@
 import sys
 from multiprocessing import Pool
 
+import channels
 import crashes
 import decisions
 import figures
 import floods
 import inputs
+import paperwork
+import rings
 import splits
+import tablets
 from running import Story, parse, play
 from verdict import judge
 
 # Longest first. Three at a time make about 30 processes.
 SHARING: list[Story] = [
+    rings.long_waits,
     crashes.churn,
+    channels.rough_night,
+    rings.ringing,
     crashes.blackouts,
     splits.uneven_split,
     decisions.regrouping,
     inputs.bad_input,
     splits.even_split,
+    tablets.lost_tablet,
+    channels.morning,
+    channels.halves,
+    channels.two_calls,
+    rings.staying_up,
+    paperwork.full_disk,
+    tablets.tablet_in_a_split,
+    tablets.tablet_in_the_other_call,
+    paperwork.audit,
     inputs.saved_calls,
     decisions.expulsions,
     splits.relay,
@@ -27,8 +43,9 @@ SHARING: list[Story] = [
     inputs.two_people,
     crashes.slow_disk,
     decisions.admissions,
+    paperwork.secrets,
 ]
-ALONE: list[Story] = [crashes.storms, floods.floods, figures.figures]
+ALONE: list[Story] = [crashes.storms, floods.floods, paperwork.enrolment, figures.figures]
 STORIES = {story.__name__: story for story in SHARING + ALONE}
 
 

@@ -8,6 +8,7 @@ import time
 from history import History
 from judges import gaps
 from peer import Peer
+from record import in_order
 from scene import Scene
 
 MEMBERS = 12
@@ -49,7 +50,7 @@ def measure(scene: Scene) -> dict[str, float]:
     waits = [on_air_ms(members[n], members[:n]) for n in range(MEMBERS, len(members))]
     launches = [1000 * (m.events[0].at - m.started_at) for m in members[MEMBERS:]]
     scene.figure("from launch until the port is open p50, ms", round(statistics.median(launches)))
-    history = History(sorted(scene.record.entries, key=lambda entry: entry.at))
+    history = History(in_order(scene.record.entries))
     return {
         "on the air p50, ms": statistics.median(waits),
         "on the air max, ms": max(waits),

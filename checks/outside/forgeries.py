@@ -3,10 +3,12 @@
 import copy
 from collections.abc import Callable
 
+import joint
 import judges
+import logbook
 from history import History
 from judges import Judge
-from record import Entry
+from record import Entry, Json, in_order
 
 
 def is_caught(judge: Judge, history: History) -> bool:
@@ -16,7 +18,7 @@ def is_caught(judge: Judge, history: History) -> bool:
         FORGERIES[judge](forged)
     except (IndexError, StopIteration):
         return False
-    forged = History(sorted(forged.entries, key=lambda entry: entry.at))
+    forged = History(in_order(forged.entries))
     return objections(judge, forged) > objections(judge, history)
 
 
@@ -59,7 +61,9 @@ def no_view_after_restart(history: History) -> None:
 
 def leave_on_the_small_side(history: History) -> None:
     split = history.all("split")[0]
-    history.entries.append(Entry(split.at + 1, split.data["side"][0], "ended", {"how": "left"}))
+    who = split.data["side"][0]
+    left = {"call": history.all("view", who)[0].data["call"], "how": "left"}
+    history.entries.append(Entry(split.at + 1, who, "ended", left))
 
 
 def late_views(history: History) -> None:
@@ -78,6 +82,50 @@ def panic(history: History) -> None:
     history.entries.append(Entry(start.at, start.who, "exit", {"status": 101}))
 
 
+def rows(history: History, event: str) -> list[Json]:
+    books = history.all("logbook")
+    return [row for book in books for row in book.data["rows"] if row["event"] == event]
+
+
+def expelled_unasked(history: History) -> None:
+    rows(history, "left")[0]["event"] = "expelled"
+
+
+def one_voter(history: History) -> None:
+    for row in rows(history, "joined"):
+        row["members"] = row["members"][:1]
+
+
+def lost_rows(history: History) -> None:
+    for row in rows(history, "joined"):
+        row["event"] = "in_touch"
+
+
+def long_speech(history: History) -> None:
+    for row in rows(history, "spoke"):
+        row["seconds"] *= 2
+
+
+def deaf_member(history: History) -> None:
+    for hearing in history.all("hearing", history.all("view")[0].who):
+        hearing.data["speakers"] = []
+
+
+def never_seated(history: History) -> None:
+    for view in history.all("view", "member0"):
+        history.entries.remove(view)
+
+
+def tablet_hears(history: History) -> None:
+    hearing = history.all("hearing", "tablet")[-1]
+    hearing.at = history.entries[-1].at
+
+
+def eager_ring(history: History) -> None:
+    for hearing in history.all("hearing", "caller"):
+        hearing.at -= 2.5
+
+
 FORGERIES: dict[Judge, Callable[[History], None]] = {
     judges.same_list: two_lists,
     judges.majority_was_there: view_from_the_dead,
@@ -89,4 +137,12 @@ FORGERIES: dict[Judge, Callable[[History], None]] = {
     judges.rekey_in_time: late_views,
     judges.no_long_gap: long_gap,
     judges.no_crash: panic,
+    logbook.rows_are_true: expelled_unasked,
+    logbook.a_majority_signed: one_voter,
+    logbook.no_change_is_missing: lost_rows,
+    logbook.talk_adds_up: long_speech,
+    joint.the_settled_hear_each_other: deaf_member,
+    joint.seated_in_time: never_seated,
+    joint.the_revoked_stay_out: tablet_hears,
+    joint.rings_connect: eager_ring,
 }

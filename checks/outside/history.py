@@ -8,7 +8,8 @@ from record import Entry
 
 BEGINS = {"start", "cont"}
 HALTS = {"kill", "stop", "exit"}
-PARTINGS = {"hang_up", "expelling", "regrouping"}
+PAUSES = {"regrouping", "muting"}
+PARTINGS = {"hang_up", "expelling", "disk_full"} | PAUSES
 DISTURBANCES = BEGINS | HALTS | PARTINGS
 
 
@@ -25,6 +26,8 @@ class History:
         self.first_reports: dict[tuple[str, int], Entry] = {}
         for view in self.all("view"):
             self.first_reports.setdefault((view.data["call"], view.data["number"]), view)
+        self.blur = max((e.data.get("within_s", 0) for e in self.all("split")), default=0)
+        """By how much a split that was made from outside may have begun later, or ended sooner."""
 
     def all(self, what: str, who: str | None = None) -> list[Entry]:
         return self._index[who, what]
@@ -67,10 +70,8 @@ class History:
         """Since when both have run undisturbed and within reach. Infinite if they do not."""
         since = -math.inf
         for who in (one, other):
-            if self.latest(who, HALTS | PARTINGS, at) > self.latest(who, BEGINS, at):
-                regrouped = self.latest(who, {"regrouping"}, at)
-                if regrouped < self.latest(who, DISTURBANCES, at):
-                    return math.inf
+            if self.latest(who, (HALTS | PARTINGS) - PAUSES, at) > self.latest(who, BEGINS, at):
+                return math.inf
             since = max(since, self.latest(who, DISTURBANCES, at))
         for began, ended, side in self.splits():
             if began <= at and (one in side) != (other in side):
@@ -83,11 +84,19 @@ class History:
             heals = (heal.at for heal in self.all("heal") if heal.at > split.at)
             yield split.at, min(heals, default=math.inf), set(split.data["side"])
 
+    def line(self, hearing: Entry) -> str:
+        """One id for a call and all those between which the listener has moved."""
+        calls = {hearing.data["call"]}
+        moves = [{m.data["call"], m.data["successor"]} for m in self.all("moved", hearing.who)]
+        for _ in moves:
+            calls = calls.union(*(move for move in moves if move & calls))
+        return str(min(calls))
+
     def seconds_heard(self) -> Iterator[tuple[float, Entry]]:
         """Each `hearing` event, after the time at which its second began."""
         previous: dict[tuple[str, str], float] = {}
         for entry in self.all("hearing"):
-            key = entry.who, entry.data["call"]
+            key = entry.who, self.line(entry)
             born = self.latest(entry.who, {"start"}, entry.at)
             yield max(previous.get(key, born), born), entry
             previous[key] = entry.at

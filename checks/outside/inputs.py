@@ -4,7 +4,7 @@ import signal
 import subprocess
 import textwrap
 
-from peer import Peer, Reply
+from peer import Peer
 from scene import Scene, wait
 
 TOPIC = "bad input"
@@ -16,11 +16,7 @@ def bad_input(scene: Scene) -> None:
     host, ticket = members[0], members[2].ticket()
     user = scene.peer("user")
     quiet = ["--audio", "synthetic", "--listen", user.listen]
-
-    def refused(text: str, status: int, reply: Reply) -> None:
-        told = bool(reply.error) and (status == 2 or reply.last.get("event") == "error")
-        held = reply.status == status and told and reply.seconds < 2
-        scene.claim(TOPIC, text, held, f"status {reply.status}: {reply.error.strip()}")
+    refused = scene.refused
 
     typo = ticket[:40] + ("a" if ticket[40] != "a" else "b") + ticket[41:]
     for text, words in {"mistyped": typo, "shortened": ticket[:-9], "missing": "hello"}.items():

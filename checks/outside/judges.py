@@ -1,5 +1,6 @@
 """The five promises, held against a record. Each judge yields one finding for each thing checked."""
 
+import math
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
@@ -13,7 +14,9 @@ SLACK_S = 0.25
 COMPANIONS_S = 10.0
 """How long those who were dropped together may keep their old key once they are back."""
 OVERLAP_S = 3.0
-"""How long a peer that has regrouped goes on hearing the old call."""
+"""How long a peer that has moved to another call goes on hearing the old one."""
+STRAGGLER_S = 15.0
+"""The same, for a speaker who stays behind."""
 SETTLE_S = 1 + SLACK_S
 """A `hearing` event this long after a disturbance counts no frame from before it."""
 
@@ -48,16 +51,16 @@ def only_the_seated_hear(history: History) -> Iterator[Finding]:
         if history.latest(hearing.who, {"cont"}, hearing.at) > began - SLACK_S:
             began = min(began, history.latest(hearing.who, {"stop"}, hearing.at))
         since, until = began - SLACK_S, hearing.at + SLACK_S
-        # What is still heard of a call that was regrouped is told under its successor's id.
-        spans = [(hearing.data["call"], since, until)] + [
-            (move.data["call"], since, min(until, move.at + OVERLAP_S + SLACK_S))
-            for move in history.all("moved", hearing.who)
-            if move.data["successor"] == hearing.data["call"]
-        ]
         for heard in hearing.data["speakers"]:
             if not heard["recent"]:
                 continue
             speaker = history.homes.get(heard["device"], "a stranger")
+            # What is still heard of a call that was left for another is told under the new id.
+            spans = [(hearing.data["call"], since, until)] + [
+                (move.data["call"], since, min(until, overlap_end(history, move, speaker)))
+                for move in history.all("moved", hearing.who)
+                if move.data["call"] != hearing.data["call"] and move.at < hearing.at
+            ]
             spoken = sum(50 * history.seconds_seating(speaker, hearing.who, *s) for s in spans)
             listed = any(history.seconds_seating(hearing.who, speaker, *s) for s in spans)
             listed = listed or history.is_saving(hearing, speaker)
@@ -69,6 +72,12 @@ def only_the_seated_hear(history: History) -> Iterator[Finding]:
             # The frame that is being captured at either end of a seat may count or not.
             held = (listed and spoken > 0 and heard["recent"] <= spoken + 2) or companions
             yield Finding(held, hearing, f"{heard['recent']} frames of {speaker}'s {spoken:.0f}")
+
+
+def overlap_end(history: History, move: Entry, speaker: str) -> float:
+    followed = [m.at for m in history.all("moved", speaker) if m.data["call"] == move.data["call"]]
+    both_moved = max(move.at, max(followed, default=math.inf))
+    return min(both_moved + OVERLAP_S, move.at + STRAGGLER_S) + SLACK_S
 
 
 def nothing_from_before(history: History) -> Iterator[Finding]:
@@ -108,19 +117,21 @@ def never_live_in_the_past(history: History) -> Iterator[Finding]:
 def minority_changes_nothing(history: History) -> Iterator[Finding]:
     """During a split, a side without a majority reports no new view and records no leave."""
     for began, ended, far in history.splits():
-        last = max((v for v in history.first_reports.values() if v.at < began), key=lambda v: v.at)
-        members = history.seated(last)
-        for who in set(history.homes.values()):
-            side = members & far if who in far else members - far
-            if 2 * len(side) <= len(members):
-                views = [
-                    view
-                    for view in history.views(who, last.data["call"])
-                    if view.data["number"] > last.data["number"]
-                ]
-                leaves = [e for e in history.all("ended", who) if e.data["how"] == "left"]
-                changes = [e for e in views + leaves if began + SLACK_S < e.at < ended]
-                yield Finding(not changes, (changes or [last])[0], f"{who} changed the list")
+        since, until = began + history.blur + SLACK_S, ended - history.blur
+        latest = {call: v for (call, _), v in sorted(history.first_reports.items()) if v.at < since}
+        for call, last in latest.items():
+            members, number = history.seated(last), last.data["number"]
+            for who in set(history.homes.values()):
+                side = members & far if who in far else members - far
+                if 2 * len(side) <= len(members):
+                    changes = [v for v in history.views(who, call) if v.data["number"] > number]
+                    changes += [
+                        end
+                        for end in history.all("ended", who)
+                        if who in members and (end.data["call"], end.data["how"]) == (call, "left")
+                    ]
+                    changes = [change for change in changes if since < change.at < until]
+                    yield Finding(not changes, (changes or [last])[0], f"{who} changed the list")
 
 
 def rekey_in_time(history: History) -> Iterator[Finding]:
@@ -138,6 +149,10 @@ def rekey_in_time(history: History) -> Iterator[Finding]:
             start = [entry for entry in history.all("start", who) if entry.at < due][-1]
             if "--new" in start.data["line"] and views and views[0].at < start.at:
                 continue
+            # Somebody who looks for a channel may ask two of its calls, and enters only one.
+            elsewhere = (v for v in history.all("view", who) if abs(v.at - first.at) < REKEY_S)
+            if not any(start.at < view.at < due for view in views) and any(elsewhere):
+                continue
             held = any(view.data["number"] >= number and view.at <= due for view in views)
             yield Finding(held, first, f"{who} lacks view {number} after 2 s")
 
@@ -146,13 +161,15 @@ def gaps(history: History) -> Iterator[tuple[Entry, str, int]]:
     """The longest gap, in ms, of each second of each pair that stays.
 
     A pair stays from when the listener is seen to hear the speaker, until either is disturbed.
+    It stays through a merge of calls.
     A second with few frames counts as the gap that they add up to.
     """
     heard_at: dict[tuple[str, str, str], float] = {}
     for began, hearing in history.seconds_heard():
         speakers = {history.homes.get(s["device"]): s for s in hearing.data["speakers"]}
+        line = history.line(hearing)
         for speaker in set(history.homes.values()) - {hearing.who}:
-            pair = hearing.who, speaker, hearing.data["call"]
+            pair = hearing.who, speaker, line
             settled = history.calm_since(hearing.who, speaker, hearing.at) + SETTLE_S
             heard = speakers.get(speaker, {"recent": 0, "gap_ms": 0})
             if heard_at.get(pair, -1) >= settled:
@@ -170,10 +187,16 @@ def no_long_gap(history: History) -> Iterator[Finding]:
 
 def no_crash(history: History) -> Iterator[Finding]:
     """Every line is an event, and every exit has a documented status or was a kill."""
-    documented = {0, 1, 2, 3, *range(10, 17), *range(20, 25), 130, 143}
+    documented = {0, 1, 2, 3, *range(10, 17), 18, *range(20, 26), *range(30, 36), 40, 130, 143}
     for entry in history.all("exit"):
-        killed = history.latest(entry.who, {"kill"}, entry.at)
-        was_killed = killed > history.latest(entry.who, {"start"}, entry.at)
+        born = history.latest(entry.who, {"start"}, entry.at)
+        # Until its port is open, Ctrl-C is a kill too.
+        fatal = (
+            {"kill", "hang_up"}
+            if history.latest(entry.who, {"started"}, entry.at) < born
+            else {"kill"}
+        )
+        was_killed = history.latest(entry.who, fatal, entry.at) > born
         yield Finding(entry.data["status"] in documented or was_killed, entry, str(entry.data))
     for entry in history.all("garbled"):
         yield Finding(False, entry, entry.data["line"])

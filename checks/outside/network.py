@@ -21,6 +21,7 @@ class Datagram(NamedTuple):
     at: float
     sender: str
     receiver: str
+    """A peer's name, or a multicast address."""
     payload: bytes
 
 
@@ -54,6 +55,8 @@ class Network:
     def __exit__(self, *_: object) -> None:
         self.closing.set()
         self.scene.close()
+        for peer in self.hosts.values():
+            peer.command_prefix = []
         for namespace in self.namespaces:
             subprocess.run(["ip", "netns", "delete", namespace], check=True)
 
@@ -98,7 +101,7 @@ class Network:
             # Fixed neighbours keep ARP's own timers out of the time that a merge takes.
             lines += [f"neigh add {other} lladdr {mac(other)} dev eth0" for other in self.hosts]
             ip(namespace, lines)
-            peer.prefix = ["ip", "netns", "exec", namespace]
+            peer.prefix = peer.command_prefix = ["ip", "netns", "exec", namespace]
             peer.listen = f"{address}:7000"
 
     def _add_namespace(self, name: str) -> str:
@@ -128,8 +131,8 @@ class Network:
                     continue
                 entering = port.startswith("port") and direction != socket.PACKET_OUTGOING
                 if entering and protocol == 0x0800 and packet[9] == socket.IPPROTO_UDP:
-                    ends = (self.hosts[socket.inet_ntoa(packet[n : n + 4])] for n in (12, 16))
-                    sender, receiver = (peer.name for peer in ends)
+                    ends = (socket.inet_ntoa(packet[n : n + 4]) for n in (12, 16))
+                    sender, receiver = (self.hosts[a].name if a in self.hosts else a for a in ends)
                     self.datagrams.append(Datagram(time.monotonic(), sender, receiver, packet[28:]))
 
 

@@ -1,6 +1,7 @@
 """One device: a home, and the `muster` process that runs on it."""
 
 import json
+import os
 import signal
 import subprocess
 import threading
@@ -44,6 +45,7 @@ class Peer:
         self.command_prefix: list[str] = []
         """The same for short commands."""
         self.audio = "synthetic"
+        self.options: list[str] = []
         self.events: list[Entry] = []
         """Those of the present life."""
         self.process: subprocess.Popen[bytes] | None = None
@@ -51,10 +53,10 @@ class Peer:
         self.started_at = 0.0
 
     def start(self, *words: str, disk: str = "intact", name: str | None = None) -> "Peer":
-        """Runs `call` or `join`. `disk` says what was done to the home since the last life."""
+        """Runs a peer. `disk` says what was done to the home since the last life."""
         self.kill()
         line = [*words, "--json", "--audio", self.audio, "--home", str(self.home)]
-        line += ["--listen", self.listen, "--name", name or self.name]
+        line += ["--listen", self.listen, "--name", name or self.name, *self.options]
         self.events = []
         self.started_at = self.record.add(self.name, "start", {"line": line, "disk": disk}).at
         with self.home.with_suffix(".stderr").open("ab") as errors:
@@ -77,13 +79,18 @@ class Peer:
                 self.record.add(self.name, "garbled", {"line": repr(line)})
         self.record.add(self.name, "exit", {"status": process.wait()})
 
-    def command(self, *words: str, given: str = "") -> Reply:
+    def line(self, *words: str) -> list[str]:
+        return [*self.command_prefix, str(self.muster), *words, "--home", str(self.home)]
+
+    def command(self, *words: str, given: str = "", form: tuple[str, ...] = ("--json",)) -> Reply:
         """Runs a command on this home to its end, with `given` on standard input."""
         began = time.monotonic()
-        line = [*self.command_prefix, str(self.muster), *words, "--json", "--home", str(self.home)]
+        line = self.line(*words, *form)
+        # `join` or `ring` runs a peer of its own if none is up, and that must not search the LAN.
+        env = None if self.command_prefix else os.environ | {"MUSTER_NO_DISCOVERY": "1"}
         try:
             done = subprocess.run(
-                line, input=given, capture_output=True, text=True, timeout=15, check=False
+                line, input=given, env=env, capture_output=True, text=True, timeout=15, check=False
             )
             reply = Reply(done.returncode, done.stdout, done.stderr, time.monotonic() - began)
         except subprocess.TimeoutExpired:

@@ -1,8 +1,10 @@
 """What each process was given and what came out, on one monotonic clock."""
 
 import json
+import threading
 import time
-from dataclasses import asdict, dataclass
+from collections.abc import Iterable
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -13,8 +15,9 @@ Json = dict[str, Any]
 class Entry:
     """One thing that happened. `what` is an event's name, or one of the check's own words.
 
-    Those are `start`, `kill`, `stop`, `cont`, `hang_up`, `expelling`, `regrouping`, `exit`,
-    `command`, `split`, `heal`, `claim` and `figure`. `who` names a home, or is empty.
+    Those are `start`, `kill`, `stop`, `cont`, `hang_up`, `expelling`, `regrouping`, `muting`,
+    `disk_full`, `exit`, `command`, `logbook`, `split`, `heal`, `stall`, `claim` and `figure`; and
+    across hosts `host`, `answering`, `finished` and `outage`. `who` names a home, or is empty.
     """
 
     at: float
@@ -28,16 +31,26 @@ class Record:
 
     def __init__(self) -> None:
         self.entries: list[Entry] = []
+        self.lock = threading.Lock()
+        self.saved = 0
 
     def add(self, who: str, what: str, data: Json | None = None) -> Entry:
         entry = Entry(time.monotonic(), who, what, data or {})
         self.entries.append(entry)
         return entry
 
-    def save(self, path: Path) -> None:
-        in_order = sorted(self.entries, key=lambda entry: entry.at)
-        path.write_text("".join(json.dumps(asdict(entry)) + "\n" for entry in in_order))
+    def save(self, path: Path, offset: float = 0) -> None:
+        """Appends the entries that have come since the last time, with `offset` on their times."""
+        with self.lock, path.open("a") as file:
+            new = self.entries[self.saved :]
+            self.saved += len(new)
+            file.writelines(json.dumps(vars(e) | {"at": e.at + offset}) + "\n" for e in new)
 
 
 def load(path: Path) -> list[Entry]:
-    return [Entry(**json.loads(line)) for line in path.read_text().splitlines()]
+    """A last line that a power loss cut short is left out."""
+    return in_order(Entry(**json.loads(line)) for line in path.read_text().split("\n")[:-1])
+
+
+def in_order(entries: Iterable[Entry]) -> list[Entry]:
+    return sorted(entries, key=lambda entry: entry.at)

@@ -8,16 +8,18 @@ import traceback
 from collections.abc import Callable
 from pathlib import Path
 
+from logbook import read_logs
 from scene import Scene, Skipped
+from stalls import watching
 
 Story = Callable[[Scene], None]
+BUILT = Path(__file__).parents[2] / "target/release/muster"
 
 
 def parse(program: str, description: str | None, stories: list[str]) -> argparse.Namespace:
-    built = Path(__file__).parents[2] / "target/release/muster"
     parser = argparse.ArgumentParser(prog=program, description=description)
     parser.add_argument("stories", nargs="*", help=f"any of {', '.join(stories)}; default all")
-    parser.add_argument("--muster", type=Path, default=built, help="the program to check")
+    parser.add_argument("--muster", type=Path, default=BUILT, help="the program to check")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--out", type=Path, help="a new folder for the records and homes")
     parser.add_argument("--judge", type=Path, metavar="DIR", help="only judge an earlier run")
@@ -43,7 +45,10 @@ def play(story: Story, muster: Path, out: Path, seed: int) -> None:
     folder.mkdir(parents=True)
     scene = Scene(muster, folder, seed)
     try:
-        story(scene)
+        with watching(scene):
+            story(scene)
+            scene.close()
+            read_logs(scene)
     except Skipped as reason:
         scene.record.add("", "skipped", {"reason": str(reason)})
     except Exception:  # noqa: BLE001 - an earlier failure can leave a story without its next step

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from peer import Peer
+from peer import Peer, Reply
 from record import Record
 
 PROGRESS_S = 10.0
@@ -23,6 +23,7 @@ class Scene:
     def __init__(self, muster: Path, folder: Path, seed: int) -> None:
         self.muster = muster
         self.folder = folder
+        self.homes = folder
         self.random = random.Random(seed)
         self.record = Record()
         self.peers: list[Peer] = []
@@ -30,7 +31,7 @@ class Scene:
         self.address = f"127.{1 + (pid >> 16) % 63}.{pid >> 8 & 255}.{pid & 255}"
 
     def peer(self, name: str) -> Peer:
-        peer = Peer(self.muster, self.record, self.folder / name, self.address)
+        peer = Peer(self.muster, self.record, self.homes / name, self.address)
         self.peers.append(peer)
         return peer
 
@@ -89,6 +90,12 @@ class Scene:
         held = peer.status == status and bool(message) == (status != 0)
         took = time.monotonic() - peer.started_at
         return self.claim(topic, text, held, f"status {peer.status} at {took:.1f} s: {message}")
+
+    def refused(self, text: str, status: int, reply: Reply) -> None:
+        """Claims that a command failed at once with this status, and said why."""
+        told = bool(reply.error) and (status == 2 or reply.last.get("event") == "error")
+        held = reply.status == status and told and reply.seconds < 2
+        self.claim("bad input", text, held, f"status {reply.status}: {reply.error.strip()}")
 
     def expel(self, subject: Peer, voters: list[Peer]) -> None:
         """The first voter asks, and the others say yes."""

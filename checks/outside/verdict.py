@@ -3,15 +3,25 @@
 from collections import Counter
 from pathlib import Path
 
-from forgeries import FORGERIES, is_caught
+from forgeries import is_caught
 from history import History
-from judges import JUDGES, gaps
+from judges import JUDGES, Judge, gaps
+from logbook import LOG_JUDGES
 from record import load
+from stalls import near
+
+EVERYWHERE = JUDGES | LOG_JUDGES
 
 
 def judge(out: Path, whole_run: bool) -> int:
     """Returns the exit status: 0 if everything held, else 1."""
     histories = {p.parent.name: History(load(p)) for p in sorted(out.glob("*/record.jsonl"))}
+    complete = whole_run and not any(history.all("skipped") for history in histories.values())
+    return verdict(histories, EVERYWHERE, set(EVERYWHERE) if complete else set())
+
+
+def verdict(histories: dict[str, History], rules: dict[Judge, str], proven: set[Judge]) -> int:
+    """The judges in `proven` must catch a forgery. Another may find no entry of the kind to alter."""
     checked: Counter[str] = Counter()
     broken: dict[str, list[str]] = {}
 
@@ -22,20 +32,20 @@ def judge(out: Path, whole_run: bool) -> int:
 
     for story, history in histories.items():
         zero = history.entries[0].at
-        for rule, topic in JUDGES.items():
+        for rule, topic in rules.items():
             for held, entry, detail in rule(history):
                 where = f"{story} {entry.at - zero:.2f} s, {entry.who}"
-                count(topic, held, f"{where}: {rule.__name__}: {detail}")
+                stalls = "" if held else near(history, entry.at)
+                count(topic, held, f"{where}: {rule.__name__}: {detail}{stalls}")
         for entry in history.all("claim"):
             claim = entry.data
             text = f"{story} {entry.at - zero:.2f} s: {claim['text']}: {claim['detail']}"
-            count(claim["topic"], claim["held"], text)
+            count(claim["topic"], claim["held"], text + near(history, entry.at))
         describe(story, history)
 
-    for rule in FORGERIES:
+    for rule in rules:
         caught = any(is_caught(rule, history) for history in histories.values())
-        # A part of a run may lack the kind of entry that a forgery alters.
-        if caught or (whole_run and not any(h.all("skipped") for h in histories.values())):
+        if caught or rule in proven:
             count("forged records", caught, f"{rule.__name__} missed its forgery")
 
     print()
