@@ -226,7 +226,7 @@ impl<S: Sink> Actor<S> {
         match event {
             Event::View(view) => self.tell(at, News::Seated(view.number.0)),
             Event::Phase(phase) => self.tell(at, News::Phase(id, *phase)),
-            Event::Refused(_) => self.tell(at, News::Refused),
+            Event::Refused(refusal) => self.tell(at, News::Refused(*refusal)),
             Event::Poll(poll) => self.vote(now, peer, at, id, poll),
             Event::RegroupOffered { .. } if self.roles[at].hung_up => {}
             Event::RegroupOffered { .. } => self.regroup(now, peer, at, id),

@@ -105,7 +105,7 @@ impl Narrator {
     fn tell_news(&mut self, now: Time, log: &Log, peer: PeerIndex, news: &News) {
         match news {
             News::Committed(roster) => self.tell_view(now, log, roster),
-            News::Refused if self.refused.insert(peer) => {
+            News::Refused(_) if self.refused.insert(peer) => {
                 self.detail(now, &format!("peer {peer} is refused, and keeps asking"));
             }
             News::Phase(_, Phase::CutOff) => {

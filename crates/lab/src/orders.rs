@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use muster_node::{
-    CallId, Config, DeviceId, Ending, Identity, Name, Phase, Probe, Random, Sabotage, Ticket,
+    CallId, Config, DeviceId, Ending, Identity, Name, Phase, Probe, Random, Refusal, Sabotage,
+    Ticket,
 };
 use serde::{Deserialize, Serialize};
 
@@ -119,7 +120,7 @@ pub enum News {
     /// It goes on in this successor.
     Moved(CallId),
     /// Its request was refused.
-    Refused,
+    Refused(Refusal),
     /// The call is over for it.
     Ended(Ending),
     /// The answer to [`Task::Invite`].

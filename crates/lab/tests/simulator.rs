@@ -255,3 +255,13 @@ fn those_who_voted_against_a_bar_accept_it_in_a_merge() {
     call.step("do = 'expel', who = '0', vote_no = '1-3'").advance(1_500);
     call.heal().becomes_call_of("1-6", 5_000);
 }
+
+#[test]
+fn a_peer_that_is_told_to_get_a_relatives_ticket_is_handed_one() {
+    let mut call = Incident::with_members(3);
+    call.split(&["0,1", "2,3"]).advance(3_000).make("2", "regroup").advance(100);
+    call.step("do = 'join', who = '3', via = 2").advance(500).make("2", "leave");
+    call.command(0, |peer, now, id| peer.cancel_tickets(now, id)).unwrap();
+    call.advance(1_000).heal().becomes_call_of("0,1,3", 3_000);
+    call.finish();
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_node::{Phase, Random, Ticket, Time};
+use muster_node::{CallId, Phase, Random, Ticket, Time};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -30,6 +30,8 @@ pub(super) struct Asking {
     /// It has been given a ticket.
     pub handed: bool,
     refused: bool,
+    /// The call that it is in, if it needs the ticket of a relative.
+    stranded_in: Option<CallId>,
     hosts_failed: usize,
     old_tickets_tried: usize,
     /// When to fetch another.
@@ -51,6 +53,15 @@ impl Director {
             member.asking.get_or_insert_default();
             self.refused(call, peer);
         }
+    }
+
+    /// For a peer whose ticket is cancelled. If it was not asking, it tried to enter a relative.
+    pub(super) fn ask_outside(&mut self, call: CallIndex, peer: PeerIndex) {
+        let member = self.cast.member(call, peer);
+        if member.belongs() {
+            member.asking.get_or_insert(Asking { stranded_in: member.id, ..Asking::default() });
+        }
+        self.refused(call, peer);
     }
 
     /// Whether, since `peer` was last in touch, it has moved and so has every running peer that it
@@ -157,8 +168,7 @@ impl Director {
         if !self.cast.peers[peer].is_up() {
             return;
         }
-        let host =
-            if self.cast.peers[peer].paused { None } else { self.host(call, peer, asking.via) };
+        let host = if self.cast.peers[peer].paused { None } else { self.host(call, peer, asking) };
         self.ask_after(call, peer, if host.is_some() { ASK_AGAIN } else { SEARCH_AGAIN });
         if let Some(host) = host {
             self.order(call, host, Task::Invite(Some(peer)));
@@ -178,7 +188,7 @@ impl Director {
         &mut self,
         call: CallIndex,
         guest: PeerIndex,
-        via: Option<PeerIndex>,
+        Asking { via, stranded_in, .. }: Asking,
     ) -> Option<PeerIndex> {
         if via.is_some_and(|via| self.cast.is(call, via, Member::has_key)) {
             return via;
@@ -189,7 +199,8 @@ impl Director {
                 !member.barred && member.phase.is_some()
             }];
         best_first.into_iter().find_map(|test| {
-            let mut hosts = self.cast.present(call, test);
+            let outside = |member: &Member| stranded_in.is_none() || member.id != stranded_in;
+            let mut hosts = self.cast.present(call, |member| test(member) && outside(member));
             hosts.retain(|&host| host != guest && self.cast.network.connects(guest, host));
             hosts.choose(&mut self.dice).copied()
         })

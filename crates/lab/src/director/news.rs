@@ -2,7 +2,7 @@
 
 use std::collections::btree_map::Entry;
 
-use muster_node::{CallId, Ending, Phase, Time};
+use muster_node::{CallId, Ending, Phase, Refusal, Time};
 
 use super::Director;
 use super::cast::{Member, Person, Process};
@@ -66,8 +66,9 @@ impl Director {
                 let member = self.cast.member(call, peer);
                 (member.view, member.regrouping) = (0, false);
             }
-            News::Refused if self.has_lost_the_way(call, peer) => self.ask_again(call, peer),
-            News::Refused => self.refused(call, peer),
+            News::Refused(Refusal::Cancelled | Refusal::Apart) => self.ask_outside(call, peer),
+            News::Refused(_) if self.has_lost_the_way(call, peer) => self.ask_again(call, peer),
+            News::Refused(_) => self.refused(call, peer),
             News::Ended(ending) => {
                 let member = self.cast.member(call, peer);
                 (member.phase, member.seated) = (None, false);
