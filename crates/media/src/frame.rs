@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use muster_keys::EpochSecret;
 use muster_link::Window;
-use muster_link::cache::{FlatMap, warm};
+use muster_link::cache::warm;
 use muster_membership::{SeatIndex, View, ViewNumber};
 use zeroize::Zeroizing;
 
@@ -31,8 +31,8 @@ pub struct Frame {
 pub struct FrameKey {
     view: ViewNumber,
     base: Zeroizing<[u8; 32]>,
-    /// Derived on first use: most members say nothing in most views.
-    speakers: FlatMap<SeatIndex, SenderKey>,
+    /// By seat. Derived on first use: most members say nothing in most views.
+    speakers: Vec<Option<SenderKey>>,
 }
 
 /// One speaker's key in one view, and the counters that it has spent.
@@ -53,7 +53,7 @@ impl FrameKey {
     /// Binds the epoch's secret to the whole content of its view.
     pub fn new(view: &View, secret: &EpochSecret) -> Self {
         let base = cipher::derive(&view.hash().0, &*secret.0, b"muster frames");
-        Self { view: view.number, base, speakers: FlatMap::new() }
+        Self { view: view.number, base, speakers: Vec::new() }
     }
 
     /// The sealer for the speaker in `seat`. Make only one: two could spend the same counter.
@@ -68,9 +68,11 @@ impl FrameKey {
     pub fn open(&mut self, sframe: &[u8]) -> Option<Frame> {
         let text = Ciphertext::parse(sframe)?;
         let Header { seat, sequence, .. } = Header::of(&text).filter(|it| it.view == self.view)?;
-        let key = self.speakers.entry(seat);
+        let seat = usize::from(seat);
+        self.speakers.resize_with(self.speakers.len().max(seat + 1), || None);
+        let key = &mut self.speakers[seat];
         let payload =
-            key.or_insert_with(|| SenderKey::derive(&*self.base, text.key_id)).open(&text)?;
+            key.get_or_insert_with(|| SenderKey::derive(&*self.base, text.key_id)).open(&text)?;
         (payload.len() <= MAX_FRAME).then_some(Frame { sequence, payload })
     }
 
@@ -78,15 +80,16 @@ impl FrameKey {
     pub(crate) fn warm(&self, view: &View) {
         warm(self.speakers.as_slice());
         warm(&*view.seats);
-        for (&seat, key) in self.speakers.iter() {
+        for (key, seat) in self.speakers.iter().zip(&*view.seats) {
+            let Some(key) = key else { continue };
             key.warm();
-            view.seats.get(usize::from(seat)).inspect(|seat| warm(seat.as_ref()));
+            warm(seat.as_ref());
         }
     }
 
     /// Frees the speakers' keys, which can be derived again.
     pub(crate) fn shrink(&mut self) {
-        self.speakers.clear();
+        self.speakers = Vec::new();
     }
 }
 

@@ -37,7 +37,6 @@ pub struct Recorder<S> {
 struct Output<S> {
     sink: S,
     clock: u64,
-    buffer: Vec<u8>,
 }
 
 struct Call {
@@ -75,7 +74,7 @@ struct Traffic {
 impl<S: Sink> Recorder<S> {
     /// Starts the record of a life that begins now.
     pub fn new(sink: S, now: Time, peer: PeerIndex, device: DeviceId) -> Self {
-        let mut out = Output { sink, clock: now.as_micros(), buffer: Vec::new() };
+        let mut out = Output { sink, clock: now.as_micros() };
         out.put(&Entry::Born { peer, at: now.as_micros() });
         Self { out, device, calls: Vec::new(), streams: 0, lanes: 0, traffic: Traffic::default() }
     }
@@ -141,7 +140,6 @@ impl<S: Sink> Recorder<S> {
     /// Starts to fetch what the record of each frame needs.
     pub fn warm(&self) {
         warm(&*self.calls);
-        warm(&*self.out.buffer);
         self.out.sink.warm();
         for call in &self.calls {
             warm(&*call.streams);
@@ -305,10 +303,11 @@ impl<S: Sink> Recorder<S> {
 
 impl<S: Sink> Output<S> {
     fn put(&mut self, entry: &Entry) {
-        self.buffer.clear();
-        let buffer = std::mem::take(&mut self.buffer);
-        self.buffer = postcard::to_extend(entry, buffer).expect("an entry has a known length");
-        self.sink.append(&self.buffer);
+        // Nearly all are a frame's few bytes.
+        match postcard::to_slice(entry, &mut [0; 32]) {
+            Ok(short) => self.sink.append(short),
+            Err(_) => self.sink.append(&postcard::to_stdvec(entry).expect("it has a known length")),
+        }
     }
 
     fn put_at(&mut self, now: Time, entry: &Entry) {

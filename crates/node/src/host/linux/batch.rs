@@ -9,7 +9,7 @@ use std::ptr::{from_mut, null_mut};
 use std::time::Duration;
 
 use muster_link::cache::{warm_bytes, warm_start};
-use nix::libc::{self, MSG_DONTWAIT, SCM_TIMESTAMPNS, cmsghdr, iovec, mmsghdr, timespec};
+use nix::libc::{self, MSG_DONTWAIT, SCM_TIMESTAMPNS, c_long, cmsghdr, iovec, mmsghdr, timespec};
 use nix::sys::socket::{SockaddrLike, SockaddrStorage};
 use nix::sys::time::TimeSpec;
 
@@ -123,14 +123,12 @@ fn exchange(
         }
         header
     }));
-    let (fd, start, count) = (fd.as_raw_fd(), headers.as_mut_ptr(), headers.len() as _);
+    let number = if incoming { libc::SYS_recvmmsg } else { libc::SYS_sendmmsg };
+    let (fd, flags) = (c_long::from(fd.as_raw_fd()), c_long::from(MSG_DONTWAIT));
     // SAFETY: each header points into its own envelope, with the lengths of the parts there, and
     // the kernel keeps no pointer beyond the call.
     let done = unsafe {
-        match incoming {
-            true => libc::recvmmsg(fd, start, count, MSG_DONTWAIT as _, null_mut()),
-            false => libc::sendmmsg(fd, start, count, MSG_DONTWAIT as _),
-        }
+        libc::syscall(number, fd, headers.as_mut_ptr(), headers.len(), flags, null_mut::<u8>())
     };
     done.try_into().unwrap_or(0)
 }
