@@ -27,6 +27,7 @@ SHARING: list[Story] = [
     finding.asking_call,
     finding.organisation,
     finding.stale_tickets,
+    finding.forged_announcements,
     crossing.both_move,
     crossing.cones,
     crossing.silent_listener,

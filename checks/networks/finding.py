@@ -2,6 +2,7 @@
 
 import re
 import socket
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -9,7 +10,22 @@ from pathlib import Path
 from peer import Peer
 from probes import expect_paths, join
 from scene import Scene, wait
-from world import World
+from world import World, inside
+
+FORGER = r"""
+import socket, struct, time
+out = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+out.bind(("10.1.0.2", 5353))
+def record(name, kind, data):
+    return name + struct.pack("!HHIH", kind, 1, 4500, len(data)) + data
+pointer = record(b"\x07_muster\x04_udp\x05local\0", 12, b"\x01x\xc0\x0c")
+for packet in range(600):
+    names = (b"\x05%05d\xc0\x0c" % (packet * 40 + n) for n in range(40))
+    texts = b"".join(record(name, 16, b"\x01a") for name in names)
+    out.sendto(struct.pack("!6H", 0, 0x8400, 0, 1, 0, 40) + pointer + texts, ("224.0.0.251", 5353))
+    time.sleep(0.005)
+"""
+"""Announces 24,000 records on the story's own switch."""
 
 
 def stale_tickets(scene: Scene) -> None:
@@ -38,6 +54,20 @@ def stale_tickets(scene: Scene) -> None:
     secrets += [socket.gethostname().lower().encode() + b"\x05local"]
     told = [secret for secret in secrets if secret in said]
     scene.claim("privacy", "multicast names no person, device, host or call", not told, told)
+
+
+def forged_announcements(scene: Scene) -> None:
+    """The library keeps all that it is told, so a peer must begin its search again."""
+    world = World(scene)
+    ana, ben = (world.host(f"host{n}", "lan", f"10.1.0.{n}/24") for n in (1, 2))
+    ticket = scene.found(ana)
+    world.move(ana, "lan", "10.1.0.101/24")
+    time.sleep(2)
+    before = instances(world, 0)
+    inside(ben.name, sys.executable, "-", given=FORGER)
+    time.sleep(12)
+    scene.claim("discovery", "a swollen search begins again", bool(instances(world, 0) - before))
+    join(scene, "a stale ticket, after forged announcements", ben, [ana], ticket)
 
 
 def instances(world: World, host: int) -> set[bytes]:

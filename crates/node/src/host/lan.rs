@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use data_encoding::HEXLOWER;
-use mdns_sd::{IfKind, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
+use mdns_sd::{IfKind, Metrics, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
 
 use super::fresh_random;
 use super::linux::Interface;
@@ -24,6 +24,10 @@ const MAX_ADDRESSES: usize = 4;
 const GATHER: Duration = Duration::from_millis(10);
 /// How long the goodbye may take to leave.
 const GOODBYE: Duration = Duration::from_millis(100);
+/// Twice the records of as many peers as are taken from the LAN, with all their addresses.
+const MAX_RECORDS: usize = 2 * Neighbours::MAX_NEARBY * (4 + MAX_ADDRESSES);
+/// How long the library may take to count them.
+const COUNTING: Duration = Duration::from_secs(1);
 
 /// A search of the LAN, which goes on until this is dropped.
 pub(super) struct Lan {
@@ -78,6 +82,12 @@ impl Lan {
         })?;
         Ok(lan)
     }
+
+    /// Whether forged announcements have swollen the library's cache, which has no bound of its own.
+    pub fn is_swollen(&self) -> bool {
+        let counts = self.daemon.get_metrics().ok().and_then(|it| it.recv_timeout(COUNTING).ok());
+        counts.is_none_or(|counts| records(&counts) > MAX_RECORDS)
+    }
 }
 
 impl Drop for Lan {
@@ -116,6 +126,11 @@ impl Shown {
         let reached = ips.into_iter().filter(|ip| shared.reaches(*ip)).take(MAX_ADDRESSES);
         Some(reached.map(|ip| SocketAddr::new(ip, service.port)).collect())
     }
+}
+
+fn records(counts: &Metrics) -> usize {
+    let cached = counts.iter().filter(|(name, _)| name.starts_with("cached-"));
+    cached.map(|(_, count)| *count as usize).sum()
 }
 
 fn failed(error: mdns_sd::Error) -> io::Error {

@@ -14,6 +14,8 @@ use crate::{Handle, Lanes};
 
 /// How often to look again where the system gives no word of changes, or the search has failed.
 const RETRY: Duration = Duration::from_secs(2);
+/// How often a search is checked, and begun again if it has swollen.
+const CHECK: Duration = Duration::from_secs(10);
 
 /// Follows the host from network to network, until this is dropped.
 pub(super) struct Surroundings {
@@ -59,12 +61,13 @@ fn follow<A: 'static>(bound: SocketAddr, orders: &Orders, peer: &Handle<A>) -> i
     while !orders.stop.load(Ordering::Relaxed) {
         changes.iter().for_each(Changes::clear);
         let present = interfaces(bound.ip());
-        if known.as_ref() != Some(&present) {
+        let moved = known.as_ref() != Some(&present);
+        if moved {
             let own = addresses(bound);
             peer.post(|_, cx| cx.peer.set_addresses(cx.now, own));
-            if lan.take().is_some() {
-                peer.post(|_, cx| cx.peer.set_nearby(Vec::new()));
-            }
+        }
+        if lan.take_if(|lan: &mut Lan| moved || lan.is_swollen()).is_some() {
+            peer.post(|_, cx| cx.peer.set_nearby(Vec::new()));
         }
         let wanted = orders.discover.load(Ordering::Relaxed) && !present.is_empty();
         if wanted && lan.is_none() {
@@ -74,6 +77,7 @@ fn follow<A: 'static>(bound: SocketAddr, orders: &Orders, peer: &Handle<A>) -> i
         }
         known = Some(present);
         let limit = (changes.is_none() || wanted && lan.is_none()).then_some(RETRY);
+        let limit = limit.or(lan.is_some().then_some(CHECK));
         orders.bell.sleep(Lanes::default(), changes.as_ref().map(AsFd::as_fd), limit)?;
     }
     Ok(())
