@@ -1,4 +1,12 @@
-//! One Muster peer.
+//! One Muster peer: encrypted group calls with no server, for a program to embed.
+//!
+//! Open a [`Home`], start a [`Node`] on it with your [`App`], and give commands to its [`Peer`]. The
+//! app is handed each [`Frame`] to play and each [`Event`]. To use an event loop of your own, drive
+//! the [`Peer`] directly: it does no I/O.
+//!
+//! ```no_run
+#![doc = include_str!("../examples/listen.rs")]
+//! ```
 
 mod host;
 mod peer;
