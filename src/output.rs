@@ -21,6 +21,12 @@ impl Output {
         Self { narrator: (!json).then(Narrator::default), aside }
     }
 
+    /// For a command that ends with its last call or ring: what [`Self::finish`] will say of that is
+    /// not said before.
+    pub fn leave_last_word(&mut self) {
+        self.narrator.iter_mut().for_each(|narrator| narrator.has_last_word = true);
+    }
+
     pub fn print(&mut self, report: &Report) -> io::Result<()> {
         let text = match &mut self.narrator {
             Some(narrator) => narrator.tell(report),

@@ -21,6 +21,9 @@ struct Plan {
 
 impl PeerCommand {
     pub fn run(self, output: &mut Output) -> Result<(), Failure> {
+        if matches!(self, Self::Call { .. } | Self::Join { .. } | Self::Ring { .. }) {
+            output.leave_last_word();
+        }
         let Plan { home, request, via, start } = self.plan()?;
         if !via.is_empty() {
             // With no peer running, the one that is about to start takes them.

@@ -94,6 +94,11 @@ impl RingNews {
         matches!((self.direction, self.state), (Incoming, Declined) | (Outgoing, Cancelled))
     }
 
+    /// Whether it is how `ring` fails.
+    pub fn is_failure(&self) -> bool {
+        self.is_miss() && self.direction == Direction::Outgoing
+    }
+
     pub fn is_miss(&self) -> bool {
         use Progress::*;
         !matches!(self.state, Looking | Ringing | Connecting | Answered)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use muster_node::Kind;
 
+use crate::failure::Reason;
 use crate::names::tag;
 use crate::network;
 use crate::report::{
@@ -25,6 +26,8 @@ pub const UNWRITABLE: &str =
 #[derive(Clone, Default)]
 pub struct Narrator {
     calls: BTreeMap<String, Told>,
+    /// Whether the command ends with its last call or ring, and then says itself what went wrong.
+    pub has_last_word: bool,
 }
 
 #[derive(Clone, Default)]
@@ -56,6 +59,11 @@ impl Narrator {
             Report::Enrolment(news) => return Some(news.to_string()),
             Report::Overheard { by, call } => (call, by.warning()),
             Report::Missed { count } => return Some(format!("({count} lines were left out.)")),
+            Report::Ring(news)
+                if self.has_last_word && self.calls.is_empty() && news.is_failure() =>
+            {
+                return None;
+            }
             Report::Ring(news) => return news.words(),
             Report::StayingOut { channel } => {
                 return Some(format!("Staying out of {channel}, until `muster join {channel}`."));
@@ -90,8 +98,9 @@ impl Narrator {
             Report::Moved { call, .. } => (call, "Carrying on in a new, regrouped call.".into()),
             Report::Writable { writable: true, call } => (call, "The disk works again.".into()),
             Report::Writable { writable: false, call } => (call, UNWRITABLE.into()),
-            // With no other call the peer exits, and its last word says why.
-            Report::Ended { why: Some(_), call, .. } if self.calls.keys().all(|id| id == call) => {
+            Report::Ended { why: Some(_), call, .. }
+                if self.has_last_word && self.calls.keys().all(|id| id == call) =>
+            {
                 return None;
             }
             Report::Ended { why: Some(why), call, .. } => {
@@ -217,7 +226,10 @@ pub fn sentence(message: &str) -> String {
 
 fn state(call: &CallState) -> String {
     let view = &call.view;
-    let mut lines = vec![format!("{}: {}", tag(&view.call_name, &view.call), standing(call.phase))];
+    let mut lines = vec![match &call.refusal {
+        Some(why) if why.reason == Reason::NoCall => format!("{}: No call yet.", view.call_name),
+        _ => format!("{}: {}", tag(&view.call_name, &view.call), standing(call.phase)),
+    }];
     if view.number > 0 {
         let (reached, count) = (call.in_touch.len(), view.members.len());
         lines.push(format!("View {}. In touch with {reached} of {count}.", view.number));

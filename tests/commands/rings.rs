@@ -74,6 +74,9 @@ fn each_way_to_fail_has_its_own_status() {
 fn a_caller_who_reaches_nobody_is_told_what_to_try() {
     let [ana, ..] = enrolled(ROSTER);
     assert!(ana.start(&["ring", "LOG-2"]).fails(12, "unreachable").contains("--via"));
+    let said = ana.peer(&["ring", "LOG-2"]).output().unwrap();
+    let said = String::from_utf8([said.stdout, said.stderr].concat()).unwrap();
+    assert_eq!(said.matches("--via").count(), 1, "{said}");
     let uncarded = Device::new("Cy").start(&["ring", "LOG-2"]).fails(3, "not_possible");
     assert!(uncarded.contains("muster init"));
 }

@@ -3,7 +3,7 @@
 use nix::sys::signal::Signal;
 use serde_json::json;
 
-use crate::support::{Device, enrolled, eventually};
+use crate::support::{Device, Process, enrolled, eventually};
 
 #[test]
 fn up_takes_over_what_is_typed_and_outlasts_every_call() {
@@ -104,4 +104,17 @@ fn a_channel_prints_a_new_ticket_only_to_somebody_who_has_asked_for_one() {
     bens.hears(&["Ann"]);
     bens.hears(&["Ann"]);
     assert!(!bens.printed("ticket"));
+}
+
+#[test]
+fn up_says_why_its_only_call_has_ended() {
+    let (ann, ben) = (Device::new("Ann"), Device::new("Ben"));
+    let (_anns, cancelled) = ann.call(&[]);
+    ann.invite(&["--cancel"]);
+    let mut up = Process::unread(ben.peer(&["up"]));
+    eventually(|| (ben.run(&["status"]).exit() == 0).then_some(()));
+    ben.run(&["join", &cancelled]).fails(11, "cancelled");
+    up.signal(Signal::SIGTERM);
+    let said = std::io::read_to_string(up.child.stdout.take().unwrap()).unwrap();
+    assert!(said.contains("Not in the call: "), "{said}");
 }
