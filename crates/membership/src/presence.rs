@@ -75,6 +75,8 @@ pub(crate) struct Reach {
     /// How long the link has not worked both ways.
     pub silence: Duration,
     pub in_touch: bool,
+    /// It is heard again after a break, and has yet to show whether it hears us.
+    pub stirring: bool,
     pub loss: f32,
 }
 
@@ -211,6 +213,7 @@ impl Presence {
             heard_at,
             silence,
             in_touch: false,
+            stirring: false,
             loss: 0.0,
         };
         self.seats.clear();
@@ -239,6 +242,8 @@ impl Presence {
             let silence = both_ways.max(contact.seated_at).map_or(Duration::MAX, |at| now - at);
             *seat = Reach {
                 loss: health.loss,
+                stirring: health.heard_at.is_some()
+                    && now - health.unbroken_since < beat + 2 * health.round_trip,
                 ..reach(seat.device, *peer, contact.status, health.heard_at, silence)
             };
             if let Some(address) =
@@ -331,7 +336,8 @@ impl Presence {
 
     /// For how long `seat` has been silent while a quorum was not.
     pub fn silent_for(&self, now: Time, seat: &Reach) -> Duration {
-        seat.silence.min(now - self.quorate_since.unwrap_or(now))
+        let since = self.quorate_since.filter(|_| !seat.stirring);
+        seat.silence.min(now - since.unwrap_or(now))
     }
 
     /// The silence after which a member is out of touch: a heartbeat and several probes.

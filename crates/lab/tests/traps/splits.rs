@@ -1,7 +1,7 @@
 //! Calls that are cut apart, and what has changed by the time that they heal.
 
 use muster_lab::sim::Incident;
-use muster_node::{Ending, Event, Phase, Refusal};
+use muster_node::{Ending, Event, Phase, Refusal, Trace};
 
 use crate::{TAKING_TURNS, UNNOTICED, bars, call_by_hand, endings, move_to_expel};
 
@@ -15,6 +15,20 @@ fn an_outage_that_hid_everybody_from_everybody_drops_nobody() {
     call.split(&["0-2", "3", "4"]).advance(1_000).heal().becomes_call_of("0-4", 500).advance(3_000);
     assert_eq!(seats(&mut call), before);
     call.finish();
+}
+
+/// It takes a round trip more to learn that they hear us too.
+#[test]
+fn nobody_is_dropped_once_they_are_heard_again() {
+    for split_ms in (1_700..2_300).step_by(40) {
+        let mut call = Incident::with_members(5);
+        call.step("do = 'network', delay_ms = 70").advance(3_000);
+        call.split(&["0-2", "3,4"]).advance(split_ms).heal();
+        call.within(500, |call| call.hears(0, 3) && call.hears(0, 4));
+        call.take_traces();
+        let drops = |(_, trace): &(_, Trace)| matches!(trace, Trace::Proposed(view) if view.seats.len() == 3);
+        assert!(!call.advance(1_000).take_traces().iter().any(drops), "{split_ms} ms");
+    }
 }
 
 #[test]

@@ -22,7 +22,8 @@ impl Membership {
     pub(super) fn inquire(&mut self, now: Time, view: &View) {
         let trip = self.presence.round_trip();
         let still_silent = |device: &DeviceId| {
-            view.index(device).is_some_and(|seat| !self.presence.reach(seat).in_touch)
+            let reach = view.index(device).map(|seat| self.presence.reach(seat));
+            reach.is_some_and(|reach| !reach.in_touch && !reach.stirring)
         };
         let in_touch = self.presence.seats().iter().filter(|seat| seat.in_touch).count();
         let fruitless =
