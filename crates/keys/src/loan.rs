@@ -12,8 +12,6 @@ use zeroize::Zeroizing;
 use crate::suite::Suite;
 use crate::{Epoch, EpochSecret, Keyring, decode};
 
-const INFO: &[u8] = b"muster lent key";
-
 /// The key pair of a member that asks for a secret.
 pub struct Borrower {
     suite: Suite,
@@ -31,7 +29,7 @@ impl Keyring {
     /// Seals the secret of `epoch`, as that of `view`, for the owner of `public`, if that is a key.
     pub fn lend(&self, epoch: &Epoch, view: Digest, public: &[u8]) -> Option<Vec<u8>> {
         let (to, secret) = (public.to_vec().into(), epoch.secret());
-        let sealed = self.suite.hpke_seal(&to, INFO, Some(&view.0), &*secret.0).ok()?;
+        let sealed = self.suite.hpke_seal(&to, &info(view), None, &*secret.0).ok()?;
         sealed.mls_encode_to_vec().ok()
     }
 }
@@ -45,7 +43,12 @@ impl Borrower {
     /// The secret that was sealed for us as that of `view`.
     pub fn open(&self, view: Digest, sealed: &[u8]) -> Option<EpochSecret> {
         let sealed = decode(sealed).ok()?;
-        let secret = self.suite.hpke_open(&sealed, &self.secret, &self.public, INFO, Some(&view.0));
+        let secret = self.suite.hpke_open(&sealed, &self.secret, &self.public, &info(view), None);
         Some(EpochSecret(Zeroizing::new(secret.ok()?.as_slice().try_into().ok()?)))
     }
+}
+
+/// Binds a loan to its view. RFC 9180, section 8.1, puts that here and not in the associated data.
+fn info(view: Digest) -> Vec<u8> {
+    [&b"muster lent key"[..], &view.0].concat()
 }
