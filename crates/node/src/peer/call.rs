@@ -57,7 +57,8 @@ impl Call {
     /// Whether a ticket for `call` would lead here.
     pub fn answers_to(&self, call: CallId) -> bool {
         let mut ancestors = self.membership.view().into_iter().flat_map(|it| &it.charter.ancestors);
-        self.id() == call || ancestors.any(|(ancestor, _)| *ancestor == call)
+        [Some(self.id()), self.needs_ticket].contains(&Some(call))
+            || ancestors.any(|(ancestor, _)| *ancestor == call)
     }
 
     /// What has arrived is handled first, so that the frames to pass on leave with this one.
