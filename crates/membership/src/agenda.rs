@@ -115,6 +115,15 @@ impl Agenda {
         })
     }
 
+    /// The device, other than `me`, whose request for a seat we have sponsored for longest, and since when.
+    pub fn oldest_applicant(&self, me: &DeviceId) -> Option<(Time, DeviceId)> {
+        let ours = self
+            .0
+            .iter()
+            .filter(|((who, kind), it)| who != me && *kind == Kind::Seat && it.sponsored);
+        ours.map(|((device, _), pending)| (pending.came_at, *device)).min()
+    }
+
     pub fn refuse(&mut self, application: &Application) {
         self.0.remove(&(application.request.claim.device, Kind::Seat));
     }

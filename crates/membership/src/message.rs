@@ -93,6 +93,8 @@ pub(crate) enum Paxos {
     Busy(Ballot),
     /// The leader gives the receiver round 0.
     Handover(Signature),
+    /// The sender has long been passing on this device's request for a seat.
+    Overdue(DeviceId),
 }
 
 /// A change that one device asks for.
@@ -193,6 +195,8 @@ pub(crate) enum Flag {
     Retired,
     /// It has started a first phase, and not given that ballot up.
     Campaigning,
+    /// It is in touch, but requests or proposals do not get through.
+    Choked,
 }
 
 impl Status {
@@ -207,9 +211,9 @@ impl Status {
     }
 
     /// The flags that bear on who should lead.
-    pub fn fitness(&self) -> [bool; 5] {
-        [Flag::Keyless, Flag::NoQuorum, Flag::Leaving, Flag::DiskTrouble, Flag::Retired]
-            .map(|flag| self.is(flag))
+    pub fn fitness(&self) -> [bool; 6] {
+        use Flag::*;
+        [Keyless, NoQuorum, Leaving, DiskTrouble, Retired, Choked].map(|flag| self.is(flag))
     }
 
     pub fn is(&self, flag: Flag) -> bool {

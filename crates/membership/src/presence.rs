@@ -329,6 +329,11 @@ impl Presence {
         self.quorate_since.is_some()
     }
 
+    /// For how long we have had a quorum.
+    pub fn quorate_for(&self, now: Time) -> Duration {
+        now - self.quorate_since.unwrap_or(now)
+    }
+
     /// Forgets since when we have had a quorum, because this peer itself was not running.
     pub fn handle_sleep(&mut self) {
         self.quorate_since = None;

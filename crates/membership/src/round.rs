@@ -24,6 +24,10 @@ pub(crate) struct Round {
     pub complained_at: Time,
     /// A change waits until more members have been heard, or the silent dropped.
     pub held_back: bool,
+    /// Since when we have been told of requests that we do not have.
+    pub missed_since: Option<Time>,
+    /// Long messages seem not to reach us, or ours nobody.
+    pub choked: bool,
     /// The leader handed us round 0. It can be used once, however often that message arrives.
     pub inherited: bool,
     /// Since when we have been ready to found a new MLS group.
@@ -50,6 +54,8 @@ impl Round {
             answered_at: None,
             complained_at: now,
             held_back: false,
+            missed_since: None,
+            choked: false,
             inherited: false,
             founding_since: None,
             prepare: None,

@@ -205,3 +205,22 @@ fn the_subject_of_a_half_voted_expulsion_lets_the_restarted_finish_it() {
     // Every vote is needed, and only the subject still has the key.
     call.restart("0,1", "intact").becomes_call_of("0,1", 3_000);
 }
+
+#[test]
+fn a_leader_whose_path_takes_only_short_packets_is_replaced() {
+    // It gets no request for a seat. It does get a leave, and then nobody gets its proposal.
+    for leave_first in [false, true] {
+        let mut call = Incident::with_members(5);
+        call.step("do = 'network', who = '0', mtu = 600").advance(100).listen();
+        if leave_first {
+            call.make("4", "leave").within(3_000, |call| !call.members(1).contains(&4));
+        }
+        call.make("5", "join").within(3_000, |call| call.all_hear("1-3,5"));
+        call.make("6", "join").within(500, |call| call.all_hear("1-3,5,6"));
+        let settled = call.advance(3_000).view_number(1);
+        assert_eq!(call.advance(6_000).view_number(1), settled, "its successor is left in peace");
+        assert!(call.longest_gap("1-3") <= UNNOTICED);
+        call.step("do = 'network', who = '0', mtu = 1500");
+        call.within(3_000, |call| call.all_hear("0-3,5,6"));
+    }
+}

@@ -38,17 +38,19 @@ pub(super) struct Handicap {
     pub keyless: bool,
     departing: bool,
     disk_trouble: bool,
+    choked: bool,
 }
 
 impl Handicap {
     /// Whether the member could make the next view's key from this one's.
     pub fn can_commit(self) -> bool {
-        !(self.no_quorum || self.keyless || self.disk_trouble)
+        !(self.no_quorum || self.choked || self.keyless || self.disk_trouble)
     }
 
     pub fn of(seat: &Reach, expelled: &[DeviceId]) -> Self {
         Self {
             no_quorum: seat.status.is(Flag::NoQuorum),
+            choked: seat.status.is(Flag::Choked),
             keyless: seat.status.is(Flag::Keyless) || seat.standing != Standing::Sure,
             departing: seat.status.is(Flag::Leaving) || expelled.contains(&seat.device),
             disk_trouble: seat.status.is(Flag::DiskTrouble),

@@ -1,6 +1,7 @@
 //! The proposer's side of the vote: when to start a ballot, give one up, or step down.
 
 mod canvassing;
+mod choking;
 mod composing;
 mod proposing;
 mod recounting;
@@ -25,6 +26,7 @@ const QUICK_ROUNDS: u32 = 2;
 impl Membership {
     pub(super) fn lead(&mut self, now: Time, view: &Arc<View>, election: &Election) {
         self.volunteer_vote(now, view, election);
+        self.notice_choking(now);
         // Whoever shares our vote to expel us promises us nothing, so we could only outbid them.
         if self.acceptor.doubted().contains(&self.me.0) && !self.is_proposing() {
             self.round.campaign = Campaign::Idle { until: now };
@@ -208,7 +210,11 @@ impl Membership {
         let quorate = |seat: &Reach| seat.voice == proposer && !seat.status.is(Flag::NoQuorum);
         let worthwhile = self.presence.is_quorate() || self.presence.seats().iter().any(quorate);
         if proposer != self.me.1 && worthwhile {
-            for wish in self.agenda.pass_on(now, proposer, false, self.links.uplink()) {
+            let due = self.agenda.pass_on(now, proposer, false, self.links.uplink());
+            if !due.is_empty() {
+                self.report_overdue(now, proposer);
+            }
+            for wish in due {
                 self.send(now, proposer, Message::Wish(wish));
             }
         }

@@ -90,6 +90,7 @@ impl Membership {
             (Flag::DiskTrouble, self.record.as_ref().is_some_and(|record| record.is_troubled(now))),
             (Flag::Retired, self.retired),
             (Flag::Campaigning, self.round.campaign.is_takeover()),
+            (Flag::Choked, self.round.choked),
             (Flag::Blank, self.notes.blank),
             (Flag::NoTicket, self.view().is_none_or(|view| self.tickets.open(view).is_none())),
         ];

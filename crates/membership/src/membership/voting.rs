@@ -64,6 +64,7 @@ impl Membership {
                 self.count_vote(now, &view, ballot, vote)
             }
             (Paxos::Busy(ballot), Some(_)) => self.handle_busy(now, sender.0, ballot),
+            (Paxos::Overdue(device), Some(_)) => self.handle_overdue(now, &device),
             (Paxos::Handover(signature), Some(_)) => self.handle_handover(&view, signature),
             _ => {}
         }
