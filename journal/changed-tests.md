@@ -143,3 +143,27 @@ still stood (2308). Two others had given up the record on following a regroup (3
 **Still looser than the letter.** One frame under rough conditions restarts the count of a gap. A
 frame's seats are those for which it was first encrypted, so a later replay to a laggard is not
 counted. Like every record, that list is the peer's own word.
+
+## A second review
+
+Another model, which also wrote none of these, read each later change to a checker, generator or director.
+It read the diffs and did not replay the seeds. None weakens the check of one view, of secrecy in the lab,
+or of disks and nonces. `scenarios/` is unchanged.
+
+| Change | As strict? | What it could hide |
+| --- | --- | --- |
+| A second call is held to the limit on bad disks (`977274c`) | **Yes,** within the design: no rule survives with every disk old | That limit itself, which the threat model states |
+| A leaver that lost its record votes (`30c84d4`), unless a restart took it (`c32416e`) | **Stricter** than before both. The exception is a device that cannot know of the call | A lone restarted leaver, which has nobody to harm. The test kept its failing half |
+| A run waits for a live relative, and for the slowest round trip (`827e9ff`, `7fa9200`) | **Stricter.** Runs that gave no verdict now give one. The checker's limits are untouched | A leftover record of a call of one is ignored, but only beside its successor's |
+| An invitation only where no address works (`9677ba3`), judged by the saved view (`466ab39`) | **Stricter** than before, though still more than the contract hands out | A peer whose former company is all down gets help only if it has moved too. Nothing found |
+| Pairs in different calls are held to `time` (`2b5fa78`); old-key frames to the reseated count (`03c979f`) | **Stricter** | Frames that are excused for want of a key no longer end a gap, which is right |
+| Leading on a person who hung up (`c1fe507`) | Adds a test, and changes none | |
+| A vote across a one-way split counts (`8390436`) | **Yes.** Only in the open direction, and only if it was saved. Two of the test's three cases must still fail | Nothing found |
+| Two who never shared a key are outside `time` (`5e518b6`) | **Looser,** and right: promise 2 forbids them a key | A slow merge after either restarts, up to the 10 s of `progress`. It stays in `gap_ms` |
+| The last view is that of the peer's own call (`10091aa`) | **Yes** | Which call that is, is the peer's own word |
+| A simulated disk that recovers hurries its queue (`42d9d48`) | **Milder faults,** but those of the lab's real disks | Several slow syncs in a row are still played while the disk is slow |
+| The cut-off and old disks get a ticket when no address works; opponents accept a bar in a merge (`245cd35`) | **Looser.** Without discovery no system could find the way. The second look before stopping is stricter | The search no longer plays a merge in which people spare the other side's barred |
+| A peer that is told to get a relative's ticket gets one (`dc0158e`) | **Looser.** The product asks for a person here | Such merges do not happen unaided, and the search does not count them. A wrong refusal is hidden only if a relative exists |
+| A member of one relative is no bridge for another (`fa5d2c3`) | **Slightly looser,** and has no test | One flag serves all relatives, so a split in one also excuses a bridged split in another |
+| From outside: an old call is heard for up to 15 s, for a speaker who stays behind (`9c45856`) | **Yes** for promise 2: those views seat the listener. It is the product's documented overlap | Somebody whom the successor bars being played in that time |
+| From outside: no view is demanded of a peer that reports one of another call (`9c45856`) | **Looser** than its reason, which is a channel's seeker | A joiner that never gets its first view, if it is busy in any other call. A story's own wait for the join would still fail |
