@@ -162,7 +162,7 @@ or of disks and nonces. `scenarios/` is unchanged.
 | Two who never shared a key are outside `time` (`5e518b6`) | **Looser,** and right: promise 2 forbids them a key | A slow merge after either restarts, up to the 10 s of `progress`. It stays in `gap_ms` |
 | The last view is that of the peer's own call (`10091aa`) | **Yes** | Which call that is, is the peer's own word |
 | A simulated disk that recovers hurries its queue (`42d9d48`) | **Milder faults,** but those of the lab's real disks | Several slow syncs in a row are still played while the disk is slow |
-| The cut-off and old disks get a ticket when no address works; opponents accept a bar in a merge (`245cd35`) | **Looser.** Without discovery no system could find the way. The second look before stopping is stricter | The search no longer plays a merge in which people spare the other side's barred |
+| The cut-off and old disks get a ticket when no address works; opponents accept a bar in a merge (`245cd35`) | **Looser.** Without discovery no system could find the way. The second look before stopping is stricter | The search no longer plays a merge in which people spare the other side's barred. A trap now does: `calls_stay_apart_if_the_winners_people_spare_somebody_whom_the_other_bars` |
 | A peer that is told to get a relative's ticket gets one (`dc0158e`) | **Looser.** The product asks for a person here | Such merges do not happen unaided, and the search does not count them. A wrong refusal is hidden only if a relative exists |
 | A member of one relative is no bridge for another (`fa5d2c3`) | **Slightly looser,** and has no test | One flag serves all relatives, so a split in one also excuses a bridged split in another |
 | From outside: an old call is heard for up to 15 s, for a speaker who stays behind (`9c45856`) | **Yes** for promise 2: those views seat the listener. It is the product's documented overlap | Somebody whom the successor bars being played in that time |

@@ -3,8 +3,8 @@
 The fault search plays crashes, splits and bad disks, but every peer in it is honest. So the work since
 `fb5c5c1` was read by a model that wrote none of it, with one question: what can somebody do who keeps
 every secret that they held, and sends anything? It read the doors, relatives, vouchers, keys, channels,
-ringing, links, the frame path, the socket and the store. It did not read the page, the command line or
-the uplink's pacing. Leaders and ballots were read only on the voter's side.
+ringing, links, the frame path, the socket, the store and the page's gate. It did not read the page's
+scripts, the log, most of the command line or the uplink's pacing. Leaders and ballots were read only on the voter's side.
 
 ## Found and fixed
 

@@ -46,3 +46,27 @@ fn one_forged_datagram_draws_one_knock_at_most_from_a_successor() {
     call.inject(BYSTANDER, 1, &[0]).advance(60_000);
     assert!(drawn.get() <= 1, "{} knocks", drawn.get());
 }
+
+#[test]
+fn calls_stay_apart_if_the_winners_people_spare_somebody_whom_the_other_bars() {
+    let mut call = call_by_hand(5);
+    call.split(&["0-2", "3,4"]).advance(3_000);
+    regroup(&mut call, &[3, 4]);
+    call.becomes_call_of("3,4", 1_000);
+    move_to_expel(&mut call, 3, 2);
+    call.vote("4", true).within(500, |call| bars(call, 3, 2));
+
+    let mut asked = false;
+    call.heal();
+    for _ in 0..200 {
+        assert!(!call.advance(100).hears(2, 3) && !call.hears(2, 4));
+        for person in 0..2 {
+            for poll in call.status(person).unwrap().polls {
+                asked = true;
+                _ = call.command(person, |peer, now, id| peer.vote(now, id, poll.id, false));
+            }
+        }
+    }
+    assert!(asked && call.is_call_of("0-2") && call.is_call_of("3,4"));
+    assert!(call.are_apart("0-2", "3,4"));
+}
