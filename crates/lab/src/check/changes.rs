@@ -183,7 +183,10 @@ impl Changes<'_> {
         if last_second.iter().all(fine) {
             if last_second.iter().all(|epoch| epoch.peers[who].wanted) {
                 let (peer, number, at) = (cast[who].peer, view.id.number, script.clock(view.at));
-                findings.evicted.push(format!("view {number} dropped peer {peer} at {at}"));
+                let proposed = script.clock(view.proposed.min(view.at));
+                findings.evicted.push(format!(
+                    "view {number}, proposed at {proposed}, dropped peer {peer} at {at}"
+                ));
             }
             return;
         }
