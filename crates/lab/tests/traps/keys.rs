@@ -91,3 +91,15 @@ fn a_laggard_asks_the_one_member_who_hears_it_before_the_many_who_do_not() {
     call.within(1_000, |call| call.view_number(10) > before);
     call.within(1_000, |call| call.view_number(9) > before);
 }
+
+#[test]
+fn a_mute_member_finds_the_one_who_hears_it_though_that_one_had_left() {
+    for seed in 0..4 {
+        let mut call = Incident::with_settings(12, &format!("seed = {seed}"));
+        call.make("11", "leave").becomes_call_of("0-10", 1_000).advance(6_000);
+        // The other newcomers send it as many packets that it cannot open, but do not hear it.
+        call.step("do = 'split', sides = ['1', '0,2-10,12-19'], one_way = true").advance(1_000);
+        call.step("do = 'join', who = '11-19', via = 0");
+        call.within(900, |call| call.members(1).contains(&11));
+    }
+}

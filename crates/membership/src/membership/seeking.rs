@@ -24,6 +24,9 @@ use crate::tuning::{REPEAT_EVERY, UNREACHABLE_AFTER, request_every};
 use crate::voucher::OpenTickets;
 use crate::{Ending, Refusal, Ticket, View, ViewNumber};
 
+/// At how many of those who have left a peer knocks when it gets nowhere.
+const LATE_LEAVERS: usize = 2;
+
 #[derive(Default)]
 pub(super) struct Seeker {
     /// The ticket that the person gave.
@@ -243,12 +246,17 @@ impl Membership {
             doors.likely.extend(named.filter(|address| Some(*address) != leader));
             doors.likely.extend(self.neighbours.typed());
             let payload = wire::encode(&self.seeker.application);
-            // Members who have moved still send to us, which shows where they are.
-            let stray = bout
-                .may_follow_stray(now)
-                .then(|| self.scout.lead.take().or(self.links.stray_source(now)));
+            // Members who have moved still send to us, which shows where they are. And one who left
+            // lately may have joined again, and be the only member in reach.
+            let guesses = bout.may_follow_stray(now).then(|| {
+                let absent = view.iter().flat_map(|view| view.absent.iter().rev());
+                let left = absent.filter(|gone| !gone.dropped).take(LATE_LEAVERS);
+                let left = left.filter_map(|gone| self.notes.addresses.get(&gone.device).copied());
+                left.chain(self.scout.lead.take().or(self.links.stray_source(now)))
+                    .collect::<Vec<_>>()
+            });
             let turn = bout.take_turn(now, doors, self.presence.round_trip());
-            for to in turn.into_iter().chain(stray.flatten()) {
+            for to in turn.into_iter().chain(guesses.unwrap_or_default()) {
                 self.links.knock(now, self.call, to, &payload);
             }
             if self.intent.is_in() {
