@@ -58,7 +58,8 @@ fn each_way_to_fail_has_its_own_status() {
 
     let interrupted = ana.run(&["ring", "log-2"]);
     ring(&mut bens, "ringing");
-    interrupted.signal(Signal::SIGINT);
+    // Not SIGINT, which a shell makes its background jobs and their children ignore.
+    interrupted.signal(Signal::SIGTERM);
     ring(&mut bens, "cancelled");
     assert!(ben.words(&["status"]).contains("Missed: Ana Silva (MED-1)"));
 
