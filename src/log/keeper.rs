@@ -38,6 +38,8 @@ struct Note(Timestamp, CallId, News);
 enum News {
     Entry(Entry),
     View(Passage),
+    /// A view that seats this device. It is news only where a merge hid the way there.
+    Seated(Arc<View>),
 }
 
 struct Writer {
@@ -63,6 +65,7 @@ impl Log {
     pub fn handle_event(&mut self, call: CallId, event: &Event) {
         let news = match event {
             Event::Committed(passage) => News::View(passage.clone()),
+            Event::View(view) => News::Seated(view.clone()),
             Event::Phase(Phase::CutOff) if self.cut_off.insert(call) => News::Entry(Entry::CutOff),
             Event::Phase(Phase::Live) if self.cut_off.remove(&call) => News::Entry(Entry::InTouch),
             Event::Moved { successor } => {
@@ -142,6 +145,15 @@ impl Writer {
             News::View(passage) => {
                 let last = self.views.insert(call, passage.view.clone());
                 passage.links(last.as_deref()).into_iter().map(link).collect()
+            }
+            News::Seated(view)
+                if earlier.get(&call).is_some_and(|last| last.number >= view.number) =>
+            {
+                Vec::new()
+            }
+            News::Seated(view) => {
+                self.views.insert(call, view.clone());
+                vec![link(ChainLink::base(view))]
             }
             // A join that came to nothing is no part of any call's story.
             News::Entry(_) if !self.views.contains_key(&call) => Vec::new(),

@@ -25,6 +25,8 @@ pub struct Call {
     /// The channel that it is a call of, or stands in for.
     pub channel: Option<Channel>,
     pub rung: bool,
+    /// Since when a channel that the peer waits on has seemed cut off, until the person is told.
+    pub doubted_since: Option<Time>,
     /// The channel's call that the peer moved here from, and when.
     pub came_from: Option<(CallId, Time)>,
     /// The last view that seated this peer.
@@ -64,6 +66,7 @@ impl Call {
             stage,
             channel: None,
             rung: false,
+            doubted_since: None,
             came_from: None,
             view: None,
             hearing: Hearing::default(),

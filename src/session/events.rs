@@ -43,6 +43,10 @@ impl Session {
             // The founder of a call asks nobody.
             Event::Phase(Phase::Joining) if entry.stage == Stage::Wanted || entry.muted => return,
             Event::Phase(phase) => Report::Phase { phase: phase.into(), call },
+            Event::Refused(Refusal::CutOff) if entry.is_waiting() => {
+                entry.doubted_since.get_or_insert(cx.now);
+                return;
+            }
             Event::Refused(
                 refusal @ (Refusal::Unreachable | Refusal::NoCall | Refusal::CutOff),
             ) => Report::Refused { why: entry.explain(refusal), call },

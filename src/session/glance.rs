@@ -29,8 +29,8 @@ impl Session {
     pub fn glance(&mut self, cx: &mut Context) -> Glance {
         let state = |status: &CallStatus| {
             let call = self.calls.get(&status.call).filter(|call| call.is_shown())?;
-            let quiet =
-                matches!(status.refusal, None | Some(Refusal::NoCall | Refusal::Unreachable));
+            let quiet = call.doubted_since.is_some()
+                || matches!(status.refusal, None | Some(Refusal::NoCall | Refusal::Unreachable));
             let hidden = call.is_waiting() && quiet || self.rings.is_connecting(status.call);
             let mut state = call.state(cx, status, self.device);
             if let Some(other) = call.partner(self.device) {

@@ -12,6 +12,9 @@ use crate::report::{Parting, Report};
 
 /// How often deadlines are looked at while there are any.
 const BRISK: Duration = Duration::from_millis(50);
+/// A call that has just seated its second member has no majority until it hears from them. Those who
+/// wait on its channel must not be advised to open another.
+const SETTLING: Duration = Duration::from_secs(1);
 
 impl Session {
     /// Acts on every deadline, and ends the session if nothing is left to stay for.
@@ -66,6 +69,13 @@ impl Session {
         {
             call.owes_ticket = false;
             self.audience.tell(id, report);
+        }
+        if call.doubted_since.take_if(|since| cx.now - *since >= SETTLING).is_some()
+            && status.refusal == Some(Refusal::CutOff)
+            && call.is_shown()
+        {
+            let why = call.explain(Refusal::CutOff);
+            self.audience.tell(id, Report::Refused { why, call: id.to_string() });
         }
         let revoked = cx.peer.revoked_listeners(id);
         let revoked = revoked.iter().filter(|_| call.is_shown());

@@ -84,6 +84,26 @@ fn a_team_that_splits_regroups_and_grows_is_one_call_of_six_after_the_heal() {
     site.part(&[]);
     site.one_call(&[0, 1, 2, 3, 4, 5]);
     team[0].until("view", seats(6));
+
+    // Those who moved have the call in their logs too, though its list has not changed since.
+    let call = site.call(0)["call"].as_str().unwrap().to_owned();
+    for device in &site.devices {
+        eventually(|| {
+            device.words(&["log", "--json"]).contains(&format!("\"call\":\"{call}")).then_some(())
+        });
+    }
+}
+
+#[test]
+fn a_crowd_that_waits_is_not_told_that_a_new_call_is_cut_off() {
+    let site = Site::of(&["Ann", "Bob", "Cy", "Di", "Ed", "Flo"]);
+    let mut team: Vec<_> = (0..6).map(|person| site.start(person, &["up"])).collect();
+    team.iter_mut().for_each(|one| drop(one.next("refused")));
+    site.devices[0].ask(&["join", "MED-1", "--open"]);
+    for one in &mut team {
+        one.until("view", seats(6));
+        assert!(!one.has_seen(|event| event["reason"] == "cut_off"));
+    }
 }
 
 fn seats(count: usize) -> impl Fn(&Value) -> bool {

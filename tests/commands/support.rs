@@ -195,7 +195,11 @@ impl Process {
 
     /// Whether an event of this kind has been read so far.
     pub fn printed(&self, kind: &str) -> bool {
-        self.seen.iter().any(|event| event["event"] == kind)
+        self.has_seen(|event| event["event"] == kind)
+    }
+
+    pub fn has_seen(&self, test: impl Fn(&Value) -> bool) -> bool {
+        self.seen.iter().any(test)
     }
 
     fn history(&self) -> String {
