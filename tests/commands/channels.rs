@@ -68,7 +68,10 @@ fn the_morning_after_a_blackout_five_others_are_in_one_call() {
 fn a_team_that_splits_regroups_and_grows_is_one_call_of_six_after_the_heal() {
     let site = Site::of(&["Ann", "Bob", "Cy", "Di", "Ed", "Flo"]);
     let join = |person| site.start(person, &["join", "MED-1"]);
-    let mut team = [0, 1, 2, 3].map(join);
+    // One call from the start: a merge would tell them each other's real ports, which no cut closes.
+    let mut founder = site.start(0, &["join", "MED-1", "--open"]);
+    founder.next("view");
+    let _others = [1, 2, 3].map(join);
     site.one_call(&[0, 1, 2, 3]);
 
     site.part(&[2, 3, 5]);
@@ -83,7 +86,7 @@ fn a_team_that_splits_regroups_and_grows_is_one_call_of_six_after_the_heal() {
 
     site.part(&[]);
     site.one_call(&[0, 1, 2, 3, 4, 5]);
-    team[0].until("view", seats(6));
+    founder.until("view", seats(6));
 
     // Those who moved have the call in their logs too, though its list has not changed since.
     let call = site.call(0)["call"].as_str().unwrap().to_owned();
