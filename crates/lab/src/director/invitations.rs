@@ -31,7 +31,7 @@ pub(super) struct Asking {
     pub handed: bool,
     refused: bool,
     /// The call that it is in, if it needs the ticket of a relative.
-    stranded_in: Option<CallId>,
+    pub stranded_in: Option<CallId>,
     hosts_failed: usize,
     old_tickets_tried: usize,
     /// When to fetch another.

@@ -102,6 +102,8 @@ impl Director {
             // What was heard before the drop took effect does not put a returner on the air.
             Phase::Returning => self.begin_wait(call, peer),
             Phase::Leaving if member.asking.is_none() => self.ask_again(call, peer),
+            // It was its own call that refused it.
+            Phase::Leaving => member.asking.iter_mut().for_each(|asking| asking.stranded_in = None),
             _ => {}
         }
         // A successor that everybody has left or lost is no longer what the name means.
