@@ -339,3 +339,30 @@ fn a_frame_from_before_a_merge_is_not_played_again_through_the_call_that_wins() 
     held.take().iter().for_each(|bytes| _ = call.inject(2, 3, bytes));
     assert!(!call.report().broke(Promise::Integrity));
 }
+
+#[test]
+fn a_successor_and_its_own_successor_agree_on_which_goes_on() {
+    let mut call = call_by_hand(10);
+    call.make("0-4", "kill").advance(2_000);
+    regroup(&mut call, &[5, 6, 7, 8, 9]);
+    // The second regroup parts at a later view than the first did, though of another call.
+    churn_views(call.becomes_call_of("5-9", 1_000).advance(5_000), 5, 20);
+    let parent = call.calls(5);
+    call.split(&["5,6", "7,8", "9"]).advance(2_000);
+    regroup(&mut call, &[9]);
+    call.advance(100).heal().take_events();
+    call.advance(5_000).becomes_call_of("5-9", 100);
+    let moves = call.take_events().into_iter().filter(|it| matches!(it.1, Event::Moved { .. }));
+    assert_eq!((moves.count(), call.calls(9)), (1, parent));
+}
+
+#[test]
+fn nobody_follows_out_of_a_call_that_has_just_got_its_quorum_back() {
+    let mut call = call_by_hand(5);
+    call.split(&["0,1", "2,3", "4"]).advance(2_000);
+    regroup(&mut call, &[2]);
+    call.advance(100).heal().advance(5).take_events();
+    call.command(3, |peer, now, id| peer.regroup(now, id)).unwrap();
+    call.advance(3_000).becomes_call_of("0-4", 100);
+    assert!(!call.take_events().iter().any(|it| matches!(it, (3, Event::Moved { .. }))));
+}

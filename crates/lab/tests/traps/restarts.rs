@@ -175,3 +175,14 @@ fn a_member_that_restarts_at_a_new_address_returns() {
     }
     call.finish();
 }
+
+#[test]
+fn the_restarted_look_for_each_other_though_the_subject_of_their_vote_has_a_quorum() {
+    let mut call = Incident::with_members(7);
+    let proposes = |(_, trace): &(_, Trace)| matches!(trace, Trace::Proposed(_));
+    call.take_traces();
+    call.make("0", "expel");
+    call.within(2_000, |call| call.take_traces().iter().any(proposes));
+    // The proposal is on its way. Only the subject lives to vote for it, and all know where that is.
+    call.restart("1-6", "intact").becomes_call_of("1-6", 3_000);
+}

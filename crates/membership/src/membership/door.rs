@@ -23,7 +23,8 @@ impl Membership {
         let Some(view) = self.view().cloned() else { return self.answer_as_seeker(now, knock) };
         self.survey(now);
         let ancestors = &view.charter.ancestors;
-        let ancestor = ancestors.iter().find(|(call, _)| *call == knock.gate);
+        // Relatives are ranked by where they parted from the original, whichever gate was tried.
+        let ancestor = ancestors.last().filter(|_| ancestors.iter().any(|it| it.0 == knock.gate));
         let request = Option::as_ref(&application).map(|it: &Application| &it.request);
         let seat = request.and_then(|request| view.index(&request.claim.device));
         let ticket = request.and_then(|request| Some(request.voucher?.ticket));
@@ -59,7 +60,9 @@ impl Membership {
             device: self.me.0,
             incarnation: self.me.1,
             view: self.number(),
-            quorate: self.presence.is_quorate() && !self.is_giving_way(),
+            quorate: self.presence.is_quorate()
+                && !self.is_giving_way()
+                && !self.acceptor.doubted().contains(&self.me.0),
             verdict,
             voucher: None,
             open_tickets: OpenTickets::default(),

@@ -149,6 +149,12 @@ impl Membership {
         self.stirred = true;
     }
 
+    /// Whether a quorum is in touch, or one of its members looks after our return. On a channel the
+    /// ranking of calls decides instead.
+    pub fn has_recovered(&self, now: Time) -> bool {
+        self.post.is_none() && (self.presence.is_quorate() || self.seeker.is_sponsored(now))
+    }
+
     pub(super) fn seek(&mut self, now: Time) {
         if self.is_stand_in() {
             return;
@@ -361,7 +367,9 @@ impl Membership {
         match answer.verdict {
             Verdict::Proceed | Verdict::Wait if answer.quorate => {
                 // A leaver passes on its own wish, and so must go on until it has met a quorum.
-                let looked_after = proceeds && self.intent.is_in();
+                // Nor can the subject of our vote to expel lead, so the others must be found.
+                let can_lead = !self.acceptor.doubted().contains(&answer.device);
+                let looked_after = proceeds && self.intent.is_in() && can_lead;
                 bout.sponsored_until = if looked_after { now + 2 * again } else { now };
                 self.refusal.take_if(|_| self.intent.is_in());
             }
