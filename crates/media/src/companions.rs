@@ -59,6 +59,11 @@ impl Companions {
         news
     }
 
+    /// Whether we have lost our quorum.
+    pub fn is_cut_off(&self) -> bool {
+        self.cut_off
+    }
+
     /// Takes the certified view `next`, which is the first that we know of after `last`. `oldest` is
     /// the oldest of our keys that is still in use among members.
     pub fn handle_view(

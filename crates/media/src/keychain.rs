@@ -35,7 +35,7 @@ pub struct Keychain {
     saved: ViewNumber,
     /// In order of view number. Only staged keys can share one.
     keys: Vec<Key>,
-    pub companions: Companions,
+    companions: Companions,
 }
 
 struct Key {
@@ -84,16 +84,40 @@ impl Keychain {
             KeyEvent::Certified(view) => self.certify(now, links, view),
             KeyEvent::Keyed(view, secret) => {
                 self.certify(now, links, view.clone());
-                self.adopt(now, view, &secret);
+                self.adopt(view, &secret);
             }
             KeyEvent::Saved(number) => self.saved = self.saved.max(number),
         }
+        self.outdate(now);
         let current = self.current_view();
         for key in self.keys.iter_mut().filter(|key| Some(key.view.number) <= current) {
             key.saved_at.get_or_insert(now);
             if Some(key.view.number) < current {
                 key.replaced_at.get_or_insert(now);
             }
+        }
+    }
+
+    /// Notes whether we reach a quorum, and returns whether that is news.
+    pub fn set_quorate(&mut self, now: Time, quorate: bool) -> bool {
+        let news = self.companions.set_quorate(now, quorate);
+        if news {
+            self.outdate(now);
+        }
+        news
+    }
+
+    /// Starts the clock of each key that a certificate has outdated. That of a member's last key
+    /// stands at zero while there is no quorum: the newer key may have died with all who had it.
+    fn outdate(&mut self, now: Time) {
+        let certified = self.certified_number();
+        let last = self.keys.iter().rposition(|key| !key.is_staged());
+        let spared = last.filter(|&at| {
+            self.companions.is_cut_off() && self.kept_seat(&self.me.1, &self.keys[at])
+        });
+        for (at, key) in self.keys.iter_mut().enumerate() {
+            let outdated = key.view.number < certified && Some(at) != spared;
+            key.outdated_at = outdated.then(|| key.outdated_at.unwrap_or(now));
         }
     }
 
@@ -116,11 +140,8 @@ impl Keychain {
             return;
         }
         self.keys.retain(|key| key.view.number != view.number || key.view.hash() == view.hash());
-        for key in self.keys.iter_mut().filter(|key| key.view.number < view.number) {
-            key.outdated_at.get_or_insert(now);
-            if key.view.number.next() < view.number {
-                key.frames.shrink();
-            }
+        for key in self.keys.iter_mut().filter(|key| key.view.number.next() < view.number) {
+            key.frames.shrink();
         }
         self.members = view.seats.iter().map(|seat| (seat.incarnation, seat.since)).collect();
         if let Some(last) = self.certified.replace(view.clone()) {
@@ -130,15 +151,14 @@ impl Keychain {
         }
     }
 
-    fn adopt(&mut self, now: Time, view: Arc<View>, secret: &EpochSecret) {
+    fn adopt(&mut self, view: Arc<View>, secret: &EpochSecret) {
         // Taking a key twice would reset its counters.
         if Some(view.number) <= self.newest_key() {
             return;
         }
         self.keys.retain(|key| key.view.number != view.number);
-        let outdated_at = (view.number < self.certified_number()).then_some(now);
         let key = Key::new(view, secret);
-        self.insert(Key { seat: key.seat_of(&self.me.1), outdated_at, ..key });
+        self.insert(Key { seat: key.seat_of(&self.me.1), ..key });
     }
 
     fn insert(&mut self, key: Key) {

@@ -143,7 +143,7 @@ impl Media {
 
     /// Says whether this peer reaches a quorum. Only those of a minority keep old keys for the dropped.
     pub fn set_quorate(&mut self, now: Time, quorate: bool) {
-        if self.shared.keys.companions.set_quorate(now, quorate) {
+        if self.shared.keys.set_quorate(now, quorate) {
             self.shared.expiry = self.shared.keys.next_expiry();
         }
     }

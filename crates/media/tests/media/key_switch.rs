@@ -153,3 +153,23 @@ fn excluded_devices_get_none_of_our_frames() {
     let frames = call.listen(200);
     assert_eq!((call.heard(0, 1, &frames), call.heard(0, 2, &frames)), (frames.len(), 0));
 }
+
+#[test]
+fn members_without_a_quorum_talk_on_when_nobody_has_the_newest_key() {
+    let mut call = Call::new(3, 3);
+    let view = call.decide([Leave(2)]);
+    (0..2).for_each(|at| call.tell(at, KeyEvent::Certified(view.0.clone())));
+    (0..2).for_each(|at| call.tell(at, KeyEvent::Saved(view.0.number)));
+    call.run(500);
+    (0..2).for_each(|at| call.peers[at].media.set_quorate(call.now, false));
+    let frozen = call.listen(10_000);
+    assert_eq!((call.gap_ms(0..2, &frozen), call.heard(0, 2, &frozen)), (0, 0));
+
+    // A quorum can make a new key, and has the usual time for it.
+    (0..2).for_each(|at| call.peers[at].media.set_quorate(call.now, true));
+    let thawed = call.listen(1_000);
+    assert_eq!(call.gap_ms(0..2, &thawed), 0);
+    call.run(600);
+    let late = call.listen(200);
+    assert_eq!(call.heard(0, 1, &late), 0);
+}
