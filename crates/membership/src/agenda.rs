@@ -128,6 +128,10 @@ impl Agenda {
         self.0.remove(&(application.request.claim.device, Kind::Seat));
     }
 
+    pub fn withdraw_leave(&mut self, device: DeviceId) {
+        self.0.remove(&(device, Kind::Leave));
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

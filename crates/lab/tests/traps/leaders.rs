@@ -224,3 +224,18 @@ fn a_leader_whose_path_takes_only_short_packets_is_replaced() {
         call.within(3_000, |call| call.all_hear("0-3,5,6"));
     }
 }
+
+#[test]
+fn the_last_member_who_hangs_up_and_thinks_better_of_it_is_not_put_out_later() {
+    let mut call = Incident::with_members(2);
+    call.make("0,1", "leave").within(200, |call| call.members(0) == [0] || call.members(1) == [1]);
+    let last = usize::from(call.members(1) == [1]);
+    call.make(&last.to_string(), "join").within(500, |call| call.phase(last) == Some(Phase::Live));
+    call.make("2,3", "join").within(500, |call| call.members(last).len() == 3);
+    let seat = |call: &mut Incident| call.status(last).unwrap().view.unwrap().seats[0].clone();
+    let before = seat(&mut call);
+    // It hands over, with every wish that it holds.
+    call.step(&format!("do = 'disk', who = '{last}', sync_ms = 700"));
+    call.make("4", "join").advance(4_000);
+    assert_eq!(seat(&mut call), before);
+}

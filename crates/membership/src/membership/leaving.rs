@@ -54,6 +54,13 @@ impl Membership {
         self.save_notes();
     }
 
+    /// We may keep the seat that our leave names, and must then pass that leave to nobody.
+    pub(super) fn take_back_leave(&mut self) {
+        self.notices.clear();
+        self.agenda.withdraw_leave(self.me.0);
+        self.set_intent(Intent::In);
+    }
+
     pub(super) fn pursue_leave(&mut self, now: Time) {
         let view = self.view().cloned();
         let seat =
@@ -82,10 +89,7 @@ impl Membership {
                     self.refuse(Refusal::CutOff);
                 }
             }
-            (Intent::Rejoining, None) => {
-                self.notices.clear();
-                self.set_intent(Intent::In);
-            }
+            (Intent::Rejoining, None) => self.take_back_leave(),
             (Intent::Leaving { since }, None) => {
                 self.wake_by(now + PROBE_EVERY);
                 let may_be_seated =

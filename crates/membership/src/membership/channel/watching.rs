@@ -21,8 +21,7 @@ impl Membership {
         // Somebody who hung up and came back waits for that leave to be recorded. If it cannot be,
         // they take it back, or they could neither talk here nor go on to another call.
         if self.post.is_some() && self.intent == Intent::Rejoining && self.is_stranded(now) {
-            self.notices.clear();
-            self.set_intent(Intent::In);
+            self.take_back_leave();
         }
         let members = self.seats_on_air() as u32;
         let leads = self.view().is_some_and(|view| view.leader == self.me.0);
