@@ -69,6 +69,27 @@ those were traced (6583, 4327).
 The first test for 15391 passed without any fix, because a newcomer knocks at the dropped at once. The
 first fix was wrong too: it tried a leaver only when there was no stray packet.
 
+## The third round
+
+At `7ff77a7`, seeds 0 to 99,999 had no failure of `minority`. Ten were gaps or rekeys in one call that
+were not put down to thin uplinks. One was 15391, above, and two more were mended.
+
+| Seed | Cause | Rule |
+| --- | --- | --- |
+| 74804 | A takeover finished a step whose commit had died in a mass restart, so nobody had that view's key. Then the call froze. The two who held the last key stopped using it after 1.5 s, and were silent for 11 s, though a side without a quorum may talk on | The clock of a member's last key does not run while it has no quorum. The removed still get nothing |
+| 19043 | The last member hung up, joined again and kept its seat. Its signed leave stayed on its own agenda, went to an heir with a handover, and put it out 1.8 s later | Taking a leave back takes it off the agenda. A copy that another holds is still valid, and costs one rejoin |
+
+These were **not mended**. The last three stopped failing with other changes, which proves nothing.
+
+| Seed | What happens | Why it was left |
+| --- | --- | --- |
+| 15598 | A speaker's disk takes 250 ms a sync and serves two calls. It saves a returner's view 850 ms late, and may not use that key before: 760 ms | The remedy is to speak before saving, which changes promise 3's rule |
+| 88261 | Nobody has a view's key, as in 74804, but there is a quorum. With capped uplinks the new group takes 2.5 s: 1,080 ms | Talking on would only turn the gap into a late rekey. A quicker repeat of proposals was considered, but its test passed without it |
+| 25439, 94865 | A member is dropped while it talks to one who does not count itself among the minority, and its new seat takes half a second: 520 and 560 ms | Keeping old keys for any dropped member in earshot would undo the rule that a majority shuts the dropped out at once. Trusting links younger than 1 s was tried, and changed neither seed |
+| 88332 | A member is dropped just after a heal, and a new split delays its seat: 700 ms | Not traced further |
+| 55490 | A member back from a cut got a borrowed key 325 ms after it got the view: 680 ms | Not traced further |
+| 49759 | A leader's votes had to come through a relay, and another member recounted them 1.5 s later: a rekey of 2,150 ms | Not traced further |
+
 ## A leader that gets only short packets
 
 With a path of 600 bytes the leader's heartbeats arrive, and no request or proposal does. It blocked
