@@ -78,13 +78,14 @@ impl Membership {
         matches!(self.round.campaign, Campaign::Proposing(..))
     }
 
-    /// Another member whose first phase we have answered and not outbid, and who is still at it.
+    /// Another member whose first phase we have answered and not outbid, and who may yet win.
     fn rival(&self, election: &Election) -> Option<&Reach> {
         let ballot =
             self.acceptor.promised().filter(|it| it.round > 0 && Some(*it) > self.round.ours)?;
         let seat = election.candidates.contains(&ballot.proposer).then_some(ballot.proposer)?;
         Some(self.presence.reach(seat))
             .filter(|rival| rival.device != self.me.0 && rival.status.is(Flag::Campaigning))
+            .filter(|rival| !rival.status.is(Flag::NoQuorum))
     }
 
     /// Whether our ballot fails to name restarted members whose votes it needs.
