@@ -386,7 +386,7 @@ impl Link {
             timeout: round_trip.timeout(),
             loss: self.vitals.loss(),
             thin: common.uplink.is_thin(),
-            heard_at: self.vitals.heard_at,
+            in_touch_at: self.vitals.in_touch_at,
         }
     }
 }

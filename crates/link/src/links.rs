@@ -64,6 +64,8 @@ pub struct Links {
     paced_until: Option<Time>,
     moved_at: Option<Time>,
     gauge_turn: usize,
+    /// The bytes of signals that have passed waiting bulk since it last had a turn.
+    overtaken: usize,
 }
 
 /// What a link is for.
@@ -152,6 +154,7 @@ impl Links {
             paced_until: None,
             moved_at: None,
             gauge_turn: 0,
+            overtaken: 0,
         }
     }
 
@@ -266,7 +269,9 @@ impl Links {
 
     /// Answers a knock, once.
     pub fn answer(&mut self, now: Time, knock: Knock, payload: &[u8]) {
+        // Answers are not paced, and a knock is soon repeated.
         if payload.len() <= MAX_ANSWER
+            && !self.common.uplink.is_congested(now)
             && let Some(transmit) = self.knocks.answer(now, knock, payload)
         {
             self.send_plain(now, transmit);

@@ -8,6 +8,7 @@
 mod capacity;
 mod gauge;
 mod ledger;
+mod overflow;
 
 use std::time::Duration;
 
@@ -28,8 +29,8 @@ const USE: u64 = 92;
 const SIGNAL_QUEUE: Duration = ms(45);
 /// Control gets one part in this many of the capacity, however much media there is.
 const CONTROL_PARTS: u32 = 5;
-/// Media that takes more than one part in this many makes the uplink busy.
-const BUSY_PARTS: u32 = 4;
+/// Media that takes more than this share, in percent, makes the uplink busy.
+const BUSY_SHARE: u32 = 42;
 /// A radio is not thought to queue more than this, unless a datagram has waited longer.
 const MAX_BACKLOG: Duration = ms(250);
 /// With fewer bytes than this ahead of it, a datagram is not queued. With more than the second, a
@@ -41,6 +42,8 @@ const MAX_AHEAD: u64 = 14_000;
 const CROWD: usize = 8;
 /// Under load, media asks for a report once in this many bytes.
 const GAUGE_SPACING: u64 = 700;
+/// Listeners complain of what was sent in about this long.
+const FLOOD_SPAN: Duration = ms(120);
 /// An uplink is unlikely to be slower than this, even if a cap has just appeared.
 const PESSIMISTIC: u64 = 360_000;
 
@@ -82,6 +85,8 @@ pub(crate) struct Mark {
     burst: u64,
     /// Whether it can't have been queued.
     light: bool,
+    /// How long it would wait if the cap were right.
+    foreseen: Duration,
 }
 
 /// What waits for the uplink.
@@ -105,8 +110,13 @@ impl Uplink {
         self.capacity.suspect(now, capacity);
     }
 
+    pub fn forget_hearsay(&mut self) {
+        self.capacity.forget_hearsay();
+    }
+
     pub fn handle_flood(&mut self, now: Time) {
-        if self.capacity.handle_flood(now) {
+        let sent = self.ledger.place(now).total - self.ledger.start_of(now, FLOOD_SPAN).total;
+        if self.capacity.handle_flood(now, ledger::bit_rate(sent, FLOOD_SPAN)) {
             self.recount_backlog(now);
         }
     }
@@ -137,7 +147,7 @@ impl Uplink {
     }
 
     pub fn sent_media(&mut self, now: Time, length: usize) {
-        let takes = self.time_to_send(length + 2 * IP_OVERHEAD) * BUSY_PARTS;
+        let takes = self.time_to_send(length + 2 * IP_OVERHEAD) * 100 / BUSY_SHARE;
         self.media_at = (self.media_at.max(now) + takes).min(now + MAX_BACKLOG);
     }
 
@@ -216,16 +226,18 @@ impl Uplink {
             place: self.ledger.place(now),
             burst: self.ledger.burst(),
             light: self.ahead(now) < LIGHT,
+            foreseen: self.backlog(now),
         }
     }
 
     fn handle_sample(&mut self, now: Time, link: Tag, sample: Sample) {
         let was_capped = self.capacity().is_some();
         let departure = self.capacity.handle_sample(now, sample, &self.ledger);
+        let overflowed = self.capacity.watch_for_overflow(now, sample);
         departure.into_iter().for_each(|departure| self.ledger.note(departure));
         match (self.capacity(), departure) {
             (None, _) => self.idle_at = now,
-            _ if !was_capped => self.recount_backlog(now),
+            _ if !was_capped || overflowed => self.recount_backlog(now),
             (_, Some(departure)) => self.correct_backlog(now, link, departure),
             _ => {}
         }

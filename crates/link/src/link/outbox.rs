@@ -29,7 +29,8 @@ pub(crate) struct Conditions {
     pub loss: f32,
     /// Whether the uplink is too thin to spend on parity.
     pub thin: bool,
-    pub heard_at: Option<Time>,
+    /// When the peer was last known to hear us.
+    pub in_touch_at: Option<Time>,
 }
 
 pub(crate) struct Outbox {
@@ -47,7 +48,7 @@ struct Outgoing {
     due: Indexes,
     /// When the latest fragment left.
     sent_at: Time,
-    /// When the peer was last found silent, and probed instead of being sent another round.
+    /// When the peer was last found silent or deaf, and probed instead of being sent another round.
     stalled_at: Option<Time>,
     progress_at: Time,
     blind_rounds: usize,
@@ -138,7 +139,7 @@ impl Outbox {
         }
     }
 
-    /// The peer was heard: what waited for that goes on at once.
+    /// The peer hears us: what waited for that goes on at once.
     pub fn resume(&mut self, link: Conditions) {
         for message in self.messages.iter_mut().filter(|message| message.stalled_at.is_some()) {
             message.begin_round(link);
@@ -155,7 +156,7 @@ impl Outbox {
         self.messages.retain(|message| now < message.expiry(link));
         let mut probe = false;
         for message in self.messages.iter_mut().filter(|message| now >= message.timeout(link)) {
-            if message.blind_rounds > 0 && link.heard_at < Some(message.sent_at) {
+            if message.blind_rounds > 0 && link.in_touch_at < Some(message.sent_at) {
                 (message.stalled_at, probe) = (Some(now), true);
             } else {
                 message.begin_blind_round(link);

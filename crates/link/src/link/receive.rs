@@ -56,7 +56,7 @@ impl Link {
             self.note_fresh(arrival, common);
         }
         if trusted {
-            self.note_life(arrival, common);
+            self.note_life(arrival);
         }
         effects.control |= self.has_errands();
         for frame in frames {
@@ -121,7 +121,7 @@ impl Link {
         }
     }
 
-    fn note_life(&mut self, arrival: Arrival, common: &Common) {
+    fn note_life(&mut self, arrival: Arrival) {
         if let Some(trusted) = &mut self.trusted {
             trusted.end = trusted.end.max(arrival.counter + 1);
         }
@@ -134,10 +134,6 @@ impl Link {
             }
         }
         self.vitals.hear(arrival.now);
-        // A message stalls only by raising a doubt.
-        if self.doubt.is_some() {
-            self.outbox.resume(self.conditions(common));
-        }
     }
 
     fn handle_echo(&mut self, arrival: Arrival, nonce: Nonce, common: &mut Common) {
@@ -201,7 +197,10 @@ impl Link {
     /// The peer is alive. If it has not shown that it hears us, now is the time to ask again.
     fn review_doubt(&mut self, now: Time, common: &Common) {
         let in_touch_at = self.vitals.in_touch_at;
-        self.doubt.take_if(|doubt| in_touch_at >= Some(doubt.since));
+        // A message stalls only by raising a doubt.
+        if self.doubt.take_if(|doubt| in_touch_at >= Some(doubt.since)).is_some() {
+            self.outbox.resume(self.conditions(common));
+        }
         let timeout = self.round_trip(common).timeout();
         if self.doubt.is_some() && self.asked_at.is_none_or(|at| now - at > timeout) {
             self.probe(now, common);

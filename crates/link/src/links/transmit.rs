@@ -2,7 +2,7 @@
 //! then bulk.
 
 use super::Links;
-use crate::datagram::Kind;
+use crate::datagram::{IP_OVERHEAD, Kind};
 use crate::frame::Frame;
 use crate::link::{Link, Path};
 use crate::table::Slot;
@@ -11,6 +11,9 @@ use crate::{Time, Transmit, is_media};
 
 const SIGNALS: usize = 0;
 const BULK: usize = 1;
+/// Bulk gets a turn after this many bytes of signals. Members who wait for a view probe and ask,
+/// and the replies alone can fill a thin uplink.
+const MAX_OVERTAKEN: usize = 700;
 /// How many links take turns to measure the uplink.
 const GAUGES: usize = 4;
 
@@ -31,6 +34,11 @@ impl Links {
     /// Like [`Self::uplink`], but not a cap that is only suspected.
     pub fn measured_uplink(&self) -> Option<u32> {
         self.common.uplink.measured()
+    }
+
+    /// Takes back [`Self::suspect_uplink`], unless that has been borne out.
+    pub fn trust_uplink(&mut self) {
+        self.common.uplink.forget_hearsay();
     }
 
     /// The bits a second at which a burst sent since `since` is known to have left, or 0.
@@ -59,16 +67,30 @@ impl Links {
 
     fn next_control(&mut self, now: Time) -> Option<Transmit> {
         self.respread(now);
+        let bulk_waits = !self.queues[BULK].is_empty() || self.spreading.is_waiting();
         if !self.queues[SIGNALS].is_empty() {
             self.wait_for_room(now, Class::Signal)?;
+            if self.overtaken >= MAX_OVERTAKEN
+                && let Some(transmit) = self.next_shard_or_bulk(now)
+            {
+                return Some(transmit);
+            }
             if let Some(transmit) = self.next_signal(now) {
+                if bulk_waits && self.uplink().is_some() {
+                    self.overtaken += transmit.bytes.len() + IP_OVERHEAD;
+                }
                 return Some(transmit);
             }
         }
-        if self.queues[BULK].is_empty() && !self.spreading.is_waiting() {
+        if !bulk_waits {
             return None;
         }
         self.wait_for_room(now, Class::Bulk)?;
+        self.next_shard_or_bulk(now)
+    }
+
+    fn next_shard_or_bulk(&mut self, now: Time) -> Option<Transmit> {
+        self.overtaken = 0;
         self.next_shard(now).or_else(|| self.next_bulk(now))
     }
 

@@ -11,6 +11,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::ledger::{Departure, Ledger, bit_rate};
+use super::overflow::Overflow;
 use super::{LOADED, Mark};
 use crate::{THIN, Time, ms};
 
@@ -30,12 +31,16 @@ const NARROW: usize = 6;
 const MARGIN: Duration = ms(8);
 const CAPPED_MARGIN: Duration = ms(2);
 /// The least delay ever seen on a link, from which waits are counted, had about this much jitter.
-const BASE_ERROR: Duration = ms(2);
+const BASE_ERROR: Duration = ms(4);
 const LONG_WAIT: Duration = ms(60);
 /// A wait that is more doubtful says only how long the queue is at least.
 const MAX_DOUBT: Duration = ms(15);
 /// The cap that is tried first when a queue overflows, which hides its rate.
 pub(super) const GUESS: u32 = 1_000_000;
+/// No lower cap is guessed.
+const LEAST_GUESS: u32 = 250_000;
+/// What is assumed of a path until it has been measured.
+const USUAL_NOISE: Duration = ms(5);
 /// No lower cap is taken on another member's word.
 const LEAST_SUSPICION: u32 = 400_000;
 /// How long a prompt burst vouches for its rate.
@@ -61,7 +66,9 @@ enum Ground {
     /// There is no sign of one, but it could go unseen.
     #[default]
     Caution,
-    /// The leader has one, or our listeners complain.
+    /// Another member has one.
+    Hearsay,
+    /// Our listeners complain, or a lower one was suspected and then beaten.
     Suspicion,
     Waits,
     /// A lower one was measured, and then beaten.
@@ -74,7 +81,7 @@ impl Ground {
         ms(match self {
             Self::Caution => 700,
             Self::Trial => 2_000,
-            Self::Suspicion => 20_000,
+            Self::Hearsay | Self::Suspicion => 20_000,
             Self::Waits => 60_000,
         })
     }
@@ -97,19 +104,32 @@ pub(super) struct Capacity {
     proof: (Time, u32),
     /// Whether a cap has ever been tried, or a burst has left faster than the first guess allows.
     tried: bool,
+    /// Whether one has beaten the cap since anything last waited. Jitter can fake one.
+    beaten: bool,
     /// The share of samples whose links have been seen at rest.
     sight: f32,
     /// The mean delay that no queue explains.
     noise: Duration,
     previous: Departure,
+    overflow: Overflow,
 }
 
 impl Default for Capacity {
     fn default() -> Self {
-        let (cap, ground, expires_at, lowered_at, proof, tried, sight, previous) =
-            Default::default();
-        let (scores, noise) = ([0; RUNGS], ms(5));
-        Self { cap, ground, expires_at, lowered_at, scores, proof, tried, sight, noise, previous }
+        Self {
+            cap: None,
+            ground: Ground::default(),
+            expires_at: Time::default(),
+            lowered_at: Time::default(),
+            scores: [0; RUNGS],
+            proof: Default::default(),
+            tried: false,
+            beaten: false,
+            sight: 0.0,
+            noise: USUAL_NOISE,
+            previous: Departure::default(),
+            overflow: Overflow::default(),
+        }
     }
 }
 
@@ -137,8 +157,12 @@ impl Capacity {
         let cap = cap.max(LEAST_SUSPICION);
         let belied = now - self.proof.0 < PROOF_LIFETIME && self.proof.1 / 2 > cap;
         if self.cap.is_none() && !belied {
-            self.set(now, Some(cap), Ground::Suspicion);
+            self.set(now, Some(cap), Ground::Hearsay);
         }
+    }
+
+    pub fn forget_hearsay(&mut self) {
+        self.cap.take_if(|_| self.ground == Ground::Hearsay);
     }
 
     /// Tries a low cap for a moment.
@@ -146,11 +170,30 @@ impl Capacity {
         self.set(now, Some(GUESS), Ground::Caution);
     }
 
-    /// Returns false if a cap that low is known already.
-    pub fn handle_flood(&mut self, now: Time) -> bool {
-        let news = self.cap.is_none_or(|cap| cap > GUESS * 5 / 4);
+    /// Listeners say that `rate` is too high. Returns false if a low enough cap is known already.
+    pub fn handle_flood(&mut self, now: Time, rate: u32) -> bool {
+        self.lower(now, rate, Ground::Suspicion)
+    }
+
+    /// Returns whether `sample` has lowered the cap, by completing the proof of a standing queue.
+    pub fn watch_for_overflow(&mut self, now: Time, sample: Sample) -> bool {
+        if sample.mark.place.at < self.lowered_at {
+            return false;
+        }
+        let rate = self.overflow.handle_sample(sample, self.noise, self.cap.is_some());
+        let Some(rate) = rate.filter(|&rate| rate > LEAST_GUESS) else { return false };
+        // The queue was taken for noise.
+        self.noise = self.noise.min(USUAL_NOISE);
+        self.lower(now, rate, Ground::Waits)
+    }
+
+    /// Guesses a cap below a `rate` that is too high.
+    fn lower(&mut self, now: Time, rate: u32, ground: Ground) -> bool {
+        let guess = (rate / 4 * 3).max(self.cap.map_or(0, |cap| cap / 5 * 3));
+        let guess = guess.clamp(LEAST_GUESS, GUESS);
+        let news = self.cap.is_none_or(|cap| cap > guess * 5 / 4);
         if news {
-            self.set(now, Some(GUESS), Ground::Suspicion);
+            self.set(now, Some(guess), ground);
         }
         news
     }
@@ -179,10 +222,12 @@ impl Capacity {
             if self.ground != Ground::Waits
                 && sample.seen_at_rest
                 && self.cap.is_some_and(|cap| rate / 2 > cap)
+                && std::mem::replace(&mut self.beaten, true)
             {
                 self.set(now, None, Ground::Suspicion);
             }
         }
+        self.beaten &= queued <= slop;
         let idle = self.cap.is_none() && queued <= slop && self.scores == [0; RUNGS];
         if !idle {
             self.weigh(now, sample, departure, slop, ledger);
@@ -243,9 +288,16 @@ impl Capacity {
         let (fits, present) = (slowest..=fastest, self.cap.map_or(NO_CAP, rung));
         if let Some(cap) = self.cap.filter(|_| fits.contains(&present) && fastest < NO_CAP) {
             self.expires_at = now + Ground::Waits.lifetime();
-            if fastest - slowest <= NARROW {
-                (self.cap, self.ground) = (Some(cap - cap / 16 + likeliest / 16), Ground::Waits);
+            if fastest - slowest <= NARROW && (self.is_measured() || left.wait > 2 * slop) {
+                // The longer the wait, the less its jitter matters.
+                let parts = if left.wait > 3 * slop { 4 } else { 16 };
+                self.cap = Some(cap - cap / parts + likeliest / parts);
+                self.ground = Ground::Waits;
             }
+        }
+        // Too long for the cap, which may be only a little off.
+        if let Some(cap) = self.cap.filter(|_| self.is_measured() && fastest < present) {
+            self.cap = Some(cap - cap / 32);
         }
         // Any short wait fits an uplink that is only just fast enough, so that alone proves nothing.
         let telling = fastest >= present || long || rate(left.wait / 2) / 5 * 4 > likeliest;
@@ -253,19 +305,27 @@ impl Capacity {
         let gain = u8::from(scores) << u8::from(fastest - slowest <= NARROW);
         let Some((least, most)) = self.score(&fits, gain) else { return };
         let cap = match (least, most) {
-            // Nothing waited, so only a bound is known. The next try is as far beyond it.
+            // Nothing waited, so only a bound is known. The next try is as far beyond it, but double
+            // the cap at most: links that were opened behind a queue understate their waits.
             (least, NO_CAP) => {
-                let beyond = least.saturating_sub(present).min(RUNGS_AN_OCTAVE as usize);
-                Some(rate_of(least + beyond))
-                    .filter(|&cap| cap < THIN / 2 && self.ground == Ground::Waits)
+                let step = (2 * least.saturating_sub(present)).min(RUNGS_AN_OCTAVE as usize);
+                Some(rate_of(present + step))
+                    .filter(|&cap| cap < THIN / 2 && self.ground != Ground::Caution)
             }
             (least, most) => {
                 let rate = likeliest.clamp(rate_of(least), rate_of(most));
+                // Short waits overstate the rate, and too high a cap is the worse mistake.
+                let rate = self.cap.map_or(rate, |cap| rate.min(cap.midpoint(rate)));
                 let inflated = !exact && (full || self.cap.is_none());
                 Some(if inflated { rate.min(GUESS) } else { rate })
             }
         };
-        self.set(now, cap, if most < NO_CAP { Ground::Waits } else { Ground::Trial });
+        let ground = match most {
+            NO_CAP if self.is_measured() => Ground::Trial,
+            NO_CAP => Ground::Suspicion,
+            _ => Ground::Waits,
+        };
+        self.set(now, cap, ground);
     }
 
     /// Returns the best rungs, if they have won.
@@ -285,7 +345,7 @@ impl Capacity {
             (self.lowered_at, self.proof.1) = (now, 0);
         }
         (self.cap, self.ground, self.scores) = (cap, ground, [0; RUNGS]);
-        self.tried = true;
+        (self.tried, self.beaten) = (true, false);
         self.expires_at = now + ground.lifetime();
     }
 }

@@ -85,3 +85,16 @@ fn small_messages_share_datagrams_and_pass_bulk() {
     assert_eq!(net.messages(1).last().unwrap().1.len(), 50_000);
     assert_eq!(net.sent_by(0).count(), 2 + 46);
 }
+
+#[test]
+fn a_peer_that_talks_but_hears_nothing_is_not_flooded_either() {
+    let mut net = Net::call(2, Weather { delay: ms(1), ..CALM }, 1);
+    net.streams = vec![(1, 0)];
+    net.cuts.insert((0, 1));
+    net.send(0, [1], &message(9_000, 1));
+    net.run(ms(2_500));
+    assert!(net.sent_by(0).map(|packet| packet.bytes.len()).sum::<usize>() < 30_000);
+    net.cuts.clear();
+    net.run(ms(170));
+    assert_eq!(net.messages(1).count(), 1);
+}

@@ -119,3 +119,17 @@ fn a_broadcast_is_spread_by_members_even_past_dead_ones() {
         }
     }
 }
+
+#[test]
+fn replies_to_a_crowd_do_not_starve_a_broadcast() {
+    let mut net = thin_call(1);
+    net.streams = (1..11).map(|listener| (0, listener)).collect();
+    for round in 0..60 {
+        (1..60).for_each(|peer| net.send(peer, [0], &[round]));
+        if round == 10 {
+            net.send(0, 1..60, &message(2_000, 9));
+        }
+        net.run(ms(20));
+    }
+    assert_eq!((1..60).filter(|&peer| net.messages(peer).count() > 0).count(), 59);
+}

@@ -115,6 +115,8 @@ impl Membership {
         let seated = self.history.as_ref().is_some_and(|all| all.view().seat_of(self.me).is_some());
         if leads && !seated && status.thin_kbit > 0 {
             self.links.suspect_uplink(now, u32::from(status.thin_kbit) * 1_000);
+        } else if leads && seated && status.thin_kbit == 0 {
+            self.links.trust_uplink();
         }
         // In a busy call every heartbeat differs from the last, and nearly all say nothing new.
         self.stirred |= status.view > number
