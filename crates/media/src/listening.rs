@@ -154,7 +154,7 @@ impl Listening {
         if !direct && !stream.is_forwarded() {
             cx.links.expect_no_media(&speaker);
         }
-        let feedback = stream.play(cx.now, frame.sequence, direct, report_every)?;
+        let feedback = stream.play(cx.now, arrival.at, frame.sequence, direct, report_every)?;
         cx.events.push_back(MediaEvent::Play(seat.device, frame));
         self.stall_due = self.stall_due.into_iter().chain(stream.stall_due()).min();
         if feedback != Feedback::Nothing && !self.on_hook && !cx.is_overloaded() {

@@ -150,6 +150,9 @@ impl Planner<'_> {
         // Those who begin together have one rank, and are told apart by their seats.
         let share = idle.clone().count().div_ceil(talkers.len() + 1).max(1);
         let turn = rank * idle.clone().count() / (talkers.len() + 1) + me % (share - share / 4);
+        // An uplink like ours cannot serve such a column with every frame, so its members take turns.
+        let shift = if column.len() > self.allowance + 1 { self.turn() } else { 0 };
+        let turn = (turn + shift) % idle.clone().count().max(1);
         idle.clone().nth(turn).unwrap_or(0)
     }
 

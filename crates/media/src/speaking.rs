@@ -205,7 +205,7 @@ impl Speaking {
             view,
             shape: if crowded { Shape::Grid } else { Shape::Tree(talkers()) },
             allowance,
-            strained: cx.backlog() > STRAINED,
+            strained: cx.backlog().max(cx.links.congestion()) > STRAINED,
             spurt_at: self.spurt_at,
             reports_since: self.reports_since(cx.now, listening),
         };
@@ -241,7 +241,9 @@ impl Speaking {
         }
         if let Some(meshed) = next.filter(|next| broken && next.is_meshed()) {
             self.listeners.entry(peer).hearing_at = None;
-            if self.witnesses.add_starved(now, peer, meshed.packets) {
+            // Those who have dropped us play nothing of ours, whatever they get.
+            let seated = cx.keys.is_member(&cx.links.incarnation());
+            if seated && self.witnesses.add_starved(now, peer, meshed.packets) {
                 cx.links.handle_flood(now);
             }
         }

@@ -61,16 +61,22 @@ impl Stream {
         }
     }
 
-    /// Takes a frame, or returns `None` if it must not be played.
+    /// Takes a frame that `came_at` some time, or returns `None` if it must not be played.
     pub fn play(
         &mut self,
         now: Time,
+        came_at: Time,
         sequence: u32,
         direct: bool,
         report_every: Duration,
     ) -> Option<Feedback> {
         let previous = self.anchor;
-        if !self.believes(now, sequence, direct) || self.played.has_seen(sequence.into()) {
+        if !self.believes(came_at, sequence, direct) {
+            // It may be the anchor that is wrong, and complaints bring a direct frame.
+            self.stalls = self.stalls.min(STALL_REPORTS - 1);
+            return None;
+        }
+        if self.played.has_seen(sequence.into()) {
             return None;
         }
         let skipped = sequence.saturating_sub(self.newest()).saturating_sub(1);
@@ -87,7 +93,7 @@ impl Stream {
         let was_slowing = self.lag.is_growing();
         self.lag = match previous {
             Some((before, at)) if direct && !resumes && sequence > before => {
-                self.lag.after(sequence - before, now - at)
+                self.lag.after(sequence - before, came_at - at)
             }
             _ => Lag::default(),
         };

@@ -257,3 +257,49 @@ fn a_speaker_learns_how_many_really_hear_it() {
     call.run(1_300);
     assert_eq!((hearing(&call, 0).heard_by, hearing(&call, 4).speakers), (Some(3), vec![]));
 }
+
+#[test]
+fn a_listener_whose_last_direct_frame_was_long_delayed_still_hears_the_forwarded_ones() {
+    let mut call = thin();
+    call.run(1_000);
+    let before = call.listen(200);
+    let direct = served_directly(&call, 1, &before);
+    let late = all_but(1).find(|listener| !direct.contains(listener)).unwrap();
+    // As if it had lain in the socket of a listener that was asleep.
+    let mut call = thin();
+    call.talk([]);
+    call.run(2_000);
+    call.deliver(1, late, &packet(&call.view, 1, &frame(1, 0)));
+    call.run(1_000);
+    call.talk([1]);
+    call.network.ports[late].loss_percent = 100;
+    call.run(100);
+    call.network.ports[late].loss_percent = 0;
+    call.run(400);
+    let frames = call.listen(2_000);
+    assert_eq!(call.heard(1, late, &frames), frames.len());
+}
+
+#[test]
+fn members_take_turns_to_forward_where_no_uplink_carries_a_column() {
+    let mut call = Call::silent(60, 60);
+    call.network.ports.iter_mut().for_each(|port| port.uplink_kbit = Some(500));
+    call.peers.iter_mut().for_each(|peer| peer.links.suspect_uplink(call.now, 500_000));
+    call.talk([1]);
+    call.run(1_000);
+    let frames = call.listen(1_000);
+    let heard: usize = (0..60).map(|listener| call.heard(1, listener, &frames)).sum();
+    assert!(heard * 100 >= frames.len() * 59 * 98, "{heard} frames");
+    assert!(call.gap_ms(0..60, &frames) <= 60);
+}
+
+#[test]
+fn the_silence_of_a_dropped_speaker_is_not_taken_for_a_thin_uplink() {
+    let mut call = Call::new(7, 7);
+    call.run(2_000);
+    call.peers[5].media.set_quorate(call.now, false);
+    let view = call.commit([Drop(6)]);
+    call.install([6], &view);
+    call.run(1_000);
+    assert_eq!(call.peers[6].links.uplink(), None);
+}
