@@ -13,7 +13,7 @@ use muster_link::{DeviceId, Incarnation, Links, Role, Time, ms};
 
 use crate::limits::{GUESTS_OF_ONE_DEVICE, MAX_GUESTS, MAX_MEMBERS};
 use crate::message::{Flag, Status};
-use crate::tuning::{GUEST_LIFE, PROBE_EVERY, PROBE_FOR, heartbeat, slack};
+use crate::tuning::{GUEST_LIFE, PROBE_EVERY, PROBE_FOR, heartbeat, lost_tries, slack};
 use crate::{SeatIndex, Standing, View, ViewNumber, Voice, is_quorum};
 
 #[derive(Default)]
@@ -343,6 +343,15 @@ impl Presence {
     pub fn silent_for(&self, now: Time, seat: &Reach) -> Duration {
         let since = self.quorate_since.filter(|_| !seat.stirring);
         seat.silence.min(now - since.unwrap_or(now))
+    }
+
+    /// Whether `seat` has left two rounds of probes unanswered, and `rounds` while we had a quorum.
+    /// This leaves no time to find a relay, so it is worth something only if a majority agrees.
+    pub fn misses(&self, now: Time, seat: &Reach, rounds: u32) -> bool {
+        let round = PROBE_EVERY + self.round_trip() + lost_tries(seat.loss);
+        let overdue = heartbeat(self.seats.len(), false) + PROBE_EVERY;
+        seat.silence >= (overdue + 2 * round).min(self.patience())
+            && self.silent_for(now, seat) >= (rounds * round).min(self.patience())
     }
 
     /// The silence after which a member is out of touch: a heartbeat and several probes.

@@ -79,6 +79,11 @@ pub const THIN_ENTRANTS: usize = 16;
 /// The most entrants to whom such a leader sends a view. The others fetch it from a member.
 pub const THIN_FOLLOWERS: usize = 3;
 
+/// How much longer a member is probed if its link loses this share of packets.
+pub fn lost_tries(loss: f32) -> Duration {
+    ms(1_000).mul_f32(loss.min(0.3))
+}
+
 /// What a leader's thin uplink adds to a round trip: about the time for a view to be spread.
 pub fn slack(thin_kbit: u16) -> Duration {
     ms(160_000u64.checked_div(thin_kbit.into()).unwrap_or(0).min(600))

@@ -14,6 +14,7 @@ mod restarts;
 mod returning;
 mod splits;
 mod transcripts;
+mod waits;
 
 use muster_lab::sim::Incident;
 use muster_node::{Ending, Event, Trace};

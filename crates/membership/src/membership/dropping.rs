@@ -8,7 +8,7 @@ use super::Membership;
 use crate::evidence::{Query, Silence, Testimony};
 use crate::message::Message;
 use crate::presence::Reach;
-use crate::tuning::{DROP_AFTER, DROP_TOGETHER, PROBE_EVERY};
+use crate::tuning::{BUSY_TICK, DROP_AFTER, DROP_TOGETHER, PROBE_EVERY};
 use crate::{Trace, View};
 
 /// A query of ours that is still fresh, and the answers so far.
@@ -23,9 +23,10 @@ impl Membership {
         let trip = self.presence.round_trip();
         let still_silent = |device: &DeviceId| {
             let reach = view.index(device).map(|seat| self.presence.reach(seat));
-            reach.is_some_and(|reach| !reach.in_touch && !reach.stirring)
+            reach.is_some_and(|it| !it.stirring && self.presence.misses(now, it, 0))
         };
-        let in_touch = self.presence.seats().iter().filter(|seat| seat.in_touch).count();
+        let answers = |seat: &&Reach| seat.in_touch && !still_silent(&seat.device);
+        let in_touch = self.presence.seats().iter().filter(answers).count();
         let fruitless =
             |inquiry: &Inquiry| inquiry.answers.len() >= in_touch && self.finding(view).is_none();
         let is_over = |inquiry: &Inquiry| {
@@ -40,26 +41,20 @@ impl Membership {
         }
         // A drop is quickly undone, so where the silent hold up a join or a leave they go sooner.
         let patience = self.presence.patience();
-        let (first, rest) = match self.round.held_back {
-            true => (patience, patience),
-            false => (DROP_AFTER.max(patience + 2 * trip), DROP_TOGETHER.max(patience)),
-        };
+        let (first, rest) = (DROP_AFTER.max(patience + 2 * trip), DROP_TOGETHER.max(patience));
         let silent_for = |seat: &Reach| self.presence.silent_for(now, seat);
         let longest = self.presence.seats().iter().map(silent_for).max().unwrap_or_default();
-        if longest < first {
-            return self.wake_by(now + (first - longest));
-        }
-        let suspects = self
-            .presence
-            .seats()
-            .iter()
-            .filter(|seat| silent_for(seat) >= rest)
-            .map(|seat| seat.device);
-        let query = Query {
-            suspects: suspects.collect(),
-            nonce: u64::from_le_bytes(self.random.bytes()),
-            basis: view.number,
+        let is_suspect = |seat: &&Reach| match self.round.held_back {
+            true => self.presence.misses(now, seat, 2),
+            false => longest >= first && silent_for(seat) >= rest,
         };
+        let suspects = self.presence.seats().iter().filter(is_suspect).map(|seat| seat.device);
+        let suspects: Vec<_> = suspects.collect();
+        if suspects.is_empty() {
+            return self.wake_by(now + first.saturating_sub(longest).max(BUSY_TICK));
+        }
+        let query =
+            Query { suspects, nonce: u64::from_le_bytes(self.random.bytes()), basis: view.number };
         if longest < DROP_AFTER {
             self.trace(Trace::Rare("hurried drop"));
         }
@@ -68,8 +63,8 @@ impl Membership {
     }
 
     pub(super) fn testify(&mut self, now: Time, asker: Incarnation, query: &Query) {
-        let silent =
-            |seat: &&Reach| self.presence.silent_for(now, seat) >= self.presence.patience();
+        // The asker may have had its quorum back for longer than we.
+        let silent = |seat: &&Reach| self.presence.misses(now, seat, 1);
         let is_silent = |suspect: &DeviceId| {
             self.presence.seats().iter().filter(silent).any(|seat| seat.device == *suspect)
         };

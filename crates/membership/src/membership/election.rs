@@ -11,7 +11,9 @@ use muster_link::{DeviceId, Time, ms};
 use super::Membership;
 use crate::message::{Flag, Message, Paxos};
 use crate::presence::Reach;
-use crate::tuning::{BUSY_FOR, BUSY_TICK, LULL, PROBE_EVERY, REPEAT_EVERY, WATCHERS, heartbeat};
+use crate::tuning::{
+    BUSY_FOR, BUSY_TICK, LULL, PROBE_EVERY, REPEAT_EVERY, WATCHERS, heartbeat, lost_tries,
+};
 use crate::{Motion, SeatIndex, Standing, View};
 
 /// What slow disks may add to one phase of a ballot.
@@ -115,13 +117,13 @@ impl Membership {
 
     /// Probes a leader that is late, and gives it a round trip and several tries.
     ///
-    /// While views follow each other, the first few in line take any lull as late. The rest need no
+    /// While views follow each other or one is awaited, the first few in line take any lull as late. The rest need no
     /// probes of their own: they only have to have missed a heartbeat when they are asked.
     fn is_silent(&mut self, now: Time, me: SeatIndex, leader: SeatIndex) -> bool {
         let Reach { voice, loss, in_touch, .. } = *self.presence.reach(leader);
         let seniors = self.presence.seats()[..usize::from(me)].iter().filter(|seat| seat.in_touch);
         let watchful = !self.presence.is_thin()
-            && now - self.round.began_at < BUSY_FOR
+            && (now - self.round.began_at < BUSY_FOR || self.is_awaited())
             && seniors.count() < WATCHERS;
         let late = if watchful {
             LULL.max(self.presence.round_trip() / 2).min(self.leader_overdue_after())
@@ -129,17 +131,25 @@ impl Membership {
             self.leader_overdue_after()
         };
         let silence = self.leader_silence(now, leader);
-        let next =
-            if in_touch { late.saturating_sub(silence).max(BUSY_TICK) } else { REPEAT_EVERY };
-        self.wake_by(now + next);
-        let tries = 3 * BUSY_TICK + ms(1_000).mul_f32(loss.min(0.3));
+        let tries = 3 * BUSY_TICK + lost_tries(loss);
         // Replies go ahead of what a thin leader has queued.
         let trip = self.presence.round_trip() - self.presence.slack() * 3 / 4;
         let suspect_at = (late + trip + tries).max(self.leader_overdue_after());
+        let next = match suspect_at.checked_sub(silence).filter(|left| !left.is_zero()) {
+            _ if !in_touch => REPEAT_EVERY,
+            Some(left) => late.saturating_sub(silence).max(BUSY_TICK).min(left),
+            None => BUSY_TICK,
+        };
+        self.wake_by(now + next);
         if in_touch && (late..suspect_at).contains(&silence) {
             self.presence.probe(now, &mut self.links, &voice, BUSY_TICK);
         }
         !in_touch || silence >= suspect_at
+    }
+
+    /// Whether we know of a change that waits for the leader.
+    fn is_awaited(&self) -> bool {
+        !self.agenda.is_empty() || self.acceptor.accepted().is_some()
     }
 
     fn leader_silence(&self, now: Time, leader: SeatIndex) -> Duration {

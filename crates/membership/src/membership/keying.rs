@@ -94,9 +94,9 @@ impl Membership {
     /// have come in after the commit that we lack. A needless seat costs one view, which is dear
     /// only on thin uplinks.
     fn key_patience(&self) -> Duration {
-        let trip = self.presence.round_trip();
+        let (trip, seats) = (self.presence.round_trip(), self.presence.seats().len() as u32);
         match self.presence.is_thin() || self.links.uplink().is_some() {
-            true => ms(1_000) + 4 * trip + 8 * self.presence.slack(),
+            true => ms(1_000) + 4 * trip + self.presence.slack() * (seats / 7).min(8),
             false => ms(150) + 3 * trip,
         }
     }

@@ -17,7 +17,7 @@ use crate::campaign::{Campaign, Effort};
 use crate::message::{Flag, Message, Paxos};
 use crate::presence::Reach;
 use crate::proposal::{Attempt, Warrant, hand_over, is_handed_over};
-use crate::tuning::REPEAT_EVERY;
+use crate::tuning::{CONGESTED, PROBE_EVERY, REPEAT_EVERY};
 use crate::{Ballot, SeatIndex, Trace, View};
 
 /// Up to this round, a ballot that cannot win is given up at once.
@@ -92,9 +92,15 @@ impl Membership {
     fn overlooks_voters(&self, now: Time) -> bool {
         let Some((attempt, effort)) = self.round.campaign.attempt() else { return false };
         let slow = effort.is_some_and(|effort| now - effort.began_at > self.ballot_patience());
+        // By then every voter who lives has at least acknowledged it.
+        let trip = self.presence.round_trip();
+        let asked_at = effort.map(|it| it.began_at).filter(|at| now - *at > PROBE_EVERY + 2 * trip);
+        let may_vote = |seat: &Reach| {
+            attempt.includes(seat) && asked_at.is_none_or(|at| seat.heard_at > Some(at + trip / 2))
+        };
         self.presence.is_quorate()
             && self.presence.seats().iter().any(|seat| seat.in_touch && !attempt.includes(seat))
-            && (slow || !self.presence.has_quorum(|seat| attempt.includes(seat)))
+            && (slow || !self.presence.has_quorum(may_vote))
     }
 
     /// Whether our ballot is outbid, or no longer called for.
@@ -139,7 +145,14 @@ impl Membership {
             }
             _ => return,
         };
-        if now - effort.sent_at < every + 2 * trip {
+        // A second copy behind the first would only hold up the certificate.
+        if self.links.congestion() > CONGESTED / 4 {
+            effort.sent_at = now;
+        }
+        // The links give up on what an outage has held for long.
+        let waited = now - effort.sent_at;
+        let healed = self.presence.is_quorate() && self.presence.quorate_for(now) < waited;
+        if waited < every + 2 * trip && !healed {
             return;
         }
         effort.sent_at = now;

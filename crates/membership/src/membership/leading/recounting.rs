@@ -31,11 +31,13 @@ impl Membership {
 
     /// Shows our vote to whoever should take over, who may lack the quorum to ask for it.
     pub(super) fn volunteer_vote(&mut self, now: Time, view: &View, election: &Election) {
-        let heir = self.presence.reach(election.candidates[0]).voice;
+        // The votes are best counted by the time that a late leader is suspected.
+        let passed_over = usize::from(election.overdue && !election.contested);
+        let Some(&seat) = election.candidates.get(passed_over) else { return };
+        let heir = self.presence.reach(seat).voice;
         let proposer = self.acceptor.accepted().map(|accepted| accepted.ballot.proposer);
-        let has_it = proposer == Some(election.candidates[0])
-            && view.seats[usize::from(election.candidates[0])].incarnation == heir;
-        if !election.contested {
+        let has_it = proposer == Some(seat) && view.seats[usize::from(seat)].incarnation == heir;
+        if !(election.contested || election.overdue) {
             self.round.shown_to = None;
         } else if !has_it && self.round.shown_to != Some(heir) && self.show_vote(now, view, heir) {
             self.round.shown_to = Some(heir);

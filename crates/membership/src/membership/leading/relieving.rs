@@ -5,7 +5,7 @@ use muster_link::Time;
 use crate::membership::Membership;
 use crate::membership::election::{Election, Handicap};
 use crate::presence::Reach;
-use crate::tuning::{CAPS_KNOWN, MANY_ANSWERS};
+use crate::tuning::{CAPS_KNOWN, MIN_WELCOMERS};
 use crate::{SeatIndex, View};
 
 impl Membership {
@@ -13,7 +13,7 @@ impl Membership {
     /// wide, or else, once there is work, one who is not talking while we are.
     pub(super) fn relief(&self, now: Time, view: &View, election: &Election) -> Option<SeatIndex> {
         let thin_for =
-            now - self.presence.thin_since.filter(|_| view.seats.len() >= MANY_ANSWERS)?;
+            now - self.presence.thin_since.filter(|_| view.seats.len() > MIN_WELCOMERS)?;
         let expelled = self.being_expelled(view);
         let able = |seat: &&SeatIndex| {
             let reach = self.presence.reach(**seat);

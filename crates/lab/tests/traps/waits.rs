@@ -1,0 +1,40 @@
+//! Joins that meet a fault, and must not sit out a timer that has nothing more to tell.
+
+use muster_lab::sim::Incident;
+
+#[test]
+fn a_vote_that_an_outage_held_up_goes_on_at_the_heal() {
+    for outage in [4_000, 4_300, 4_600, 4_900] {
+        let mut call = Incident::with_members(2);
+        call.step("do = 'join', who = '2', via = 0").split(&["0,2", "1"]).advance(outage);
+        call.heal().becomes_call_of("0-2", 500);
+        call.finish();
+    }
+}
+
+#[test]
+fn the_long_dead_do_not_hold_up_a_join_when_a_quorum_comes_back() {
+    let mut call = Incident::with_members(3);
+    call.make("2", "kill").make("1", "pause").advance(3_000);
+    call.make("1", "resume").step("do = 'join', who = '3', via = 0");
+    call.becomes_call_of("0,1,3", 600);
+    call.finish();
+}
+
+#[test]
+fn a_restarted_member_is_soon_asked_for_the_vote_that_a_death_has_made_necessary() {
+    let mut call = Incident::with_members(4);
+    call.make("3", "pause").restart("2", "intact");
+    call.within(560, |call| call.all_hear("0-2"));
+    call.make("3", "resume").becomes_call_of("0-3", 1_000);
+    call.finish();
+}
+
+#[test]
+fn votes_are_counted_by_the_time_that_a_dead_leader_is_suspected() {
+    let mut call = Incident::with_members(7);
+    call.step("do = 'kill', who = 'leader', when = 'chosen'");
+    call.step("do = 'join', who = '7', via = 1").within(400, |call| call.all_hear("1-7"));
+    call.becomes_call_of("1-7", 3_000);
+    call.finish();
+}
