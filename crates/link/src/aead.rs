@@ -28,7 +28,7 @@ impl Aead {
 
     /// Expands `key`.
     pub fn new(key: &[u8; 16]) -> Self {
-        aws_lc_rs::init();
+        aws_lc_sys::init();
         // SAFETY: the pointer and the length are those of `key`.
         let context =
             unsafe { EVP_AEAD_CTX_new(EVP_aead_aes_128_gcm(), key.as_ptr(), key.len(), Self::TAG) };
