@@ -48,21 +48,6 @@ hop while several people talk, and a simulator that is more eager than the progr
   half of the frames were lost. Now a datagram that no call takes ends patience for 250 ms, and no
   sleep is longer than 96 datagrams take to arrive.
 
-## Wrong guesses about what is left
-
-A talking member of four now wakes 50 times a second and makes three system calls each time. That
-takes about 120 µs, half of it in the kernel, where the floor takes 57 in all. The other half has a
-flat profile, with no function over about 3%: it looks like cold caches, though the virtual machine
-has no counters to prove it.
-
-| Tried | µs a frame in fours | Kept |
-| --- | --- | --- |
-| Whole-program optimisation in one unit | 46.2 to 43.3, for a build three times as long | No |
-| The hot functions linked side by side, to spare address translations | 44.2 and 46.3 to 45.8 and 43.2 | No |
-
-A profile of a build without link-time optimisation misled too. It read 56 µs, and blamed small
-functions that the real build inlines.
-
 ## Did people wait longer?
 
 The baseline, `c6a225d`, and `4f6563e` ran alternately on an otherwise idle machine, on seeds 311, 312
@@ -84,3 +69,80 @@ a promise. With patience the merge took 497 and 625 ms at worst, and the longest
 
 The baseline's merge of 900 to 1,900 ms had been blamed on the leader's CPU. On an idle machine the
 same commit takes about 530, so most of that was the busy machine.
+
+## First guesses about the rest
+
+A talking member of four then woke 50 times a second and made three system calls each time. That
+took about 120 µs, half of it in the kernel, where the floor took 57 in all. The other half had a
+flat profile, with no function over about 3%: it looked like cold caches, though the virtual machine
+has no counters to prove it.
+
+| Tried | µs a frame in fours | Kept |
+| --- | --- | --- |
+| Whole-program optimisation in one unit | 46.2 to 43.3, for a build three times as long | No |
+| The hot functions linked side by side, to spare address translations | 44.2 and 46.3 to 45.8 and 43.2 | No |
+
+A profile of a build without link-time optimisation misled too. It read 56 µs, and blamed small
+functions that the real build inlines.
+
+## Cold memory
+
+The guess about caches was right, and could be tested without counters: ask for a wake's state before
+reading it, and see whether the time falls. Four commits went in with no figures. So
+each was built afterwards, and all ran at once beside the floor, to share the machine's noise (load 6
+to 18). Runs were 10 s, of `full_call` and of 25 calls of four. Cells are µs a frame, one for each run.
+
+| Build | At 60 | In fours | Kept |
+| --- | --- | --- | --- |
+| The floor | 4.11, 4.25 | 9.9, 10.4, 9.9 | |
+| Before, `276cddd` | 4.70, 4.91 | 25.0, 25.2, 24.5 | |
+| Flat maps, and keys fetched ahead, `1d17c40` | 4.13, 4.30 | 23.6, 24.0, 23.3 | Yes |
+| All of a wake's state fetched ahead, `bf55b35` | 3.65, 3.75 | 23.9, 23.8, 22.8 | Yes |
+| One descriptor in a patient sleep, `751ae9c` | not run | 23.4, 23.0, 22.4 | Yes |
+| A linker script of hot functions, `d6cd11f`, profiled afresh | 3.59, 3.68 | 22.9, 22.2, 22.5 | No |
+| The same with an empty script | 3.62, 3.71 | 23.0, 22.7, 22.3 | |
+| The same with the script, and every prefetch taken out | 4.15, 4.25 | 23.9, 23.5, 22.8 | |
+
+- **Prefetching stays**, for 13% at 60 and 4% in fours. It is one `unsafe` instruction that cannot
+  fault, on x86-64 and AArch64, and nothing elsewhere. Only x86-64 was timed.
+- **It has a price in code.** A key must have an address to be fetched, which neither `aws-lc-rs` nor
+  the `sframe` crate gives. So `aead.rs` calls AWS-LC's C interface, and `cipher.rs` frames SFrame
+  itself. Tests hold both to those libraries, and to the RFC's vector.
+- **The linker script went**, with its build script and its generator. It was worth 1% at most, as the
+  first try had already shown, and it tied the build to linkers that read such scripts. Perhaps all
+  the peers of a host keep their shared code warm for each other.
+
+More was tried in the same way, each beside the build before it.
+
+| Tried | At 60 | In fours | Kept |
+| --- | --- | --- | --- |
+| `epoll_pwait2` in place of `ppoll`, and no C wrappers | -1% | -1 to -5% | Yes |
+| Keys indexed by seat, and the lab's short entries built on the stack | -2% | not run | Yes |
+| Whole-program optimisation in one unit, again | +1 to -3% | -1 to -5% | No: a far longer build |
+| Sent datagrams fetched before they are freed, to warm the allocator | -2% | +1 to +2% | No |
+| The links' passing sweep every 300 ms and not 30, as a bound on its cost | -3% | -1 to -3% | No: it finds stalls |
+
+A listener now counts the talkers of all its calls, and with four or more reads twice in a period.
+That took the dispatcher of ten calls from 12% of a core to 3.3%, for up to 10 ms of delay.
+
+## What stands in the way
+
+At 60, `sendmmsg` is 37% of the time, reading and sleeping 15%, the ciphers 9% and the lab's recording
+4%. Sweeping the links and surveying the members take 5%, and nothing else is large. Of a wake's 17
+packets the grid needs 13.6. The rest are heartbeats and reports to those outside a peer's row and
+column. Halving them might close the gap, but every timer that finds a dead member is counted in
+heartbeats. Forwarding on every other beat would add 20 ms, and fourteen frames don't fit a packet.
+
+In fours, the kernel's half is a floor by itself. To reach 1.3, Muster's own half would have to shrink
+by 70%, and it is spread over a hundred functions that each wait for a cold page or two.
+
+**The silent leader** of 60 sends 655 heartbeats a second, and 85% of its time is the kernel's. On
+loopback the sender also delivers each datagram and wakes its reader, which was 55% of the profile.
+With delivery steered to another core (`rps_cpus` on a namespace's `lo`), one run read 0.71% of a core
+where the run before read 1.0%, on a busy machine. Two cures were set aside:
+
+- A slower heartbeat delays every takeover, to improve a figure that is mostly loopback's.
+- A third lane, in which bare pulses wake nobody, would also spare each silent member most of its
+  175 wakes a second. But pulses carry a member's flags and the replies to probes, which would then
+  wait for a timer. The simulator has no lanes and no lab scenario is silent, so nothing would have
+  tested that. It is the next thing to try.
