@@ -45,10 +45,15 @@ impl Membership {
             Campaign::Idle { until } | Campaign::HandedOver(_, until) => {
                 let due = now >= *until && election.our_turn.is_some_and(|turn| now >= turn);
                 // The ballot of a rival whom we still hear gets time, unless only we have the key.
+                // One that says it has no quorum gets only the time for that word to be out of date.
+                let patience = |rival: &Reach| match rival.status.is(Flag::NoQuorum) {
+                    true => self.rival_patience().min(2 * self.presence.patience()),
+                    false => self.rival_patience(),
+                };
                 let fresh =
-                    self.round.answered_at.is_some_and(|at| now - at < self.rival_patience());
+                    |rival| self.round.answered_at.is_some_and(|at| now - at < patience(rival));
                 let able = |rival: &Reach| rival.holds_key() || !self.has_key();
-                if due && !(fresh && self.rival(election).is_some_and(able)) {
+                if due && !self.rival(election).is_some_and(|it| fresh(it) && able(it)) {
                     self.prepare(now, view);
                 }
             }
@@ -78,14 +83,13 @@ impl Membership {
         matches!(self.round.campaign, Campaign::Proposing(..))
     }
 
-    /// Another member whose first phase we have answered and not outbid, and who may yet win.
+    /// Another member whose first phase we have answered and not outbid, and who is still at it.
     fn rival(&self, election: &Election) -> Option<&Reach> {
         let ballot =
             self.acceptor.promised().filter(|it| it.round > 0 && Some(*it) > self.round.ours)?;
         let seat = election.candidates.contains(&ballot.proposer).then_some(ballot.proposer)?;
         Some(self.presence.reach(seat))
             .filter(|rival| rival.device != self.me.0 && rival.status.is(Flag::Campaigning))
-            .filter(|rival| !rival.status.is(Flag::NoQuorum))
     }
 
     /// Whether our ballot fails to name restarted members whose votes it needs.
