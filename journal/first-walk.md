@@ -7,7 +7,8 @@ only for those that they expect, so none of this had shown.
 
 | Seen | Cause | Now |
 | --- | --- | --- |
-| After a merge, the log of those who moved had nothing of the new call | A merge's views are hidden until it succeeds, and the log drops talk in a call of which it has no view | It starts a stretch at the view that is shown |
+| After a merge, the log of those who moved had nothing of the new call | A merge's views are hidden until it succeeds, and the log drops talk in a call of which it has no view | Those views are kept, and told when it succeeds. Logging only the view that is shown was tried first, and left out the vote that seated the device |
+| A hang-up in a frozen call left the log without its end (found by the check from outside) | The log waited for the others to record it | It ends when the peer stops waiting |
 | A revocation printed a fresh secret ticket on every member of a channel, which under systemd means in the journal | An expulsion replaces the ticket, and each replacement was printed | Only where somebody has used `invite` |
 | When a channel was opened, most of those waiting were told that it was cut off, and to open another | A call that has just seated its second member has no majority until it hears from them | Told only if it lasts a second |
 | An expelled device that was `up` said nothing | The narrator left the reason to the exit, and `up` does not exit | Only `call`, `join` and `ring` leave it to the exit |

@@ -38,8 +38,6 @@ struct Note(Timestamp, CallId, News);
 enum News {
     Entry(Entry),
     View(Passage),
-    /// A view that seats this device. It is news only where a merge hid the way there.
-    Seated(Arc<View>),
 }
 
 struct Writer {
@@ -65,20 +63,22 @@ impl Log {
     pub fn handle_event(&mut self, call: CallId, event: &Event) {
         let news = match event {
             Event::Committed(passage) => News::View(passage.clone()),
-            Event::View(view) => News::Seated(view.clone()),
             Event::Phase(Phase::CutOff) if self.cut_off.insert(call) => News::Entry(Entry::CutOff),
             Event::Phase(Phase::Live) if self.cut_off.remove(&call) => News::Entry(Entry::InTouch),
             Event::Moved { successor } => {
                 News::Entry(Entry::Moved { successor: successor.to_string() })
             }
-            Event::Ended(_) => {
-                self.cut_off.remove(&call);
-                self.end_talk(|of, _, _| of == call);
-                News::Entry(Entry::Ended)
-            }
+            Event::Ended(_) => return self.end(call),
             _ => return,
         };
         self.note(Note(Timestamp::now(), call, news));
+    }
+
+    /// The call is over for this device, whether or not the others have recorded that.
+    pub fn end(&mut self, call: CallId) {
+        self.cut_off.remove(&call);
+        self.end_talk(|of, _, _| of == call);
+        self.note(Note(Timestamp::now(), call, News::Entry(Entry::Ended)));
     }
 
     /// Takes each frame that is played or sent.
@@ -145,15 +145,6 @@ impl Writer {
             News::View(passage) => {
                 let last = self.views.insert(call, passage.view.clone());
                 passage.links(last.as_deref()).into_iter().map(link).collect()
-            }
-            News::Seated(view)
-                if earlier.get(&call).is_some_and(|last| last.number >= view.number) =>
-            {
-                Vec::new()
-            }
-            News::Seated(view) => {
-                self.views.insert(call, view.clone());
-                vec![link(ChainLink::base(view))]
             }
             // A join that came to nothing is no part of any call's story.
             News::Entry(_) if !self.views.contains_key(&call) => Vec::new(),

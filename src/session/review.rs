@@ -88,6 +88,7 @@ impl Session {
             self.hang_up(cx, id);
             self.end(id, Parting::Refused, Some(refusal));
         } else if matches!(call.stage, Stage::Leaving(since) if cx.now - since >= HANG_UP) {
+            self.log.end(id);
             self.end(id, Parting::LeftUnrecorded, None);
         }
     }

@@ -88,12 +88,14 @@ fn a_team_that_splits_regroups_and_grows_is_one_call_of_six_after_the_heal() {
     site.one_call(&[0, 1, 2, 3, 4, 5]);
     founder.until("view", seats(6));
 
-    // Those who moved have the call in their logs too, though its list has not changed since.
-    let call = site.call(0)["call"].as_str().unwrap().to_owned();
+    // Those who moved have the vote that seated them in their logs too.
+    let call = site.call(0)["call"].take();
     for device in &site.devices {
-        eventually(|| {
-            device.words(&["log", "--json"]).contains(&format!("\"call\":\"{call}")).then_some(())
-        });
+        let is_entry = |row: Value| {
+            row["call"] == call && (row["name"] == device.name || row["event"] == "started")
+        };
+        let rows = || device.words(&["log", "--verify", "--json"]);
+        eventually(|| rows().lines().any(|row| is_entry(row.parse().unwrap())).then_some(()));
     }
 }
 

@@ -111,3 +111,14 @@ fn the_log_shows_a_cut_and_goes_on_after_a_crash() {
     let verdict = rows(&devices[1], &["--verify"]).pop().unwrap();
     assert_eq!(verdict["stretches"].as_array().unwrap().len(), 1, "{verdict}");
 }
+
+#[test]
+fn a_hang_up_that_a_frozen_call_cannot_record_still_ends_the_log() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let [mut ann, bob] = call_of(&devices);
+    bob.signal(Signal::SIGSTOP);
+    ann.phase("cut_off");
+    ann.signal(Signal::SIGINT);
+    assert_eq!((ann.next("ended")["how"].as_str(), ann.exit()), (Some("left_unrecorded"), 0));
+    assert_eq!(told(&rows(&devices[0], &[])).last().unwrap(), "- ended");
+}

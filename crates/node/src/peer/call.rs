@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use muster_link::{CallId, DeviceId, LinkEvent, Time, ms};
 use muster_media::{Frame, Media, MediaEvent};
-use muster_membership::{Ending, Event, Membership, Output, Who};
+use muster_membership::{Ending, Event, Membership, Output, Passage, Who};
 
 use super::Action;
 use super::succession::{Lead, Part};
@@ -28,6 +28,8 @@ pub(super) struct Call {
     pub shut_out: Arc<Vec<DeviceId>>,
     /// Notices from its members, for the peer to collect.
     pub learnt: Vec<crate::Notice>,
+    /// The views that were committed during a trial, for the record, should the trial succeed.
+    untold: Vec<Passage>,
     writing: bool,
     over: bool,
     changing_until: Time,
@@ -44,6 +46,7 @@ impl Call {
             needs_ticket: None,
             shut_out: Arc::default(),
             learnt: Vec::new(),
+            untold: Vec::new(),
             writing: false,
             over: false,
             changing_until: Time::default(),
@@ -107,6 +110,10 @@ impl Call {
     }
 
     fn work(&mut self, now: Time, actions: &mut VecDeque<Action>) {
+        if !self.untold.is_empty() && self.is_shown() {
+            let untold = std::mem::take(&mut self.untold).into_iter().map(Event::Committed);
+            actions.extend(untold.map(|event| Action::Event(self.id(), event)));
+        }
         self.take_in(now, actions);
         while !self.over
             && let Some(output) = self.membership.poll_output(now)
@@ -169,6 +176,9 @@ impl Call {
             Output::Notice(notice) => self.learnt.push(notice),
             Output::Trace(trace) => actions.push_back(Action::Trace(self.id(), trace)),
             Output::Event(Event::Ended(ending)) => self.end(ending, actions),
+            Output::Event(Event::Committed(passage)) if matches!(self.part, Part::Trial(_)) => {
+                self.untold.push(passage)
+            }
             Output::Event(event) => {
                 actions.extend(self.is_shown().then(|| Action::Event(self.id(), event)))
             }
