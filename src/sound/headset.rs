@@ -1,0 +1,57 @@
+//! A page that stands in for the microphone and the loudspeaker.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use muster_voice::{BLOCK, Block};
+
+use super::{LEASE, Sound, lock};
+use crate::report::{Condition, SoundState};
+
+/// A page's microphone and loudspeaker. They take the place of the system's, but not of a file.
+pub struct Headset {
+    sound: Arc<Sound>,
+    number: u64,
+}
+
+impl Sound {
+    /// For a page. Of several that exchange sound, the newest has it.
+    pub fn headset(self: &Arc<Self>) -> Headset {
+        Headset { sound: self.clone(), number: self.headsets.fetch_add(1, Ordering::Relaxed) }
+    }
+}
+
+impl Headset {
+    /// Takes a block from the page's microphone, and returns one for its loudspeaker. None while
+    /// a newer page has the sound, or this one has no microphone and the system's devices work.
+    pub fn exchange(&self, microphone: Option<&Block>) -> Option<Block> {
+        let (sound, now) = (&self.sound, muster_node::now());
+        let works = |state: &&SoundState| state.condition == Condition::Working;
+        if microphone.is_none() && lock(&sound.states).iter().filter(works).count() == 2 {
+            return None;
+        }
+        {
+            let mut lease = lock(&sound.lease);
+            if lease.is_some_and(|(holder, at)| holder > self.number && now < at + LEASE) {
+                return None;
+            }
+            *lease = Some((self.number, now));
+        }
+        sound.page_microphone.store(microphone.is_some(), Ordering::Relaxed);
+        if let Some(block) = microphone.filter(|_| sound.options.mic.is_none()) {
+            sound.capture(block);
+        }
+        Some(if sound.options.speaker.is_none() { sound.play() } else { [0.0; BLOCK] })
+    }
+}
+
+impl Drop for Headset {
+    /// A page that is closed must not leave the system's microphone live in its place.
+    fn drop(&mut self) {
+        if lock(&self.sound.lease).take_if(|(holder, _)| *holder == self.number).is_some() {
+            let mut talk = self.sound.talk();
+            talk.mute();
+            talk.release();
+        }
+    }
+}
