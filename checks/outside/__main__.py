@@ -32,6 +32,7 @@ SHARING: list[Story] = [
     channels.halves,
     channels.two_calls,
     rings.staying_up,
+    rings.staying_muted,
     paperwork.full_disk,
     tablets.tablet_in_a_split,
     tablets.tablet_in_the_other_call,

@@ -27,7 +27,8 @@ def objections(judge: Judge, history: History) -> int:
 
 
 def two_lists(history: History) -> None:
-    history.all("view")[-1].data["members"].append("ghost")
+    firsts = history.first_reports.values()
+    next(v for v in history.all("view") if v not in firsts).data["members"].append("ghost")
 
 
 def view_from_the_dead(history: History) -> None:
@@ -62,7 +63,10 @@ def no_view_after_restart(history: History) -> None:
 def leave_on_the_small_side(history: History) -> None:
     split = history.all("split")[0]
     who = split.data["side"][0]
-    left = {"call": history.all("view", who)[0].data["call"], "how": "left"}
+    left = {
+        "call": [v for v in history.all("view", who) if v.at < split.at][-1].data["call"],
+        "how": "left",
+    }
     history.entries.append(Entry(split.at + 1, who, "ended", left))
 
 
@@ -112,8 +116,7 @@ def deaf_member(history: History) -> None:
 
 
 def never_seated(history: History) -> None:
-    for view in history.all("view", "member0"):
-        history.entries.remove(view)
+    history.entries = [e for e in history.entries if e.what != "view"]
 
 
 def tablet_hears(history: History) -> None:

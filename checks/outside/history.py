@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from record import Entry
 
-BEGINS = {"start", "cont"}
+BEGINS = {"start", "cont", "disk_freed"}
 HALTS = {"kill", "stop", "exit"}
 PAUSES = {"regrouping", "muting"}
 PARTINGS = {"hang_up", "expelling", "disk_full"} | PAUSES

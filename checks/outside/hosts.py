@@ -1,5 +1,4 @@
-"""The check across several hosts. Each plays its own part, and they exchange nothing but Muster's
-own packets. See README.md here."""
+"""The check across several hosts. Each plays its own part. See README.md here."""
 
 import argparse
 import signal
@@ -18,7 +17,7 @@ from peer import Peer
 from running import BUILT
 from scene import Scene
 from schedule import cast, schedule
-from stalls import watching
+from stalls import watching, watching_paths
 from verdict import EVERYWHERE, verdict
 
 LATE_S = 1.0
@@ -32,7 +31,7 @@ class Host:
         self.scene = scene
         self.office = Office(scene, f"office{options.index}-{life}", str(options.organisation))
         hosts = [socket.gethostbyname(host) for host in options.hosts]
-        places = enumerate(cast(len(hosts)).items(), options.port)
+        places = enumerate(cast(len(hosts)).items(), options.port + 1)
         addresses = {name: f"{hosts[host]}:{port}" for port, (name, host) in places}
         everybody = {name: scene.peer(name) for name in addresses}
         self.office.print_cards(
@@ -107,9 +106,10 @@ def play(options: argparse.Namespace) -> int:
         time.sleep(max(early, 0))
         return early > -LATE_S
 
+    probes = [(socket.gethostbyname(host), options.port) for host in options.hosts]
     threading.Thread(target=keep_saving).start()
     try:
-        with watching(scene):
+        with watching(scene), watching_paths(scene, probes, options.index):
             host = Host(scene, options, life)
             if life:
                 host.resume()
@@ -149,7 +149,7 @@ def main() -> int:
     add("--muster", type=Path, default=BUILT, help="the program to check")
     add("--seed", type=int, default=1)
     add("--seconds", type=float, default=180)
-    add("--port", type=int, default=7001, help="the first of about 7 UDP ports for each host")
+    add("--port", type=int, default=7000, help="the first of about 7 UDP ports for each host")
     judging = commands.add_parser("judge", help="judge the hosts' records together")
     judging.set_defaults(run=judge)
     judging.add_argument("folder", type=Path, help="holds each host's --out, at any depth")

@@ -12,6 +12,9 @@ from record import Entry, Json, in_order, load
 from scene import PROGRESS_S
 from schedule import cast
 
+CLOCKS_S = 0.1
+"""By how much the hosts' clocks may differ."""
+
 
 def merge(folder: Path, faults: Path | None) -> History:
     lives = [load(path) for path in sorted(folder.rglob("host*-*.jsonl"))]
@@ -139,7 +142,9 @@ def rings_connect(history: History) -> Iterator[Finding]:
             for who in ("caller", "callee"):
                 lines = (h for h in history.all("hearing", who) if start.at < h.at < start.at + 8)
                 heard = [round(h.at - answer, 2) for h in lines if played(history, h)]
-                yield Finding(bool(heard) and heard[0] > 0, start, f"{who} heard at {heard}")
+                yield Finding(
+                    bool(heard) and heard[0] > -CLOCKS_S, start, f"{who} heard at {heard}"
+                )
 
 
 JOINT_JUDGES: dict[Judge, str] = {

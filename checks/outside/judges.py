@@ -150,8 +150,11 @@ def rekey_in_time(history: History) -> Iterator[Finding]:
             if "--new" in start.data["line"] and views and views[0].at < start.at:
                 continue
             # Somebody who looks for a channel may ask two of its calls, and enters only one.
-            elsewhere = (v for v in history.all("view", who) if abs(v.at - first.at) < REKEY_S)
-            if not any(start.at < view.at < due for view in views) and any(elsewhere):
+            seeks = (
+                start.data["line"][0] == "up" or start.data["line"][1] == first.data["call_name"]
+            )
+            entered = {v.data["call"] for v in history.all("view", who) if start.at < v.at < due}
+            if seeks and entered and call not in entered:
                 continue
             held = any(view.data["number"] >= number and view.at <= due for view in views)
             yield Finding(held, first, f"{who} lacks view {number} after 2 s")

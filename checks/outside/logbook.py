@@ -117,8 +117,9 @@ def talk_adds_up(history: History) -> Iterator[Finding]:
         whole = not any(history.all(what, book.who) for what in ("kill", "stop", "disk_full"))
         whole &= all(start.data["disk"] == "intact" for start in history.all("start", book.who))
         for device in played.keys() | logged.keys():
-            # A life's last second is in no `hearing` line, and a stretch spans short silences.
-            slack = 1.5 * max(stretches[device], 1) + 0.1 * played[device]
+            # A life's last second is in no `hearing` line, and a stretch spans a second's silence.
+            lives = len(history.all("start", history.homes.get(device)))
+            slack = 2 * max(stretches[device], lives) + 0.1 * played[device]
             excess = logged[device] - played[device]
             held = excess <= slack and (not whole or -excess <= 0.5 + 0.1 * played[device])
             detail = f"{logged[device]:.1f} s of {history.homes.get(device)}'s {played[device]:.1f}"

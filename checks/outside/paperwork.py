@@ -248,8 +248,10 @@ def full_disk(scene: Scene) -> None:
         scene.soon("disk", "it says that nobody hears it", lambda: not heard_by(full))
         scene.claim("disk", "it reports no view unsaved", newcomer.device not in full.seated)
         full.start("join")
+        scene.record.add(full.name, "disk_full")
         time.sleep(3)
         (full.home / "ballast").unlink()
+        scene.record.add(full.name, "disk_freed")
         if not full.running:
             scene.exits("disk", "a peer that cannot start on a full disk says so", full, 23)
             full.start("join")

@@ -16,8 +16,9 @@ class Entry:
     """One thing that happened. `what` is an event's name, or one of the check's own words.
 
     Those are `start`, `kill`, `stop`, `cont`, `hang_up`, `expelling`, `regrouping`, `muting`,
-    `disk_full`, `exit`, `command`, `logbook`, `split`, `heal`, `stall`, `claim` and `figure`; and
-    across hosts `host`, `answering`, `finished` and `outage`. `who` names a home, or is empty.
+    `disk_full`, `disk_freed`, `exit`, `command`, `logbook`, `split`, `heal`, `stall`, `claim` and
+    `figure`; and across hosts `host`, `answering`, `finished` and `outage`. `who` names a home, or
+    is empty.
     """
 
     at: float

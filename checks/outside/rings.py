@@ -86,7 +86,7 @@ def long_waits(scene: Scene) -> None:
     rang = time.monotonic() - patient.started_at
     scene.claim(TOPIC, "it rings for 45 s", 45 < rang < 47, rang)
     wait(lambda: callee.last("ended").get("how") == "other_lost", 30)
-    waited = time.monotonic() - died
+    waited = scene.record.add(callee.name, "hang_up").at - died
     scene.claim(TOPIC, "a rung call ends after a minute out of touch", 59 < waited < 65, waited)
     caller.start("join")
     time.sleep(3)
@@ -149,6 +149,42 @@ def staying_up(scene: Scene) -> None:
     for listener in listeners:
         listener.hang_up()
         scene.exits("commands", "Ctrl-C ends a peer within 3 s", listener, 0, limit=3.5)
+
+
+def staying_muted(scene: Scene) -> None:
+    """Those who are `up` follow a merge, a regroup and a blackout, and are never heard."""
+    office = Office(scene)
+    near, far = office.people("near-side", 3), office.people("far-side", 3)
+    talkers, muted = [near[0], far[0]], near[1:] + far[1:]
+
+    def all_listen(text: str) -> None:
+        since, people = time.monotonic(), near + far
+        scene.soon("up", text, lambda: all(each.hears(talkers, since) for each in people), 12)
+
+    with Network(scene, near, far) as network:
+        network.split()
+        for person in muted:
+            person.start("up")
+        for person in talkers:
+            person.start("join", CHANNEL, "--open")
+        scene.soon("up", "all join", lambda: all(len(each.seated) == 3 for each in near + far))
+        network.heal()
+        all_listen("those who are up follow a merge")
+        network.split()
+        time.sleep(3)
+        scene.regroup(near[0])
+        scene.soon("up", "and a regroup", lambda: all(len(each.seated) == 3 for each in near))
+        network.heal()
+        all_listen("those who are up follow a merge")
+        for person in near + far:
+            person.kill()
+        for person in near + far:
+            person.start(*(("up",) if person in muted else ("join", CHANNEL)))
+        all_listen("and come back after a blackout")
+        lines = (entry.data for entry in scene.record.entries if entry.what == "hearing")
+        heard = {each["device"] for line in lines for each in line["speakers"] if each["frames"]}
+        only = heard == {talker.device for talker in talkers}
+        scene.claim("secrecy", "only the talkers are heard", only, heard)
 
 
 def ring(scene: Scene, caller: Peer, callee: Peer, name: str = "") -> None:

@@ -52,7 +52,7 @@ def verdict(histories: dict[str, History], rules: dict[Judge, str], proven: set[
     for topic, total in checked.items():
         failures = broken.get(topic, [])
         print(f"{topic:15}{'BROKEN' if failures else 'held':7}{total - len(failures)} of {total}")
-        for failure in failures[:10]:
+        for failure in failures[:50]:
             print(f"    {failure}")
     return 1 if broken or not checked else 0
 
