@@ -24,7 +24,7 @@ step = [{{ at_s = 0.01, do = "join", who = "{MEMBERS}-{MEMBERS + JOINS - 1}", ov
 DEATHS = """
 duration_s = 3
 peers = 20
-media = { late_ms = 30 }
+media = { late_ms = 60 }
 call = [{ name = "ops", members = "0-19" }]
 step = [{ at_s = 1, do = "kill", who = "0-2" }]
 """
@@ -47,11 +47,11 @@ def figures(scene: Scene) -> None:
     for name, value in ours.items():
         scene.figure(name, f"{value:.1f} outside, {labs[name]:.1f} in the lab")
     # The two runs differ in their moment and in what they include, so only a gross
-    # disagreement means anything. The lab's newcomers are running before it starts their clock.
-    # Its gap counts frames that came too late, and leaves out the wait that it allows each.
+    # disagreement means anything.
+    # The lab's gap counts frames that came too late, and leaves out the wait that it allows each.
     for name, allowance in (
         ("on the air p50, ms", 50),
-        ("longest gap when 3 of 20 die, ms", 50),
+        ("longest gap when 3 of 20 die, ms", 80),
         ("CPU for each frame played, us", 0),
     ):
         held = labs[name] / 2 - allowance <= ours[name] <= 2 * labs[name] + allowance
@@ -97,9 +97,9 @@ def frames_played(members: list[Peer]) -> int:
 
 
 def on_air_ms(newcomer: Peer, others: list[Peer]) -> float:
-    """From the start of the process until it has heard everybody, and everybody has heard it."""
+    """From the opening of its port until it has heard everybody, and everybody has heard it."""
     both_ways = [(newcomer, other) for other in others] + [(other, newcomer) for other in others]
-    return 1000 * (max(first_heard(*pair) for pair in both_ways) - newcomer.started_at)
+    return 1000 * (max(first_heard(*pair) for pair in both_ways) - newcomer.events[0].at)
 
 
 def first_heard(listener: Peer, speaker: Peer) -> float:

@@ -156,6 +156,10 @@ def rekey_in_time(history: History) -> Iterator[Finding]:
             entered = {v.data["call"] for v in history.all("view", who) if start.at < v.at < due}
             if seeks and entered and call not in entered:
                 continue
+            # A member that has moved to another call says no more of this one.
+            last = max((view.at for view in views if view.at < due), default=start.at)
+            if any(m.data["call"] == call and last < m.at < due for m in history.all("moved", who)):
+                continue
             held = any(view.data["number"] >= number and view.at <= due for view in views)
             yield Finding(held, first, f"{who} lacks view {number} after 2 s")
 

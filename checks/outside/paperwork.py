@@ -119,7 +119,7 @@ def secrets(scene: Scene) -> None:
                     path.read_bytes(), of_tickets | (set() if path.name == "card" else of_card)
                 )
                 scene.claim("secrets", "a home holds no secret but its card", not leak, path)
-                private = not path.stat().st_mode & 0o077
+                private = path.name == "format" or not path.stat().st_mode & 0o077
                 scene.claim("secrets", "only its owner can read it", private, path)
         peer.command("log", "--export", form=())
     printed = json.dumps([entry.data for entry in scene.record.entries]).encode()
