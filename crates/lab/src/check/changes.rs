@@ -116,8 +116,8 @@ impl Changes<'_> {
     ) -> Vec<(Who, Micros)> {
         let switch = |who: Who| {
             let stay = self.air.stays[who].around(from)?;
-            let done =
-                self.keys[who].switched(view, |to| !to_members || view.view.seat(to).is_some());
+            let done = self.keys[who]
+                .switched(view, stay.end, |to| !to_members || view.view.seat(to).is_some());
             Some((who, done.min(stay.end).min(self.moved_at(who, view.call, from, done))))
         };
         (0..self.keys.len()).filter(|&who| counts(who)).filter_map(switch).collect()

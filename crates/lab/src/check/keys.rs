@@ -36,8 +36,13 @@ impl<'a> Keys<'a> {
     }
 
     /// When it had saved `view` or a later one, and had sent its last frame under an older key to
-    /// a device that `counts`.
-    pub fn switched(&self, view: &Commit, counts: impl Fn(&DeviceId) -> bool) -> Micros {
+    /// a device that `counts`. What it began to send only after `until` is left out.
+    pub fn switched(
+        &self,
+        view: &Commit,
+        until: Micros,
+        counts: impl Fn(&DeviceId) -> bool,
+    ) -> Micros {
         let (call, number) = (view.call, view.id.number);
         let saved = self.saved.range((call, number)..=(call, u32::MAX)).next();
         let mut done = saved.map_or(NEVER, |(_, at)| *at);
@@ -52,7 +57,10 @@ impl<'a> Keys<'a> {
                 old.view.seats.get(usize::from(seat)).is_none_or(|seat| counts(&seat.device))
             };
             let audiences = lane.audiences.iter().filter(|(seats, _)| seats.iter().any(counted));
-            done = audiences.map(|(_, last)| *last).fold(done, Micros::max);
+            done = audiences
+                .filter(|(_, used)| used.start <= until)
+                .map(|(_, used)| used.end)
+                .fold(done, Micros::max);
         }
         done
     }

@@ -72,8 +72,8 @@ pub struct Lane<'a> {
     pub call: CallId,
     pub view: u32,
     pub key_id: u64,
-    /// Each set of seats that it was for in turn, with the time of their last frame.
-    pub audiences: Vec<(&'a [u8], Micros)>,
+    /// Each set of seats that it was for in turn, from their first frame to their last.
+    pub audiences: Vec<(&'a [u8], Range<Micros>)>,
     pub counters: Vec<u64>,
     /// From its first encryption to its last.
     pub used: Range<Micros>,
@@ -241,7 +241,7 @@ impl<'a> Cast<'a> {
                 }
                 Entry::Audience { lane, seats } => {
                     if let Some(&Some(lane)) = lanes.get(lane) {
-                        me.lanes[lane].audiences.push((seats, 0));
+                        me.lanes[lane].audiences.push((seats, Range { start: NEVER, end: 0 }));
                     }
                 }
                 Entry::Sample { lane, sframe } => {
@@ -348,8 +348,8 @@ impl<'a> Witness<'a> {
         let lane = &mut self.lanes[lane];
         lane.counters.push(lane.counters.last().unwrap_or(&0).wrapping_add_signed(counter));
         (lane.sequence, lane.used) = (sequence, lane.used.start.min(at)..lane.used.end.max(at));
-        if let Some((_, last)) = lane.audiences.last_mut() {
-            *last = at.max(*last);
+        if let Some((_, used)) = lane.audiences.last_mut() {
+            *used = used.start.min(at)..used.end.max(at);
         }
     }
 }

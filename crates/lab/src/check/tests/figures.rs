@@ -1,6 +1,6 @@
 //! Each figure has the value that a small history gives by hand.
 
-use muster_node::{Action, Event, Refusal, Standing, Transmit};
+use muster_node::{Action, Event, Refusal, Sealed, Standing, Transmit};
 
 use super::promises::{assert_holds, split};
 use super::story::{CALL, Change, Story, change, ms};
@@ -95,6 +95,18 @@ fn a_leave_lasts_until_the_last_frame_under_the_old_key() {
     assert_about(report.timed.remove_ms, 1, 300.0);
     assert_about(report.timed.rekey_ms, 1, 250.0);
     assert_eq!(report.played_percent, Some(100.0));
+}
+
+#[test]
+fn an_old_key_that_is_taken_up_again_after_a_stay_does_not_stretch_a_leave_to_its_end() {
+    let mut story = Story::new(4, 4000);
+    story.deed(2000, Deed::Leave(3, 0));
+    let old = story.last();
+    story.commit(change(2030, &[0, 1, 2], &[0, 1, 2]));
+    story.deed(3000, Deed::Cut(1));
+    let Action::Sealed(call, sealed) = story.seal(1, &old, 175, 175) else { unreachable!() };
+    story.act(3520, 1, Action::Sealed(call, Sealed { to: vec![2], ..sealed }));
+    assert_eq!(story.check().timed.remove_ms, exactly(1, 100.0));
 }
 
 #[test]
