@@ -32,7 +32,7 @@ pub const MAX_ANSWER: usize = 400;
 /// The longest reliable message.
 pub const MAX_MESSAGE: usize = 256 * 1024;
 /// An uplink of fewer bits a second is thin: parity costs more time there than it saves.
-pub const THIN: u32 = 6_000_000;
+pub const THIN: u32 = 25_000_000;
 /// The longest status.
 pub const MAX_STATUS: usize = 24;
 

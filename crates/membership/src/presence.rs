@@ -28,7 +28,8 @@ pub(crate) struct Presence {
     round_trip: Duration,
     /// What the leader last said of its uplink.
     thin_kbit: u16,
-    /// Since when it has said so.
+    leader: Option<DeviceId>,
+    /// Since when that leader has said so.
     pub thin_since: Option<Time>,
     own_since: ViewNumber,
 }
@@ -256,7 +257,8 @@ impl Presence {
         self.round_trip = trips.get(trips.len() / 2).copied().unwrap_or(self.round_trip);
         let leader = self.seats.iter().find(|seat| seat.device == view.leader);
         self.thin_kbit = leader.map_or(0, |leader| leader.status.thin_kbit);
-        self.thin_since = self.is_thin().then(|| self.thin_since.unwrap_or(now));
+        let same = self.leader.replace(view.leader) == Some(view.leader);
+        self.thin_since = self.is_thin().then(|| self.thin_since.filter(|_| same).unwrap_or(now));
         let patience = self.patience();
         for (reach, seat) in self.seats.iter_mut().zip(&view.seats) {
             reach.in_touch = reach.silence < patience && !reach.status.is(Flag::Retired);

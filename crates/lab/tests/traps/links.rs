@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use muster_lab::sim::Incident;
 
-use crate::{PROMISED_GAP, TAKING_TURNS, UNNOTICED};
+use crate::{PROMISED_GAP, TAKING_TURNS, UNNOTICED, took_path};
 
 #[test]
 fn copies_of_packets_from_elsewhere_move_no_stream_and_keep_nobody_alive() {
@@ -125,4 +125,17 @@ fn a_cap_that_appears_in_mid_call_breaks_no_promise() {
         assert_eq!(call.members(0).len(), 29);
         call.finish();
     }
+}
+
+#[test]
+fn the_lead_is_not_passed_round_members_who_have_yet_to_meet_the_same_cap() {
+    let settings = format!("network.uplink_kbit = 4000\nnetwork.jitter_ms = 10\n{TAKING_TURNS}");
+    let mut call = Incident::with_settings(30, &settings);
+    call.advance(3_500).take_traces();
+    for leaver in 20..26 {
+        call.make(&leaver.to_string(), "leave").advance(700);
+    }
+    assert!(!took_path(&mut call, "handover"));
+    assert_eq!(call.members(0).len(), 24);
+    call.finish();
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use super::ledger::{Departure, Ledger, bit_rate};
 use super::overflow::Overflow;
 use super::{LOADED, Mark};
-use crate::{THIN, Time, ms};
+use crate::{Time, ms};
 
 /// The rungs are a sixth of an octave apart, from this rate up to 23 Mbit/s.
 const SLOWEST: f32 = 128_000.0;
@@ -37,6 +37,8 @@ const LONG_WAIT: Duration = ms(60);
 const MAX_DOUBT: Duration = ms(15);
 /// The cap that is tried first when a queue overflows, which hides its rate.
 pub(super) const GUESS: u32 = 1_000_000;
+/// No higher cap is tried when a lower one is beaten.
+const MOST_TRIED: u32 = 3_000_000;
 /// No lower cap is guessed.
 const LEAST_GUESS: u32 = 250_000;
 /// What is assumed of a path until it has been measured.
@@ -310,7 +312,7 @@ impl Capacity {
             (least, NO_CAP) => {
                 let step = (2 * least.saturating_sub(present)).min(RUNGS_AN_OCTAVE as usize);
                 Some(rate_of(present + step))
-                    .filter(|&cap| cap < THIN / 2 && self.ground != Ground::Caution)
+                    .filter(|&cap| cap < MOST_TRIED && self.ground != Ground::Caution)
             }
             (least, most) => {
                 let rate = likeliest.clamp(rate_of(least), rate_of(most));

@@ -5,15 +5,15 @@ use muster_link::Time;
 use crate::membership::Membership;
 use crate::membership::election::{Election, Handicap};
 use crate::presence::Reach;
-use crate::tuning::{CAPS_KNOWN, MIN_WELCOMERS};
+use crate::tuning::{CAPS_KNOWN, MANY_ANSWERS, MIN_WELCOMERS, WORTH_RELIEF};
 use crate::{SeatIndex, View};
 
 impl Membership {
-    /// Who could lead a large call much faster than we, whose uplink is thin: a member whose own is
+    /// Who could lead much faster than we, whose uplink is thin: a member whose own is
     /// wide, or else, once there is work, one who is not talking while we are.
     pub(super) fn relief(&self, now: Time, view: &View, election: &Election) -> Option<SeatIndex> {
-        let thin_for =
-            now - self.presence.thin_since.filter(|_| view.seats.len() > MIN_WELCOMERS)?;
+        let worthwhile = view.seats.len() > MIN_WELCOMERS && self.presence.slack() >= WORTH_RELIEF;
+        let thin_for = now - self.presence.thin_since.filter(|_| worthwhile)?;
         let expelled = self.being_expelled(view);
         let able = |seat: &&SeatIndex| {
             let reach = self.presence.reach(**seat);
@@ -23,7 +23,9 @@ impl Membership {
         };
         let is_wide = |seat: &Reach| seat.status.thin_kbit == 0;
         let wide = self.presence.seats().iter().filter(|seat| seat.in_touch && is_wide(seat));
-        let others_are_wide = thin_for > CAPS_KNOWN && wide.count() > view.seats.len() / 3;
+        // Only a large call's heartbeats are enough to find a cap.
+        let caps_known = thin_for > CAPS_KNOWN && view.seats.len() >= MANY_ANSWERS;
+        let others_are_wide = caps_known && wide.count() > view.seats.len() / 3;
         let mut able = election.candidates.iter().filter(able).copied();
         match others_are_wide {
             true => able.find(|seat| is_wide(self.presence.reach(*seat))),
