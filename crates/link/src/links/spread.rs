@@ -16,7 +16,8 @@ use crate::link::SMALL;
 use crate::table::Slot;
 use crate::{Digest, Incarnation, LinkEvent, MAX_MESSAGE, Time, Transmit, ms, wire};
 
-/// A broadcast that the sender can finish by itself within this long is not spread.
+/// A broadcast that the sender can finish by itself within this long is not spread. Among many,
+/// where parity does make up for a dead carrier, a third of it is enough.
 const SPREAD_ABOVE: Duration = ms(150);
 /// So few are reached without another hop.
 const FEW: usize = 9;
@@ -98,7 +99,8 @@ impl Links {
     pub fn broadcast(&mut self, now: Time, to: &[Incarnation], message: &[u8]) {
         let slots: Vec<_> = to.iter().filter_map(|peer| self.table.find(peer)).collect();
         let each = (message.len() + 100) * if message.len() <= SMALL { 2 } else { 1 };
-        let wanted = self.common.uplink.time_to_send(each * slots.len()) > SPREAD_ABOVE;
+        let above = if slots.len() > 2 * FEW { SPREAD_ABOVE / 3 } else { SPREAD_ABOVE };
+        let wanted = self.common.uplink.time_to_send(each * slots.len()) > above;
         let shape = Shape::of_spread(message.len()).filter(|_| wanted && slots.len() <= MAX_SHARE);
         let carriers = shape.map_or(Vec::new(), |_| self.carriers(now, &slots));
         let Some(shape) = shape.filter(|_| carriers.len() >= MIN_CARRIERS) else {
