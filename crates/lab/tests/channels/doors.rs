@@ -160,3 +160,26 @@ fn somebody_who_hangs_up_can_come_straight_back() {
         site.becomes_call_of("0-2", 2_000);
     }
 }
+
+/// Either side may win, so each has its turn at holding the tablet.
+#[test]
+fn a_merge_leaves_a_revoked_device_neither_audio_nor_a_ticket() {
+    for (tablet, warned, rest) in [(2, 3..6, "0,1,3-5"), (5, 0..3, "0-4")] {
+        let mut site = site(6, 1);
+        site.split(&["0-2", "3-5"]);
+        gather(&mut site, "0-2");
+        gather(&mut site, "3-5");
+        let lost = site.operate(tablet, |peer, _| peer.card().unwrap().credential().clone());
+        let notice = site.authority().revoke(&lost);
+        for person in warned {
+            site.operate(person, |peer, _| peer.take_notices([notice.clone()]));
+        }
+        site.advance(1_000).heal().becomes_call_of(rest, 8_000).advance(1_000);
+
+        let ticket = site.status(0).unwrap().view.unwrap().tickets[0];
+        for _ in 0..25 {
+            assert!(site.advance(200).are_apart(rest, &tablet.to_string()));
+        }
+        assert!(!site.has_on_disk(tablet, &ticket.0));
+    }
+}

@@ -24,7 +24,7 @@ pub(super) struct Call {
     pub lead: Option<Lead>,
     /// The relative that has turned us away for want of an open ticket, until the person gives one.
     pub needs_ticket: Option<CallId>,
-    /// Whom the call that has taken this one's place bars.
+    /// Once another call has taken this one's place: whom that bars, and the revoked.
     pub shut_out: Arc<Vec<DeviceId>>,
     /// Notices from its members, for the peer to collect.
     pub learnt: Vec<crate::Notice>,

@@ -416,7 +416,9 @@ impl Peer {
             return true;
         };
         let (here, there) = (old.membership.status(now).in_touch, next.membership.status(now));
-        old.shut_out = next.membership.view().map(|view| view.barred.clone()).unwrap_or_default();
+        let barred = next.membership.view().into_iter().flat_map(|view| view.barred.to_vec());
+        let revoked = old.membership.revoked_listeners().into_iter().map(|notice| notice.device);
+        old.shut_out = Arc::new(barred.chain(revoked).collect());
         let gone = there.view.iter().flat_map(|view| &view.absent);
         let left = gone.filter(|it| !it.dropped && it.since > from_view).map(|it| it.device);
         // Whoever still takes part in the old call is listening there, whatever the new one records.
