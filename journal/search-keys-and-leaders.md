@@ -2,8 +2,8 @@
 
 This covers failures inside one call: a key that was late or used too long, a ballot that stalled, a
 member that was slow to catch up. Any change shifts a seed's run, so a seed that stops failing proves
-little. The causes have named tests, and those of the second round were seen to fail without their fix,
-except where that is said.
+little. The causes have named tests, and those for the product's bugs in the second and third rounds
+were seen to fail without their fix, except where that is said.
 
 ## The first round
 
@@ -89,6 +89,10 @@ These were **not mended**. The last three stopped failing with other changes, wh
 | 88332 | A member is dropped just after a heal, and a new split delays its seat: 700 ms | Not traced further |
 | 55490 | A member back from a cut got a borrowed key 325 ms after it got the view: 680 ms | Not traced further |
 | 49759 | A leader's votes had to come through a relay, and another member recounted them 1.5 s later: a rekey of 2,150 ms | Not traced further |
+
+At `1426d7d`, the 12,443 seeds of up to 12 peers from 400,000 to 413,999 had two failures of `progress`
+and one gap. In that one (411000) a speaker under a one-way split got a view 730 ms after its listener.
+It was not traced.
 
 ## A leader that gets only short packets
 
