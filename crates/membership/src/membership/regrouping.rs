@@ -115,16 +115,10 @@ impl Membership {
     /// Gives our members a ticket for a relative that has won, but not those whom its view bars:
     /// with the ticket they could come back as new devices.
     pub fn lead_to(&mut self, now: Time, winner: &View, ticket: &Ticket) {
-        // Those with a pass need only the way. The winner may know that it is revoked, before we do.
-        let mut with_pass = self.verified();
-        with_pass.retain(|it| self.channel().is_some_and(|channel| it.channels.contains(channel)));
         for seat in self.presence.seats().to_vec() {
-            let mut ticket = ticket.clone();
-            if self.revoked(&seat.device) || with_pass.iter().any(|it| it.device == seat.device) {
-                ticket.secret = Default::default();
-            }
-            if seat.device != self.me.0 && !winner.barred.contains(&seat.device) {
-                self.send(now, seat.voice, Message::Merge(ticket));
+            let unwanted = winner.barred.contains(&seat.device) || self.revoked(&seat.device);
+            if seat.device != self.me.0 && !unwanted {
+                self.send(now, seat.voice, Message::Merge(ticket.clone()));
             }
         }
     }

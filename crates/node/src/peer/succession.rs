@@ -416,9 +416,16 @@ impl Peer {
             return true;
         };
         let (here, there) = (old.membership.status(now).in_touch, next.membership.status(now));
-        let barred = next.membership.view().into_iter().flat_map(|view| view.barred.to_vec());
-        let revoked = old.membership.revoked_listeners().into_iter().map(|notice| notice.device);
-        old.shut_out = Arc::new(barred.chain(revoked).collect());
+        let mut shut_out = next.membership.view().map(|it| it.barred.clone()).unwrap_or_default();
+        for revoked in old.membership.revoked_listeners() {
+            // It was sent the ticket with the rest, and could come in as a guest.
+            let is_news = ![&shut_out, &old.shut_out].iter().any(|it| it.contains(&revoked.device));
+            if is_news {
+                _ = next.membership.cancel_tickets();
+            }
+            Arc::make_mut(&mut shut_out).push(revoked.device);
+        }
+        old.shut_out = shut_out;
         let gone = there.view.iter().flat_map(|view| &view.absent);
         let left = gone.filter(|it| !it.dropped && it.since > from_view).map(|it| it.device);
         // Whoever still takes part in the old call is listening there, whatever the new one records.
