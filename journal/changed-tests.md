@@ -166,4 +166,7 @@ or of disks and nonces. `scenarios/` is unchanged.
 | A peer that is told to get a relative's ticket gets one (`dc0158e`) | **Looser.** The product asks for a person here | Such merges do not happen unaided, and the search does not count them. A wrong refusal is hidden only if a relative exists |
 | A member of one relative is no bridge for another (`fa5d2c3`) | **Slightly looser,** and has no test | One flag serves all relatives, so a split in one also excuses a bridged split in another |
 | From outside: an old call is heard for up to 15 s, for a speaker who stays behind (`9c45856`) | **Yes** for promise 2: those views seat the listener. It is the product's documented overlap | Somebody whom the successor bars being played in that time |
-| From outside: no view is demanded of a peer that reports one of another call (`9c45856`) | **Looser** than its reason, which is a channel's seeker | A joiner that never gets its first view, if it is busy in any other call. A story's own wait for the join would still fail |
+| From outside: no view is demanded of a peer that reports one of another call (`9c45856`) | It was **looser** than its reason, and now covers only a channel's seeker and a member that has moved | A device that is up, and never gets its first view of one channel while it enters another |
+| From outside: the log's talk may be off by 2 s for each stretch or life, not 1.5 s for each stretch | **Looser,** and outside the promises | A short stretch of talk missing from the log |
+| A ring's client is ended by SIGTERM, not SIGINT (`3677875`) | **Yes.** It handles neither, and a shell's background jobs ignore SIGINT | Nothing |
+| The drill of two and two starts as one call (`60be44f`) | **Yes.** Its cut had leaked, and its assertions stand | Nothing: another drill starts all at once |

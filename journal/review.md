@@ -30,6 +30,22 @@ The plain fix changes every byte that a seed gives, and so would have voided eac
 each test that replays one. The lab therefore keeps the plain stream, under the name `replayable`, and
 everything else forgets. The modes differ only in which bytes come out.
 
+## A lost tablet in the losing call
+
+The check from outside found that those who moved in a merge kept talking to a revoked tablet through the old
+call, for up to 15 s. The old call now shuts it out. The test for that
+(`a_merge_leaves_a_revoked_device_neither_audio_nor_a_ticket`) showed a second fault: the tablet got the
+winner's ticket, since the movers learn of its notice only after they have sent that.
+
+The tight fix was tried first: send card holders the way, but not the secret. When sixty moved, gaps of 72 to
+80 ms then came in 7 of 10 seeds, against 3 of 10 before, and a test that allows 60 ms failed. It was on main
+for eight minutes. The guess that movers were waiting for the secret was wrong, since removing that wait
+changed nothing. The cause was not found. Movers now cancel the winner's tickets when the notice comes, which
+leaves a moment's opening.
+
+The 3 of 10 are a finding too. `a_call_of_sixty_and_a_call_of_two_become_one_whichever_goes_on` holds for its
+own two seeds, but seeds 104, 105 and 108 lost up to 80 ms without any of this. That is well inside promise 5.
+
 ## Read, and found sound
 
 | Question | Why it holds |
