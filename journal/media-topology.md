@@ -75,8 +75,10 @@ has one gap. But every speaker began through forwarders, in calls in which sever
 at any moment, and two estimators could each be wrong. A call that forms on thin links learns its cap
 from its own control traffic, before anybody talks.
 
-A cap of 1 Mbit/s imposed on a formed call of 60 is still a miss: 92 to 94% played, and gaps of up to
-920 ms, one run each with and without churn. Every speaker has to flood its own queue once.
+A cap of 1 Mbit/s imposed on a formed call of 60 was then still a miss: 92 to 94% played, and gaps of
+up to 920 ms. Every speaker had to flood its own queue once. `0791901` brought a trial back in a
+cheaper form, two frames to everybody and a tree until the links have seen them leave, and the test
+with no lost frame is strict again. [Thin links](thin-links.md) has the figures.
 
 ### What went wrong with no cap
 
@@ -92,6 +94,30 @@ and a log of every frame's routes cleared it. There were four other causes:
 
 A flood also put nearly all of the speaker's links on relays, whose packets kept the queue full. No
 relay is now sought or accepted behind a backlog.
+
+## Columns that no uplink carries
+
+A stream of packets takes about 70 kbit/s. Two hops on 500 kbit/s therefore reach some 40 listeners
+at best, and a call of 60 played 45%. A third hop would cost 30 ms of every deadline. But only the
+forwarder is short of room, and only if it carries every frame, so a column's members can take turns.
+
+| Who forwards, four to eight seeds | 60 on 500 kbit/s: played | 60 on 1 Mbit/s: played | its longest gaps, ms |
+| --- | --- | --- | --- |
+| one member of each column | 45% | 99.5% | 120-300 |
+| as few as have the room, in turn | 84% | the same | |
+| all in turn, where one has not the room (kept) | 96% | the same | |
+| all in turn, always | | 99.1% | 60-220 |
+
+Always taking turns shortens gaps, since a dead forwarder takes one frame in eight. It was not kept,
+because it played fewer frames.
+
+## A listener that never heard a speaker again
+
+A forwarded frame is believed only up to a second ahead of the last direct one, counted from when that
+came. A joiner's direct frames can wait over a second for their key, and were dated when they were
+opened. Every forwarded frame then looked forged, and on a thin uplink no direct one followed. One
+gap lasted 15 s, to the end of the run. A frame is now dated by its arrival. A disbelieved frame also
+keeps the listener complaining, which brings a direct one, and so covers a listener that slept.
 
 ## Wrong guesses
 

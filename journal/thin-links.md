@@ -118,7 +118,7 @@ Packets a second from each of 48 peers, in calls of 4 to 20. It is 184 on a good
 
 The share of frames played did not change (99.2% and 76%).
 
-## Still missed
+## What was missed at `fb5c5c1`
 
 - **The worst time to be on the air** is 1,332 to 2,027 ms over seeds 1 to 6, and over 1,500 in three.
   A view that is proposed just after another takes 400 to 530 ms, not 170, and a joiner may wait for
@@ -133,3 +133,85 @@ The share of frames played did not change (99.2% and 76%).
 - **With real processes** (`lab run`), on 32 cores with a load of 50 to 100, two runs had worst times
   to be on the air of 2,149 and 1,985 ms, and longest gaps of 1,100 and 320 ms. The long one was not
   traced: the second run logged every change of cap, and nobody lost theirs.
+
+## One rule for the cap, and less work for the leader
+
+`0791901`, `803215d`, `f1a87e5` and `aa3c473` replaced five detectors with one ladder of rates, made a
+speaker test its uplink, moved a joiner's keys off the leader, and let a talking leader hand over.
+They were measured only together, afterwards, at `db3d86c`. The last row adds the sections below.
+Each cell is the range over seeds 9301 to 9310, which no change was tuned on.
+
+| | `thin_links`: formed, s | worst join, ms | over 1,500 | `cap_in_mid_call`: longest gap, ms | over 500 | worst join, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `fb5c5c1` | 6.7-9.5 | 1,314-2,749 | 7 | 360-1,160 | 5 | 1,337-5,893 |
+| `db3d86c` | 4.5-5.0 | 922-2,078 | 1 | 320-500 | 0 | 883-1,715 |
+| `5be21b5` | 4.2-5.2 | 934-1,441 | 0 | 300-440 | 0 | 806-1,450 |
+
+So most of the gain in those two files is the four commits'. Other sizes and caps showed what they
+had left. `thin_links` played 99.57 to 99.66% at `db3d86c`, and 99.47 to 99.62% at the end. The likely
+price is that a speaker now gives up its direct routes while a view waits.
+
+## Other sizes and caps
+
+Both files were played with other sizes and caps, and the fault search had ten seeds in which a call
+of 5 to 14 broke promise 5 under 0.9 to 1.8 Mbit/s. Each cause was found by summing a peer's
+datagrams by size and tenth of a second, beside its cap.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| A speaker sent twice its cap for 30 s, and a call of 16 never formed | Links opened behind its full queue took that for their base. Their waits disagreed with the others', the noise estimate rose to 120 ms, and nothing could exceed it | `overflow.rs`: a run of long waits is a standing queue, whatever they fit |
+| 3 Mbit/s from a leader of five | On a 2 ms round trip, each message went again in four copies every 20 ms to a peer that talked but could not hear | After one resend, the peer must show that it hears us |
+| Only the leader had a view for 2 s | A repeat of the proposal was queued ahead of the certificate. Then replies to those who probed for it starved its shards until they expired | No repeat behind our own backlog. Bulk gets a turn after 700 bytes of signals |
+| 2 s for a view of three, while 58 knocked | Answers are not paced | None is sent behind a queue |
+| A cap went from 470 kbit/s to none and back, four times in 3 s | A joiner's links understate waits, so the ladder's top rung won | A beaten cap is at most doubled |
+| Trees on wide links | Newcomers kept for 20 s a cap that a member had only assumed. A dropped speaker took the silence of the others for a flood | Hearsay ends with the seat. Only a seated speaker counts the starved |
+| `busy_call` was slower at 7 Mbit/s than at 3 | Its leader needs 35 Mbit/s, and was not thin above 6 | Any measured cap is thin |
+| Then eight handovers in a row, and a leave took 4 s | Each heir met the cap with its first view, and the rest still seemed wide | No relief above 2 Mbit/s, and each leader gets its own 3 s |
+
+Nine of the ten seeds then passed. In the tenth (81413) two calls share an uplink that neither fills.
+
+| `db3d86c` to `5be21b5`, six seeds | longest gap, ms | mean played, % | worst join, ms |
+| --- | --- | --- | --- |
+| 30 on 500 kbit/s | 380-15,960 to 100-620 | 93.0 to 97.6 | 1,879-5,044 to 1,615-2,486 |
+| 16 on 500 kbit/s | 160-660 to 180-260 | 98.6 to 99.1 | 927-5,438 to 1,659-2,393 |
+| 24, 500 kbit/s from mid-call | 240-1,360 to 180-500 | 94.0 to 96.1 | 892-1,771 to 1,083-1,949 |
+| 60, 600 kbit/s from mid-call | 1,400-2,560 to 560-880 | 72.7 to 90.9 | 1,444-3,641 to 1,388-2,903 |
+| 60, 1 Mbit/s from mid-call, four talking | 400-460 to 340-560 | 95.8 to 95.8 | 724-1,899 to 937-1,425 |
+
+Six seeds flatter the calls of 16 and 24. On the seeds used for tuning, builds near the last had a gap
+over 500 ms in one run of eight, and in 7 to 18 of 32 (21 before).
+
+The median join of a shortened `busy_call` at 7 Mbit/s went from 950 to 376 ms, and at 20 Mbit/s from
+617 to 322. The last 100 ms of each came from spreading above 50 ms instead of 150. With no cap its
+leader still sends 35 Mbit/s: nothing there tells it to spread, and spreading costs two more hops.
+
+### What failed
+
+- **Repeating a thin proposal sooner** (after 400 ms, not 740) did nothing for the tail of the vote in
+  calls of 8, 16 or 60.
+- **Lowering a known cap as quickly as one is first found.** A queue that drains at a third of real
+  time looks as if it stood, over 60 ms. Caps of 1,000 fell to 350. It now takes 180 ms.
+- **Never guessing under 1 Mbit/s on the word of starved listeners** kept false floods harmless, but
+  18 runs of 32 broke promise 5 at 500 kbit/s, against 7.
+- **Telling newcomers only of measured caps** ended the false ones, but slowed forming on a long, lossy
+  path from 6 s to as much as 10.
+- **Counting a member as busy at a quarter of its uplink.** Once members took turns to forward, joins
+  at 500 kbit/s were a third slower, probably because nobody was idle enough to escort. It is now 42%.
+
+### The fragile test
+
+`one_frame_to_everybody_nearly_always_finds_the_cap` demands 25% accuracy of 20 seeds. Of 200 seeds,
+2 to 4 were out, so any change to the random stream had about one chance in four of failing it. The
+test stands. The estimate now moves a quarter of the way to each long wait, not a sixteenth, and the
+200 then lay between 91 and 122%. `one_broadcast_finds_the_cap` is the weaker one: at 500 kbit/s, 12
+seeds of 100 were out, and 2 still are.
+
+## Still missed
+
+- **60 on 500 kbit/s** now form, in 10.5 to 11.4 s, where three of four never did at `fb5c5c1`. That is
+  over the 10 s of `progress`. The uplinks that were traced are full throughout, so it needs fewer
+  bytes, not better timers.
+- **A cap under about 700 kbit/s in mid-call** takes two guesses, each a full queue late.
+- **A member on 200 kbit/s** among 30 who all talk is under the lowest guess. Its queue stays full, and
+  many never hear it. The ten longest gaps were all in its own speech.
+- **Two calls on one uplink** would need one estimator for the device.
