@@ -54,7 +54,11 @@ a former member watch the list without ever appearing in it.
 | --- | --- | --- |
 | A merge recorded somebody's old leave in the winning call. The rule of `0247e01` then cut off their audio in the call where they still were | 18585, 76951, 326781 | Nobody who still takes part in the old call is excluded |
 | A peer that was leaving one relative while live in another played a frame through both. Frames were compared only from the start of a move | 23334, 79287, 81684 | Compare them whenever two relatives are held |
-| A peer finished following a successor after its own call had recovered, and had to merge back | seen in 29815, 69688, 76503 | It gives up following. This saves two moves, but was not what caused those gaps |
+
+One change was taken back. A peer would finish following a successor after its own call had recovered,
+and then merge back, so it was made to give up following. That cured no seed and broke two (720423,
+713549). To give up is to *leave* the successor, which believes the dropped but not those who have left.
+With its tickets cancelled it then believed nobody of the original, and the calls stayed apart.
 
 ## When no ticket is shared
 

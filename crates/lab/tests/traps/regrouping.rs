@@ -357,12 +357,17 @@ fn a_successor_and_its_own_successor_agree_on_which_goes_on() {
 }
 
 #[test]
-fn nobody_follows_out_of_a_call_that_has_just_got_its_quorum_back() {
-    let mut call = call_by_hand(5);
-    call.split(&["0,1", "2,3", "4"]).advance(2_000);
+fn a_follower_whose_call_recovers_does_not_become_a_stranger_to_the_successor() {
+    let mut call = call_by_hand(3);
+    call.split(&["0", "1", "2"]).advance(2_000);
     regroup(&mut call, &[2]);
-    call.advance(100).heal().advance(5).take_events();
-    call.command(3, |peer, now, id| peer.regroup(now, id)).unwrap();
-    call.advance(3_000).becomes_call_of("0-4", 100);
-    assert!(!call.take_events().iter().any(|it| matches!(it, (3, Event::Moved { .. }))));
+    churn_views(call.advance(100), 2, 1);
+    call.advance(5_000).split(&["0,2", "1"]).advance(1_000).split(&["1,2", "0"]).advance(1_000);
+
+    // To give up would be to leave the successor, which then believes nobody of the original.
+    call.heal();
+    for person in [0, 1] {
+        call.command(person, |peer, now, id| peer.regroup(now, id)).unwrap();
+    }
+    call.advance(5_000).becomes_call_of("0-2", 100);
 }

@@ -149,12 +149,6 @@ impl Membership {
         self.stirred = true;
     }
 
-    /// Whether a quorum is in touch, or one of its members looks after our return. On a channel the
-    /// ranking of calls decides instead.
-    pub fn has_recovered(&self, now: Time) -> bool {
-        self.post.is_none() && (self.presence.is_quorate() || self.seeker.is_sponsored(now))
-    }
-
     pub(super) fn seek(&mut self, now: Time) {
         if self.is_stand_in() {
             return;

@@ -325,9 +325,7 @@ impl Peer {
     fn pursue_merge(&mut self, now: Time, at: usize) -> bool {
         let Part::Merging { into, until, leads_others } = self.calls[at].part else { return false };
         self.report_refusal(now, at, into, leads_others);
-        // To follow out of a call that has come back would only lead to a merge the other way.
-        let needless = !leads_others && self.calls[at].membership.has_recovered(now);
-        let Some(trial) = self.position(into).filter(|_| now < until && !needless) else {
+        let Some(trial) = self.position(into).filter(|_| now < until) else {
             self.calls[at].membership.renew_offer();
             let rest = if leads_others { REST } else { Duration::ZERO };
             self.calls[at].part = Part::Own { merge_after: now + rest };
