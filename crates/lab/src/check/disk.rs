@@ -1,6 +1,6 @@
 //! The promise about the disk, less the nonces, which need the keys and are checked with them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use muster_node::CallId;
 
@@ -17,8 +17,9 @@ use crate::report::Promise;
 struct Disk {
     life: usize,
     installed: u32,
-    /// The write under way: when it was issued, and the view in it.
-    writing: Option<(Micros, u32)>,
+    /// The writes under way, oldest first: when each was issued, and the view in it. One of a record
+    /// that has since been forgotten can be ahead of the new record's first.
+    writing: VecDeque<(Micros, u32)>,
     synced: u32,
     /// The newest view ever reported saved, and when.
     reported: (u32, Micros),
@@ -62,16 +63,19 @@ impl Disk {
             Note::Installed(id, _) => {
                 self.installed = id.number;
                 // The actions of one instant may come in any order.
-                if let Some((_, view)) = self.writing.as_mut().filter(|(at, _)| *at == noted.at) {
+                if let Some((_, view)) = self.writing.back_mut().filter(|(at, _)| *at == noted.at) {
                     *view = id.number;
                 }
             }
-            Note::WriteIssued => self.writing = Some((noted.at, self.installed)),
+            Note::WriteIssued => self.writing.push_back((noted.at, self.installed)),
             Note::WriteDone { synced } => {
-                let written = self.writing.take().filter(|_| synced);
+                let written = self.writing.pop_front().filter(|_| synced);
                 self.synced = written.map_or(self.synced, |(_, view)| view);
             }
-            Note::Forgot => (self.synced, self.owed) = (0, 0),
+            Note::Forgot => {
+                (self.synced, self.owed) = (0, 0);
+                self.writing.iter_mut().for_each(|(_, view)| *view = 0);
+            }
             Note::Saved(id) => return self.saved(case, id.number, noted.at),
             _ => {}
         }
