@@ -64,6 +64,12 @@ def only_the_seated_hear(history: History) -> Iterator[Finding]:
             spoken = sum(50 * history.seconds_seating(speaker, hearing.who, *s) for s in spans)
             listed = any(history.seconds_seating(hearing.who, speaker, *s) for s in spans)
             listed = listed or history.is_saving(hearing, speaker)
+            # It also has its seat in the next call, and hears that, before it says that it moves.
+            for move in history.all("moved", hearing.who):
+                if move.data["call"] == hearing.data["call"] and 0 < move.at - hearing.at < REKEY_S:
+                    ahead = (move.data["successor"], since, until)
+                    if seconds := history.seconds_seating(speaker, hearing.who, *ahead):
+                        spoken, listed = max(spoken, 50 * seconds), True
             companions = any(
                 {hearing.who, speaker} <= side
                 and split < hearing.at < healed + COMPANIONS_S + SETTLE_S
