@@ -141,3 +141,91 @@ rekey_storm 0 air 184/191/191 by 32/94/136 rm 206 drop - rekey 75/75 gap 40/60 9
 leader_dies 0 air 537/623/623 by 32/97/489 rm - drop 2195 rekey 505/505 gap 40/160 99.71% ev 0 v 0
 split_33_27 0 air 303/475/475 by 120/212/259 rm 375 drop 2051 rekey 96/96 gap 40/160 99.69% ev 0 v 0
 ```
+
+## Cutting the tails
+
+The slowest waits of each scenario were read in the simulator's timeline. Nearly all had met a fault,
+and then sat out a timer that had nothing more to tell.
+
+| Wait | What it waited for | Change (`9609521`) |
+| --- | --- | --- |
+| A leader dies with a proposal out | The heir's first phase only collected the votes, and the next view needed another | Votes go to the heir when the leader is late, before it is suspected |
+| A leader of an idle call dies | A heartbeat, though a join was waiting | The senior members watch closely while any change waits |
+| A small call regains its quorum, with one member long dead | 520 ms of silence counted afresh, before the drop that the join needs | Two rounds of probes, 240 ms. Witnesses need one, as their quorum may be younger |
+| One of three dies just as somebody joins | The same 520 ms, which leave time to find a relay | 420 ms. A majority must agree, so no relay is needed |
+| A restarted member's vote is needed | 430 ms until round 0 was called slow | 180 ms, if the others have not even acknowledged it |
+| A ballot outlasts an outage | Its repeat, up to 1.1 s after the heal | It is repeated at the heal |
+
+Simulated, `db3d86c` against `5be21b5`, on seeds 9301 to 9306:
+
+| | on the air p99 | mean of each run's slowest five | remove p99 | false evictions |
+| --- | --- | --- | --- | --- |
+| `leader_lost` | 429-494 to 375-428 | 481 to 417 | 300-448 to 234-408 | 0 to 0 |
+| `small_calls` | 594-946 to 487-778 | 817 to 623 | 359-716 to 267-485 | 1 to 2 |
+
+The two evictions are drops that were proposed before their call froze, and had to be finished 6 and
+11 s later. With 8% loss in bursts and 40 ms of jitter, `small_calls` had one in four runs, against
+three before. A call of 40 at 50 ms and 5% loss, whose leader is not spared, showed no change. The fault
+search failed one of 3,616 seeds both before and after, and then three of 7,836 others, all with a
+regroup. Two of those three had passed before.
+
+### What was left
+
+- **`busy_call`** has a simulated p99 of 240 ms and a median of 180: a join waits for one view in
+  flight. The rest of its real tail is the machine's.
+- **`split_33_27`'s** p99 is one sample, the joiner whom the minority refused. Its sponsors need seats
+  first (two views), then comes its own, and it fetches from them. Having an unseated member keep and
+  pass on its request would save 150 ms at most, and could seat somebody who was told no. Not built.
+- **`remove_ms` in `busy_call`** had a few samples of 300 to 1,000 ms in most runs. The one that was
+  traced to its end came from a member that changed keys at once, was later cut off, and on its return
+  sent one frame to a companion under a key from before the leave. The checker charged it for the time
+  until the cut. `46e7b4f` stops that. The frame is real, and those who left could read it.
+
+### With real processes
+
+`bench/on_air.py --seed N thin_links,cap_in_mid_call,leader_lost,small_calls,busy_call`, the two
+commits alternately, on a machine that others shared. The load is that before each run.
+
+`small_calls` and the two thin scenarios gain in every pair. `leader_lost` does not, and `busy_call` is
+slower in two pairs of three, while the load rose. Two more runs of `leader_lost` on each of
+`db3d86c` and `5be21b5`, all four at once under a load of 47, gave 852 to 916 ms alike. So the simulated
+gain in `leader_lost` is not confirmed here.
+
+```text
+fb5c5c1 9401 load 9.48
+thin_links 0 air 804/1460/1460 by 45/277/559 rm 1144 drop 2982 rekey 790/790 gap 60/200 99.56% ev 0
+cap_in_mid_call 1 air 981/5115/5115 by 97/401/849 rm 5854 drop 5307 rekey 856/856 gap 460/740 96.98% ev 0
+leader_lost 0 air 199/531/601 by 50/116/153 rm 495 drop 2226 rekey 352/370 gap 20/40 99.35% ev 0
+small_calls 0 air 177/733/853 by 73/111/143 rm 641 drop 2217 rekey 64/81 gap 40/180 99.21% ev 0
+busy_call 0 air 190/280/324 by 43/107/147 rm 235 drop 2276 rekey 112/244 gap 20/60 99.34% ev 0
+5be21b5 9401 load 14.85
+thin_links 0 air 584/1024/1024 by 42/260/444 rm 826 drop 2953 rekey 280/280 gap 60/140 99.56% ev 0
+cap_in_mid_call 0 air 520/1000/1000 by 40/228/406 rm 976 drop 2753 rekey 269/269 gap 340/380 98.19% ev 0
+leader_lost 0 air 205/614/767 by 54/122/161 rm 458 drop 2270 rekey 214/515 gap 20/40 99.37% ev 0
+small_calls 0 air 178/553/592 by 80/112/144 rm 589 drop 2237 rekey 66/190 gap 20/20 99.21% ev 0
+busy_call 0 air 198/270/282 by 47/112/156 rm 218 drop 2280 rekey 107/136 gap 20/120 99.34% ev 0
+fb5c5c1 9402 load 16.58
+thin_links 1 air 989/1687/1687 by 160/529/733 rm 1395 drop 3786 rekey 1315/1315 gap 80/220 99.53% ev 0
+cap_in_mid_call 3 air 1076/4569/4569 by 180/547/890 rm 3154 drop 5453 rekey 1372/1372 gap 360/400 97.98% ev 0
+leader_lost 0 air 207/544/559 by 58/124/162 rm 504 drop 2262 rekey 341/380 gap 20/40 99.38% ev 0
+small_calls 0 air 184/753/960 by 84/118/150 rm 632 drop 2214 rekey 69/241 gap 20/40 99.22% ev 0
+busy_call 0 air 204/342/467 by 54/120/163 rm 289 drop 2279 rekey 110/308 gap 20/60 99.36% ev 0
+5be21b5 9402 load 13.27
+thin_links 3 air 774/1598/1598 by 94/373/634 rm 912 drop 3443 rekey 904/904 gap 80/160 99.50% ev 0
+cap_in_mid_call 0 air 706/1103/1103 by 79/296/569 rm 997 drop 2960 rekey 290/290 gap 300/380 98.16% ev 0
+leader_lost 0 air 231/567/740 by 63/138/187 rm 647 drop 2295 rekey 221/511 gap 20/40 99.38% ev 0
+small_calls 0 air 190/549/733 by 95/123/158 rm 563 drop 2395 rekey 69/351 gap 20/40 99.21% ev 0
+busy_call 0 air 229/390/599 by 59/136/187 rm 278 drop 2318 rekey 125/144 gap 20/40 99.37% ev 0
+fb5c5c1 9403 load 40.36
+thin_links 3 air 876/1681/1681 by 113/436/678 rm 1133 drop 3270 rekey 766/766 gap 60/300 99.52% ev 0
+cap_in_mid_call 3 air 707/2992/2992 by 40/271/466 rm 2462 drop 3133 rekey 1357/1357 gap 340/360 97.80% ev 0
+leader_lost 0 air 236/550/643 by 64/139/190 rm 506 drop 2260 rekey 363/397 gap 20/40 99.39% ev 0
+small_calls 0 air 189/745/908 by 82/118/151 rm 434 drop 4082 rekey 67/150 gap 20/40 99.22% ev 0
+busy_call 0 air 228/344/391 by 59/133/186 rm 277 drop 2334 rekey 128/156 gap 20/60 99.38% ev 0
+5be21b5 9403 load 44.93
+thin_links 0 air 688/1026/1026 by 66/342/566 rm 933 drop 2694 rekey 291/291 gap 60/160 99.58% ev 0
+cap_in_mid_call 0 air 524/850/850 by 43/245/405 rm 857 drop 2817 rekey 286/286 gap 300/360 98.53% ev 0
+leader_lost 0 air 230/443/494 by 61/135/185 rm 408 drop 2417 rekey 221/243 gap 20/20 99.38% ev 0
+small_calls 0 air 196/627/753 by 86/124/158 rm 460 drop 2735 rekey 72/244 gap 20/40 99.23% ev 0
+busy_call 0 air 228/417/454 by 59/136/185 rm 329 drop 2384 rekey 138/162 gap 20/60 99.37% ev 0
+```

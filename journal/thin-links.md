@@ -169,6 +169,7 @@ datagrams by size and tenth of a second, beside its cap.
 | Then eight handovers in a row, and a leave took 4 s | Each heir met the cap with its first view, and the rest still seemed wide | No relief above 2 Mbit/s, and each leader gets its own 3 s |
 
 Nine of the ten seeds then passed. In the tenth (81413) two calls share an uplink that neither fills.
+A later search found gaps of 540 and 760 ms in two calls of six (92901, 39792), which were not traced.
 
 | `db3d86c` to `5be21b5`, six seeds | longest gap, ms | mean played, % | worst join, ms |
 | --- | --- | --- | --- |
