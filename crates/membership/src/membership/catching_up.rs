@@ -136,6 +136,14 @@ impl Membership {
             return;
         };
         sources.sort_unstable();
+        // Strangers who claim news can come without end, so every other retry is for a member.
+        let is_listed = |peer: &Incarnation| {
+            self.presence.contact(peer).is_some_and(|contact| since(&contact.device).is_some())
+        };
+        let tries = self.catch_up.tries;
+        if tries > 0 && tries.is_multiple_of(2) && sources.iter().any(|it| is_listed(&it.1)) {
+            sources.retain(|it| is_listed(&it.1));
+        }
         let own_since = since(&self.me.0).unwrap_or_default();
         let CatchUp { behind_since, fetched_at, tries, answered, referred, asked, .. } =
             &mut self.catch_up;
