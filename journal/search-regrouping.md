@@ -12,6 +12,7 @@ seen to fail without it.
 | --- | --- | --- | --- | --- |
 | `db3d86c` | 95 | 18 | 16 | 3 |
 | `7ff77a7` | 35 | 8 | 5 | 0 |
+| `c70c7ab` | 22 | 5 | 3 | 0 |
 
 ## The first round
 
@@ -44,6 +45,7 @@ drives the peer and not the session. Its test runs real processes.
 | A restarted member was left alone, and followed an offer into a dead call for 15 s | 15100 | It gives up at the first refusal, and regroups | A lone restart usually regroups before any offer comes |
 | Only one member knew an address of the original, and it asked there every 10 s for each member of its call. Then it was refused, though another would have got in | 90833 | Every 4 s, and who is refused tells the rest where | Neighbours were tested with seekers, not scouts |
 | The only member in touch with all 37 left a rival's ballot alone for 5 s, though the rival's heartbeat said that it had no quorum | 41333 | Such a rival gets about a second. None at all broke an existing test, since its word may be out of date. **No named test**: two short schedules did not provoke it | The wait grows with the round, and only a large call reaches round 9 |
+| A peer without a quorum fetches from anybody who claims a newer view, the freshest first. An intruder knocked under ever new keys, so a laggard that did not know of its seat asked nobody else, and the call needed its vote | 10627 | Every other retry goes to a member of its own view. **No named test**: the schedules tried had a listed laggard, which ranks strangers last already | The flood tests knock only at peers with a quorum |
 
 For the leaver, the other choice was to show the list to any knocker with an open ticket. That would let
 a former member watch the list without ever appearing in it.
@@ -56,8 +58,8 @@ a former member watch the list without ever appearing in it.
 | A peer that was leaving one relative while live in another played a frame through both. Frames were compared only from the start of a move | 23334, 79287, 81684 | Compare them whenever two relatives are held |
 
 One change was taken back. A peer would finish following a successor after its own call had recovered,
-and then merge back, so it was made to give up following. That cured no seed and broke two (720423,
-713549). To give up is to *leave* the successor, which believes the dropped but not those who have left.
+and then merge back, so it was made to give up following. That cured no seed and broke others (720423,
+713549, 5767, 61174). To give up is to *leave* the successor, which believes the dropped but not those who have left.
 With its tickets cancelled it then believed nobody of the original, and the calls stayed apart.
 
 ## When no ticket is shared
@@ -100,3 +102,6 @@ ticket made five new failures, since a peer refused by its own call waited for a
   within about 1.5 s, the others record it as having left, and it needs a ticket (15892, 51585, 67643).
 - A drop that was voted before a heal is still finished after it. The return usually takes a few round
   trips, but over 500 ms if a new split hides the next leader (69688, 76503).
+- A merge can take over 500 ms to seat a peer that the winner has just dropped (22360, 16527).
+- When every vote is needed and 12% of packets are lost, each failed ballot lengthens the wait for the
+  next. A call of 24 took 14 s (59476).
