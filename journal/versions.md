@@ -32,3 +32,9 @@ The settings, the addresses and the tombstones have no room for a version: a tom
 name. Rather than four small formats there is one `format` file, which rises with any of them. It also
 covers the saved notices, where refusing on the digit would let one rotten bit keep a peer from starting.
 It is written without a sync, and a home that lacks it is taken as ours, so a first start is no slower.
+
+## The fixture
+
+`tests/saved/1` holds two homes, written by the source at `e84bc95`. Parsing them would prove little, so
+the test starts both, and they must resume their saved call and hear each other. It removes the
+remembered addresses first, since those ports may be another test's.

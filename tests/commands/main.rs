@@ -9,6 +9,7 @@ mod organisation;
 mod page;
 mod restarts;
 mod rings;
+mod saved_homes;
 mod sound;
 mod support;
 mod tickets;

@@ -1,0 +1,140 @@
+//! The homes that released versions have saved, and files of later versions.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use nix::sys::signal::Signal;
+use serde_json::json;
+
+use crate::support::{Device, Process, eventually};
+
+/// Ann's home and Bob's, as format 1 has them. They stay as they are for as long as it is read.
+/// Their keys were made for these tests, and guard nothing.
+const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/1");
+
+/// Every file under `folder`, by its path from there.
+fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut found = BTreeMap::new();
+    for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        let (path, name) = (entry.path(), PathBuf::from(entry.file_name()));
+        if path.is_dir() {
+            found.extend(files(&path).into_iter().map(|(rest, bytes)| (name.join(rest), bytes)));
+        } else if path.is_file() {
+            // A running peer may have just renamed it.
+            found.extend(fs::read(path).map(|bytes| (name, bytes)));
+        }
+    }
+    found
+}
+
+fn copy(from: &Path, to: &Path) {
+    for (path, bytes) in files(from) {
+        fs::create_dir_all(to.join(&path).parent().unwrap()).unwrap();
+        fs::write(to.join(path), bytes).unwrap();
+    }
+}
+
+/// A copy of a saved home, less the addresses: those ports may be another test's by now.
+fn saved(name: &'static str) -> Device {
+    let device = Device::new(name);
+    copy(&Path::new(SAVED).join(name), &device.home);
+    assert!(!muster_node::remembered(&device.home).is_empty());
+    fs::remove_file(device.home.join("neighbours")).unwrap();
+    fs::remove_file(device.home.join("port")).unwrap();
+    device
+}
+
+fn text(path: &Path) -> &str {
+    path.to_str().unwrap()
+}
+
+/// Ann keeps the organisation's key, has a card and a notice, has left a channel and one call,
+/// and loses power in another. Bob has no card.
+#[test]
+#[ignore = "it writes the fixture of a new format"]
+fn write_the_saved_homes() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let (roster, cards) = (bob.home.with_file_name("roster"), bob.home.with_file_name("cards"));
+    fs::write(&roster, "name,callsign,channels\nAnn,MED-7,MED-1\nLou,LOG-2,\n").unwrap();
+    ann.ask(&["org", "create", "Relief"]);
+    ann.ask(&["org", "enrol", "--roster", text(&roster), "--out", text(&cards)]);
+    ann.ask(&["init", text(&cards.join("MED-7.card"))]);
+    ann.ask(&["org", "revoke", "LOG-2"]);
+    let ((mut anns, _), (mut bobs, _)) = (ann.up(&[]), bob.up(&[]));
+    ann.ask(&["leave", "MED-1"]);
+    for call in ["Ended", "Saved"] {
+        let ticket = ann.start(&["call", "--call", call]).ticket();
+        bob.start(&["join", &ticket]).next("view");
+        bobs.hears(&["Ann"]);
+        anns.until("view", |view| view["call_name"] == call && view["number"] == 2);
+    }
+    ann.ask(&["leave", "Ended"]);
+    bob.ask(&["leave", "Ended"]);
+    for (device, process) in [(ann, anns), (bob, bobs)] {
+        let has = |end| files(&device.home).keys().any(|path| text(path).ends_with(end));
+        let logged = || device.words(&["log", "--call", "Saved"]).contains("Bob joined");
+        eventually(|| (has(".ended") && has("neighbours") && logged()).then_some(()));
+        process.signal(Signal::SIGSTOP);
+        let folder = Path::new(SAVED).join(device.name);
+        assert!(!folder.exists(), "a released format's fixture is never written again");
+        copy(&device.home, &folder);
+    }
+}
+
+#[test]
+fn the_saved_homes_open_whole() {
+    let [ann, bob] = ["Ann", "Bob"].map(saved);
+    let audit = ann.ask(&["log", "--verify", "--call", "Ended"]);
+    assert_eq!(audit["event"], "verified");
+    assert_eq!(ann.ask(&["notice"])["notices"][0]["callsign"], "LOG-2");
+    let backup = ann.ask(&["org", "backup", text(&ann.home.with_file_name("backup"))]);
+    assert_eq!(json!([backup["cards"], backup["revoked"]]), json!([2, 1]));
+
+    let (mut anns, address) = ann.up(&[]);
+    let mut bobs = bob.command(&["join", "--audio", "synthetic", "--listen", "127.0.0.1:0"]);
+    bobs.args(["--via", &address]);
+    let _bobs = Process::spawn(bobs);
+    let view = anns.until("view", |view| view["number"].as_u64() > Some(2));
+    assert_eq!(json!([view["call_name"], view["members"]]), json!(["Saved", ["Ann", "Bob"]]));
+    anns.hears(&["Bob"]);
+    assert!(!anns.printed("record_lost"));
+    let status = ann.ask(&["status"]);
+    assert_eq!(status["card"]["callsign"], "MED-7");
+    assert_eq!(status["channels"][0]["place"], "out");
+    assert_eq!(status["calls"].as_array().map(Vec::len), Some(1));
+    assert_eq!(bob.ask(&["status"])["name"], "Bob");
+
+    // The next tombstone is numbered after the saved one only if that was understood.
+    bob.ask(&["leave"]);
+    let buried = |serial| files(&bob.home).keys().any(|path| text(path).ends_with(serial));
+    eventually(|| (buried(".0.ended") && buried(".1.ended")).then_some(()));
+}
+
+#[test]
+fn a_file_of_a_later_version_is_refused_and_left_as_it_is() {
+    let card = Path::new(SAVED).join("Ann/card");
+    let (up, init) = (["up", "--listen", "127.0.0.1:0"], ["init", "--replace", text(&card)]);
+    let cases: [(_, _, _, &[&str], _); 8] = [
+        ("Ann", "format", "muster-home ", &up, 23),
+        ("Ann", "format", "muster-home ", &init, 23),
+        ("Bob", "identity", "muster-identity ", &up, 23),
+        ("Bob", "identity", "muster-identity ", &init, 23),
+        ("Ann", "card", "MUSTERCARD", &up, 23),
+        ("Ann", "card", "MUSTERCARD", &init, 23),
+        ("Ann", "organisation/register", "MUSTERREGISTER", &["org", "create", "New"], 23),
+        ("Ann", "log/00000001.jsonl", "{\"muster_log\":", &["log"], 50),
+    ];
+    for (name, file, label, command, status) in cases {
+        let device = saved(name);
+        let ours = fs::read_to_string(device.home.join(file)).unwrap();
+        let later = ours.replacen(&format!("{label}1"), &format!("{label}2"), 1);
+        assert_ne!(later, ours, "{file}");
+        fs::write(device.home.join(file), later).unwrap();
+        let before = files(&device.home);
+        let reason = if status == 23 { "bad_home" } else { "bad_log" };
+        let message = device.run(command).fails(status, reason);
+        assert!(message.contains("another version of Muster"), "{file}: {message}");
+        assert!(files(&device.home) == before, "{file}: {command:?} changed the home");
+    }
+}
