@@ -170,3 +170,8 @@ or of disks and nonces. `scenarios/` is unchanged.
 | From outside: the log's talk may be off by 2 s for each stretch or life, not 1.5 s for each stretch | **Looser,** and outside the promises | A short stretch of talk missing from the log |
 | A ring's client is ended by SIGTERM, not SIGINT (`3677875`) | **Yes.** It handles neither, and a shell's background jobs ignore SIGINT | Nothing |
 | The drill of two and two starts as one call (`60be44f`) | **Yes.** Its cut had leaked, and its assertions stand | Nothing: another drill starts all at once |
+| Old-key frames that begin after the sender's stay are left out (`46e7b4f`) | **Yes:** the promise is about members who stay | A cut-off member going back to an old key shows in no figure. Secrecy is still checked on those frames |
+| Finished writes are matched in order (`e8f5dad`) | **Stricter,** with a test that must break | Nothing found |
+| A test of a rule that was taken back is replaced (`ce07013`) | **Yes.** Both demand one call in the end | A needless move out of a call that has recovered |
+| From outside: the next call counts for 2 s before `moved` (`3ffa895`) | **Yes** for promise 2: only while the speaker's view there seats the listener | Nothing found |
+| From outside: a tablet that a merge leaves behind need not be told (`c869ed9`) | **No.** The check was right, and the product falls short. The new claim that its tickets admit nobody is a gain | That the tablet stays cut off with no reason given. It is a stated limit, and still open |

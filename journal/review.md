@@ -71,3 +71,13 @@ These are in the [threat model](../docs/threat-model.md#limits). They follow fro
 - Opus's copy of the frame before crosses a join. Closing that would restart every speaker's encoder at each
   view, which all listeners would pay for.
 - One stray byte still earns one knock. That is how a member who has moved is found again.
+
+## The last changes
+
+The changes to `crates/` from `db3d86c` to `4f086ba` were then read for safety. None touches what makes a vote
+or a certificate valid. Three are worth knowing, and the first two are in the threat model:
+
+- Without a quorum, a member talks on under its last key even if a certificate has outdated it (`af07786`).
+  Promise 2 holds, since those frames are of the older view. But only the link's seal keeps them from the removed.
+- A call now tells its people of somebody with a cancelled ticket (`dbd4a46`). The name is that person's own word.
+- A hurried drop needs a shorter silence (`9609521`). It still needs a majority, and the dropped return by themselves.
