@@ -104,4 +104,9 @@ ticket made five new failures, since a peer refused by its own call waited for a
   trips, but over 500 ms if a new split hides the next leader (69688, 76503).
 - A merge can take over 500 ms to seat a peer that the winner has just dropped (22360, 16527).
 - When every vote is needed and 12% of packets are lost, each failed ballot lengthens the wait for the
-  next. A call of 24 took 14 s (59476).
+  next. A call of about 20 took 14 s (59476).
+- A device asks for a seat, hangs up and restarts. Its request was only in memory, so it forgets the
+  call though the request then wins. If others restart too, the call needs that vote and freezes
+  (409381). Saving the request with the record should cure it, and has not been tried.
+- Both members of a call move and restart, so no address works and neither can make a ticket. The lab
+  has no discovery, yet its checker demands progress (402471).
