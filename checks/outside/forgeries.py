@@ -45,7 +45,9 @@ def expelled_and_heard(history: History) -> None:
 
 
 def earlier_frames(history: History) -> None:
-    history.all("hearing")[0].data["speakers"][0]["frames"] += 50
+    for hearing in history.all("hearing"):
+        for heard in hearing.data["speakers"]:
+            heard["frames"] += 50
 
 
 def older_view(history: History) -> None:
