@@ -1,111 +1,136 @@
 # The promises, checked from outside
 
 The lab and the protocol grew up together, so they may share a blind spot. `checks/outside` was
-written by a model that had read neither: only the five promises, the required command line, the
-README, `docs/` and `muster --help`. It drives real processes with `--json --audio synthetic`, records
-what each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says
-how to run it.
+written by models that had read neither: only the five promises, the required features, the README,
+`docs/` and `muster --help`. It drives real processes with `--json --audio synthetic`, records what
+each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
+to run it.
 
-**Commit checked: `1615132`.** Everything held in one whole run with a new seed, 4. It was a release
-build, on one shared 32-core machine with a load average of 5 to 14, at `nice -10`, and took 182 s.
+**Commit checked: `e84bc95`**, a release build. Every promise held in both runs, each made once with a
+new seed. One lesser fault is [open](#what-it-found).
 
-Earlier, everything held at `0a49cc1` (seed 3, load 11 to 14) and at `4f6563e` (seed 2, no LTO, load
-near 65). The run before those, with seed 1, raised one alarm: the slow disk below.
+| Run | What | Longest gap |
+| --- | --- | --- |
+| One machine, seed 41 | 31 stories in 290 s, at `nice -10` on a shared 32-core virtual machine with a load of 7 to 13 | 200 ms, as a link went over to a relay |
+| Four machines, seed 42 | 25 people on one channel and two who ring, for 170 s and 260 views. The 4-core virtual machines were at two sites, with a round trip of 50 ms and 1% loss between them. From outside came a 12 s cut of one host, a power loss of another, a 12 s cut between the sites, and a power loss of all four | 162 ms |
+
+On four machines a start led to a view in 114 ms at the median and 2.4 s at worst, over 119 starts
+away from the outages. When the judge was not told of the outages of an earlier run, it raised over
+5,000 alarms.
 
 ## What is promised, and the result
 
+Counts are single checks: on one machine, then on four.
+
 | Promise | How it is checked | Result |
 | --- | --- | --- |
-| **One view:** one list for each number | Every `view` line of one call and number is equal, and seats its reporter | held, 3,284 checks with the next row |
-| A majority chose it | A majority of the view before ran within 2 s of its first report; a frozen call keeps its view for 30 s | held |
-| **Secrecy:** the removed hear nothing | No listener plays more frames than were spoken while the speaker's view seated it. No media leaves for the dropped | held, 19,501 checks in all |
-| A joiner hears nothing earlier | Its first frame counts fit the time since it was seated | held |
-| The expelled stay out | With a new ticket and name, an old disk, or expelled while asleep or cut off: status 15. Old tickets: status 11 | held |
-| An eavesdropper gets no name, device key or call id | Searched for in 163,000 tapped datagrams | held |
-| **Disk:** saved before reported | With each sync delayed 0.4 s by `strace`, three `view` lines each come at least that late | held, 3,448 checks in all |
-| Never an older view | None is reported after an intact restart. With any disk, audio resumes only in a newer view | held |
-| No nonce is reused | No tag and counter on the wire come twice with different bytes, across restarts too | held for links |
-| A call survives a blackout | Six in a row, three of them with two of five disks old, wiped or garbled | held |
-| **Minority:** talks on, changes nothing | 5 from 4 with the leader among the 4, 3 from 3, and a leader that hears nobody. Joins are refused and leaves go unrecorded | held, 57 checks in all |
-| The sides merge unaided | After splits of 0.3 to 9 s, and after both halves have regrouped | held |
-| **Time:** a new key within 2 s | Each undisturbed member reports a view within 2 s of the first who does | held, 12,518 checks with the next row |
-| No gap over 500 ms | Each second of each staying pair | held: 200 ms at worst, in the story of a link that goes over to a relay |
-| Joins, leaves, drops and returns end within 10 s | Under steady churn, the leader and another member each suffer SIGKILL, SIGSTOP, and intact, old, garbled, truncated and missing records. Also storms in a call of 20 | held, 202 checks |
-| Expulsions and `--ask` go to the people, and can fail | Three of six cannot expel, four can; a denied guest gets status 16 | held, 30 checks |
-| Regrouping | Refused with a quorum; nobody follows unasked; old tickets and latecomers find the successor; a lone member regroups itself | held, 16 checks |
-| Junk changes nothing, and a stranger gets no more than it sent | Seven kinds of flood at up to 108 MB/s, and one copied knock (646 bytes earn 202) | held: 40 ms at worst, against 100 |
-| No packet is over 1,280 bytes | The tap | held |
-| Bad input gets its status and a message, and loses nothing | Damaged, cancelled and pasted tickets; a ticket whose issuer left; nobody reachable (8 s); a frozen call (30 s); a port or home in use; a bad address, home, identity, name or scenario; no peer; unknown and ambiguous names | held, 33 checks |
-| The commands do as documented | Ctrl-C, SIGTERM, a second Ctrl-C, `leave`, `call --new`, `join --add`, saved calls, no resuming after a hang-up, no undocumented exit status | held, 426 checks |
+| **One view** | Every `view` line of one call and number is equal, and seats its reporter. A majority of the view before was running, and each log names such a majority as its voters. A frozen call keeps its view for 30 s | held: 10,660; 9,174 |
+| **Secrecy** | No listener plays more frames than were spoken while the speaker's view seated it, and a joiner none from before. No audio leaves for the dropped or revoked, or before a ring is answered. The expelled stay out with a new ticket, a new name or an old disk. The muted are never heard, through merges, regroups and blackouts. The wire shows no name, channel, device key or call id | held: 26,050; 65,172 |
+| **Disk** | With each sync delayed 0.4 s, each `view` line comes that late; with a full disk, none comes. No older view after a restart, and audio only in a newer one, whatever the disk holds. No link's nonce comes twice. Six blackouts in a row, three with bad disks. On four machines, power losses that drop unsynced writes | held: 5,003; 5,447 |
+| **Minority** | Splits of 5/4, 3/3 and others, and a leader that hears nobody. The small side talks on, reports no view and records no leave. The sides merge unaided | held: 143; 231 |
+| **Time** | Each undisturbed member reports a view within 2 s of the first who does. No pair that stays has a gap over 500 ms, through merges of calls too | held: 17,247; 57,938 |
+| Joins, leaves, drops and returns end within 10 s | Under churn, the leader and others suffer SIGKILL, SIGSTOP, and intact, old, garbled, truncated and missing records. Storms in a call of 20. On four machines, each second, all who have been left alone for 10 s hear each other | held: 243; 1,778 |
+| Expulsions and `--ask` go to the people, and can fail | Three of six cannot expel, four can; a denied guest gets status 16 | held: 32 |
+| Regrouping | Refused with a quorum; nobody follows unasked; old tickets and latecomers find the successor; two successors become one | held: 16 |
+| Enrolment | Four kinds of spreadsheet and a restored key give the same cards; bad rows are named; 6,000 rows take under 10 s; a rerun changes only what changed | held: 93. 6,000 rows took 1.0 s |
+| A lost tablet | One notice spreads and expels it with nobody voting. Wiped, it cannot join or ring. A cut-off side is told that it still hears. After a merge it is out, and its tickets bring no guest. The replacement card works | held: 29; 7 |
+| Channels, found by multicast DNS alone | Five who start at once after a blackout are one call within 10 s. A team of four splits, both halves regroup and grow, and the heal makes one call of six. Calls meet while a leader dies and the link flaps. Another organisation's channel stays apart | held: 32. The drills took 2.2 s, and 0.1 s from the heal |
+| `up` | It opens no channel, joins muted, rejoins after a restart, and stays out of one that was left | held: 12 |
+| `ring` | Answered, declined, cancelled, busy, lost, too often, ambiguous, unreachable, unanswered for 45 s, and two who ring each other. A rung call ends after a minute out of touch | held: 27; 8 |
+| The log | Each row fits the views and what was done to that peer, so nobody was dropped without cause. No change is missing, and talk adds up. Every real log verifies, and none with a view missing, swapped or cut short, or with one of 300 flipped bits. `--csv` holds no formula | held: 12,429; 8,630 |
+| No secret on disk but the card | Homes, logs and output are searched for a ticket's and a card's secrets, raw and encoded | held: 66 |
+| Junk changes nothing, and earns no more bytes than it cost | Seven kinds of flood, and a copied knock | held: 18 |
+| No packet is over 1,280 bytes | The tap | held: 36 |
+| Bad input gets its status and a message | Tickets, cards, notices, rosters, homes, ports, addresses and names | held: 43 |
+| The commands do as documented | Signals, `leave`, `call --new`, `join --add`, saved calls, no undocumented exit status | held: 665; 139 |
+| The judges can fail | Each objects to a doctored copy of the run's own record | caught: 39; 18 |
 
-Each of the ten judges, and both rules about the wire, must also object to a doctored copy of the
-run's own record. All did.
+The docs' promises about NAT, IPv6, a change of network and `doctor` are left to `checks/networks`,
+which uses these judges but was not written blind.
 
 ## What it found
 
-**Junk could deafen a member.** At `205a3a8`, one thread sending random bytes that began with `0x10`
-or `0x14` cost a member over half of its incoming frames, with gaps of up to 579 ms. Other junk at the
-same rate cost nothing. The deaf peer used 8 to 14% of a core, against 50% under harmless junk, so it
-was sleeping while its socket overflowed: the driver lets media and pulses wait for its next beat.
-`4f6563e` fixes that. Floods in bursts were added afterwards, in case the fix needed a steady one.
+| Where | Fault | Now |
+| --- | --- | --- |
+| `db3d86c` | **A revoked tablet went on hearing those who held its notice.** Two calls of a channel merged, and only the winner knew that a tablet in the other was lost. It was kept out, so it "stayed behind", and the movers went on talking to it in the old call for up to 15 s. Nobody was warned | Fixed in `5be21b5`, whose author also found that it is sent the winner's ticket. That is now cancelled, but [a quick thief can use it](../docs/threat-model.md#limits) |
+| `db3d86c` | That tablet is never told why it is alone | **Open.** The threat model states it |
+| `db3d86c` | The log had no `ended` row after a hang-up in a frozen call | Fixed in `7275518` |
+| `dbd4a46` | If two views came together as a device entered another call of its channel, its log began at the second. Its own joining was missing, from the audit too | Fixed in `7275518` |
+| `205a3a8` | Junk that began with `0x10` or `0x14` cost a member over half of its frames, with gaps of up to 579 ms. It slept while its socket overflowed | Fixed in `4f6563e` |
 
-Seen, and within the promises:
+**The first run on four machines broke the promise of time** (`dbd4a46`, seed 2), twice: gaps of 1.0
+and 0.52 s. Each time the speakers of one host stopped reaching other hosts together, and the missing
+frames then arrived late, although a speaker resends none that old. That points to the tunnels
+between the machines, but nothing had measured them. The hosts now time each path with empty
+datagrams. The next run (`1426d7d`, seed 4) had no stall and no gap over 159 ms. The last had stalls
+of up to 156 ms. So the paths do stall, but that they did so for a second is inferred, not shown.
 
-- In one storm at `205a3a8`, over ten listeners lost the same living speaker for 227 to 340 ms after
-  the leader and another member were killed. The cause was not traced.
-- A member whose syncs take 0.4 s hears a newcomer at once, but is heard by it only 0.8 s later. In
-  between, `hearing` names the newcomer by a short device id, as `#285d9dc1`.
-- `call --new` takes a seat in each saved call for a few milliseconds in order to hang up, so the
-  others see two views.
-- A member that wakes after it was dropped can print `live` for under a millisecond between two
-  `returning` lines.
+Seen, and within what the docs say:
+
+- A member whose disk is full hears everybody, but from 1.5 s after the next view nobody hears it,
+  until there is room. It says so.
+- When many start on a channel at once, one of its short-lived calls can seat somebody who has already
+  entered another.
+- A 30-byte media packet, too short for a frame, left each member for an expelled one 0.3 s after the view.
+- A member that moves to another call can hear it for over a second before it says `moved`.
+- `call --new` takes a seat in each saved call in order to hang up, so the others see two views.
 
 ### Where the check itself was wrong
 
-Five alarms were the check's own. Each was traced in the record, and the rule changed to fit the
-docs. `--judge` then judged the same record again, except in the last case, which was in a story.
-[A second model reviewed these changes](changed-tests.md#the-check-from-outside).
+Each alarm was traced in the record, and the rule changed to fit the docs.
+Another model [reviewed some of the changes](changed-tests.md).
 
-| Alarm | What had happened | The rule now |
-| --- | --- | --- |
-| A woken member played someone who had gone | The frames had waited in its socket since before its drop | The span reaches back to the SIGSTOP, and the *number* of frames is bounded, which it was not before |
-| A regrouped peer played members of the old call | The documented overlap, told under the new id | The old call's views count for 3 s |
-| A slow disk played a newcomer before its `view` line | It plays on the certificate and reports on the sync | A committed view that seats both will do |
-| `call --new` never reported a view that seated it | Such calls are not mentioned | That peer is exempt in those calls |
-| A question never reached its third voter | Two noes had already closed it | Two vote no |
+| Alarm | The rule now |
+| --- | --- |
+| A woken member played someone who had gone: the frames had waited in its socket | The span reaches back to the SIGSTOP, and the number of frames is bounded |
+| A peer that had moved played members of the old call | The old call counts for 3 s, or 15 s for a speaker who stays behind |
+| A peer played members of the next call 1.3 s before it said `moved` | The next call counts for 2 s before that, if the speaker's view of it seats the listener |
+| A slow disk played a newcomer before its `view` line | A committed view that seats both will do |
+| A seated peer reported no view | Excused for `call --new`, for one that has moved away, and for a channel's seeker that entered another call |
+| A member with a full disk fell silent | A full disk is a disturbance. The member must still hear, and say that it is unheard |
+| "Audio" went to a revoked tablet | Only packets that can hold a frame count |
+| A left-behind tablet did not exit | It must be cut off and hear nobody. This is the open item above, not a fault of the check |
+| A log showed more talk than `hearing` | 2 s of slack for each life of the speaker |
+| A log named a voter `Sam Lee#7b1b…`, or showed a leave that nobody typed | Voters are matched by device; the last in a rung call hangs up unasked |
+| A ring was heard 0.00 s after its answer | Hosts' clocks may differ by 0.1 s |
+| Ctrl-C 2 ms after launch gave no status | Until the port is open it counts as a kill |
+| The home's `format` file was not mode 0600 | It need not be |
+| In the last run on four machines one forgery could not be made: the first `hearing` line was empty | It alters every line. The same record was judged again |
+| The lab broke `time` in the comparison below | The scenario allowed a frame 30 ms, less than forwarding takes. It allows 60 |
+| A join took four times the lab's, 60 ms of it before the port was open | Both clocks start with a running peer, and the launch is given apart |
 
 ## Does the lab tell the truth?
 
-A call of 12 on loopback takes eight newcomers, one a second, with everybody talking. The lab then
-plays the same. These are single runs on a busy machine.
+A call of 12 on loopback takes eight newcomers, one a second, with everybody talking. Then three of a
+call of 20 are killed. The lab plays the same. These are single runs.
 
-| | outside | lab | outside, `4f6563e` | lab, `4f6563e` |
-| --- | --- | --- | --- | --- |
-| On the air p50, ms | 67 | 28 | 85 | 31 |
-| On the air max, ms | 69 | 31 | 98 | 38 |
-| Longest gap, ms | 42 | 0 | 55 | 0 |
-| CPU for each frame played, µs | 28.7 | 27.5 | 34.6 | 34.6 |
+| | outside | lab |
+| --- | --- | --- |
+| On the air p50 / max, ms | 55 / 64 | 27 / 37 |
+| Before that, from launch until the port is open, p50, ms | 23 | not counted |
+| Longest gap, ms | 55 | 0 |
+| Longest gap when 3 of 20 die, ms | 100 | 60 |
+| CPU for each frame played, µs | 32.5 | 29.6 |
 
 - **CPU agrees.** Outside it is the scheduler's own count, over the frames in `status`.
-- **The lab's time to be on the air is lower than a user's.** Its newcomer is already running. Here
-  the clock starts at launch, and making a home and opening the port took 10 ms at the median. The
-  first frame is dated by counting back from `hearing`, which adds up to 20 ms. That leaves about
-  10 ms unexplained. The check demands only a factor of two plus 50 ms.
-- **The gaps are different things.** `hearing` gives the longest wait between two frames, at least
-  20 ms. The lab counts frames that missed their deadline, so its 0 allows waits of up to 150 ms.
-  The tap supports `hearing`: in the uneven split, the majority's longest pause on the wire was 56 ms
-  by Python's clock, and the longest gap that anybody reported 40 ms.
+- **Time on the air agrees within this check's error.** It dates a first frame by counting back from
+  `hearing`, which adds up to 20 ms, and up to 22 ms more where a forwarder holds frames. In a call
+  too small for forwarding, at `d5c9470`, it measured 37 ms against the lab's 25. The lab leaves out
+  the launch. The check demands only a factor of two plus 50 ms.
+- **The lab's gap is the smaller by design.** `hearing` gives the longest wait between two frames. The
+  lab counts frames that missed their deadline, so its 0 allows waits of up to 150 ms. With the deaths
+  its deadline is 60 ms. The check demands a factor of two plus 80 ms.
 
 ## What it cannot see
 
 - **Keys.** It sees that a removed member plays nothing and is sent nothing, not that its secrets
   would fail on a recorded frame. Nor does it see which key is in use, or SFrame's counters, which
   are inside the link's seal. A `view` line stands in for the new key.
-- **Votes.** It sees that a majority was running, not that it signed.
-- **Power loss.** SIGKILL leaves the page cache alone, so only the order of sync and report is checked.
-- **The peers' honesty about hearing.** Frame counts and gaps are their own word, apart from the tap.
+- **Signatures.** Who voted is the word of `muster log`.
+- **The peers' honesty about hearing.** Frame counts and gaps are their own word, apart from the tap,
+  and there is no tap on several machines.
 - **A pair's first moments.** Gaps are judged from a `hearing` line 1.25 s or more after either peer
   was started, woken or reconnected.
 
-Not tried: a full call, which takes 129 processes; calls over 20; several machines; delay, loss and
-thin links; a full disk; real sound and the page; a peer or home of another version.
+Not tried: a full call, which takes 129 processes; calls over 25; thin links; real sound and the page;
+a peer or home of another version; packages; physical machines, disks and radios.
