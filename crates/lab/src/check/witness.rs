@@ -82,6 +82,9 @@ pub struct Lane<'a> {
     sequence: u32,
 }
 
+/// By another host's clock, a process can seem to be born this long before it was started.
+const CLOCK_ERROR: Micros = 5_000;
+
 /// One record, and which of its peer's lives it is.
 pub struct Life<'a> {
     pub number: usize,
@@ -96,13 +99,13 @@ impl<'a> Life<'a> {
             if let Some(Entry::Born { peer, at }) = entries(&record.bytes).next()
                 && let Some(part) = script.peers.get(peer)
             {
-                let number = part.life_at(at as Micros + record.clock_offset_us);
+                let number = part.life_at(at as Micros + record.clock_offset_us + CLOCK_ERROR);
                 lives[peer].push(Self { number, record });
             }
         }
         for lives in &mut lives {
             lives.sort_by_key(|life| life.number);
-            // Of those born in one instant, only the last is the one that runs from then on.
+            // Of those born that close together, only the last is the one that runs from then on.
             for at in (1..lives.len()).rev() {
                 lives[at - 1].number = lives[at - 1].number.min(lives[at].number.saturating_sub(1));
             }

@@ -60,6 +60,15 @@ fn clock_offsets_are_taken_out() {
 }
 
 #[test]
+fn a_process_whose_clock_is_a_little_early_still_belongs_to_its_restart() {
+    let mut story = Story::new(3, 4000);
+    story.restart(2000, 2);
+    story.commit(change(2100, &[0, 1], &[0, 1, 2]));
+    story.clock_error_us = -200;
+    assert_eq!(assert_holds(story).timed.merge_ms.count, 1);
+}
+
+#[test]
 fn a_join_lasts_until_the_last_member_has_heard_and_been_heard() {
     let join = |lost| {
         let mut story = Story::new(3, 4000);

@@ -28,6 +28,8 @@ pub struct Story {
     pub stale_keys: Vec<u32>,
     /// How far each peer's clock is behind, in microseconds.
     pub clock_offsets: Vec<u64>,
+    /// By how much the checker is misinformed of those.
+    pub clock_error_us: i64,
     identities: Vec<Identity>,
     moments: Vec<(Time, PeerIndex, Moment)>,
 }
@@ -73,8 +75,17 @@ impl Story {
             ..Log::default()
         };
         let (views, lost, stale_keys, moments) = Default::default();
-        let clock_offsets = vec![0; 8];
-        let mut story = Self { log, views, lost, stale_keys, clock_offsets, identities, moments };
+        let (clock_offsets, clock_error_us) = (vec![0; 8], 0);
+        let mut story = Self {
+            log,
+            views,
+            lost,
+            stale_keys,
+            clock_offsets,
+            clock_error_us,
+            identities,
+            moments,
+        };
         story.deed(100, Deed::Found(0, 0));
         let first = story.draft(&change(100, &[0], &[0]));
         story.views.push(first.clone());
@@ -250,7 +261,7 @@ impl Story {
         }
         let records = recorders.into_iter().map(|((peer, _), recorder)| record::Record {
             bytes: recorder.finish(),
-            clock_offset_us: self.clock_offsets[peer] as i64,
+            clock_offset_us: self.clock_offsets[peer] as i64 + self.clock_error_us,
         });
         check(&self.log, &records.collect::<Vec<_>>())
     }
