@@ -199,6 +199,15 @@ fn a_leftover_record_of_a_call_of_one_is_no_call() {
 }
 
 #[test]
+fn a_thin_leader_asks_itself_again_for_a_vote_that_it_could_not_save() {
+    // In both, a lone member proposes a join while its disk is full.
+    for seed in [134_224, 171_835] {
+        let findings = search::play(seed, Options::default());
+        assert!(findings.failures.is_empty(), "{findings}");
+    }
+}
+
+#[test]
 fn a_run_outlasts_the_limit_of_a_wait_that_began_on_a_slow_network() {
     let mut call = Incident::with_members(2);
     call.step("do = 'network', delay_ms = 200").drop_datagrams(|_, _, _| true);

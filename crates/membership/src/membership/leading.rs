@@ -170,6 +170,10 @@ impl Membership {
         let missing: Vec<_> = missing.map(|(seat, _)| seat.voice).collect();
         if self.presence.is_thin() && message.proves_its_origin() {
             self.links.broadcast(now, &missing, &wire::encode(&message));
+            // No link leads to ourselves.
+            if missing.contains(&self.me.1) {
+                self.send(now, self.me.1, message);
+            }
         } else {
             missing.into_iter().for_each(|voice| self.send(now, voice, message.clone()));
         }
