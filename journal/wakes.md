@@ -125,6 +125,18 @@ More was tried in the same way, each beside the build before it.
 A listener now counts the talkers of all its calls, and with four or more reads twice in a period.
 That took the dispatcher of ten calls from 12% of a core to 3.3%, for up to 10 ms of delay.
 
+The ratio to the floor moves with the host, by more than most of these gains. On an idle virtual
+machine, alternately with `fb5c5c1`, three runs each:
+
+| Floors | At 60 | `fb5c5c1` | In fours | `fb5c5c1` |
+| --- | --- | --- | --- | --- |
+| `2b95310` | 0.86, 0.83, 0.89 | 1.15, 1.23, 1.11 | 1.96, 1.92, 2.06 | 2.06, 2.07, 1.99 |
+| `e84bc95`, most of an hour later | 0.91, 0.98, 0.95 | 1.28, 1.12, 1.12 | 2.00, 1.94, 1.69 | 2.37, 2.24, 2.20 |
+
+That looked like a loss of 10% at 60. Run at once on one machine, `e84bc95` cost 2 to 3% more than the
+earlier code (6.90, 6.57 and 6.48 µs against 6.75, 6.43 and 6.30). Which change costs that was not
+traced. In fours, the gain over `fb5c5c1` was within the noise in the first set.
+
 ## What stands in the way
 
 At 60, `sendmmsg` is 37% of the time, reading and sleeping 15%, the ciphers 9% and the lab's recording
