@@ -6,8 +6,8 @@ machines shared physical hosts, which at times took a third of their CPU away.
 
 ## Every run of the fleet
 
-"Hosts" is their number times their cores. Times are in ms. The runs in `docs/performance.md` came
-after these.
+"Hosts" is their number times their cores. Times are in ms. Those at `438d1b6`, called the final
+runs here, came after these.
 
 | # | Scenario | Hosts | On the air p99 | Longest gap | Verdict |
 | --- | --- | --- | --- | --- | --- |
@@ -33,6 +33,30 @@ counting frames for companions as frames for members, may be the cure. But 162 s
 through a split showed nothing in either the old build or a new one, so that is a guess. At `438d1b6`
 `fleet_2000` and `fleet_all_talking` held every promise in the simulator; the whole `fleet` was not
 simulated again.
+
+### At `e84bc95` and `e375d1e`
+
+| Scenario | Hosts | On the air p99 | Longest gap | Verdict |
+| --- | --- | --- | --- | --- |
+| The six sizes of `docs/performance.md` | 8 to 80 × 4 | 229 to 450 | 60 | Held. One needed the checker mended, as below |
+| `fleet_all_talking` | 80 × 4 | | | Never started: six hosts were still busy with a search, and did not call in |
+| `fleet`, a host lost | 80 × 4 | 482 | 100 | Held, with the mended checker |
+| `fleet_all_talking` | 12 × 8 | 250 | 40 | Held |
+| `fleet` | 24 × 8 | 1,243 | 1,660 | `time` broken at the heal (g). All 76 gaps touch one host, whose load was not recorded |
+
+At `438d1b6` the six sizes had a p99 of 260 to 612 ms, and a peer of `fleet` took 1.5% of a core. It now
+takes 0.9%. The hosts were other machines on another day, so that is not all the code's doing.
+
+### A process born before it was started
+
+Both runs of the whole `fleet` on 80 hosts were first reported to break `progress`: one restarted peer "waited
+for a seat" until the run ended. The first one's own record showed it live in both its calls after 137 ms.
+The record also showed its birth 0.13 ms before the director's log had the restart. Hosts' clocks agree
+only to about 0.7 ms, and the checker told a peer's lives apart by that time alone. It now allows 5 ms
+(`078a7f3`). The same records were judged again, and nothing was rerun.
+
+Why earlier runs never showed it is a guess: a process has to start faster than the clocks' error, and
+those hosts were busier.
 
 ## Every run of the call of 60
 

@@ -70,6 +70,36 @@ first life's "ready" pass for the second's. A peer forgot its `vote_no` when it 
 spoke into a successor call that its peer had yet to enter. About half of the first failures were the
 checker's, mostly about a peer that leaves and rejoins before its leave is recorded.
 
+## Searches of 100,000 seeds
+
+One search of seeds 0 to 99,999 takes about three minutes on 128 cores. That made a loop possible: search,
+sort the failures by cause, mend the commonest, search again.
+
+| Commit | Failed | What followed |
+| --- | --- | --- |
+| `6412516` | 217 | Borrowing keys, recounts, vouchers |
+| `c1fe507` | 89 | Retiring and resuming |
+| `db3d86c` | 95 | One bug about companions was 28 of them |
+| `7ff77a7` | 35 | Caps in small calls |
+| `c70c7ab` | 22 | Merges and fetches |
+| `e375d1e` | 16 | And 33 in 100,000 seeds that nobody had seen |
+
+The last row is the lesson. Mending the failures of one range halves its count against a fresh one, so
+only a fresh range measures anything. And what is left has no commonest cause: each fix now buys one or two
+seeds, and any change of timing deals the rest anew. [Keys and leaders](search-keys-and-leaders.md),
+[regrouping](search-regrouping.md) and [thin links](thin-links.md) have most of the bugs. These are the others.
+
+| Bug | Seeds | Why it was missed | Fix |
+| --- | --- | --- | --- |
+| A speaker who began in a tree just after a split kept its dead forwarders for up to 620 ms | 13233, 11843, 61025, 30722 | Repair begins with a listener's report of a stall, and one who has had no frame reports none. The tests killed forwarders in mid-talk, or long before | While a column has heard nothing, its members are tried in turn. That cured three; the fourth needed columns to take turns at the spare packets too. Over 24 seeds of `thin_links` the mean p99 was 1,214 ms with it and 1,156 without, which is within their spread |
+| The leader proposed to drop members whose audio it was already playing again | 41873, 58778, 30560 | Being in touch takes word that they hear us, a round trip later | Who is heard again after a break gets that long |
+| A thin leader repeated its proposal to everybody but itself | 134224, 171835 | It matters only if its own vote was lost to a full disk, and is needed | It asks itself too. Two tries at a scenario of its own did not make the leader thin, so the test replays the seeds |
+| The checker took one finished write for another, and reported `disk` | 27556 | Two are under way only if a peer leaves and rejoins within one slow sync | It keeps a queue |
+
+A sweep of `busy_call` under other conditions found what the search did not: with uplinks of 7 to 20 Mbit/s,
+joins took longer than with 3, and one gap was 1.1 s. Its leader needs 35 Mbit/s, and was relieved only
+under 6. [Thin links](thin-links.md) has the cure.
+
 ## Cost
 
 The simulator's own work is a few percent of a search. In one profile of small seeds, 47% of the time
