@@ -229,3 +229,79 @@ leader_lost 0 air 230/443/494 by 61/135/185 rm 408 drop 2417 rekey 221/243 gap 2
 small_calls 0 air 196/627/753 by 86/124/158 rm 460 drop 2735 rekey 72/244 gap 20/40 99.23% ev 0
 busy_call 0 air 228/417/454 by 59/136/185 rm 329 drop 2384 rekey 138/162 gap 20/60 99.37% ev 0
 ```
+
+## The runs behind the present figures
+
+`e375d1e` and the baseline `c6a225d`, alternately, as `bench/on_air.py` prints them.
+
+```
+e375d1e 9501 load 1.13
+busy_call 0 air 192/271/291 by 49/111/150 rm 223 drop 2300 rekey 107/117 gap 20/60 99.38% ev 0 v 0
+leader_lost 0 air 194/414/430 by 49/112/150 rm 399 drop 2278 rekey 213/254 gap 20/60 99.40% ev 0 v 0
+thin_links 0 air 572/952/952 by 40/233/439 rm 866 drop 2839 rekey 302/302 gap 60/200 99.65% ev 0 v 0
+small_calls 0 air 181/612/783 by 87/117/149 rm 553 drop 3785 rekey 66/255 gap 20/40 99.20% ev 0 v 0
+two_people 0 air 176/178/178 by 27/85/127 rm 169 drop - rekey 60/60 gap 20/20 99.22% ev 0 v 0
+restarts 0 air 287/324/324 by 193/259/287 rm 146 drop - rekey 64/64 gap 20/40 99.17% ev 0 v 0
+rekey_storm 0 air 175/191/191 by 30/90/129 rm 192 drop - rekey 70/70 gap 40/60 99.71% ev 0 v 0
+leader_dies 0 air 382/443/443 by 30/92/324 rm - drop 2213 rekey 268/268 gap 40/160 99.70% ev 0 v 0
+split_33_27 0 air 255/415/415 by 93/170/208 rm 320 drop 1837 rekey 177/177 gap 60/140 99.68% ev 0 v 0
+c6a225d 9501 load 4.40
+busy_call 1 air 202/1568/3317 by 50/114/152 rm 7635 drop 9307 rekey 3480/3767 gap 40/1240 98.95% ev 0 v 1 drop.p99,gap.max,on_air.p99,rekey.p99,remove.p99
+leader_lost 0 air 206/632/664 by 53/116/153 rm 685 drop 2356 rekey 461/588 gap 20/40 98.98% ev 0 v 0
+thin_links 1 air -/-/- by -/-/- rm - drop - rekey -/- gap -/- 0.00% ev 0 v 10 frame_delay.p99,on_air.p99,rekey.max,on_air.count,played
+small_calls 0 air 182/1163/1698 by 64/116/148 rm 1156 drop 4729 rekey 500/1040 gap 40/40 98.98% ev 0 v 0
+two_people 0 air 150/186/186 by 27/83/117 rm 171 drop - rekey 56/56 gap 20/20 99.06% ev 0 v 0
+restarts 0 air 281/350/350 by 185/252/280 rm 147 drop - rekey 61/61 gap 40/40 98.96% ev 0 v 0
+rekey_storm 0 air 189/204/204 by 30/92/130 rm 194 drop - rekey 68/68 gap 40/40 99.00% ev 0 v 0
+leader_dies 0 air 588/633/633 by 30/93/531 rm - drop 2173 rekey 516/516 gap 40/60 99.00% ev 0 v 0
+split_33_27 0 air 293/529/529 by 122/201/241 rm 1055 drop 2179 rekey 82/82 gap 40/60 99.00% ev 0 v 0
+busy_call: peer 51 missed 1240 ms of peer 13, from 32.797 s to 34.037 s
+thin_links: peer 5's join at -30.555 s waited for peer 0 to hear peer 5 for 10288 ms in a healthy call (limit 10000)
+thin_links: call "ops" did not form: peer 33 lacks a view of all
+e375d1e 9502 load 7.95
+busy_call 0 air 196/288/358 by 51/114/153 rm 273 drop 2326 rekey 131/201 gap 20/60 99.37% ev 0 v 0
+leader_lost 0 air 197/449/470 by 51/115/152 rm 385 drop 2237 rekey 217/387 gap 20/20 99.40% ev 0 v 0
+thin_links 0 air 548/1035/1035 by 40/236/410 rm 795 drop 3000 rekey 302/302 gap 80/160 99.67% ev 0 v 0
+small_calls 3 air 180/652/772 by 61/116/146 rm 554 drop 2237 rekey 66/487 gap 20/40 99.22% ev 1 v 0 false_evictions
+two_people 0 air 163/165/165 by 27/83/116 rm 165 drop - rekey 57/57 gap 20/20 99.06% ev 0 v 0
+restarts 0 air 298/333/333 by 202/271/298 rm 150 drop - rekey 63/63 gap 20/20 99.20% ev 0 v 0
+rekey_storm 0 air 175/186/186 by 30/89/129 rm 191 drop - rekey 68/68 gap 40/60 99.72% ev 0 v 0
+leader_dies 0 air 424/439/439 by 33/94/322 rm - drop 2190 rekey 258/258 gap 40/60 99.71% ev 0 v 0
+split_33_27 0 air 261/532/532 by 101/176/213 rm 312 drop 2120 rekey 166/166 gap 40/80 99.69% ev 0 v 0
+c6a225d 9502 load 6.42
+busy_call 1 air 204/1024/2474 by 56/117/155 rm 7707 drop 9241 rekey 7303/7744 gap 140/580 98.91% ev 0 v 1 drop.p99,gap.max,gap.p99,on_air.p99,rekey.p99,remove.p99
+leader_lost 0 air 206/652/740 by 54/116/153 rm 605 drop 2283 rekey 471/543 gap 20/100 99.02% ev 0 v 0
+thin_links 1 air -/-/- by -/-/- rm - drop - rekey -/- gap -/- 0.00% ev 0 v 10 frame_delay.p99,on_air.p99,rekey.max,on_air.count,played
+small_calls 3 air 181/1128/2344 by 60/114/145 rm 660 drop 2833 rekey 486/1544 gap 140/400 98.99% ev 2 v 0 false_evictions,gap.max
+two_people 0 air 163/165/165 by 27/87/117 rm 168 drop - rekey 62/62 gap 20/20 98.78% ev 0 v 0
+restarts 0 air 285/383/383 by 185/254/285 rm 148 drop - rekey 61/61 gap 40/40 98.91% ev 0 v 0
+rekey_storm 0 air 181/201/201 by 30/90/131 rm 193 drop - rekey 69/69 gap 40/60 99.00% ev 0 v 0
+leader_dies 0 air 586/675/675 by 33/94/528 rm - drop 2186 rekey 546/546 gap 40/60 99.00% ev 0 v 0
+split_33_27 0 air 262/478/478 by 93/168/207 rm 1096 drop 2178 rekey 133/133 gap 40/60 99.00% ev 0 v 0
+busy_call: peer 19 missed 580 ms of peer 31, from 48.103 s to 48.683 s
+thin_links: peer 6's join at -30.544 s waited for peer 0 to hear peer 6 for 10337 ms in a healthy call (limit 10000)
+thin_links: call "ops" did not form: peer 33 lacks a view of all
+e375d1e 9503 load 8.28
+busy_call 0 air 195/273/288 by 48/111/151 rm 296 drop 2269 rekey 197/277 gap 20/60 99.35% ev 0 v 0
+leader_lost 0 air 196/388/461 by 51/115/150 rm 348 drop 2230 rekey 211/222 gap 20/40 99.38% ev 0 v 0
+thin_links 0 air 557/1037/1037 by 40/236/409 rm 877 drop 2766 rekey 313/313 gap 100/240 99.47% ev 0 v 0
+small_calls 0 air 183/595/1040 by 88/120/151 rm 600 drop 2378 rekey 66/326 gap 20/40 99.20% ev 0 v 0
+two_people 0 air 168/189/189 by 35/91/124 rm 162 drop - rekey 57/57 gap 20/20 99.00% ev 0 v 0
+restarts 0 air 283/324/324 by 188/255/283 rm 149 drop - rekey 235/235 gap 20/60 99.23% ev 0 v 0
+rekey_storm 0 air 184/192/192 by 31/91/134 rm 189 drop - rekey 66/66 gap 40/40 99.71% ev 0 v 0
+leader_dies 0 air 447/461/461 by 33/100/367 rm - drop 2201 rekey 342/342 gap 40/60 99.70% ev 0 v 0
+split_33_27 0 air 256/466/466 by 95/170/210 rm 355 drop 2098 rekey 148/148 gap 40/160 99.69% ev 0 v 0
+c6a225d 9503 load 5.85
+busy_call 1 air 203/1654/2796 by 51/115/153 rm 8736 drop 11155 rekey 7649/8183 gap 40/700 98.97% ev 0 v 1 drop.p99,gap.max,on_air.p99,rekey.p99,remove.p99
+leader_lost 0 air 204/623/763 by 52/115/152 rm 615 drop 2305 rekey 474/550 gap 20/40 98.99% ev 0 v 0
+thin_links 1 air -/-/- by -/-/- rm - drop - rekey -/- gap -/- 0.00% ev 0 v 10 frame_delay.p99,on_air.p99,rekey.max,on_air.count,played
+small_calls 3 air 180/1371/2406 by 92/123/164 rm 976 drop 5283 rekey 385/1055 gap 160/180 98.95% ev 1 v 0 false_evictions,on_air.p99
+two_people 0 air 173/191/191 by 35/90/122 rm 172 drop - rekey 57/57 gap 20/20 98.78% ev 0 v 0
+restarts 0 air 260/345/345 by 162/232/260 rm 150 drop - rekey 64/64 gap 40/40 99.00% ev 0 v 0
+rekey_storm 0 air 190/202/202 by 31/92/131 rm 193 drop - rekey 67/67 gap 40/60 98.99% ev 0 v 0
+leader_dies 0 air 598/658/658 by 34/97/546 rm - drop 2189 rekey 539/539 gap 40/60 98.99% ev 0 v 0
+split_33_27 0 air 258/581/581 by 89/167/208 rm 1050 drop 2179 rekey 134/134 gap 40/60 99.00% ev 0 v 0
+busy_call: peer 1 missed 700 ms of peer 10, from 21.734 s to 22.434 s
+thin_links: peer 9's join at -30.518 s waited for peer 0 to hear peer 9 for 16155 ms in a healthy call (limit 10000)
+thin_links: call "ops" did not form: peer 30 lacks a view of all
+```

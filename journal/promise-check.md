@@ -6,8 +6,16 @@ written by models that had read neither: only the five promises, the required fe
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
 to run it.
 
-**Commit checked: `e84bc95`**, a release build. Every promise held in both runs, each made once with a
-new seed. One lesser fault is [open](#what-it-found).
+**Commit checked: `e375d1e`**, a release build, and the last that changes Rust source. Every promise held
+in both runs, each made once with a new seed. One lesser fault is [open](#what-it-found).
+
+| Run | What | Longest gap |
+| --- | --- | --- |
+| One machine, seed 43 | The 31 stories: all 71,118 checks held | 350 ms, in the storms |
+| Four machines, seed 44 | The same people, sites and four outages as below, for 273 views: all 140,635 checks held | 161 ms |
+
+Those two ran the check unchanged, but not by its author, whose own last runs were at `e84bc95`. The product
+differs by one fix, to how a thin leader repeats a proposal. The counts and figures below are from those runs.
 
 | Run | What | Longest gap |
 | --- | --- | --- |

@@ -60,7 +60,11 @@ those hosts were busier.
 
 ## Every run of the call of 60
 
-Before the three in `docs/testing.md`, four were made on 8-core hosts. A first cut broke `progress`,
+Three at `438d1b6` held every promise, with nobody over 730 ms from the air. Those in `docs/testing.md` came
+later, and two are slower: 1,170 ms for a join around the loss of a host, which was not traced, and the cut, whose
+figure is the lab's, for the reason given there. That is (e) below again, from the other side.
+
+Before all of those, four were made on 8-core hosts. A first cut broke `progress`,
 through (b) below. A second cut and the two power losses held every promise, with nobody over 830 ms
 from the air. The 11.8 s waits after a heal from outside, seen earlier in network namespaces, did
 not come back. Hosts' links were cut and healed up to 110 ms apart, so for the final run the checker
