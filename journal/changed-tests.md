@@ -174,6 +174,6 @@ or of disks and nonces. `scenarios/` is unchanged.
 | Finished writes are matched in order (`e8f5dad`) | **Stricter,** with a test that must break | Nothing found |
 | A test of a rule that was taken back is replaced (`ce07013`) | **Yes.** Both demand one call in the end | A needless move out of a call that has recovered |
 | From outside: the next call counts for 2 s before `moved` (`3ffa895`) | **Yes** for promise 2: only while the speaker's view there seats the listener | Nothing found |
-| From outside: a tablet that a merge leaves behind need not be told (`c869ed9`) | **No.** The check was right, and the product falls short. The new claim that its tickets admit nobody is a gain | That the tablet stays cut off with no reason given. It is a stated limit, and still open |
+| From outside: a tablet that a merge leaves behind need not be told (`c869ed9`) | **No.** The check was right, and the product falls short. The new claim that its tickets admit nobody is a gain | That the tablet stays cut off with no reason given. It is a stated limit, and still open. The first claim has been put back, and fails |
 | A record may be born 5 ms before its restart (`078a7f3`) | **Yes.** It only says which life a record is, and changes no limit | A life of under 5 ms whose successor left no record would be taken for that successor |
 | From outside: the forgery of early frames alters every line, not the first | **A coarser** proof that the judge can fail. No judge changed | A judge that is blind to a leak of one second |

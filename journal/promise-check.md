@@ -7,7 +7,8 @@ each was given and printed, and judges the record. [Its README](../checks/outsid
 to run it.
 
 **Commit checked: `e375d1e`**, a release build, and the last that changes Rust source. Every promise held
-in both runs, each made once with a new seed. One lesser fault is [open](#what-it-found).
+in both runs, each made once with a new seed. One lesser fault is [open](#what-it-found). Its claim had been
+weakened when these runs were made. It has since been put back, and fails, so the check exits with 1.
 
 | Run | What | Longest gap |
 | --- | --- | --- |
@@ -61,7 +62,7 @@ which uses these judges but was not written blind.
 | Where | Fault | Now |
 | --- | --- | --- |
 | `db3d86c` | **A revoked tablet went on hearing those who held its notice.** Two calls of a channel merged, and only the winner knew that a tablet in the other was lost. It was kept out, so it "stayed behind", and the movers went on talking to it in the old call for up to 15 s. Nobody was warned | Fixed in `5be21b5`, whose author also found that it is sent the winner's ticket. That is now cancelled, but [a quick thief can use it](../docs/threat-model.md#limits) |
-| `db3d86c` | That tablet is never told why it is alone | **Open.** The threat model states it |
+| `db3d86c` | That tablet is never told why it is alone | **Open.** The threat model states it. The tablet is refused by the winner, but to hang up on that word alone would let any card holder end a cut-off peer's call. The refusal would have to carry the signed notice |
 | `db3d86c` | The log had no `ended` row after a hang-up in a frozen call | Fixed in `7275518` |
 | `dbd4a46` | If two views came together as a device entered another call of its channel, its log began at the second. Its own joining was missing, from the audit too | Fixed in `7275518` |
 | `205a3a8` | Junk that began with `0x10` or `0x14` cost a member over half of its frames, with gaps of up to 579 ms. It slept while its socket overflowed | Fixed in `4f6563e` |
@@ -97,7 +98,7 @@ Another model [reviewed some of the changes](changed-tests.md).
 | A seated peer reported no view | Excused for `call --new`, for one that has moved away, and for a channel's seeker that entered another call |
 | A member with a full disk fell silent | A full disk is a disturbance. The member must still hear, and say that it is unheard |
 | "Audio" went to a revoked tablet | Only packets that can hold a frame count |
-| A left-behind tablet did not exit | It must be cut off and hear nobody. This is the open item above, not a fault of the check |
+| A left-behind tablet did not exit | It must be cut off and hear nobody. But this was the open item above, not a fault of the check, so the first claim was put back beside that one |
 | A log showed more talk than `hearing` | 2 s of slack for each life of the speaker |
 | A log named a voter `Sam Lee#7b1b…`, or showed a leave that nobody typed | Voters are matched by device; the last in a rung call hangs up unasked |
 | A ring was heard 0.00 s after its answer | Hosts' clocks may differ by 0.1 s |

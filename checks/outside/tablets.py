@@ -110,19 +110,19 @@ def tablet_in_the_other_call(scene: Scene) -> None:
             text = "whoever holds a tablet's notice sends it no audio, or is told that it hears"
             scene.claim("secrecy", text, not unaware, unaware)
         for tablet in tablets:
-            # The one whose call has moved away is left behind, and nobody answers it.
             alone = tablet.last("phase")["phase"] == "cut_off" and not any(
                 speaker["recent"] for speaker in tablet.last("hearing")["speakers"]
             )
             out = tablet.status in (15, 40) or (tablet.running and alone)
             scene.claim(TOPIC, "a tablet exits, or is cut off and hears nobody", out, tablet.name)
+            is_put_out(scene, "the calls become one without either tablet", tablet, near + far)
         for ticket in tickets + [tablet.ticket() for tablet in tablets if tablet.running]:
             finder.start("join", ticket)
             wait(lambda: bool(finder.seated) or not finder.running, 5)
             text = "a tablet's tickets bring no guest into the merged call"
             scene.claim("secrecy", text, not finder.seated, finder.last("error"))
             finder.kill()
-        scene.whole(TOPIC, "the calls become one without either tablet", near + far)
+        scene.whole(TOPIC, "the merged call is still whole", near + far)
         check_wire(scene, list(network.datagrams))
 
 
