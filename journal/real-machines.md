@@ -127,3 +127,8 @@ The second was cut to 44 minutes, and broke `time` once. In call `field`, peer 1
 307.57 to 309.61 s and was then on the air, yet peer 18 missed 660 ms of its frames between 309.88
 and 311.74 s. Peer 18 had itself been cut off until 306.60 s. Peers 19, 8 and 12 were paused, killed or
 cut during the gap, so a link left on a relay is a suspect. It was not traced.
+
+The third, at `656e2a0`, ran its hour and held everything. Memory gained 1.4% over its last half hour.
+The fourth, at `e84bc95`, is in `docs/testing.md`. It held everything too, but gained 13%. Of its eight
+lasting peers, five ended 470 to 830 kB above their size at ten minutes, and three within 120 kB of it.
+What changed between the two has not been looked for.
