@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use muster_consensus::{Act, Admission, Change, MAX_BARRED, MAX_MEMBERS, Mandate, Question};
 use muster_keys::Holder;
 use muster_link::{DeviceId, Incarnation, Time};
 
-use crate::evidence::{Act, Admission, Mandate, Question};
-use crate::limits::{MAX_BARRED, MAX_MEMBERS, MAX_WISHES};
+use crate::limits::MAX_WISHES;
 use crate::message::{Application, Wish};
 use crate::presence::{Reach, has_quorum};
-use crate::step::Change;
 use crate::tuning::{REPEAT_EVERY, THIN_FOLLOWERS, WISH_LIFE, request_every};
 use crate::{Motion, View};
 

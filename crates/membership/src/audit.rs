@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
+use muster_consensus::{Act, Change, Notice};
 use muster_link::{DeviceId, wire};
 use serde::{Deserialize, Serialize};
 
-use crate::evidence::{Act, Notice};
 use crate::history::Certified;
-use crate::step::Change;
 use crate::{View, ViewNumber};
 
 /// A committed view, and how it came about.

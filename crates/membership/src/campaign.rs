@@ -1,12 +1,13 @@
 //! A proposer's state: how far its ballot has come, and what it has collected.
 
-use crate::presence::Reach;
-use crate::proposal::{Attempt, Promise, Proposal, Warrant};
-use crate::step::Step;
-use crate::{Ballot, Certificate, SeatIndex, Standing, View};
-use muster_link::{DeviceId, Digest, Incarnation, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+
+use muster_consensus::{Attempt, Promise, Proposal, Step, Warrant};
+use muster_link::{DeviceId, Digest, Incarnation, Time};
+
+use crate::presence::Reach;
+use crate::{Ballot, Certificate, SeatIndex, Standing, View};
 
 /// How far our own ballot has come.
 pub(crate) enum Campaign {
@@ -83,13 +84,9 @@ impl Campaign {
     }
 }
 
-impl Attempt {
-    pub fn zero(seat: SeatIndex, proposer: Incarnation) -> Self {
-        Self { ballot: Ballot::zero(seat), proposer, roll: Vec::new() }
-    }
-
-    pub fn includes(&self, seat: &Reach) -> bool {
-        seat.standing == Standing::Sure || self.roll.contains(&seat.voice)
+impl Reach {
+    pub fn may_answer(&self, attempt: &Attempt) -> bool {
+        self.standing == Standing::Sure || attempt.roll.contains(&self.voice)
     }
 }
 

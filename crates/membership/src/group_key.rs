@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use muster_consensus::keying_digest;
 use muster_keys::{Epoch, EpochSecret, Holder, Keying, Keyring};
 use muster_link::{Digest, Time};
 use serde_bytes::ByteBuf;
@@ -14,7 +15,6 @@ use crate::history::History;
 use crate::limits::KEYING_BYTES;
 use crate::membership::Loan;
 use crate::message::Application;
-use crate::step::keying_digest;
 use crate::tuning::KEYING_LIFE;
 use crate::{View, ViewNumber};
 

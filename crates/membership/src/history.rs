@@ -3,11 +3,11 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use muster_consensus::Step;
 use muster_link::{DeviceId, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{BATCH_BYTES, HISTORY_BYTES, HISTORY_VIEWS};
-use crate::step::Step;
 use crate::{Certificate, View, ViewNumber};
 
 /// How many certificates go to a peer whose view we cannot look up. A certificate is a bare

@@ -1,23 +1,7 @@
-//! Limits. Those that decide whether a view is valid must be the same on every peer.
+//! Limits on what one peer keeps and sends.
 
-/// The most members of one call.
-pub const MAX_MEMBERS: usize = 128;
-/// The most devices that one call can bar.
-pub(crate) const MAX_BARRED: usize = 1_024;
-/// How many dropped members a view remembers. Anyone dropped before them needs a ticket.
-pub(crate) const MAX_DROPPED: usize = 128;
-/// How many of those who hung up a view remembers, to refuse replays of their requests.
-pub(crate) const MAX_LEFT: usize = 64;
-/// The most open tickets. Each blackout opens one more, since it wipes the secrets of the others.
-pub(crate) const MAX_TICKETS: usize = 8;
-/// The most vouchers that a peer keeps for one call and its relatives.
-pub(crate) const MAX_VOUCHERS: usize = 2 * MAX_TICKETS;
 /// How many incarnations a blank device remembers, in case a view is found to seat one.
 pub(crate) const MAX_BLANK_LIVES: usize = 8;
-/// For how many views the answers to a silence query stay valid.
-pub(crate) const SILENCE_VIEWS: u32 = 32;
-/// How many regroups back a call's tickets and members can still find it.
-pub(crate) const MAX_ANCESTORS: usize = 4;
 /// Past this many addresses, a successor forgets those of devices that its view does not name.
 pub(crate) const MAX_ADDRESSES: usize = 256;
 

@@ -31,11 +31,13 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use muster_consensus::{Acceptor, Notice};
 use muster_keys::{Holder, Keyring};
 use muster_link::{CallId, Identity, Incarnation, LinkEvent, Links, Random, Time, ms, wire};
 
 pub(crate) use self::borrowing::Loan;
 use self::catching_up::CatchUp;
+
 pub use self::channel::{Opening, Post};
 use self::dropping::Inquiry;
 use self::enrolment::Enrolment;
@@ -45,9 +47,7 @@ pub use self::regrouping::Regrouping;
 pub use self::relatives::Bars;
 use self::relatives::Scout;
 use self::seeking::Seeker;
-use crate::acceptor::Acceptor;
 use crate::agenda::Agenda;
-use crate::evidence::Notice;
 use crate::group_key::GroupKey;
 use crate::history::History;
 use crate::message::{Message, Paxos, Status};

@@ -3,22 +3,20 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+pub(crate) use muster_consensus::Addresses;
+use muster_consensus::{
+    Attempt, Notice, OpenTickets, Promise, Proposal, Query, Question, Request, Step, Testimony,
+    Voucher,
+};
 use muster_keys::{Holder, Keying};
 use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Signature, wire};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::evidence::{Notice, Query, Question, Request, Testimony};
 use crate::history::Chain;
 use crate::papers::Papers;
-use crate::proposal::{Attempt, Promise, Proposal};
-use crate::step::Step;
 use crate::ticket::TicketSecret;
-use crate::voucher::{OpenTickets, Voucher};
-use crate::{Ballot, Certificate, Refusal, SeatIndex, Ticket, ViewNumber, Vote};
-
-/// Hints of where seats are. Addresses are no part of a view, so a member can move without one.
-pub(crate) type Addresses = Vec<(SeatIndex, SocketAddr)>;
+use crate::{Ballot, Certificate, Refusal, Ticket, ViewNumber, Vote};
 
 /// A message on a link.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use muster_consensus::{Motion, PollId};
 use muster_keys::EpochSecret;
 use muster_link::{CallId, DeviceId, Health};
 use muster_org::Notice;
@@ -150,19 +151,6 @@ pub struct Route {
     pub relay: Option<DeviceId>,
     /// What is known of the link.
     pub health: Health,
-}
-
-/// Names one question put to the people.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct PollId(pub u64);
-
-/// What the people are asked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Motion {
-    /// Let the subject in.
-    Admit,
-    /// Remove and bar the subject.
-    Expel,
 }
 
 /// A question to the people, and how it stands.

@@ -4,9 +4,9 @@
 
 use std::collections::BTreeMap;
 
+use muster_consensus::{Mandate, Question};
 use muster_link::{DeviceId, Signature, Time};
 
-use crate::evidence::{Mandate, Question};
 use crate::limits::MAX_POLLS;
 use crate::tuning::{GUEST_LIFE, POLL_LIFE, POLL_REPEAT};
 use crate::{Motion, Poll, PollId, SeatIndex, View};

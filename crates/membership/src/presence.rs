@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use muster_consensus::MAX_MEMBERS;
 use muster_keys::Holder;
 use muster_link::{DeviceId, Incarnation, Links, Role, Time, ms};
 
-use crate::limits::{GUESTS_OF_ONE_DEVICE, MAX_GUESTS, MAX_MEMBERS};
+use crate::limits::{GUESTS_OF_ONE_DEVICE, MAX_GUESTS};
 use crate::message::{Flag, Status};
 use crate::tuning::{GUEST_LIFE, PROBE_EVERY, PROBE_FOR, heartbeat, lost_tries, slack};
 use crate::{SeatIndex, Standing, View, ViewNumber, Voice, is_quorum};

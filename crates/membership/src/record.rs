@@ -7,15 +7,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use muster_consensus::{Acceptor, Vouchers};
 use muster_link::{DeviceId, Incarnation, Time, wire};
 use serde::{Deserialize, Serialize};
 
-use crate::acceptor::Acceptor;
 use crate::history::{Certified, History};
 use crate::limits::{HISTORY_VIEWS, MAX_BLANK_LIVES, RECORD_BYTES};
 use crate::message::Message;
 use crate::tuning::{GATHER_WRITES, SLOW_SYNC, SLOW_WRITE, WRITE_RETRY};
-use crate::voucher::Vouchers;
 use crate::{Ballot, Seat, View, Write};
 
 /// The writes of one call: one is under way, and all that comes meanwhile goes into the next.

@@ -1,12 +1,13 @@
 //! The state of the vote on the next view. It starts afresh with every view.
 
-use crate::campaign::{Campaign, Tally};
-use crate::proposal::Attempt;
-use crate::step::Step;
-use crate::{Ballot, Certificate, View};
+use std::sync::Arc;
+
+use muster_consensus::{Attempt, Step};
 use muster_keys::Holder;
 use muster_link::{Digest, Incarnation, Time};
-use std::sync::Arc;
+
+use crate::campaign::{Campaign, Tally};
+use crate::{Ballot, Certificate, View};
 
 /// All that is known of the vote on the next view and need not survive a restart.
 pub(crate) struct Round {

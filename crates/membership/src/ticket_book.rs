@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use muster_consensus::MAX_TICKETS;
 use muster_link::{DeviceId, Identity, Random, Time};
 
 use crate::View;
-use crate::limits::MAX_TICKETS;
 use crate::ticket::TicketSecret;
 use crate::tuning::PROBE_EVERY;
 

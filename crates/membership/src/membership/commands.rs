@@ -3,11 +3,11 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use muster_consensus::{Act, Notice, Question};
 use muster_keys::Holder;
 use muster_link::{DeviceId, Signature, Time};
 
 use super::Membership;
-use crate::evidence::{Act, Notice, Question};
 use crate::message::{Flag, Message};
 use crate::ticket::TicketSecret;
 use crate::{CommandError, Event, Name, PollId, Ticket, View};

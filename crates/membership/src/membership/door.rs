@@ -3,15 +3,15 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use muster_consensus::{
+    Admission, MAX_MEMBERS, Objection, OpenTickets, Question, Request, key_package_digest,
+};
 use muster_keys::Holder;
 use muster_link::{Knock, Time, ms, wire};
 
 use super::Membership;
-use crate::evidence::{Admission, Objection, Question, Request, key_package_digest};
-use crate::limits::MAX_MEMBERS;
 use crate::message::{Answer, Application, Message, Verdict, Wish};
 use crate::tuning::GUEST_LIFE;
-use crate::voucher::OpenTickets;
 use crate::{Event, Refusal, View};
 
 /// How seldom a cancelled ticket may cost a signature check, and the person's attention.

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use muster_consensus::{Query, Silence, Testimony};
 use muster_link::{DeviceId, Incarnation, Time, ms};
 
 use super::Membership;
-use crate::evidence::{Query, Silence, Testimony};
 use crate::message::Message;
 use crate::presence::Reach;
 use crate::tuning::{BUSY_TICK, DROP_AFTER, DROP_TOGETHER, PROBE_EVERY};

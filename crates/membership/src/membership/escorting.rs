@@ -4,13 +4,13 @@
 //! proposed, the leader names an escort, who sends it the views that lead there. And every member
 //! sends it one shard of its Welcome and the key tree.
 
+use muster_consensus::Step;
 use muster_keys::Holder;
 use muster_link::{Incarnation, Time, wire};
 
 use super::Membership;
 use crate::message::Message;
 use crate::presence::Escort;
-use crate::step::Step;
 use crate::tuning::{AWAIT_ESCORT, ESCORT_FOR, GUEST_LIFE, MIN_WELCOMERS, THIN_FOLLOWERS};
 use crate::{Seat, View, ViewNumber};
 

@@ -4,11 +4,10 @@
 
 use std::sync::Arc;
 
+use muster_consensus::{MAX_ANCESTORS, MAX_DROPPED, forget_oldest};
 use muster_link::{CallId, Digest, Random, Time};
 
 use super::{Membership, Who};
-use crate::limits::{MAX_ANCESTORS, MAX_DROPPED};
-use crate::step::forget_oldest;
 use crate::{Absentee, Charter, Content, KeyEvent, Name, Seat, View, ViewNumber};
 
 impl Membership {

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use muster_consensus::Acceptor;
 use muster_link::{DeviceId, Time};
 
 use super::Membership;
-use crate::acceptor::Acceptor;
 use crate::history::{Certified, History};
 use crate::limits::MAX_ADDRESSES;
 use crate::message::Addresses;

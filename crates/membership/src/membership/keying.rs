@@ -1,18 +1,19 @@
 //! Getting each view's key: staging it early, following commits late, or giving up.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_consensus::{Proposal, Step, keying_digest};
+use muster_keys::{EpochSecret, Keying};
+use muster_link::{DeviceId, Time, ms};
+use serde_bytes::ByteBuf;
+
 use super::Membership;
 use crate::ViewNumber;
 use crate::group_key::Progress;
 use crate::presence::Reach;
-use crate::proposal::Proposal;
-use crate::step::{Step, keying_digest};
 use crate::tuning::BUSY_TICK;
 use crate::{KeyEvent, Output, Sabotage, Trace, View};
-use muster_keys::{EpochSecret, Keying};
-use muster_link::{DeviceId, Time, ms};
-use serde_bytes::ByteBuf;
-use std::sync::Arc;
-use std::time::Duration;
 
 impl Membership {
     pub(super) fn shelve_keying(&mut self, now: Time, number: ViewNumber, proposal: &Proposal) {

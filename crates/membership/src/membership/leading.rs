@@ -9,6 +9,7 @@ mod relieving;
 
 use std::sync::Arc;
 
+use muster_consensus::{Attempt, Warrant, hand_over, is_handed_over};
 use muster_link::{DeviceId, Signature, Time, ms, wire};
 
 use super::Membership;
@@ -16,7 +17,6 @@ use super::election::Election;
 use crate::campaign::{Campaign, Effort};
 use crate::message::{Flag, Message, Paxos};
 use crate::presence::Reach;
-use crate::proposal::{Attempt, Warrant, hand_over, is_handed_over};
 use crate::tuning::{CONGESTED, PROBE_EVERY, REPEAT_EVERY};
 use crate::{Ballot, SeatIndex, Trace, View};
 
@@ -100,10 +100,11 @@ impl Membership {
         let trip = self.presence.round_trip();
         let asked_at = effort.map(|it| it.began_at).filter(|at| now - *at > PROBE_EVERY + 2 * trip);
         let may_vote = |seat: &Reach| {
-            attempt.includes(seat) && asked_at.is_none_or(|at| seat.heard_at > Some(at + trip / 2))
+            seat.may_answer(attempt)
+                && asked_at.is_none_or(|at| seat.heard_at > Some(at + trip / 2))
         };
         self.presence.is_quorate()
-            && self.presence.seats().iter().any(|seat| seat.in_touch && !attempt.includes(seat))
+            && self.presence.seats().iter().any(|seat| seat.in_touch && !seat.may_answer(attempt))
             && (slow || !self.presence.has_quorum(may_vote))
     }
 

@@ -1,9 +1,9 @@
 //! Hanging up. It is silent at once, but the vote stays until the call can do without it.
 
+use muster_consensus::{Act, Notice, Objection};
 use muster_link::{Time, ms};
 
 use super::Membership;
-use crate::evidence::{Act, Notice, Objection};
 use crate::message::Flag;
 use crate::presence::Reach;
 use crate::tuning::{LEAVE_FOR, LINGER_FOR, PROBE_EVERY, TRUST_AFTER, WISH_LIFE};

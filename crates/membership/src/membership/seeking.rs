@@ -10,18 +10,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use muster_consensus::{Claim, OpenTickets, Request, key_package_digest};
 use muster_link::{DeviceId, Digest, Time, wire};
 use serde_bytes::ByteBuf;
 
 use super::Membership;
 use super::leaving::Intent;
-use crate::evidence::{Claim, Request, key_package_digest};
 use crate::knocking::{Bout, Doors};
 use crate::lookout::Lookout;
 use crate::message::{Answer, Application, Verdict};
 use crate::presence::Reach;
 use crate::tuning::{REPEAT_EVERY, UNREACHABLE_AFTER, request_every};
-use crate::voucher::OpenTickets;
 use crate::{Ending, Refusal, Ticket, View, ViewNumber};
 
 /// At how many of those who have left a peer knocks when it gets nowhere.

@@ -2,17 +2,15 @@
 
 use std::sync::Arc;
 
+use muster_consensus::{Accepted, Attempt, Promise, Proposal, Step};
 use muster_keys::Holder;
 use muster_link::Time;
 
 use super::Membership;
 use super::election::Election;
-use crate::acceptor::Accepted;
 use crate::history::Certified;
 use crate::message::{Message, Paxos};
-use crate::proposal::{Attempt, Promise, Proposal};
 use crate::record::{Held, Item};
-use crate::step::Step;
 use crate::tuning::PROBE_EVERY;
 use crate::{Certificate, Sabotage, SeatIndex, Standing, Trace, View, ViewNumber, Vote};
 

@@ -1,10 +1,10 @@
 //! Showing, and being shown, that a device has held a ticket.
 
+use muster_consensus::Voucher;
 use muster_link::{DeviceId, Identity, Time};
 
 use super::Membership;
 use crate::message::Answer;
-use crate::voucher::Voucher;
 use crate::{Refusal, View};
 
 impl Membership {

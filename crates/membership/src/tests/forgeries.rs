@@ -4,14 +4,12 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use muster_consensus::{Act, Attempt, Change, Notice, Promise, Proposal, Step, Warrant, hand_over};
 use muster_link::{Digest, Incarnation, wire};
 
 use super::room::{Room, address, identity};
-use crate::evidence::{Act, Notice};
 use crate::history::Chain;
 use crate::message::{Message, Paxos};
-use crate::proposal::{Attempt, Promise, Proposal, Warrant, hand_over};
-use crate::step::{Change, Step};
 use crate::ticket::Contact;
 use crate::{Ballot, Certificate, Content, Standing, Ticket, View, ViewNumber, Vote};
 

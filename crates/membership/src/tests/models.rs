@@ -3,13 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use muster_consensus::{Licence, Promise, Step, licence};
 use muster_link::{DeviceId, Digest, Incarnation, Random, Signature};
 
 use super::dice;
 use super::room::{Room, identity};
 use crate::history::{Certified, History};
-use crate::proposal::{Licence, Promise, licence};
-use crate::step::Step;
 use crate::{
     Ballot, Certificate, Content, Seat, Standing, View, ViewNumber, Voice, Vote, is_quorum,
 };

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use muster_consensus::{Claim, Request, key_package_digest};
 use muster_link::{
     CallId, Digest, Identity, Incarnation, LinkEvent, Links, Random, Time, Transmit, ms, wire,
 };
 use serde_bytes::ByteBuf;
 
 use super::dice;
-use crate::evidence::{Claim, Request, key_package_digest};
 use crate::message::{Application, Message};
 use crate::{
     Event, KeyEvent, Membership, Output, Phase, Probe, Ticket, Trace, View, ViewNumber, Who, Write,

@@ -1,14 +1,15 @@
 //! The first phase: asking for promises, and finding out what they allow.
 
+use std::sync::Arc;
+
+use muster_consensus::{Attempt, Licence, Promise, Step, Warrant, keying_digest, licence};
+use muster_keys::Keying;
+use muster_link::Time;
+
 use crate::campaign::{Campaign, Canvass, Effort};
 use crate::membership::Membership;
 use crate::message::{Message, Paxos};
-use crate::proposal::{Attempt, Licence, Promise, Warrant, licence};
-use crate::step::{Step, keying_digest};
 use crate::{Ballot, Standing, Trace, View, Voice, is_quorum};
-use muster_keys::Keying;
-use muster_link::Time;
-use std::sync::Arc;
 
 impl Membership {
     pub(super) fn prepare(&mut self, now: Time, view: &View) {

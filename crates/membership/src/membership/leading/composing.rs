@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use muster_consensus::{Change, Step, Warrant, keying_digest};
 use muster_keys::Holder;
 use muster_link::{DeviceId, Incarnation, Time};
 
@@ -12,8 +13,6 @@ use crate::agenda::Draft;
 use crate::campaign::Campaign;
 use crate::message::Flag;
 use crate::presence::Reach;
-use crate::proposal::Warrant;
-use crate::step::{Change, Step, keying_digest};
 use crate::tuning::{PROBE_EVERY, THIN_ENTRANTS, WISH_LIFE, heartbeat};
 use crate::{Ballot, KeyEvent, Trace, View};
 

@@ -1,15 +1,16 @@
 //! The second phase: sending a proposal, counting its votes, and announcing the result.
 
+use std::sync::Arc;
+
+use muster_consensus::{Attempt, Proposal, Step, Warrant};
+use muster_link::{Time, wire};
+
 use crate::campaign::{Campaign, Count, Effort, Tally};
 use crate::history::{Certified, Chain};
 use crate::membership::Membership;
 use crate::message::{Message, Paxos};
-use crate::proposal::{Attempt, Proposal, Warrant};
-use crate::step::Step;
 use crate::tuning::THIN_FOLLOWERS;
 use crate::{Ballot, Sabotage, Trace, View, Vote};
-use muster_link::{Time, wire};
-use std::sync::Arc;
 
 impl Membership {
     pub(super) fn propose(

@@ -43,7 +43,7 @@ pub struct Certificate {
 }
 
 impl Vote {
-    pub(crate) fn new(
+    pub fn new(
         next: &View,
         ballot: Ballot,
         seat: SeatIndex,
@@ -55,7 +55,7 @@ impl Vote {
         Self { seat, standing, signature }
     }
 
-    pub(crate) fn is_signed(&self, voter: &DeviceId, next: &View, ballot: Ballot) -> bool {
+    pub fn is_signed(&self, voter: &DeviceId, next: &View, ballot: Ballot) -> bool {
         voter.signed(
             "muster vote",
             &(next.previous, next.hash(), ballot, self.standing),
@@ -74,7 +74,7 @@ impl Certificate {
     }
 
     /// Counts votes that are known to be signed, each by a different seat.
-    pub(crate) fn is_quorum(&self, view: &View, next: &View) -> bool {
+    pub fn is_quorum(&self, view: &View, next: &View) -> bool {
         let voices = self.votes.iter().zip(self.voters(view));
         let voice = |(vote, voter): (&Vote, DeviceId)| Voice {
             standing: vote.standing,
@@ -83,7 +83,7 @@ impl Certificate {
         is_quorum(view.seats.len(), voices.map(voice))
     }
 
-    pub(crate) fn voters(&self, view: &View) -> impl Iterator<Item = DeviceId> {
+    pub fn voters(&self, view: &View) -> impl Iterator<Item = DeviceId> {
         self.votes.iter().filter_map(|vote| Some(view.seats.get(usize::from(vote.seat))?.device))
     }
 }

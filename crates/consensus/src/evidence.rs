@@ -3,17 +3,17 @@
 //! Each names its call and the seat or view that it is about, so a replay changes nothing. Judging
 //! one needs only the view, never a clock, a secret or a local opinion.
 
-use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Signature};
+use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Name, Signature};
 use muster_org::Pass;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::SILENCE_VIEWS;
 use crate::voucher::Voucher;
-use crate::{Charter, Motion, Name, PollId, SeatIndex, View, ViewNumber};
+use crate::{Charter, SeatIndex, View, ViewNumber};
 
 /// A device asks for a seat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Request {
+pub struct Request {
     pub claim: Claim,
     signature: Signature,
     pub voucher: Option<Voucher>,
@@ -22,7 +22,7 @@ pub(crate) struct Request {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Claim {
+pub struct Claim {
     pub device: DeviceId,
     pub incarnation: Incarnation,
     pub name: Name,
@@ -36,7 +36,7 @@ pub(crate) struct Claim {
 
 /// What a valid request would do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Admission {
+pub enum Admission {
     /// Replace the device's seat.
     Reseat,
     /// Bring back a dropped member.
@@ -47,7 +47,7 @@ pub(crate) enum Admission {
 
 /// Why a request can do nothing in some view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Objection {
+pub enum Objection {
     Barred,
     /// It already has what it asks for.
     Seated,
@@ -107,13 +107,13 @@ impl Request {
     }
 }
 
-pub(crate) fn key_package_digest(key_package: &[u8]) -> Digest {
+pub fn key_package_digest(key_package: &[u8]) -> Digest {
     Digest::of("muster key package", serde_bytes::Bytes::new(key_package))
 }
 
 /// What one member may decide alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Act {
+pub enum Act {
     /// Give up the seat that this view gave.
     Leave(ViewNumber),
     /// Cancel this ticket and all that are open with it.
@@ -122,7 +122,7 @@ pub(crate) enum Act {
 
 /// An act, signed by the member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Notice {
+pub struct Notice {
     pub device: DeviceId,
     pub act: Act,
     signature: Signature,
@@ -151,7 +151,7 @@ impl Notice {
 
 /// The leader asks: which of these can you not reach?
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Query {
+pub struct Query {
     pub nonce: u64,
     /// The query is about the seats of this view, and outlives it by a few.
     pub basis: ViewNumber,
@@ -160,7 +160,7 @@ pub(crate) struct Query {
 
 /// One member's answer to a query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Testimony {
+pub struct Testimony {
     /// Bit `i` is set if suspect `i` is silent.
     silent: u128,
     signature: Signature,
@@ -168,7 +168,7 @@ pub(crate) struct Testimony {
 
 /// A query and its answers, in order of seat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Silence {
+pub struct Silence {
     pub query: Query,
     pub witnesses: Vec<(SeatIndex, Testimony)>,
 }
@@ -212,9 +212,22 @@ impl Silence {
     }
 }
 
+/// Names one question put to the people.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PollId(pub u64);
+
+/// What the people are asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Motion {
+    /// Let the subject in.
+    Admit,
+    /// Remove and bar the subject.
+    Expel,
+}
+
 /// A question to the people. It names no view, so answers add up while views change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Question {
+pub struct Question {
     pub id: PollId,
     pub motion: Motion,
     pub subject: DeviceId,
@@ -223,7 +236,7 @@ pub(crate) struct Question {
 
 /// A question and a majority's yes, in order of seat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Mandate {
+pub struct Mandate {
     pub question: Question,
     pub yeses: Vec<(SeatIndex, Signature)>,
 }

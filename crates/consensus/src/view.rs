@@ -4,11 +4,10 @@ use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use muster_link::{CallId, DeviceId, Digest, Incarnation};
+use muster_link::{CallId, DeviceId, Digest, Incarnation, Name};
 use muster_org::{Channel, OrgId};
 use serde::{Deserialize, Serialize};
 
-use crate::Name;
 use crate::limits::{MAX_BARRED, MAX_MEMBERS};
 
 /// A view's place in its call's sequence. The first is 1, and 0 means none yet.
@@ -166,7 +165,7 @@ impl View {
     }
 
     /// Whether a view that was not built here, step by step, has the shape that steps keep.
-    pub(crate) fn is_sound(&self) -> bool {
+    pub fn is_sound(&self) -> bool {
         let own_index =
             |(at, seat): (usize, &Arc<Seat>)| self.index(&seat.device) == Some(at as SeatIndex);
         (1..u32::MAX / 2).contains(&self.number.0)

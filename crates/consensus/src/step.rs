@@ -14,7 +14,7 @@ use crate::limits::{MAX_BARRED, MAX_DROPPED, MAX_LEFT, MAX_MEMBERS, MAX_TICKETS}
 use crate::{Absentee, Content, Motion, Seat, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Step {
+pub struct Step {
     pub changes: Vec<Change>,
     pub leader: DeviceId,
     /// The public half of a ticket to open.
@@ -25,7 +25,7 @@ pub(crate) struct Step {
 
 /// One change, with its evidence.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Change {
+pub enum Change {
     /// The mandate is for a newcomer to a call that asks its people.
     Seat(Arc<Request>, Option<Mandate>),
     Notice(Notice),
@@ -93,7 +93,7 @@ impl Step {
     }
 }
 
-pub(crate) fn keying_digest(keying: &Keying) -> Digest {
+pub fn keying_digest(keying: &Keying) -> Digest {
     Digest::of("muster keying", keying)
 }
 
@@ -174,7 +174,7 @@ fn unseat(next: &mut Content, device: &DeviceId, dropped: bool) {
     }));
 }
 
-pub(crate) fn forget_oldest(absent: &mut Vec<Arc<Absentee>>, dropped: bool, keep: usize) {
+pub fn forget_oldest(absent: &mut Vec<Arc<Absentee>>, dropped: bool, keep: usize) {
     let mut excess =
         absent.iter().filter(|gone| gone.dropped == dropped).count().saturating_sub(keep);
     absent.retain(|gone| {

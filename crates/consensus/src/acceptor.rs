@@ -10,14 +10,14 @@ use crate::{Ballot, Vote};
 
 /// The acceptor of single-decree Paxos. It must be on disk before its answer is sent.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Acceptor {
+pub struct Acceptor {
     promised: Option<Ballot>,
     /// Its ballot is never above `promised`.
     accepted: Option<Accepted>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Accepted {
+pub struct Accepted {
     pub ballot: Ballot,
     pub view: Digest,
     pub step: Arc<Step>,

@@ -13,7 +13,7 @@ const PURPOSE: &str = "muster voucher";
 
 /// A ticket's signature on one device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Voucher {
+pub struct Voucher {
     /// The ticket's public half.
     pub ticket: DeviceId,
     signature: Signature,
@@ -21,11 +21,11 @@ pub(crate) struct Voucher {
 
 /// This device's vouchers, newest last. Some are for tickets that only a relative has open.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Vouchers(Vec<Voucher>);
+pub struct Vouchers(Vec<Voucher>);
 
 /// How the public half of each open ticket begins.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct OpenTickets([[u8; 4]; MAX_TICKETS]);
+pub struct OpenTickets([[u8; 4]; MAX_TICKETS]);
 
 impl Voucher {
     pub fn new(ticket: &Identity, holder: &DeviceId) -> Self {

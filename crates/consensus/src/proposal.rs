@@ -3,6 +3,7 @@
 //! Plain Paxos trusts a proposer to have run the first phase. Here the proposer may be a member
 //! whose expulsion is chosen but not yet announced, so voters check the first phase themselves.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use muster_keys::Keying;
@@ -10,13 +11,15 @@ use muster_link::{DeviceId, Digest, Identity, Incarnation, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::evidence::each_signed;
-use crate::message::Addresses;
 use crate::step::Step;
 use crate::{Ballot, SeatIndex, Standing, View, Voice, is_quorum};
 
+/// Hints of where seats are. Addresses are no part of a view, so a member can move without one.
+pub type Addresses = Vec<(SeatIndex, SocketAddr)>;
+
 /// The second phase's request. It proves its own origin, so any member may pass it on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Proposal {
+pub struct Proposal {
     pub attempt: Attempt,
     pub warrant: Warrant,
     pub step: Arc<Step>,
@@ -30,7 +33,7 @@ pub(crate) struct Proposal {
 
 /// A ballot, and who takes part in it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Attempt {
+pub struct Attempt {
     pub ballot: Ballot,
     /// Where promises and votes go.
     pub proposer: Incarnation,
@@ -40,7 +43,7 @@ pub(crate) struct Attempt {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Warrant {
+pub enum Warrant {
     /// Round 0, by the leader that the view names.
     Leader,
     /// Round 0, which the leader gave away unused.
@@ -52,7 +55,7 @@ pub(crate) enum Warrant {
 
 /// A member will vote in no lower ballot, and reports its last vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Promise {
+pub struct Promise {
     pub seat: SeatIndex,
     pub standing: Standing,
     /// The ballot, and the hash of the view voted for.
@@ -62,7 +65,7 @@ pub(crate) struct Promise {
 
 /// What a first phase lets its proposer do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Licence {
+pub enum Licence {
     Anything,
     /// This view may have been chosen, so it must be finished.
     Only(Digest),
@@ -110,17 +113,23 @@ impl Proposal {
     }
 }
 
+impl Attempt {
+    pub fn zero(seat: SeatIndex, proposer: Incarnation) -> Self {
+        Self { ballot: Ballot::zero(seat), proposer, roll: Vec::new() }
+    }
+}
+
 impl Ballot {
-    pub(crate) fn zero(proposer: SeatIndex) -> Self {
+    pub fn zero(proposer: SeatIndex) -> Self {
         Self { round: 0, proposer, nonce: 0 }
     }
 }
 
-pub(crate) fn hand_over(view: &View, heir: SeatIndex, leader: &Identity) -> Signature {
+pub fn hand_over(view: &View, heir: SeatIndex, leader: &Identity) -> Signature {
     leader.sign("muster handover", &(view.hash(), heir))
 }
 
-pub(crate) fn is_handed_over(view: &View, heir: SeatIndex, signature: &Signature) -> bool {
+pub fn is_handed_over(view: &View, heir: SeatIndex, signature: &Signature) -> bool {
     view.leader.signed("muster handover", &(view.hash(), heir), signature)
 }
 
@@ -159,7 +168,7 @@ impl Promise {
 /// The `doubted` may have been expelled already. Hiding a vote gains them nothing, since no
 /// certificate that expels them counts on it. Claiming a higher vote would, so where one of them
 /// alone would decide the matter, the others must be a quorum without it.
-pub(crate) fn licence(view: &View, promises: &[Promise], doubted: &[DeviceId]) -> Option<Licence> {
+pub fn licence(view: &View, promises: &[Promise], doubted: &[DeviceId]) -> Option<Licence> {
     let highest = |heeded: &dyn Fn(&Promise) -> bool| {
         promises.iter().filter(|promise| heeded(promise)).max_by_key(|promise| promise.rank())
     };

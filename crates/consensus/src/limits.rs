@@ -1,0 +1,18 @@
+//! Limits that decide whether a view is valid. They must be the same on every peer.
+
+/// The most members of one call.
+pub const MAX_MEMBERS: usize = 128;
+/// The most devices that one call can bar.
+pub const MAX_BARRED: usize = 1_024;
+/// How many dropped members a view remembers. Anyone dropped before them needs a ticket.
+pub const MAX_DROPPED: usize = 128;
+/// How many of those who hung up a view remembers, to refuse replays of their requests.
+pub const MAX_LEFT: usize = 64;
+/// The most open tickets. Each blackout opens one more, since it wipes the secrets of the others.
+pub const MAX_TICKETS: usize = 8;
+/// The most vouchers that a peer keeps for one call and its relatives.
+pub const MAX_VOUCHERS: usize = 2 * MAX_TICKETS;
+/// For how many views the answers to a silence query stay valid.
+pub const SILENCE_VIEWS: u32 = 32;
+/// How many regroups back a call's tickets and members can still find it.
+pub const MAX_ANCESTORS: usize = 4;
