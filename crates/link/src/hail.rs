@@ -5,6 +5,7 @@
 use std::net::SocketAddr;
 
 use crate::bucket::Bucket;
+use crate::datagram::MAX_DATAGRAM;
 use crate::{Time, Transmit, wire};
 
 const HAIL: &[u8] = b"\x1emuster?";
@@ -24,6 +25,13 @@ impl Hail {
         Transmit { to, bytes }
     }
 
+    /// The same, as long as any datagram, to learn whether the path carries those.
+    pub fn send_long(self, to: SocketAddr) -> Transmit {
+        let mut transmit = self.send(to);
+        transmit.bytes.resize(MAX_DATAGRAM, 0);
+        transmit
+    }
+
     /// If `datagram` is a reply: to which hail, and where the peer saw that come from.
     pub fn replied(datagram: &[u8]) -> Option<(Self, SocketAddr)> {
         let (hail, seen_at) = wire::decode(datagram.strip_prefix(REPLY)?)?;
@@ -40,7 +48,7 @@ impl Hails {
     pub fn reply(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> Option<Transmit> {
         let hail: &[u8; 8] = datagram.strip_prefix(HAIL)?.first_chunk()?;
         let bytes = || [REPLY, &wire::encode(&(hail, from))].concat();
-        (datagram.len() == LENGTH && self.0.take(now, 1))
+        ([LENGTH, MAX_DATAGRAM].contains(&datagram.len()) && self.0.take(now, 1))
             .then(|| Transmit { to: from, bytes: bytes() })
     }
 }

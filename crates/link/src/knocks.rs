@@ -10,6 +10,7 @@ use snow::HandshakeState;
 use crate::bucket::Bucket;
 use crate::datagram::Kind;
 use crate::noise::{self, Seed};
+use crate::slices::{NARROW, cut};
 use crate::{CallId, Digest, LinkEvent, MAX_ANSWER, Random, Time, Transmit, ms};
 
 /// An answer repeats the start of the knock's ephemeral key, to say which knock it answers.
@@ -21,6 +22,10 @@ const MIN_KNOCK: usize = 1 + size_of::<Reference>() + noise::OVERHEAD + MAX_ANSW
 /// age of any answer.
 const REUSE: Duration = ms(4_000);
 const CROWD_MEMORY: Duration = ms(500);
+/// A long knock that is unanswered for this long may not fit its path. One repeat in so many is
+/// then sliced.
+const SLICE_AFTER: Duration = ms(400);
+const SLICE_EVERY: u32 = 4;
 const MAX_ATTEMPTS: usize = 256;
 const MAX_ANSWERS: usize = 64;
 
@@ -42,6 +47,8 @@ pub struct Knock {
 /// The gates that we keep, and the knocks that we have sent.
 pub(crate) struct Knocks {
     pub gates: Vec<CallId>,
+    /// Where an answer came only once the knock had been sliced.
+    pub stuck: Option<SocketAddr>,
     attempts: VecDeque<Attempt>,
     /// Our latest answers, oldest first, each under a hash of its knock and its payload.
     answers: VecDeque<(Digest, Time, Vec<u8>)>,
@@ -52,18 +59,25 @@ pub(crate) struct Knocks {
 impl Knocks {
     pub fn new(random: Random) -> Self {
         let (gates, attempts, answers) = Default::default();
-        Self { gates, attempts, answers, limits: None, random }
+        Self { gates, stuck: None, attempts, answers, limits: None, random }
     }
 
-    pub fn knock(&mut self, now: Time, gate: CallId, to: SocketAddr, payload: &[u8]) -> Transmit {
+    /// The knock, or its slices.
+    pub fn knock(
+        &mut self,
+        now: Time,
+        gate: CallId,
+        to: SocketAddr,
+        payload: &[u8],
+    ) -> Vec<Transmit> {
         self.expire(now);
-        let same = |attempt: &&Attempt| {
+        let same = |attempt: &&mut Attempt| {
             (attempt.to, attempt.gate) == (to, gate)
                 && attempt.payload == payload
                 && now - attempt.began_at < REUSE
         };
-        if let Some(attempt) = self.attempts.iter().find(same) {
-            return Transmit { to, bytes: attempt.datagram.clone() };
+        if let Some(attempt) = self.attempts.iter_mut().find(same) {
+            return attempt.repeat(now);
         }
         let seed = Seed::new(self.random.bytes());
         let (_, datagram) = begin(&gate, &seed, payload);
@@ -72,10 +86,19 @@ impl Knocks {
             self.attempts.pop_front();
         }
         let (payload, answers) = (payload.to_vec(), Bucket::default());
-        let attempt =
-            Attempt { to, gate, payload, seed, datagram, began_at: now, answers, last: None };
+        let attempt = Attempt {
+            to,
+            gate,
+            payload,
+            seed,
+            datagram,
+            began_at: now,
+            answers,
+            vain: 0,
+            last: None,
+        };
         self.attempts.push_back(attempt);
-        Transmit { to, bytes }
+        vec![Transmit { to, bytes }]
     }
 
     /// `None` if the knock passes none of our gates, and `Some(None)` if it is one too many.
@@ -134,6 +157,9 @@ impl Knocks {
             let (mut state, _) = begin(&attempt.gate, &attempt.seed, &attempt.payload);
             let binding = noise::binding(&state);
             let payload = noise::read(&mut state, message)?;
+            if attempt.last.is_none() && attempt.vain > 0 {
+                self.stuck = Some(attempt.to);
+            }
             attempt.last = Some(Answer { message: message.to_vec(), binding, payload });
         }
         let Answer { binding, payload, .. } = attempt.last.clone()?;
@@ -156,7 +182,19 @@ struct Attempt {
     began_at: Time,
     /// Anybody who saw the knock can make us try a key agreement.
     answers: Bucket<32, 200>,
+    /// How many repeats have left since it might have been too long for its path.
+    vain: u32,
     last: Option<Answer>,
+}
+
+impl Attempt {
+    fn repeat(&mut self, now: Time) -> Vec<Transmit> {
+        let whole = Transmit { to: self.to, bytes: self.datagram.clone() };
+        let suspect =
+            whole.bytes.len() > NARROW && self.last.is_none() && now - self.began_at >= SLICE_AFTER;
+        self.vain += u32::from(suspect);
+        if suspect && self.vain % SLICE_EVERY == 1 { cut(&whole).collect() } else { vec![whole] }
+    }
 }
 
 /// An answer that was found authentic.

@@ -54,6 +54,8 @@ pub(crate) struct Common {
     pub random: Random,
     pub status: Vec<u8>,
     pub events: VecDeque<LinkEvent>,
+    /// Paths that may drop long datagrams, each once.
+    pub stuck: Vec<Path>,
     pub uplink: Uplink,
     pub whereabouts: Whereabouts,
     /// Over all links: the first guess for a new one.
@@ -70,12 +72,17 @@ impl Common {
             random,
             status: Vec::new(),
             events: VecDeque::new(),
+            stuck: Vec::new(),
             uplink: Uplink::default(),
             whereabouts: Whereabouts::default(),
             round_trip: None,
             frames: Vec::new(),
             marks: false,
         }
+    }
+
+    pub fn suspect(&mut self, path: Option<Path>) {
+        self.stuck.extend(path.filter(|path| !self.stuck.contains(path)));
     }
 
     pub fn round_trip(&self) -> RoundTrip {
@@ -89,6 +96,8 @@ pub(crate) struct Link {
     pub paths: Paths,
     /// Whether it waits in the table's queue of signals, and of bulk.
     pub queued: [bool; 2],
+    /// Whether we have passed on a long datagram to it for another.
+    pub relayed_long: bool,
     role: Role,
     opened_at: Time,
     window: Window,
@@ -131,6 +140,7 @@ impl Link {
             seal,
             paths: Paths::new(&mut common.random),
             queued: [false; 2],
+            relayed_long: false,
             role: Role::Guest,
             opened_at: now,
             window: Window::new(floor),
@@ -300,6 +310,9 @@ impl Link {
     pub fn handle_timeout(&mut self, now: Time, common: &mut Common) -> usize {
         let conditions = self.conditions(common);
         self.inbox.handle_timeout(now);
+        if self.outbox.is_stuck(now, conditions) {
+            common.suspect(self.paths.route());
+        }
         let waiting = self.outbox.handle_timeout(now, conditions);
         let stalled = self.media_heard_at.take_if(|at| now - *at >= STALL).is_some()
             && self.media_run >= STREAM;

@@ -262,8 +262,9 @@ impl Links {
     /// Sends one knock. The caller repeats it, which is cheap while the payload stays the same.
     pub fn knock(&mut self, now: Time, gate: CallId, to: SocketAddr, payload: &[u8]) {
         if payload.len() <= MAX_KNOCK {
-            let transmit = self.knocks.knock(now, gate, to, payload);
-            self.send_plain(now, transmit);
+            for transmit in self.knocks.knock(now, gate, to, payload) {
+                self.send_plain(now, transmit);
+            }
         }
     }
 
@@ -286,6 +287,16 @@ impl Links {
     /// The next arrival.
     pub fn poll_event(&mut self) -> Option<LinkEvent> {
         self.common.events.pop_front()
+    }
+
+    /// The next address to which long datagrams may not be getting through: see [`crate::Widths`].
+    pub fn poll_stuck(&mut self) -> Option<SocketAddr> {
+        let stuck = |path| match path {
+            Path::Direct(address) => Some(address),
+            Path::Relay(slot) => self.table.get(slot)?.paths.proven(),
+        };
+        let mut paths = std::iter::from_fn(|| self.common.stuck.pop());
+        self.knocks.stuck.take().or_else(|| paths.find_map(stuck))
     }
 
     fn send_plain(&mut self, now: Time, transmit: Transmit) {

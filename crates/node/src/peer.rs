@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_link::{CallId, DeviceId, Identity, Random, Time, Transmit};
+use muster_link::{CallId, DeviceId, Identity, Random, Slices, Time, Transmit, Widths, is_slice};
 use muster_media::{Frame, Sealed};
 use muster_membership::{
     CallStatus, CommandError, Event, Membership, Name, Neighbours, Phase, PollId, Probe, Ticket,
@@ -62,6 +62,8 @@ pub struct Peer {
     horizons: VecDeque<(CallId, ViewNumber)>,
     overlap: Overlap,
     ringing: Ringing,
+    widths: Widths,
+    slices: Slices,
 }
 
 /// What a peer starts with.
@@ -135,6 +137,8 @@ impl Peer {
             first_offer: 0,
             horizons: VecDeque::new(),
             overlap: Overlap::default(),
+            widths: Widths::default(),
+            slices: Slices::default(),
         }
     }
 
@@ -241,6 +245,14 @@ impl Peer {
     /// Takes a UDP payload, and may overwrite it. For one that has waited within
     /// [`Self::patience`], `now` is when it arrived, so that the wait is not blamed on the network.
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) {
+        if !is_slice(datagram) {
+            self.handle_whole(now, from, datagram);
+        } else if let Some(mut whole) = self.slices.join(now, from, datagram) {
+            self.handle_whole(now, from, &mut whole);
+        }
+    }
+
+    fn handle_whole(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) {
         if self.handle_hail(now, from, datagram) {
             return;
         }
@@ -272,6 +284,7 @@ impl Peer {
         self.calls.iter_mut().for_each(|call| call.handle_timeout(now));
         self.ringing.handle_timeout(now);
         self.keep_up_with_neighbours(now);
+        self.test_stuck_paths(now);
     }
 
     /// When the next timer is due.
@@ -300,7 +313,15 @@ impl Peer {
     /// The next thing to do.
     pub fn poll_action(&mut self, now: Time) -> Option<Action> {
         loop {
+            if let Some(transmit) = self.widths.poll_transmit() {
+                return Some(Action::Send(transmit));
+            }
             match self.next_action(now)? {
+                Action::Send(transmit) => {
+                    if let Some(whole) = self.widths.fit(now, transmit) {
+                        return Some(Action::Send(whole));
+                    }
+                }
                 Action::Play(call, speaker, frame) if self.repeats(now, call, speaker, &frame) => {}
                 action => return Some(action),
             }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use crate::coding::{Body, Indexes};
 use crate::frame::{Fragment, Frame};
+use crate::slices::NARROW;
 use crate::window::Window;
 use crate::{MAX_MESSAGE, Time, ms};
 
@@ -52,6 +53,8 @@ struct Outgoing {
     stalled_at: Option<Time>,
     progress_at: Time,
     blind_rounds: usize,
+    /// Whether a round with no progress has been followed by one that the peer was there to hear.
+    retried: bool,
 }
 
 impl Outbox {
@@ -79,6 +82,7 @@ impl Outbox {
             stalled_at: None,
             progress_at: now,
             blind_rounds: 0,
+            retried: false,
         };
         // A peer that has fallen silent is most likely dead. If not, its first word starts the round.
         if silent && body.shape.length > SMALL {
@@ -131,7 +135,7 @@ impl Outbox {
         let (message, mut report) = (&mut self.messages[place], Indexes::default());
         report.0.iter_mut().zip(held).for_each(|(ours, theirs)| *ours = *theirs);
         if report.len() > message.held.len() {
-            (message.progress_at, message.blind_rounds) = (now, 0);
+            (message.progress_at, message.blind_rounds, message.retried) = (now, 0, false);
         }
         message.held = report;
         if message.due.is_empty() && now - message.sent_at >= link.round_trip * 3 / 4 {
@@ -142,6 +146,7 @@ impl Outbox {
     /// The peer hears us: what waited for that goes on at once.
     pub fn resume(&mut self, link: Conditions) {
         for message in self.messages.iter_mut().filter(|message| message.stalled_at.is_some()) {
+            message.retried = true;
             message.begin_round(link);
         }
     }
@@ -149,6 +154,13 @@ impl Outbox {
     /// The bytes of the fragments that are due.
     pub fn due_bytes(&self) -> usize {
         self.messages.iter().map(|message| message.due.len() * message.body.shape.size).sum()
+    }
+
+    /// Whether messages that may make a long datagram have just failed again, though the peer hears
+    /// us. Half of a datagram is allowed for its seals and whatever rides along.
+    pub fn is_stuck(&self, now: Time, link: Conditions) -> bool {
+        let failed = self.messages.iter().filter(|it| it.retried && now >= it.timeout(link));
+        failed.map(|message| message.body.shape.size).sum::<usize>() > NARROW / 2
     }
 
     /// Returns whether the peer should be probed.
@@ -201,6 +213,7 @@ impl Outgoing {
         let shape = self.body.shape;
         let fragments = if link.thin { 1 } else { BLIND_ROUND };
         self.schedule(self.blind_rounds * fragments % shape.count, fragments);
+        self.retried = self.blind_rounds > 0;
         self.blind_rounds += 1;
     }
 

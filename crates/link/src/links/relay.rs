@@ -8,6 +8,7 @@ use crate::bucket::Bucket;
 use crate::datagram::Kind;
 use crate::frame::Frame;
 use crate::link::{Link, Path};
+use crate::slices::NARROW;
 use crate::table::Slot;
 use crate::{Time, is_media, ms};
 
@@ -37,7 +38,14 @@ impl Links {
                     let target = self.table.with_prefix(&to).find(|&s| will_do(&self.table[s]));
                     if let (Some(target), Some(kind)) = (target, Kind::of(datagram)) {
                         let (link, frame) = (&mut self.table[target], Frame::Forwarded(datagram));
-                        self.ready.extend(link.compose_relayed(now, frame, kind, &mut self.common));
+                        let passed = link.compose_relayed(now, frame, kind, &mut self.common);
+                        // No ack comes to a relay, so it cannot wait to find itself stuck.
+                        if let Some(long) = passed.as_ref().filter(|it| it.bytes.len() > NARROW)
+                            && !std::mem::replace(&mut link.relayed_long, true)
+                        {
+                            self.common.suspect(Some(Path::Direct(long.to)));
+                        }
+                        self.ready.extend(passed);
                     }
                 }
                 Frame::Forwarded(datagram) => {

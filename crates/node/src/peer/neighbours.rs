@@ -82,6 +82,11 @@ impl Peer {
         self.position(call).iter().flat_map(|at| self.calls[*at].membership.routes()).collect()
     }
 
+    /// Whether the path to `address` drops long datagrams, so that they go there in slices.
+    pub fn is_narrow(&self, address: SocketAddr) -> bool {
+        self.widths.is_narrow(address)
+    }
+
     /// The first few neighbours that have said that they speak another wire format, and which.
     /// It only grows.
     pub fn other_versions(&self) -> &[(SocketAddr, u8)] {
@@ -103,7 +108,9 @@ impl Peer {
     /// Returns whether the datagram is a hail, or the reply to one.
     pub(super) fn handle_hail(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> bool {
         let Some(reply) = self.upkeep.hails.reply(now, from, datagram) else {
-            return Hail::replied(datagram).is_some();
+            return Hail::replied(datagram)
+                .map(|(hail, _)| self.widths.handle_reply(now, hail))
+                .is_some();
         };
         self.actions.push_back(Action::Send(reply));
         // It may be a member whom we cannot reach first.
@@ -111,6 +118,15 @@ impl Peer {
             call.membership.links().handle_stray(now, from, datagram);
         }
         true
+    }
+
+    pub(super) fn test_stuck_paths(&mut self, now: Time) {
+        let calls = self.calls.iter_mut().map(|call| call.membership.links());
+        for links in calls.chain(self.ringing.links()) {
+            while let Some(address) = links.poll_stuck() {
+                self.widths.suspect(now, address, &mut self.random);
+            }
+        }
     }
 
     pub(super) fn keep_up_with_neighbours(&mut self, now: Time) {

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_link::{CallId, Name, Random, Time, ms};
+use muster_link::{CallId, Links, Name, Random, Time, ms};
 use muster_membership::{CallStatus, Membership, Ticket};
 use muster_org::Card;
 
@@ -39,13 +39,15 @@ impl Ringing {
     }
 
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) -> bool {
-        let mut lines = self.phone.iter_mut().flat_map(|phone| phone.lines());
-        lines.any(|lines| lines.links.handle_datagram(now, from, datagram))
+        self.links().any(|links| links.handle_datagram(now, from, datagram))
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
-        let lines = self.phone.iter_mut().flat_map(|phone| phone.lines());
-        lines.for_each(|lines| lines.links.handle_timeout(now));
+        self.links().for_each(|links| links.handle_timeout(now));
+    }
+
+    pub fn links(&mut self) -> impl Iterator<Item = &mut Links> {
+        self.phone.iter_mut().flat_map(|phone| phone.lines()).map(|lines| &mut lines.links)
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

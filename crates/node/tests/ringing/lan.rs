@@ -17,6 +17,8 @@ pub struct Lan {
     pub loss: usize,
     /// Those whose datagrams are lost, both ways.
     pub unplugged: BTreeSet<usize>,
+    /// The longest datagram that passes from one to another, where there is a limit.
+    pub widths: BTreeMap<(usize, usize), usize>,
     /// Sender, receiver and bytes of all that was sent.
     pub sent: Vec<(usize, usize, Vec<u8>)>,
     flying: BTreeMap<(Time, usize), usize>,
@@ -60,6 +62,7 @@ impl Lan {
             devices: Vec::new(),
             loss: 0,
             unplugged: BTreeSet::new(),
+            widths: BTreeMap::new(),
             sent: Vec::new(),
             flying: BTreeMap::new(),
             random: Random::from_seed([seed; 32]),
@@ -162,7 +165,8 @@ impl Lan {
 
     pub fn send(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
         let plugged = !self.unplugged.contains(&from) && !self.unplugged.contains(&to);
-        if plugged && self.random.below(100) >= self.loss {
+        let fits = self.widths.get(&(from, to)).is_none_or(|width| bytes.len() <= *width);
+        if plugged && fits && self.random.below(100) >= self.loss {
             let delay = TICK * (25 + self.random.below(11) as u32);
             self.flying.insert((self.now + delay, self.sent.len()), to);
         }

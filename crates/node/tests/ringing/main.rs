@@ -1,6 +1,7 @@
 //! Ringing, in simulated time.
 
 mod lan;
+mod narrow;
 
 use muster_node::*;
 
