@@ -1,5 +1,6 @@
 //! The person at one peer, in either world: obeys the director, talks, votes and keeps the record.
 
+mod channel;
 mod gate;
 mod voice;
 
@@ -43,12 +44,13 @@ struct Role {
     /// Those that it votes against expelling.
     friends: Vec<DeviceId>,
     hung_up: bool,
+    next_press: Time,
 }
 
 impl<S: Sink> Actor<S> {
     /// Starts a life, and its record.
     pub fn new(now: Time, briefing: &Briefing, peer: &Peer, sink: S) -> Self {
-        let device = identity(briefing.seed, briefing.peer).device();
+        let device = identity(briefing.seed, briefing.peer, &briefing.channels).device();
         let mut held = peer.status(now);
         held.sort_by_key(|status| status.phase == Phase::Leaving);
         let held: Vec<_> = held.iter().map(|status| status.call).collect();
@@ -61,9 +63,11 @@ impl<S: Sink> Actor<S> {
             new_address: None,
             notices: [Notice::Ready(briefing.life, held.clone())].into(),
         };
+        actor.notices.extend(peer.card().and(peer.addresses().first().copied()).map(Notice::At));
         for (role, part) in briefing.parts.iter().enumerate() {
             actor.attend(part.clone());
-            if let Some(&id) = held.iter().find(|id| part.ids.contains(id)) {
+            actor.calls_on_channel(now, peer, role);
+            if let Some(&id) = held.iter().find(|id| actor.roles[role].part.ids.contains(id)) {
                 actor.adopt(now, peer, role, id);
             }
         }
@@ -113,11 +117,16 @@ impl<S: Sink> Actor<S> {
     /// one would look up its own address.
     pub fn handle_moved(&mut self, address: SocketAddr) {
         self.new_address = Some(address);
+        self.notices.push_back(Notice::At(address));
     }
 
     /// Speaks the frames that are due.
     pub fn handle_timeout(&mut self, now: Time, peer: &mut Peer) {
-        for role in &mut self.roles {
+        for at in 0..self.roles.len() {
+            if self.roles[at].voice.poll_timeout(&self.device).is_some_and(|due| due <= now) {
+                self.press_if_due(now, peer, at);
+            }
+            let role = &mut self.roles[at];
             while let Some(frame) = role.voice.poll_frame(now, &self.device, &role.part) {
                 if let Some(id) = role.id {
                     peer.speak(now, id, &frame);
@@ -169,13 +178,18 @@ impl<S: Sink> Actor<S> {
         for &id in &part.ids {
             self.recorder.bind(id, part.call, part.frame_bytes);
         }
-        let (voice, armed, friends) = Default::default();
-        self.roles.push(Role { part, id: None, voice, armed, friends, hung_up: false });
+        let (voice, armed, friends, next_press) = Default::default();
+        self.roles.push(Role { part, id: None, voice, armed, friends, next_press, hung_up: false });
     }
 
     fn perform(&mut self, now: Time, peer: &mut Peer, at: usize, task: Task) {
         let role = &mut self.roles[at];
         match (task, role.id) {
+            (Task::Found(_), _) if role.part.channel => self.open_channel(now, peer, at),
+            (Task::StandBy, _) => self.stand_by(now, peer, at),
+            (Task::Meet(known), _) => {
+                known.into_iter().for_each(|(device, address)| peer.remember(device, address));
+            }
             (Task::Found(name), _) => {
                 let id = peer.start_call(now, name, false);
                 self.adopt(now, peer, at, id);
@@ -198,6 +212,7 @@ impl<S: Sink> Actor<S> {
             (Task::Leave, Some(id)) => {
                 role.hung_up = true;
                 let _ = peer.leave(now, id);
+                self.leave_channel(now, peer, at);
             }
             (Task::Talk(talking), _) => {
                 let from = role.voice.set_talking(now, &self.device, talking);
@@ -228,7 +243,9 @@ impl<S: Sink> Actor<S> {
             Event::Phase(phase) => self.tell(at, News::Phase(id, *phase)),
             Event::Refused(refusal) => self.tell(at, News::Refused(*refusal)),
             Event::Poll(poll) => self.vote(now, peer, at, id, poll),
-            Event::RegroupOffered { .. } if self.roles[at].hung_up => {}
+            // On a channel nobody types, so an offer waits for a press.
+            Event::RegroupOffered { .. }
+                if self.roles[at].hung_up || self.roles[at].part.channel => {}
             Event::RegroupOffered { .. } => self.regroup(now, peer, at, id),
             Event::Moved { successor } => {
                 self.tell(at, News::Moved(*successor));
@@ -281,6 +298,7 @@ impl<S: Sink> Actor<S> {
     fn regroup(&mut self, now: Time, peer: &mut Peer, at: usize, id: CallId) {
         if let Ok(successor) = peer.regroup(now, id) {
             self.learn_id(at, successor);
+            self.recorder.pressed(now, successor);
         }
     }
 

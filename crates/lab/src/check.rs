@@ -8,6 +8,7 @@
 mod admission;
 mod air;
 mod audio;
+mod bars;
 mod certificate;
 mod chain;
 mod changes;
@@ -15,6 +16,7 @@ mod disk;
 mod findings;
 mod keyless;
 mod keys;
+mod mute;
 mod script;
 mod secrecy;
 mod sframe;
@@ -70,6 +72,8 @@ fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex) -> Findings
     let air = &Air::new(case, &mut findings);
     certificate::check(case, &mut findings);
     admission::check(case, &mut findings);
+    bars::check(case, &mut findings);
+    mute::check(case, &mut findings);
     disk::check(case, &mut findings);
     secrecy::check(case, &mut findings);
     audio::check(case, air, &mut findings);

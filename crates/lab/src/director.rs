@@ -2,6 +2,7 @@
 //! and waits for everything to settle. It has no process, socket or clock of its own.
 
 mod cast;
+mod channels;
 mod churn;
 mod deeds;
 mod invitations;
@@ -98,6 +99,7 @@ enum Cue {
     /// The end of the absence that churn began at this time.
     Return(PeerIndex, Time),
     Ask(CallIndex, PeerIndex),
+    StandBy(CallIndex, PeerIndex),
     /// See whether anybody who is cut off has lost the way.
     Strays,
     Expel(CallIndex, PeerIndex),
@@ -116,6 +118,7 @@ impl Director {
         let plan = |call: &scenario::Call| CallPlan {
             name: call.name.clone(),
             group: call.group.clone(),
+            channel: call.channel,
             late_ms: deeds::millis(call.media.late),
         };
         let log = Log {
@@ -213,6 +216,7 @@ impl Director {
             Cue::Churn(churner) => self.churn(churner),
             Cue::Return(peer, since) => self.end_absence(peer, since),
             Cue::Ask(call, peer) => self.ask_if_due(call, peer),
+            Cue::StandBy(call, peer) => self.stand_by(call, peer),
             Cue::Strays => self.help_strays(),
             Cue::Expel(call, peer) => self.propose_expulsion(call, peer),
             Cue::Regroup(call, peer, until) => self.press_regroup(call, peer, until),

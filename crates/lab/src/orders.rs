@@ -4,14 +4,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use muster_node::{
-    CallId, Config, DeviceId, Ending, Identity, Name, Phase, Probe, Random, Refusal, Sabotage,
-    Ticket,
+    CallId, Card, Config, DeviceId, Ending, Identity, Name, Phase, Probe, Random, Refusal,
+    Sabotage, Ticket,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::dice;
 use crate::record::{CallIndex, PeerIndex};
 use crate::scenario::Moment;
+use crate::{cards, dice};
 
 const NAME_PREFIX: &str = "peer-";
 
@@ -30,6 +30,8 @@ pub struct Briefing {
     pub disk: DiskSetting,
     /// The calls that its disk may hold.
     pub parts: Vec<Part>,
+    /// The channels on its card. With none, it has no card.
+    pub channels: Vec<CallIndex>,
 }
 
 /// How a peer's disk behaves.
@@ -46,6 +48,8 @@ pub struct DiskSetting {
 pub struct Part {
     /// The call.
     pub call: CallIndex,
+    /// Whether it is a standing channel.
+    pub channel: bool,
     /// The size of its frames.
     pub frame_bytes: usize,
     /// Its ids so far, oldest first. Each regroup adds one.
@@ -72,6 +76,10 @@ pub enum Task {
     Invite(Option<PeerIndex>),
     /// Ask to join.
     Join(Ticket),
+    /// Wait on its channel, as `muster up` does.
+    StandBy,
+    /// Remember where these devices are.
+    Meet(Vec<(DeviceId, SocketAddr)>),
     /// Hang up.
     Leave,
     /// Start or stop talking.
@@ -104,6 +112,8 @@ pub struct Speaker {
 pub enum Notice {
     /// The first notice of each life, with its number and the calls that its disk held.
     Ready(u32, Vec<CallId>),
+    /// Where a card holder is now.
+    At(SocketAddr),
     /// News of one call.
     Call(CallIndex, News),
 }
@@ -153,9 +163,9 @@ impl Briefing {
     pub fn config(&self, address: SocketAddr) -> Config {
         let life = (self.peer as u64) << 32 | u64::from(self.life);
         Config {
-            identity: identity(self.seed, self.peer),
-            card: None,
-            name: format!("{NAME_PREFIX}{}", self.peer).parse().expect("short and plain"),
+            identity: identity(self.seed, self.peer, &self.channels),
+            card: card(self.seed, self.peer, &self.channels),
+            name: name(self.peer),
             kind: muster_node::Kind::Person,
             random: Random::replayable(dice::bytes(self.seed, "life", life)),
             addresses: vec![address],
@@ -165,8 +175,21 @@ impl Briefing {
 }
 
 /// A peer's key, which the run's seed decides.
-pub fn identity(seed: u64, peer: PeerIndex) -> Identity {
-    Identity::from_seed(&dice::bytes(seed, "identity", peer as u64))
+pub fn identity(seed: u64, peer: PeerIndex, channels: &[CallIndex]) -> Identity {
+    match card(seed, peer, channels) {
+        Some(card) => card.identity().clone(),
+        None => Identity::from_seed(&dice::bytes(seed, "identity", peer as u64)),
+    }
+}
+
+fn card(seed: u64, peer: PeerIndex, channels: &[CallIndex]) -> Option<Card> {
+    let names = channels.iter().copied().map(cards::channel).collect();
+    (!channels.is_empty()).then(|| cards::card(seed, peer, names))
+}
+
+/// What a peer calls itself.
+pub fn name(peer: PeerIndex) -> Name {
+    format!("{NAME_PREFIX}{peer}").parse().expect("short and plain")
 }
 
 /// The peer that goes by this name.

@@ -33,6 +33,8 @@ pub struct Report {
     pub frames_played: u64,
     /// Null if none was due.
     pub played_percent: Option<f64>,
+    /// The frames in `mute_ms`, of all between people in reach on a channel. Null without those.
+    pub mute_percent: Option<f64>,
     /// Views committed since the calls formed.
     pub views: u64,
     /// Joins and leaves that a minority refused or made wait.
@@ -134,6 +136,8 @@ pub struct Timed {
     pub frame_delay_ms: Figure,
     /// Stretches without a quorum.
     pub frozen_ms: Figure,
+    /// Each run of 100 ms or more that somebody in reach on the same channel did not play.
+    pub mute_ms: Figure,
 }
 
 /// The way onto the air. Each figure counts from when the peer asked or came back.
@@ -239,7 +243,7 @@ impl Report {
         }
     }
 
-    /// Fills in `missed`. A field with no value misses every bound.
+    /// Fills in `missed`. A field with no value misses every bound, unless it is `mute_ms`.
     pub(crate) fn hold_to(&mut self, expect: &Expect) {
         if *expect == Expect::default() {
             return;
@@ -250,7 +254,8 @@ impl Report {
         {
             for (field, &bound) in bounds {
                 let value = lookup(&json, field).and_then(|value| value.as_f64());
-                if !value.is_some_and(|value| value * sign <= bound * sign) {
+                let never_mute = field.rsplit('.').nth(1) == Some("mute_ms");
+                if !value.map_or(never_mute, |value| value * sign <= bound * sign) {
                     self.missed.push(Missed {
                         field: field.clone(),
                         kind: kind.into(),

@@ -3,6 +3,7 @@
 //! `docs/scenarios.md` describes the file.
 
 mod calls;
+mod channels;
 mod fields;
 mod parse;
 mod peers;
@@ -50,6 +51,8 @@ pub struct Call {
     pub group: String,
     /// The first starts the call. Never empty.
     pub members: Vec<PeerIndex>,
+    /// Whether it is a standing channel, which cards open.
+    pub channel: bool,
     /// What is said in it.
     pub media: Media,
 }

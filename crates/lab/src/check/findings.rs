@@ -21,6 +21,9 @@ pub struct Findings {
     pub by_kind: BTreeMap<&'static str, Vec<Micros>>,
     pub frames_due: u64,
     pub frames_played: u64,
+    /// Frames between people in reach on a channel, and those of them that `mute_ms` counts.
+    pub frames_in_reach: u64,
+    pub frames_mute: u64,
     pub views: u64,
     pub refused: u64,
     pub evicted: Vec<String>,
@@ -45,6 +48,7 @@ pub enum Field {
     Rekey,
     Gap,
     Frozen,
+    Mute,
     /// A wait that the peer's leave or the end of the run cut short.
     Unfinished,
 }

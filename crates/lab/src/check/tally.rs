@@ -47,6 +47,8 @@ pub fn report(script: &Script, lives: &[Vec<Life>], findings: Vec<Findings>) -> 
     }
     report.false_evictions = report.evicted.len() as u64;
     report.played_percent = ratio(100 * report.frames_played, report.frames_due);
+    let sum = |count: fn(&Findings) -> u64| findings.iter().map(count).sum::<u64>();
+    report.mute_percent = ratio(100 * sum(|it| it.frames_mute), sum(|it| it.frames_in_reach));
     add_times(&mut report, script, &calls);
     add_costs(&mut report, script, lives);
     report.hold_to(&log.expect);
@@ -79,6 +81,7 @@ fn add_times(report: &mut Report, script: &Script, calls: &Calls) {
         ("rekey_ms", &[Field::Rekey]),
         ("gap_ms", &[Field::Gap]),
         ("frozen_ms", &[Field::Frozen]),
+        ("mute_ms", &[Field::Mute]),
         ("unfinished_ms", &[Field::Unfinished]),
     ] {
         let mut slowest: Vec<_> =
@@ -111,6 +114,7 @@ fn timed(calls: &Calls) -> Timed {
         gap_ms: of(&[Field::Gap]),
         frame_delay_ms: delays.figure(),
         frozen_ms: of(&[Field::Frozen]),
+        mute_ms: of(&[Field::Mute]),
     }
 }
 

@@ -1,6 +1,7 @@
 //! What the director knows of every peer and call, and what follows from it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 
 use muster_node::{CallId, DeviceId, Phase, Ticket, Time};
 use rand::seq::SliceRandom;
@@ -22,6 +23,9 @@ pub(super) struct Cast {
 /// One peer, over all its lives.
 pub(super) struct Person {
     pub device: DeviceId,
+    /// The channels on its card, and where it last said that it was.
+    pub channels: Vec<CallIndex>,
+    pub address: Option<SocketAddr>,
     pub lives: u32,
     pub process: Process,
     pub paused: bool,
@@ -46,6 +50,7 @@ pub(super) enum Process {
 #[derive(Default)]
 pub(super) struct Call {
     pub members: BTreeMap<PeerIndex, Member>,
+    pub card_holders: Vec<PeerIndex>,
     /// Every id that it has had, oldest first.
     pub ids: Vec<CallId>,
     /// The id that its name means now.
@@ -98,8 +103,11 @@ pub(super) struct Member {
 
 impl Cast {
     pub fn new(scenario: &Scenario, dice: &mut Dice) -> Self {
-        let person = |peer| Person {
-            device: identity(scenario.seed, peer).device(),
+        let cards = scenario.cards();
+        let person = |peer: PeerIndex| Person {
+            device: identity(scenario.seed, peer, &cards[peer]).device(),
+            channels: cards[peer].clone(),
+            address: None,
             lives: 0,
             process: Process::Down,
             paused: false,
@@ -116,9 +124,13 @@ impl Cast {
             ranking.shuffle(dice);
             Call { ranking, ..Call::default() }
         });
+        let mut calls: Vec<_> = calls.collect();
+        for (peer, channels) in cards.iter().enumerate() {
+            channels.iter().for_each(|&call| calls[call].card_holders.push(peer));
+        }
         Self {
             peers: (0..scenario.peers).map(person).collect(),
-            calls: calls.collect(),
+            calls,
             network: Network::new(scenario.network),
         }
     }

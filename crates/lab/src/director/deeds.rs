@@ -68,6 +68,7 @@ impl Director {
         let (founder, name) = (plan.members[0], plan.name.parse().expect("names are checked"));
         self.attend(call, founder).wanted = true;
         self.note(Deed::Found(founder, call));
+        self.introduce(call, founder);
         self.order(call, founder, Task::Found(name));
     }
 
@@ -211,6 +212,7 @@ impl Director {
             life: person.lives,
             sabotage: self.sabotage,
             disk: person.disk,
+            channels: person.channels.clone(),
             parts: person.calls.iter().map(|&call| self.part(call)).collect(),
         };
         let person = &mut self.cast.peers[peer];
@@ -371,7 +373,12 @@ impl Director {
 
     fn part(&self, call: CallIndex) -> Part {
         let frame_bytes = self.scenario.calls[call].media.frame_bytes;
-        Part { call, frame_bytes, ids: self.cast.calls[call].ids.clone() }
+        Part {
+            call,
+            channel: self.scenario.calls[call].channel,
+            frame_bytes,
+            ids: self.cast.calls[call].ids.clone(),
+        }
     }
 }
 

@@ -43,11 +43,14 @@ impl Director {
     pub(super) fn start_asking(&mut self, call: CallIndex, peer: PeerIndex) {
         let asking = self.cast.member(call, peer).asking.get_or_insert_default();
         *asking = Asking { via: asking.via, ..Asking::default() };
-        self.ask(call, peer);
+        if self.uses_card(call, peer) { self.stand_by(call, peer) } else { self.ask(call, peer) }
     }
 
     /// For a peer that has dropped out of a call in which the scenario wants it.
     pub(super) fn ask_again(&mut self, call: CallIndex, peer: PeerIndex) {
+        if self.uses_card(call, peer) {
+            return self.introduce(call, peer);
+        }
         let member = self.cast.member(call, peer);
         if member.wanted {
             member.asking.get_or_insert_default();
@@ -113,7 +116,7 @@ impl Director {
 
     /// Has a leader make a ticket that names its newest view's members, in case nobody can later.
     pub(super) fn fetch_spare_ticket(&mut self, call: CallIndex, peer: PeerIndex) {
-        if self.cast.leader(call) == Some(peer) {
+        if self.cast.leader(call) == Some(peer) && !self.uses_card(call, peer) {
             self.order(call, peer, Task::Invite(None));
         }
     }
@@ -165,7 +168,7 @@ impl Director {
 
     fn ask(&mut self, call: CallIndex, peer: PeerIndex) {
         let Some(asking) = self.cast.member(call, peer).asking else { return };
-        if !self.cast.peers[peer].is_up() {
+        if !self.cast.peers[peer].is_up() || self.uses_card(call, peer) {
             return;
         }
         let host = if self.cast.peers[peer].paused { None } else { self.host(call, peer, asking) };

@@ -21,7 +21,14 @@ impl Director {
             }
             // A view stays committed though its proposer has died since.
             Notice::Call(call, News::Committed(roster)) => self.committed(call, roster),
-            Notice::Call(call, news) if process == Process::Up => self.news(call, peer, news),
+            Notice::Call(call, news) if process == Process::Up => {
+                let may_rename = !matches!(news, News::Heard(_));
+                self.news(call, peer, news);
+                if may_rename {
+                    self.review_channel(call);
+                }
+            }
+            Notice::At(address) => self.cast.peers[peer].address = Some(address),
             _ => {}
         }
         self.run_waiting_steps();
@@ -38,6 +45,8 @@ impl Director {
                 self.order(call, peer, Task::Leave);
             } else if !has_record || member.asking.is_some() {
                 self.start_asking(call, peer);
+            } else if self.uses_card(call, peer) {
+                self.stand_by(call, peer);
             }
         }
         self.came_back(peer);
@@ -73,6 +82,9 @@ impl Director {
                 let member = self.cast.member(call, peer);
                 (member.phase, member.seated) = (None, false);
                 member.barred |= ending == Ending::Expelled;
+                if member.wanted && self.uses_card(call, peer) {
+                    self.stand_by_later(call, peer);
+                }
                 self.ask_again(call, peer);
                 self.review_talk(call);
             }

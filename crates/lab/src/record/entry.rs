@@ -85,6 +85,8 @@ pub(crate) enum Note {
     Agreed(DeviceId),
     /// Whether the peer now says that it has a seat and its key.
     Live(bool),
+    /// Its person has pressed the button afresh on this call, or has asked to go there.
+    Pressed,
 }
 
 /// The entries of a record, up to its end or its first damage.

@@ -39,6 +39,8 @@ pub struct CallPlan {
     pub name: String,
     /// The name of its `[[call]]` or `[[calls]]` table, such as `ops` or `team`.
     pub group: String,
+    /// Whether it is a standing channel.
+    pub channel: bool,
     /// The scenario's `late_ms` for this call.
     pub late_ms: f64,
 }

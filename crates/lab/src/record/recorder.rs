@@ -94,6 +94,13 @@ impl<S: Sink> Recorder<S> {
         self.out.put(&Entry::Talk { call, from, talking });
     }
 
+    /// The person has chosen, by an act of their own, to be heard in `call`.
+    pub fn pressed(&mut self, now: Time, call: CallId) {
+        if let Some(slot) = self.slot(call) {
+            self.note(now, slot, Note::Pressed);
+        }
+    }
+
     /// The write of the last [`Action::Save`] is really synced, or has failed. Call this before
     /// telling the peer.
     pub fn write_done(&mut self, now: Time, call: CallId, synced: bool) {

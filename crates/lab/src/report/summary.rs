@@ -28,7 +28,7 @@ impl Display for Promise {
 
 impl Timed {
     /// Each figure with its field's name.
-    pub fn figures(&self) -> [(&'static str, &Figure); 9] {
+    pub fn figures(&self) -> [(&'static str, &Figure); 10] {
         [
             ("on_air_ms", &self.on_air_ms),
             ("join_ms", &self.join_ms),
@@ -39,6 +39,7 @@ impl Timed {
             ("gap_ms", &self.gap_ms),
             ("frame_delay_ms", &self.frame_delay_ms),
             ("frozen_ms", &self.frozen_ms),
+            ("mute_ms", &self.mute_ms),
         ]
     }
 }
@@ -108,6 +109,12 @@ impl Report {
             number(self.played_percent, 2),
             self.false_evictions
         )?;
+        if let Some(percent) = self.mute_percent {
+            writeln!(
+                f,
+                "Mute for {percent:.2}% of the frames between people in reach on a channel"
+            )?;
+        }
         writeln!(
             f,
             "For each frame played: {} packets, {} bytes, {} µs of CPU",

@@ -28,7 +28,7 @@ pub(super) fn calls(root: Table, peers: usize, seed: u64) -> Result<Vec<Call>> {
     let mut seats = vec![0_u32; peers];
 
     for table in root.tables("call", "[[call]]")? {
-        table.only(&[&["name", "members", "media"], MEDIA_KEYS])?;
+        table.only(&[&["name", "members", "channel", "media"], MEDIA_KEYS])?;
         let (name, listed) = (table.need("name")?, table.need("members")?);
         let name = claim(name, name.text()?.to_owned())?;
         let members: Vec<_> = listed.peers(peers)?.iter().collect();
@@ -36,12 +36,13 @@ pub(super) fn calls(root: Table, peers: usize, seed: u64) -> Result<Vec<Call>> {
             return Err(listed.error(format_args!("a call has {MAX_MEMBERS} members at most")));
         }
         members.iter().for_each(|&peer| seats[peer] += 1);
-        calls.push(Call { group: name.clone(), name, members, media: own_media(table)? });
+        let (channel, media) = (is_channel(table)?, own_media(table)?);
+        calls.push(Call { group: name.clone(), name, members, channel, media });
     }
 
     let mut dice = crate::dice::new(seed, "deal", 0);
     for table in root.tables("calls", "[[calls]]")? {
-        table.only(&[&["name", "count", "size", "from", "media"], MEDIA_KEYS])?;
+        table.only(&[&["name", "count", "size", "from", "channel", "media"], MEDIA_KEYS])?;
         let name = table.need("name")?;
         let group = claim(name, name.text()?.to_owned())?;
         let count = table.need("count")?.whole(1..=MAX_CALLS.saturating_sub(calls.len() as u64))?;
@@ -51,7 +52,7 @@ pub(super) fn calls(root: Table, peers: usize, seed: u64) -> Result<Vec<Call>> {
         let mut deck: BinaryHeap<_> =
             from.iter().map(|peer| ranked(peer, seats[peer], &mut dice)).collect();
         let (smallest, largest) = sizes(table.need("size")?, deck.len())?;
-        let media = own_media(table)?;
+        let (channel, media) = (is_channel(table)?, own_media(table)?);
         for number in 0..count {
             let size = dice.random_range(smallest..=largest);
             let members: Vec<_> = (0..size).filter_map(|_| Some(deck.pop()?.0.2)).collect();
@@ -60,7 +61,7 @@ pub(super) fn calls(root: Table, peers: usize, seed: u64) -> Result<Vec<Call>> {
                 deck.push(ranked(peer, seats[peer], &mut dice));
             }
             let name = claim(name, format!("{group}-{number}"))?;
-            calls.push(Call { name, group: group.clone(), members, media });
+            calls.push(Call { name, group: group.clone(), members, channel, media });
         }
     }
     if calls.is_empty() {
@@ -75,6 +76,10 @@ pub(super) fn named(field: Field, calls: &[Call]) -> Result<Vec<CallIndex>> {
     let fits = |(_, call): &(CallIndex, &Call)| call.name == name || call.group == name;
     let found: Vec<_> = (0..).zip(calls).filter(fits).map(|(index, _)| index).collect();
     if found.is_empty() { Err(field.error("no call has that name")) } else { Ok(found) }
+}
+
+fn is_channel(table: Table) -> Result<bool> {
+    Ok(table.read("channel", Field::flag)?.unwrap_or(false))
 }
 
 fn sizes(field: Field, available: usize) -> Result<(usize, usize)> {

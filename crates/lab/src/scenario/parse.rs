@@ -42,7 +42,7 @@ pub(super) fn scenario(text: &str, seed: Option<u64>) -> Result<Scenario> {
     let network = root.read("network", |f| patch(f.table("[network]")?.only(&[NETWORK_KEYS])?))?;
     let calls = calls::calls(root, peers, seed)?;
     let churns = root.tables("churn", "[[churn]]")?;
-    Ok(Scenario {
+    Scenario {
         seed,
         duration,
         peers,
@@ -51,7 +51,8 @@ pub(super) fn scenario(text: &str, seed: Option<u64>) -> Result<Scenario> {
         churn: churns.iter().map(|&table| churn(table, duration, &calls)).collect::<Result<_>>()?,
         expect: root.read("expect", |field| expect(field, &calls))?.unwrap_or_default(),
         calls,
-    })
+    }
+    .check_cards(root)
 }
 
 pub(super) fn patch(table: Table) -> Result<Patch> {

@@ -64,7 +64,9 @@ impl Timeline {
                         let (id, named) = (ticket.call(), named.collect::<Vec<_>>());
                         told(format_args!("join {id:.4} through {named:?}"));
                     }
-                    Task::Expel(_) | Task::Regroup => told(format_args!("{task:?}")),
+                    Task::Expel(_) | Task::Regroup | Task::StandBy => {
+                        told(format_args!("{task:?}"))
+                    }
                     Task::Talk(_) if self.tells(Detail::Peers) => told(format_args!("{task:?}")),
                     _ => {}
                 }

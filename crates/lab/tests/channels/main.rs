@@ -5,6 +5,7 @@
 mod doors;
 mod drills;
 mod meetings;
+mod scenarios;
 mod sweep;
 
 use std::ops::Range;

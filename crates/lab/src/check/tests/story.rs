@@ -68,7 +68,12 @@ impl Story {
         let identities: Vec<_> = (0..8).map(|peer| Identity::from_seed(&[peer; 32])).collect();
         let log = Log {
             devices: identities.iter().map(Identity::device).collect(),
-            calls: vec![CallPlan { name: "ops".into(), group: "ops".into(), late_ms: 150.0 }],
+            calls: vec![CallPlan {
+                name: "ops".into(),
+                group: "ops".into(),
+                channel: false,
+                late_ms: 150.0,
+            }],
             started: ms(1000),
             ended: ms(end),
             finished: ms(end + 500),

@@ -2,18 +2,17 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use muster_node::{Authority, Card, Channel, Opening, Person};
+use muster_node::{Authority, Card, Channel, Opening};
 
 use super::Incident;
 use super::listening::parse;
-use crate::dice;
 use crate::record::PeerIndex;
+use crate::{cards, dice};
 
 impl Incident {
     /// The organisation that the run's seed founds.
     pub fn authority(&self) -> Authority {
-        let seed = dice::bytes(self.scenario.seed, "organisation", 0);
-        Authority::new("Relief".parse().unwrap(), &seed)
+        cards::authority(self.scenario.seed)
     }
 
     /// Starts `peer` afresh as the device of `card`. It is that device after any restart.
@@ -26,9 +25,7 @@ impl Incident {
     pub fn issue_cards(&mut self, peers: &str, channels: &[&str]) -> &mut Self {
         let channels: Vec<Channel> = channels.iter().map(|name| name.parse().unwrap()).collect();
         for peer in parse(peers).iter() {
-            let [name, callsign] = ["peer-", "K"].map(|it| format!("{it}{peer}").parse().unwrap());
-            let person = Person { name, callsign, channels: channels.clone() };
-            self.enrol(peer, &self.authority().card(&person, 0));
+            self.enrol(peer, &cards::card(self.scenario.seed, peer, channels.clone()));
         }
         self
     }

@@ -1,0 +1,23 @@
+//! The organisation that a run's seed founds, and the cards of those who are on its channels.
+
+use muster_node::{Authority, Card, Channel, Person};
+
+use crate::dice;
+use crate::orders::name;
+use crate::record::{CallIndex, PeerIndex};
+
+/// Whoever signs the run's cards.
+pub fn authority(seed: u64) -> Authority {
+    Authority::new("Relief".parse().expect("a plain name"), &dice::bytes(seed, "organisation", 0))
+}
+
+/// The channel of a call. Its own name might be too long for one, or differ from another in case.
+pub fn channel(call: CallIndex) -> Channel {
+    format!("CH-{call}").parse().expect("short and plain")
+}
+
+/// The card of `peer`. Its key is the same whatever the channels.
+pub fn card(seed: u64, peer: PeerIndex, channels: Vec<Channel>) -> Card {
+    let callsign = format!("K{peer}").parse().expect("short and plain");
+    authority(seed).card(&Person { name: name(peer), callsign, channels }, 0)
+}

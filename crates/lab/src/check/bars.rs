@@ -1,0 +1,109 @@
+//! A bar outlasts the call that voted it: no other id may lead a microphone back to the barred.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use muster_node::DeviceId;
+
+use super::chain::Commit;
+use super::findings::Findings;
+use super::witness::{Lane, Who};
+use super::{Case, MS, Micros, NEVER};
+use crate::record::DiskState;
+use crate::record::entry::Note;
+use crate::report::Promise;
+
+/// A call that merges loses its quorum as its people move. One that had it this lately has chosen to.
+const LATELY: Micros = 500 * MS;
+
+pub fn check(case: &Case, findings: &mut Findings) {
+    let Case { script, cast, chain, .. } = case;
+    if chain.barred.is_empty() {
+        return;
+    }
+    // The barred owe nobody anything.
+    let in_good_standing = |who: Who| !chain.barred.contains_key(&cast[who].device);
+    for first in chain.commits.iter().filter(|it| it.id.number == 1 && in_good_standing(it.by)) {
+        let known = known_bars(case, first.by, cast[first.by].part.life_at(first.at));
+        let known = known.iter().filter(|(_, since)| **since < first.at);
+        let forgotten = known.filter(|(device, _)| !first.view.barred.contains(device));
+        for barred in forgotten.filter_map(|(device, _)| cast.who(device)) {
+            let (peer, at, barred) =
+                (cast[first.by].peer, script.clock(first.at), cast[barred].peer);
+            let detail = format!(
+                "peer {peer} opened a call at {at} without the bar on peer {barred} that it knew"
+            );
+            findings.violate(Promise::Minority, detail);
+        }
+    }
+    for speaker in (0..cast.len()).filter(|&who| in_good_standing(who)) {
+        let mut told = BTreeSet::new();
+        for lane in &cast[speaker].lanes {
+            let Some(view) = chain.get(lane.call, lane.view) else { continue };
+            for &listener in view.seats.keys().filter(|&&who| !in_good_standing(who)) {
+                if let Some(how) = leak(case, speaker, listener, lane, view)
+                    && told.insert(listener)
+                {
+                    let (peer, barred) = (cast[speaker].peer, cast[listener].peer);
+                    let (at, call) = (script.clock(lane.used.start), lane.call);
+                    let detail = format!(
+                        "peer {peer} talked from {at} under view {} of {call:.4}, which seats peer {barred}, {how}",
+                        lane.view
+                    );
+                    findings.violate(Promise::Secrecy, detail);
+                }
+            }
+        }
+    }
+}
+
+/// Why `speaker` should not have used `lane`, whose `view` seats a `listener` that is barred somewhere.
+fn leak(
+    case: &Case,
+    speaker: Who,
+    listener: Who,
+    lane: &Lane,
+    view: &Commit,
+) -> Option<&'static str> {
+    let Case { cast, chain, world, .. } = case;
+    let (witness, device) = (&cast[speaker], &cast[listener].device);
+    let mut notes = witness.notes.iter().filter(|noted| noted.life == lane.life);
+
+    // Under a key that the two shared before, it may talk on until its call can change that.
+    let together = view.seats.get(&speaker)?.since.max(view.seats[&listener].since);
+    let shares = |note: Note| note.committed().is_some_and(|id| id.number >= together);
+    let shared = notes.clone().find(|noted| noted.call == lane.call && shares(noted.note));
+    let knew = known_bars(case, speaker, lane.life).get(device).copied().unwrap_or(NEVER);
+    if knew < shared.map_or(lane.used.start, |noted| noted.at) {
+        return Some("whom it knew to be barred");
+    }
+
+    // It cannot know, so only its call's vote or its person's act may move its microphone.
+    let notes_before = notes.clone().filter(|noted| noted.at <= lane.used.start);
+    let mut presses = notes_before.filter(|noted| noted.note == Note::Pressed);
+    let asked = presses.clone().any(|noted| noted.call == lane.call);
+    let from = presses.next_back().filter(|_| !asked)?.call;
+    let moved = notes.rfind(|it| it.at <= lane.used.start && it.note == Note::Moved(lane.call))?.at;
+    let had_quorum =
+        world.time(moved - LATELY..moved, |it| it.peers[speaker].home == Some(from)) > 0;
+    (chain.get(from, 1).is_some() && !had_quorum && chain.barred[device] < moved)
+        .then_some("who is barred, though it had no majority and nobody had pressed")
+}
+
+/// Since when that life of the peer has known of each bar: from a view that it saw, or that an
+/// earlier life saved on the disk that it still has.
+fn known_bars(case: &Case, who: Who, life: usize) -> BTreeMap<DeviceId, Micros> {
+    let witness = &case.cast[who];
+    let restarts = &witness.part.restarts[..life.min(witness.part.restarts.len())];
+    let same_disk = restarts.iter().rposition(|(_, disk)| *disk != DiskState::Intact);
+    let earlier = same_disk.map_or(0, |at| at + 1)..life;
+    let mut known = BTreeMap::new();
+    for noted in &witness.notes {
+        let saved = matches!(noted.note, Note::Saved(_)) && earlier.contains(&noted.life);
+        let id = noted.note.committed().filter(|_| saved || noted.life == life);
+        let view = id.and_then(|id| case.chain.get(noted.call, id.number).filter(|it| it.id == id));
+        for device in view.iter().flat_map(|commit| commit.view.barred.iter()) {
+            known.entry(*device).or_insert(noted.at);
+        }
+    }
+    known
+}

@@ -1,0 +1,57 @@
+//! Calls that are standing channels. People are told where their colleagues are, and nothing more.
+
+use std::time::Duration;
+
+use muster_node::CallId;
+
+use super::cast::Call;
+use super::{Cue, Director};
+use crate::orders::Task;
+use crate::record::{CallIndex, PeerIndex};
+
+/// How long `muster up` lets a channel be that has ended on it.
+const REST: Duration = Duration::from_secs(10);
+
+impl Director {
+    /// Whether `peer` gets into `call` by its card. An intruder has only a counterfeit ticket.
+    pub(super) fn uses_card(&self, call: CallIndex, peer: PeerIndex) -> bool {
+        let member = self.cast.calls[call].members.get(&peer);
+        self.scenario.calls[call].channel && member.is_some_and(|member| !member.intruder)
+    }
+
+    /// Has `peer` wait on the channel, if the scenario wants it there.
+    pub(super) fn stand_by(&mut self, call: CallIndex, peer: PeerIndex) {
+        let member = self.cast.member(call, peer);
+        if member.wanted {
+            member.asking.iter_mut().for_each(|asking| asking.handed = true);
+            self.introduce(call, peer);
+            self.order(call, peer, Task::StandBy);
+        }
+    }
+
+    pub(super) fn stand_by_later(&mut self, call: CallIndex, peer: PeerIndex) {
+        self.cue(self.now + REST, Cue::StandBy(call, peer));
+    }
+
+    /// Tells `peer` where the channel's other card holders are.
+    pub(super) fn introduce(&mut self, call: CallIndex, peer: PeerIndex) {
+        if !self.uses_card(call, peer) {
+            return;
+        }
+        let others = self.cast.calls[call].card_holders.iter().filter(|&&other| other != peer);
+        let others = others.map(|&other| &self.cast.peers[other]);
+        let known = others.filter_map(|other| Some((other.device, other.address?))).collect();
+        self.order(call, peer, Task::Meet(known));
+    }
+
+    /// A channel may have several calls at once. Its name means the one that most people are in.
+    pub(super) fn review_channel(&mut self, call: CallIndex) {
+        if !self.scenario.calls[call].channel {
+            return;
+        }
+        let Call { rosters, id, .. } = &self.cast.calls[call];
+        let people = |of: CallId| self.cast.present(call, |it| it.listens() && it.id == Some(of));
+        let rank = |&of: &CallId| (people(of).len(), Some(of) == *id);
+        self.cast.calls[call].id = rosters.keys().copied().max_by_key(rank).or(*id);
+    }
+}

@@ -1,0 +1,45 @@
+//! Who is given a card for each call that has `channel = true`.
+
+use std::collections::BTreeSet;
+
+use muster_node::MAX_CHANNELS;
+
+use super::fields::{Result, Table};
+use super::{CallIndex, Deed, PeerIndex, Scenario, Who};
+
+impl Scenario {
+    /// For each peer, the channels that it starts on or that a step may make it join.
+    pub fn cards(&self) -> Vec<Vec<CallIndex>> {
+        let mut holders: Vec<BTreeSet<PeerIndex>> =
+            self.calls.iter().map(|call| call.members.iter().copied().collect()).collect();
+        // Whom "leader" and "last" will mean is not known yet, so these are all whom they may.
+        let mut last = BTreeSet::new();
+        for step in &self.steps {
+            let hit = match &step.who {
+                Who::Peers(peers) => peers.iter().collect(),
+                Who::Leader => step.call.map(|call| holders[call].clone()).unwrap_or_default(),
+                Who::Last => last.clone(),
+            };
+            if let (Deed::Join { invalid: false, .. }, Some(call)) = (&step.deed, step.call) {
+                holders[call].extend(hit);
+            } else if step.deed.sets_last() {
+                last.extend(hit);
+            }
+        }
+        let mut cards = vec![Vec::new(); self.peers];
+        for (call, holders) in holders.iter().enumerate().filter(|(at, _)| self.calls[*at].channel)
+        {
+            holders.iter().for_each(|&peer| cards[peer].push(call));
+        }
+        cards
+    }
+
+    pub(super) fn check_cards(self, root: Table) -> Result<Self> {
+        match self.cards().iter().position(|card| card.len() > MAX_CHANNELS) {
+            None => Ok(self),
+            Some(peer) => Err(root.error(format_args!(
+                "peer {peer} is on more than {MAX_CHANNELS} channels, which is all that a card holds"
+            ))),
+        }
+    }
+}
