@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use muster_node::{DeviceId, View};
+use muster_node::{DeviceId, Name, View};
 
 use crate::failure::{Failure, Reason};
 use crate::report::Members;
@@ -20,8 +20,17 @@ pub fn label(view: &View, device: &DeviceId) -> String {
     let Some(seat) = view.seat(device) else {
         return tag(view.absentee(device).map_or("", |absentee| absentee.name.as_str()), device);
     };
-    let name = seat.name.as_str();
-    let namesakes = view.seats.iter().filter(|seat| seat.name.as_str().eq_ignore_ascii_case(name));
+    label_among(view.seats.iter().map(|seat| &seat.name), &seat.name, device)
+}
+
+/// What to call one of the members who have these `names`.
+pub fn label_among<'a>(
+    names: impl Iterator<Item = &'a Name>,
+    name: &Name,
+    device: &DeviceId,
+) -> String {
+    let name = name.as_str();
+    let namesakes = names.filter(|other| other.as_str().eq_ignore_ascii_case(name));
     // A name that imitates a tag gets a tag of its own.
     if namesakes.count() > 1 || name.contains('#') { tag(name, device) } else { name.to_owned() }
 }

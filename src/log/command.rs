@@ -79,8 +79,7 @@ impl LogCommand {
         let verified = stories.iter().filter(|_| self.verify && sound);
         let zone = TimeZone::system();
         if self.export {
-            write!(out, "{}", files::header())?;
-            lines.iter().try_for_each(|line| write!(out, "{}", files::text(line)))?;
+            files::export(lines, out)?;
         } else if self.csv {
             print::csv(&rows, &zone, out)?;
         } else if self.common.json {

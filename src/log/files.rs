@@ -12,14 +12,18 @@ use super::Line;
 use crate::failure::{Failure, Reason};
 
 const FOLDER: &str = "log";
-const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
+/// Its links are of the first protocol, and its lines have no checks.
+pub const FIRST_VERSION: u32 = 1;
+/// Ends each line of a home's log, before eight digits of the CRC-32 of what precedes it.
+const CHECK: &str = ",\"check\":\"";
 /// A file is full at this size, and this many are kept.
 const FILE_BYTES: u64 = 1 << 20;
 const FILES: usize = 16;
 /// No file is read that is larger. An export of the whole log is a quarter of this.
 const MAX_READ: u64 = 64 << 20;
 
-/// The first line of every file.
+/// The first line of every file. An export has another wherever the version changes.
 #[derive(Serialize, Deserialize)]
 struct Header {
     muster_log: u32,
@@ -42,7 +46,7 @@ impl Tail {
             whole = fs::read(newest)?;
             // A crash may have torn the last line.
             whole.truncate(whole.iter().rposition(|byte| *byte == b'\n').map_or(0, |at| at + 1));
-            let ours = whole.is_empty() || whole.starts_with(header().as_bytes());
+            let ours = whole.is_empty() || whole.starts_with(header(VERSION).as_bytes());
             if !ours || whole.len() as u64 >= FILE_BYTES {
                 (number, whole) = (number + 1, Vec::new());
                 files.iter().rev().skip(FILES - 1).try_for_each(|(_, old)| fs::remove_file(old))?;
@@ -53,13 +57,13 @@ impl Tail {
         let mut tail = Self { file, length: whole.len() as u64 };
         tail.file.set_len(tail.length)?;
         if whole.is_empty() {
-            tail.write(&header())?;
+            tail.write(&header(VERSION))?;
         }
         Ok(tail)
     }
 
     pub fn add(&mut self, line: &Line) -> io::Result<()> {
-        self.write(&text(line))
+        self.write(&checked(text(line).trim_end().strip_suffix('}').expect("an object")))
     }
 
     pub fn is_full(&self) -> bool {
@@ -88,7 +92,7 @@ impl Reading {
     pub fn of_home(home: &Path) -> Result<Self, Failure> {
         let mut reading = Self::default();
         match numbered(&home.join(FOLDER)) {
-            Ok(files) => files.iter().try_for_each(|(_, file)| reading.read(file))?,
+            Ok(files) => files.iter().try_for_each(|(_, file)| reading.read(file, true))?,
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => return Err(Reason::BadHome.because(format!("{home:?}: {error}"))),
         }
@@ -97,10 +101,11 @@ impl Reading {
 
     pub fn of_file(path: &Path) -> Result<Self, Failure> {
         let mut reading = Self::default();
-        reading.read(path).map(|()| reading)
+        reading.read(path, false).map(|()| reading)
     }
 
-    fn read(&mut self, path: &Path) -> Result<(), Failure> {
+    /// An export has no checks: its signatures are better ones.
+    fn read(&mut self, path: &Path, has_checks: bool) -> Result<(), Failure> {
         let refuse = |problem: &dyn ToString| {
             Reason::BadLog.because(format!("cannot read {path:?}: {}", problem.to_string()))
         };
@@ -113,24 +118,51 @@ impl Reading {
             .split(b'\n')
             .collect::<Result<_, _>>()
             .map_err(|error| refuse(&error))?;
-        let mut lines = lines.iter().zip(1..).filter(|(line, _)| !line.trim_ascii().is_empty());
-        match lines.next().map(|(first, _)| serde_json::from_slice(first)) {
-            None | Some(Ok(Header { muster_log: VERSION })) => {}
-            Some(Ok(_)) => return Err(refuse(&"it was written by another version of Muster")),
-            Some(Err(_)) => return Err(refuse(&"it is not a log of Muster's")),
-        }
-        for (line, number) in lines {
-            match serde_json::from_slice(line).ok().filter(Line::has_hex_ids) {
-                Some(line) => self.lines.push(line),
-                None => self.damaged.push(format!("line {number} of {path:?}")),
+        let mut version = None;
+        for (text, number) in lines.iter().map(|line| line.trim_ascii()).zip(1..) {
+            match (serde_json::from_slice(text), version) {
+                _ if text.is_empty() => {}
+                (Ok(Header { muster_log: known @ FIRST_VERSION..=VERSION }), _) => {
+                    version = Some(known)
+                }
+                (Ok(_), _) => return Err(refuse(&"it was written by another version of Muster")),
+                (Err(_), None) => return Err(refuse(&"it is not a log of Muster's")),
+                (Err(_), Some(version)) => {
+                    let whole = !has_checks || version == FIRST_VERSION || passes_check(text);
+                    match serde_json::from_slice(text).ok().filter(Line::has_hex_ids) {
+                        Some(line) if whole => self.lines.push(Line { version, ..line }),
+                        _ => self.damaged.push(format!("line {number} of {path:?}")),
+                    }
+                }
             }
         }
         Ok(())
     }
 }
 
-pub fn header() -> String {
-    text(&Header { muster_log: VERSION })
+/// Writes `lines` as [`Reading::of_file`] reads them.
+pub fn export(lines: &[Line], out: &mut dyn Write) -> io::Result<()> {
+    if lines.is_empty() {
+        write!(out, "{}", header(VERSION))?;
+    }
+    lines.chunk_by(|one, next| one.version == next.version).try_for_each(|alike| {
+        write!(out, "{}", header(alike[0].version))?;
+        alike.iter().try_for_each(|line| write!(out, "{}", text(line)))
+    })
+}
+
+fn header(muster_log: u32) -> String {
+    text(&Header { muster_log })
+}
+
+/// Ends a line whose object is still open.
+fn checked(open: &str) -> String {
+    format!("{open}{CHECK}{:08x}\"}}\n", crc32fast::hash(open.as_bytes()))
+}
+
+fn passes_check(line: &[u8]) -> bool {
+    let open = str::from_utf8(line).ok().and_then(|line| line.rsplit_once(CHECK));
+    open.is_some_and(|(open, _)| checked(open).trim_end().as_bytes() == line)
 }
 
 pub fn text(line: &impl Serialize) -> String {
@@ -158,7 +190,12 @@ mod tests {
 
     fn line(number: usize) -> Line {
         let entry = Entry::Link { link: "A".repeat(100_000) };
-        Line { time: jiff::Timestamp::UNIX_EPOCH, call: number.to_string(), entry }
+        Line {
+            time: jiff::Timestamp::UNIX_EPOCH,
+            call: number.to_string(),
+            entry,
+            version: VERSION,
+        }
     }
 
     #[test]

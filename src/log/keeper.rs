@@ -12,7 +12,7 @@ use data_encoding::BASE64;
 use jiff::Timestamp;
 use muster_node::{CallId, ChainLink, DeviceId, Event, Passage, Phase, Time, View};
 
-use super::files::Tail;
+use super::files::{Tail, VERSION};
 use super::{Entry, Line};
 
 /// A silence this long ends a stretch of talk.
@@ -138,7 +138,8 @@ impl Writer {
     }
 
     fn write(&mut self, Note(time, call, news): Note) -> io::Result<Tail> {
-        let line = |call: &CallId, entry| Line { time, call: call.to_string(), entry };
+        let line =
+            |call: &CallId, entry| Line { time, call: call.to_string(), entry, version: VERSION };
         let link = |link: ChainLink| Entry::Link { link: BASE64.encode(&link.encode()) };
         let earlier = self.views.clone();
         let entries = match news {

@@ -3,6 +3,7 @@
 //! Comings and goings are not written as such. The log keeps the certified chain of views and reads
 //! them out of it, so what `muster log` shows is what `muster log --verify` checks.
 
+mod chain;
 mod command;
 mod files;
 mod keeper;
@@ -22,6 +23,9 @@ struct Line {
     call: String,
     #[serde(flatten)]
     entry: Entry,
+    /// That of the header above it.
+    #[serde(skip)]
+    version: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

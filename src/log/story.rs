@@ -1,15 +1,15 @@
 //! From the lines of a log to what happened, call by call.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use data_encoding::BASE64;
 use jiff::Timestamp;
-use muster_node::{ChainLink, DeviceId, Digest, Fate, Finding, View, ViewNumber};
+use muster_node::{DeviceId, Digest, Fate, ViewNumber};
 use serde::Serialize;
 
+use super::chain::{Chain, Shown};
 use super::{Entry, Line};
-use crate::names::{label, tag};
+use crate::names::{label_among, tag};
 use crate::session::safety_code;
 
 /// One thing that happened.
@@ -66,7 +66,7 @@ pub struct Story {
     pub stretches: Vec<Stretch>,
     /// The first thing that is wrong with its chain.
     pub flaw: Option<String>,
-    last: Option<Arc<View>>,
+    chain: Chain,
     hashes: BTreeMap<ViewNumber, Digest>,
     /// All who have been seated, by id.
     names: BTreeMap<String, String>,
@@ -78,7 +78,7 @@ impl Story {
         let row = match &line.entry {
             Entry::Link { link } => {
                 let bytes = BASE64.decode(link.as_bytes()).unwrap_or_default();
-                return match ChainLink::follow(self.last.as_deref(), &bytes, verify) {
+                return match self.chain.follow(line.version, &bytes, verify) {
                     Ok(finding) => self.take(line, finding),
                     Err(flaw) => self.reject(flaw),
                 };
@@ -98,28 +98,30 @@ impl Story {
         self.rows.push(row);
     }
 
-    fn take(&mut self, line: &Line, Finding { view, voters, fates }: Finding) {
-        let known = self.hashes.insert(view.number, view.hash());
-        if view.call().to_string() != line.call {
-            return self.reject(format!("view {} is of another call", view.number));
+    fn take(&mut self, line: &Line, shown: Shown) {
+        let Shown { call, name, number, hash, seats, voters, fates } = shown;
+        let known = self.hashes.insert(number, hash);
+        if call.to_string() != line.call {
+            return self.reject(format!("view {number} is of another call"));
         }
-        if known.is_some_and(|hash| hash != view.hash()) {
-            return self.reject(format!("there are two different views {}", view.number));
+        if known.is_some_and(|known| known != hash) {
+            return self.reject(format!("there are two different views {number}"));
         }
-        let labels =
-            view.seats.iter().map(|seat| (seat.device.to_string(), label(&view, &seat.device)));
-        self.names.extend(labels);
-        (self.name, self.last) = (view.charter.name.to_string(), Some(view.clone()));
+        for (device, name) in &seats {
+            let label = label_among(seats.iter().map(|(_, name)| name), name, device);
+            self.names.insert(device.to_string(), label);
+        }
+        self.name = name.to_string();
         if known.is_some() {
             return;
         }
-        let (last, code) = (view.number.0, safety_code(&view.hash()));
+        let (last, code) = (number.0, safety_code(&hash));
         let follows = |stretch: &mut Stretch| !voters.is_empty() && stretch.last + 1 == last;
         let first = self.stretches.pop_if(follows).map_or(last, |stretch| stretch.first);
         self.stretches.push(Stretch { first, last, code });
         if voters.is_empty() {
             let event = if last == 1 { Happening::Started } else { Happening::Present };
-            let members = self.names_of(view.seats.iter().map(|seat| &seat.device));
+            let members = self.names_of(seats.iter().map(|(device, _)| device));
             self.rows.push(Row { members, ..self.row(line, event) });
         }
         for (device, fate, yeses) in fates {
@@ -142,7 +144,7 @@ impl Story {
     /// Nothing more is believed until the chain starts again.
     fn reject(&mut self, flaw: impl ToString) {
         self.flaw.get_or_insert_with(|| flaw.to_string());
-        self.last = None;
+        self.chain = Chain::default();
     }
 
     fn row(&self, line: &Line, event: Happening) -> Row {
@@ -151,7 +153,7 @@ impl Story {
             time: line.time,
             call: line.call.clone(),
             call_name: self.name.clone(),
-            view: self.last.as_ref().map(|view| view.number.0),
+            view: self.chain.number(),
             name: None,
             device: None,
             seconds: None,

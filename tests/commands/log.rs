@@ -80,7 +80,7 @@ fn the_log_tells_who_came_went_and_spoke_and_anybody_can_verify_it() {
     assert!(refused(&[&lines[..5], &lines[6..]].concat()).contains("view"));
     assert!(refused(&[&lines[..7], &["{"]].concat()).contains("line 8"));
     assert!(refused(&["name,callsign"]).contains("not a log"));
-    assert!(refused(&["{\"muster_log\":2}"]).contains("another version"));
+    assert!(refused(&["{\"muster_log\":3}"]).contains("another version"));
 
     // No bit of the expulsion can be changed.
     let mut line: Value = serde_json::from_str(lines[5]).unwrap();

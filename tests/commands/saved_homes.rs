@@ -12,6 +12,8 @@ use crate::support::{Device, Process, eventually};
 /// Ann's home and Bob's, as format 1 has them. They stay as they are for as long as it is read.
 /// Their keys were made for these tests, and guard nothing.
 const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/1");
+/// Where the homes of today's format go when it is released.
+const NEXT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2");
 
 /// Every file under `folder`, by its path from there.
 fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -74,9 +76,9 @@ fn write_the_saved_homes() {
     for (device, process) in [(ann, anns), (bob, bobs)] {
         let has = |end| files(&device.home).keys().any(|path| text(path).ends_with(end));
         let logged = || device.words(&["log", "--call", "Saved"]).contains("Bob joined");
-        eventually(|| (has(".ended") && has("neighbours") && logged()).then_some(()));
+        eventually(|| (has("neighbours") && logged()).then_some(()));
         process.signal(Signal::SIGSTOP);
-        let folder = Path::new(SAVED).join(device.name);
+        let folder = Path::new(NEXT).join(device.name);
         assert!(!folder.exists(), "a released format's fixture is never written again");
         copy(&device.home, &folder);
     }
@@ -95,8 +97,8 @@ fn the_saved_homes_open_whole() {
     let mut bobs = bob.command(&["join", "--audio", "synthetic", "--listen", "127.0.0.1:0"]);
     bobs.args(["--via", &address]);
     let _bobs = Process::spawn(bobs);
-    let view = anns.until("view", |view| view["number"].as_u64() > Some(2));
-    assert_eq!(json!([view["call_name"], view["members"]]), json!(["Saved", ["Ann", "Bob"]]));
+    let view = anns.until("view", |view| view["members"].as_array().unwrap().len() == 2);
+    assert_eq!(view["call_name"], "Saved");
     anns.hears(&["Bob"]);
     assert!(!anns.printed("record_lost"));
     let status = ann.ask(&["status"]);
@@ -104,11 +106,18 @@ fn the_saved_homes_open_whole() {
     assert_eq!(status["channels"][0]["place"], "out");
     assert_eq!(status["calls"].as_array().map(Vec::len), Some(1));
     assert_eq!(bob.ask(&["status"])["name"], "Bob");
+    assert_eq!(fs::read_to_string(bob.home.join("format")).unwrap(), "muster-home 2\n");
 
-    // The next tombstone is numbered after the saved one only if that was understood.
+    // The old links and the new verify side by side, at home and in an export.
+    eventually(|| ann.words(&["log", "--json"]).contains("returned").then_some(()));
+    let export = ann.home.with_file_name("export");
+    fs::write(&export, ann.words(&["log", "--export"])).unwrap();
+    let audit = bob.words(&["log", "--verify", "--json", text(&export)]);
+    assert!(audit.matches("verified").count() >= 3, "{audit}");
+
+    // A hang-up leaves no record, old or new, to bring the call back.
     bob.ask(&["leave"]);
-    let buried = |serial| files(&bob.home).keys().any(|path| text(path).ends_with(serial));
-    eventually(|| (buried(".0.ended") && buried(".1.ended")).then_some(()));
+    eventually(|| files(&bob.home).keys().all(|path| !text(path).ends_with(".call")).then_some(()));
 }
 
 #[test]
@@ -128,7 +137,7 @@ fn a_file_of_a_later_version_is_refused_and_left_as_it_is() {
     for (name, file, label, command, status) in cases {
         let device = saved(name);
         let ours = fs::read_to_string(device.home.join(file)).unwrap();
-        let later = ours.replacen(&format!("{label}1"), &format!("{label}2"), 1);
+        let later = ours.replacen(&format!("{label}1"), &format!("{label}3"), 1);
         assert_ne!(later, ours, "{file}");
         fs::write(device.home.join(file), later).unwrap();
         let before = files(&device.home);

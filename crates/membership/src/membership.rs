@@ -41,6 +41,7 @@ use self::catching_up::CatchUp;
 pub use self::channel::{Opening, Post};
 use self::dropping::Inquiry;
 use self::enrolment::Enrolment;
+pub use self::founding::Estate;
 use self::leaving::Intent;
 use self::regrouping::Offer;
 pub use self::regrouping::Regrouping;

@@ -120,7 +120,10 @@ fn garbage_never_yields_an_entry_that_was_not_written() {
 fn a_record_under_another_calls_name_is_damaged() {
     let (mut disk, other) = (Memory::default(), CallId([8; 16]));
     disk.replace(&format!("{other}.call"), &sample().1).unwrap();
-    assert_eq!(Store::new(disk).load().unwrap(), [Record { call: other, entries: None }]);
+    assert_eq!(
+        Store::new(disk).load().unwrap(),
+        [Record { call: other, entries: None, outdated: false }]
+    );
 }
 
 #[test]

@@ -2,13 +2,31 @@
 //!
 //! A successor lists the old members as dropped, which lets them follow on their own signatures.
 
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use muster_consensus::{MAX_ANCESTORS, MAX_DROPPED, forget_oldest};
-use muster_link::{CallId, Digest, Random, Time};
+use muster_link::{CallId, DeviceId, Digest, Random, Time};
 
 use super::{Membership, Who};
 use crate::{Absentee, Charter, Content, KeyEvent, Name, Seat, View, ViewNumber};
+
+/// What a call leaves to its successor.
+pub struct Estate {
+    /// Its charter.
+    pub charter: Charter,
+    /// Its last known view.
+    pub number: ViewNumber,
+    /// Who may follow on their own signatures, those most lately seated last.
+    pub members: Vec<(DeviceId, Name)>,
+    /// Who may not.
+    pub barred: Vec<DeviceId>,
+    /// The public halves of the tickets that stay open.
+    pub tickets: Vec<DeviceId>,
+    /// Where people were.
+    pub addresses: BTreeMap<DeviceId, SocketAddr>,
+}
 
 impl Membership {
     /// Starts a call, as its only member.
@@ -21,43 +39,67 @@ impl Membership {
         Self::found(now, who, random, Charter { rung: true, ..plain(name) }, None)
     }
 
+    /// Starts the successor of a call of which only `estate` is left.
+    pub fn succeed(now: Time, who: Who, random: Random, estate: Estate) -> Self {
+        Self::found_on(now, who, random, estate.charter.clone(), Some(estate))
+    }
+
     /// Draws the charter's id, and puts `parent` among its ancestors.
     pub(super) fn found(
         now: Time,
         who: Who,
+        random: Random,
+        charter: Charter,
+        parent: Option<&Self>,
+    ) -> Self {
+        let mut founder = Self::found_on(now, who, random, charter, parent.and_then(Self::estate));
+        parent.inspect(|parent| founder.inherit(parent));
+        founder
+    }
+
+    fn estate(&self) -> Option<Estate> {
+        let view = self.view()?;
+        let dropped = view.absent.iter().filter(|gone| gone.dropped);
+        let dropped = dropped.map(|gone| (gone.device, gone.name.clone()));
+        let seated = view.seats.iter().map(|seat| (seat.device, seat.name.clone()));
+        Some(Estate {
+            charter: Charter::clone(&view.charter),
+            number: view.number,
+            members: dropped.chain(seated).collect(),
+            barred: view.barred.to_vec(),
+            tickets: view.tickets.clone(),
+            addresses: self.notes.addresses.clone(),
+        })
+    }
+
+    fn found_on(
+        now: Time,
+        who: Who,
         mut random: Random,
         mut charter: Charter,
-        parent: Option<&Self>,
+        estate: Option<Estate>,
     ) -> Self {
         charter.call = CallId(random.bytes());
         let mut founder = Self::new(now, who, random, charter.call);
         let (device, incarnation) = founder.me;
         let number = ViewNumber(1);
         let (mut barred, mut absent, mut tickets) = (Arc::default(), Vec::new(), Vec::new());
-        if let Some((parent, old)) = parent.and_then(|parent| Some((parent, parent.view()?))) {
-            charter.ancestors = [&[(old.call(), old.number)], &old.charter.ancestors[..]].concat();
+        if let Some(old) = estate {
+            charter.ancestors =
+                [&[(old.charter.call, old.number)], &old.charter.ancestors[..]].concat();
             // Its founder is alone in it on purpose.
             charter.rung = false;
             // The original is never forgotten: its gate is where all relatives meet.
             if charter.ancestors.len() > MAX_ANCESTORS {
                 charter.ancestors.remove(MAX_ANCESTORS - 1);
             }
-            let dropped =
-                old.absent.iter().filter(|gone| gone.dropped).map(|gone| (gone.device, &gone.name));
-            let missing = dropped
-                .chain(old.seats.iter().map(|seat| (seat.device, &seat.name)))
-                .filter(|(other, _)| *other != device);
+            let missing = old.members.into_iter().filter(|(other, _)| *other != device);
             absent.extend(missing.map(|(device, name)| {
-                Arc::new(Absentee {
-                    device,
-                    name: name.clone(),
-                    since: ViewNumber::default(),
-                    dropped: true,
-                })
+                Arc::new(Absentee { device, name, since: ViewNumber::default(), dropped: true })
             }));
             forget_oldest(&mut absent, true, MAX_DROPPED);
-            (barred, tickets) = (old.barred.clone(), old.tickets.clone());
-            founder.inherit(parent);
+            (barred, tickets) = (Arc::new(old.barred), old.tickets);
+            founder.notes.addresses = old.addresses;
         }
         tickets.push(founder.tickets.propose(&mut founder.random));
         let view = Arc::new(View::from(Content {

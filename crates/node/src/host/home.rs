@@ -17,7 +17,7 @@ const CARD: &str = "card";
 /// the settings, the addresses and the tombstones. It rises whenever any file's does.
 const FORMAT: &str = "format";
 const FORMAT_LABEL: &str = "muster-home ";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const IDENTITY: &str = "identity";
 const IDENTITY_LABEL: &str = "muster-identity";
 const IDENTITY_VERSION: &str = "1";
@@ -92,7 +92,7 @@ impl Home {
             TryLockError::WouldBlock => HomeError::InUse(path.to_owned()),
             TryLockError::Error(error) => failed(error),
         })?;
-        check_format(path)?;
+        let current = is_current(path)?;
         if let Some(card) = new_card {
             if let Err(later @ HomeError::Version(_)) = Self::peek_card(path) {
                 return Err(later);
@@ -100,16 +100,18 @@ impl Home {
             folder.replace(CARD, card.text().as_bytes()).map_err(failed)?;
         }
         let card = Self::peek_card(path)?;
-        if let Some(identity) = card.as_ref().map(|card| card.identity().clone()) {
-            return Ok(Self { folder, identity, card, lock });
-        }
-        let identity = match folder.read(IDENTITY) {
-            Ok(bytes) => parse_identity(&Zeroizing::new(bytes), path.join(IDENTITY))?,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+        let identity = match (&card, folder.read(IDENTITY).map(Zeroizing::new)) {
+            (Some(card), _) => card.identity().clone(),
+            (None, Ok(bytes)) => parse_identity(&bytes, path.join(IDENTITY))?,
+            (None, Err(error)) if error.kind() == io::ErrorKind::NotFound => {
                 create_identity(&mut folder).map_err(failed)?
             }
-            Err(error) => return Err(failed(error)),
+            (None, Err(error)) => return Err(failed(error)),
         };
+        if !current {
+            // A full disk must not keep anybody from talking.
+            _ = std::fs::write(path.join(FORMAT), format!("{FORMAT_LABEL}{FORMAT_VERSION}\n"));
+        }
         Ok(Self { folder, identity, card, lock })
     }
 
@@ -156,16 +158,13 @@ impl Drop for Home {
     }
 }
 
-/// A home that states no format is new, or lost the line in a power cut, and is given ours.
-fn check_format(home: &Path) -> Result<(), HomeError> {
+/// A home that states no format is new, or lost the line in a power cut. It is upgraded too.
+fn is_current(home: &Path) -> Result<bool, HomeError> {
     let line = std::fs::read_to_string(home.join(FORMAT)).unwrap_or_default();
     match line.trim().strip_prefix(FORMAT_LABEL).and_then(|number| number.parse().ok()) {
-        Some(FORMAT_VERSION) => {}
-        Some(_) => return Err(HomeError::Version(home.to_owned())),
-        // A full disk must not keep anybody from talking.
-        None => _ = std::fs::write(home.join(FORMAT), format!("{FORMAT_LABEL}{FORMAT_VERSION}\n")),
+        Some(later) if later > FORMAT_VERSION => Err(HomeError::Version(home.to_owned())),
+        stated => Ok(stated == Some(FORMAT_VERSION)),
     }
-    Ok(())
 }
 
 /// One line: a label, a version, the seed, and the public key, which doubles as a checksum.

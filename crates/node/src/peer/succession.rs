@@ -9,7 +9,8 @@ use std::time::Duration;
 use muster_link::{CallId, DeviceId, Time, ms};
 use muster_media::Frame;
 use muster_membership::{
-    Bars, CommandError, Event, Phase, Refusal, Regrouping, Ticket, View, ViewNumber,
+    Bars, CommandError, Estate, Event, Membership, Phase, Refusal, Regrouping, Ticket, View,
+    ViewNumber,
 };
 
 use super::call::Call;
@@ -126,6 +127,17 @@ impl Peer {
                 Ok(ticket.call())
             }
         }
+    }
+
+    /// Founds the successor of a call that an older format saved, unless this device no longer
+    /// belonged there or already has a relative of it.
+    pub(crate) fn carry_over(&mut self, now: Time, estate: Estate) -> Option<CallId> {
+        let root = estate.charter.ancestors.last().map_or(estate.charter.call, |(root, _)| *root);
+        let belongs = estate.members.iter().any(|(it, _)| *it == self.who.identity.device());
+        (belongs && self.calls.iter().all(|call| call.root() != Some(root))).then(|| {
+            let successor = Membership::succeed(now, self.who.clone(), self.random.fork(), estate);
+            self.add(successor)
+        })
     }
 
     /// Starts to enter a relative of `call`. The person stays in `call` until that has worked.

@@ -12,7 +12,9 @@
 use crate::CallId;
 
 /// Rises whenever this layout or the meaning of the entries changes.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
+/// It had the same layout, and other entries.
+pub const FIRST_VERSION: u32 = 1;
 
 const MAGIC: &[u8; 8] = b"MUSTERCL";
 /// The same in every version, so that another version is never mistaken for damage.
@@ -49,14 +51,14 @@ pub fn create(call: CallId, entry: &[u8]) -> (Vec<u8>, Tail) {
     ([label, tail.mark().1, tail.mark().1, body].concat(), tail)
 }
 
-/// The entries of a file.
-pub fn parse(call: CallId, file: &[u8]) -> Result<(Vec<Vec<u8>>, Tail), Unreadable> {
+/// The version of a file, and its entries.
+pub fn parse(call: CallId, file: &[u8]) -> Result<(u32, Vec<Vec<u8>>, Tail), Unreadable> {
     let version = file.get(..LABEL).and_then(verified).and_then(|label| label.strip_prefix(MAGIC));
-    match version.and_then(|bytes| bytes.try_into().ok()).map(u32::from_le_bytes) {
-        Some(VERSION) => {}
+    let version = match version.and_then(|bytes| bytes.try_into().ok()).map(u32::from_le_bytes) {
+        Some(known @ FIRST_VERSION..=VERSION) => known,
         Some(other) => return Err(Unreadable::Version(other)),
         None => return Err(Unreadable::Damaged),
-    }
+    };
     let marks = [LABEL, LABEL + MARK]
         .map(|at| Some(u64::from_le_bytes(verified(file.get(at..at + MARK)?)?.try_into().ok()?)));
     let synced = marks[0].max(marks[1]).ok_or(Unreadable::Damaged)?;
@@ -65,7 +67,7 @@ pub fn parse(call: CallId, file: &[u8]) -> Result<(Vec<Vec<u8>>, Tail), Unreadab
     if (tail.end as u64) < synced {
         return Err(Unreadable::Damaged);
     }
-    Ok((entries, tail))
+    Ok((version, entries, tail))
 }
 
 impl Tail {

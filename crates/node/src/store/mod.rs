@@ -4,11 +4,13 @@ mod disk;
 mod ended;
 mod format;
 pub(crate) mod notices;
+mod upgrade;
 
 use std::collections::BTreeMap;
 use std::io;
 
 use data_encoding::HEXLOWER;
+use muster_v1::SavedCall;
 
 pub use self::disk::{Disk, Folder};
 use self::ended::Tombstone;
@@ -26,6 +28,8 @@ pub struct Store<D> {
     tails: BTreeMap<CallId, Tail>,
     /// The text of the notices that have yet to be written.
     unkept: String,
+    /// For each successor that has yet to be saved, the call of format 1 that it carries on.
+    superseded: BTreeMap<CallId, CallId>,
 }
 
 /// One call's record, as it was found.
@@ -35,6 +39,8 @@ pub struct Record {
     pub call: CallId,
     /// Its entries, oldest first, or none if the record was damaged.
     pub entries: Option<Vec<Vec<u8>>>,
+    /// Whether those are of format 1, which only [`Store::restore`] can make use of.
+    pub outdated: bool,
 }
 
 /// What a driver queues for the disk.
@@ -71,20 +77,25 @@ pub enum StoreError {
 impl<D: Disk> Store<D> {
     /// A store over `disk`. Call [`Self::restore`] or [`Self::load`] before anything else.
     pub fn new(disk: D) -> Self {
-        Self { disk, tails: BTreeMap::new(), unkept: String::new() }
+        Self { disk, tails: BTreeMap::new(), unkept: String::new(), superseded: BTreeMap::new() }
     }
 
     /// Gives `peer` its notices, returns it to each saved call, and names the calls whose records were damaged.
     pub fn restore(&mut self, peer: &mut Peer, now: Time) -> Result<Vec<CallId>, StoreError> {
         self.tombstones()?.iter().for_each(|ended| peer.recall(ended.call, ended.horizon));
         peer.restore_notices(notices::parse(&self.notices_file()?));
-        let mut lost = Vec::new();
-        for Record { call, entries } in self.load()? {
-            if entries.is_none_or(|entries| peer.restore(now, call, &entries).is_err()) {
+        let (mut lost, mut old) = (Vec::new(), Vec::new());
+        for Record { call, entries, outdated } in self.load()? {
+            let restored = entries.and_then(|entries| match outdated {
+                true => SavedCall::read(&entries).map(|saved| old.push(saved)),
+                false => peer.restore(now, call, &entries).ok(),
+            });
+            if restored.is_none() {
                 self.set_aside(call);
                 lost.push(call);
             }
         }
+        self.carry_over(peer, now, old);
         Ok(lost)
     }
 
@@ -97,17 +108,18 @@ impl<D: Disk> Store<D> {
         let mut records = Vec::new();
         for call in calls {
             let file = file_name(call, RECORD);
-            let entries = match format::parse(call, &self.disk.read(&file)?) {
-                Ok((entries, tail)) => {
+            let (entries, outdated) = match format::parse(call, &self.disk.read(&file)?) {
+                Ok((format::VERSION, entries, tail)) => {
                     if names_synced && self.disk.sync(&file).is_ok() {
                         self.tails.insert(call, tail);
                     }
-                    Some(entries)
+                    (Some(entries), false)
                 }
-                Err(Unreadable::Damaged) => None,
+                Ok((_, entries, _)) => (Some(entries), true),
+                Err(Unreadable::Damaged) => (None, false),
                 Err(Unreadable::Version(found)) => return Err(StoreError::Version { file, found }),
             };
-            records.push(Record { call, entries });
+            records.push(Record { call, entries, outdated });
         }
         Ok(records)
     }
@@ -122,12 +134,15 @@ impl<D: Disk> Store<D> {
             (Write::Append(entry) | Write::Replace(entry), _) => self.replace(call, entry)?,
         };
         self.tails.insert(call, tail);
+        // The next write tries again.
+        let _ = self.remove_superseded(call);
         Ok(())
     }
 
     /// Replaces a call's record, if there is one, by a tombstone that holds only `horizon`.
     pub fn forget(&mut self, call: CallId, horizon: ViewNumber) -> io::Result<()> {
         self.tails.remove(&call);
+        self.remove_superseded(call)?;
         let record = file_name(call, RECORD);
         let draft = disk::draft_of(&record);
         for name in [&draft, &file_name(call, DAMAGED)] {

@@ -1,0 +1,44 @@
+//! Calls that format 1 saved. Their votes mean nothing today, so each goes on as a successor.
+//!
+//! The old record stays until the successor's is durable. A crash in between leaves both, and the
+//! next start sees that the old one has been carried over.
+
+use muster_membership::{Charter, Estate};
+use muster_v1::SavedCall;
+
+use super::{Disk, RECORD, Store, disk, file_name};
+use crate::{CallId, Peer, Time, ViewNumber};
+
+impl<D: Disk> Store<D> {
+    /// Gives `peer` a successor of each call that its person was still in.
+    pub(super) fn carry_over(&mut self, peer: &mut Peer, now: Time, mut calls: Vec<SavedCall>) {
+        // Of two relatives, the one that the person had moved to comes first.
+        calls.sort_by_key(|saved| saved.retired);
+        for saved in calls {
+            let old = saved.charter.call;
+            let successor = (!saved.leaving).then(|| peer.carry_over(now, estate(saved))).flatten();
+            match successor {
+                Some(successor) => _ = self.superseded.insert(successor, old),
+                None => _ = self.disk.remove(&file_name(old, RECORD)),
+            }
+        }
+    }
+
+    /// Removes the old record that `successor` stands for, if there is one.
+    pub(super) fn remove_superseded(&mut self, successor: CallId) -> std::io::Result<()> {
+        if let Some(old) = self.superseded.get(&successor) {
+            disk::remove_if_present(&mut self.disk, &file_name(*old, RECORD))?;
+            self.disk.sync_folder()?;
+            self.superseded.remove(&successor);
+        }
+        Ok(())
+    }
+}
+
+/// No ticket is carried over: they are all of the old version.
+fn estate(SavedCall { charter, number, members, barred, addresses, .. }: SavedCall) -> Estate {
+    let muster_v1::Charter { call, name, ask, rung, channel, ancestors } = charter;
+    let ancestors = ancestors.into_iter().map(|(call, at)| (call, ViewNumber(at))).collect();
+    let charter = Charter { call, name, ask, rung, channel, ancestors };
+    Estate { charter, number: ViewNumber(number), members, barred, tickets: Vec::new(), addresses }
+}

@@ -1,0 +1,72 @@
+//! Following one call's links, each by the rules of the version that wrote it.
+
+use std::sync::Arc;
+
+use muster_node::{
+    CallId, ChainLink, DeviceId, Digest, Fate, Finding, Flaw, Name, View, ViewNumber,
+};
+use muster_v1 as v1;
+
+use super::files::FIRST_VERSION;
+
+/// The view that the links so far lead to.
+#[derive(Default)]
+pub struct Chain {
+    last: Option<Arc<View>>,
+    last_of_v1: Option<v1::View>,
+}
+
+/// What a link shows, in any version. The last two are as in [`Finding`].
+pub struct Shown {
+    pub call: CallId,
+    pub name: Name,
+    pub number: ViewNumber,
+    pub hash: Digest,
+    pub seats: Vec<(DeviceId, Name)>,
+    pub voters: Vec<DeviceId>,
+    pub fates: Vec<(DeviceId, Fate, Vec<DeviceId>)>,
+}
+
+impl Chain {
+    pub fn number(&self) -> Option<u32> {
+        let old = self.last_of_v1.as_ref().map(|view| view.number);
+        self.last.as_ref().map(|view| view.number.0).or(old)
+    }
+
+    pub fn follow(&mut self, version: u32, link: &[u8], verify: bool) -> Result<Shown, Flaw> {
+        if version == FIRST_VERSION {
+            return self.follow_v1(link, verify);
+        }
+        let Finding { view, voters, fates } =
+            ChainLink::follow(self.last.as_deref(), link, verify)?;
+        let seats = view.seats.iter().map(|seat| (seat.device, seat.name.clone())).collect();
+        let (name, number, hash) = (view.charter.name.clone(), view.number, view.hash());
+        Ok(Shown { call: self.last.insert(view).call(), name, number, hash, seats, voters, fates })
+    }
+
+    fn follow_v1(&mut self, link: &[u8], verify: bool) -> Result<Shown, Flaw> {
+        let found = v1::Finding::of(self.last_of_v1.as_ref(), link, verify);
+        let v1::Finding { view, voters, fates } = found.map_err(|flaw| match flaw {
+            v1::Flaw::Broken(after) => Flaw::Broken(ViewNumber(after)),
+            v1::Flaw::Uncertified(view) => Flaw::Uncertified(ViewNumber(view)),
+            v1::Flaw::Unsigned(view) => Flaw::Unsigned(ViewNumber(view)),
+        })?;
+        let today = |fate| match fate {
+            v1::Fate::Joined => Fate::Joined,
+            v1::Fate::Returned => Fate::Returned,
+            v1::Fate::Left => Fate::Left,
+            v1::Fate::Dropped => Fate::Dropped,
+            v1::Fate::Expelled => Fate::Expelled,
+        };
+        let view = self.last_of_v1.insert(view);
+        Ok(Shown {
+            call: view.charter.call,
+            name: view.charter.name.clone(),
+            number: ViewNumber(view.number),
+            hash: view.hash(),
+            seats: view.members().map(|(device, name)| (device, name.clone())).collect(),
+            voters,
+            fates: fates.into_iter().map(|(who, fate, yeses)| (who, today(fate), yeses)).collect(),
+        })
+    }
+}
