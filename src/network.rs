@@ -39,6 +39,19 @@ pub struct NetworkState {
     pub typed: Vec<SocketAddr>,
     pub paths: Vec<MemberPath>,
     pub sound: Vec<SoundState>,
+    pub refusals: Vec<Refusals>,
+}
+
+/// How often the system has refused a running peer one thing, for one cause.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Refusals {
+    /// To join a multicast group. If not, to send a datagram.
+    pub joining: bool,
+    pub cause: String,
+    pub count: u64,
+    /// The latest one's destination or group.
+    pub address: SocketAddr,
+    pub seconds_ago: u64,
 }
 
 /// How one member of a call is reached.
@@ -52,6 +65,8 @@ pub struct MemberPath {
     /// The member who forwards, if one does.
     pub relay: Option<String>,
     pub behind_nat: bool,
+    /// Whether long datagrams are dropped on the way there, and so go in slices.
+    pub narrow: bool,
     pub round_trip_ms: u64,
     pub loss_percent: u8,
     pub call: String,
@@ -67,7 +82,9 @@ impl MemberPath {
             Some(relay) => format!("forwarded by {relay}"),
             None => format!("direct to {at}"),
         };
-        format!("{name}: {way}{nat}. Round trip {round_trip_ms} ms, {loss_percent}% lost.")
+        let narrow =
+            if self.narrow { " Long packets are dropped, so they go in slices." } else { "" };
+        format!("{name}: {way}{nat}. Round trip {round_trip_ms} ms, {loss_percent}% lost.{narrow}")
     }
 }
 

@@ -10,7 +10,7 @@ use muster_node::{
 
 use super::Check;
 use crate::failure::{Failure, Reason};
-use crate::network::{NetworkState, SAME_VERSION, list, other_version};
+use crate::network::{NetworkState, Refusals, SAME_VERSION, list, other_version};
 use crate::report::Report;
 
 const SILENT: &str = "Check the address and port with `muster doctor` on that device, that Muster \
@@ -36,6 +36,7 @@ impl Inquiry<'_> {
         let own = interfaces(bound);
         check(self.port());
         check(own_addresses(bound, &own));
+        self.peer.iter().flat_map(|peer| sending(&peer.refusals)).for_each(&mut check);
         let (multicast, nearby) = self.multicast(bound, &own);
         check(multicast);
 
@@ -72,6 +73,7 @@ impl Inquiry<'_> {
         if call.is_some() && (named.is_empty() || !of(&named).is_empty()) {
             check(ticket(&of(&named), &found));
         }
+        size(&found).into_iter().for_each(&mut check);
 
         let paths = self.peer.map_or(&[][..], |peer| &peer.paths);
         if !paths.is_empty() {
@@ -143,6 +145,33 @@ fn own_addresses(bound: IpAddr, own: &[Interface]) -> Check {
     } else {
         check(list(own.iter().map(|one| format!("{} ({})", one.ip, one.name))))
     }
+}
+
+fn sending(all: &[Refusals]) -> Vec<Check> {
+    let refused = |Refusals { joining, cause, count, address, seconds_ago }: &Refusals| {
+        let (what, advice) = match joining {
+            true => ("Multicast groups not joined", "Calls still work, with more packets."),
+            false => (
+                "Packets not sent",
+                "A few are usual while a network comes or goes, or for an address that this device \
+                 has no route to. If the count grows, look at its firewall and routes.",
+            ),
+        };
+        let message = format!("{what}: {count}, last for {address} {seconds_ago} s ago. {cause}.");
+        Check::ok("sending", message).note(advice)
+    };
+    match all {
+        [] => vec![Check::ok("sending", "The system has taken every packet.")],
+        _ => all.iter().map(refused).collect(),
+    }
+}
+
+fn size(found: &[Sounding]) -> Option<Check> {
+    let narrow = list(found.iter().filter(|one| one.is_narrow()).map(|one| one.address));
+    let advice = "Calls still work: they cut those into slices, which costs packets and time. Look \
+        for a tunnel or radio on the way whose MTU is under 1,280 bytes.";
+    let check = Check::ok("size", format!("Long packets do not reach {narrow}."));
+    (!narrow.is_empty()).then(|| check.note(advice))
 }
 
 fn neighbours(nearby: &[Sounding], met: &[Sounding]) -> Option<Check> {

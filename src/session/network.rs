@@ -2,11 +2,11 @@
 
 use std::net::SocketAddr;
 
-use muster_node::{Context, Route, View};
+use muster_node::{Context, Fault, Peer, Route, View};
 
 use super::Session;
 use crate::names::label;
-use crate::network::{MemberPath, NetworkState};
+use crate::network::{MemberPath, NetworkState, Refusals};
 use crate::report::Report;
 
 #[derive(Default)]
@@ -44,19 +44,29 @@ impl Session {
     pub(super) fn network(&self, cx: &mut Context) -> Report {
         let shown = self.calls.iter().filter(|(_, call)| call.is_shown());
         let paths = shown.filter_map(|(id, call)| Some((cx.peer.routes(*id), call.view.as_ref()?)));
+        let refusals = |Fault { joining, error, count, latest: (at, address) }| Refusals {
+            joining,
+            cause: error.to_string(),
+            count,
+            address,
+            seconds_ago: (cx.now - at).as_secs(),
+        };
         Report::Network(NetworkState {
+            refusals: cx.faults.list().into_iter().map(refusals).collect(),
             listen: self.listen.parse().expect("the address that the peer is bound to"),
             discovery: self.whereabouts.discovery,
             typed: cx.peer.neighbours().typed().to_vec(),
             paths: paths
-                .flat_map(|(routes, view)| routes.into_iter().map(|route| path(view, route)))
+                .flat_map(|(routes, view)| {
+                    routes.into_iter().map(|route| path(cx.peer, view, route))
+                })
                 .collect(),
             sound: self.sound.iter().flat_map(|sound| sound.states()).collect(),
         })
     }
 }
 
-fn path(view: &View, route: Route) -> MemberPath {
+fn path(peer: &Peer, view: &View, route: Route) -> MemberPath {
     MemberPath {
         name: label(view, &route.device),
         device: route.device.to_string(),
@@ -64,6 +74,7 @@ fn path(view: &View, route: Route) -> MemberPath {
         address: route.health.address,
         relay: route.relay.map(|relay| label(view, &relay)),
         behind_nat: route.health.hidden,
+        narrow: route.health.address.is_some_and(|address| peer.is_narrow(address)),
         round_trip_ms: route.health.round_trip.as_millis() as u64,
         loss_percent: (route.health.loss * 100.0).round() as u8,
         call: view.call().to_string(),

@@ -37,6 +37,8 @@ fn a_burst_arrives_whole_past_destinations_that_the_kernel_refuses() {
     let expected: Vec<_> =
         (0..100).filter(|&n| destination(n) == to).map(|n| (from, payload(n))).collect();
     assert!(batch.is_empty());
+    let faults = sender.faults().list();
+    assert!(matches!(&faults[..], [it] if it.count == 15 && it.latest.1 == refused), "{faults:?}");
     assert_eq!(receive(&mut receiver, expected.len()), expected);
 }
 
@@ -49,6 +51,18 @@ fn an_ipv6_socket_knows_an_ipv4_peer_by_its_plain_address() {
     assert_eq!(receive(&mut dual, 1), [(plain_address, vec![1])]);
     dual.send(Time::default(), &mut vec![Transmit { to: plain_address, bytes: vec![2] }]);
     assert_eq!(receive(&mut plain, 1), [(dual_address, vec![2])]);
+}
+
+#[test]
+fn an_answer_leaves_from_the_address_that_was_asked() {
+    for anywhere in ["0.0.0.0:0", "[::]:0"] {
+        let ((mut host, bound), (mut asker, back)) = (open(anywhere), open("127.0.0.1:0"));
+        let to = SocketAddr::from(([127, 0, 0, 9], bound.port()));
+        asker.send(Time::default(), &mut vec![Transmit { to, bytes: vec![1] }]);
+        assert_eq!(receive(&mut host, 1), [(back, vec![1])]);
+        host.send(Time::default(), &mut vec![Transmit { to: back, bytes: vec![2] }]);
+        assert_eq!(receive(&mut asker, 1), [(to, vec![2])]);
+    }
 }
 
 #[test]

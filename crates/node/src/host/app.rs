@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use super::linux::Bell;
-use crate::{Action, CallId, Peer, Time};
+use crate::{Action, CallId, Faults, Network, Peer, Time};
 
 /// The application's part of the driver's thread. Audio waits while these methods run, so they
 /// must not block. A closure that takes a context and an action is an `App`.
@@ -61,12 +61,16 @@ pub struct Context<'a> {
     pub now: Time,
     /// The peer.
     pub peer: &'a mut Peer,
+    /// What the system has refused to do for the socket.
+    pub faults: &'a Faults,
+    /// News for the socket.
+    pub(super) network: Option<Network>,
     stopping: bool,
 }
 
 impl<'a> Context<'a> {
-    pub(super) fn new(now: Time, peer: &'a mut Peer) -> Self {
-        Self { now, peer, stopping: false }
+    pub(super) fn new(now: Time, peer: &'a mut Peer, faults: &'a Faults) -> Self {
+        Self { now, peer, faults, network: None, stopping: false }
     }
 
     /// Ends the driver after this wake, without hanging up: the calls stay saved.

@@ -11,7 +11,7 @@ use muster_link::cache::{warm, warm_bytes};
 
 use super::app::{App, Context, Handle, Task};
 use super::linux::{Group, Ready};
-use crate::{Action, Change, Disk, Neighbours, Peer, Store, Time, Transmit};
+use crate::{Action, Change, Disk, Faults, Interface, Neighbours, Peer, Store, Time, Transmit};
 
 /// The datagrams that one sleep may gather. A socket buffer of the usual size holds twice as many.
 const PLENTY: u32 = 96;
@@ -23,6 +23,7 @@ const STACK: usize = 3_072;
 pub struct Driver<S, A> {
     peer: Peer,
     socket: S,
+    faults: Faults,
     app: A,
     handle: Handle<A>,
     tasks: Receiver<Task<A>>,
@@ -50,6 +51,15 @@ pub struct Lanes<T> {
 /// Takes a datagram, with when it arrived and where from.
 pub type Inlet<'a> = dyn FnMut(Time, SocketAddr, &mut [u8]) + 'a;
 
+/// Where the host is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Network {
+    /// Those that the socket listens on, best first.
+    pub interfaces: Vec<Interface>,
+    /// Whether multicast may be sent and received there.
+    pub multicast: bool,
+}
+
 /// Carries datagrams.
 pub trait Socket {
     /// What the driver sleeps on. It may change between wakes, if the new descriptors are opened
@@ -60,6 +70,14 @@ pub trait Socket {
     fn receive(&mut self, now: Time, readable: Lanes<bool>, each: &mut Inlet);
     /// Empties `batch` onto the network, without waiting. Called at the end of every wake.
     fn send(&mut self, now: Time, batch: &mut Vec<Transmit>);
+    /// Takes the whole set of multicast groups to receive.
+    fn set_groups(&mut self, _now: Time, _groups: &[SocketAddr]) {}
+    /// Follows a change of network.
+    fn set_network(&mut self, _now: Time, _network: &Network) {}
+    /// What the system has refused to do for it, now and later.
+    fn faults(&self) -> Faults {
+        Faults::default()
+    }
     /// When a socket that holds datagrams back needs a wake.
     fn poll_timeout(&self) -> Lanes<Option<Time>> {
         Lanes::default()
@@ -82,6 +100,7 @@ impl<S: Socket, A: App> Driver<S, A> {
         let (address_book, outgoing, woke_at, fills_in) = Default::default();
         Ok(Self {
             peer,
+            faults: socket.faults(),
             socket,
             app,
             handle,
@@ -151,7 +170,7 @@ impl<S: Socket, A: App> Driver<S, A> {
         let now = self.app.now();
         let slept = now - std::mem::replace(&mut self.woke_at, now);
         let is_due = |timer: Option<Time>| timer.is_some_and(|due| due <= now);
-        let mut cx = Context::new(now, &mut self.peer);
+        let mut cx = Context::new(now, &mut self.peer, &self.faults);
         let mut datagrams = 0;
         self.socket.receive(now, ready.socket, &mut |arrived, from, datagram| {
             cx.peer.handle_datagram(arrived, from, datagram);
@@ -165,6 +184,7 @@ impl<S: Socket, A: App> Driver<S, A> {
         self.fills_in = (slept * PLENTY).checked_div(datagrams).unwrap_or(Duration::MAX);
         if ready.bell {
             self.tasks.try_iter().for_each(|task| task(&mut self.app, &mut cx));
+            cx.network.take().inspect(|network| self.socket.set_network(now, network));
         }
         if ready.input {
             self.app.handle_input(&mut cx);

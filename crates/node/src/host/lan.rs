@@ -14,14 +14,18 @@ use data_encoding::HEXLOWER;
 use mdns_sd::{IfKind, Metrics, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
 
 use super::fresh_random;
-use super::linux::Interface;
-use crate::Neighbours;
+use super::linux::{Interface, now};
+use crate::{Neighbours, Time};
 
 const SERVICE: &str = "_muster._udp.local.";
 /// Of one peer. It announces the link-local addresses of all its interfaces on each of them.
 const MAX_ADDRESSES: usize = 4;
 /// News is gathered for this long, so that a crowd's answers wake the peer only a few times.
 const GATHER: Duration = Duration::from_millis(10);
+/// The library's queries back off to one an hour, and radios that come into range raise no event.
+/// So a peer announces itself again this often, and up to a quarter later. That also keeps others'
+/// caches fresh, whose queries would grow with the square of the crowd.
+const ANNOUNCE_EVERY: Duration = Duration::from_secs(18);
 /// How long the goodbye may take to leave.
 const GOODBYE: Duration = Duration::from_millis(100);
 /// Twice the records of as many peers as are taken from the LAN, with all their addresses.
@@ -33,6 +37,8 @@ const COUNTING: Duration = Duration::from_secs(1);
 pub(super) struct Lan {
     daemon: ServiceDaemon,
     closed: Arc<AtomicBool>,
+    /// What is announced, and when next.
+    service: Option<(ServiceInfo, Time)>,
 }
 
 impl Lan {
@@ -47,7 +53,8 @@ impl Lan {
         if interfaces.is_empty() {
             return Err(io::Error::other("there is no network but loopback"));
         }
-        let lan = Self { daemon: ServiceDaemon::new().map_err(failed)?, closed: Arc::default() };
+        let daemon = ServiceDaemon::new().map_err(failed)?;
+        let mut lan = Self { daemon, closed: Arc::default(), service: None };
         let ips: Vec<_> = interfaces.iter().map(|one| one.ip).collect();
         lan.daemon.disable_interface(IfKind::All).map_err(failed)?;
         lan.daemon.enable_interface(ips.clone()).map_err(failed)?;
@@ -60,7 +67,8 @@ impl Lan {
                 ServiceInfo::new(SERVICE, &name, &host, &ips[..], port, None).map_err(failed)?;
             // A random name has no rival, and asking whether it has takes most of a second.
             service.set_requires_probe(false);
-            lan.daemon.register(service).map_err(failed)?;
+            lan.daemon.register(service.clone()).map_err(failed)?;
+            lan.service = Some((service, next_announcement()));
         }
 
         let (daemon, closed) = (lan.daemon.clone(), lan.closed.clone());
@@ -81,6 +89,17 @@ impl Lan {
             }
         })?;
         Ok(lan)
+    }
+
+    /// Announces the peer again if that is due, and says how soon it next is.
+    pub fn announce(&mut self) -> Duration {
+        let Some((service, due)) = &mut self.service else { return Duration::MAX };
+        if now() >= *due {
+            *due = next_announcement();
+            // A library that has stopped counts as swollen, and is begun again.
+            let _ = self.daemon.register(service.clone());
+        }
+        *due - now()
     }
 
     /// Whether forged announcements have swollen the library's cache, which has no bound of its own.
@@ -126,6 +145,11 @@ impl Shown {
         let reached = ips.into_iter().filter(|ip| shared.reaches(*ip)).take(MAX_ADDRESSES);
         Some(reached.map(|ip| SocketAddr::new(ip, service.port)).collect())
     }
+}
+
+/// Peers that were switched on together drift apart.
+fn next_announcement() -> Time {
+    now() + ANNOUNCE_EVERY + ANNOUNCE_EVERY * fresh_random().below(250) as u32 / 1_000
 }
 
 fn records(counts: &Metrics) -> usize {

@@ -3,6 +3,7 @@
 mod batch;
 mod group;
 mod interfaces;
+mod multicast;
 mod udp;
 
 use std::io;

@@ -3,6 +3,7 @@
 mod address_book;
 mod app;
 mod driver;
+mod faults;
 mod home;
 mod lan;
 mod linux;
@@ -10,13 +11,15 @@ mod metronome;
 mod node;
 mod scopes;
 mod sounding;
+mod sources;
 mod surroundings;
 
 use zeroize::Zeroizing;
 
 pub use self::address_book::remembered;
 pub use self::app::{App, Context, Handle, Stopped};
-pub use self::driver::{Driver, Inlet, Lanes, Socket};
+pub use self::driver::{Driver, Inlet, Lanes, Network, Socket};
+pub use self::faults::{Fault, Faults};
 pub use self::home::{Home, HomeError};
 pub use self::linux::{Interface, Port, Udp, addresses, bind, interfaces, now, short_path};
 pub use self::metronome::{FRAME_PERIOD, Metronome};

@@ -137,7 +137,7 @@ impl<A> Node<A> {
     }
 
     /// Announces the peer by multicast DNS on the interfaces that it listens on, and looks for others
-    /// there. On loopback it does nothing.
+    /// there. Only then do its calls use multicast too. On loopback it does nothing.
     pub fn discover(&self) {
         self.surroundings.discover();
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use muster_link::is_link_local;
 
-use super::linux::{Interface, interfaces};
+use super::linux::interfaces;
 use crate::{Time, Transmit};
 
 /// Past this many, all are forgotten and learned again.
@@ -64,7 +64,8 @@ impl Scopes {
         if self.listed_at.is_none_or(|at| now - at >= FRESH_FOR) {
             let found = interfaces(Ipv6Addr::UNSPECIFIED.into());
             let linked = found.iter().filter(|one| is_link_local(one.ip));
-            self.all = linked.filter_map(Interface::index).collect();
+            self.all = linked.map(|one| one.index).collect();
+            self.all.sort();
             self.all.dedup();
             self.listed_at = Some(now);
         }

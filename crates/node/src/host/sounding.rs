@@ -16,6 +16,8 @@ use crate::{CallId, Socket, Udp, bind, fresh_random, interfaces, now};
 /// Long enough for a second query, which a peer that has just answered another waits for.
 const LOOK_FOR: Duration = ms(1_500);
 const TRIES: u8 = 8;
+/// Marks the turn of a long hail.
+const LONG: u8 = 0x80;
 const TRY_EVERY: Duration = ms(250);
 
 /// What came back from one address.
@@ -25,10 +27,19 @@ pub struct Sounding {
     pub address: SocketAddr,
     /// If a peer replied: how soon, and where it saw the hail come from.
     pub reply: Option<(Duration, SocketAddr)>,
+    /// How many hails were answered while no long one was. It is 0 once a long one has been.
+    pub short_only: u8,
     /// Whether a member of the call that was asked for answered there.
     pub in_call: bool,
     /// The wire format of a peer that said that it speaks another.
     pub other_version: Option<u8>,
+}
+
+impl Sounding {
+    /// Whether the way there drops long datagrams. Loss alone would hardly take every one.
+    pub fn is_narrow(&self) -> bool {
+        self.short_only > TRIES / 2
+    }
 }
 
 /// The peers that multicast DNS shows on the interfaces of `bound`. Nothing is announced.
@@ -39,8 +50,8 @@ pub fn look_around(bound: IpAddr) -> io::Result<Vec<SocketAddr>> {
     Ok(found.try_iter().last().unwrap_or_default())
 }
 
-/// Hails each address from a port of its own on `from`, for two seconds at most. Where a call is
-/// given it knocks too, without asking for a seat.
+/// Hails each address from a port of its own on `from`, for two seconds at most. Whoever replies
+/// is sent long hails too. Where a call is given it knocks, without asking for a seat.
 pub fn sound_out(
     from: Option<IpAddr>,
     targets: &[(SocketAddr, Option<CallId>)],
@@ -54,11 +65,18 @@ pub fn sound_out(
         let ([a, b, c, d, e], [f, g]) = (salt, (target as u16).to_be_bytes());
         Hail([a, b, c, d, e, f, g, turn])
     };
-    let silent =
-        |&(address, _): &_| Sounding { address, reply: None, in_call: false, other_version: None };
+    let silent = |&(address, _): &_| Sounding {
+        address,
+        reply: None,
+        short_only: 0,
+        in_call: false,
+        other_version: None,
+    };
     let mut found: Vec<_> = targets.iter().map(silent).collect();
     let is_open = |found: &[Sounding], at: usize| {
-        found[at].reply.is_none() || targets[at].1.is_some() && !found[at].in_call
+        found[at].reply.is_none()
+            || found[at].short_only > 0
+            || targets[at].1.is_some() && !found[at].in_call
     };
     let sent_at = |turn: u8| began + TRY_EVERY * turn.into();
     for turn in 0..TRIES {
@@ -76,13 +94,21 @@ pub fn sound_out(
                     && start == salt
                     && let Some(one) = found.get_mut(usize::from(u16::from_be_bytes([f, g])))
                 {
-                    one.reply.get_or_insert((now - sent_at(turn), seen_at));
+                    if turn & LONG != 0 {
+                        one.short_only = 0;
+                    } else if one.reply.is_none() || one.short_only > 0 {
+                        one.reply.get_or_insert((now - sent_at(turn), seen_at));
+                        one.short_only = one.short_only.saturating_add(1);
+                        let long = hail(u16::from_be_bytes([f, g]).into(), turn | LONG);
+                        batch.push(long.send_long(one.address));
+                    }
                 }
                 if let Some(one) = found.iter_mut().find(|one| one.address == from) {
                     one.other_version = one.other_version.or(Mismatches::replied(datagram));
                 }
                 links.handle_datagram(now, from, datagram);
             });
+            socket.send(now(), &mut batch);
             while let Some(LinkEvent::Answer { from, .. }) = links.poll_event() {
                 found.iter_mut().for_each(|one| one.in_call |= one.address == from);
             }

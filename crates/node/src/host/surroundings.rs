@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::lan::Lan;
 use super::linux::{Bell, Changes, addresses, interfaces};
-use crate::{Handle, Lanes};
+use crate::{Handle, Lanes, Network};
 
 /// How often to look again where the system gives no word of changes, or the search has failed.
 const RETRY: Duration = Duration::from_secs(2);
@@ -60,24 +60,29 @@ fn follow<A: 'static>(bound: SocketAddr, orders: &Orders, peer: &Handle<A>) -> i
     let (mut known, mut lan) = (None, None);
     while !orders.stop.load(Ordering::Relaxed) {
         changes.iter().for_each(Changes::clear);
-        let present = interfaces(bound.ip());
+        let multicast = orders.discover.load(Ordering::Relaxed);
+        let present = Network { interfaces: interfaces(bound.ip()), multicast };
         let moved = known.as_ref() != Some(&present);
         if moved {
-            let own = addresses(bound);
-            peer.post(|_, cx| cx.peer.set_addresses(cx.now, own));
+            let (own, network) = (addresses(bound), present.clone());
+            peer.post(|_, cx| {
+                cx.network = Some(network);
+                cx.peer.set_addresses(cx.now, own);
+            });
         }
         if lan.take_if(|lan: &mut Lan| moved || lan.is_swollen()).is_some() {
             peer.post(|_, cx| cx.peer.set_nearby(Vec::new()));
         }
-        let wanted = orders.discover.load(Ordering::Relaxed) && !present.is_empty();
+        let wanted = multicast && !present.interfaces.is_empty();
         if wanted && lan.is_none() {
             let peer = peer.clone();
             let found = move |nearby| peer.post(|_, cx| cx.peer.set_nearby(nearby));
-            lan = Lan::open(&present, Some(bound.port()), found).ok();
+            lan = Lan::open(&present.interfaces, Some(bound.port()), found).ok();
         }
         known = Some(present);
         let limit = (changes.is_none() || wanted && lan.is_none()).then_some(RETRY);
-        let limit = limit.or(lan.is_some().then_some(CHECK));
+        let limit =
+            limit.into_iter().chain(lan.as_mut().map(|lan| lan.announce().min(CHECK))).min();
         orders.bell.sleep(Lanes::default(), changes.as_ref().map(AsFd::as_fd), limit)?;
     }
     Ok(())

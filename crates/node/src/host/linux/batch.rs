@@ -3,13 +3,16 @@
 //! The headers lie together, serve both directions, and are filled in only as far as they are
 //! needed, so that a wake with three datagrams does not pay for thirty.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::ptr::{from_mut, null_mut};
 use std::time::Duration;
 
 use muster_link::cache::{warm_bytes, warm_start};
-use nix::libc::{self, MSG_DONTWAIT, SCM_TIMESTAMPNS, c_long, cmsghdr, iovec, mmsghdr, timespec};
+use nix::errno::Errno;
+use nix::libc::{
+    self, MSG_DONTWAIT, c_long, cmsghdr, in_pktinfo, in6_pktinfo, iovec, mmsghdr, timespec,
+};
 use nix::sys::socket::{SockaddrLike, SockaddrStorage};
 use nix::sys::time::TimeSpec;
 
@@ -31,21 +34,49 @@ pub struct Batch {
 /// A datagram that has been read.
 pub struct Received<'a> {
     pub from: SocketAddr,
+    /// Our address that it was sent to, on a socket that asks for that.
+    pub to: Option<IpAddr>,
     /// When the kernel took it in, by the wall clock.
     pub stamp: Option<Duration>,
     pub bytes: &'a mut [u8],
 }
 
+/// Where a datagram leaves from. Interface 0 is whichever its route takes.
+#[derive(Clone, Copy)]
+pub struct Source {
+    pub ip: IpAddr,
+    pub interface: u32,
+}
+
+/// A datagram to send, with its source unless the kernel is to choose that.
+pub type Letter = (Transmit, Option<Source>);
+
 /// All that one header points to.
 struct Envelope {
     address: SockaddrStorage,
     bytes: iovec,
-    stamp: Stamp,
+    control: Control,
 }
 
-/// The one control message that the sockets ask for.
+/// The control messages that the sockets ask for, in the kernel's order. Only the second is sent.
+#[repr(C)]
+struct Control {
+    stamp: Stamp,
+    place: Place,
+}
+
 #[repr(C)]
 struct Stamp(cmsghdr, timespec);
+
+/// Our own end of a datagram's path. The header's level says which version it is in.
+#[repr(C)]
+struct Place(cmsghdr, Info);
+
+#[repr(C)]
+union Info {
+    v4: in_pktinfo,
+    v6: in6_pktinfo,
+}
 
 impl Batch {
     pub fn new() -> Self {
@@ -70,22 +101,32 @@ impl Batch {
             let anybody = SocketAddr::from(([0; 16], 0));
             self.envelopes.push(Envelope::new(anybody, slot.as_mut_ptr(), slot.len()));
         }
-        let count = exchange(&mut self.envelopes, &mut self.headers, fd, true);
+        let count = exchange(&mut self.envelopes, &mut self.headers, fd, true).unwrap_or(0);
         let filled = self.headers[..count].iter().zip(&self.envelopes);
-        for ((header, Envelope { address, stamp, .. }), slot) in filled.zip(slots) {
+        for ((header, Envelope { address, control, .. }), slot) in filled.zip(slots) {
             let Some(from) = from_kernel(address) else { continue };
-            let dated = stamp.0.cmsg_type == SCM_TIMESTAMPNS;
+            let Control { stamp, place } = control;
+            let dated = stamp.0.cmsg_type == libc::SCM_TIMESTAMPNS;
             let stamp = dated.then(|| TimeSpec::from(stamp.1).into());
-            each(Received { from, stamp, bytes: &mut slot[..header.msg_len as usize] });
+            each(Received {
+                from,
+                to: place.ip(),
+                stamp,
+                bytes: &mut slot[..header.msg_len as usize],
+            });
         }
         count
     }
 
-    /// Sends from the start of `all` without waiting, and returns how many the kernel took.
-    pub fn send(&mut self, fd: BorrowedFd, all: &[Transmit]) -> usize {
+    /// Sends from the start of `all` without waiting, and returns how many the kernel took, or why
+    /// it refused the first.
+    pub fn send(&mut self, fd: BorrowedFd, all: &[Letter]) -> nix::Result<usize> {
         // Linux takes an IPv4 destination on an IPv6 socket as it is.
-        let wrap =
-            |one: &Transmit| Envelope::new(one.to, one.bytes.as_ptr().cast_mut(), one.bytes.len());
+        let wrap = |(Transmit { to, bytes }, source): &Letter| {
+            let mut envelope = Envelope::new(*to, bytes.as_ptr().cast_mut(), bytes.len());
+            source.inspect(|source| envelope.control.place.set(source));
+            envelope
+        };
         self.envelopes.clear();
         self.envelopes.extend(all.iter().take(BATCH).map(wrap));
         exchange(&mut self.envelopes, &mut self.headers, fd, false)
@@ -96,8 +137,41 @@ impl Envelope {
     #[allow(unsafe_code)]
     fn new(address: SocketAddr, start: *mut u8, length: usize) -> Self {
         let bytes = iovec { iov_base: start.cast(), iov_len: length };
-        // SAFETY: a stamp holds only numbers.
-        Self { address: address.into(), bytes, stamp: unsafe { std::mem::zeroed() } }
+        // SAFETY: control messages hold only numbers.
+        Self { address: address.into(), bytes, control: unsafe { std::mem::zeroed() } }
+    }
+}
+
+impl Place {
+    #[allow(unsafe_code)]
+    fn ip(&self) -> Option<IpAddr> {
+        // SAFETY: the whole union began as zeros, and both of its forms hold only numbers.
+        let (v4, v6) = unsafe { (self.1.v4, self.1.v6) };
+        match (self.0.cmsg_level, self.0.cmsg_type) {
+            (libc::SOL_IP, libc::IP_PKTINFO) => Some(v4.ipi_addr.s_addr.to_ne_bytes().into()),
+            (libc::SOL_IPV6, libc::IPV6_PKTINFO) => {
+                Some(Ipv6Addr::from(v6.ipi6_addr.s6_addr).to_canonical())
+            }
+            _ => None,
+        }
+    }
+
+    fn set(&mut self, &Source { ip, interface }: &Source) {
+        let (level, kind, length) = match ip {
+            IpAddr::V4(ip) => {
+                let ip = libc::in_addr { s_addr: u32::from_ne_bytes(ip.octets()) };
+                self.1.v4 =
+                    in_pktinfo { ipi_ifindex: interface as _, ipi_spec_dst: ip, ipi_addr: ip };
+                (libc::SOL_IP, libc::IP_PKTINFO, size_of::<in_pktinfo>())
+            }
+            IpAddr::V6(ip) => {
+                let ip = libc::in6_addr { s6_addr: ip.octets() };
+                self.1.v6 = in6_pktinfo { ipi6_addr: ip, ipi6_ifindex: interface as _ };
+                (libc::SOL_IPV6, libc::IPV6_PKTINFO, size_of::<in6_pktinfo>())
+            }
+        };
+        (self.0.cmsg_level, self.0.cmsg_type) = (level, kind);
+        self.0.cmsg_len = (size_of::<cmsghdr>() + length) as _;
     }
 }
 
@@ -108,7 +182,7 @@ fn exchange(
     headers: &mut Vec<mmsghdr>,
     fd: BorrowedFd,
     incoming: bool,
-) -> usize {
+) -> nix::Result<usize> {
     headers.clear();
     headers.extend(envelopes.iter_mut().map(|envelope| {
         // SAFETY: a header holds only numbers and pointers.
@@ -118,8 +192,11 @@ fn exchange(
         message.msg_name = from_mut(&mut envelope.address).cast();
         (message.msg_iov, message.msg_iovlen) = (&mut envelope.bytes, 1);
         if incoming {
-            message.msg_control = from_mut(&mut envelope.stamp).cast();
-            message.msg_controllen = size_of::<Stamp>() as _;
+            message.msg_control = from_mut(&mut envelope.control).cast();
+            message.msg_controllen = size_of::<Control>() as _;
+        } else {
+            message.msg_controllen = envelope.control.place.0.cmsg_len;
+            message.msg_control = from_mut(&mut envelope.control.place).cast();
         }
         header
     }));
@@ -130,5 +207,5 @@ fn exchange(
     let done = unsafe {
         libc::syscall(number, fd, headers.as_mut_ptr(), headers.len(), flags, null_mut::<u8>())
     };
-    done.try_into().unwrap_or(0)
+    Errno::result(done).map(|done| done as usize)
 }

@@ -14,7 +14,10 @@ use nix::sys::socket::{
 use super::from_kernel;
 
 /// Interfaces that lead only to this host's own containers and virtual machines.
-const HOST_ONLY: [&str; 5] = ["docker", "virbr", "br-", "veth", "lxdbr"];
+const HOST_ONLY: [&str; 4] = ["docker", "virbr", "veth", "lxdbr"];
+
+/// The marks of tunnels and of mobile broadband.
+const UNSHARED: InterfaceFlags = InterfaceFlags::IFF_POINTOPOINT.union(InterfaceFlags::IFF_NOARP);
 
 /// One address of a network interface that is up.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +27,9 @@ pub struct Interface {
     /// The address.
     pub ip: IpAddr,
     mask: IpAddr,
+    pub(in crate::host) index: u32,
+    /// Whether it leads to a local network that may carry multicast, and not down a tunnel.
+    pub(in crate::host) shared: bool,
 }
 
 impl Interface {
@@ -36,8 +42,11 @@ impl Interface {
         ip.is_ipv4() == self.ip.is_ipv4() && (bits(ip) ^ bits(self.ip)) & bits(self.mask) == 0
     }
 
-    pub(in crate::host) fn index(&self) -> Option<u32> {
-        if_nametoindex(self.name.as_str()).ok()
+    /// Docker names a network's bridge with `br-` and 12 digits. A mesh radio's `br-lan` is real.
+    fn is_host_only(&self) -> bool {
+        let digits = |id: &str| id.len() == 12 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
+        HOST_ONLY.iter().any(|start| self.name.starts_with(start))
+            || self.name.strip_prefix("br-").is_some_and(digits)
     }
 }
 
@@ -48,7 +57,10 @@ pub fn interfaces(bound: IpAddr) -> Vec<Interface> {
         .filter(|interface| interface.flags.contains(InterfaceFlags::IFF_RUNNING))
         .filter_map(|interface| {
             let [ip, mask] = [interface.address?, interface.netmask?].map(|it| from_kernel(&it));
-            Some(Interface { name: interface.interface_name, ip: ip?.ip(), mask: mask?.ip() })
+            let (ip, mask, name) = (ip?.ip(), mask?.ip(), interface.interface_name);
+            let shared = interface.flags.contains(InterfaceFlags::IFF_MULTICAST)
+                && !interface.flags.intersects(UNSHARED);
+            Some(Interface { index: if_nametoindex(name.as_str()).ok()?, name, ip, mask, shared })
         })
         // Each container adds one of these, and it leads nowhere else.
         .filter(|Interface { name, ip, .. }| !(name.starts_with("veth") && is_link_local(*ip)))
@@ -57,9 +69,7 @@ pub fn interfaces(bound: IpAddr) -> Vec<Interface> {
             !ip.is_loopback() && (any || *ip == bound)
         })
         .collect();
-    found.sort_by_key(|Interface { name, ip, .. }| {
-        (HOST_ONLY.iter().any(|start| name.starts_with(start)), is_link_local(*ip), ip.is_ipv6())
-    });
+    found.sort_by_key(|one| (one.is_host_only(), is_link_local(one.ip), one.ip.is_ipv6()));
     found
 }
 
@@ -69,9 +79,22 @@ pub fn addresses(bound: SocketAddr) -> Vec<SocketAddr> {
     if !bound.ip().is_unspecified() {
         return vec![at(bound.ip())];
     }
-    let found: Vec<_> = interfaces(bound.ip()).into_iter().map(|one| at(one.ip)).collect();
+    let found: Vec<_> = in_turns(&interfaces(bound.ip())).map(at).collect();
     // Loopback is of use only on a host with no network at all.
     if found.is_empty() { vec![at([127, 0, 0, 1].into())] } else { found }
+}
+
+/// A ticket has room for a few addresses, and only its reader knows which interface is of use. So
+/// each has its turn before any has a second.
+fn in_turns(best_first: &[Interface]) -> impl Iterator<Item = IpAddr> {
+    let turn = |at: usize| {
+        let one = &best_first[at];
+        let earlier = best_first[..at].iter().filter(|other| other.index == one.index);
+        (one.is_host_only(), is_link_local(one.ip), earlier.count())
+    };
+    let mut places = Vec::from_iter(0..best_first.len());
+    places.sort_by_key(|at| turn(*at));
+    places.into_iter().map(|at| best_first[at].ip)
 }
 
 /// Becomes readable when an interface or an address comes or goes.
@@ -111,7 +134,7 @@ mod tests {
     fn an_interface_reaches_its_own_subnet_only() {
         let reaches = |[ip, mask, other]: [&str; 3]| {
             let [ip, mask, other] = [ip, mask, other].map(|text| text.parse().unwrap());
-            Interface { name: String::new(), ip, mask }.reaches(other)
+            Interface { name: String::new(), ip, mask, index: 1, shared: true }.reaches(other)
         };
         assert!(reaches(["192.0.2.1", "255.255.255.0", "192.0.2.200"]));
         assert!(!reaches(["192.0.2.1", "255.255.255.0", "198.51.100.1"]));

@@ -5,26 +5,46 @@ use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::{Duration, SystemTime};
 
+use nix::errno::Errno;
 use nix::libc::{BPF_ABS, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, sock_filter, sock_fprog};
 use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, SockaddrStorage, sockopt};
+use socket2::SockRef;
 
-use super::batch::{BATCH, Batch, Received};
+use super::batch::{BATCH, Batch, Letter, Received, Source};
+use super::multicast::Multicast;
 use crate::host::scopes::Scopes;
-use crate::{Inlet, Lanes, Socket, Time, Transmit, UNHURRIED};
+use crate::host::sources::Sources;
+use crate::{Faults, Inlet, Lanes, Network, Socket, Time, Transmit, UNHURRIED};
 
 /// Batches read in one wake. A backlog is read before the timers judge anybody silent, but a flood
 /// cannot keep them from running.
 const MAX_BATCHES: usize = 20;
 /// Asked for in each direction; the kernel may grant less. Memory is used only while data waits.
-const SOCKET_BUFFER: usize = 4 << 20;
+pub(super) const SOCKET_BUFFER: usize = 4 << 20;
+/// The least time between two new outlets. Traffic that fills one sooner is too much for any link.
+const RENEW_EVERY: Duration = Duration::from_millis(15);
 
 /// A real UDP socket that moves many datagrams in each system call. It stays on one thread.
+///
+/// It keeps multicast off the network until [`Socket::set_network`] allows it.
 pub struct Udp {
     port: Port,
+    /// The socket that sends, and when it was opened, once the port's own has filled up.
+    outlet: Option<(UdpSocket, Time)>,
+    reader: Reader,
+    /// Reused for each batch that is sent.
+    letters: Vec<Letter>,
+    multicast: Multicast,
+    faults: Faults,
+}
+
+/// Reads any of the sockets, and learns from that how to answer.
+struct Reader {
     batch: Batch,
     /// How many datagrams the last read found.
     found: usize,
     scopes: Scopes,
+    sources: Sources,
 }
 
 impl Udp {
@@ -33,7 +53,9 @@ impl Udp {
 
     /// Takes a port from [`bind`].
     pub fn new(port: Port) -> Self {
-        Self { port, batch: Batch::new(), found: 0, scopes: Scopes::default() }
+        let (outlet, letters, multicast, faults, scopes, sources) = Default::default();
+        let reader = Reader { batch: Batch::new(), found: 0, scopes, sources };
+        Self { port, outlet, reader, letters, multicast, faults }
     }
 
     /// The address that it is bound to.
@@ -41,58 +63,134 @@ impl Udp {
         self.port.local_addr()
     }
 
-    /// Returns whether more may be waiting.
-    fn receive_batch(&mut self, now: Time, unhurried: bool, each: &mut Inlet) -> bool {
-        let lane = if unhurried { &self.port.0.unhurried } else { &self.port.0.prompt };
-        let room = (self.found * 3 / 2 + 3).min(BATCH);
-        let mut wall = None;
-        self.found = self.batch.receive(lane.as_fd(), room, |Received { from, stamp, bytes }| {
-            let wait = stamp.filter(|_| unhurried).and_then(|stamp| {
-                let wall = wall.get_or_insert_with(|| SystemTime::UNIX_EPOCH.elapsed().ok());
-                wall.as_ref()?.checked_sub(stamp).filter(|&wait| wait < Self::LONGEST_WAIT)
+    /// Gives each datagram its source, and a multicast one a copy for each network.
+    fn address(&mut self, now: Time, batch: &mut Vec<Transmit>) {
+        self.reader.scopes.restore(now, batch);
+        for one in batch.drain(..) {
+            if one.to.ip().to_canonical().is_multicast() {
+                let copy = |(to, source)| (Transmit { to, bytes: one.bytes.clone() }, Some(source));
+                self.letters.extend(self.multicast.copies(one.to).map(copy));
+            } else {
+                let source = self.reader.sources.toward(one.to);
+                self.letters.push((one, source.map(|ip| Source { ip, interface: 0 })));
+            }
+        }
+    }
+
+    /// Removes the cause for which the kernel refused a letter, if that can be done.
+    fn mend(&mut self, now: Time, at: usize, errno: Errno) -> bool {
+        let (Transmit { to, .. }, source) = &mut self.letters[at];
+        if errno == Errno::EAGAIN {
+            return self.renew_outlet(now);
+        }
+        // The address that the peer knew may have gone.
+        let gone = [Errno::EINVAL, Errno::ENETUNREACH].contains(&errno);
+        let pinned = source.take_if(|source| gone && source.interface == 0);
+        pinned.inspect(|_| self.reader.sources.forget(*to)).is_some()
+    }
+
+    /// Datagrams for a neighbour that does not answer ARP wait in the kernel for seconds, and are
+    /// charged to their socket. A few such neighbours fill it, and then nobody can be sent anything.
+    /// A new socket on the same port starts empty, and what waits in the old one is not lost.
+    fn renew_outlet(&mut self, now: Time) -> bool {
+        let due = self.outlet.as_ref().is_none_or(|(_, at)| now - *at >= RENEW_EVERY);
+        let fresh = due.then(|| bind_lane(self.port.address, true).ok()).flatten();
+        fresh.map(|fresh| self.outlet = Some((fresh, now))).is_some()
+    }
+}
+
+impl Reader {
+    /// Passes on what waits in `socket`. `unhurried` datagrams are dated by when they arrived.
+    fn read(&mut self, now: Time, socket: BorrowedFd, unhurried: bool, each: &mut Inlet) {
+        for _ in 0..MAX_BATCHES {
+            let room = (self.found * 3 / 2 + 3).min(BATCH);
+            let mut wall = None;
+            self.found = self.batch.receive(socket, room, |Received { from, to, stamp, bytes }| {
+                let wait = stamp.filter(|_| unhurried).and_then(|stamp| {
+                    let wall = wall.get_or_insert_with(|| SystemTime::UNIX_EPOCH.elapsed().ok());
+                    wall.as_ref()?.checked_sub(stamp).filter(|&wait| wait < Udp::LONGEST_WAIT)
+                });
+                let arrived =
+                    now.as_micros().saturating_sub(wait.unwrap_or_default().as_micros() as u64);
+                to.inspect(|to| self.sources.note(now, from, *to));
+                each(Time::from_micros(arrived), self.scopes.strip(now, from), bytes);
             });
-            let arrived =
-                now.as_micros().saturating_sub(wait.unwrap_or_default().as_micros() as u64);
-            each(Time::from_micros(arrived), self.scopes.strip(now, from), bytes);
-        });
-        self.found == room
+            if self.found < room {
+                break;
+            }
+        }
     }
 }
 
 impl Socket for Udp {
     fn sources(&self) -> Lanes<Option<BorrowedFd<'_>>> {
-        let Lanes { prompt, unhurried } = &self.port.0;
-        Lanes { prompt: Some(prompt.as_fd()), unhurried: Some(unhurried.as_fd()) }
+        let Lanes { prompt, unhurried } = &self.port.lanes;
+        let prompt = self.multicast.source().unwrap_or(prompt.as_fd());
+        Lanes { prompt: Some(prompt), unhurried: Some(unhurried.as_fd()) }
     }
 
     fn receive(&mut self, now: Time, readable: Lanes<bool>, each: &mut Inlet) {
-        for (unhurried, readable) in [(true, readable.unhurried), (false, readable.prompt)] {
-            for _ in 0..MAX_BATCHES {
-                if !readable || !self.receive_batch(now, unhurried, each) {
-                    break;
-                }
+        let Self { port, reader, multicast, .. } = self;
+        if readable.unhurried {
+            reader.read(now, port.lanes.unhurried.as_fd(), true, each);
+        }
+        if readable.prompt {
+            reader.read(now, port.lanes.prompt.as_fd(), false, each);
+            for group in multicast.readable() {
+                // The kernel gives a copy to all on this host, since others may be in the group.
+                reader.read(now, group, false, &mut |now, from, datagram| {
+                    if from.port() != port.address.port() || !multicast.is_own(from.ip()) {
+                        each(now, from, datagram);
+                    }
+                });
             }
         }
     }
 
     fn send(&mut self, now: Time, batch: &mut Vec<Transmit>) {
-        self.scopes.restore(now, batch);
+        self.address(now, batch);
         let mut done = 0;
-        while done < batch.len() {
-            // One that the kernel refuses is lost, as it might be on any link, and holds up no other.
-            done += self.batch.send(self.port.0.unhurried.as_fd(), &batch[done..]).max(1);
+        while done < self.letters.len() {
+            let outlet = self.outlet.as_ref().map_or(&self.port.lanes.unhurried, |it| &it.0);
+            match self.reader.batch.send(outlet.as_fd(), &self.letters[done..]) {
+                Ok(taken) => done += taken.max(1),
+                Err(errno) if self.mend(now, done, errno) => {}
+                // It is lost, as it might be on any link, and holds up no other.
+                Err(errno) => {
+                    self.faults.count(false, errno, (now, self.letters[done].0.to));
+                    done += 1;
+                }
+            }
         }
-        batch.clear();
+        self.letters.clear();
+    }
+
+    fn faults(&self) -> Faults {
+        self.faults.clone()
+    }
+
+    fn set_groups(&mut self, now: Time, groups: &[SocketAddr]) {
+        self.multicast.set_groups(groups);
+        self.multicast.follow(now, self.port.lanes.prompt.as_fd(), &self.faults);
+    }
+
+    fn set_network(&mut self, now: Time, Network { interfaces, multicast }: &Network) {
+        self.reader.sources.keep_to(interfaces);
+        self.multicast.set_interfaces(if *multicast { interfaces } else { &[] });
+        self.multicast.follow(now, self.port.lanes.prompt.as_fd(), &self.faults);
     }
 }
 
 /// A peer's port: a socket for each lane, between which the kernel sorts what arrives.
-pub struct Port(Lanes<UdpSocket>);
+pub struct Port {
+    lanes: Lanes<UdpSocket>,
+    address: SocketAddr,
+}
 
 impl Port {
     /// The address that it is bound to.
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.0.prompt.local_addr()
+        Ok(self.address)
     }
 }
 
@@ -101,9 +199,11 @@ pub fn bind(address: SocketAddr) -> io::Result<Port> {
     // The first socket offers to share the port only once it has it, so a port in use is refused.
     let prompt = bind_lane(address, false)?;
     socket::setsockopt(&prompt, sockopt::ReusePort, &true)?;
-    let unhurried = bind_lane(prompt.local_addr()?, true)?;
+    let address = prompt.local_addr()?;
+    let unhurried = bind_lane(address, true)?;
 
-    // Classic BPF, which needs no privilege: from the first byte to the number of a socket.
+    // Classic BPF, which needs no privilege: from the first byte to the number of a socket. A
+    // third socket on the port therefore receives nothing.
     let step = |code: u32, jt, k: u8| sock_filter { code: code as u16, jt, jf: 0, k: k.into() };
     let mut steps = [
         step(BPF_LD | BPF_B | BPF_ABS, 0, 0),
@@ -114,7 +214,7 @@ pub fn bind(address: SocketAddr) -> io::Result<Port> {
     ];
     let program = sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
     socket::setsockopt(&prompt, sockopt::AttachReusePortCbpf, &program)?;
-    Ok(Port(Lanes { prompt, unhurried }))
+    Ok(Port { lanes: Lanes { prompt, unhurried }, address })
 }
 
 fn bind_lane(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {
@@ -123,7 +223,15 @@ fn bind_lane(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {
     let fd = socket::socket(family, SockType::Datagram, flags, None)?;
     if address.is_ipv6() {
         socket::setsockopt(&fd, sockopt::Ipv6V6Only, &false)?;
+        socket::setsockopt(&fd, sockopt::Ipv6MulticastHops, &1)?;
+        SockRef::from(&fd).set_multicast_all_v6(false)?;
+        socket::setsockopt(&fd, sockopt::Ipv6RecvPacketInfo, &address.ip().is_unspecified())?;
+    } else {
+        socket::setsockopt(&fd, sockopt::Ipv4PacketInfo, &address.ip().is_unspecified())?;
     }
+    // Multicast never crosses a router, and comes in by the sockets of its groups.
+    SockRef::from(&fd).set_multicast_all_v4(false)?;
+    socket::setsockopt(&fd, sockopt::IpMulticastTtl, &1)?;
     socket::setsockopt(&fd, sockopt::ReusePort, &shared)?;
     socket::setsockopt(&fd, sockopt::ReceiveTimestampns, &true)?;
     socket::setsockopt(&fd, sockopt::RcvBuf, &SOCKET_BUFFER)?;
