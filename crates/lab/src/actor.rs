@@ -22,7 +22,7 @@ use crate::scenario::Moment;
 ///
 /// 1. Makes the peer from [`Briefing::config`], restores its saved calls, and then makes the actor.
 /// 2. Shows [`Self::handle_action`] every action, in order, before carrying it out.
-/// 3. Drops each datagram that [`Self::lets_out`] or [`Self::lets_in`] refuses.
+/// 3. Drops each datagram that is outside the [`Self::audience`], or that [`Self::lets_in`] refuses.
 /// 4. Passes on orders, finished writes and timeouts, and sends every [`Self::poll_notice`].
 pub struct Actor<S> {
     peer: PeerIndex,
@@ -147,9 +147,9 @@ impl<S: Sink> Actor<S> {
         self.notices.pop_front()
     }
 
-    /// Whether a datagram may leave for `to`. Always, except around a moment that a step awaits.
-    pub fn lets_out(&self, to: PeerIndex) -> bool {
-        self.gate.as_ref().is_none_or(|gate| gate.lets_out(to))
+    /// The only peers that its datagrams may reach, around a moment that a step awaits.
+    pub fn audience(&self) -> Option<&[PeerIndex]> {
+        self.gate.as_ref().map(Gate::audience)
     }
 
     /// Whether the peer may be given a datagram.

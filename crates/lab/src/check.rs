@@ -14,6 +14,7 @@ mod chain;
 mod changes;
 mod disk;
 mod findings;
+mod holds;
 mod keyless;
 mod keys;
 mod mute;
@@ -65,9 +66,12 @@ struct Case<'a> {
 
 fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex) -> Findings {
     let mut findings = Findings::default();
-    let cast = &Cast::read(script, lives, call);
-    let chain = &Chain::new(script, cast, &mut findings);
-    let world = &World::new(script, cast, chain);
+    let mut cast = Cast::read(script, lives, call);
+    let chain = &Chain::new(script, &cast, &mut findings);
+    let world = &World::new(script, &cast, chain);
+    let excused = holds::excused(script, &cast, world, &mut findings);
+    cast.excuse(excused);
+    let cast = &cast;
     let case = &Case { script, cast, chain, world };
     let air = &Air::new(case, &mut findings);
     certificate::check(case, &mut findings);

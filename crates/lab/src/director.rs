@@ -39,6 +39,8 @@ pub struct Director {
     /// When the thing that is being done now should have been done.
     due: Time,
     stage: Stage,
+    /// See [`Scenario::is_paced`].
+    paced: bool,
     /// When the run was last seen to get anywhere, for giving up.
     progress: Time,
     /// The longest that the run has had. A wait that began under it is allowed that much longer.
@@ -120,6 +122,8 @@ impl Director {
             group: call.group.clone(),
             channel: call.channel,
             late_ms: deeds::millis(call.media.late),
+            muted_arrivals: call.media.arrivals == scenario::Arrivals::Listen,
+            must_carry: call.media.must_carry,
         };
         let log = Log {
             devices: cast.peers.iter().map(|peer| peer.device).collect(),
@@ -132,6 +136,7 @@ impl Director {
             now,
             due: now,
             stage: Stage::Starting,
+            paced: scenario.is_paced(),
             progress: now,
             worst_round_trip: Duration::ZERO,
             cast,

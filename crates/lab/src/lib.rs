@@ -1,6 +1,7 @@
 //! Scenarios, simulator, process runner and promise checker.
 
 pub mod actor;
+mod agenda;
 pub mod cards;
 pub mod check;
 pub mod cli;

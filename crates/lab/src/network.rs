@@ -1,6 +1,9 @@
 //! The network that a scenario describes. It has no socket or clock, and its state is sparse, so
 //! the simulator keeps one for all peers and each real process keeps its own.
 
+mod ether;
+mod radio;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -8,6 +11,8 @@ use muster_node::Time;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
+pub use self::ether::{Delivery, Ether, Packet};
+pub use self::radio::{Radio, Rates, Retune};
 use crate::dice::Dice;
 use crate::record::PeerIndex;
 use crate::scenario::Peers;
@@ -25,10 +30,19 @@ pub struct Network {
     sides: Vec<Peers>,
     one_way: bool,
     cut: BTreeSet<PeerIndex>,
-    /// When each capped uplink will have sent all that it holds, in nanoseconds.
-    uplinks: BTreeMap<PeerIndex, u64>,
-    bursts: BTreeMap<(PeerIndex, PeerIndex), Burst>,
+    uplinks: BTreeMap<PeerIndex, Queue>,
+    bursts: BTreeMap<Cause, Burst>,
 }
+
+/// Carries one packet at a time, first come, first served.
+#[derive(Clone, Copy, Debug, Default)]
+struct Queue {
+    /// When it will have sent all that it holds, in nanoseconds.
+    idle_at: u64,
+}
+
+/// Sender, receiver, and whether the loss is multicast's own and not the link's.
+type Cause = (PeerIndex, PeerIndex, bool);
 
 /// What one end does to its links. Chances are from 0 to 1.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,6 +98,8 @@ pub enum Change {
     Cut(PeerIndex),
     /// Ends that.
     Mend(PeerIndex),
+    /// Changes the radio with this name, which is for an [`Ether`] to do.
+    Radio(String, Retune),
 }
 
 /// One copy of a datagram that gets through.
@@ -124,6 +140,7 @@ impl Network {
             }
             Change::Cut(peer) => _ = self.cut.insert(*peer),
             Change::Mend(peer) => _ = self.cut.remove(peer),
+            Change::Radio(..) => {}
         }
     }
 
@@ -173,7 +190,8 @@ impl Network {
         a == b || !(self.blocks(a, b) || self.blocks(b, a) || self.link(a, b).loss >= 1.0)
     }
 
-    /// The copies that arrive of a UDP payload of `length` bytes: none, one or two.
+    /// The copies that arrive of a UDP payload of `length` bytes, between peers on no radio: none,
+    /// one or two.
     pub fn send(
         &mut self,
         now: Time,
@@ -182,65 +200,85 @@ impl Network {
         length: usize,
         dice: &mut Dice,
     ) -> [Option<Arrival>; 2] {
-        let link = self.link(from, to);
-        let size = length + HEADER_BYTES;
         // What is lost further on has still used the uplink.
-        let Some(sent) = self.leave_uplink(now, from, size, &link) else { return [None; 2] };
-        if size > link.mtu || self.blocks(from, to) || self.loses(sent, (from, to), &link, dice) {
+        let Some(sent) = self.leave_uplink(now, from, length) else { return [None; 2] };
+        self.cross(sent, (from, to), length, 0.0, dice)
+    }
+
+    /// When a UDP payload of `length` bytes has left the peer, unless its uplink's queue is full.
+    pub fn leave_uplink(&mut self, now: Time, from: PeerIndex, length: usize) -> Option<Time> {
+        let Conditions { uplink_kbit, queue, .. } = self.conditions(from);
+        if uplink_kbit == 0.0 {
+            return Some(now);
+        }
+        let cost = nanos_at(uplink_kbit, length + HEADER_BYTES);
+        self.uplinks.entry(from).or_default().join(now, cost, queue)
+    }
+
+    fn cross(
+        &mut self,
+        now: Time,
+        (from, to): (PeerIndex, PeerIndex),
+        length: usize,
+        multicast_loss: f64,
+        dice: &mut Dice,
+    ) -> [Option<Arrival>; 2] {
+        let link = self.link(from, to);
+        if length + HEADER_BYTES > link.mtu || self.blocks(from, to) {
+            return [None; 2];
+        }
+        let mut loses =
+            |multicast, loss| self.loses(now, (from, to, multicast), loss, link.loss_burst, dice);
+        if loses(false, link.loss) | loses(true, multicast_loss) {
             return [None; 2];
         }
         let twice = happens(link.duplicate, dice);
         let mut copy = || Arrival {
-            at: sent + link.delay + micros(dice.random_range(0..=link.jitter.as_micros() as u64)),
+            at: now + link.delay + micros(dice.random_range(0..=link.jitter.as_micros() as u64)),
             flipped: happens(link.corrupt, dice).then(|| dice.random_range(0..8 * length.max(1))),
         };
         [Some(copy()), twice.then(copy)]
     }
 
-    fn leave_uplink(
-        &mut self,
-        now: Time,
-        from: PeerIndex,
-        size: usize,
-        link: &Conditions,
-    ) -> Option<Time> {
-        if link.uplink_kbit == 0.0 {
-            return Some(now);
-        }
-        let now = now.as_micros() * 1_000;
-        let idle_at = self.uplinks.entry(from).or_default();
-        if idle_at.saturating_sub(now) > link.queue.as_nanos() as u64 {
-            return None;
-        }
-        let sending = (size as f64 * 8e6 / link.uplink_kbit).min(1e15);
-        *idle_at = now.max(*idle_at) + sending as u64;
-        Some(Time::from_micros(*idle_at / 1_000))
-    }
-
     /// Gilbert's two states, with chances that give the stated loss and mean run.
-    fn loses(
-        &mut self,
-        now: Time,
-        ends: (PeerIndex, PeerIndex),
-        link: &Conditions,
-        dice: &mut Dice,
-    ) -> bool {
-        if link.loss_burst <= 1.0 || link.loss == 0.0 || link.loss >= 1.0 {
-            return happens(link.loss, dice);
+    fn loses(&mut self, now: Time, cause: Cause, loss: f64, burst: f64, dice: &mut Dice) -> bool {
+        if burst <= 1.0 || loss == 0.0 || loss >= 1.0 {
+            return happens(loss, dice);
         }
-        let recent = self.bursts.get(&ends).filter(|last| now - last.last_packet < LONGEST_BURST);
+        let recent = self.bursts.get(&cause).filter(|last| now - last.last_packet < LONGEST_BURST);
         let since = recent.and_then(|last| last.losing_since);
         let chance = match since {
-            _ if recent.is_none() => link.loss,
+            _ if recent.is_none() => loss,
             Some(since) if now - since >= LONGEST_BURST => 0.0,
-            Some(_) => 1.0 - 1.0 / link.loss_burst,
-            None => link.loss / (link.loss_burst * (1.0 - link.loss)),
+            Some(_) => 1.0 - 1.0 / burst,
+            None => loss / (burst * (1.0 - loss)),
         };
         let lost = happens(chance, dice);
         let losing_since = lost.then_some(since.unwrap_or(now));
-        self.bursts.insert(ends, Burst { last_packet: now, losing_since });
+        self.bursts.insert(cause, Burst { last_packet: now, losing_since });
         lost
     }
+}
+
+impl Queue {
+    /// In nanoseconds.
+    fn wait(&self, now: Time) -> u64 {
+        self.idle_at.saturating_sub(now.as_micros() * 1_000)
+    }
+
+    /// When a packet that takes `cost` nanoseconds is through, unless it would wait over `limit`.
+    fn join(&mut self, now: Time, cost: u64, limit: Duration) -> Option<Time> {
+        let wait = self.wait(now);
+        (wait <= limit.as_nanos() as u64).then(|| {
+            self.idle_at = now.as_micros() * 1_000 + wait + cost;
+            Time::from_micros(self.idle_at / 1_000)
+        })
+    }
+}
+
+/// How long so many bytes take at this rate.
+fn nanos_at(kbit: f64, bytes: usize) -> u64 {
+    (bytes as f64 * 8e6 / kbit).min(1e15) as u64
 }
 
 fn happens(chance: f64, dice: &mut Dice) -> bool {

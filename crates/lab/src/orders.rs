@@ -114,6 +114,8 @@ pub enum Notice {
     Ready(u32, Vec<CallId>),
     /// Where a card holder is now.
     At(SocketAddr),
+    /// The multicast groups that a real peer receives, for its host's radios.
+    Groups(Vec<SocketAddr>),
     /// News of one call.
     Call(CallIndex, News),
 }
@@ -137,6 +139,8 @@ pub enum News {
     Ticket(Option<PeerIndex>, Option<Ticket>),
     /// An answer to [`Task::Listen`].
     Heard(PeerIndex),
+    /// Whether the product holds its speech back.
+    Held(bool),
     /// The device will not be expelled.
     Spared(DeviceId),
     /// It has reached this moment, and sends and hears nothing until [`Order::Thaw`].

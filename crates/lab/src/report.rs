@@ -1,5 +1,6 @@
 //! What the checker found: the fields of `report.json`, which `docs/report.md` explains.
 
+mod air;
 mod figure;
 mod summary;
 
@@ -10,6 +11,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
+pub use air::{Load, RadioUse};
 pub use figure::Figure;
 pub(crate) use figure::Samples;
 
@@ -47,6 +49,20 @@ pub struct Report {
     pub packets_per_frame: Option<f64>,
     /// Bytes sent for each frame played, headers included.
     pub bytes_per_frame: Option<f64>,
+    /// Packets sent by all peers, a multicast counting once.
+    pub packets_per_s: Option<f64>,
+    /// The share of the time in which the busiest radio was in use. Null without one.
+    pub air_percent: Option<f64>,
+    /// Packets dropped at the queue of any radio or backhaul.
+    pub radio_drops: u64,
+    /// Frames held back, of all that were captured.
+    pub held_percent: f64,
+    /// When the last frame was held back, on the scenario's clock. 0 if none was.
+    pub last_held_s: f64,
+    /// What was sent, by kind.
+    pub traffic: Vec<Load>,
+    /// The use of each radio, the busiest first.
+    pub radios: Vec<RadioUse>,
     /// Memory of each peer at the end. Null in a simulation.
     pub peer_pss_mb: Spread,
     /// The mean rate at which each peer sent.
@@ -132,6 +148,8 @@ pub struct Timed {
     pub rekey_ms: Figure,
     /// Each pair's longest run of frames not played.
     pub gap_ms: Figure,
+    /// Each pair's longest wait from one played frame to the next.
+    pub silence_ms: Figure,
     /// From capture until decrypted.
     pub frame_delay_ms: Figure,
     /// Stretches without a quorum.

@@ -18,6 +18,7 @@ pub(crate) mod peer;
 mod processes;
 pub(crate) mod progress;
 pub(crate) mod records;
+mod relay;
 mod wire;
 
 use std::net::{IpAddr, ToSocketAddrs};
@@ -37,6 +38,7 @@ use self::conductor::Arrival;
 use self::host::{Host, Site};
 use self::layout::Layout;
 use self::records::RECORDS;
+use self::relay::Relay;
 use self::wire::Harm;
 use crate::director::Stage;
 use crate::orders::Notice;
@@ -108,6 +110,7 @@ pub(crate) fn play(
     watcher: &mut dyn Watcher,
 ) -> Result<Option<Report>> {
     let layout = places.layout(&scenario)?;
+    relay::check_places(&scenario, &layout)?;
     let records = Claim::new(&out.join(RECORDS))?;
     let homes = Claim::new(&places.homes.as_deref().unwrap_or(out).join("homes"))?;
     remove_report(out)?;
@@ -170,7 +173,8 @@ impl Run {
             records: self.records.path().to_owned(),
             homes: self.homes.path().to_owned(),
         };
-        Host::new(site, self.layout.peers_on(self.index).count())
+        let relay = Relay::start(&self.scenario, &self.layout, self.index, clock)?;
+        Host::new(site, self.layout.peers_on(self.index).count(), relay)
     }
 }
 
@@ -187,7 +191,8 @@ impl Places {
             "the hosts' addresses {hosts:?} cannot all reach each other: give others in --hosts"
         );
         let layout = Layout::across(hosts, self.place.clone(), scenario.peers, moves, self.port)?;
-        if self.spare_first { layout.sparing_first() } else { Ok(layout) }
+        let layout = if self.spare_first { layout.sparing_first()? } else { layout };
+        Ok(layout.keeping_together(scenario.radios.iter().map(|radio| &radio.members)))
     }
 }
 

@@ -7,6 +7,7 @@ mod channels;
 mod fields;
 mod parse;
 mod peers;
+mod radios;
 mod steps;
 
 use std::ops::RangeInclusive;
@@ -18,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use fields::ScenarioError;
 pub use peers::Peers;
 
-use crate::network::{Conditions, Patch};
+use crate::network::{Conditions, Patch, Radio, Retune};
 use crate::record::{CallIndex, DiskState, Expect, PeerIndex};
 
 /// A scenario that has passed every check, with its `[[calls]]` dealt.
@@ -32,6 +33,8 @@ pub struct Scenario {
     pub peers: usize,
     /// Every link, until a step changes it.
     pub network: Conditions,
+    /// The channels that peers share.
+    pub radios: Vec<Radio>,
     /// The `[[call]]` tables, then the calls of each `[[calls]]` table.
     pub calls: Vec<Call>,
     /// In order of time, and then of the file.
@@ -70,6 +73,19 @@ pub struct Media {
     pub spurt: Duration,
     /// A frame is played if decrypted within this, plus twice its link's delay and jitter.
     pub late: Duration,
+    /// What newcomers and returners do until they are on the air.
+    pub arrivals: Arrivals,
+    /// A speaker may be held back while so many others are carried. By default none may be.
+    pub must_carry: Option<usize>,
+}
+
+/// How people come into a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Arrivals {
+    /// Talking.
+    Talk,
+    /// Muted.
+    Listen,
 }
 
 /// Who talks.
@@ -149,6 +165,8 @@ pub enum Deed {
     Heal,
     /// Changes the peer's links.
     Network(Patch),
+    /// Changes the radio with this name.
+    Radio(String, Retune),
     /// Gives it a new address.
     Move,
     /// Changes its disk.
@@ -238,7 +256,18 @@ impl Scenario {
         let text = format!("step = {{ at_s = 0, {keys} }}");
         let document = fields::document(&text)?;
         let table = fields::Table::root(&text, &document).need("step")?.table("[[step]]")?;
-        steps::step(table, self.peers, self.duration, &self.calls)
+        steps::step(table, self.peers, self.duration, &self.calls, &self.radios)
+    }
+
+    /// The place in [`Self::radios`] of the one that `peer` is on.
+    pub fn radio_of(&self, peer: PeerIndex) -> Option<usize> {
+        self.radios.iter().position(|radio| radio.members.contains(peer))
+    }
+
+    /// Whether calls form slowly, and roll calls have one speaker at a time.
+    pub fn is_paced(&self) -> bool {
+        let listens = |call: &Call| call.media.arrivals == Arrivals::Listen;
+        !self.radios.is_empty() || self.calls.iter().any(listens)
     }
 }
 
@@ -250,6 +279,8 @@ impl Default for Media {
             talkers: 2,
             spurt: Duration::from_secs(3),
             late: Duration::from_millis(150),
+            arrivals: Arrivals::Talk,
+            must_carry: None,
         }
     }
 }

@@ -3,7 +3,6 @@
 //!
 //! Computing takes no time here, so the figures show what the protocol costs and not the processor.
 
-mod agenda;
 mod disk;
 mod host;
 mod incident;
@@ -15,15 +14,15 @@ use std::time::Duration;
 
 use muster_node::{Action, Sabotage, Time, Transmit};
 
-use self::agenda::Agenda;
 use self::host::{Host, Input};
 pub use self::incident::Incident;
 use self::incident::Witness;
 pub use self::timeline::Detail;
 use self::timeline::Timeline;
-use crate::dice::{self, Dice};
+use crate::agenda::Agenda;
+use crate::dice;
 use crate::director::{Command, Director, Stage};
-use crate::network::Network;
+use crate::network::{Delivery, Ether, Packet};
 use crate::record::{Log, PeerIndex, Record};
 use crate::report::Report;
 use crate::scenario::Scenario;
@@ -37,10 +36,9 @@ const FIRST_PORT: u16 = 4000;
 pub struct Sim {
     now: Time,
     director: Director,
-    network: Network,
+    ether: Ether,
     hosts: Vec<Host>,
     agenda: Agenda<Event>,
-    dice: Dice,
     timeline: Timeline,
     /// Present in a test.
     witness: Option<Witness>,
@@ -77,10 +75,9 @@ impl Sim {
         let host = |peer| Host::new(address(peer), dice::new(scenario.seed, "disk", peer as u64));
         Self {
             now,
-            network: Network::new(scenario.network),
+            ether: Ether::new(&scenario, dice::new(scenario.seed, "links", 0)),
             hosts: (0..scenario.peers).map(host).collect(),
             agenda: Agenda::default(),
-            dice: dice::new(scenario.seed, "links", 0),
             timeline: Timeline::new(options.timeline, scenario.clone()),
             witness: None,
             director: Director::new(now, scenario, options.sabotage),
@@ -103,11 +100,17 @@ impl Sim {
         self.obey_director();
         let Some(cue) = self.director.poll_timeout() else { return false };
         let event = self.agenda.next_time().filter(|&event| event < cue);
-        let next = event.unwrap_or(cue);
+        let in_the_air = self.ether.poll_timeout().filter(|&leg| leg <= event.unwrap_or(cue));
+        let next = in_the_air.or(event).unwrap_or(cue);
         if self.director.stage() == Stage::Finished || limit.is_some_and(|limit| next > limit) {
             return false;
         }
         self.now = self.now.max(next);
+        if in_the_air.is_some() {
+            self.ether.handle_timeout(self.now);
+            self.deliver();
+            return true;
+        }
         match event.and_then(|_| self.agenda.pop()) {
             None => self.director.handle_timeout(self.now),
             Some(Event::Wake(peer)) if self.hosts[peer].take_alarm(self.now) => {
@@ -129,11 +132,18 @@ impl Sim {
             match command {
                 Command::Start(briefing, disk) => {
                     self.hosts[briefing.peer].start(self.now, &briefing, disk);
+                    self.ether.set_running(briefing.peer, Some(self.hosts[briefing.peer].address));
                     self.drain(briefing.peer);
                 }
                 Command::Order(peer, order) => self.give(peer, Input::Order(order)),
-                Command::Kill(peer) => self.hosts[peer].kill(),
-                Command::PowerLoss(peer) => self.hosts[peer].lose_power(),
+                Command::Kill(peer) => {
+                    self.hosts[peer].kill();
+                    self.ether.set_running(peer, None);
+                }
+                Command::PowerLoss(peer) => {
+                    self.hosts[peer].lose_power();
+                    self.ether.set_running(peer, None);
+                }
                 Command::Snapshot(peer) => self.hosts[peer].snapshot(),
                 Command::Pause(peer) => self.hosts[peer].pause(),
                 Command::Resume(peer) => {
@@ -141,12 +151,19 @@ impl Sim {
                         self.give(peer, input);
                     }
                 }
-                Command::Move(peer) => self.hosts[peer].relocate(),
+                Command::Move(peer) => {
+                    self.hosts[peer].relocate();
+                    self.ether.relocate(peer, self.hosts[peer].address);
+                }
                 Command::Disk(peer, setting) => self.hosts[peer].set_disk(self.now, setting),
-                Command::Network(change) => self.network.apply(&change),
+                Command::Network(change) => self.ether.apply(self.now, &change),
+                Command::Stage(stage) => {
+                    self.director.log().radios.extend(self.ether.enter(self.now, stage))
+                }
                 // The state machine has no wall clock to be wrong.
-                Command::Clock(..) | Command::Stage(_) => {}
+                Command::Clock(..) => {}
             }
+            self.deliver();
         }
     }
 
@@ -163,6 +180,7 @@ impl Sim {
             if self.witness.as_mut().is_none_or(|witness| witness.allows(self.now, peer, &action)) {
                 match action {
                     Action::Send(transmit) => self.send(peer, transmit),
+                    Action::Groups(groups) => self.ether.set_groups(peer, groups),
                     action => self.hosts[peer].queue_write(self.now, action),
                 }
             }
@@ -176,21 +194,24 @@ impl Sim {
         }
     }
 
-    fn send(&mut self, sender: PeerIndex, Transmit { to, bytes }: Transmit) {
+    fn send(&mut self, sender: PeerIndex, transmit: Transmit) {
+        let receiver = peer_at(transmit.to).filter(|&receiver| receiver < self.hosts.len());
         let host = &self.hosts[sender];
-        let exists = |&receiver: &PeerIndex| receiver < self.hosts.len();
-        let Some(receiver) = peer_at(to).filter(exists).filter(|&peer| host.lets_out(peer)) else {
-            return;
-        };
-        let from = host.address;
-        let [first, second] =
-            self.network.send(self.now, sender, receiver, bytes.len(), &mut self.dice);
-        self.timeline.datagram(self.now, sender, receiver, bytes.len(), first);
-        let second = second.map(|arrival| (arrival, bytes.clone()));
-        for (arrival, mut bytes) in first.map(|arrival| (arrival, bytes)).into_iter().chain(second)
-        {
-            arrival.damage(&mut bytes);
-            self.agenda.push(arrival.at + WIRE, Event::Datagram { from, to, bytes });
+        let packet = Packet::new((sender, host.address), transmit, receiver, host.audience());
+        if packet.may_reach(host.audience()) {
+            self.timeline.datagram(self.now, &packet);
+            self.ether.send(self.now, packet);
+            self.deliver();
+        }
+    }
+
+    fn deliver(&mut self) {
+        while let Some(Delivery { at, packet, .. }) = self.ether.poll_delivery() {
+            if !self.witness.as_mut().is_some_and(|witness| witness.drops_copy(&packet)) {
+                self.timeline.arrival(self.now, at, &packet);
+                let Packet { from, to, bytes, .. } = packet;
+                self.agenda.push(at + WIRE, Event::Datagram { from, to, bytes });
+            }
         }
     }
 }
@@ -213,5 +234,6 @@ fn address(peer: PeerIndex) -> SocketAddr {
 
 fn peer_at(address: SocketAddr) -> Option<PeerIndex> {
     let SocketAddr::V4(address) = address else { return None };
-    Some(address.ip().to_bits().checked_sub(FIRST_ADDRESS)? as PeerIndex)
+    let ip = Some(address.ip()).filter(|ip| !ip.is_multicast())?;
+    Some(ip.to_bits().checked_sub(FIRST_ADDRESS)? as PeerIndex)
 }

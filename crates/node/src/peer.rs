@@ -87,8 +87,11 @@ pub struct Config {
 /// What the driver must do.
 #[derive(Debug)]
 pub enum Action {
-    /// Send a datagram.
+    /// Send a datagram, to one peer or to a multicast group. The sender gets no copy of its own.
     Send(Transmit),
+    /// From now on, receive these multicast groups and no others. Each is in 239.192.0.0/14. What
+    /// comes goes to [`Peer::handle_datagram`], from its sender's own address.
+    Groups(Vec<SocketAddr>),
     /// Write and sync, then call [`Peer::handle_saved`]. A call has one write under way at most.
     Save(CallId, Write),
     /// Delete the call's record, in order with its writes, but keep this number for

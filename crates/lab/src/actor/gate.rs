@@ -35,8 +35,8 @@ impl Gate {
         Self { call, moment, told, shuts: Some(now + AJAR) }
     }
 
-    pub fn lets_out(&self, to: PeerIndex) -> bool {
-        self.shuts.is_some() && self.told.contains(&to)
+    pub fn audience(&self) -> &[PeerIndex] {
+        if self.shuts.is_some() { &self.told } else { &[] }
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

@@ -36,6 +36,8 @@ struct Pair<'a> {
     /// The same, counting only frames that the promise of time covers.
     smooth_run: Run,
     longest_smooth: Run,
+    /// The longest stretch in which the listener waited for a frame.
+    silence: Range<Micros>,
     /// Worked out only for a pair that misses a frame.
     keyless: OnceCell<Spans>,
 }
@@ -85,7 +87,7 @@ fn check_integrity(case: &Case, listener: Who, findings: &mut Findings) {
 impl<'a> Pair<'a> {
     fn new(case: &'a Case, speaker: Who, listener: Who, stays: bool) -> Self {
         let [run, longest, smooth_run, longest_smooth] = Default::default();
-        let (measured, keyless) = Default::default();
+        let (measured, silence, keyless) = Default::default();
         Self {
             case,
             speaker,
@@ -96,6 +98,7 @@ impl<'a> Pair<'a> {
             longest,
             smooth_run,
             longest_smooth,
+            silence,
             keyless,
         }
     }
@@ -123,6 +126,9 @@ impl<'a> Pair<'a> {
             let detail = if micros > 0 { self.describe(&self.longest) } else { String::new() };
             let peer = Some(self.case.cast[self.listener].peer);
             findings.samples.push(Sample { field: Field::Gap, micros, peer, at, detail });
+            let (at, micros) = (self.silence.start, self.silence.end - self.silence.start);
+            let detail = format!("waiting for peer {}", self.case.cast[self.speaker].peer);
+            findings.samples.push(Sample { field: Field::Silence, micros, peer, at, detail });
         }
         if self.longest_smooth.length() > LONGEST_GAP {
             findings.violate(Promise::Time, self.describe(&self.longest_smooth));
@@ -139,6 +145,8 @@ impl<'a> Pair<'a> {
             [self.speaker, self.listener].into_iter().flat_map(|who| cast[who].part.changes());
         let steady = !changes.any(|at| window.contains(&at));
         let first_deadline = cast.deadline(self.speaker, self.listener, window.start);
+        let lag = cast.lag(self.speaker, self.listener, window.start);
+        let mut arrivals = vec![window.start + lag, window.end.min(script.finished) + lag];
         for sequence in sequences {
             let captured = speaker.captured(sequence);
             let deadline = match steady {
@@ -148,6 +156,7 @@ impl<'a> Pair<'a> {
             while plays.next_if(|play| play.sequence < sequence).is_some() {}
             let delay = plays.next_if(|play| play.sequence == sequence).map(|play| play.delay());
             let delay = delay.filter(|delay| *delay <= deadline);
+            arrivals.extend(delay.map(|delay| captured + delay));
             match delay {
                 Some(_) => self.end_run(findings),
                 None => self.miss(captured..captured + deadline),
@@ -156,6 +165,12 @@ impl<'a> Pair<'a> {
                 self.measured = true;
                 findings.frames_due += 1;
                 delay.inspect(|delay| count_played(*delay, findings));
+            }
+        }
+        arrivals.sort();
+        for two in arrivals.windows(2).filter(|_| !window.is_empty()) {
+            if two[1] - two[0] > self.silence.end - self.silence.start {
+                self.silence = two[0]..two[1];
             }
         }
     }

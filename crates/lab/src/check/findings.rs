@@ -21,6 +21,9 @@ pub struct Findings {
     pub by_kind: BTreeMap<&'static str, Vec<Micros>>,
     pub frames_due: u64,
     pub frames_played: u64,
+    pub frames_captured: u64,
+    pub frames_held: u64,
+    pub last_held: Option<Micros>,
     /// Frames between people in reach on a channel, and those of them that `mute_ms` counts.
     pub frames_in_reach: u64,
     pub frames_mute: u64,
@@ -47,6 +50,7 @@ pub enum Field {
     Drop,
     Rekey,
     Gap,
+    Silence,
     Frozen,
     Mute,
     /// A wait that the peer's leave or the end of the run cut short.

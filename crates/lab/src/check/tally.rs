@@ -10,7 +10,7 @@ use super::script::Script;
 use super::witness::Life;
 use crate::record::CallPlan;
 use crate::record::entry::{DELAY_UNIT_US, Entry};
-use crate::report::{Figure, Report, Samples, Slow, Spread, Stages, Timed, Violation};
+use crate::report::{Figure, Load, Report, Samples, Slow, Spread, Stages, Timed, Violation};
 
 const SLOWEST: usize = 10;
 
@@ -21,6 +21,7 @@ type Calls<'a> = [(&'a CallPlan, &'a Findings)];
 struct Totals<'a> {
     packets: u64,
     bytes: u64,
+    loads: BTreeMap<(u8, bool), Load>,
     rare: BTreeMap<&'a str, u64>,
 }
 
@@ -49,6 +50,11 @@ pub fn report(script: &Script, lives: &[Vec<Life>], findings: Vec<Findings>) -> 
     report.played_percent = ratio(100 * report.frames_played, report.frames_due);
     let sum = |count: fn(&Findings) -> u64| findings.iter().map(count).sum::<u64>();
     report.mute_percent = ratio(100 * sum(|it| it.frames_mute), sum(|it| it.frames_in_reach));
+    let sum = |count: fn(&Findings) -> u64| findings.iter().map(count).sum::<u64>();
+    let held = ratio(100 * sum(|it| it.frames_held), sum(|it| it.frames_captured));
+    report.held_percent = held.unwrap_or_default();
+    let last_held = findings.iter().filter_map(|found| found.last_held).max();
+    report.last_held_s = last_held.map_or(0.0, |at| script.seconds(at));
     add_times(&mut report, script, &calls);
     add_costs(&mut report, script, lives);
     report.hold_to(&log.expect);
@@ -80,6 +86,7 @@ fn add_times(report: &mut Report, script: &Script, calls: &Calls) {
         ("drop_ms", &[Field::Drop]),
         ("rekey_ms", &[Field::Rekey]),
         ("gap_ms", &[Field::Gap]),
+        ("silence_ms", &[Field::Silence]),
         ("frozen_ms", &[Field::Frozen]),
         ("mute_ms", &[Field::Mute]),
         ("unfinished_ms", &[Field::Unfinished]),
@@ -112,6 +119,7 @@ fn timed(calls: &Calls) -> Timed {
         drop_ms: of(&[Field::Drop]),
         rekey_ms: of(&[Field::Rekey]),
         gap_ms: of(&[Field::Gap]),
+        silence_ms: of(&[Field::Silence]),
         frame_delay_ms: delays.figure(),
         frozen_ms: of(&[Field::Frozen]),
         mute_ms: of(&[Field::Mute]),
@@ -135,6 +143,9 @@ fn add_costs(report: &mut Report, script: &Script, lives: &[Vec<Life>]) {
     report.cpu_us_per_frame = script.log.cpu_us.and_then(|cpu| ratio(cpu, played));
     report.peer_pss_mb = spread(script.log.pss_kb.iter().map(|kb| *kb as f64 / 1024.0));
     let duration = (script.ended - script.started).max(0) as u64;
+    report.packets_per_s =
+        ratio(1_000_000 * totals.iter().map(|it| it.packets).sum::<u64>(), duration);
+    add_traffic(report, script, &totals);
     let senders = totals.iter().filter(|peer| peer.packets > 0);
     report.uplink_kbit = spread(senders.filter_map(|peer| ratio(8_000 * peer.bytes, duration)));
     for (path, times) in totals.iter().flat_map(|peer| &peer.rare) {
@@ -142,13 +153,34 @@ fn add_costs(report: &mut Report, script: &Script, lives: &[Vec<Life>]) {
     }
 }
 
+fn add_traffic(report: &mut Report, script: &Script, totals: &[Totals]) {
+    report.radios.clone_from(&script.log.radios);
+    report.radios.sort_by(|a, b| b.air_percent.total_cmp(&a.air_percent));
+    report.air_percent = report.radios.first().map(|radio| radio.air_percent);
+    report.radio_drops = report.radios.iter().map(|it| it.queue_drops + it.backhaul_drops).sum();
+    let mut loads = BTreeMap::new();
+    for sent in totals.iter().flat_map(|peer| peer.loads.values()) {
+        let sum = Load::among(&mut loads, sent.first_byte, sent.multicast);
+        (sum.packets, sum.bytes) = (sum.packets + sent.packets, sum.bytes + sent.bytes);
+    }
+    for carried in report.radios.iter().flat_map(|radio| &radio.traffic) {
+        let sum = Load::among(&mut loads, carried.first_byte, carried.multicast);
+        (sum.air_ms, sum.dropped) = (sum.air_ms + carried.air_ms, sum.dropped + carried.dropped);
+    }
+    report.traffic = loads.into_values().collect();
+}
+
 fn totals<'a>(script: &Script, lives: &[Life<'a>]) -> Totals<'a> {
     let mut totals = Totals::default();
     for (at, entry) in lives.iter().flat_map(Life::entries) {
         match entry {
-            Entry::Traffic { packets, bytes } if (script.started..=script.ended).contains(&at) => {
+            Entry::Traffic { first_byte, multicast, packets, bytes }
+                if (script.started..=script.ended).contains(&at) =>
+            {
                 totals.packets += packets;
                 totals.bytes += bytes;
+                let sum = Load::among(&mut totals.loads, first_byte, multicast);
+                (sum.packets, sum.bytes) = (sum.packets + packets, sum.bytes + bytes);
             }
             Entry::Rare(path) => *totals.rare.entry(path).or_default() += 1,
             _ => {}

@@ -45,6 +45,8 @@ pub struct Witness<'a> {
     pub lanes: Vec<Lane<'a>>,
     /// When it owed frames.
     pub talk: Spans,
+    /// When it was rightly held back, and so owed none.
+    pub excused: Spans,
     /// When its conditions were outside the promise of time.
     pub rough: Spans,
     /// When it captured frame 0, on the director's clock.
@@ -150,14 +152,26 @@ impl<'a> Cast<'a> {
         cast
     }
 
+    /// Takes the times in which each peer was rightly held back out of its talk.
+    pub fn excuse(&mut self, excused: Vec<Spans>) {
+        for (witness, excused) in self.witnesses.iter_mut().zip(excused) {
+            (witness.talk, witness.excused) = (witness.talk.without(&excused), excused);
+        }
+    }
+
     pub fn who(&self, device: &DeviceId) -> Option<Who> {
         self.by_device.get(device).copied()
     }
 
     /// How long a frame captured at `time` may take and still count as played.
     pub fn deadline(&self, speaker: Who, listener: Who, time: Micros) -> Micros {
-        let (a, b) = (self[speaker].part.lag_at(time), self[listener].part.lag_at(time));
-        self.late + 2 * (a.0.max(b.0) + a.1.max(b.1))
+        self.late + 2 * self.lag(speaker, listener, time)
+    }
+
+    /// The delay plus the jitter of their link.
+    pub fn lag(&self, a: Who, b: Who, time: Micros) -> Micros {
+        let (a, b) = (self[a].part.lag_at(time), self[b].part.lag_at(time));
+        a.0.max(b.0) + a.1.max(b.1)
     }
 
     /// When `listener` first played a frame that `speaker` captured at or after `from`.
@@ -301,6 +315,7 @@ impl<'a> Witness<'a> {
             garbled: Vec::new(),
             lanes: Vec::new(),
             talk: Spans::default(),
+            excused: Spans::default(),
             rough: part.rough(),
             origin: micros(capture_time(&device, 0)) + offset,
             offset,

@@ -64,8 +64,12 @@ pub(super) struct Call {
     /// Nobody talks before this.
     pub formed: bool,
     pub turns: Vec<Turn>,
+    /// Who last came in muted, if it has yet to be given a turn.
+    pub latest_arrival: Option<PeerIndex>,
     /// Those yet to be heard by all, once a roll call has begun.
     pub roll: Option<Vec<PeerIndex>>,
+    /// When the roll call last went on to a new speaker.
+    pub called_at: Time,
     /// Who is being expelled.
     pub expulsions: BTreeSet<PeerIndex>,
     /// For the subject of each `expel` step so far, who votes against, in all their lives.
@@ -97,6 +101,8 @@ pub(super) struct Member {
     /// Whom its newest saved view seats, as far as the director knows.
     pub knew: Vec<PeerIndex>,
     pub talking: bool,
+    /// The product holds its speech back, in a call that allows that.
+    pub held: bool,
     pub talks_until: Time,
     pub wait: Option<Wait>,
 }

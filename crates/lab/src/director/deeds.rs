@@ -59,7 +59,7 @@ impl Director {
                 self.note(Deed::Other);
                 self.command(Command::Clock(peer, *offset));
             }
-            Split { .. } | Heal => unreachable!("a split or a heal hits no one peer"),
+            Split { .. } | Heal | Radio(..) => unreachable!("the step hits no one peer"),
         }
     }
 
@@ -179,7 +179,7 @@ impl Director {
             self.cast.calls[call].leave_phase(self.now, peer);
             let member = self.cast.member(call, peer);
             (member.phase, member.seated, member.view) = (None, false, 0);
-            member.regrouping = false;
+            (member.regrouping, member.held) = (false, false);
         }
         self.went_away(peer);
     }

@@ -67,6 +67,7 @@ impl Director {
                     member.knew = seats;
                 }
                 self.fetch_spare_ticket(call, peer);
+                self.review_silent_waits(call);
             }
             News::Committed(roster) => self.committed(call, roster),
             News::Moved(successor) => {
@@ -80,7 +81,7 @@ impl Director {
             News::Refused(_) => self.refused(call, peer),
             News::Ended(ending) => {
                 let member = self.cast.member(call, peer);
-                (member.phase, member.seated) = (None, false);
+                (member.phase, member.seated, member.held) = (None, false, false);
                 member.barred |= ending == Ending::Expelled;
                 if member.wanted && self.uses_card(call, peer) {
                     self.stand_by_later(call, peer);
@@ -91,6 +92,7 @@ impl Director {
             News::Ticket(Some(guest), ticket) => self.hand_over(call, guest, ticket),
             News::Ticket(None, ticket) => self.keep_ticket(call, ticket),
             News::Heard(speaker) => self.heard(call, peer, speaker),
+            News::Held(held) => self.held(call, peer, held),
             News::Spared(device) => {
                 let peers = &self.cast.peers;
                 self.cast.calls[call].expulsions.retain(|&peer| peers[peer].device != device);
@@ -112,6 +114,7 @@ impl Director {
         match phase {
             Phase::Live | Phase::CutOff => (member.seated, member.asking) = (true, None),
             // What was heard before the drop took effect does not put a returner on the air.
+            Phase::Returning if member.talking => self.begin_wait_aloud(call, peer),
             Phase::Returning => self.begin_wait(call, peer),
             Phase::Leaving if member.asking.is_none() => self.ask_again(call, peer),
             // It was its own call that refused it.

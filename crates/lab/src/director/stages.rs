@@ -1,11 +1,12 @@
 //! The course of a run: calls form, the scenario plays, and what is under way is waited for.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use muster_node::{Phase, Time};
 use serde::{Deserialize, Serialize};
 
-use super::cast::Member;
+use super::cast::{Call, Member};
 use super::{Command, Cue, Director};
 use crate::record::CallIndex;
 use crate::scenario::Talk;
@@ -14,6 +15,8 @@ const REVIEW_EVERY: Duration = Duration::from_millis(20);
 /// Calls are founded, and their members sent in, this far apart.
 const CALL_SPACING: Duration = Duration::from_millis(2);
 const JOIN_SPACING: Duration = Duration::from_millis(10);
+/// In a paced scenario, the joins on one radio, or else in one call, are this far apart.
+const PACED_JOIN_SPACING: Duration = Duration::from_millis(250);
 /// A roll call doubles a call's audio. In a whole fleet at once, that would be the run's peak load.
 const ROLL_CALLS_AT_ONCE: usize = 128;
 /// The `progress` promise allows the longer of these.
@@ -83,7 +86,8 @@ impl Director {
             _ => {}
         }
         let stalled = self.now - self.progress;
-        if stalled < PROGRESS || stalled < self.time_allowed() {
+        if (stalled < PROGRESS || stalled < self.time_allowed()) && !self.first_roll_call_is_stuck()
+        {
             return self.cue(self.now + REVIEW_EVERY, Cue::Review);
         }
         if self.stage != Stage::Settling {
@@ -105,11 +109,20 @@ impl Director {
 
     fn form(&mut self) {
         self.enter(Stage::Forming);
+        let mut last_joins = BTreeMap::new();
         for (call, plan) in self.scenario.clone().calls.iter().enumerate() {
             let founded = self.now + CALL_SPACING * call as u32;
             self.cue(founded, Cue::Found(call));
             for (place, &peer) in plan.members.iter().enumerate().skip(1) {
-                self.cue(founded + JOIN_SPACING * place as u32, Cue::Gather(call, peer));
+                let mut at = founded + JOIN_SPACING * place as u32;
+                if self.paced {
+                    let last = last_joins
+                        .entry(self.scenario.radio_of(peer).ok_or(call))
+                        .or_insert(founded);
+                    at = founded.max(*last + PACED_JOIN_SPACING);
+                    *last = at;
+                }
+                self.cue(at, Cue::Gather(call, peer));
             }
         }
     }
@@ -117,7 +130,12 @@ impl Director {
     fn play(&mut self) {
         self.log.started = self.now;
         self.enter(Stage::Playing);
-        self.cast.calls.iter_mut().for_each(|call| call.roll = None);
+        for call in 0..self.cast.calls.len() {
+            self.cast.calls[call].roll = None;
+            if self.paced {
+                self.review_talk(call);
+            }
+        }
         for step in 0..self.scenario.steps.len() {
             self.cue(self.now + self.scenario.steps[step].at, Cue::Step(step));
         }
@@ -171,16 +189,24 @@ impl Director {
     fn call_roll(&mut self, call: CallIndex) -> bool {
         let takes_part = |member: &Member| member.listens() && member.phase == Some(Phase::Live);
         let everybody = self.cast.present(call, takes_part);
-        let speaking =
-            self.cast.present(call, |member| takes_part(member) && member.wait.is_some());
+        let speaks = |it: &Member| it.wait.is_some() || self.paced && self.now < it.talks_until;
+        let speaking = self.cast.present(call, |member| takes_part(member) && speaks(member));
         let media = self.scenario.calls[call].media;
-        let at_once = if media.talk == Talk::All { usize::MAX } else { media.talkers.max(3) };
+        let at_once = match media.talk {
+            _ if self.paced => 1,
+            Talk::All => usize::MAX,
+            Talk::Turns => media.talkers.max(3),
+        };
         let roll = self.cast.calls[call].roll.get_or_insert(everybody);
         let next =
             roll.split_off(roll.len().saturating_sub(at_once.saturating_sub(speaking.len())));
+        if self.paced && !next.is_empty() {
+            // The others fall silent first, so that the speaker does not wait to hear them.
+            self.review_talk(call);
+        }
         for &peer in &next {
-            self.progress = self.now;
-            self.begin_wait(call, peer);
+            (self.progress, self.cast.calls[call].called_at) = (self.now, self.now);
+            self.begin_wait_aloud(call, peer);
         }
         if !next.is_empty() {
             self.review_talk(call);
@@ -195,8 +221,22 @@ impl Director {
         2 * (longest(delays) + longest(jitters))
     }
 
+    /// Where speakers go one at a time, each has the limit of `progress`.
+    fn first_roll_call_is_stuck(&self) -> bool {
+        let is_stuck = |call: &Call| {
+            call.roll.is_some()
+                && self.now - call.called_at > self.promised()
+                && call.members.values().any(|member| member.wait.is_some())
+        };
+        self.paced && self.stage == Stage::Forming && self.cast.calls.iter().any(is_stuck)
+    }
+
+    fn promised(&self) -> Duration {
+        PROGRESS.max(PROGRESS_ROUND_TRIPS * self.worst_round_trip)
+    }
+
     fn time_allowed(&self) -> Duration {
-        let promised = PROGRESS.max(PROGRESS_ROUND_TRIPS * self.worst_round_trip);
+        let promised = self.promised();
         if self.stage == Stage::Settling {
             promised + OVERTIME
         } else {

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use muster_node::Time;
 
 use super::{Command, Cue, Director};
+use crate::network::Change;
 use crate::orders::{Order, Task};
 use crate::record::{CallIndex, PeerIndex};
 use crate::scenario::{Deed, Moment, Step, Who};
@@ -107,6 +108,10 @@ impl Director {
         match &step.deed {
             Deed::Split { sides, one_way } => self.split(sides, *one_way),
             Deed::Heal => self.split(&[], false),
+            Deed::Radio(name, retune) => {
+                self.note(crate::record::Deed::Other);
+                self.command(Command::Network(Change::Radio(name.clone(), *retune)));
+            }
             Deed::Network(patch) if step.over.is_zero() => {
                 self.tune(peers.into_iter().collect(), *patch)
             }

@@ -6,15 +6,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use muster_node::Time;
+use muster_node::{CallId, Time};
 use rand::seq::IndexedRandom;
 
 use super::cast::Member;
-use super::{Cue, Director};
+use super::{Cue, Director, Stage};
 use crate::dice;
 use crate::orders::{Speaker, Task};
 use crate::record::{CallIndex, PeerIndex};
-use crate::scenario::Talk;
+use crate::scenario::{Arrivals, Talk};
 
 /// A peer talks this much longer than it seems to need.
 const MARGIN: Duration = Duration::from_millis(60);
@@ -30,26 +30,63 @@ pub(super) struct Turn {
 pub(super) struct Wait {
     unheard_by: BTreeSet<PeerIndex>,
     unheard: BTreeSet<PeerIndex>,
+    /// It does not talk. It needs the others to hold its key, and not to hear it.
+    muted: bool,
+    /// The newest view when it began.
+    began_in: Option<(CallId, u32)>,
+    /// The first view since then that it has saved with its key.
+    keyed_in: Option<(CallId, u32)>,
 }
 
 impl Director {
-    /// Has `peer` talk until it and the others have heard each other.
+    /// Follows a newcomer or returner until it is on the air.
     pub(super) fn begin_wait(&mut self, call: CallIndex, peer: PeerIndex) {
+        self.wait(call, peer, self.scenario.calls[call].media.arrivals == Arrivals::Listen);
+    }
+
+    /// Has `peer` talk until it and the others have heard each other.
+    pub(super) fn begin_wait_aloud(&mut self, call: CallIndex, peer: PeerIndex) {
+        self.wait(call, peer, false);
+    }
+
+    fn wait(&mut self, call: CallIndex, peer: PeerIndex, muted: bool) {
         if !self.cast.calls[call].formed || !self.cast.is(call, peer, Member::belongs) {
             return;
         }
         let mut others = self.cast.present(call, Member::listens);
         others.retain(|&other| other != peer);
-        for &listener in &others {
+        for &listener in others.iter().filter(|_| !muted) {
             let speaker = self.speaker(call, peer, listener);
             self.order(call, listener, Task::Listen(vec![speaker]));
         }
-        let talks = |other: &PeerIndex| self.cast.is(call, *other, |member| member.talking);
+        let talks =
+            |other: &PeerIndex| self.cast.is(call, *other, |member| member.talking && !member.held);
         let unheard: BTreeSet<_> = others.iter().copied().filter(talks).collect();
         let speakers = unheard.iter().map(|&other| self.speaker(call, other, peer)).collect();
         self.order(call, peer, Task::Listen(speakers));
+        let began_in = self.cast.calls[call].roster().map(|roster| (roster.id, roster.number));
+        let unheard_by = others.into_iter().collect();
         self.cast.member(call, peer).wait =
-            Some(Wait { unheard_by: others.into_iter().collect(), unheard });
+            Some(Wait { unheard_by, unheard, muted, began_in, keyed_in: None });
+    }
+
+    /// A speaker who is held counts as not talking.
+    pub(super) fn held(&mut self, call: CallIndex, peer: PeerIndex, held: bool) {
+        if self.scenario.calls[call].media.must_carry.is_some() {
+            self.cast.member(call, peer).held = held;
+            if held {
+                self.fell_silent(call, peer);
+                self.review_talk(call);
+            }
+        }
+    }
+
+    /// Somebody has saved a view, which is what those who cannot be heard wait for.
+    pub(super) fn review_silent_waits(&mut self, call: CallIndex) {
+        let is_silent = |it: &Member| it.wait.as_ref().is_some_and(|wait| wait.muted || it.held);
+        for peer in self.cast.present(call, is_silent) {
+            self.review_wait(call, peer);
+        }
     }
 
     /// The lab learns of a heal between its hosts a little after the peers do. Whoever came on the
@@ -87,15 +124,24 @@ impl Director {
         for &peer in &peers {
             self.review_wait(call, peer);
         }
-        if media.talk == Talk::Turns {
+        let in_roll_call = self.stage < Stage::Playing || self.cast.calls[call].roll.is_some();
+        let hushed = self.paced && in_roll_call || media.talkers == 0;
+        if hushed {
+            self.cast.calls[call].turns.clear();
+        } else if media.talk == Talk::Turns {
             self.deal_turns(call);
         }
         for peer in peers {
             let has_turn = self.cast.calls[call].turns.iter().any(|turn| turn.holder == peer);
             let is_up = self.cast.peers[peer].is_up();
             let member = self.cast.member(call, peer);
-            let waits = member.wait.is_some() || self.now < member.talks_until;
-            let talks = is_up && member.belongs() && (media.talk == Talk::All || has_turn || waits);
+            let talks = match &member.wait {
+                Some(wait) => !wait.muted,
+                None => {
+                    media.talk == Talk::All && !hushed || has_turn || self.now < member.talks_until
+                }
+            };
+            let talks = talks && is_up && member.belongs();
             if std::mem::replace(&mut member.talking, talks) != talks {
                 self.order(call, peer, Task::Talk(talks));
                 if !talks {
@@ -125,16 +171,38 @@ impl Director {
     }
 
     fn review_wait(&mut self, call: CallIndex, peer: PeerIndex) {
-        let member = &self.cast.calls[call].members[&peer];
+        let member = self.cast.member(call, peer);
+        let current = member.id.map(|id| (id, member.view)).filter(|_| member.has_key());
+        let Some(wait) = &mut member.wait else { return };
+        let is_stale =
+            |(id, view)| wait.began_in.is_some_and(|(then, newest)| then == id && view < newest);
+        if wait.keyed_in.map(|(id, _)| id) != current.map(|(id, _)| id) {
+            wait.keyed_in = current.filter(|current| !is_stale(*current));
+        }
+        let state = &self.cast.calls[call];
+        let member = &state.members[&peer];
         let Some(wait) = &member.wait else { return };
         let counts = |&other: &PeerIndex| {
             self.cast.is(call, other, Member::listens) && self.cast.reaches(call, peer, other)
         };
-        let is_over = !self.cast.is(call, peer, Member::belongs)
-            || member.has_key() && !wait.unheard_by.iter().chain(&wait.unheard).any(counts);
-        if is_over {
+        // In a roll call with one speaker at a time, nobody may be held.
+        let is_silent = wait.muted || member.held && !(self.paced && state.roll.is_some());
+        let holds_key = |other: &PeerIndex| {
+            let Member { id, view, .. } = state.members[other];
+            let has = |(call, number)| id == Some(call) && view >= number;
+            wait.keyed_in.is_some_and(|it| has(it) || self.cast.peers[*other].disk.full)
+        };
+        let lacking = wait.unheard_by.iter().filter(|other| !(is_silent && holds_key(other)));
+        let is_gone = !self.cast.is(call, peer, Member::belongs);
+        if is_gone || member.has_key() && !lacking.chain(&wait.unheard).any(counts) {
+            let muted = wait.muted;
             let member = self.cast.member(call, peer);
-            (member.wait, member.talks_until) = (None, self.now + MARGIN);
+            member.wait = None;
+            if !muted {
+                member.talks_until = self.now + MARGIN;
+            } else if !is_gone {
+                self.cast.calls[call].latest_arrival = Some(peer);
+            }
             self.cue(self.now + MARGIN, Cue::Talk(call));
         }
     }
@@ -156,12 +224,18 @@ impl Director {
         let mut turns = std::mem::take(&mut self.cast.calls[call].turns);
         let before: Vec<_> = turns.iter().map(|turn| turn.holder).collect();
         turns.retain(|turn| {
-            turn.ends > self.now && self.cast.is(call, turn.holder, Member::listens)
+            let may_talk =
+                |it: &Member| it.listens() && it.wait.as_ref().is_none_or(|wait| !wait.muted);
+            turn.ends > self.now && self.cast.is(call, turn.holder, may_talk)
         });
         while turns.len() < media.talkers {
             let mut free = self.cast.present(call, Member::is_on_air);
             free.retain(|&peer| turns.iter().all(|turn| turn.holder != peer));
-            if free.iter().any(|peer| !before.contains(peer)) {
+            if let Some(latest) =
+                self.cast.calls[call].latest_arrival.take().filter(|it| free.contains(it))
+            {
+                free = vec![latest];
+            } else if free.iter().any(|peer| !before.contains(peer)) {
                 free.retain(|peer| !before.contains(peer));
             }
             let ranking = &self.cast.calls[call].ranking;

@@ -41,7 +41,7 @@ pub(crate) enum Entry<'a> {
     /// From this sequence number on, frames are due, or are not.
     Talk { call: CallIndex, from: u32, talking: bool },
     /// Sent since the last such entry, headers included.
-    Traffic { packets: u64, bytes: u64 },
+    Traffic { first_byte: u8, multicast: bool, packets: u64, bytes: u64 },
     /// The encoded content of a view.
     View(Slot, &'a [u8]),
     /// The encoded certificate of the view with this hash.
@@ -85,6 +85,8 @@ pub(crate) enum Note {
     Agreed(DeviceId),
     /// Whether the peer now says that it has a seat and its key.
     Live(bool),
+    /// Whether the peer tells its person that their speech is held back.
+    Held(bool),
     /// Its person has pressed the button afresh on this call, or has asked to go there.
     Pressed,
 }

@@ -6,6 +6,7 @@ use muster_node::{DeviceId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{CallIndex, PeerIndex};
+use crate::report::RadioUse;
 
 /// What the director did. All peers run from time zero, with perfect links and disks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +27,8 @@ pub struct Log {
     pub cpu_us: Option<u64>,
     /// The proportional set size of each running peer at the end. Empty in a simulation.
     pub pss_kb: Vec<u64>,
+    /// The use of each radio from `started` to `ended`.
+    pub radios: Vec<RadioUse>,
     /// The scenario's bounds.
     pub expect: Expect,
     /// Why the run was not the one asked for, such as a step that never fired or a crashed peer.
@@ -43,6 +46,10 @@ pub struct CallPlan {
     pub channel: bool,
     /// The scenario's `late_ms` for this call.
     pub late_ms: f64,
+    /// Whether newcomers and returners come in muted.
+    pub muted_arrivals: bool,
+    /// The scenario's `must_carry`.
+    pub must_carry: Option<usize>,
 }
 
 /// Bounds on the report's fields, by dotted path.
@@ -117,7 +124,7 @@ pub enum Deed {
         /// Whether writes fail.
         full: bool,
     },
-    /// A step that changes nothing for the checker: a snapshot, or a change of the wall clock.
+    /// A step that changes nothing for the checker: a snapshot, or a change of a clock or radio.
     Other,
 }
 

@@ -1,11 +1,11 @@
 //! Turns what one life of one peer does into entries.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use muster_node::cache::warm;
 use muster_node::{
     Action, CallId, Certificate, DeviceId, Digest, Event, Frame, Motion, Phase, Sealed, Time,
-    Trace, View,
+    Trace, Transmit, View,
 };
 
 use super::entry::{DELAY_UNIT_US, Entry, Header, Note, Slot, ViewId, fingerprint};
@@ -65,10 +65,9 @@ struct Lane {
 
 #[derive(Default)]
 struct Traffic {
-    period: u64,
     last: Time,
-    packets: u64,
-    bytes: u64,
+    /// Packets and bytes, by first byte and whether they were multicast.
+    kinds: BTreeMap<(u8, bool), (u64, u64)>,
 }
 
 impl<S: Sink> Recorder<S> {
@@ -112,11 +111,8 @@ impl<S: Sink> Recorder<S> {
     /// Records an action. Those of a call that is not bound are left out.
     pub fn action(&mut self, now: Time, action: &Action) {
         let call = match action {
-            Action::Send(transmit) => {
-                let headers = if transmit.to.is_ipv4() { 28 } else { 48 };
-                return self.sent(now, transmit.bytes.len() + headers);
-            }
-            Action::Keep(_) | Action::Ring(_) => return,
+            Action::Send(transmit) => return self.sent(now, transmit),
+            Action::Groups(_) | Action::Keep(_) | Action::Ring(_) => return,
             Action::Save(call, _)
             | Action::Forget(call, _)
             | Action::Play(call, ..)
@@ -126,7 +122,7 @@ impl<S: Sink> Recorder<S> {
         };
         let Some(slot) = self.slot(call).or_else(|| self.bind_by_ancestors(action)) else { return };
         match action {
-            Action::Send(_) | Action::Keep(_) | Action::Ring(_) => {}
+            Action::Send(_) | Action::Groups(_) | Action::Keep(_) | Action::Ring(_) => {}
             Action::Save(..) => self.note(now, slot, Note::WriteIssued),
             Action::Forget(..) => self.note(now, slot, Note::Forgot),
             Action::Play(_, speaker, frame) => self.played(now, slot, speaker, frame),
@@ -138,9 +134,9 @@ impl<S: Sink> Recorder<S> {
 
     /// Writes the traffic counts that are held back. For the end of a life, if there is time.
     pub fn flush(&mut self) {
-        let Traffic { last, packets, bytes, .. } = std::mem::take(&mut self.traffic);
-        if packets > 0 {
-            self.out.put_at(last, &Entry::Traffic { packets, bytes });
+        let Traffic { last, kinds } = &mut self.traffic;
+        while let Some(((first_byte, multicast), (packets, bytes))) = kinds.pop_first() {
+            self.out.put_at(*last, &Entry::Traffic { first_byte, multicast, packets, bytes });
         }
     }
 
@@ -187,14 +183,15 @@ impl<S: Sink> Recorder<S> {
         self.out.put_at(now, &Entry::Note(slot, note));
     }
 
-    fn sent(&mut self, now: Time, bytes: usize) {
-        let period = now.as_micros() / TRAFFIC_US;
-        if period != self.traffic.period {
+    fn sent(&mut self, now: Time, Transmit { to, bytes }: &Transmit) {
+        if now.as_micros() / TRAFFIC_US != self.traffic.last.as_micros() / TRAFFIC_US {
             self.flush();
         }
-        let Traffic { packets, bytes: before, .. } = self.traffic;
-        let bytes = before + bytes as u64;
-        self.traffic = Traffic { period, last: now, packets: packets + 1, bytes };
+        self.traffic.last = now;
+        let kind = (bytes.first().copied().unwrap_or_default(), to.ip().is_multicast());
+        let (packets, total) = self.traffic.kinds.entry(kind).or_default();
+        *packets += 1;
+        *total += bytes.len() as u64 + if to.is_ipv4() { 28 } else { 48 };
     }
 
     fn played(&mut self, now: Time, slot: Slot, speaker: &DeviceId, frame: &Frame) {

@@ -28,7 +28,7 @@ impl Display for Promise {
 
 impl Timed {
     /// Each figure with its field's name.
-    pub fn figures(&self) -> [(&'static str, &Figure); 10] {
+    pub fn figures(&self) -> [(&'static str, &Figure); 11] {
         [
             ("on_air_ms", &self.on_air_ms),
             ("join_ms", &self.join_ms),
@@ -37,6 +37,7 @@ impl Timed {
             ("drop_ms", &self.drop_ms),
             ("rekey_ms", &self.rekey_ms),
             ("gap_ms", &self.gap_ms),
+            ("silence_ms", &self.silence_ms),
             ("frame_delay_ms", &self.frame_delay_ms),
             ("frozen_ms", &self.frozen_ms),
             ("mute_ms", &self.mute_ms),
@@ -136,6 +137,7 @@ impl Report {
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.figures(f)?;
+        self.costs_of_air(f)?;
         writeln!(f)?;
         for promise in Promise::ALL {
             writeln!(f, "{}", self.verdict(promise))?;

@@ -154,6 +154,7 @@ impl Conductor {
             }
             HostReport::Late(peer, given, done) => _ = self.late.insert((peer, given), done),
             HostReport::Cpu(cpu) => self.hosts[host].cpu = Some(cpu),
+            HostReport::Radios(radios) => self.director.log().radios.extend(radios),
             HostReport::Finished(pss_kb) => self.hosts[host].pss_kb = Some(pss_kb),
         }
     }

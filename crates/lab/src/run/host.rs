@@ -21,11 +21,13 @@ use super::layout::Layout;
 use super::peer::{Input, Setup};
 use super::processes::Processes;
 use super::records::RecordName;
+use super::relay::Relay;
 use super::wire::Harm;
 use crate::dice;
 use crate::director::{Command, Stage};
 use crate::orders::{Briefing, Notice};
 use crate::record::{DiskState, PeerIndex};
+use crate::report::RadioUse;
 
 /// The longest sleep, so that signals and other hosts are attended to.
 const TICK: Duration = Duration::from_millis(20);
@@ -40,6 +42,7 @@ pub struct Host {
     slots: BTreeMap<PeerIndex, Slot>,
     epoll: Epoll,
     changes: File,
+    relay: Option<Relay>,
     cpu_at_start: Option<Duration>,
     reports: VecDeque<HostReport>,
 }
@@ -74,6 +77,8 @@ pub enum HostReport {
     Late(PeerIndex, Time, Time),
     /// The user and system time of its peers during the scenario's duration.
     Cpu(Duration),
+    /// The use of its radios in that time.
+    Radios(Vec<RadioUse>),
     /// Its last report, with the memory of each peer in kB. They are all being killed.
     Finished(Vec<u64>),
 }
@@ -89,12 +94,13 @@ struct Slot {
 
 impl Host {
     /// A host with room for this many peers, and none running.
-    pub fn new(site: Site, peers: usize) -> Result<Self> {
+    pub fn new(site: Site, peers: usize, relay: Option<Relay>) -> Result<Self> {
         Ok(Self {
             processes: Processes::new(peers)?,
             slots: BTreeMap::new(),
             epoll: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
             changes: File::create(site.changes())?,
+            relay,
             cpu_at_start: None,
             reports: VecDeque::new(),
             site,
@@ -108,6 +114,7 @@ impl Host {
 
     /// Does it, or starts to, without waiting.
     pub fn execute(&mut self, command: Command) -> Result<()> {
+        self.tell_radios(&command);
         match command {
             Command::Start(briefing, disk) => self.start(briefing, disk)?,
             Command::Order(peer, order) => self.send(peer, &Input::Order(order)),
@@ -167,6 +174,24 @@ impl Host {
         self.reports.pop_front()
     }
 
+    fn tell_radios(&mut self, command: &Command) {
+        let Some(mut ether) = self.relay.as_ref().map(Relay::ether) else { return };
+        let (now, layout) = (self.site.clock.now(), &self.site.layout);
+        let moves = |peer| self.slots.get(peer).map_or(0, |slot| slot.moves);
+        match command {
+            Command::Start(Briefing { peer, .. }, _) => {
+                ether.set_running(*peer, Some(layout.address(*peer, moves(peer))));
+            }
+            Command::Kill(peer) | Command::PowerLoss(peer) => ether.set_running(*peer, None),
+            Command::Move(peer) => ether.relocate(*peer, layout.address(*peer, moves(peer) + 1)),
+            Command::Network(change) => ether.apply(now, change),
+            Command::Stage(stage @ (Stage::Playing | Stage::Settling)) => {
+                self.reports.push_back(HostReport::Radios(ether.enter(now, *stage)));
+            }
+            _ => {}
+        }
+    }
+
     fn start(&mut self, briefing: Briefing, disk: DiskState) -> Result<()> {
         let peer = briefing.peer;
         match disk {
@@ -220,7 +245,13 @@ impl Host {
         };
         channel.flush();
         let (notices, open) = channel.receive();
-        self.reports.extend(notices.into_iter().map(|one| HostReport::Notice(peer, *life, one)));
+        for notice in notices {
+            match (notice, &self.relay) {
+                (Notice::Groups(groups), Some(relay)) => relay.ether().set_groups(peer, groups),
+                (Notice::Groups(_), None) => {}
+                (notice, _) => self.reports.push_back(HostReport::Notice(peer, *life, notice)),
+            }
+        }
         open
     }
 

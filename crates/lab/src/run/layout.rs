@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::network::Packet;
 use crate::record::PeerIndex;
 use crate::scenario::Peers;
 
@@ -64,7 +65,7 @@ impl Layout {
         moves: bool,
         (first_port, end): (u16, u16),
     ) -> Result<Self> {
-        let rounds = usize::from(end.saturating_sub(first_port)) / peers.max(1);
+        let rounds = usize::from((end - 1).saturating_sub(first_port)) / peers.max(1);
         let needed = if moves { 2 } else { 1 };
         ensure!(
             rounds >= needed,
@@ -78,6 +79,21 @@ impl Layout {
     pub fn sparing_first(self) -> Result<Self> {
         ensure!(self.hosts.len() > 1, "--spare-first needs a second host to run the peers");
         Ok(Self { first_dealt: 1, ..self })
+    }
+
+    /// Where peers are dealt, deals each of these sets whole.
+    pub fn keeping_together<'a>(self, sets: impl Iterator<Item = &'a Peers>) -> Self {
+        let mut homes: Vec<_> = (0..self.peers).map(|peer| self.host(peer)).collect();
+        let dealt_to = (self.first_dealt..self.hosts.len()).cycle();
+        let sets: Vec<_> = sets.zip(dealt_to).collect();
+        if sets.is_empty() || !self.places.is_empty() {
+            return self;
+        }
+        for (set, host) in sets {
+            set.iter().for_each(|peer| homes[peer] = host);
+        }
+        let place = |host| (0..self.peers).filter(|&peer| homes[peer] == host).collect();
+        Self { places: (0..self.hosts.len()).map(place).collect(), ..self }
     }
 
     /// How many hosts there are.
@@ -100,6 +116,22 @@ impl Layout {
     pub fn address(&self, peer: PeerIndex, moves: usize) -> SocketAddr {
         let port = self.first_port + (moves % self.rounds * self.peers + peer) as u16;
         SocketAddr::new(self.hosts[self.host(peer)], port)
+    }
+
+    /// Where the radios of `host` take datagrams: the port after the last that a peer can have.
+    pub fn relay(&self, host: usize) -> SocketAddr {
+        SocketAddr::new(self.hosts[host], self.first_port + (self.rounds * self.peers) as u16)
+    }
+
+    /// The address of the peer that has this port.
+    pub fn at_port(&self, port: u16) -> SocketAddr {
+        let peer = usize::from(port.saturating_sub(self.first_port)) % self.peers;
+        SocketAddr::new(self.hosts[self.host(peer)], port)
+    }
+
+    /// Whether a packet that a relay is sent names its peers rightly, and so stays in the run.
+    pub fn knows(&self, packet: &Packet) -> bool {
+        self.peer(packet.from) == Some(packet.sender) && self.peer(packet.to) == packet.receiver
     }
 
     /// Where the other hosts find the first, by TCP.

@@ -11,7 +11,9 @@ use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context as _, Result, ensure};
-use muster_node::{Action, App, CallId, Config, Context, Driver, Peer, Store, Time, fresh_random};
+use muster_node::{
+    Action, App, CallId, Config, Context, Driver, Peer, Store, Time, Transmit, fresh_random,
+};
 use nix::sys::prctl;
 use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
@@ -24,7 +26,7 @@ use super::layout::listening;
 use super::wire::{Controls, Wire};
 use crate::actor::Actor;
 use crate::dice;
-use crate::orders::{Briefing, DiskSetting, Order};
+use crate::orders::{Briefing, DiskSetting, Notice, Order};
 use crate::record::RecordFile;
 
 /// The first message on a peer's standard input.
@@ -75,7 +77,7 @@ fn live(setup: Setup, lab: Channel<UnixStream>) -> Result<()> {
     let record = RecordFile::create(&setup.record).context("cannot start its record")?;
     let life = (briefing.peer as u64) << 32 | u64::from(briefing.life);
     let dice = dice::new(briefing.seed, "wire", life);
-    let wire = Wire::new(bind(address)?, briefing.peer, &site, dice)?;
+    let wire = Wire::new((bind(address)?, address), briefing.peer, &site, dice)?;
 
     let disk = Arc::new(Mutex::new(briefing.disk));
     let folder = FaultyDisk::open(&site.home(briefing.peer), disk.clone(), site.loses_power);
@@ -127,12 +129,16 @@ impl App for LabPeer {
     fn permits(&mut self, cx: &mut Context, action: &Action) -> bool {
         self.actor.handle_action(cx.now, cx.peer, action);
         self.pass_on();
-        match action {
-            Action::Send(transmit) if !self.actor.lets_in() => {
-                self.site.layout.peer(transmit.to).is_some_and(|to| self.actor.lets_out(to))
+        match (action, self.actor.audience()) {
+            // The batch holds what was sent before the moment too, so this goes beside it.
+            (Action::Send(Transmit { to, bytes }), Some(audience)) => {
+                let transmit = Transmit { to: *to, bytes: bytes.clone() };
+                self.wire.narrowed.borrow_mut().push((transmit, audience.to_vec()));
             }
-            _ => true,
+            (Action::Groups(groups), _) => self.lab.send(&Notice::Groups(groups.clone())),
+            _ => return true,
         }
+        false
     }
 
     fn handle_action(&mut self, _: &mut Context, _: Action) {}
@@ -157,7 +163,7 @@ impl App for LabPeer {
                 Input::Order(order) => self.actor.handle_order(cx.now, cx.peer, order),
                 Input::Move(address) => {
                     let socket = bind(address).expect("the lab's ports are free");
-                    self.wire.next_socket.set(Some(socket));
+                    self.wire.next_socket.set(Some((socket, address)));
                     self.actor.handle_moved(address);
                 }
                 Input::Disk(setting) => {

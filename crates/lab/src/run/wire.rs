@@ -2,9 +2,10 @@
 //!
 //! The sender decides a datagram's fate and writes its time of arrival on its tail. The receiver
 //! holds it until then. So a datagram outlives its sender, and one that waited for a paused
-//! receiver is not delayed twice.
+//! receiver is not delayed twice. In a scenario with radios, the host's [`relay`] decides in the
+//! sender's place.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fs::File;
@@ -21,8 +22,9 @@ use super::channel::decode;
 use super::clock::Clock;
 use super::host::Site;
 use super::layout::Layout;
+use super::relay;
 use crate::dice::Dice;
-use crate::network::{Change, Conditions, Network};
+use crate::network::{Change, Conditions, Network, Packet};
 use crate::record::PeerIndex;
 use crate::scenario::{Absence, Deed, Scenario};
 
@@ -36,6 +38,7 @@ pub struct Harm {
     base: Conditions,
     changes: bool,
     delays: bool,
+    radios: bool,
     least_delay: Duration,
 }
 
@@ -50,8 +53,13 @@ impl Harm {
         });
         let all: Vec<_> = tuned.chain([base]).collect();
         let mut absences = scenario.churn.iter().flat_map(|churn| &churn.weights);
+        if !scenario.radios.is_empty() {
+            let least_delay = Duration::ZERO;
+            return Self { base, changes: false, delays: true, radios: true, least_delay };
+        }
         Self {
             base,
+            radios: false,
             changes: deeds().any(|deed| matches!(deed, Deed::Network(_) | Deed::Split { .. }))
                 || absences.any(|(absence, _)| *absence == Absence::Cut),
             delays: all.iter().any(|c| !(c.delay + c.jitter).is_zero() || c.uplink_kbit > 0.0),
@@ -65,6 +73,7 @@ pub struct Wire {
     udp: Udp,
     controls: Rc<Controls>,
     peer: PeerIndex,
+    address: SocketAddr,
     layout: Layout,
     clock: Clock,
     harm: Harm,
@@ -86,19 +95,27 @@ type Held = (Time, u64, SocketAddr, Vec<u8>);
 #[derive(Default)]
 pub struct Controls {
     /// The socket of a new address, which is to replace the present one.
-    pub next_socket: Cell<Option<Port>>,
+    pub next_socket: Cell<Option<(Port, SocketAddr)>>,
+    /// Datagrams to send, each with the only peers that it may reach.
+    pub narrowed: RefCell<Vec<(Transmit, Vec<PeerIndex>)>>,
     /// Whether all that arrives is lost.
     pub deaf: Cell<bool>,
 }
 
 impl Wire {
     /// Wraps the socket of `peer`.
-    pub fn new(socket: Port, peer: PeerIndex, site: &Site, dice: Dice) -> io::Result<Self> {
+    pub fn new(
+        (socket, address): (Port, SocketAddr),
+        peer: PeerIndex,
+        site: &Site,
+        dice: Dice,
+    ) -> io::Result<Self> {
         let Site { clock, harm, .. } = *site;
         Ok(Self {
             udp: Udp::new(socket),
             controls: Rc::default(),
             peer,
+            address,
             layout: site.layout.clone(),
             clock,
             harm,
@@ -116,6 +133,35 @@ impl Wire {
     /// The way to reach it once the driver owns it.
     pub fn controls(&self) -> Rc<Controls> {
         Rc::clone(&self.controls)
+    }
+
+    fn dispatch(&mut self, now: Time, transmit: Transmit, audience: Option<&[PeerIndex]>) {
+        let receiver = self.layout.peer(transmit.to);
+        let mut packet = Packet::new((self.peer, self.address), transmit, receiver, audience);
+        if !packet.may_reach(audience) {
+            return;
+        }
+        if self.harm.radios {
+            let relay = self.layout.relay(self.layout.host(self.peer));
+            return self.survivors.push(relay::post(packet, relay));
+        }
+        let Some(to) = receiver else {
+            self.network.leave_uplink(now, self.peer, packet.bytes.len());
+            return;
+        };
+        let fate = self.network.send(now, self.peer, to, packet.bytes.len(), &mut self.dice);
+        let mut arrivals = fate.into_iter().flatten().peekable();
+        while let Some(arrival) = arrivals.next() {
+            let mut bytes = match arrivals.peek() {
+                Some(_) => packet.bytes.clone(),
+                None => std::mem::take(&mut packet.bytes),
+            };
+            arrival.damage(&mut bytes);
+            if self.harm.delays {
+                bytes.extend_from_slice(&arrival.at.as_micros().to_le_bytes());
+            }
+            self.survivors.push(Transmit { to: packet.to, bytes });
+        }
     }
 
     fn follow_changes(&mut self) -> io::Result<()> {
@@ -154,6 +200,12 @@ impl Socket for Wire {
             self.udp.receive(now, both, &mut |_, from, datagram| {
                 let Some((payload, due)) = datagram.split_last_chunk() else { return };
                 let due = Time::from_micros(u64::from_le_bytes(*due));
+                let (payload, from) = match payload.split_last_chunk() {
+                    Some((payload, port)) if self.harm.radios => {
+                        (payload, self.layout.at_port(u16::from_le_bytes(*port)))
+                    }
+                    _ => (payload, from),
+                };
                 self.received += 1;
                 let unhurried = payload.first().is_some_and(|kind| UNHURRIED.contains(kind));
                 let lane = if unhurried { &mut self.held.unhurried } else { &mut self.held.prompt };
@@ -171,36 +223,28 @@ impl Socket for Wire {
     }
 
     fn send(&mut self, now: Time, batch: &mut Vec<Transmit>) {
-        if let Some(socket) = self.controls.next_socket.take() {
-            self.udp = Udp::new(socket);
+        if let Some((socket, address)) = self.controls.next_socket.take() {
+            (self.udp, self.address) = (Udp::new(socket), address);
             self.held = Lanes::default();
         }
-        if batch.is_empty() {
+        let narrowed = self.controls.narrowed.take();
+        if batch.is_empty() && narrowed.is_empty() {
             return;
         }
         if self.harm.changes {
             self.follow_changes().expect("the lab's log of changes can be read");
         }
-        if self.network.is_harmless() && !self.harm.delays {
+        if self.network.is_harmless() && !self.harm.delays && narrowed.is_empty() {
+            batch.retain(|transmit| self.layout.peer(transmit.to).is_some());
             return self.udp.send(now, batch);
         }
         // The time spent since the wake began is the peer's, and not part of the link's delay.
         let now = self.clock.now();
-        for mut transmit in batch.drain(..) {
-            let Some(to) = self.layout.peer(transmit.to) else { continue };
-            let fate = self.network.send(now, self.peer, to, transmit.bytes.len(), &mut self.dice);
-            let mut arrivals = fate.into_iter().flatten().peekable();
-            while let Some(arrival) = arrivals.next() {
-                let mut bytes = match arrivals.peek() {
-                    Some(_) => transmit.bytes.clone(),
-                    None => std::mem::take(&mut transmit.bytes),
-                };
-                arrival.damage(&mut bytes);
-                if self.harm.delays {
-                    bytes.extend_from_slice(&arrival.at.as_micros().to_le_bytes());
-                }
-                self.survivors.push(Transmit { to: transmit.to, bytes });
-            }
+        for transmit in batch.drain(..) {
+            self.dispatch(now, transmit, None);
+        }
+        for (transmit, audience) in narrowed {
+            self.dispatch(now, transmit, Some(&audience));
         }
         self.udp.send(now, &mut self.survivors);
     }

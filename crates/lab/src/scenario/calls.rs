@@ -7,12 +7,13 @@ use muster_node::{MAX_FRAME, Name};
 use rand::RngExt;
 
 use super::fields::{Field, MAX_SECONDS, Result, Table, seconds};
-use super::{Call, CallIndex, Media, Peers, Talk};
+use super::{Arrivals, Call, CallIndex, Media, Peers, Talk};
 use crate::dice::Dice;
 
 const MAX_MEMBERS: usize = 128;
 const MAX_CALLS: u64 = 100_000;
-const MEDIA_KEYS: &[&str] = &["frame_bytes", "talk", "talkers", "spurt_s", "late_ms"];
+const MEDIA_KEYS: &[&str] =
+    &["frame_bytes", "talk", "talkers", "spurt_s", "late_ms", "arrivals", "must_carry"];
 
 /// Reads every call, dealing members where the file asks for that.
 pub(super) fn calls(root: Table, peers: usize, seed: u64) -> Result<Vec<Call>> {
@@ -100,14 +101,18 @@ fn nested_media(parent: Table, base: Media) -> Result<Media> {
 
 fn media(table: Table, base: Media) -> Result<Media> {
     let count =
-        |key, max: usize| table.read(key, |field| Ok(field.whole(1..=max as u64)? as usize));
+        |key, min, max: usize| table.read(key, |field| Ok(field.whole(min..=max as u64)? as usize));
+    let arrivals =
+        |field: Field| field.choice(&[("talk", Arrivals::Talk), ("listen", Arrivals::Listen)]);
     let talk = |field: Field| field.choice(&[("all", Talk::All), ("turns", Talk::Turns)]);
     let spurt = |field: Field| field.number(0.02..=MAX_SECONDS).map(seconds);
     Ok(Media {
-        frame_bytes: count("frame_bytes", MAX_FRAME)?.unwrap_or(base.frame_bytes),
+        frame_bytes: count("frame_bytes", 1, MAX_FRAME)?.unwrap_or(base.frame_bytes),
         talk: table.read("talk", talk)?.unwrap_or(base.talk),
-        talkers: count("talkers", MAX_MEMBERS)?.unwrap_or(base.talkers),
+        talkers: count("talkers", 0, MAX_MEMBERS)?.unwrap_or(base.talkers),
         spurt: table.read("spurt_s", spurt)?.unwrap_or(base.spurt),
         late: table.read("late_ms", Field::millis)?.unwrap_or(base.late),
+        arrivals: table.read("arrivals", arrivals)?.unwrap_or(base.arrivals),
+        must_carry: count("must_carry", 0, MAX_MEMBERS)?.or(base.must_carry),
     })
 }

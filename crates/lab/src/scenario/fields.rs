@@ -197,6 +197,11 @@ impl<'a> Field<'a> {
         self.number(0.0..=600_000.0).map(|millis| seconds(millis / 1e3))
     }
 
+    /// A percentage, from 0 to 1.
+    pub fn chance(self) -> Result<f64> {
+        Ok(self.number(0.0..=100.0)? / 100.0)
+    }
+
     /// One number, or two as in `"4-8"`.
     pub fn span(self, range: RangeInclusive<f64>) -> Result<RangeInclusive<f64>> {
         let Ok(text) = self.text() else { return self.number(range).map(|only| only..=only) };

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::fields::{self, Field, MAX_SECONDS, Result, Table, seconds};
-use super::{Absence, Call, Churn, Expect, Scenario, calls, steps};
+use super::{Absence, Call, Churn, Expect, Scenario, calls, radios, steps};
 use crate::network::{Conditions, Patch};
 use crate::report::Report;
 
@@ -34,36 +34,37 @@ pub(super) fn scenario(text: &str, seed: Option<u64>) -> Result<Scenario> {
     let document = fields::document(text)?;
     let root = Table::root(text, &document).only(&[
         &["seed", "duration_s", "peers"],
-        &["network", "media", "call", "calls", "step", "churn", "expect"],
+        &["network", "radio", "media", "call", "calls", "step", "churn", "expect"],
     ])?;
     let seed = seed.or(root.read("seed", |field| field.whole(0..=u64::MAX))?).unwrap_or(1);
     let duration = seconds(root.need("duration_s")?.number(0.02..=MAX_SECONDS)?);
     let peers = root.need("peers")?.whole(1..=MAX_PEERS)? as usize;
     let network = root.read("network", |f| patch(f.table("[network]")?.only(&[NETWORK_KEYS])?))?;
     let calls = calls::calls(root, peers, seed)?;
+    let radios = radios::radios(root, peers)?;
     let churns = root.tables("churn", "[[churn]]")?;
     Scenario {
         seed,
         duration,
         peers,
         network: Conditions::default().patched(&network.unwrap_or_default()),
-        steps: steps::steps(root, peers, duration, &calls)?,
+        steps: steps::steps(root, peers, duration, &calls, &radios)?,
         churn: churns.iter().map(|&table| churn(table, duration, &calls)).collect::<Result<_>>()?,
         expect: root.read("expect", |field| expect(field, &calls))?.unwrap_or_default(),
         calls,
+        radios,
     }
     .check_cards(root)
 }
 
 pub(super) fn patch(table: Table) -> Result<Patch> {
-    let chance = |field: Field| Ok(field.number(0.0..=100.0)? / 100.0);
     Ok(Patch {
         delay: table.read("delay_ms", Field::millis)?,
         jitter: table.read("jitter_ms", Field::millis)?,
-        loss: table.read("loss_percent", chance)?,
+        loss: table.read("loss_percent", Field::chance)?,
         loss_burst: table.read("loss_burst", |field| field.number(1.0..=1e6))?,
-        duplicate: table.read("duplicate_percent", chance)?,
-        corrupt: table.read("corrupt_percent", chance)?,
+        duplicate: table.read("duplicate_percent", Field::chance)?,
+        corrupt: table.read("corrupt_percent", Field::chance)?,
         uplink_kbit: table.read("uplink_kbit", |field| field.number(0.0..=1e9))?,
         queue: table.read("queue_ms", Field::millis)?,
         mtu: table.read("mtu", |field| Ok(field.whole(68..=65_536)? as usize))?,

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use super::fields::{Field, Result, Table};
 use super::parse::{NETWORK_KEYS, patch};
-use super::{Call, CallIndex, Deed, DiskState, Moment, Peers, Step, Who, calls};
+use super::radios::{RATE_KEYS, retune};
+use super::{Call, CallIndex, Deed, DiskState, Moment, Peers, Radio, Step, Who, calls};
 
 /// Reads a deed, in a scenario of so many peers.
 type ReadDeed = fn(Table, usize) -> Result<Deed>;
 
 /// Each `do`, with the keys that only it takes.
-const DEEDS: [(&str, (&[&str], ReadDeed)); 16] = [
+const DEEDS: [(&str, (&[&str], ReadDeed)); 17] = [
     ("join", (&["via", "invite"], join)),
     ("leave", (&[], |_, _| Ok(Deed::Leave))),
     ("expel", (&["vote_no"], expel)),
@@ -24,6 +25,7 @@ const DEEDS: [(&str, (&[&str], ReadDeed)); 16] = [
     ("split", (&["sides", "one_way", "when"], split)),
     ("heal", (&[], |_, _| Ok(Deed::Heal))),
     ("network", (NETWORK_KEYS, |table, _| patch(table).map(Deed::Network))),
+    ("radio", (RATE_KEYS, |table, _| Ok(Deed::Radio(String::new(), retune(table)?)))),
     ("move", (&[], |_, _| Ok(Deed::Move))),
     ("disk", (&["sync_ms", "full"], disk)),
     ("clock", (&["offset_s"], clock)),
@@ -32,10 +34,16 @@ const DEEDS: [(&str, (&[&str], ReadDeed)); 16] = [
 const MOMENTS: [(&str, Moment); 3] =
     [("proposed", Moment::Proposed), ("chosen", Moment::Chosen), ("announced", Moment::Announced)];
 
-pub(super) fn steps(root: Table, peers: usize, end: Duration, calls: &[Call]) -> Result<Vec<Step>> {
+pub(super) fn steps(
+    root: Table,
+    peers: usize,
+    end: Duration,
+    calls: &[Call],
+    radios: &[Radio],
+) -> Result<Vec<Step>> {
     let mut steps = Vec::new();
     for table in root.tables("step", "[[step]]")? {
-        steps.push((step(table, peers, end, calls)?, table));
+        steps.push((step(table, peers, end, calls, radios)?, table));
     }
     steps.sort_by_key(|(step, _)| step.at);
     for (at, (step, table)) in steps.iter().enumerate() {
@@ -53,19 +61,34 @@ pub(super) fn steps(root: Table, peers: usize, end: Duration, calls: &[Call]) ->
     Ok(steps.into_iter().map(|(step, _)| step).collect())
 }
 
-pub(super) fn step(table: Table, peers: usize, end: Duration, calls: &[Call]) -> Result<Step> {
+pub(super) fn step(
+    table: Table,
+    peers: usize,
+    end: Duration,
+    calls: &[Call],
+    radios: &[Radio],
+) -> Result<Step> {
     const COMMON: &[&str] = &["at_s", "do", "call", "until_s"];
     const TARGET: &[&str] = &["who", "over_s"];
+    const RADIO: &[&str] = &["radio"];
     if table.get("do").is_none() {
         // A misspelt `do` is better named than missed.
-        table.only(&[COMMON, TARGET, &DEEDS.map(|(_, (keys, _))| keys).concat()])?;
+        table.only(&[COMMON, TARGET, RADIO, &DEEDS.map(|(_, (keys, _))| keys).concat()])?;
     }
     let kind = table.need("do")?;
     let (keys, read_deed) = kind.choice(&DEEDS)?;
-    let hits_peers = !matches!(kind.text()?, "split" | "heal");
-    table.only(&[COMMON, if hits_peers { TARGET } else { &[] }, keys])?;
+    let subject = match kind.text()? {
+        "split" | "heal" => &[],
+        "radio" => RADIO,
+        _ => TARGET,
+    };
+    let hits_peers = subject == TARGET;
+    table.only(&[COMMON, subject, keys])?;
 
-    let deed = read_deed(table, peers)?;
+    let mut deed = read_deed(table, peers)?;
+    if let Deed::Radio(name, _) = &mut deed {
+        *name = one_radio(table, radios)?.name.clone();
+    }
     let at = table.need("at_s")?;
     if at.seconds()? > end {
         return Err(at.error("is after the end, which `duration_s` sets"));
@@ -105,6 +128,18 @@ fn one_call(field: Field, calls: &[Call]) -> Result<CallIndex> {
         [call] => Ok(call),
         _ => Err(field.error(format_args!("name one call, such as \"{}-0\"", field.text()?))),
     }
+}
+
+fn one_radio<'a>(table: Table, radios: &'a [Radio]) -> Result<&'a Radio> {
+    if let (None, [only]) = (table.get("radio"), radios) {
+        return Ok(only);
+    }
+    let field = table.need("radio")?;
+    let name = field.text()?;
+    radios
+        .iter()
+        .find(|radio| radio.name == name)
+        .ok_or_else(|| field.error("no radio has that name"))
 }
 
 fn join(table: Table, peers: usize) -> Result<Deed> {

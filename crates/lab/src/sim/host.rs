@@ -201,8 +201,8 @@ impl Host {
         self.process.as_mut()?.actor.poll_notice()
     }
 
-    pub fn lets_out(&self, to: PeerIndex) -> bool {
-        self.process.as_ref().is_some_and(|process| process.actor.lets_out(to))
+    pub fn audience(&self) -> Option<&[PeerIndex]> {
+        self.process.as_ref()?.actor.audience()
     }
 
     /// Starts the action on the disk, if it is for the disk.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use muster_node::{Action, CallId, Event, Poll, Time, Trace, View, Write};
 
 use crate::director::{Command, Stage};
-use crate::network::Arrival;
+use crate::network::Packet;
 use crate::orders::{News, Notice, Order, Task, peer_named};
 use crate::record::{Deed, Log, PeerIndex};
 use crate::scenario::{Peers, Scenario};
@@ -99,7 +99,7 @@ impl Timeline {
         }
         let (detail, call, what) = match action {
             Action::Send(_) | Action::Event(_, Event::Committed(_)) => return,
-            Action::Keep(_) | Action::Ring(_) => return,
+            Action::Groups(_) | Action::Keep(_) | Action::Ring(_) => return,
             Action::Play(..) | Action::Sealed(..) if !self.tells(Detail::Packets) => return,
             Action::Play(call, speaker, frame) => {
                 (Detail::Packets, call, format!("plays frame {} of {speaker:?}", frame.sequence))
@@ -133,18 +133,29 @@ impl Timeline {
         }
     }
 
-    pub fn datagram(
-        &self,
-        now: Time,
-        from: PeerIndex,
-        to: PeerIndex,
-        bytes: usize,
-        fate: Option<Arrival>,
-    ) {
+    pub fn datagram(&self, now: Time, packet: &Packet) {
         if self.tells(Detail::Packets) {
-            let fate =
-                fate.map_or("lost".into(), |arrival| format!("takes {:?}", arrival.at - now));
-            self.line(now, from, None, format_args!("sends p{to} {bytes} bytes: {fate}"));
+            let to = packet.receiver.map_or(packet.to.to_string(), |peer| format!("p{peer}"));
+            let (length, kind) = (packet.bytes.len(), packet.bytes.first().unwrap_or(&0));
+            self.line(
+                now,
+                packet.sender,
+                None,
+                format_args!("sends {to} {length} bytes, kind {kind}"),
+            );
+        }
+    }
+
+    /// A datagram that is lost has no such line.
+    pub fn arrival(&self, now: Time, at: Time, packet: &Packet) {
+        if let Some(to) = packet.receiver.filter(|_| self.tells(Detail::Packets)) {
+            let (length, flight) = (packet.bytes.len(), at - now);
+            self.line(
+                now,
+                packet.sender,
+                None,
+                format_args!("  {length} bytes reach p{to} in {flight:?}"),
+            );
         }
     }
 

@@ -73,6 +73,8 @@ impl Story {
                 group: "ops".into(),
                 channel: false,
                 late_ms: 150.0,
+                muted_arrivals: false,
+                must_carry: None,
             }],
             started: ms(1000),
             ended: ms(end),

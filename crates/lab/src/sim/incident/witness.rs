@@ -33,6 +33,12 @@ pub(super) struct Hearing {
 }
 
 impl Witness {
+    /// Whether one listener's copy of a multicast is to be lost.
+    pub(in crate::sim) fn drops_copy(&mut self, copy: &crate::network::Packet) -> bool {
+        let ends = self.drops.as_mut().zip(copy.receiver).filter(|_| copy.multicast);
+        ends.is_some_and(|(drops, to)| drops(copy.sender, to, &copy.bytes))
+    }
+
     /// Sees every action of every peer, and says whether it is to be carried out.
     pub(in crate::sim) fn allows(&mut self, now: Time, peer: PeerIndex, action: &Action) -> bool {
         match action {
@@ -63,7 +69,7 @@ impl Witness {
                 }
                 self.largest_record = self.largest_record.max(*bytes);
             }
-            Action::Forget(..) | Action::Keep(_) | Action::Ring(_) => {}
+            Action::Forget(..) | Action::Groups(_) | Action::Keep(_) | Action::Ring(_) => {}
         }
         true
     }

@@ -6,7 +6,7 @@ use std::collections::BinaryHeap;
 use muster_node::Time;
 
 /// The heap moves only small keys about; the events stay where they were put.
-pub(super) struct Agenda<E> {
+pub(crate) struct Agenda<E> {
     order: BinaryHeap<Reverse<(Time, u64, usize)>>,
     slots: Vec<Option<E>>,
     free: Vec<usize>,

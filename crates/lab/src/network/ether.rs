@@ -1,0 +1,275 @@
+//! The whole way from one peer's socket to another's: uplink, radio, backhaul, network, and then
+//! the receiver's backhaul and radio.
+//!
+//! A queue that several peers share serves them in the order in which they reach it. So a packet
+//! is carried one leg at a time, and waits on an agenda in between.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use muster_node::{Time, Transmit};
+use serde::{Deserialize, Serialize};
+
+use super::radio::{Channel, Mode};
+use super::{Change, Network};
+use crate::agenda::Agenda;
+use crate::dice::Dice;
+use crate::director::Stage;
+use crate::record::PeerIndex;
+use crate::report::RadioUse;
+use crate::scenario::Scenario;
+
+/// Packets in, deliveries out. It has no socket or clock. The simulator has one, and so has each
+/// host of a real run with radios.
+///
+/// After [`Self::send`] or [`Self::handle_timeout`], take every [`Self::poll_delivery`].
+pub struct Ether {
+    network: Network,
+    channels: Vec<Channel>,
+    stations: Vec<Station>,
+    under_way: Agenda<(Leg, Packet)>,
+    deliveries: VecDeque<Delivery>,
+    dice: Dice,
+}
+
+/// A datagram that has left its sender's socket.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Packet {
+    /// Who sent it.
+    pub sender: PeerIndex,
+    /// Its address at the time.
+    pub from: SocketAddr,
+    /// A peer's address, or a group's.
+    pub to: SocketAddr,
+    /// Whose address that is or was, if anybody's.
+    pub receiver: Option<PeerIndex>,
+    /// Whether it was sent to a group. Each copy is addressed to its listener.
+    pub multicast: bool,
+    /// The only peers that a multicast may reach, while its sender is held at a moment.
+    only: Option<Vec<PeerIndex>>,
+    /// The UDP payload.
+    pub bytes: Vec<u8>,
+}
+
+/// One copy of a packet, addressed to one peer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    /// When it arrives, which may lie ahead.
+    pub at: Time,
+    /// Whether it arrives only at the receiver's backhaul, which another host's ether has.
+    pub onward: bool,
+    /// The copy.
+    pub packet: Packet,
+}
+
+#[derive(Default)]
+struct Station {
+    channel: Option<usize>,
+    remote: bool,
+    /// Where it listens, while its process exists.
+    address: Option<SocketAddr>,
+    groups: Vec<SocketAddr>,
+}
+
+/// What a packet does next, with the channel on which it does it.
+#[derive(Clone, Copy)]
+enum Leg {
+    Hold(usize),
+    Transmit(usize),
+    Spread(usize),
+    HaulOut(usize),
+    Cross,
+    HaulIn(usize),
+    Land(usize),
+}
+
+impl Ether {
+    /// The network and radios of `scenario`, with no peer running.
+    pub fn new(scenario: &Scenario, dice: Dice) -> Self {
+        let radio_of = |peer| Station { channel: scenario.radio_of(peer), ..Station::default() };
+        Self {
+            network: Network::new(scenario.network),
+            channels: scenario.radios.iter().cloned().map(Channel::new).collect(),
+            stations: (0..scenario.peers).map(radio_of).collect(),
+            under_way: Agenda::default(),
+            deliveries: VecDeque::new(),
+            dice,
+        }
+    }
+
+    /// Leaves this peer's radio to another host.
+    pub fn set_remote(&mut self, peer: PeerIndex) {
+        self.stations[peer].remote = true;
+    }
+
+    /// A life of the peer begins at this address, or with `None` ends. It has joined no group.
+    pub fn set_running(&mut self, peer: PeerIndex, address: Option<SocketAddr>) {
+        let station = &mut self.stations[peer];
+        (station.address, station.groups) = (address, Vec::new());
+    }
+
+    /// The peer has a new address, on the same radio.
+    pub fn relocate(&mut self, peer: PeerIndex, address: SocketAddr) {
+        self.stations[peer].address.iter_mut().for_each(|old| *old = address);
+    }
+
+    /// Replaces the multicast groups that the peer receives.
+    pub fn set_groups(&mut self, peer: PeerIndex, groups: Vec<SocketAddr>) {
+        self.stations[peer].groups = groups;
+    }
+
+    /// Changes the network or a radio.
+    pub fn apply(&mut self, now: Time, change: &Change) {
+        self.handle_timeout(now);
+        self.network.apply(change);
+        if let Change::Radio(name, retune) = change {
+            let radios = self.channels.iter_mut().map(|channel| &mut channel.radio);
+            for radio in radios.filter(|radio| radio.name == *name) {
+                radio.rates = radio.rates.retuned(retune);
+            }
+        }
+    }
+
+    /// Follows the run, and gives the use of each radio here when the scenario's duration ends.
+    pub fn enter(&mut self, now: Time, stage: Stage) -> Vec<RadioUse> {
+        self.handle_timeout(now);
+        let is_here = |channel: &&mut Channel| {
+            channel.radio.members.iter().all(|peer| !self.stations[peer].remote)
+        };
+        let channels = self.channels.iter_mut().filter(is_here);
+        if stage == Stage::Playing {
+            channels.for_each(|channel| channel.open_account(now));
+            return Vec::new();
+        }
+        channels.filter_map(|channel| channel.close_account(now)).collect()
+    }
+
+    /// Takes a packet from its sender.
+    pub fn send(&mut self, now: Time, packet: Packet) {
+        self.handle_timeout(now);
+        // What is lost further on has still used the uplink.
+        let Some(at) = self.network.leave_uplink(now, packet.sender, packet.bytes.len()) else {
+            return;
+        };
+        match self.stations[packet.sender].channel {
+            Some(on) if packet.multicast => self.under_way.push(at, (Leg::Hold(on), packet)),
+            Some(on) => self.under_way.push(at, (Leg::Transmit(on), packet)),
+            None => self.cross(at, packet, 0.0),
+        }
+    }
+
+    /// Takes a delivery that another host's ether marked as onward.
+    pub fn take_over(&mut self, now: Time, Delivery { at, packet, .. }: Delivery) {
+        let station = packet.receiver.and_then(|receiver| self.stations.get(receiver));
+        if let Some(on) = station.and_then(|station| station.channel) {
+            self.under_way.push(at.max(now), (Leg::HaulIn(on), packet));
+        }
+    }
+
+    /// Carries the packets on that are due, each as of its own time.
+    pub fn handle_timeout(&mut self, now: Time) {
+        while let Some(at) = self.poll_timeout().filter(|at| *at <= now) {
+            let (leg, packet) = self.under_way.pop().expect("it has a time");
+            self.carry(at, leg, packet);
+        }
+    }
+
+    /// When [`Self::handle_timeout`] is next due.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.under_way.next_time()
+    }
+
+    /// The next copy that gets through.
+    pub fn poll_delivery(&mut self) -> Option<Delivery> {
+        self.deliveries.pop_front()
+    }
+
+    fn carry(&mut self, now: Time, leg: Leg, packet: Packet) {
+        let bytes = &packet.bytes;
+        let (at, next) = match leg {
+            Leg::Hold(on) => (Some(self.channels[on].release(now)), Leg::Transmit(on)),
+            Leg::Transmit(on) if packet.multicast => {
+                let channel = &mut self.channels[on];
+                let sent = channel.transmit(now, bytes, Mode::Multicast);
+                (sent.filter(|_| channel.radio.rates.multicast_kbit > 0.0), Leg::Spread(on))
+            }
+            Leg::Transmit(on) => {
+                let near = packet.receiver.filter(|&to| self.stations[to].channel == Some(on));
+                let unanswered = near.is_some_and(|to| {
+                    self.stations[to].address != Some(packet.to)
+                        || self.network.blocks(packet.sender, to)
+                });
+                let mode = if unanswered { Mode::Unanswered } else { Mode::Unicast };
+                let next = if near.is_some() { Leg::Cross } else { Leg::HaulOut(on) };
+                (self.channels[on].transmit(now, bytes, mode), next)
+            }
+            Leg::Spread(on) => return self.spread(now, on, packet),
+            Leg::HaulOut(on) => (self.channels[on].haul(now, bytes, false), Leg::Cross),
+            Leg::Cross => return self.cross(now, packet, 0.0),
+            Leg::HaulIn(on) => (self.channels[on].haul(now, bytes, true), Leg::Land(on)),
+            Leg::Land(on) => {
+                let sent = self.channels[on].transmit(now, bytes, Mode::Unicast);
+                let delivery = sent.map(|at| Delivery { at, onward: false, packet });
+                return self.deliveries.extend(delivery);
+            }
+        };
+        if let Some(at) = at {
+            self.under_way.push(at, (next, packet));
+        }
+    }
+
+    fn spread(&mut self, now: Time, on: usize, mut packet: Packet) {
+        let (radio, only) = (&self.channels[on].radio, packet.only.take());
+        let listens = |&peer: &PeerIndex| {
+            peer != packet.sender
+                && self.stations[peer].groups.contains(&packet.to)
+                && only.as_ref().is_none_or(|only| only.contains(&peer))
+        };
+        let listeners: Vec<_> = radio.members.iter().filter(listens).collect();
+        let loss = radio.rates.multicast_loss;
+        for peer in listeners {
+            if let Some(to) = self.stations[peer].address {
+                self.cross(now, Packet { to, receiver: Some(peer), ..packet.clone() }, loss);
+            }
+        }
+    }
+
+    /// The scenario's `[network]`.
+    fn cross(&mut self, now: Time, packet: Packet, multicast_loss: f64) {
+        let Some(to) = packet.receiver else { return };
+        let (ends, length) = ((packet.sender, to), packet.bytes.len());
+        let [first, second] = self.network.cross(now, ends, length, multicast_loss, &mut self.dice);
+        let Station { channel, remote, .. } = self.stations[to];
+        let enters = channel.filter(|_| channel != self.stations[packet.sender].channel);
+        let second = second.map(|arrival| (arrival, packet.clone()));
+        for (arrival, mut packet) in first.map(|it| (it, packet)).into_iter().chain(second) {
+            arrival.damage(&mut packet.bytes);
+            let (at, onward) = (arrival.at, enters.is_some());
+            match enters {
+                Some(on) if !remote => self.under_way.push(at, (Leg::HaulIn(on), packet)),
+                _ => self.deliveries.push_back(Delivery { at, onward, packet }),
+            }
+        }
+    }
+}
+
+impl Packet {
+    /// A packet from `sender`, with whose address `transmit` names. Of a multicast, only the
+    /// `audience` gets copies, if there is one.
+    pub fn new(
+        (sender, from): (PeerIndex, SocketAddr),
+        Transmit { to, bytes }: Transmit,
+        receiver: Option<PeerIndex>,
+        audience: Option<&[PeerIndex]>,
+    ) -> Self {
+        let multicast = to.ip().is_multicast();
+        let only = audience.filter(|_| multicast).map(<[_]>::to_vec);
+        Self { sender, from, to, receiver, multicast, only, bytes }
+    }
+
+    /// Whether it is for any of the `audience`, where there is one.
+    pub fn may_reach(&self, audience: Option<&[PeerIndex]>) -> bool {
+        let is_for = |peer: &PeerIndex| self.multicast || self.receiver == Some(*peer);
+        audience.is_none_or(|audience| audience.iter().any(is_for))
+    }
+}
