@@ -2,7 +2,7 @@
 
 use std::io;
 
-use muster_node::{CommandError, HomeError, Refusal, StartError, Stopped};
+use muster_node::{CommandError, HomeError, Refusal, StartError, Stopped, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::network::NO_PATH;
@@ -101,6 +101,12 @@ impl From<HomeError> for Failure {
     }
 }
 
+impl From<StoreError> for Failure {
+    fn from(error: StoreError) -> Self {
+        Reason::BadHome.because(error)
+    }
+}
+
 impl From<StartError> for Failure {
     fn from(error: StartError) -> Self {
         match error {
@@ -111,7 +117,7 @@ impl From<StartError> for Failure {
             }
             StartError::Listen(..) => Reason::BadAddress.because(error),
             StartError::Home(error) => error.into(),
-            StartError::Store(_) => Reason::BadHome.because(error),
+            StartError::Store(error) => error.into(),
             StartError::System(_) => Reason::Other.because(error),
         }
     }

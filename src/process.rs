@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{process, thread};
 
-use muster_node::{Handle, Home, HomeError, Kind, Name, Node};
+use muster_node::{Handle, Home, HomeError, Kind, Name, Node, read_setting, save_setting};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -30,7 +30,7 @@ const LINGER: Duration = Duration::from_millis(250);
 pub fn run(home: &Path, start: Start, request: Request, mut output: Output) -> Result<(), Failure> {
     start.sound.check(start.audio)?;
     let (wants_page, wants_terminal) = (start.wants_page(), start.wants_terminal());
-    let mut home = match Home::open(home) {
+    let home = match Home::open(home) {
         // Files belong to the process that names them, so those cannot be handed over.
         Err(in_use @ HomeError::InUse(_)) if start.sound.kind() == Kind::Person => {
             return hand_over(home, request, in_use.into(), &mut output);
@@ -42,14 +42,17 @@ pub fn run(home: &Path, start: Start, request: Request, mut output: Output) -> R
         Reason::BadHome.because(format!("cannot open a socket in {:?}: {error}", home.path()))
     })?;
     let on_card = home.card().map(|card| card.credential().name.clone());
-    let name = on_card.or(start.name).or_else(|| home.recall(NAME)).unwrap_or_else(login_name);
+    let mut damaged = Vec::new();
+    let last_name =
+        || read_setting(home.path(), NAME).map_err(|it| damaged.push(it)).ok()??.parse().ok();
+    let name = on_card.or(start.name).or_else(last_name).unwrap_or_else(login_name);
     // A full disk must not keep anybody from talking.
-    let _ = home.remember(NAME, &name);
+    let _ = save_setting(home.path(), NAME, name.as_str());
 
     let (finished, farewell) = mpsc::channel();
     let kind = start.sound.kind();
     let sound = (start.audio == Audio::Voice).then(|| Sound::new(start.sound));
-    let (log, standby) = (Log::start(home.path())?, Standby::new(&mut home));
+    let (log, standby) = (Log::start(home.path())?, Standby::new(&home, &mut damaged));
     let session = Session::new(
         name.clone(),
         home.identity().device(),
@@ -86,6 +89,10 @@ pub fn run(home: &Path, start: Start, request: Request, mut output: Output) -> R
     });
     let (address, lost) = (node.address(), node.lost_calls().to_vec());
     node.handle().call(move |session, cx| session.begin(cx, address, &lost, request, sink))?;
+    for damage in damaged {
+        let file = damage.0.display().to_string();
+        node.handle().post(|session, _| session.announce(Report::SettingLost { file }));
+    }
     sound.iter().for_each(|sound| sound.start(node.handle().clone()));
     if wants_page && let Err(failure) = screens.open_page() {
         node.handle().post(|session, _| session.announce(Report::NoPage(failure)));

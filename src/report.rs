@@ -91,6 +91,10 @@ pub enum Report {
     RecordLost {
         call: String,
     },
+    /// A setting was damaged, and is not used.
+    SettingLost {
+        file: String,
+    },
     /// Nobody answered in a saved call, so a new one is started beside it.
     NoAnswer {
         call: String,

@@ -116,6 +116,11 @@ impl Narrator {
                 (call, "Hung up: the other person has been out of touch for a minute.".into())
             }
             Report::Ended { call, .. } => (call, "Hung up.".into()),
+            Report::SettingLost { file } => {
+                return Some(format!(
+                    "The setting {file:?} was damaged. Check your name and channels with `muster status`."
+                ));
+            }
             Report::RecordLost { call } => {
                 (call, "A saved call was damaged. To go back into it, ask for a ticket.".into())
             }

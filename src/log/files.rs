@@ -213,6 +213,22 @@ mod tests {
     }
 
     #[test]
+    fn a_flipped_byte_is_noticed_or_harmless() {
+        let home = tempfile::tempdir().unwrap();
+        let spoke = Line { entry: Entry::Spoke { device: "ab".into(), ms: 1_234 }, ..line(1) };
+        Tail::open(home.path()).unwrap().add(&spoke).unwrap();
+        let (_, path) = numbered(&home.path().join(FOLDER)).unwrap().remove(0);
+        let whole = fs::read(&path).unwrap();
+        for bit in 0..8 * whole.len() {
+            let mut flipped = whole.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, flipped).unwrap();
+            let read = Reading::of_home(home.path()).ok().filter(|it| it.damaged.is_empty());
+            assert!(read.is_none_or(|it| text(&it.lines) == text(&[&spoke])), "bit {bit}");
+        }
+    }
+
+    #[test]
     fn a_line_that_a_crash_tore_is_dropped() {
         let home = tempfile::tempdir().unwrap();
         let mut tail = Tail::open(home.path()).unwrap();

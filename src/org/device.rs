@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 pub fn init(path: &Path, words: &[String], replace: bool) -> Result<News, Failure> {
     let card: Card = files::read_words(words, Reason::BadCard)?.parse().map_err(bad_card)?;
-    if Home::peek_notices(path).iter().any(|notice| notice.device == card.credential().device) {
+    if Home::peek_notices(path)?.iter().any(|notice| notice.device == card.credential().device) {
         return Err(muster_node::Refusal::Revoked.into());
     }
     match Home::open(path) {
@@ -41,7 +41,7 @@ pub fn init(path: &Path, words: &[String], replace: bool) -> Result<News, Failur
 /// replacement card needs no leave, and nor does a home with nothing to lose.
 fn make_way(home: &Home, card: &Card, replace: bool) -> Result<(), Failure> {
     let mut store = Store::new(home.calls()?);
-    let calls = store.load().map_err(|error| Reason::BadHome.because(error))?;
+    let calls = store.load()?;
     let (held, new) = (home.card().map(Card::credential), card.credential());
     let same_holder = held.filter(|held| {
         (held.organisation, held.callsign.folded()) == (new.organisation, new.callsign.folded())
@@ -73,7 +73,9 @@ pub fn take_notices(path: &Path, words: &[String]) -> Result<News, Failure> {
     }
     let new = hold(path, &notices)?;
     match (problems.first(), notices.len()) {
-        (None, _) => Ok(News::NoticesTaken { new, held: held(path, &card).summary().count.into() }),
+        (None, _) => {
+            Ok(News::NoticesTaken { new, held: held(path, &card)?.summary().count.into() })
+        }
         (Some(problem), 0) => Err(Reason::BadNotice.because(problem)),
         (Some(problem), taken) => Err(Reason::BadNotice.because(format!(
             "{taken} of {} notices were taken; of the first that was not, {problem}",
@@ -83,7 +85,7 @@ pub fn take_notices(path: &Path, words: &[String]) -> Result<News, Failure> {
 }
 
 pub fn list_notices(path: &Path) -> Result<News, Failure> {
-    let notices = held(path, &own_card(path)?).iter().map(Disowned::of).collect();
+    let notices = held(path, &own_card(path)?)?.iter().map(Disowned::of).collect();
     Ok(News::Notices { notices })
 }
 
@@ -93,7 +95,7 @@ pub fn hold(path: &Path, notices: &[Notice]) -> Result<Vec<Disowned>, Failure> {
     if notices.iter().any(|notice| notice.organisation != card.organisation()) {
         return Err(Reason::BadNotice.because("the notice is another organisation's"));
     }
-    let mut all = held(path, &card);
+    let mut all = held(path, &card)?;
     let new: Vec<_> = notices.iter().filter(|it| all.insert((*it).clone())).cloned().collect();
     match Home::open(path) {
         Ok(home) => Store::new(home.calls()?).keep(&new)?,
@@ -109,7 +111,7 @@ fn hand_to_peer(path: &Path, card: &Card, notices: &[Notice]) -> Result<(), Fail
     }
     let deadline = Instant::now() + PATIENCE;
     loop {
-        let saved = held(path, card);
+        let saved = held(path, card)?;
         if notices.iter().all(|notice| saved.revokes(&notice.device)) {
             return Ok(());
         } else if Instant::now() > deadline {
@@ -120,11 +122,9 @@ fn hand_to_peer(path: &Path, card: &Card, notices: &[Notice]) -> Result<(), Fail
     }
 }
 
-fn held(path: &Path, card: &Card) -> Notices {
-    Home::peek_notices(path)
-        .into_iter()
-        .filter(|it| it.organisation == card.organisation())
-        .collect()
+fn held(path: &Path, card: &Card) -> Result<Notices, Failure> {
+    let saved = Home::peek_notices(path)?.into_iter();
+    Ok(saved.filter(|it| it.organisation == card.organisation()).collect())
 }
 
 fn own_card(path: &Path) -> Result<Card, Failure> {

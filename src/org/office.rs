@@ -15,6 +15,7 @@ use crate::names::MIN_ID;
 
 const FOLDER: &str = "organisation";
 const REGISTER: &str = "register";
+const WARNING: &str = "A Muster organisation. Whoever has this file can make and revoke its cards.";
 
 /// One command at a time has it open. A peer may run on the same home meanwhile.
 pub struct Office {
@@ -47,15 +48,18 @@ impl Office {
              `muster org restore FILE` brings one back"
         )))?;
         // A key from an old backup learns here what was revoked since.
-        muster_node::Home::peek_notices(home).iter().for_each(|notice| register.recall(notice));
+        muster_node::Home::peek_notices(home)?.iter().for_each(|notice| register.recall(notice));
         Ok(Self { register, cabinet })
     }
 
     /// Adds a backup to what the home has, so an old one takes nothing away.
     pub fn restore(home: &Path, file: &Path) -> Result<News, Failure> {
-        let backup: Register = files::read(file, Reason::NoOrganisation)?
-            .parse()
-            .map_err(|error| Reason::NoOrganisation.because(format!("{file:?}: {error}")))?;
+        let text = files::read(file, Reason::NoOrganisation)?;
+        // Somebody who means to restore the key alone gives just its line.
+        let backup =
+            if text.contains(WARNING) { Register::read_whole(&text) } else { text.parse() };
+        let backup =
+            backup.map_err(|error| Reason::NoOrganisation.because(format!("{file:?}: {error}")))?;
         let cabinet = Cabinet::open(home)?;
         let register = match cabinet.read()? {
             Some(held) if held.authority().id() != backup.authority().id() => {
@@ -130,8 +134,7 @@ impl Office {
     }
 
     fn text(&self) -> String {
-        let warning = "A Muster organisation. Whoever has this file can make and revoke its cards.";
-        format!("{warning}\n\n{}", *self.register.text())
+        format!("{WARNING}\n\n{}", *self.register.text())
     }
 
     /// The card that `who` means. It never guesses between two that are valid.
@@ -187,7 +190,8 @@ impl Cabinet {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             bytes => bytes.map_err(|error| unusable(&self.home, error))?,
         };
-        String::from_utf8_lossy(&text).parse().map(Some).map_err(|error| match error {
+        Register::read_whole(&String::from_utf8_lossy(&text)).map(Some).map_err(|error| match error
+        {
             PaperError::Version(_) => HomeError::Version(path).into(),
             _ => Reason::NoOrganisation.because(format!(
                 "{path:?} is damaged: move it away, and run `muster org restore` on a backup"

@@ -174,6 +174,7 @@ fn is_news(report: &Report) -> bool {
             Report::NoPage(_)
                 | Report::OtherVersion { .. }
                 | Report::RecordLost { .. }
+                | Report::SettingLost { .. }
                 | Report::NoAnswer { .. }
                 | Report::TurnedAway { .. }
         ),

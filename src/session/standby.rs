@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use muster_node::{Channel, Context, Disk, Folder, Home, Opening, Time};
+use muster_node::{
+    Channel, Context, DamagedSetting, Home, Opening, Time, read_setting, save_setting,
+};
 
 use super::Session;
 use super::call::Call;
@@ -28,9 +30,15 @@ pub struct Standby {
 }
 
 impl Standby {
-    pub fn new(home: &mut Home) -> Self {
-        let left = home.recall::<String>(LEFT).unwrap_or_default();
-        let left = left.lines().filter_map(|line| line.parse().ok()).collect();
+    /// If the list is damaged, it stays out of every channel: any of them may have been left.
+    pub fn new(home: &Home, damaged: &mut Vec<DamagedSetting>) -> Self {
+        let left = match read_setting(home.path(), LEFT) {
+            Ok(list) => list.iter().flat_map(|it| it.lines()).flat_map(str::parse).collect(),
+            Err(damage) => {
+                damaged.push(damage);
+                home.card().iter().flat_map(|card| card.channels()).cloned().collect()
+            }
+        };
         Self { home: home.path().to_owned(), left, asked: BTreeMap::new(), saving: None }
     }
 
@@ -40,7 +48,7 @@ impl Standby {
         let write = move || {
             earlier.map(JoinHandle::join);
             // On a full disk the choice lasts until the next start.
-            let _ = Folder::open(home).and_then(|mut home| home.replace(LEFT, lines.as_bytes()));
+            let _ = save_setting(&home, LEFT, &lines);
         };
         self.saving = thread::Builder::new().spawn(write).ok();
     }

@@ -3,6 +3,7 @@
 mod bad_input;
 mod calls;
 mod channels;
+mod damage;
 mod log;
 mod networks;
 mod organisation;

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::support::{Device, Process, eventually};
 
-/// Ann's home and Bob's, as format 1 has them. They stay as they are for as long as it is read.
+/// Homes as format 1 has them. They stay as they are for as long as it is read.
 /// Their keys were made for these tests, and guard nothing.
 const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/1");
 /// Where the homes of today's format go when it is released.
@@ -38,7 +38,7 @@ fn copy(from: &Path, to: &Path) {
 }
 
 /// A copy of a saved home, less the addresses: those ports may be another test's by now.
-fn saved(name: &'static str) -> Device {
+pub fn saved(name: &'static str) -> Device {
     let device = Device::new(name);
     copy(&Path::new(SAVED).join(name), &device.home);
     assert!(!muster_node::remembered(&device.home).is_empty());
@@ -118,6 +118,37 @@ fn the_saved_homes_open_whole() {
     // A hang-up leaves no record, old or new, to bring the call back.
     bob.ask(&["leave"]);
     eventually(|| files(&bob.home).keys().all(|path| !text(path).ends_with(".call")).then_some(()));
+}
+
+/// On their channel, Eve was expelled, Gus left, and Fay died and was dropped. Cat then let Dan
+/// into a call that asks, and cancelled its tickets. `Cat.audit` is what the release made of her log.
+#[test]
+fn a_team_that_upgrades_finds_itself_again_and_keeps_its_log() {
+    let [cat, dan, fay] = ["Cat", "Dan", "Fay"].map(saved);
+    let audit = fs::read_to_string(Path::new(SAVED).join("Cat.audit")).unwrap();
+    assert_eq!(cat.words(&["log", "--verify", "--json"]), audit);
+    let export = cat.words(&["log", "--export"]);
+    let file = cat.home.with_file_name("export");
+    for link in export.lines().skip(2).take(6) {
+        let (start, end) = link.split_at(link.len() - 20);
+        let forged =
+            format!("{start}{}{}", if end.starts_with('A') { 'B' } else { 'A' }, &end[1..]);
+        fs::write(&file, export.replace(link, &forged)).unwrap();
+        cat.run(&["log", "--verify", text(&file)]).fails(50, "bad_log");
+    }
+
+    let (_cats, address) = cat.up(&[]);
+    let _others = [&dan, &fay].map(|device| device.up(&["--via", &address]));
+    let sizes = || {
+        let status = dan.ask(&["status"]);
+        let calls = status["calls"].as_array().unwrap().iter();
+        let size = |view: &serde_json::Value| {
+            Some((view["call_name"].as_str()?.to_owned(), view["members"].as_array()?.len()))
+        };
+        calls.filter_map(size).collect::<BTreeMap<_, _>>()
+    };
+    let whole = BTreeMap::from([("Asked".to_owned(), 2), ("MED-1".to_owned(), 3)]);
+    eventually(|| (sizes() == whole).then_some(()));
 }
 
 #[test]

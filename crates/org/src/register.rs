@@ -89,6 +89,17 @@ impl Register {
         let lists = (self.issued().collect::<Vec<_>>(), self.notices.iter().collect::<Vec<_>>());
         Zeroizing::new([&self.authority.text(), "\n", &armour::write(KIND, &lists), "\n"].concat())
     }
+
+    /// Reads all that [`Self::text`] wrote. Lists that are gone would bring revoked cards back.
+    pub fn read_whole(text: &str) -> Result<Self, PaperError> {
+        let authority = text.parse()?;
+        let (issued, notices): (Vec<Entry>, Vec<Notice>) = match armour::read(KIND, text) {
+            Err(PaperError::Missing(kind)) => return Err(PaperError::Damaged(kind)),
+            lists => lists?,
+        };
+        let issued = issued.into_iter().map(|entry| (entry.device, entry)).collect();
+        Ok(Self { authority, issued, notices: notices.into_iter().collect() })
+    }
 }
 
 /// The key alone will do: enrolling the roster again fills the list of cards.
@@ -96,12 +107,9 @@ impl FromStr for Register {
     type Err = PaperError;
 
     fn from_str(text: &str) -> Result<Self, PaperError> {
-        let authority = text.parse()?;
-        let (issued, notices): (Vec<Entry>, Vec<Notice>) = match armour::read(KIND, text) {
-            Err(PaperError::Missing(_)) => Default::default(),
-            lists => lists?,
-        };
-        let issued = issued.into_iter().map(|entry| (entry.device, entry)).collect();
-        Ok(Self { authority, issued, notices: notices.into_iter().collect() })
+        match armour::read::<(Vec<Entry>, Vec<Notice>)>(KIND, text) {
+            Err(PaperError::Missing(_)) => Ok(Self::new(text.parse()?)),
+            _ => Self::read_whole(text),
+        }
     }
 }

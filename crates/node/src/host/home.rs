@@ -3,18 +3,18 @@
 use std::fs::{File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
 
 use data_encoding::HEXLOWER;
 use zeroize::Zeroizing;
 
-use crate::store::notices;
-use crate::{Card, Disk, Folder, Identity, Notice, PaperError, fresh_random};
+use super::settings;
+use crate::store::notices::NOTICES;
+use crate::{Card, Disk, Folder, Identity, Notice, PaperError, StoreError, fresh_random};
 
 const CALLS: &str = "calls";
 const CARD: &str = "card";
 /// The version of the home as a whole. It speaks for the files that have no room for their own:
-/// the settings, the addresses and the tombstones. It rises whenever any file's does.
+/// the settings and the addresses. It rises whenever any file's does.
 const FORMAT: &str = "format";
 const FORMAT_LABEL: &str = "muster-home ";
 const FORMAT_VERSION: u32 = 2;
@@ -79,8 +79,8 @@ impl Home {
     }
 
     /// The same for the notices that it has saved.
-    pub fn peek_notices(path: &Path) -> Vec<Notice> {
-        notices::parse(&std::fs::read(path.join(CALLS).join(notices::FILE)).unwrap_or_default())
+    pub fn peek_notices(path: &Path) -> Result<Vec<Notice>, StoreError> {
+        NOTICES.peek(|file| std::fs::read(path.join(CALLS).join(file)))
     }
 
     fn open_with(path: &Path, new_card: Option<&Card>) -> Result<Self, HomeError> {
@@ -108,8 +108,8 @@ impl Home {
             }
             (None, Err(error)) => return Err(failed(error)),
         };
-        if !current {
-            // A full disk must not keep anybody from talking.
+        // A full disk must not keep anybody from talking. The next start tries again.
+        if !current && settings::upgrade(path).is_ok() {
             _ = std::fs::write(path.join(FORMAT), format!("{FORMAT_LABEL}{FORMAT_VERSION}\n"));
         }
         Ok(Self { folder, identity, card, lock })
@@ -134,20 +134,6 @@ impl Home {
     pub fn calls(&self) -> Result<Folder, HomeError> {
         let path = self.path().join(CALLS);
         Folder::open(&path).map_err(|error| HomeError::Io(path, error))
-    }
-
-    /// A setting that [`Self::remember`] saved, if it still makes sense.
-    pub fn recall<T: FromStr>(&mut self, setting: &str) -> Option<T> {
-        str::from_utf8(&self.folder.read(setting).ok()?).ok()?.trim().parse().ok()
-    }
-
-    /// Saves a setting, as a line of text in a file of that name.
-    pub fn remember(&mut self, setting: &str, value: impl ToString) -> io::Result<()> {
-        let line = value.to_string() + "\n";
-        if self.folder.read(setting).is_ok_and(|saved| saved == line.as_bytes()) {
-            return Ok(());
-        }
-        self.folder.replace(setting, line.as_bytes())
     }
 }
 

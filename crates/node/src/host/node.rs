@@ -82,7 +82,7 @@ impl<A: App + Send> Node<A> {
     /// Like [`Self::start`], for a peer that others should see marked as a recorder or gateway.
     pub fn start_as(
         kind: Kind,
-        mut home: Home,
+        home: Home,
         name: Name,
         listen: Option<SocketAddr>,
         app: A,
@@ -105,7 +105,7 @@ impl<A: App + Send> Node<A> {
         let mut store = Store::new(home.calls()?);
         let lost = store.restore(&mut peer, now())?;
         // A full disk must not keep anybody from talking.
-        let _ = home.remember(PORT, address.port());
+        let _ = save_setting(home.path(), PORT, &address.port().to_string());
 
         let (address_book, keeper) = address_book::keep(home.path())?;
         let (started, handle) = mpsc::sync_channel(1);
@@ -185,9 +185,9 @@ pub fn try_port(home: &Path, listen: Option<SocketAddr>) -> Result<SocketAddr, S
 }
 
 fn open(home: &Path, listen: Option<SocketAddr>) -> Result<Port, StartError> {
-    let last_port = std::fs::read_to_string(home.join(PORT)).ok();
-    let open =
-        |address| open_port(address, last_port.as_ref().and_then(|it| it.trim().parse().ok()));
+    // It is only a hint, so one that is damaged is like none.
+    let last_port = read_setting(home, PORT).ok().flatten();
+    let open = |address| open_port(address, last_port.as_ref().and_then(|it| it.parse().ok()));
     listen.map_or_else(|| open_anywhere(|ip| open((ip, 0).into())), open)
 }
 

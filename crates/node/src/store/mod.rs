@@ -3,6 +3,7 @@
 mod disk;
 mod ended;
 mod format;
+mod ledger;
 pub(crate) mod notices;
 mod upgrade;
 
@@ -26,8 +27,8 @@ pub struct Store<D> {
     disk: D,
     /// The records that can be appended to: all before each tail is known to be synced.
     tails: BTreeMap<CallId, Tail>,
-    /// The text of the notices that have yet to be written.
-    unkept: String,
+    /// The notices that have yet to be written.
+    unkept: Vec<crate::Notice>,
     /// For each successor that has yet to be saved, the call of format 1 that it carries on.
     superseded: BTreeMap<CallId, CallId>,
 }
@@ -59,7 +60,7 @@ pub enum Change {
 pub enum StoreError {
     /// A record is in another release's format. Nothing has been changed.
     #[error(
-        "the saved call {file} has format {found}, and this version of Muster reads format {}: \
+        "the home's calls/{file} has format {found}, and this version of Muster reads format {}: \
          run the version that wrote it, or use another home",
         format::VERSION
     )]
@@ -69,6 +70,12 @@ pub enum StoreError {
         /// Its format.
         found: u32,
     },
+    /// No whole copy is left of a list of those to keep out. Nothing has been changed.
+    #[error(
+        "the home's calls/{0} is damaged, so this device no longer knows whom to keep out: restore \
+         the home from a copy, or move calls/{0} and calls/{0}.copy away to go on without them"
+    )]
+    Damaged(&'static str),
     /// The disk refused.
     #[error("cannot read the saved calls: {0}")]
     Io(#[from] io::Error),
@@ -77,13 +84,13 @@ pub enum StoreError {
 impl<D: Disk> Store<D> {
     /// A store over `disk`. Call [`Self::restore`] or [`Self::load`] before anything else.
     pub fn new(disk: D) -> Self {
-        Self { disk, tails: BTreeMap::new(), unkept: String::new(), superseded: BTreeMap::new() }
+        Self { disk, tails: BTreeMap::new(), unkept: Vec::new(), superseded: BTreeMap::new() }
     }
 
     /// Gives `peer` its notices, returns it to each saved call, and names the calls whose records were damaged.
     pub fn restore(&mut self, peer: &mut Peer, now: Time) -> Result<Vec<CallId>, StoreError> {
         self.tombstones()?.iter().for_each(|ended| peer.recall(ended.call, ended.horizon));
-        peer.restore_notices(notices::parse(&self.notices_file()?));
+        peer.restore_notices(notices::NOTICES.load(&mut self.disk)?);
         let (mut lost, mut old) = (Vec::new(), Vec::new());
         for Record { call, entries, outdated } in self.load()? {
             let restored = entries.and_then(|entries| match outdated {
@@ -127,7 +134,9 @@ impl<D: Disk> Store<D> {
     /// Makes `write` durable. After a failure, only a replacement can succeed.
     pub fn save(&mut self, call: CallId, write: &Write) -> io::Result<()> {
         let tail = match (write, self.tails.remove(&call)) {
-            (Write::Append(entry), Some(tail)) => self.append(call, tail, entry)?,
+            (Write::Append(entry), Some(tail)) => {
+                append(&mut self.disk, &file_name(call, RECORD), tail, entry)?
+            }
             (Write::Append(_), None) if self.disk.list()?.contains(&file_name(call, RECORD)) => {
                 return Err(io::Error::other("the record must be replaced after a failed write"));
             }
@@ -184,18 +193,6 @@ impl<D: Disk> Store<D> {
         Ok(found)
     }
 
-    fn append(&mut self, call: CallId, mut tail: Tail, entry: &[u8]) -> io::Result<Tail> {
-        let file = file_name(call, RECORD);
-        let (at, bytes) = tail.append(entry);
-        self.disk.write(&file, at, &bytes)?;
-        self.disk.sync(&file)?;
-        // The mark must never be ahead of the data, so it follows the sync. The entry is durable
-        // whether or not the mark is written.
-        let (at, mark) = tail.mark();
-        let _ = self.disk.write(&file, at, &mark);
-        Ok(tail)
-    }
-
     fn replace(&mut self, call: CallId, entry: &[u8]) -> io::Result<Tail> {
         let (bytes, tail) = format::create(call, entry);
         self.disk.replace(&file_name(call, RECORD), &bytes)?;
@@ -207,6 +204,17 @@ impl<D: Disk> Store<D> {
         self.tails.remove(&call);
         let _ = self.disk.rename(&file_name(call, RECORD), &file_name(call, DAMAGED));
     }
+}
+
+fn append(disk: &mut impl Disk, file: &str, mut tail: Tail, entry: &[u8]) -> io::Result<Tail> {
+    let (at, bytes) = tail.append(entry);
+    disk.write(file, at, &bytes)?;
+    disk.sync(file)?;
+    // The mark must never be ahead of the data, so it follows the sync. The entry is durable
+    // whether or not the mark is written.
+    let (at, mark) = tail.mark();
+    let _ = disk.write(file, at, &mark);
+    Ok(tail)
 }
 
 fn file_name(call: CallId, kind: &str) -> String {

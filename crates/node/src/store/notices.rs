@@ -1,37 +1,34 @@
-//! The notices that a device holds: a file of text that only grows.
-//!
-//! Each notice has its own checksum, so a torn write loses only itself, and other members give
-//! that one back.
+//! The notices that a device holds.
 
 use std::io;
 
+use super::ledger::Ledger;
 use super::{Disk, Store};
 use crate::Notice;
 
-pub(crate) const FILE: &str = "notices";
+pub(crate) const NOTICES: Ledger<Notice> =
+    Ledger { files: ["notices.copy", "notices"], first_format: lines };
 
 impl<D: Disk> Store<D> {
     /// Makes notices durable, and any that an earlier call could not.
     pub fn keep(&mut self, notices: &[Notice]) -> io::Result<()> {
-        self.unkept.extend(notices.iter().map(|notice| format!("\n{}", notice.text())));
+        self.unkept.extend_from_slice(notices);
         if !self.unkept.is_empty() {
-            let end = self.notices_file()?.len() as u64;
-            self.disk.write(FILE, end, self.unkept.as_bytes())?;
-            self.disk.sync(FILE)?;
-            self.disk.sync_folder()?;
+            NOTICES.add(&mut self.disk, &self.unkept)?;
             self.unkept.clear();
         }
         Ok(())
     }
-
-    pub(super) fn notices_file(&mut self) -> io::Result<Vec<u8>> {
-        match self.disk.read(FILE) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            file => file,
-        }
-    }
 }
 
-pub(crate) fn parse(file: &[u8]) -> Vec<Notice> {
-    Notice::find_all(&String::from_utf8_lossy(file)).into_iter().flatten().collect()
+/// A line break before each notice. A write that failed left the start of one, and was repeated.
+fn lines(file: &[u8]) -> Option<Vec<Notice>> {
+    let text = str::from_utf8(file).ok()?;
+    let notices: Vec<_> = Notice::find_all(text).into_iter().flatten().collect();
+    let whole: std::collections::BTreeSet<_> = notices.iter().map(Notice::text).collect();
+    let is_whole = |line: &str| {
+        line.is_empty()
+            || whole.range(line.to_owned()..).next().is_some_and(|it| it.starts_with(line))
+    };
+    text.lines().all(is_whole).then_some(notices)
 }

@@ -1,5 +1,7 @@
 //! Records under power loss, full disks and rot.
 
+mod saved;
+
 use std::collections::BTreeMap;
 use std::io;
 

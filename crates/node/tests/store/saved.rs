@@ -1,0 +1,129 @@
+//! What format 1 saved: its upgrade under power loss, and damage before and after it.
+
+use std::path::{Path, PathBuf};
+
+use muster_node::{
+    Action, Card, Config, Disk, Folder, Home, Peer, Random, Store, StoreError, Time,
+};
+
+use crate::Memory;
+
+/// For each call: its name, how many belong to it, and how many it bars.
+type Calls = Vec<(String, usize, usize)>;
+
+fn home(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/saved/1").join(name)
+}
+
+fn saved(name: &str) -> (Card, Memory) {
+    let (mut folder, mut disk) =
+        (Folder::open(home(name).join("calls")).unwrap(), Memory::default());
+    for file in folder.list().unwrap() {
+        disk.replace(&file, &folder.read(&file).unwrap()).unwrap();
+    }
+    (Home::peek_card(&home(name)).unwrap().unwrap(), disk)
+}
+
+/// Starts a peer on `store`, and lets it save. Gives its calls, unless one is reported lost.
+fn start(
+    card: &Card,
+    store: &mut Store<Memory>,
+    seed: u8,
+) -> Result<(Peer, Option<Calls>), StoreError> {
+    let (now, mut peer) = (
+        Time::default(),
+        Peer::new(Config {
+            identity: card.identity().clone(),
+            card: Some(card.clone()),
+            name: "Unused".parse().unwrap(),
+            kind: Default::default(),
+            random: Random::from_seed([seed; 32]),
+            addresses: Vec::new(),
+            probe: Default::default(),
+        }),
+    );
+    let lost = store.restore(&mut peer, now)?;
+    while let Some(action) = peer.poll_action(now) {
+        if let Action::Save(call, write) = action {
+            peer.handle_saved(now, call, store.save(call, &write).is_ok());
+        }
+    }
+    let views = peer.status(now).into_iter().filter_map(|call| call.view);
+    let calls = views.map(|it| (it.charter.name.to_string(), 1 + it.absent.len(), it.barred.len()));
+    let mut calls: Calls = calls.collect();
+    calls.sort();
+    Ok((peer, lost.is_empty().then_some(calls)))
+}
+
+#[test]
+fn an_upgrade_that_loses_power_at_any_step_leaves_each_call_once() {
+    // On the channel, Eve was expelled, Gus left and Fay was dropped.
+    let whole = vec![("Asked".to_owned(), 2, 0), ("MED-1".to_owned(), 3, 1)];
+    for (steps, seed) in (0..40).flat_map(|steps| (0..4).map(move |seed| (steps, seed))) {
+        let (card, disk) = saved("Cat");
+        let mut store = Store::new(Memory { steps_left: Some(steps), ..disk });
+        start(&card, &mut store, 1).unwrap();
+        let mut store =
+            Store::new(store.into_disk().after_power_loss(&mut Random::from_seed([seed; 32])));
+        assert_eq!(start(&card, &mut store, 2).unwrap().1, Some(whole.clone()), "{steps} steps");
+        assert!(store.load().unwrap().iter().all(|record| !record.outdated), "{steps} steps");
+    }
+}
+
+/// The file with each byte flipped, and cut to each length. Its padding is left alone.
+fn damaged(file: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    (0..=file.iter().rposition(|byte| *byte != 0).unwrap()).flat_map(|at| {
+        let mut flipped = file.to_vec();
+        flipped[at] ^= 1 << (at % 8);
+        [flipped, file[..at].to_vec()]
+    })
+}
+
+/// How many notices a peer starts with from just these files.
+fn notices(card: &Card, files: &[(&str, &[u8])]) -> Result<(usize, Memory), StoreError> {
+    let mut store = Store::new(Memory::default());
+    files.iter().for_each(|(name, bytes)| store.disk().replace(name, bytes).unwrap());
+    let held = start(card, &mut store, 1)?.0.notices().iter().count();
+    Ok((held, store.into_disk()))
+}
+
+#[test]
+fn damage_to_one_copy_of_the_notices_is_mended_and_to_both_is_refused() {
+    let (card, mut disk) = saved("Ann");
+    let (_, mut disk) = notices(&card, &[("notices", &disk.read("notices").unwrap())]).unwrap();
+    let whole = disk.read("notices").unwrap();
+    for (one, other) in [("notices", "notices.copy"), ("notices.copy", "notices")] {
+        for bad in damaged(&whole) {
+            let (held, mut mended) = notices(&card, &[(one, &bad), (other, &whole)]).unwrap();
+            let (after, _) = notices(&card, &[(one, &mended.read(one).unwrap())]).unwrap();
+            assert_eq!((held, after), (1, 1));
+            let both = notices(&card, &[(one, &bad), (other, &bad)]).map(|(held, _)| held);
+            assert!(matches!(both, Ok(1) | Err(StoreError::Damaged("notices"))), "{both:?}");
+        }
+    }
+}
+
+#[test]
+fn damage_to_the_notices_of_format_1_is_refused() {
+    let (card, mut disk) = saved("Ann");
+    let whole = disk.read("notices").unwrap();
+    // That format cannot tell a file that is cut between two notices from a whole one.
+    for bad in damaged(&whole).filter(|bad| bad.len() > 1) {
+        let held = notices(&card, &[("notices", &bad)]).map(|(held, _)| held);
+        assert!(matches!(held, Err(StoreError::Damaged("notices"))), "{held:?}");
+    }
+    let repeated = [&whole[..50], &whole].concat();
+    assert_eq!(notices(&card, &[("notices", &repeated)]).unwrap().0, 1);
+}
+
+#[test]
+fn a_damaged_record_of_format_1_is_reported_or_whole() {
+    let (card, mut disk) = saved("Ann");
+    let name = disk.list().unwrap().into_iter().find(|name| name.ends_with(".call")).unwrap();
+    for bad in damaged(&disk.read(&name).unwrap()) {
+        let mut store = Store::new(Memory::default());
+        store.disk().replace(&name, &bad).unwrap();
+        let calls = start(&card, &mut store, 1).unwrap().1;
+        assert!(calls.is_none_or(|calls| calls == [("Saved".to_owned(), 2, 0)]));
+    }
+}

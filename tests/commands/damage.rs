@@ -1,0 +1,70 @@
+//! Damage to the small files of a home. The records and the notices have tests beside the store.
+
+use std::fs;
+
+use muster_node::{Home, Register, read_setting};
+
+use crate::saved_homes::saved;
+use crate::support::Device;
+
+/// Flips each byte of `file`, and cuts it to each length. `read` must then refuse, or give what
+/// it gave before.
+fn is_refused_or_whole(device: &Device, file: &str, read: impl Fn() -> Option<String>) {
+    drop(Home::open(&device.home).unwrap());
+    let path = device.home.join(file);
+    let (whole, before) = (fs::read(&path).unwrap(), read().unwrap());
+    for at in 0..whole.len() {
+        let mut flipped = whole.clone();
+        flipped[at] ^= 1 << (at % 8);
+        for bad in [&flipped, &whole[..at]] {
+            fs::write(&path, bad).unwrap();
+            assert!(read().is_none_or(|after| after == before), "{file}, byte {at}");
+        }
+    }
+    fs::write(path, whole).unwrap();
+}
+
+#[test]
+fn no_damage_changes_who_a_device_is_or_what_it_has_set() {
+    let [ann, bob] = ["Ann", "Bob"].map(saved);
+    for (device, file) in [(&ann, "card"), (&bob, "identity"), (&bob, "format")] {
+        let who =
+            |home: Home| format!("{:?} {:?}", home.identity(), home.card().map(|it| it.text()));
+        is_refused_or_whole(device, file, || Home::open(&device.home).ok().map(who));
+    }
+    for setting in ["name", "left-channels"] {
+        let read = || read_setting(&ann.home, setting).ok().map(Option::unwrap_or_default);
+        is_refused_or_whole(&ann, setting, read);
+    }
+    is_refused_or_whole(&ann, "organisation/register", || {
+        let bytes = fs::read(ann.home.join("organisation/register")).unwrap();
+        Some(Register::read_whole(&String::from_utf8_lossy(&bytes)).ok()?.text().to_string())
+    });
+}
+
+#[test]
+fn the_person_is_told_of_damage_and_no_door_opens() {
+    let ann = saved("Ann");
+    drop(ann.up(&[]));
+    fs::write(ann.home.join("left-channels"), "").unwrap();
+    fs::write(ann.home.join("calls/notices"), "").unwrap();
+    let (mut running, _) = ann.up(&[]);
+    assert!(running.next("setting_lost")["file"].as_str().unwrap().ends_with("left-channels"));
+    assert_eq!(ann.ask(&["status"])["channels"][0]["place"], "out");
+    assert_eq!(ann.ask(&["notice"])["notices"][0]["callsign"], "LOG-2");
+    drop(running);
+
+    let register = ann.home.join("organisation/register");
+    let mislabelled = fs::read_to_string(&register).unwrap().replace("REGISTER", "REGISTEX");
+    fs::write(&register, mislabelled).unwrap();
+    for command in [&["org", "revoke", "MED-7"], &["org", "restore", register.to_str().unwrap()]] {
+        let mut refused = ann.run(command);
+        assert!(refused.next("error")["message"].as_str().unwrap().contains("damaged"));
+    }
+
+    for copy in ["calls/notices", "calls/notices.copy"] {
+        fs::write(ann.home.join(copy), "").unwrap();
+    }
+    assert!(ann.start(&["up"]).fails(23, "bad_home").contains("calls/notices is damaged"));
+    ann.run(&["notice"]).fails(23, "bad_home");
+}
