@@ -6,6 +6,8 @@
 
 mod acceptor;
 mod certificate;
+mod closing;
+mod descent;
 mod evidence;
 mod limits;
 mod proposal;
@@ -16,6 +18,8 @@ mod voucher;
 
 pub use acceptor::*;
 pub use certificate::*;
+pub use closing::*;
+pub use descent::*;
 pub use evidence::*;
 pub use limits::*;
 pub use proposal::*;

@@ -180,16 +180,8 @@ pub fn licence(view: &View, promises: &[Promise], doubted: &[DeviceId]) -> Optio
         Some(promise.rank()) > trusted.map(|trusted| trusted.rank())
             && value(Some(promise)) != value(trusted)
     };
-    let is_quorum_as = |standing: &dyn Fn(&Promise) -> Standing| {
-        let voice = |promise| Voice { standing: standing(promise), doubted: overrules(promise) };
-        is_quorum(view.seats.len(), promises.iter().map(voice))
-    };
-    // To ignore a report is to treat its disk as blank. After a blackout that can be one blank too
-    // many, and then the report may be the only trace of a chosen view.
-    let may_ignore = is_quorum_as(&|promise| {
-        if overrules(promise) { Standing::Blank } else { promise.standing }
-    });
-    let decisive = if may_ignore { trusted } else { highest(&|_| true) };
-    is_quorum_as(&|promise| promise.standing)
-        .then(|| value(decisive).map_or(Licence::Anything, Licence::Only))
+    let voice =
+        |promise: &Promise| Voice { standing: promise.standing, doubted: overrules(promise) };
+    is_quorum(view.seats.len(), promises.iter().map(voice))
+        .then(|| value(trusted).map_or(Licence::Anything, Licence::Only))
 }

@@ -11,7 +11,7 @@ use mls_rs::{CipherSuite, CipherSuiteProvider, CryptoProvider};
 use mls_rs_crypto_awslc::{AwsLcCryptoProvider, Ecdh};
 use mls_rs_crypto_traits::DhType;
 use muster_keys::{Epoch, Keyring};
-use muster_link::{CallId, DeviceId, Identity, Incarnation, Random};
+use muster_link::{DeviceId, Identity, Incarnation, Random};
 
 fn main() {
     for size in [8, 60, 128] {
@@ -56,7 +56,7 @@ impl Call {
 
     fn newcomer(&mut self) -> (DeviceId, Keyring) {
         let (identity, life) = (Identity::from_seed(&self.random.bytes()), self.random.bytes());
-        let ring = Keyring::new(&identity, CallId([0; 16]), Incarnation(life), self.random.fork());
+        let ring = Keyring::new(&identity, Incarnation(life), self.random.fork());
         (identity.device(), ring)
     }
 

@@ -1,7 +1,8 @@
 //! What a leaf says about its holder.
 //!
-//! The signature key is the device's own identity and the basic credential is the call id followed
-//! by the incarnation. MLS checks each leaf's signature, so only the device can make that claim.
+//! The signature key is the device's own identity and the basic credential is the incarnation,
+//! which serves in one call only. MLS checks each leaf's signature, so only the device can make that
+//! claim. The call is not named, since a closing needs key packages before its successor has an id.
 
 use mls_rs::identity::basic::BasicCredential;
 use mls_rs::identity::{CredentialType, SigningIdentity};
@@ -9,24 +10,24 @@ use mls_rs::time::MlsTime;
 use mls_rs::{ExtensionList, IdentityProvider};
 use mls_rs_core::error::IntoAnyError;
 use mls_rs_core::identity::MemberValidationContext;
-use muster_link::{CallId, DeviceId, Incarnation};
+use muster_link::{DeviceId, Incarnation};
 
 use crate::Holder;
 
-/// The credentials of one call. MLS asks it about every leaf that enters the tree.
+/// MLS asks this about every leaf that enters the tree.
 #[derive(Clone, Copy)]
-pub(crate) struct Credentials(pub CallId);
+pub(crate) struct Credentials;
 
 impl Credentials {
     /// What `holder` puts in its leaf.
     pub fn of(&self, (device, incarnation): Holder) -> SigningIdentity {
-        let name = [&self.0.0[..], &incarnation.0].concat();
+        let name = incarnation.0.to_vec();
         SigningIdentity::new(BasicCredential::new(name).into_credential(), device.0.to_vec().into())
     }
 
     /// The inverse of [`Self::of`].
     pub fn holder(&self, leaf: &SigningIdentity) -> Option<Holder> {
-        let incarnation = leaf.credential.as_basic()?.identifier.strip_prefix(&self.0.0)?;
+        let incarnation = leaf.credential.as_basic()?.identifier.as_slice();
         let device = leaf.signature_key.as_bytes();
         Some((DeviceId(device.try_into().ok()?), Incarnation(incarnation.try_into().ok()?)))
     }
@@ -73,7 +74,7 @@ impl IdentityProvider for Credentials {
     }
 }
 
-/// The credential is not that of a seat in this call.
+/// The credential is not that of a seat.
 #[derive(Debug)]
 pub(crate) struct Foreign;
 

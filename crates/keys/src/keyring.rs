@@ -12,7 +12,7 @@ use mls_rs::identity::CredentialType;
 use mls_rs::mls_rs_codec::{MlsDecode, MlsEncode};
 use mls_rs::mls_rules::{CommitOptions, DefaultMlsRules};
 use mls_rs::{CipherSuite, Client, ExtensionList, KeyPackage, ProtocolVersion};
-use muster_link::{CallId, Identity, Incarnation, Random};
+use muster_link::{Identity, Incarnation, Random};
 
 use crate::credential::Credentials;
 use crate::packages::Packages;
@@ -41,13 +41,8 @@ pub struct Keyring {
 
 impl Keyring {
     /// All randomness comes from `random`, and nothing depends on a clock.
-    pub fn new(
-        identity: &Identity,
-        call: CallId,
-        incarnation: Incarnation,
-        random: Random,
-    ) -> Self {
-        let (suite, credentials) = (Suite::new(random), Credentials(call));
+    pub fn new(identity: &Identity, incarnation: Incarnation, random: Random) -> Self {
+        let (suite, credentials) = (Suite::new(random), Credentials);
         let packages = Packages::default();
         let signer = [&identity.seed()[..], &identity.device().0].concat().into();
         let options = CommitOptions::new()
@@ -77,7 +72,7 @@ impl Keyring {
             .expect("a key package needs no outside input")
     }
 
-    /// Whether `key_package` is valid, belongs to `holder` in this call, and so can be added.
+    /// Whether `key_package` is valid, belongs to `holder`, and so can be added.
     pub fn accepts(&self, key_package: &[u8], holder: Holder) -> bool {
         let judge = ExternalClient::builder()
             .crypto_provider(self.suite.clone())

@@ -4,9 +4,7 @@ use mls_rs::mls_rs_codec::MlsEncode;
 use mls_rs::{CipherSuite, CipherSuiteProvider, CryptoProvider};
 use mls_rs_crypto_awslc::AwsLcCryptoProvider;
 use muster_keys::{Epoch, Holder, KeyError, Keying, Keyring};
-use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Random};
-
-const CALL: CallId = CallId([7; 16]);
+use muster_link::{DeviceId, Digest, Identity, Incarnation, Random};
 
 fn identity(device: u8) -> Identity {
     Identity::from_seed(&[device; 32])
@@ -23,7 +21,7 @@ fn holder(name: u8, life: u8) -> Holder {
 fn keyring(name: u8, life: u8) -> Keyring {
     let mut seed = [name; 32];
     seed[0] = life;
-    Keyring::new(&identity(name), CALL, holder(name, life).1, Random::from_seed(seed))
+    Keyring::new(&identity(name), holder(name, life).1, Random::from_seed(seed))
 }
 
 /// Devices `0..size` in a group that 0 has just founded.
@@ -137,17 +135,12 @@ fn only_a_successful_join_wipes_key_packages() {
 }
 
 #[test]
-fn a_key_package_is_bound_to_its_device_incarnation_and_call() {
-    let (rings, old) = group(2);
+fn a_key_package_is_bound_to_its_device_and_incarnation() {
+    let (rings, _) = group(2);
     let package = keyring(9, 1).key_package();
     assert!(rings[0].accepts(&package, holder(9, 1)));
     assert!(!rings[0].accepts(&package, holder(9, 2)));
     assert!(!rings[0].accepts(&package, holder(8, 1)));
-
-    let random = Random::from_seed([0; 32]);
-    let foreign = Keyring::new(&identity(9), CallId([8; 16]), holder(9, 1).1, random).key_package();
-    assert!(!rings[0].accepts(&foreign, holder(9, 1)));
-    assert!(old[0].commit(&[], &[&foreign]).is_err());
 }
 
 #[test]

@@ -63,7 +63,7 @@ fn holder(name: u8) -> Holder {
 }
 
 fn keyring(name: u8) -> Keyring {
-    Keyring::new(&identity(name), CALL, holder(name).1, Random::from_seed([name; 32]))
+    Keyring::new(&identity(name), holder(name).1, Random::from_seed([name; 32]))
 }
 
 /// Muster's side: the leader's epoch, and the number of its view.
@@ -151,7 +151,7 @@ impl Outsider {
     }
 
     fn key_package(&self) -> Vec<u8> {
-        let name = [&CALL.0[..], &holder(OUTSIDER).1.0].concat();
+        let name = holder(OUTSIDER).1.0.to_vec();
         let credential = CredentialWithKey {
             credential: BasicCredential::new(name).into(),
             signature_key: self.signer.public().into(),

@@ -28,6 +28,7 @@ mod tuning;
 
 pub use audit::{ChainLink, Fate, Finding, Flaw, Passage};
 pub use membership::{Bars, Estate, Membership, Opening, Post, Regrouping, Who};
+pub use muster_consensus::Legacy;
 pub use muster_consensus::{
     Absentee, Ballot, Certificate, Charter, Content, Kind, MAX_MEMBERS, Motion, PollId, Seat,
     SeatIndex, Standing, View, ViewNumber, Voice, Vote, is_quorum,

@@ -1,7 +1,5 @@
 //! Limits on what one peer keeps and sends.
 
-/// How many incarnations a blank device remembers, in case a view is found to seat one.
-pub(crate) const MAX_BLANK_LIVES: usize = 8;
 /// Past this many addresses, a successor forgets those of devices that its view does not name.
 pub(crate) const MAX_ADDRESSES: usize = 256;
 

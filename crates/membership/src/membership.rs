@@ -7,6 +7,7 @@
 mod borrowing;
 mod catching_up;
 mod channel;
+mod closing;
 mod commands;
 mod door;
 mod dropping;
@@ -39,6 +40,8 @@ pub(crate) use self::borrowing::Loan;
 use self::catching_up::CatchUp;
 
 pub use self::channel::{Opening, Post};
+pub(crate) use self::closing::Close;
+use self::closing::Closings;
 use self::dropping::Inquiry;
 use self::enrolment::Enrolment;
 pub use self::founding::Estate;
@@ -101,6 +104,7 @@ pub struct Membership {
     /// What regrouping would follow.
     offer: Option<Offer>,
     scout: Scout,
+    closings: Closings,
     /// Until when nobody who is turned away is reported.
     door_quiet_until: Time,
     /// Present in a call of a channel on our card.
@@ -123,6 +127,12 @@ pub struct Membership {
     tidied_at: Time,
 }
 
+impl std::fmt::Debug for Membership {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Membership").field("call", &self.call).finish_non_exhaustive()
+    }
+}
+
 /// The device, as all its calls know it.
 #[derive(Clone)]
 pub struct Who {
@@ -142,9 +152,6 @@ impl Membership {
     /// Asks to join the call of `ticket`.
     pub fn join(now: Time, who: Who, random: Random, ticket: &Ticket) -> Self {
         let mut joining = Self::new(now, who, random, ticket.call());
-        // It may have been in this call before, and voted.
-        joining.notes.blank = true;
-        joining.notes.begin_life(joining.me.1);
         joining.rejoin(now, ticket);
         joining
     }
@@ -162,7 +169,6 @@ impl Membership {
         let mut restored = Self::new(now, who, random, call);
         restored.intent = if notes.leaving { Intent::leaving(now) } else { Intent::In };
         (restored.history, restored.acceptor, restored.notes) = (Some(history), acceptor, notes);
-        restored.notes.begin_life(restored.me.1);
         (restored.record, restored.saved) = (Some(Record::default()), Some(view.clone()));
         restored.open_gates(now, &view);
         restored.survey(now);
@@ -175,7 +181,7 @@ impl Membership {
         let links = Links::new(random.fork());
         let me = (who.identity.device(), links.incarnation());
         Self {
-            key: GroupKey::new(me, Keyring::new(&who.identity, call, me.1, random.fork())),
+            key: GroupKey::new(me, Keyring::new(&who.identity, me.1, random.fork())),
             call,
             who,
             me,
@@ -201,6 +207,7 @@ impl Membership {
             former_side: None,
             offer: None,
             scout: Scout::default(),
+            closings: Closings::default(),
             door_quiet_until: now,
             post: None,
             merging: false,
@@ -293,9 +300,8 @@ impl Membership {
             self.tend_papers(now, &view);
             self.update_polls(now, &view);
             self.scout(now, &view);
-            if self.is_orphaned(&view) {
-                self.outputs.extend(self.intent.is_in().then_some(Output::MustRegroup));
-            } else if view.seat(&self.me.0).is_some() {
+            self.pursue_closing(now, &view);
+            if view.seat(&self.me.0).is_some() {
                 self.take_part(now, &view);
             }
         }
@@ -332,6 +338,7 @@ impl Membership {
                 | Message::Chain(..)
                 | Message::Keys(..)
                 | Message::Fetch { .. }
+                | Message::Close(_)
         );
         let Some(sender) = sender
             .filter(|_| (follows || !self.retired) && !self.ended)
@@ -351,6 +358,7 @@ impl Membership {
                 self.handle_fetch(now, &view, sender, have, keyed)
             }
             (Message::Escort(escort), _) => self.handle_escort(now, sender, escort),
+            (Message::Close(close), Some(view)) => self.handle_close(now, &view, sender, close),
             (Message::Papers(papers), _) => self.handle_papers(now, sender, papers),
             (Message::TryAt(address), _) => self.handle_referral(now, from, address),
             (Message::Wish(wish), Some(view)) => _ = self.take_wish(now, &view, wish, false),

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::history::Chain;
+use crate::membership::Close;
 use crate::papers::Papers;
 use crate::ticket::TicketSecret;
 use crate::{Ballot, Certificate, Refusal, Ticket, ViewNumber, Vote};
@@ -54,6 +55,7 @@ pub(crate) enum Message {
     /// This call has met a stronger one of the same descent, and this leads there.
     Merge(Ticket),
     Papers(Papers),
+    Close(Close),
 }
 
 impl Message {
@@ -66,6 +68,7 @@ impl Message {
                 Self::Paxos(_, Paxos::Propose(_) | Paxos::Certified(..))
                     | Self::Keys(..)
                     | Self::Query(..)
+                    | Self::Close(Close::Roll(_) | Close::Done(..))
             )
     }
 
@@ -187,7 +190,10 @@ pub(crate) enum Flag {
     Leaving,
     /// Its disk is full or slow.
     DiskTrouble,
-    Blank,
+    /// It has signed a closing, and casts no vote in its view.
+    Closed,
+    /// It would found the successor, and its roll is being signed.
+    Closing,
     NoTicket,
     /// It has gone on to a successor, and will not vote here again.
     Retired,

@@ -25,8 +25,10 @@ pub enum Output {
     Trace(Trace),
     /// The call that a newcomer asked for was regrouped, and this leads to its successor.
     Redirect(Ticket),
-    /// This peer restarted as the only member, or its channel's call is to be opened or followed.
+    /// This peer's channel's call is to be opened or followed.
     MustRegroup,
+    /// Everybody has closed the call, and this is our seat in its successor.
+    Successor(Box<crate::Membership>),
     /// This call has met a relative that goes before it, and this leads there.
     Merge(Ticket),
 }

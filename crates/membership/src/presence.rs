@@ -264,11 +264,7 @@ impl Presence {
         for (reach, seat) in self.seats.iter_mut().zip(&view.seats) {
             reach.in_touch = reach.silence < patience && !reach.status.is(Flag::Retired);
             if reach.voice != seat.incarnation {
-                reach.standing = if reach.status.is(Flag::Blank) {
-                    Standing::Blank
-                } else {
-                    Standing::Restarted
-                };
+                reach.standing = Standing::Restarted;
             }
         }
         let quorate = view.seat(&me.0).is_some() && self.has_quorum(|_| true);
@@ -326,6 +322,11 @@ impl Presence {
     /// Whether the members in touch that pass `counts` are a quorum.
     pub fn has_quorum(&self, counts: impl Fn(&Reach) -> bool) -> bool {
         has_quorum(&self.seats, &self.doubted, counts)
+    }
+
+    /// Whether there would be a quorum if all the silent came back as they were.
+    pub fn could_have_quorum(&self) -> bool {
+        are_quorum(&self.seats, &self.doubted, |_| true)
     }
 
     pub fn is_quorate(&self) -> bool {
@@ -408,7 +409,11 @@ pub(crate) fn has_quorum(
     doubted: &[DeviceId],
     counts: impl Fn(&Reach) -> bool,
 ) -> bool {
-    let present = seats.iter().filter(|seat| seat.in_touch && counts(seat));
+    are_quorum(seats, doubted, |seat| seat.in_touch && counts(seat))
+}
+
+fn are_quorum(seats: &[Reach], doubted: &[DeviceId], counts: impl Fn(&Reach) -> bool) -> bool {
+    let present = seats.iter().filter(|seat| !seat.status.is(Flag::Closed) && counts(seat));
     let voice =
         |seat: &Reach| Voice { standing: seat.standing, doubted: doubted.contains(&seat.device) };
     is_quorum(seats.len(), present.map(voice))

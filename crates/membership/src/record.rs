@@ -12,10 +12,10 @@ use muster_link::{DeviceId, Incarnation, Time, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::history::{Certified, History};
-use crate::limits::{HISTORY_VIEWS, MAX_BLANK_LIVES, RECORD_BYTES};
+use crate::limits::{HISTORY_VIEWS, RECORD_BYTES};
 use crate::message::Message;
 use crate::tuning::{GATHER_WRITES, SLOW_SYNC, SLOW_WRITE, WRITE_RETRY};
-use crate::{Ballot, Seat, View, Write};
+use crate::{Ballot, View, Write};
 
 /// The writes of one call: one is under way, and all that comes meanwhile goes into the next.
 #[derive(Default)]
@@ -49,10 +49,6 @@ pub(crate) enum Item {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Notes {
-    /// This device once lost its record of the call, and has had no seat since.
-    pub blank: bool,
-    /// Its latest incarnations since that loss. A seat for any of them ends it.
-    pub lives: Vec<Incarnation>,
     /// The person hung up.
     pub leaving: bool,
     /// The person has gone on to a relative.
@@ -73,23 +69,6 @@ pub(crate) struct Restored {
     pub history: History,
     pub acceptor: Acceptor,
     pub notes: Notes,
-}
-
-impl Notes {
-    /// Notes that the device now runs as `incarnation`.
-    pub fn begin_life(&mut self, incarnation: Incarnation) {
-        self.lives.truncate(MAX_BLANK_LIVES - 1);
-        self.lives.splice(..0, self.blank.then_some(incarnation));
-    }
-
-    /// Ends the blank mark if `seat` is younger than all that was lost. True if it did.
-    pub fn handle_seat(&mut self, seat: &Seat) -> bool {
-        let ends = self.lives.contains(&seat.incarnation);
-        if ends {
-            (self.blank, self.lives) = (false, Vec::new());
-        }
-        ends
-    }
 }
 
 impl Record {

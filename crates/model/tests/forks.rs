@@ -17,11 +17,11 @@ fn forks_under(rule: Rule, disks: &[Disk], ballots: &[usize]) -> bool {
 }
 
 #[test]
-fn a_fork_needs_most_disks_bad_and_one_old_and_that_is_enough() {
+fn no_mix_of_disks_forks() {
     for (members, ballots) in [(2, &[4][..]), (2, &[2, 2]), (3, &[3]), (4, &[2])] {
         for disks in Disk::mixes(members) {
             let model = Model::new(Rule::Shipped, &disks, ballots);
-            assert_eq!(forks(&model), !model.is_claimed_safe());
+            assert!(!forks(&model));
         }
     }
 }
@@ -49,7 +49,7 @@ fn it_is_each_views_own_disks_that_count() {
     assert!(!forks_when(&[Intact, Old, Intact], 0..2, 0..3), "a join");
     assert!(!forks_when(&[Intact, Old, Intact], 0..3, 0..2), "a leave");
     assert!(!forks_when(&[Intact, Empty, Old], 0..2, 0..2), "the old disk stays out");
-    assert!(forks_when(&[Intact, Empty, Old], 0..2, 1..3), "it takes the good one's place");
+    assert!(!forks_when(&[Intact, Empty, Old], 0..2, 1..3), "it takes the good one's place");
 }
 
 #[test]
@@ -64,7 +64,6 @@ fn a_plain_majority_forks_on_one_bad_disk() {
 fn each_other_safeguard_is_needed() {
     for (rule, disks, ballots) in [
         (Rule::NoNaming, &[Empty, Empty][..], &[3][..]),
-        (Rule::UnsavedBlank, &[Empty, Empty], &[2]),
         (Rule::SeatByDevice, &[Empty, Intact, Intact], &[1, 2]),
     ] {
         assert!(forks_under(rule, disks, ballots));

@@ -3,13 +3,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
-use muster_node::{Certificate, Digest, Standing};
+use muster_node::{Certificate, Digest};
 
 use super::Case;
 use super::chain::Commit;
 use super::findings::Findings;
 use crate::record::entry::{Note, fingerprint};
 use crate::report::Promise;
+
+/// How far a member's memory can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It has not restarted since it was seated.
+    Sure,
+    Restarted,
+    /// It has lost its record since.
+    Blank,
+}
 
 /// Votes counted so far.
 #[derive(Default)]
@@ -31,11 +41,14 @@ impl Count {
         }
     }
 
-    /// A majority of which at least half the members are sure; or everybody, unless most are blank.
+    /// A majority of which at least half the members are sure.
     pub fn is_quorum(&self, members: usize) -> bool {
-        let is_majority = |count: usize| 2 * count > members;
-        let everybody = self.voters == members && !is_majority(self.blank);
-        is_majority(self.counted) && (2 * self.sure >= members || everybody)
+        2 * self.counted > members && 2 * self.sure >= members
+    }
+
+    /// Everybody, unless most are blank. They decide no view, but can go on under a new id.
+    pub fn can_close(&self, members: usize) -> bool {
+        self.voters == members && 2 * self.blank <= members
     }
 }
 
@@ -87,14 +100,14 @@ fn verify(before: &Commit, commit: &Commit, encoded: &[u8]) -> Result<(), String
         UnparsedPublicKey::new(&ED25519, &seat.device.0)
             .verify(&signed, &vote.signature.0)
             .map_err(|_| format!("with a bad signature from seat {}", vote.seat))?;
-        count.add(vote.standing, commit.view.barred.contains(&seat.device));
+        let sure = vote.standing == muster_node::Standing::Sure;
+        let standing = if sure { Standing::Sure } else { Standing::Restarted };
+        count.add(standing, commit.view.barred.contains(&seat.device));
     }
     let members = before.view.seats.len();
-    let Count { voters, blank, sure, .. } = count;
+    let Count { voters, sure, .. } = count;
     match count.is_quorum(members) {
         true => Ok(()),
-        false => {
-            Err(format!("of {voters} votes ({sure} sure, {blank} blank), no quorum of {members}"))
-        }
+        false => Err(format!("of {voters} votes ({sure} sure), no quorum of {members}")),
     }
 }

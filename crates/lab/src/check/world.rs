@@ -5,10 +5,11 @@ mod replay;
 
 use std::ops::Range;
 
-use muster_node::{CallId, Standing};
+use muster_node::CallId;
 
 use self::replay::replay;
 pub use self::replay::{expelled_at, voted_at};
+use super::certificate::Standing;
 use super::chain::Chain;
 use super::script::Script;
 use super::spans::{Spans, overlap};

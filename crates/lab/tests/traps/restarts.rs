@@ -67,19 +67,20 @@ fn a_founder_with_a_disk_from_when_it_was_alone_makes_no_second_view_two() {
 }
 
 #[test]
-fn a_wiped_device_is_still_blank_after_it_has_saved_and_restarted() {
+fn a_wiped_device_is_still_blank_after_it_has_caught_up_and_restarted() {
     let mut call = Incident::by_hand(3);
     let ticket = call.start(0, false);
     call.join("1,2", &ticket).becomes_call_of("0-2", 1_000);
     let (ticket, before) = (call.invite(0), call.view_number(0));
 
-    // Two of three are wiped. They fetch the view and save it, but all three are no quorum.
+    // Two of three are wiped. They fetch the view, but too few have a record to close the call.
     call.restart("1,2", "empty").join("1,2", &ticket).advance(3_000);
     call.take_traces();
-    call.restart("1,2", "intact").advance(5_000);
+    call.restart("1,2", "intact").join("1,2", &ticket).advance(5_000);
     let traces = call.take_traces();
     let restored = traces.iter().filter(|(_, trace)| matches!(trace, Trace::Restored(_)));
-    assert_eq!(restored.count(), 2, "both had saved the view");
+    assert_eq!(restored.count(), 0, "neither has saved the view");
+    assert_eq!(call.calls(0), [ticket.call()]);
     assert!(!traces.iter().any(|(_, trace)| matches!(trace, Trace::Chosen(_))));
     assert_eq!((call.view_number(0), call.phase(0)), (before, Some(Phase::CutOff)));
     assert!(call.are_apart("0", "1,2"));
@@ -109,8 +110,9 @@ fn a_call_returns_from_a_blackout_under_a_new_key() {
         let id = call.status(0).unwrap().call;
         call.make(&all, "power_loss").advance(5_000).take_traces();
         call.restart(&all, "intact").becomes_call_of(&all, 2_000);
-        assert!(took_path(&mut call, "new group"));
-        assert_eq!(call.status(0).unwrap().call, id);
+        assert!(took_path(&mut call, "closing"));
+        assert_ne!(call.status(0).unwrap().call, id, "no disk can show that the old call is open");
+        assert_eq!(call.view_number(0), 1, "the first view seats everybody");
         call.make("9", "join").becomes_call_of(&format!("{all},9"), 2_000);
         call.finish();
     }

@@ -1,6 +1,7 @@
 //! Peers that have lost their record, or the way to the others.
 
 use muster_lab::sim::Incident;
+use muster_node::Trace;
 
 use crate::{call_by_hand, churn_views};
 
@@ -24,7 +25,11 @@ fn a_wiped_device_helps_to_finish_the_view_that_its_ticket_names() {
 #[test]
 fn a_wiped_device_does_not_help_an_old_disk_to_decide_that_view_again() {
     let mut call = a_view_dies_with_its_chooser("old");
-    assert_eq!([0, 1].map(|peer| call.advance(5_000).view_number(peer)), [0, 0]);
+    let id = call.calls(1);
+    call.take_traces();
+    call.advance(5_000);
+    let decides = |trace: &Trace| matches!(trace, Trace::Chosen(view) if id == [view.call()]);
+    assert!(!call.take_traces().iter().any(|(_, trace)| decides(trace)));
 }
 
 #[test]

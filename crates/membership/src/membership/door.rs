@@ -92,12 +92,9 @@ impl Membership {
         let verdict = match judged {
             _ if revoked => Verdict::Refused(Refusal::Revoked),
             Ok(_) | Err(Objection::Seated) => Verdict::Proceed,
-            // The view that it knows of may have died with its chooser, and be the one that we voted
-            // for. Without such a vote we are an old disk or a laggard, and it must not help us.
+            // The view that it knows of may be lost, and we may need it to close ours.
             Err(Objection::Early)
-                if !self.presence.is_quorate()
-                    && self.acceptor.accepted().is_some()
-                    && view.seat(&claim.device).is_some() =>
+                if !self.presence.is_quorate() && view.seat(&claim.device).is_some() =>
             {
                 Verdict::Proceed
             }
@@ -130,6 +127,10 @@ impl Membership {
         }
         self.handle_sign(claim.incarnation, claim.basis);
         self.arrange_links(now, view);
+        if self.needs_signature_of(view, &claim.device) {
+            self.presence.contact_mut(&claim.incarnation)?.admitted_until = now + GUEST_LIFE;
+            return Some(Verdict::Proceed);
+        }
         if wants_seat && view.leader == self.me.0 && wish.is_dormant(view) && judged.is_err() {
             self.take_wish(now, view, wish, false);
             return Some(verdict);

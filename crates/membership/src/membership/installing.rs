@@ -45,7 +45,8 @@ impl Membership {
                 self.former_side = previous.clone().map(|previous| (previous, now));
             }
         }
-        if view.seat(&self.me.0).is_some() {
+        // A device that may have forgotten its votes keeps no record that would pass for a whole one.
+        if seat.is_some() {
             self.record.get_or_insert_with(Record::default);
         }
         self.acceptor = Acceptor::default();
@@ -58,7 +59,7 @@ impl Membership {
         }
         self.save(item, Some(Held::Saved(view.clone())));
         let resumed = seat.is_some() && !self.retired && std::mem::take(&mut self.notes.retired);
-        if view.seat(&self.me.0).is_some_and(|seat| self.notes.handle_seat(seat)) || resumed {
+        if resumed {
             self.save_notes();
         }
         self.round = Round::after(now, &view, self.me);

@@ -50,7 +50,7 @@ impl Membership {
             .filter(|_| self.record.is_some() && self.intent.is_in())
             .ok_or(CommandError::NotSeated)?
             .clone();
-        if !(self.is_orphaned(&view) || self.is_stranded(now) || (told && !self.has_quorum())) {
+        if !(self.is_stranded(now) || (told && !self.has_quorum())) {
             return Err(CommandError::HasQuorum);
         }
         if let Some(offer) = &self.offer {
@@ -62,16 +62,6 @@ impl Membership {
         let ticket = successor.invite(addresses).expect("a founder holds its ticket");
         self.send_to_members(now, &Message::Regrouped(ticket));
         Ok(Regrouping::Found(Box::new(successor)))
-    }
-
-    /// Whether the call cannot go on, and the peer regroups without being asked.
-    pub fn must_regroup(&self) -> bool {
-        self.view().is_some_and(|view| self.is_orphaned(view))
-    }
-
-    /// Whether we have restarted as the only member, so that nobody can check our disk.
-    pub(super) fn is_orphaned(&self, view: &View) -> bool {
-        view.seats.len() == 1 && view.leader == self.me.0 && view.seat_of(self.me).is_none()
     }
 
     /// Whether we reach no quorum, and have knocked in vain for a member who does.

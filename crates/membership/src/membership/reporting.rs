@@ -91,7 +91,8 @@ impl Membership {
             (Flag::Retired, self.retired),
             (Flag::Campaigning, self.round.campaign.is_takeover()),
             (Flag::Choked, self.round.choked),
-            (Flag::Blank, self.notes.blank),
+            (Flag::Closed, self.has_closed()),
+            (Flag::Closing, self.is_closing()),
             (Flag::NoTicket, self.view().is_none_or(|view| self.tickets.open(view).is_none())),
         ];
         let mut status = Status::new(self.number(), flags);

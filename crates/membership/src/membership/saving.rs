@@ -46,7 +46,7 @@ impl Membership {
         self.release(now, released);
     }
 
-    fn release(&mut self, now: Time, released: VecDeque<Held>) {
+    pub(super) fn release(&mut self, now: Time, released: VecDeque<Held>) {
         self.stirred = true;
         for held in released {
             match held {

@@ -12,7 +12,7 @@ use crate::history::Certified;
 use crate::message::{Message, Paxos};
 use crate::record::{Held, Item};
 use crate::tuning::PROBE_EVERY;
-use crate::{Certificate, Sabotage, SeatIndex, Standing, Trace, View, ViewNumber, Vote};
+use crate::{Certificate, Sabotage, SeatIndex, Standing, View, ViewNumber, Vote};
 
 /// How many different proposals for one view are remembered.
 const MAX_PROPOSALS: usize = 8;
@@ -161,7 +161,8 @@ impl Membership {
         attempt: &Attempt,
     ) -> Option<(SeatIndex, Standing)> {
         let seat = view.index(&self.me.0).filter(|_| {
-            !self.retired && self.record.as_ref().is_some_and(|record| record.is_writable())
+            !(self.retired || self.has_closed())
+                && self.record.as_ref().is_none_or(|record| record.is_writable())
         })?;
         if let Some(higher) = self.acceptor.outbids(attempt.ballot) {
             self.send(now, attempt.proposer, Message::Paxos(view.number, Paxos::Busy(higher)));
@@ -170,8 +171,6 @@ impl Membership {
         match view.seat_of(self.me) {
             Some(_) => Some((seat, Standing::Sure)),
             None if attempt.ballot.round == 0 || !attempt.roll.contains(&self.me.1) => None,
-            None if view.number < self.seeker.horizon => None,
-            None if self.notes.blank => Some((seat, Standing::Blank)),
             None => Some((seat, Standing::Restarted)),
         }
     }
@@ -198,7 +197,12 @@ impl Membership {
         }
         self.round.answered_at = Some(now);
         let answer = Held::Send(attempt.proposer, Message::Paxos(view.number, answer));
-        self.save(Item::Acceptor(self.acceptor.clone()), also.into_iter().chain([answer]));
+        let held = also.into_iter().chain([answer]);
+        match self.record {
+            Some(_) => self.save(Item::Acceptor(self.acceptor.clone()), held),
+            // It only breaks a tie, and nothing relies on its memory.
+            None => self.release(now, held.collect()),
+        }
     }
 
     fn try_certificate(&mut self, now: Time, view: &View) {
@@ -215,12 +219,7 @@ impl Membership {
         }
     }
 
-    pub(super) fn believes(&mut self, certificate: &Certificate, view: &View, next: &View) -> bool {
-        if certificate.votes.iter().filter(|vote| vote.standing == Standing::Sure).count() * 2
-            < view.seats.len()
-        {
-            self.trace(Trace::Rare("all-members quorum"));
-        }
+    pub(super) fn believes(&self, certificate: &Certificate, view: &View, next: &View) -> bool {
         certificate.certifies(view, next) || self.who.probe.breaks(Sabotage::SkipVote)
     }
 }

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use muster_consensus::{Licence, Promise, Step, licence};
-use muster_link::{DeviceId, Digest, Incarnation, Random, Signature};
+use muster_consensus::Step;
+use muster_link::{DeviceId, Incarnation, Random, Signature};
 
 use super::dice;
-use super::room::{Room, identity};
+use super::room::Room;
 use crate::history::{Certified, History};
 use crate::{
     Ballot, Certificate, Content, Seat, Standing, View, ViewNumber, Voice, Vote, is_quorum,
@@ -37,32 +37,13 @@ fn the_quorum_rule_is_the_one_that_the_manual_states() {
             let majority = count(|voice| !voice.doubted) > half;
             let half_sure =
                 count(|voice| !voice.doubted && voice.standing == Standing::Sure) >= half;
-            let everybody = members > 1 && answers.iter().all(Option::is_some);
-            let mostly_blank = count(|voice| voice.standing == Standing::Blank) > half;
             assert_eq!(
                 is_quorum(members as usize, answers.iter().flatten().copied()),
-                majority && (half_sure || everybody && !mostly_blank),
+                majority && half_sure,
                 "{answers:?}"
             );
         }
     }
-}
-
-#[test]
-fn a_report_is_heeded_when_wiped_disks_leave_it_the_only_trace_of_a_chosen_view() {
-    // Peers 0 and 1 voted to expel peer 4. Then 2, 3 and 4 chose otherwise, and 2 and 3 were wiped.
-    let view = Room::of(5).newest();
-    let round = |round| Ballot { round, ..Ballot::default() };
-    let (expulsion, chosen) =
-        (Some((round(0), Digest([1; 32]))), Some((round(1), Digest([2; 32]))));
-    let (sure, blank) = (Standing::Sure, Standing::Blank);
-    let promises =
-        [(sure, expulsion), (sure, expulsion), (blank, None), (blank, None), (sure, chosen)];
-    let promises = promises.into_iter().zip(0..).map(|((standing, accepted), seat)| {
-        Promise::new(&view, round(2), (seat, standing), accepted, &identity(seat.into()))
-    });
-    let licence = licence(&view, &promises.collect::<Vec<_>>(), &[identity(4).device()]);
-    assert_eq!(licence, Some(Licence::Only(Digest([2; 32]))));
 }
 
 /// A view, and the voters who chose it.

@@ -22,6 +22,8 @@ pub(super) struct Call {
     pub part: Part,
     /// Where membership has said that this call goes on.
     pub lead: Option<Lead>,
+    /// Our seat in the successor of a closing, for the peer to take up.
+    pub successor: Option<Box<Membership>>,
     /// The relative that has turned us away for want of an open ticket, until the person gives one.
     pub needs_ticket: Option<CallId>,
     /// Once another call has taken this one's place: whom that bars, and the revoked.
@@ -43,6 +45,7 @@ impl Call {
             media,
             part: Part::default(),
             lead: None,
+            successor: None,
             needs_ticket: None,
             shut_out: Arc::default(),
             learnt: Vec::new(),
@@ -183,6 +186,7 @@ impl Call {
                 actions.extend(self.is_shown().then(|| Action::Event(self.id(), event)))
             }
             Output::Redirect(ticket) => self.lead = Some(Lead::Redirect(ticket)),
+            Output::Successor(successor) => self.successor = Some(successor),
             Output::MustRegroup => self.lead = Some(Lead::Regroup),
             Output::Merge(ticket) => self.lead = Some(Lead::Merge(ticket)),
         }

@@ -132,12 +132,45 @@ impl Peer {
     /// Founds the successor of a call that an older format saved, unless this device no longer
     /// belonged there or already has a relative of it.
     pub(crate) fn carry_over(&mut self, now: Time, estate: Estate) -> Option<CallId> {
-        let root = estate.charter.ancestors.last().map_or(estate.charter.call, |(root, _)| *root);
-        let belongs = estate.members.iter().any(|(it, _)| *it == self.who.identity.device());
+        let root = estate
+            .legacy
+            .charter
+            .ancestors
+            .last()
+            .map_or(estate.legacy.charter.call, |(root, _)| *root);
+        let belongs = estate.legacy.members.iter().any(|(it, _)| *it == self.who.identity.device());
         (belongs && self.calls.iter().all(|call| call.root() != Some(root))).then(|| {
             let successor = Membership::succeed(now, self.who.clone(), self.random.fork(), estate);
             self.add(successor)
         })
+    }
+
+    /// Puts the successor of a closing in the place of the call that was closed. True if there was one.
+    fn take_up_successor(&mut self, now: Time) -> bool {
+        let closed = |call: &mut Call| Some((call.id(), call.is_shown(), call.successor.take()?));
+        let Some((call, shown, successor)) = self.calls.iter_mut().find_map(closed) else {
+            return false;
+        };
+        // Word of it may have come first, and we have asked for another seat there.
+        self.position(successor.call()).inspect(|at| self.calls[*at].close(&mut self.actions));
+        self.remove_ended();
+        let successor = self.add(*successor);
+        let Some(at) = self.position(call) else { return true };
+        if shown {
+            self.retire(now, call, successor);
+            return true;
+        }
+        let mut own_view = None;
+        for own in self.calls.iter_mut().filter(|own| own.moves_to(call)) {
+            own_view = own.membership.view().cloned();
+            if let Part::Merging { into, .. } = &mut own.part {
+                *into = successor;
+            }
+        }
+        self.calls.last_mut().expect("just added").part = Part::Trial(own_view);
+        self.calls[at].part = Part::Trial(None);
+        self.calls[at].close(&mut self.actions);
+        true
     }
 
     /// Starts to enter a relative of `call`. The person stays in `call` until that has worked.
@@ -241,6 +274,9 @@ impl Peer {
 
     /// Takes each move a step further. True if that may have given a call more to do.
     pub(super) fn follow_succession(&mut self, now: Time) -> bool {
+        if self.take_up_successor(now) {
+            return true;
+        }
         let moving = |call: &&Call| {
             !call.is_over() && (call.lead.is_some() || !matches!(call.part, Part::Own { .. }))
         };
@@ -349,11 +385,6 @@ impl Peer {
         membership.renew_ticket(now, &own.membership);
         let status = membership.status(now);
         let frozen = (status.phase == Phase::CutOff).then_some(Refusal::CutOff);
-        // Nobody would press again for a lone member that has restarted, and it can start its own.
-        if status.refusal.is_some() && own.membership.must_regroup() {
-            own.part = Part::Merging { into, until: now, leads_others };
-            return true;
-        }
         match status.refusal.or(frozen).filter(|_| own.membership.channel().is_some()) {
             Some(Refusal::Barred | Refusal::Revoked) => {
                 own.part = Part::Own { merge_after: now + REBUFFED };

@@ -3,6 +3,7 @@
 //! The old record stays until the successor's is durable. A crash in between leaves both, and the
 //! next start sees that the old one has been carried over.
 
+use muster_membership::Legacy;
 use muster_membership::{Charter, Estate};
 use muster_v1::SavedCall;
 
@@ -40,5 +41,7 @@ fn estate(SavedCall { charter, number, members, barred, addresses, .. }: SavedCa
     let muster_v1::Charter { call, name, ask, rung, channel, ancestors } = charter;
     let ancestors = ancestors.into_iter().map(|(call, at)| (call, ViewNumber(at))).collect();
     let charter = Charter { call, name, ask, rung, channel, ancestors };
-    Estate { charter, number: ViewNumber(number), members, barred, tickets: Vec::new(), addresses }
+    let legacy =
+        Legacy { charter, number: ViewNumber(number), members, barred, tickets: Vec::new() };
+    Estate { legacy, addresses }
 }

@@ -1,6 +1,6 @@
 //! Each figure has the value that a small history gives by hand.
 
-use muster_node::{Action, Event, Refusal, Sealed, Standing, Transmit};
+use muster_node::{Action, Event, Refusal, Sealed, Transmit};
 
 use super::promises::{assert_holds, split};
 use super::story::{CALL, Change, Story, change, ms};
@@ -209,11 +209,7 @@ fn after_a_blackout_the_call_is_frozen_until_every_member_is_back() {
     let mut story = Story::new(3, 6000);
     (0..3).for_each(|peer| story.deed(2000, Deed::Kill(peer)));
     (0..3).for_each(|peer| story.restart(3000 + 500 * peer as u64, peer));
-    let standings = (0..3).map(|peer| (peer, Standing::Restarted)).collect();
-    story.commit(Change { standings, ..change(4100, &[0, 1, 2], &[0, 1, 2]) });
-    let report = assert_holds(story);
-    assert_eq!(report.timed.frozen_ms, exactly(1, 2000.0));
-    assert_eq!(report.timed.merge_ms, exactly(3, 170.0));
+    assert_eq!(story.check().timed.frozen_ms, exactly(1, 2000.0));
 }
 
 #[test]

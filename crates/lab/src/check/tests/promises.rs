@@ -42,14 +42,15 @@ fn two_lists_for_one_number_break_one_view() {
 }
 
 #[test]
-fn a_certificate_needs_a_quorum_by_both_rules() {
-    use Standing::{Blank, Restarted};
+fn a_certificate_needs_a_majority_of_which_half_are_sure() {
+    use Standing::Restarted;
     for (voters, standings, holds) in [
         (&[0][..], &[][..], false),
         (&[0, 1], &[], true),
         (&[0, 1], &[(1, Restarted)], false),
-        (&[0, 1, 2], &[(0, Restarted), (1, Restarted), (2, Blank)], true),
-        (&[0, 1, 2], &[(1, Blank), (2, Blank)], false),
+        (&[0, 1, 2], &[(0, Restarted), (1, Restarted), (2, Restarted)], false),
+        (&[0, 1, 2], &[(1, Restarted), (2, Restarted)], false),
+        (&[0, 1, 2], &[(2, Restarted)], true),
         (&[0, 0], &[], false),
     ] {
         let mut story = joining(3000);

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_node::{CallId, Standing};
+use muster_node::CallId;
 
 use super::{Epoch, State};
-use crate::check::certificate::Count;
+use crate::check::certificate::{Count, Standing};
 use crate::check::chain::{Chain, Commit};
 use crate::check::script::{Script, is_dead};
 use crate::check::witness::{Cast, Noted, Who, Witness};
@@ -288,7 +288,8 @@ impl<'a> Builder<'a> {
         self.voters(view, near).for_each(|(who, standing)| {
             count.add(standing, self.may_be_expelled(at, view, who, near))
         });
-        count.is_quorum(view.view.seats.len())
+        let members = view.view.seats.len();
+        count.is_quorum(members) || count.can_close(members)
     }
 
     /// Whether `near` hold a vote to bar `who` that may have won, for all that they can tell. They

@@ -1,0 +1,242 @@
+//! Closing a call that can never vote again, so that its people go on in a successor.
+//!
+//! Once most of a view's members have restarted, no disk can prove that the view is still open. So
+//! no further view is decided. Instead everybody signs one roll, which says what each remembers,
+//! and the successor's first view follows from that roll.
+//!
+//! Every entry holds a fresh incarnation, so all the signers were running when the roll was drawn
+//! up. Each signs only while its own entry is still true, and votes no more. The roll is therefore
+//! a snapshot of the whole call. `journal/closing.md` has the argument.
+
+use std::sync::Arc;
+
+use muster_link::{CallId, DeviceId, Digest, Identity, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::step::forget_oldest;
+use crate::{
+    Absentee, Change, Content, Legacy, MAX_LEFT, MAX_TICKETS, Seat, Standing, Step, View,
+    ViewNumber, Voice, is_quorum,
+};
+
+/// A proposal to close one view. Its hash is the successor's id, so no id has two first views.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closing {
+    /// The hash of the view that is closed.
+    pub view: Digest,
+    /// One entry for each of [`Closing::signers`], in that order.
+    pub roll: Vec<Entry>,
+    /// The steps of the unfinished votes in the roll. Any of them may have been chosen.
+    pub steps: Vec<Arc<Step>>,
+    /// Who makes the successor's first key, and leads it.
+    pub founder: DeviceId,
+    /// The public half of the successor's own ticket.
+    pub ticket: DeviceId,
+    /// The hash of the successor's first keying.
+    pub keying: Digest,
+}
+
+/// One signer's line in the roll.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Its seat in the successor, under an incarnation that it has drawn for that.
+    pub seat: Arc<Seat>,
+    /// Whether it is to have that seat.
+    pub place: Place,
+    /// What its word is worth.
+    pub memory: Memory,
+    /// The hash of the view that it has voted for, and does not know the fate of.
+    pub vote: Option<Digest>,
+}
+
+/// What the successor's first view says of a member who signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Place {
+    /// It is seated.
+    Seated,
+    /// The founder withholds its seat, and it must ask like anybody who was dropped.
+    Withheld,
+    /// It has hung up.
+    Left,
+}
+
+/// What a signer can remember of the call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Memory {
+    /// It has no record, and may have voted for anything.
+    Blank,
+    /// It has a record, but has restarted or retired since it was seated.
+    Record,
+    /// It is the seated incarnation, and still votes.
+    Sure,
+}
+
+/// A closing and every signer's signature, in the order of its roll: the link to the successor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deed {
+    /// What was signed.
+    pub closing: Arc<Closing>,
+    /// For the purpose `muster closing`, over the closing's hash.
+    pub signatures: Vec<Signature>,
+}
+
+/// One incarnation's part in closings. It need not be saved: no later incarnation is sure.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Signer {
+    /// The newest view whose closing it has signed.
+    closed: Option<ViewNumber>,
+}
+
+impl Signer {
+    /// Whether it must not vote in `view`: it has signed for that view or the one before, which its
+    /// last vote may have ended. A view after those shows that the call has gone on regardless.
+    pub fn is_retired(&self, view: &View) -> bool {
+        self.closed.is_some_and(|closed| view.number <= closed.next())
+    }
+
+    /// Signs and retires, if the closing is valid in our newest `view` and lists us as we are now.
+    pub fn sign(
+        &mut self,
+        view: &View,
+        closing: &Closing,
+        now: &Entry,
+        identity: &Identity,
+    ) -> Option<Signature> {
+        let listed = closing.roll.iter().find(|entry| entry.seat.device == identity.device())?;
+        // To retire turns a sure memory into a record, which the roll need not know yet.
+        let memory = |entry: &Entry| entry.memory.min(Memory::Record);
+        let is_true = (&listed.seat, listed.vote, memory(listed))
+            == (&now.seat, now.vote, memory(now))
+            && listed.memory >= now.memory
+            && (listed.place == now.place || listed.place == Place::Withheld);
+        (is_true && closing.is_valid(view)).then(|| {
+            self.closed = self.closed.max(Some(view.number));
+            identity.sign("muster closing", &closing.hash())
+        })
+    }
+}
+
+impl Closing {
+    /// Who must sign: the members of `view`, and then the newcomers of `steps`.
+    pub fn signers<'a>(
+        view: &View,
+        steps: impl IntoIterator<Item = &'a Arc<Step>>,
+    ) -> Vec<DeviceId> {
+        let entrants = steps.into_iter().flat_map(|step| step.requests());
+        let mut newcomers: Vec<_> = entrants.map(|request| request.claim.device).collect();
+        newcomers.retain(|device| view.seat(device).is_none());
+        newcomers.sort_unstable();
+        newcomers.dedup();
+        view.seats.iter().map(|seat| seat.device).chain(newcomers).collect()
+    }
+
+    /// What is signed.
+    pub fn hash(&self) -> Digest {
+        Digest::of("muster closing", self)
+    }
+
+    /// Whether this may close `view`, if everybody signs it.
+    pub fn is_valid(&self, view: &View) -> bool {
+        let unfinished =
+            self.steps.iter().map(|step| step.apply(view).filter(|_| step.is_signed(view)));
+        let Some(unfinished) = unfinished.collect::<Option<Vec<View>>>() else { return false };
+        let votes = || self.roll.iter().filter_map(|entry| entry.vote);
+        let expelled = self.expelled();
+        let may_stay =
+            |seat: &Seat| view.seat(&seat.device).is_some() && !expelled.contains(&seat.device);
+        let voice = |entry: &Entry| Voice {
+            standing: if entry.memory == Memory::Sure {
+                Standing::Sure
+            } else {
+                Standing::Restarted
+            },
+            doubted: expelled.contains(&entry.seat.device),
+        };
+        // Every majority of such a list then has a member who would remember its part in a decision.
+        let remembers = |list: &View| {
+            let blank = self.roll.iter().filter(|entry| entry.memory == Memory::Blank);
+            blank.filter(|entry| list.seat(&entry.seat.device).is_some()).count() < list.majority()
+        };
+        self.view == view.hash()
+            && self.roll.iter().map(|entry| entry.seat.device).eq(Self::signers(view, &self.steps))
+            && votes().all(|vote| unfinished.iter().any(|next| next.hash() == vote))
+            && unfinished.iter().all(|next| votes().any(|vote| vote == next.hash()))
+            && unfinished.iter().chain([view]).all(remembers)
+            && !is_quorum(view.seats.len(), self.roll[..view.seats.len()].iter().map(voice))
+            && self.seats().all(|seat| may_stay(seat) && seat.since == ViewNumber(1))
+            && self.successor(view).is_none_or(|first| first.is_sound())
+    }
+
+    /// Whom an unfinished vote would expel. Its step holds a majority's yes.
+    pub fn expelled(&self) -> Vec<DeviceId> {
+        let mut expelled: Vec<_> = self.steps.iter().flat_map(|step| step.expelled()).collect();
+        expelled.sort_unstable();
+        expelled.dedup();
+        expelled
+    }
+
+    /// Whether `signature` is that of `signer` on the closing with this `hash`.
+    pub fn is_signed(hash: Digest, signer: &DeviceId, signature: &Signature) -> bool {
+        signer.signed("muster closing", &hash, signature)
+    }
+
+    fn seats(&self) -> impl Iterator<Item = &Arc<Seat>> {
+        self.roll.iter().filter(|entry| entry.place == Place::Seated).map(|entry| &entry.seat)
+    }
+
+    /// The successor's first view, unless nobody stays.
+    fn successor(&self, view: &View) -> Option<View> {
+        let hash = self.hash();
+        let call = CallId(*hash.0.first_chunk().expect("a digest is longer"));
+        let seats: Vec<_> = self.seats().cloned().collect();
+        seats.first()?;
+        let mut first = Content {
+            leader: self.founder,
+            step: hash,
+            ..Legacy::of(view).first_view(call, seats)
+        };
+        let expelled = self.expelled();
+        first.absent.retain(|gone| !expelled.contains(&gone.device));
+        let left = self.roll.iter().filter(|entry| entry.place == Place::Left);
+        for gone in first
+            .absent
+            .iter_mut()
+            .filter(|gone| left.clone().any(|it| it.seat.device == gone.device))
+        {
+            *gone =
+                Arc::new(Absentee { dropped: false, since: first.number, ..Absentee::clone(gone) });
+        }
+        forget_oldest(&mut first.absent, false, MAX_LEFT);
+        Arc::make_mut(&mut first.barred).extend(expelled);
+        if self.steps.iter().flat_map(|step| &step.changes).any(Change::cancels_tickets) {
+            first.tickets.clear();
+        }
+        first.tickets.push(self.ticket);
+        first.tickets.drain(..first.tickets.len().saturating_sub(MAX_TICKETS));
+        Some(first.into())
+    }
+}
+
+/// What comes of a closing that everybody has signed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Closed {
+    /// The first view of the successor.
+    Into(Arc<View>),
+    /// Everybody had hung up.
+    ForGood,
+}
+
+impl Deed {
+    /// What becomes of the call, if this closes `view`.
+    pub fn verify(&self, view: &View) -> Option<Closed> {
+        let (roll, hash) = (&self.closing.roll, self.closing.hash());
+        let mut signed = roll.iter().zip(&self.signatures);
+        (self.closing.is_valid(view)
+            && roll.len() == self.signatures.len()
+            && signed
+                .all(|(entry, signature)| Closing::is_signed(hash, &entry.seat.device, signature)))
+        .then(|| {
+            self.closing.successor(view).map_or(Closed::ForGood, |first| Closed::Into(first.into()))
+        })
+    }
+}

@@ -1,0 +1,76 @@
+//! What a successor takes over from the call that it follows, be that regrouped or closed.
+
+use std::sync::Arc;
+
+use muster_link::{CallId, DeviceId, Digest, Name};
+
+use crate::step::forget_oldest;
+use crate::{Absentee, Charter, Content, MAX_ANCESTORS, MAX_DROPPED, Seat, View, ViewNumber};
+
+/// What a call leaves to its successor.
+pub struct Legacy {
+    /// Its charter.
+    pub charter: Charter,
+    /// Its last known view.
+    pub number: ViewNumber,
+    /// Who may follow on their own signatures, those most lately seated last.
+    pub members: Vec<(DeviceId, Name)>,
+    /// Who may not.
+    pub barred: Vec<DeviceId>,
+    /// The public halves of the tickets that stay open.
+    pub tickets: Vec<DeviceId>,
+}
+
+impl Legacy {
+    /// What a call leaves whose last known view is `view`.
+    pub fn of(view: &View) -> Self {
+        let dropped = view.absent.iter().filter(|gone| gone.dropped);
+        let dropped = dropped.map(|gone| (gone.device, gone.name.clone()));
+        let seated = view.seats.iter().map(|seat| (seat.device, seat.name.clone()));
+        Self {
+            charter: Charter::clone(&view.charter),
+            number: view.number,
+            members: dropped.chain(seated).collect(),
+            barred: view.barred.to_vec(),
+            tickets: view.tickets.clone(),
+        }
+    }
+
+    /// The first view of successor `call`. The members without one of `seats` are listed as dropped.
+    pub fn first_view(self, call: CallId, seats: Vec<Arc<Seat>>) -> Content {
+        let mut ancestors =
+            [&[(self.charter.call, self.number)], &self.charter.ancestors[..]].concat();
+        // The original is never forgotten: its gate is where all relatives meet.
+        if ancestors.len() > MAX_ANCESTORS {
+            ancestors.remove(MAX_ANCESTORS - 1);
+        }
+        let members = self.members.into_iter();
+        let missing = members.filter(|(device, _)| seats.iter().all(|seat| seat.device != *device));
+        let since = ViewNumber::default();
+        let mut absent = missing
+            .map(|(device, name)| Arc::new(Absentee { device, name, since, dropped: true }))
+            .collect();
+        forget_oldest(&mut absent, true, MAX_DROPPED);
+        // One who goes on alone does so on purpose.
+        let rung = self.charter.rung && seats.len() > 1;
+        let first = Content::first(Charter { call, ancestors, rung, ..self.charter }, seats);
+        Content { barred: Arc::new(self.barred), absent, tickets: self.tickets, ..first }
+    }
+}
+
+impl Content {
+    /// A first view with no past, which the first of `seats` leads.
+    pub fn first(charter: Charter, seats: Vec<Arc<Seat>>) -> Self {
+        Self {
+            charter: Arc::new(charter),
+            number: ViewNumber(1),
+            previous: Digest([0; 32]),
+            leader: seats[0].device,
+            seats,
+            barred: Arc::default(),
+            absent: Vec::new(),
+            tickets: Vec::new(),
+            step: Digest([0; 32]),
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! A signer's side of closing a call that can never vote again: offering, signing, and following.
+//!
+//! All goes through one member, the founder, in two round trips. Each signer sends along a key
+//! package, so the successor's first view seats them all. The rules are in `muster_consensus`.
+
+mod gathering;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use muster_consensus::{Closed, Closing, Deed, Entry, Memory, Place, Signer, Step, keying_digest};
+use muster_keys::{Epoch, Holder, Keying};
+use muster_link::{DeviceId, Digest, Signature, Time};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use self::gathering::Gathering;
+use super::Membership;
+use crate::message::{Addresses, Message};
+use crate::tuning::REPEAT_EVERY;
+use crate::{Ending, Output, Trace, View, ViewNumber};
+
+/// The messages of a closing, in the order in which they are sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Close {
+    /// The sender would close this view.
+    Ask(ViewNumber),
+    /// With the hash of the view.
+    Offer(Digest, Arc<Offer>),
+    Roll(Arc<Roll>),
+    /// With the hash of the closing.
+    Signed(Digest, Signature),
+    /// Everybody has signed the closing with this hash.
+    Done(Digest, Vec<Signature>),
+}
+
+/// What a signer would sign now. It binds the signer to nothing.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    entry: Entry,
+    /// That of its unfinished vote.
+    step: Option<Arc<Step>>,
+    key_package: ByteBuf,
+}
+
+/// A closing, and all that a signer needs to be on the air in the successor.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Roll {
+    closing: Arc<Closing>,
+    keying: Arc<Keying>,
+    tree: ByteBuf,
+    /// Of the seats of the view that is closed.
+    addresses: Addresses,
+}
+
+/// Our part in closings.
+#[derive(Default)]
+pub(super) struct Closings {
+    signer: Signer,
+    /// Our life in the successor, which has no id yet, and its key package.
+    heir: Option<(Box<Membership>, ByteBuf)>,
+    /// The last roll that we signed for each founder.
+    signed: BTreeMap<DeviceId, Signed>,
+    /// What we tell a signer that has missed the end.
+    done: Option<(Digest, Vec<Signature>)>,
+    gathering: Option<Gathering>,
+}
+
+struct Signed {
+    view: Arc<View>,
+    roll: Arc<Roll>,
+    hash: Digest,
+    signature: Signature,
+    /// When to send that again.
+    due: Time,
+}
+
+impl Membership {
+    /// Whether we have signed a closing, and so cast no vote in the newest view.
+    pub(super) fn has_closed(&self) -> bool {
+        self.view().is_some_and(|view| self.closings.signer.is_retired(view))
+    }
+
+    pub(super) fn handle_close(&mut self, now: Time, view: &Arc<View>, from: Holder, close: Close) {
+        match close {
+            Close::Signed(hash, _) if self.retired => {
+                if let Some((_, all)) = self.closings.done.clone().filter(|done| done.0 == hash) {
+                    self.send(now, from.1, Message::Close(Close::Done(hash, all)));
+                }
+            }
+            _ if self.retired => {}
+            Close::Ask(number) if number > view.number => self.handle_sign(from.1, number),
+            // The reply shows it our view.
+            Close::Ask(number) if number < view.number => self.links.probe(now, &from.1),
+            Close::Ask(_) if view.seat(&from.0).is_some() => self.send_offer(now, view, from.0),
+            Close::Ask(_) => {}
+            Close::Offer(hash, offer) if hash == view.hash() => self.take_offer(view, from, offer),
+            Close::Offer(..) => {}
+            Close::Roll(roll) => self.sign_roll(now, view, roll),
+            Close::Signed(hash, signature) => self.take_signature(now, from.0, hash, signature),
+            Close::Done(hash, signatures) => self.handle_done(now, hash, signatures),
+        }
+    }
+
+    /// Does what is due as a signer and as a founder.
+    pub(super) fn pursue_closing(&mut self, now: Time, view: &Arc<View>) {
+        self.gather(now, view);
+        if !self.has_closed() {
+            self.closings.signed.clear();
+        }
+        let again = now + REPEAT_EVERY + 2 * self.presence.round_trip();
+        let due = self.closings.signed.values_mut().filter(|signed| now >= signed.due);
+        let due = due.map(|signed| {
+            signed.due = again;
+            (signed.roll.closing.founder, Close::Signed(signed.hash, signed.signature))
+        });
+        for (founder, signed) in due.collect::<Vec<_>>() {
+            self.send_close(now, &founder, signed);
+        }
+    }
+
+    fn send_offer(&mut self, now: Time, view: &View, founder: DeviceId) {
+        let offer = Arc::new(self.offer(now, view));
+        self.send_close(now, &founder, Close::Offer(view.hash(), offer));
+    }
+
+    fn offer(&mut self, now: Time, view: &View) -> Offer {
+        let memory = match self.record {
+            None => Memory::Blank,
+            Some(_) if view.seat_of(self.me).is_some() && !self.has_closed() => Memory::Sure,
+            Some(_) => Memory::Record,
+        };
+        let (heir, key_package) = self.closings.heir.get_or_insert_with(|| {
+            let mut heir = Self::new(now, self.who.clone(), self.random.fork(), self.call);
+            let key_package = heir.key.keyring.key_package();
+            (Box::new(heir), key_package.into())
+        });
+        let accepted = self.acceptor.accepted();
+        let entry = Entry {
+            seat: heir.first_seat(),
+            place: if self.intent.wants_in() { Place::Seated } else { Place::Left },
+            memory,
+            vote: accepted.map(|accepted| accepted.view),
+        };
+        Offer { entry, step: accepted.map(|it| it.step.clone()), key_package: key_package.clone() }
+    }
+
+    fn sign_roll(&mut self, now: Time, view: &Arc<View>, roll: Arc<Roll>) {
+        let (closing, founder) = (&roll.closing, roll.closing.founder);
+        let fits = closing.view == view.hash() && closing.keying == keying_digest(&roll.keying);
+        if !fits || self.closings.heir.is_none() || !self.defer_to(view, &founder) {
+            return;
+        }
+        let entry = self.offer(now, view).entry;
+        let Some(signature) = self.closings.signer.sign(view, closing, &entry, &self.who.identity)
+        else {
+            return self.send_offer(now, view, founder);
+        };
+        self.note_addresses(view, &roll.addresses);
+        let (view, hash) = (view.clone(), closing.hash());
+        self.closings.signed.insert(founder, Signed { view, roll, hash, signature, due: now });
+    }
+
+    fn handle_done(&mut self, now: Time, hash: Digest, signatures: Vec<Signature>) {
+        let Some(signed) = self.closings.signed.values().find(|it| it.hash == hash) else { return };
+        let deed = Deed { closing: signed.roll.closing.clone(), signatures };
+        let Some(closed) = deed.verify(&signed.view) else { return };
+        let roll = signed.roll.clone();
+        let founded = self.closings.gathering.take().and_then(|ours| ours.epoch_of(hash));
+        self.closings.signed.clear();
+        self.closings.done = Some((hash, deed.signatures));
+        self.trace(Trace::Rare("closing"));
+        match closed {
+            Closed::Into(first) if first.barred.contains(&self.me.0) => self.end(Ending::Expelled),
+            Closed::Into(first) if first.seat(&self.me.0).is_some() => {
+                self.go_on(now, first, &roll, founded)
+            }
+            _ if !self.intent.wants_in() => self.end(Ending::Left),
+            // We go on knocking, and are led to the successor.
+            _ => {}
+        }
+    }
+
+    /// Brings the heir to life, in the seat that `first` gives it.
+    fn go_on(&mut self, now: Time, first: Arc<View>, roll: &Roll, founded: Option<Epoch>) {
+        let Some((mut heir, _)) = self.closings.heir.take() else { return };
+        (heir.call, heir.wake_at, heir.post) = (first.call(), now, self.post.clone());
+        heir.inherit(self);
+        let epoch = founded.or_else(|| heir.key.keyring.join(&roll.keying, &roll.tree).ok());
+        heir.begin(now, first, epoch.map(|epoch| (epoch, roll.keying.clone())));
+        if !self.intent.wants_in() {
+            heir.leave(now);
+        }
+        self.outputs.push_back(Output::Successor(heir));
+    }
+
+    fn send_close(&mut self, now: Time, to: &DeviceId, close: Close) {
+        if let Some(voice) = self.voice_of(to) {
+            self.send(now, voice, Message::Close(close));
+        }
+    }
+
+    /// The incarnation of `device` that was heard last, be it a member or not.
+    fn voice_of(&self, device: &DeviceId) -> Option<muster_link::Incarnation> {
+        let lives = self.presence.contacts().filter(|(_, contact)| contact.device == *device);
+        let heard = lives.filter_map(|(peer, _)| Some((self.links.health(peer)?.heard_at?, *peer)));
+        (*device == self.me.0).then_some(self.me.1).or(heard.max().map(|(_, peer)| peer))
+    }
+}

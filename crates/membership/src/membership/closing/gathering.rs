@@ -1,0 +1,245 @@
+//! The founder's side of a closing: gathering offers, drawing up the roll, and counting signatures.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use muster_consensus::{Closing, Entry, Place, Step, keying_digest};
+use muster_keys::{Epoch, Holder};
+use muster_link::{DeviceId, Digest, Incarnation, Signature, Time, wire};
+
+use super::{Close, Membership, Offer, Roll};
+use crate::View;
+use crate::message::{Flag, Message};
+use crate::tuning::{CONGESTED, REPEAT_EVERY};
+
+/// Begins when the newest view is seen to have no quorum left.
+pub(super) struct Gathering {
+    view: Digest,
+    /// Since when we have been in touch with everybody, while nobody before us got anywhere.
+    passed_over_at: Time,
+    /// We ask nobody until then.
+    rests_until: Time,
+    /// Whom we have asked, and when.
+    asked: BTreeMap<DeviceId, (Incarnation, Time)>,
+    offers: BTreeMap<DeviceId, (Incarnation, Arc<Offer>)>,
+    /// Stands for as long as the offers do.
+    count: Option<Count>,
+}
+
+struct Count {
+    roll: Arc<Roll>,
+    hash: Digest,
+    epoch: Epoch,
+    signatures: BTreeMap<DeviceId, Signature>,
+    sent_at: Time,
+}
+
+impl Gathering {
+    fn new(now: Time, view: &View) -> Self {
+        let (asked, offers) = Default::default();
+        Self {
+            view: view.hash(),
+            passed_over_at: now,
+            rests_until: now,
+            asked,
+            offers,
+            count: None,
+        }
+    }
+
+    /// The successor's first epoch, if the closing with this hash is ours.
+    pub fn epoch_of(self, hash: Digest) -> Option<Epoch> {
+        Some(self.count.filter(|count| count.hash == hash)?.epoch)
+    }
+
+    /// The steps of the members' unfinished votes, each once.
+    fn steps(&self) -> Vec<Arc<Step>> {
+        let offers = self.offers.values();
+        let votes = offers.filter_map(|(_, offer)| offer.entry.vote.zip(offer.step.clone()));
+        votes.collect::<BTreeMap<_, _>>().into_values().collect()
+    }
+}
+
+impl Membership {
+    /// Whether our roll is out, and all who have yet to sign it are in touch.
+    pub(in crate::membership) fn is_closing(&self) -> bool {
+        let Some(count) = self.closings.gathering.as_ref().and_then(|it| it.count.as_ref()) else {
+            return false;
+        };
+        let mut seats = self.presence.seats().iter();
+        seats.all(|seat| seat.in_touch || count.signatures.contains_key(&seat.device))
+    }
+
+    /// Whether `device` has no seat, but an unfinished vote would give it one, so that it must sign.
+    pub(in crate::membership) fn needs_signature_of(&self, view: &View, device: &DeviceId) -> bool {
+        let signers = |ours: &Gathering| Closing::signers(view, &ours.steps());
+        view.seat(device).is_none()
+            && self.closings.gathering.as_ref().is_some_and(|ours| signers(ours).contains(device))
+    }
+
+    /// Gives up our own roll for that of `founder`, unless ours goes first. So of two founders, each
+    /// of whom needs the other's signature, one at most succeeds.
+    pub(super) fn defer_to(&mut self, view: &View, founder: &DeviceId) -> bool {
+        let goes_first =
+            self.founders(view).into_iter().find(|it| [self.me.0, *founder].contains(it));
+        let defers = goes_first == Some(*founder) || !self.is_closing();
+        if defers && *founder != self.me.0 {
+            self.closings.gathering = None;
+        }
+        defers
+    }
+
+    /// The members, in the order in which they would found a successor. All knock at the leader.
+    fn founders(&self, view: &View) -> Vec<DeviceId> {
+        let mut seats: Vec<_> = self.presence.seats().iter().collect();
+        seats.sort_by_key(|seat| (seat.status.is(Flag::Leaving), seat.device != view.leader));
+        seats.into_iter().map(|seat| seat.device).collect()
+    }
+
+    pub(super) fn gather(&mut self, now: Time, view: &Arc<View>) {
+        let ours = self.closings.gathering.take().filter(|ours| ours.view == view.hash());
+        let called_for = ours.as_ref().is_some_and(|ours| ours.count.is_some())
+            || !self.presence.could_have_quorum();
+        if !called_for || view.seat(&self.me.0).is_none() || self.closings.done.is_some() {
+            return;
+        }
+        let mut ours = ours.unwrap_or_else(|| Gathering::new(now, view));
+        let mut before = self.founders(view);
+        before.truncate(before.iter().position(|it| *it == self.me.0).expect("listed"));
+        let mut seats = self.presence.seats().iter();
+        if seats
+            .any(|it| !it.in_touch || (before.contains(&it.device) && it.status.is(Flag::Closing)))
+        {
+            ours.passed_over_at = now;
+        }
+        let turn = ours.passed_over_at + self.presence.patience() * before.len() as u32;
+        if ours.count.is_some() || now >= turn.max(ours.rests_until) {
+            self.work_on(now, view, &mut ours);
+        }
+        self.closings.gathering = Some(ours);
+    }
+
+    fn work_on(&mut self, now: Time, view: &View, ours: &mut Gathering) {
+        let offered = ours.offers.len();
+        ours.offers.retain(|device, (from, _)| self.voice_of(device).is_none_or(|it| it == *from));
+        ours.count.take_if(|_| ours.offers.len() < offered);
+        let again = REPEAT_EVERY + 2 * self.presence.round_trip();
+        let signers = Closing::signers(view, &ours.steps());
+        let missing: Vec<_> = signers.iter().filter(|it| !ours.offers.contains_key(it)).collect();
+        for device in &missing {
+            let Some(voice) = self.voice_of(device) else { continue };
+            if ours.asked.get(device).is_none_or(|(to, at)| *to != voice || now - *at > again) {
+                ours.asked.insert(**device, (voice, now));
+                self.send(now, voice, Message::Close(Close::Ask(view.number)));
+            }
+        }
+        if !missing.is_empty() {
+            return;
+        }
+        let is_new = ours.count.is_none();
+        if is_new {
+            ours.count = self.draw_up(now, view, ours, &signers);
+        }
+        let Some(count) = &mut ours.count else {
+            // They are a quorum after all, or have too few records, or we may not lead them.
+            *ours = Gathering { rests_until: now + 3 * again, ..Gathering::new(now, view) };
+            return;
+        };
+        // The roll is large, and a second copy must not queue behind the first.
+        if self.links.congestion() > CONGESTED / 4 {
+            count.sent_at = now;
+        }
+        if is_new || now - count.sent_at > 2 * again {
+            count.sent_at = now;
+            let unsigned = signers.iter().filter(|it| !count.signatures.contains_key(it));
+            let voices: Vec<_> = unsigned.map(|device| ours.offers[device].0).collect();
+            self.tell_signers(now, &voices, Close::Roll(count.roll.clone()));
+        }
+    }
+
+    fn draw_up(
+        &mut self,
+        now: Time,
+        view: &View,
+        ours: &Gathering,
+        signers: &[DeviceId],
+    ) -> Option<Count> {
+        let steps = ours.steps();
+        let expelled: Vec<_> = steps.iter().flat_map(|step| step.expelled()).collect();
+        let offers = || signers.iter().map(|device| &ours.offers[device].1);
+        let entry = |offer: &Arc<Offer>| {
+            let device = &offer.entry.seat.device;
+            let unwanted =
+                view.seat(device).is_none() || expelled.contains(device) || self.revoked(device);
+            let withheld = unwanted && offer.entry.place == Place::Seated;
+            Entry {
+                place: if withheld { Place::Withheld } else { offer.entry.place },
+                ..offer.entry.clone()
+            }
+        };
+        let roll: Vec<_> = offers().map(entry).collect();
+        let welcomed = offers()
+            .zip(&roll)
+            .filter(|(_, entry)| entry.place == Place::Seated && entry.seat.device != self.me.0);
+        let adds: Vec<_> = welcomed.map(|(offer, _)| offer.key_package.as_slice()).collect();
+        let (heir, _) = self.closings.heir.as_mut()?;
+        let (view_hash, founder, ticket) =
+            (view.hash(), self.me.0, heir.tickets.propose(&mut heir.random));
+        let closing =
+            Closing { view: view_hash, roll, steps, founder, ticket, keying: Digest([0; 32]) };
+        // The key is dear, so it is made last.
+        let (epoch, keying) =
+            closing.is_valid(view).then(|| heir.key.keyring.found(&adds).ok())??;
+        let closing = Arc::new(Closing { keying: keying_digest(&keying), ..closing });
+        let (hash, tree, addresses) = (closing.hash(), epoch.tree().into(), self.all_hints(view));
+        let roll = Arc::new(Roll { closing, keying: Arc::new(keying), tree, addresses });
+        Some(Count { roll, hash, epoch, signatures: BTreeMap::new(), sent_at: now })
+    }
+
+    pub(super) fn take_offer(&mut self, view: &View, from: Holder, offer: Arc<Offer>) {
+        let Some(ours) = self.closings.gathering.as_mut() else { return };
+        let (Offer { entry, step, key_package }, known) = (&*offer, ours.offers.get(&from.0));
+        let reported = step.as_ref().and_then(|step| step.apply(view)).map(|next| next.hash());
+        if ours.asked.contains_key(&from.0)
+            && known.is_none_or(|(old, known)| (old, known) != (&from.1, &offer))
+            && (entry.seat.device, entry.vote) == (from.0, reported)
+            && self.key.keyring.accepts(key_package, (from.0, entry.seat.incarnation))
+        {
+            ours.offers.insert(from.0, (from.1, offer));
+            ours.count = None;
+        }
+    }
+
+    pub(super) fn take_signature(
+        &mut self,
+        now: Time,
+        signer: DeviceId,
+        hash: Digest,
+        signature: Signature,
+    ) {
+        let Some(Gathering { count: Some(count), offers, .. }) = &mut self.closings.gathering
+        else {
+            return;
+        };
+        if count.hash != hash
+            || count.signatures.contains_key(&signer)
+            || !Closing::is_signed(hash, &signer, &signature)
+        {
+            return;
+        }
+        count.signatures.insert(signer, signature);
+        let signers = || count.roll.closing.roll.iter().map(|entry| &entry.seat.device);
+        if let Some(all) = signers().map(|it| count.signatures.get(it).copied()).collect() {
+            let voices: Vec<_> = signers().map(|device| offers[device].0).collect();
+            self.tell_signers(now, &voices, Close::Done(hash, all));
+        }
+    }
+
+    fn tell_signers(&mut self, now: Time, voices: &[Incarnation], close: Close) {
+        let message = Message::Close(close);
+        self.links.broadcast(now, voices, &wire::encode(&message));
+        if voices.contains(&self.me.1) {
+            self.send(now, self.me.1, message);
+        }
+    }
+}
