@@ -10,12 +10,19 @@ sys.path.append(str(Path(__file__).parents[1] / "outside"))
 
 import crossing
 import finding
+import hazards
+import radio
 from running import Story, parse, play
 from verdict import judge
 
 # Longest first.
 SHARING: list[Story] = [
+    hazards.into_range,
     finding.mesh,
+    radio.groups,
+    hazards.many_interfaces,
+    hazards.narrow_path,
+    hazards.second_address,
     finding.ipv6,
     crossing.moves_between_nats,
     crossing.calling_out,
@@ -35,8 +42,14 @@ SHARING: list[Story] = [
     finding.mixed,
     finding.silence,
 ]
-ALONE: list[Story] = [finding.crowd]
-ON_REQUEST: list[Story] = [finding.idle_crowd]
+ALONE: list[Story] = [finding.crowd, hazards.dead_neighbours]
+ON_REQUEST: list[Story] = [
+    finding.idle_crowd,
+    radio.airtime_ipv4,
+    radio.airtime_ipv6,
+    radio.airtime_snooping,
+    radio.airtime_no_multicast,
+]
 STORIES = {story.__name__: story for story in SHARING + ALONE + ON_REQUEST}
 
 # A story gets a network, a /run and processes of its own, so it can reach nothing outside, and

@@ -117,11 +117,10 @@ def regroups(scene: Scene, peer: Peer) -> Callable[[], bool]:
     return lambda: peer.last("phase")["phase"] == "cut_off" and scene.regroup(peer) == 0
 
 
-def organisation(scene: Scene) -> None:
-    """Five who have never met start at once on a channel, and a sixth is rung. Nothing is typed."""
-    world, office = World(scene), scene.peer("office")
-    *team, medic = people = gather(world, 6)
-    rows = [f"{peer.name},{peer.name.upper()},{'MED-1' * (peer in team)}" for peer in people]
+def enrol(scene: Scene, people: list[Peer], on_channel: list[Peer]) -> None:
+    """Gives each a card of one organisation, and some of them the channel MED-1."""
+    office = scene.peer("office")
+    rows = [f"{peer.name},{peer.name.upper()},{'MED-1' * (peer in on_channel)}" for peer in people]
     roster, cards = scene.folder / "roster.csv", scene.folder / "cards"
     roster.write_text("\n".join(["name,callsign,channels", *rows]))
     office.command("org", "create", "Relief")
@@ -129,6 +128,11 @@ def organisation(scene: Scene) -> None:
     for peer in people:
         peer.command("init", str(cards / f"{peer.name.upper()}.card"))
 
+
+def organisation(scene: Scene) -> None:
+    """Five who have never met start at once on a channel, and a sixth is rung. Nothing is typed."""
+    *team, medic = people = gather(World(scene), 6)
+    enrol(scene, people, team)
     for peer in team:
         peer.start("join", "MED-1")
     if scene.soon("joins", "one call within 10 s", lambda: all(len(p.seated) == 5 for p in team)):

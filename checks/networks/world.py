@@ -6,6 +6,7 @@ import subprocess
 import threading
 import time
 import zlib
+from pathlib import Path
 from typing import Literal, NamedTuple
 
 from network import ETH_P_ALL, ip
@@ -22,9 +23,9 @@ table inet router {
     chain out { type nat hook postrouting priority 100; oifname "eth0" masquerade %s; }
 }
 """
-NO_MULTICAST = """
-table inet mesh {
-    chain input { type filter hook input priority 0; udp dport 5353 drop; }
+FILTER = """
+table inet filter {
+    chain %s { type filter hook %s priority 0; %s; }
 }
 """
 
@@ -38,15 +39,18 @@ class Packet(NamedTuple):
 class World:
     """Nothing in it leads to the machine's own network, and all of it ends with the story."""
 
-    def __init__(self, scene: Scene) -> None:
+    def __init__(self, scene: Scene, tapped: bool = True) -> None:
         self.scene = scene
         self.switches: set[str] = set()
         self.ports: dict[str, str] = {}
         self.numbers = itertools.count()
         self.multicast: list[Packet] = []
         """Every multicast DNS packet, as it entered a switch."""
-        tap = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ETH_P_ALL))
-        threading.Thread(target=self._tap, args=(tap,), daemon=True).start()
+        self.hop_limits: set[int] = set()
+        """Those of the packets for the calls' multicast groups."""
+        if tapped:
+            tap = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ETH_P_ALL))
+            threading.Thread(target=self._tap, args=(tap,), daemon=True).start()
 
     def host(self, name: str, switch: str, *addresses: str, gateway: str = "") -> Peer:
         """A device that listens on every interface. It has IPv6 only if it is given an address."""
@@ -96,7 +100,25 @@ class World:
 
     def drop_multicast(self, *peers: Peer) -> None:
         for peer in peers:
-            inside(peer.name, "nft", "-f", "-", given=NO_MULTICAST)
+            self.filter(peer.name, "input", "meta l4proto udp meta pkttype multicast drop")
+
+    def filter(self, name: str, hook: str, rule: str) -> None:
+        inside(name, "nft", "-f", "-", given=FILTER % (hook, hook, rule))
+
+    def snoop(self, switch: str, every: int = 2) -> None:
+        """Makes a switch that asks every so many seconds who is in which group, and heeds that."""
+        self.switches.add(switch)
+        times = {"query": every * 100, "startup_query": every * 100, "membership": every * 200}
+        options = " ".join(f"mcast_{name}_interval {time}" for name, time in times.items())
+        options += f" mcast_query_response_interval {every * 50} mcast_querier 1"
+        lines = [f"link add name {switch} type bridge mcast_snooping 1 {options}"]
+        ip(None, [*lines, f"addr add fe80::ffff/64 dev {switch} nodad", f"link set {switch} up"])
+
+    def packets(self, name: str) -> tuple[int, int]:
+        """How many a host has sent and been sent, as the kernel counts them at the switch."""
+        rows = (line.split() for line in Path("/proc/net/dev").read_text().splitlines())
+        ours = [row for row in rows if self.ports.get(row[0].rstrip(":")) == name]
+        return sum(int(row[2]) for row in ours), sum(int(row[10]) for row in ours)
 
     def set(self, name: str, setting: str, value: int) -> None:
         inside(name, "tee", f"/proc/sys/net/{setting}", given=str(value))
@@ -111,6 +133,10 @@ class World:
             frame, (port, _, direction, *_) = tap.recvfrom(65536)
             if frame[:6] in mdns and port in self.ports and direction != socket.PACKET_OUTGOING:
                 self.multicast.append(Packet(time.monotonic(), self.ports[port], frame))
+            if frame[12:14] == b"\x08\x00" and frame[30] == 239:
+                self.hop_limits.add(frame[22])
+            elif frame[12:14] == b"\x86\xdd" and frame[38:40] == b"\xff\x12":
+                self.hop_limits.add(frame[21])
 
 
 def inside(name: str, *command: str, given: str) -> None:
