@@ -103,9 +103,14 @@ def narrow_path(scene: Scene) -> None:
     members = scene.form(
         [world.host(f"host{n}", "lan", f"10.1.0.{n}/24", gateway="10.1.0.254") for n in range(1, 9)]
     )
-    ben, ticket = world.host("ben", "beyond", "10.2.0.2/24", gateway="10.2.0.254"), members[0].ticket()
+    ben, ticket = (
+        world.host("ben", "beyond", "10.2.0.2/24", gateway="10.2.0.254"),
+        members[0].ticket(),
+    )
     told = remarks(ben, "size", ticket), remarks(members[1], "size", "10.1.0.1")
-    scene.claim("doctor", "it finds the narrow path, and no other", bool(told[0] and not told[1]), told)
+    scene.claim(
+        "doctor", "it finds the narrow path, and no other", bool(told[0] and not told[1]), told
+    )
     join(scene, "through a narrow tunnel", ben, members, ticket)
     for _ in range(2):
         members.pop(1).hang_up()

@@ -75,7 +75,9 @@ def groups(scene: Scene) -> None:
     before = world.packets("quiet")
     time.sleep(1)
     sent, got = (now - then for now, then in zip(world.packets("quiet"), before))
-    scene.claim("multicast", "the switch spares who has not joined", sent + got < 20, (sent, got))
+    # One caller's datagrams are ten a second for each group. The switch floods reports of joins.
+    scene.claim("multicast", "those two send none", sent < GROUPS, sent)
+    scene.claim("multicast", "the switch spares who has not joined", got < 5 * GROUPS, got)
     scene.claim("multicast", "it cannot cross a router", world.hop_limits == {1}, world.hop_limits)
 
     world.plug("both", "other", "10.2.0.1/24", card="eth1")

@@ -207,6 +207,10 @@ impl<S: Socket, A: App> Driver<S, A> {
                     self.outgoing.push(transmit);
                     continue;
                 }
+                Action::Groups(groups) => {
+                    self.socket.set_groups(now, &groups);
+                    continue;
+                }
                 action => {
                     self.app.handle_action(&mut cx, action);
                     continue;
