@@ -14,12 +14,12 @@ pub(crate) const IP_OVERHEAD: usize = 28;
 /// A datagram's first byte. Its high half is the version of the wire format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
-    Media = 0x10,
-    Control = 0x11,
-    Knock = 0x12,
-    Answer = 0x13,
+    Media = 0x20,
+    Control = 0x21,
+    Knock = 0x22,
+    Answer = 0x23,
     /// Control that holds nothing but a pulse, and asks for no reply.
-    Pulse = 0x14,
+    Pulse = 0x24,
 }
 
 /// The first bytes of the datagrams that a busy receiver may leave unread for about a frame.

@@ -8,8 +8,8 @@ use crate::bucket::Bucket;
 use crate::datagram::MAX_DATAGRAM;
 use crate::{Time, Transmit, wire};
 
-const HAIL: &[u8] = b"\x1emuster?";
-const REPLY: &[u8] = b"\x1f";
+const HAIL: &[u8] = b"\x2emuster?";
+const REPLY: &[u8] = b"\x2f";
 /// No reply is longer.
 const LENGTH: usize = 32;
 

@@ -8,7 +8,7 @@ use crate::bucket::Bucket;
 use crate::{Time, Transmit};
 
 /// The high half of each datagram's first byte.
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 
 /// The sender's version follows it.
 const MISMATCH: &[u8] = b"\0muster";
@@ -49,12 +49,12 @@ mod tests {
             assert!(mismatches.reply(now, from, &[ours; 500]).is_none());
             assert!(mismatches.reply(now, from, &[ours + 0x10; LEAST_LENGTH - 1]).is_none());
             let reply = mismatches.reply(now, from, &[ours + 0x10; LEAST_LENGTH]).unwrap().bytes;
-            assert_eq!(reply, b"\0muster\x01");
+            assert_eq!(reply, b"\0muster\x02");
             assert!(mismatches.reply(now, from, &reply).is_none());
         }
         assert!(mismatches.reply(now, from, &[Kind::Media as u8 + 0x10; 500]).is_none());
         assert_eq!(
-            (0..1_000).filter_map(|_| mismatches.reply(now, from, &[0x22; 500])).count(),
+            (0..1_000).filter_map(|_| mismatches.reply(now, from, &[0x12; 500])).count(),
             62
         );
     }
