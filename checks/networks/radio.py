@@ -101,11 +101,15 @@ def count_packets(scene: Scene, world: World, address: str, talking: int = ONE_T
     for peer in (*rest, talker):
         peer.start("join", ticket)
 
+    def formed() -> bool:
+        return all(len(peer.seated) == MEMBERS for peer in members)
+
+    def sent() -> int:
+        return sum(world.packets(peer.name)[0] for peer in members)
+
     def measure(text: str, limit: int) -> None:
-        formed = lambda: all(len(peer.seated) == MEMBERS for peer in members)
         scene.soon("progress", "all are in", formed, 30)
         time.sleep(10)
-        sent = lambda: sum(world.packets(peer.name)[0] for peer in members)
         since, before = time.monotonic(), sent()
         time.sleep(20)
         rate = round((sent() - before) / (time.monotonic() - since))
