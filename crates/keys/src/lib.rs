@@ -23,7 +23,7 @@ use zeroize::Zeroizing;
 
 pub use epoch::Epoch;
 pub use keyring::Keyring;
-pub use loan::Borrower;
+pub use loan::{Borrower, Lender};
 
 /// Who holds a leaf: the leaf's signature key, and its credential.
 pub type Holder = (DeviceId, Incarnation);

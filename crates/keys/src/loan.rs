@@ -1,4 +1,4 @@
-//! Handing one epoch's exported secret to a member that has fallen out of the group.
+//! Handing the secret of some frames to a listener that cannot derive it.
 //!
 //! It is sealed with HPKE to a key pair that is made for the purpose and then wiped, so a device
 //! that is broken into later gives away no past audio by it.
@@ -6,7 +6,7 @@
 use mls_rs::CipherSuiteProvider;
 use mls_rs::mls_rs_codec::MlsEncode;
 use mls_rs_core::crypto::{HpkePublicKey, HpkeSecretKey};
-use muster_link::Digest;
+use muster_link::{Digest, Random};
 use zeroize::Zeroizing;
 
 use crate::suite::Suite;
@@ -19,18 +19,37 @@ pub struct Borrower {
     public: HpkePublicKey,
 }
 
-impl Keyring {
-    /// A fresh key pair to borrow with.
-    pub fn borrower(&self) -> Borrower {
-        let (secret, public) = self.suite.kem_generate().expect("any 32 bytes are an X25519 key");
-        Borrower { suite: self.suite.clone(), secret, public }
+/// Seals secrets for borrowers, and makes the key pairs to borrow with.
+pub struct Lender(Suite);
+
+impl Lender {
+    /// All randomness comes from `random`.
+    pub fn new(random: Random) -> Self {
+        Self(Suite::new(random))
     }
 
-    /// Seals the secret of `epoch`, as that of `view`, for the owner of `public`, if that is a key.
+    /// A fresh key pair to borrow with.
+    pub fn borrower(&self) -> Borrower {
+        let (secret, public) = self.0.kem_generate().expect("any 32 bytes are an X25519 key");
+        Borrower { suite: self.0.clone(), secret, public }
+    }
+
+    /// Seals `secret`, as one of `view`, for the owner of `public`, if that is a key.
+    pub fn lend(&self, secret: &EpochSecret, view: Digest, public: &[u8]) -> Option<Vec<u8>> {
+        let sealed = self.0.hpke_seal(&public.to_vec().into(), &info(view), None, &*secret.0);
+        sealed.ok()?.mls_encode_to_vec().ok()
+    }
+}
+
+impl Keyring {
+    /// See [`Lender::borrower`].
+    pub fn borrower(&self) -> Borrower {
+        Lender(self.suite.clone()).borrower()
+    }
+
+    /// Lends the secret of `epoch`: see [`Lender::lend`].
     pub fn lend(&self, epoch: &Epoch, view: Digest, public: &[u8]) -> Option<Vec<u8>> {
-        let (to, secret) = (public.to_vec().into(), epoch.secret());
-        let sealed = self.suite.hpke_seal(&to, &info(view), None, &*secret.0).ok()?;
-        sealed.mls_encode_to_vec().ok()
+        Lender(self.suite.clone()).lend(&epoch.secret(), view, public)
     }
 }
 

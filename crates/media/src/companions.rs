@@ -1,17 +1,19 @@
-//! Those whom a view has parted from us, and with whom we go on under the keys that we shared.
+//! Those whom a view has parted from us, and with whom we go on talking.
 //!
 //! A view parts two members when it takes the seat of either, and neither is gone for good. Mostly
 //! one of them is out of reach, and that is the end of it. But the people of a minority hear each
 //! other while the majority drops some or all of them, and they get their new seats one by one.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use muster_link::{DeviceId, Incarnation, Links, Time, ms};
-use muster_membership::{View, ViewNumber};
+use muster_membership::{Seat, View};
 
-/// How long a member keeps old keys for its companions.
+use crate::seats::Seats;
+
+/// How long a member that is back goes on with its companions.
 const KEEP: Duration = ms(10_000);
 /// One who is on our side is never this silent, and was heard this long before we were parted.
 const SAME_SIDE: Duration = ms(1_000);
@@ -39,8 +41,8 @@ pub struct Companions {
 struct Parting {
     /// This only shrinks: whoever has left and joined again is no companion.
     peers: BTreeMap<Incarnation, DeviceId>,
-    /// The keys that any of them may be using. The two ends of a pair need not have caught up alike.
-    shared: RangeInclusive<ViewNumber>,
+    /// The last view that seated them with us.
+    shared: Arc<View>,
     /// When we learned of it.
     at: Time,
     /// `None` while we have no seat.
@@ -59,51 +61,33 @@ impl Companions {
         news
     }
 
-    /// Whether we have lost our quorum.
-    pub fn is_cut_off(&self) -> bool {
-        self.cut_off
-    }
-
-    /// Takes the certified view `next`, which is the first that we know of after `last`. `oldest` is
-    /// the oldest of our keys that is still in use among members.
+    /// Takes the certified view `next`, which is the first that we know of after `last`.
     pub fn handle_view(
         &mut self,
         now: Time,
         links: &Links,
         me: (DeviceId, Incarnation),
-        (last, next): (&View, &View),
-        oldest: Option<ViewNumber>,
+        (last, next): (Arc<View>, &View),
     ) {
-        let kept = |holder| next.seat_of(holder).is_some_and(|seat| seat.since <= last.number);
-        // Two who were seated together again, and are parted anew, do not go back to older keys.
-        let again = |holder| {
-            [me, holder].iter().all(|it| last.seat_of(*it).is_some()) && !(kept(me) && kept(holder))
-        };
-        for parting in &mut self.partings {
-            parting.peers.retain(|peer, device| !again((*device, *peer)));
+        let kept = next.seat_of(me).is_some_and(|seat| seat.since <= last.number);
+        let seated = next.seat_of(me).is_some();
+        // A member of the majority has no more to say to those whom it drops.
+        let of_minority = self.cut_off || self.changed_at.is_some_and(|at| now - at < CATCHING_UP);
+        if last.seat_of(me).is_some() && (!kept || of_minority) {
+            let with_us = |seat: &&Arc<Seat>| {
+                seat.device != me.0 && (!kept || is_on_our_side(now, now, links, &seat.incarnation))
+            };
+            let peers = last.seats.iter().filter(with_us).map(|it| (it.incarnation, it.device));
+            let (peers, ends_at) = (peers.collect(), Some(now + KEEP));
+            self.partings.push(Parting { peers, shared: last, at: now, ends_at });
         }
-        if let Some(oldest) = oldest.filter(|_| last.seat_of(me).is_some()) {
-            let holders = last.seats.iter().map(|seat| (seat.device, seat.incarnation));
-            // A member of the majority keeps nothing for those whom it drops.
-            let of_minority =
-                self.cut_off || self.changed_at.is_some_and(|at| now - at < CATCHING_UP);
-            let with_us = |peer: &Incarnation| of_minority && is_on_our_side(now, now, links, peer);
-            let parted = holders.filter(|&holder| {
-                holder != me && (!kept(me) || (!kept(holder) && with_us(&holder.1)))
-            });
-            self.partings.push(Parting {
-                peers: parted.map(|(device, peer)| (peer, device)).collect(),
-                shared: oldest..=last.number,
-                at: now,
-                ends_at: Some(now + KEEP),
-            });
-        }
-        let belongs =
-            |holder: (DeviceId, _)| next.seat_of(holder).is_some() || next.dropped(&holder.0);
         for parting in &mut self.partings {
-            parting.peers.retain(|peer, device| belongs(me) && belongs((*device, *peer)));
-            if !kept(me) {
-                parting.ends_at = next.seat_of(me).map(|_| now + KEEP);
+            parting.peers.retain(|peer, device| match next.seat_of((*device, *peer)) {
+                Some(_) => next.dropped(&me.0),
+                None => next.dropped(device) && (seated || next.dropped(&me.0)),
+            });
+            if !kept {
+                parting.ends_at = seated.then_some(now + KEEP);
             }
         }
         self.partings.retain(|parting| !parting.peers.is_empty());
@@ -120,48 +104,31 @@ impl Companions {
         self.partings.iter().filter_map(|parting| parting.ends_at).min().filter(|_| !self.cut_off)
     }
 
-    /// Whether the key of `view` is kept for a companion.
-    pub fn need(&self, view: ViewNumber) -> bool {
-        self.partings.iter().any(|parting| parting.shared.contains(&view))
+    /// The device of `peer`, if that is a companion.
+    pub fn device(&self, peer: &Incarnation) -> Option<DeviceId> {
+        self.partings.iter().find_map(|parting| parting.peers.get(peer).copied())
     }
 
-    /// Whether we keep the key of `view` for `peer`.
-    pub fn share(&self, view: ViewNumber, peer: &Incarnation) -> bool {
-        self.with(peer).any(|parting| parting.shared.contains(&view))
-    }
-
-    /// Whether `peer` is a companion.
-    pub fn include(&self, peer: &Incarnation) -> bool {
-        self.with(peer).next().is_some()
-    }
-
-    /// Whether `peer` may get our frames under the key of `view`. Whoever has left holds that key
-    /// too, so its link must have worked all along, unless we are both still `out_with` such a key.
-    pub fn may_get(
+    /// The companions who get our frames, each with a view that seats us both. While we are out, that
+    /// is all who are out too. Otherwise their link must have worked all along, and once we are back
+    /// with a quorum they must also be among those who may be `listening`.
+    pub fn audiences(
         &self,
         now: Time,
         links: &Links,
-        peer: &Incarnation,
-        view: ViewNumber,
-        out_with: Option<ViewNumber>,
-    ) -> bool {
-        self.with(peer).filter(|parting| parting.shared.contains(&view)).any(|parting| {
-            out_with.is_some_and(|key| parting.shared.contains(&key))
-                || is_on_our_side(now, parting.at, links, peer)
+        is_member: impl Fn(&Incarnation) -> bool,
+        listening: impl Fn(&Incarnation) -> bool,
+    ) -> impl Iterator<Item = (&Arc<View>, Seats)> {
+        self.partings.iter().map(move |Parting { peers, shared, at, ends_at }| {
+            let out = ends_at.is_none();
+            let gets = |peer: &Incarnation| {
+                (out && !is_member(peer))
+                    || (is_on_our_side(now, *at, links, peer)
+                        && (out || self.cut_off || listening(peer)))
+            };
+            let gets = |it: &Seat| peers.contains_key(&it.incarnation) && gets(&it.incarnation);
+            (shared, Seats::matching(shared, gets))
         })
-    }
-
-    /// Every companion, in order.
-    pub fn all(&self) -> Vec<Incarnation> {
-        let mut all: Vec<_> =
-            self.partings.iter().flat_map(|it| it.peers.keys().copied()).collect();
-        all.sort_unstable();
-        all.dedup();
-        all
-    }
-
-    fn with(&self, peer: &Incarnation) -> impl Iterator<Item = &Parting> {
-        self.partings.iter().filter(move |parting| parting.peers.contains_key(peer))
     }
 }
 

@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use muster_keys::EpochSecret;
-use muster_link::Window;
 use muster_link::cache::warm;
+use muster_link::{Digest, Window};
 use muster_membership::{SeatIndex, View, ViewNumber};
+use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::cipher::{self, Ciphertext, SenderKey};
@@ -41,39 +42,44 @@ pub struct Sealer {
     spent: Window,
 }
 
+/// Which key a frame is under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyId {
+    /// A view that seats the speaker and all its listeners.
+    pub view: ViewNumber,
+    /// The speaker's seat there.
+    pub seat: SeatIndex,
+    /// 0 for the view's own key. Otherwise it counts the keys that the speaker has drawn.
+    pub draw: u16,
+}
+
 /// What an encrypted frame says about itself. Nothing proves it until the frame is opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Header {
-    pub view: ViewNumber,
-    pub seat: SeatIndex,
+    pub key: KeyId,
     pub sequence: u32,
 }
 
 impl FrameKey {
     /// Binds the epoch's secret to the whole content of its view.
     pub fn new(view: &View, secret: &EpochSecret) -> Self {
-        let base = cipher::derive(&view.hash().0, &*secret.0, b"muster frames");
-        Self { view: view.number, base, speakers: Vec::new() }
+        Self { view: view.number, base: base_key(view.hash(), secret), speakers: Vec::new() }
     }
 
     /// The sealer for the speaker in `seat`. Make only one: two could spend the same counter.
     pub fn sealer(&self, seat: SeatIndex) -> Sealer {
-        Sealer {
-            key: SenderKey::derive(&*self.base, key_id(self.view, seat)),
-            spent: Window::new(0),
-        }
+        let id = KeyId { view: self.view, seat, draw: 0 };
+        Sealer::new(SenderKey::derive(&*self.base, id.into()))
     }
 
     /// Decrypts a frame of any speaker in this view.
     pub fn open(&mut self, sframe: &[u8]) -> Option<Frame> {
         let text = Ciphertext::parse(sframe)?;
-        let Header { seat, sequence, .. } = Header::of(&text).filter(|it| it.view == self.view)?;
-        let seat = usize::from(seat);
+        let id = Header::of(&text)?.key;
+        let seat = usize::from((id.view == self.view && id.draw == 0).then_some(id.seat)?);
         self.speakers.resize_with(self.speakers.len().max(seat + 1), || None);
         let key = &mut self.speakers[seat];
-        let payload =
-            key.get_or_insert_with(|| SenderKey::derive(&*self.base, text.key_id)).open(&text)?;
-        (payload.len() <= MAX_FRAME).then_some(Frame { sequence, payload })
+        open(key.get_or_insert_with(|| SenderKey::derive(&*self.base, text.key_id)), sframe)
     }
 
     /// Starts to fetch the speakers' keys, and their seats in `view`.
@@ -94,6 +100,10 @@ impl FrameKey {
 }
 
 impl Sealer {
+    pub(crate) fn new(key: SenderKey) -> Self {
+        Self { key, spent: Window::new(0) }
+    }
+
     /// `None` if the frame is too long, or its sequence number may have been used already.
     pub fn seal(&mut self, frame: &Frame) -> Option<Vec<u8>> {
         if frame.payload.len() > MAX_FRAME || self.spent.has_seen(frame.sequence.into()) {
@@ -107,10 +117,6 @@ impl Sealer {
     pub(crate) fn seal_unchecked(&self, counter: u32, payload: &[u8]) -> Vec<u8> {
         self.key.seal(counter.into(), payload)
     }
-
-    pub(crate) fn warm(&self) {
-        self.key.warm();
-    }
 }
 
 impl Header {
@@ -119,14 +125,32 @@ impl Header {
     }
 
     fn of(text: &Ciphertext) -> Option<Self> {
-        Some(Self {
-            view: ViewNumber((text.key_id >> 8).try_into().ok()?),
-            seat: text.key_id as SeatIndex,
-            sequence: text.counter.try_into().ok()?,
-        })
+        let (view, seat) = (ViewNumber((text.key_id >> 8) as u32), text.key_id as SeatIndex);
+        let key = KeyId { view, seat, draw: (text.key_id >> 40).try_into().ok()? };
+        Some(Self { key, sequence: text.counter.try_into().ok()? })
     }
 }
 
-fn key_id(view: ViewNumber, seat: SeatIndex) -> u64 {
-    u64::from(view.0) << 8 | u64::from(seat)
+impl KeyId {
+    /// The key with this id, from a `secret` of the view with this `hash`.
+    pub(crate) fn derive(self, hash: Digest, secret: &EpochSecret) -> SenderKey {
+        SenderKey::derive(&*base_key(hash, secret), self.into())
+    }
+}
+
+impl From<KeyId> for u64 {
+    fn from(KeyId { view, seat, draw }: KeyId) -> Self {
+        u64::from(draw) << 40 | u64::from(view.0) << 8 | u64::from(seat)
+    }
+}
+
+/// Decrypts a frame that is under `key`.
+pub(crate) fn open(key: &SenderKey, sframe: &[u8]) -> Option<Frame> {
+    let text = Ciphertext::parse(sframe)?;
+    let (sequence, payload) = (text.counter.try_into().ok()?, key.open(&text)?);
+    (payload.len() <= MAX_FRAME).then_some(Frame { sequence, payload })
+}
+
+fn base_key(view: Digest, secret: &EpochSecret) -> Zeroizing<[u8; 32]> {
+    cipher::derive(&view.0, &*secret.0, b"muster frames")
 }

@@ -26,6 +26,8 @@ pub struct Listeners(FlatMap<Incarnation, Listener>);
 pub struct Listener {
     /// When it last said that our frames arrive.
     pub hearing_at: Option<Time>,
+    /// When it was last handed our keys.
+    pub handed_at: Option<Time>,
     /// It is served directly until then.
     pub detour_until: Time,
     /// When it last failed as a forwarder.

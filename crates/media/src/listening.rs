@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use muster_link::cache::{FlatMap, warm};
-use muster_link::{DeviceId, Incarnation, Time, ms};
+use muster_link::{DeviceId, Digest, Incarnation, Time, ms};
 use muster_membership::{View, ViewNumber};
 
-use crate::frame::{Header, PERIOD};
-use crate::keychain::{Keychain, Opening};
+use crate::frame::{Header, KeyId, PERIOD};
+use crate::keychain::Keychain;
 use crate::media::{Context, MediaEvent};
 use crate::packet::{HOLD, Item};
 use crate::seats::Seats;
@@ -20,9 +20,9 @@ const MAX_EARLY: usize = 1_024;
 const KEEP_EARLY: Duration = ms(2_000);
 /// A frame that waited longer is not passed on: its listeners have asked the speaker by now.
 const FORWARD_WITHIN: Duration = ms(60);
-/// A missing key usually comes within this time, and then nobody need go back to an older one.
+/// A missing key usually comes within this time, and then no speaker need hand it over.
 const CATCH_UP: Duration = ms(90);
-/// In a call this small an older key costs the speakers little, so it is asked for at once.
+/// In a call this small handing a key over costs the speakers little, so it is asked for at once.
 const SMALL_CALL: usize = 8;
 /// Whoever is more views behind than this has been away, and may need longer.
 const NEAR: u32 = 3;
@@ -54,8 +54,8 @@ pub struct Listening {
     forwarded_at: Option<Time>,
     /// Frames that came before their key or certificate, oldest first.
     early: VecDeque<(Arrival, Vec<u8>)>,
-    /// The speakers who use a view whose key we lack: that view, and when we last told them.
-    lacking: BTreeMap<Incarnation, (ViewNumber, Time)>,
+    /// When we last asked each speaker for its keys.
+    asked: BTreeMap<Incarnation, Time>,
     /// When [`MediaEvent::Behind`] was last given out.
     behind_at: Option<Time>,
     /// The newest view whose staged key was used, and when it first was.
@@ -97,27 +97,59 @@ impl Listening {
             self.early.pop_front();
         }
         self.early.push_back((arrival, sframe.to_vec()));
-        self.report_behind(cx, from, header.view);
-        let overdue = self.early.front().is_some_and(|(first, _)| cx.now - first.at >= CATCH_UP)
-            || cx.keys.members().nth(SMALL_CALL).is_none();
-        let far =
-            cx.keys.newest_usable().is_some_and(|held| header.view.0.saturating_sub(held.0) > NEAR);
-        if wait == Wait::Key && (overdue || far) && self.ask_for_older_key(cx, from, header.view) {
-            // Without its view a forwarded frame could be anybody's, and all are about to switch.
-            for speaker in self.talkers(cx.now).map(|(peer, _)| peer).collect::<Vec<_>>() {
-                self.ask_for_older_key(cx, speaker, header.view);
+        if header.key.view > cx.keys.adopted() {
+            self.report_behind(cx, from, header.key.view);
+        }
+        if wait == Wait::Key {
+            self.ask_for_key(cx, from, header.key);
+        }
+    }
+
+    /// Asks whoever may have sealed a frame that came `from` some member, unless the key is about to
+    /// come anyway.
+    fn ask_for_key(&mut self, cx: &mut Context, from: Incarnation, id: KeyId) {
+        let waiting = self.early.iter().map(|(arrival, _)| arrival);
+        let first =
+            waiting.filter(|it| it.header.key.view > cx.keys.adopted() || it.header.key == id);
+        let (since, view) = first.map(|it| (it.at, it.header.key.view)).min().unwrap_or_default();
+        let expected = id.draw == 0
+            && (1..=NEAR).contains(&id.view.0.saturating_sub(cx.keys.adopted().0))
+            && cx.now - since < CATCH_UP
+            && cx.keys.members() > SMALL_CALL
+            && !cx.handing.is_in_use();
+        // A newcomer's Welcome is on its way.
+        if expected || self.on_hook || cx.keys.adopted() == ViewNumber::default() {
+            return;
+        }
+        // Without its view a forwarded frame could be anybody's.
+        let speakers = match cx.keys.view(id.view).and_then(|it| it.seats.get(usize::from(id.seat)))
+        {
+            Some(seat) => vec![seat.incarnation],
+            None => self.talkers(cx.now).map(|(peer, _)| peer).chain([from]).collect(),
+        };
+        for speaker in speakers {
+            let due = self.asked.get(&speaker).is_none_or(|at| cx.now - *at >= REPEAT_BEHIND);
+            if due && cx.keys.with(id.view, &speaker).is_some() {
+                self.asked.insert(speaker, cx.now);
+                let public = cx.handing.public(cx.now);
+                cx.send(speaker, Item::Lacks(view.min(id.view), &public));
             }
         }
     }
 
-    /// Answers a speaker who serves us under an older key than that of `view`, or offers to.
-    pub fn handle_uses(&mut self, cx: &mut Context, speaker: Incarnation, view: ViewNumber) {
-        if self.on_hook || cx.keys.has(view) {
-            self.lacking.remove(&speaker);
-            cx.send(speaker, Item::CaughtUp);
-        } else {
-            self.report_behind(cx, speaker, view);
-            self.ask_for_older_key(cx, speaker, view);
+    /// Takes a key that `speaker` has handed us.
+    pub fn handle_key(
+        &mut self,
+        cx: &mut Context,
+        speaker: Incarnation,
+        (id, view): (KeyId, Digest),
+        sealed: &[u8],
+    ) {
+        if self.asked.contains_key(&speaker)
+            && let Some(secret) = cx.handing.take(cx.now, speaker, (id, view), sealed)
+        {
+            cx.events.extend(cx.probe.trace.then_some(MediaEvent::Secret(id.view, view, secret)));
+            self.handle_keys(cx);
         }
     }
 
@@ -128,34 +160,35 @@ impl Listening {
                 self.early.push_back((arrival, sframe));
             }
         }
-        let usable = cx.keys.newest_usable();
-        for (speaker, _) in self.lacking.extract_if(.., |_, (lacked, _)| Some(*lacked) <= usable) {
-            cx.send(speaker, Item::CaughtUp);
-        }
     }
 
     fn play(&mut self, cx: &mut Context, arrival: &Arrival, sframe: &[u8]) -> Option<Wait> {
-        let (view, frame) = match cx.keys.open(&arrival.from, arrival.header, sframe) {
-            Opening::Opened(view, frame) => (view, frame),
-            Opening::NoKey => return Some(Wait::Key),
-            Opening::NoCertificate => return Some(Wait::Certificate),
-            Opening::Refused => return None,
+        let id = arrival.header.key;
+        let opened = cx.keys.open(id, sframe).or_else(|| cx.handing.open(cx.now, id, sframe));
+        let Some((speaker, frame)) = opened else { return Some(Wait::Key) };
+        // Every holder of a key can seal in anyone's name, so only the link proves the sender.
+        let direct = speaker == arrival.from;
+        let vouched = direct || cx.keys.is_member(&arrival.from);
+        let Some(device) = cx.keys.with(id.view, &speaker).filter(|_| vouched) else {
+            return (id.view > cx.keys.certified_number()).then_some(Wait::Certificate);
         };
-        let seat = &view.seats[usize::from(arrival.header.seat)];
-        let (speaker, direct) = (seat.incarnation, seat.incarnation == arrival.from);
         let asked = direct && !arrival.onward.is_empty();
-        if asked && cx.now - arrival.at < FORWARD_WITHIN && !cx.is_overloaded() {
+        if asked
+            && cx.now - arrival.at < FORWARD_WITHIN
+            && !cx.is_overloaded()
+            && let Some(view) = cx.keys.view(id.view).cloned()
+        {
             self.forward(cx, &view, arrival.onward, sframe);
         }
-        self.check_lag(cx, speaker, view.number);
+        self.check_lag(cx, speaker, id.view);
 
         let report_every = self.report_every();
-        let stream = self.streams.entry(speaker).or_insert_with(|| Stream::new(seat.device));
+        let stream = self.streams.entry(speaker).or_insert_with(|| Stream::new(device));
         if !direct && !stream.is_forwarded() {
             cx.links.expect_no_media(&speaker);
         }
         let feedback = stream.play(cx.now, arrival.at, frame.sequence, direct, report_every)?;
-        cx.events.push_back(MediaEvent::Play(seat.device, frame));
+        cx.events.push_back(MediaEvent::Play(device, frame));
         self.stall_due = self.stall_due.into_iter().chain(stream.stall_due()).min();
         if feedback != Feedback::Nothing && !self.on_hook && !cx.is_overloaded() {
             let report = Item::Report(stream.report(cx.now, false));
@@ -199,19 +232,6 @@ impl Listening {
             self.behind_at = Some(cx.now);
             cx.events.push_back(MediaEvent::Behind(peer, view));
         }
-    }
-
-    /// Returns whether it was time to ask.
-    fn ask_for_older_key(&mut self, cx: &mut Context, peer: Incarnation, view: ViewNumber) -> bool {
-        let Some(holds) = cx.keys.newest_key_before(view) else { return false };
-        let due = self.lacking.get(&peer).is_none_or(|&(_, at)| cx.now - at >= REPEAT_BEHIND)
-            && cx.keys.knows(&peer)
-            && !self.on_hook;
-        if due {
-            self.lacking.insert(peer, (view, cx.now));
-            cx.send(peer, Item::Holds(holds));
-        }
-        due
     }
 
     /// Reports the streams that have stalled.
@@ -285,7 +305,7 @@ impl Listening {
     /// Forgets stale frames, and speakers none of whose frames could be opened again.
     pub fn expire(&mut self, now: Time, keys: &Keychain) {
         self.early.retain(|(arrival, _)| now - arrival.at < KEEP_EARLY);
-        self.lacking.retain(|_, (_, told_at)| now - *told_at < KEEP_EARLY);
+        self.asked.retain(|_, at| now - *at < KEEP_EARLY);
         self.streams.retain(|peer, _| keys.knows(peer));
     }
 }

@@ -3,11 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use muster_link::{DeviceId, Incarnation, Links, Time, ms};
+use muster_keys::{EpochSecret, Holder};
+use muster_link::{DeviceId, Digest, Incarnation, Links, Random, Time, ms};
 use muster_membership::{KeyEvent, Probe, SeatIndex, ViewNumber};
 
 use crate::frame::Frame;
+use crate::handing::Handing;
 use crate::keychain::Keychain;
+use crate::lanes::Lanes;
 use crate::listening::Listening;
 use crate::packet::{HOLD, Item, Outbox};
 use crate::seats::Seats;
@@ -35,12 +38,14 @@ pub enum MediaEvent {
     Behind(Incarnation, ViewNumber),
     /// Only with [`Probe::trace`].
     Sealed(Sealed),
+    /// The same: we have drawn, or been handed, a secret for frames of the view with this hash.
+    Secret(ViewNumber, Digest, EpochSecret),
 }
 
 /// One encryption of a frame, with the link's seal off. Reported only to the lab.
 #[derive(Clone, Debug)]
 pub struct Sealed {
-    /// The view whose key it is under.
+    /// The view that it names.
     pub view: ViewNumber,
     /// The frame's sequence number.
     pub sequence: u32,
@@ -63,7 +68,9 @@ pub struct Hearing {
 struct Shared {
     probe: Probe,
     keys: Keychain,
-    /// The keychain's next expiry, which is asked for far more often than it changes.
+    lanes: Lanes,
+    handing: Handing,
+    /// Their next expiry, which is asked for far more often than it changes.
     expiry: Option<Time>,
     outbox: Outbox,
     events: VecDeque<MediaEvent>,
@@ -77,29 +84,47 @@ pub(crate) struct Context<'a> {
     pub talking: bool,
     pub links: &'a mut Links,
     pub keys: &'a mut Keychain,
+    pub lanes: &'a mut Lanes,
+    pub handing: &'a mut Handing,
     pub events: &'a mut VecDeque<MediaEvent>,
     pub outbox: &'a mut Outbox,
 }
 
 impl Media {
-    /// Media for the seat of `device` and `incarnation`.
-    pub fn new(device: DeviceId, incarnation: Incarnation, probe: Probe) -> Self {
-        let keys = Keychain::new((device, incarnation));
-        let (outbox, events) = Default::default();
-        let shared = Shared { probe, keys, expiry: None, outbox, events };
+    /// Media for the seat of `me`.
+    pub fn new(me: Holder, probe: Probe, mut random: Random) -> Self {
+        let (keys, lanes) = (Keychain::new(me), Lanes::new(random.fork()));
+        let (handing, (outbox, events)) = (Handing::new(random), Default::default());
+        let shared = Shared { probe, keys, lanes, handing, expiry: None, outbox, events };
         Self { shared, speaking: Speaking::default(), listening: Listening::default() }
     }
 
     /// Takes news of views and keys.
     pub fn handle_key(&mut self, now: Time, links: &mut Links, event: KeyEvent) {
-        let certifies = matches!(event, KeyEvent::Certified(_));
-        self.shared.keys.expire(now);
-        self.shared.keys.handle(now, links, event);
-        self.shared.expiry = self.shared.keys.next_expiry();
-        if certifies {
-            self.expire(now);
+        let Shared { keys, lanes, .. } = &mut self.shared;
+        let before = keys.certified_number();
+        if let KeyEvent::Certified(view) | KeyEvent::Keyed(view, _) = &event
+            && keys.certify(now, links, view.clone())
+        {
+            lanes.close(now);
+            self.speaking.handle_view(before, view);
         }
-        self.step(now, links, |cx, _, listening| listening.handle_keys(cx));
+        match event {
+            KeyEvent::Staged(view, secret) => keys.stage(view, &secret),
+            KeyEvent::Keyed(view, secret) => {
+                self.speaking.handle_key(now, keys.adopted());
+                keys.adopt(now, view.clone(), &secret);
+                if view.number == keys.certified_number() {
+                    lanes.open(now, view, &keys.me.1, secret);
+                }
+            }
+            KeyEvent::Certified(_) => {}
+        }
+        self.expire(now);
+        self.step(now, links, |cx, speaking, listening| {
+            listening.handle_keys(cx);
+            speaking.flush(cx, listening);
+        });
     }
 
     /// Takes a [`muster_link::LinkEvent::Media`].
@@ -119,16 +144,17 @@ impl Media {
                     Item::Forward(sframe, onward) => {
                         listening.handle_frame(cx, from, sframe, onward)
                     }
-                    Item::Holds(view) => speaking.handle_holds(cx, from, view),
-                    Item::CaughtUp => speaking.handle_caught_up(&from),
-                    Item::Uses(view) => listening.handle_uses(cx, from, view),
+                    Item::Lacks(view, public) => speaking.handle_lacks(cx, from, view, public),
+                    Item::Key(id, view, sealed) => {
+                        listening.handle_key(cx, from, (id, view), sealed)
+                    }
                     Item::Report(report) => speaking.handle_report(cx, from, report),
                 }
             }
         });
     }
 
-    /// Sends a frame to all who may hear it. With no usable key, it is dropped.
+    /// Sends a frame to all who may hear it. With no seat and no companions, it is dropped.
     pub fn speak(&mut self, now: Time, links: &mut Links, frame: &Frame) {
         self.step(now, links, |cx, speaking, listening| {
             speaking.speak(cx, listening, frame);
@@ -136,15 +162,15 @@ impl Media {
         });
     }
 
-    /// Says whether anybody listens here. One who has hung up keeps no old key in use.
+    /// Says whether anybody listens here. One who has hung up asks for no key.
     pub fn set_off_hook(&mut self, off_hook: bool) {
         self.listening.on_hook = !off_hook;
     }
 
-    /// Says whether this peer reaches a quorum. Only those of a minority keep old keys for the dropped.
+    /// Says whether this peer reaches a quorum. Only those of a minority talk on with the dropped.
     pub fn set_quorate(&mut self, now: Time, quorate: bool) {
-        if self.shared.keys.set_quorate(now, quorate) {
-            self.shared.expiry = self.shared.keys.next_expiry();
+        if self.shared.keys.companions.set_quorate(now, quorate) {
+            self.expire(now);
         }
     }
 
@@ -165,6 +191,7 @@ impl Media {
     pub fn handle_timeout(&mut self, now: Time, links: &mut Links) {
         self.step(now, links, |cx, _, listening| {
             listening.watch(cx);
+            cx.handing.expire(now);
             if cx.outbox.due().is_some_and(|due| due <= now) {
                 cx.outbox.flush(now, cx.links);
             }
@@ -173,8 +200,11 @@ impl Media {
 
     /// When the next timer is due.
     pub fn poll_timeout(&self) -> Option<Time> {
-        let Shared { expiry, outbox, .. } = &self.shared;
-        [*expiry, outbox.due(), self.listening.poll_timeout()].into_iter().flatten().min()
+        let Shared { expiry, handing, outbox, .. } = &self.shared;
+        [*expiry, handing.next_expiry(), outbox.due(), self.listening.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// How long packets and timers may wait for the next wake. `None` while nobody is heard.
@@ -218,8 +248,9 @@ impl Media {
             self.expire(now);
         }
         let talking = self.is_talking(now);
-        let Shared { probe, keys, outbox, events, .. } = &mut self.shared;
-        let mut cx = Context { now, probe: *probe, talking, links, keys, events, outbox };
+        let Shared { probe, keys, lanes, handing, outbox, events, .. } = &mut self.shared;
+        let mut cx =
+            Context { now, probe: *probe, talking, links, keys, lanes, handing, events, outbox };
         work(&mut cx, &mut self.speaking, &mut self.listening);
         outbox.flush_urgent(now, links);
     }
@@ -230,11 +261,12 @@ impl Media {
     }
 
     fn expire(&mut self, now: Time) {
-        let Shared { keys, expiry, outbox, .. } = &mut self.shared;
+        let Shared { keys, lanes, expiry, outbox, .. } = &mut self.shared;
         keys.expire(now);
-        *expiry = keys.next_expiry();
+        lanes.expire(now);
+        *expiry = keys.next_expiry().into_iter().chain(lanes.next_expiry()).min();
         outbox.retain(|peer| keys.is_member(peer));
-        self.speaking.expire(now, keys);
+        self.speaking.expire(keys);
         self.listening.expire(now, keys);
     }
 }

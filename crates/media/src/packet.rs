@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use muster_link::cache::{FlatMap, warm};
-use muster_link::{Incarnation, Links, MAX_MEDIA, Time, ms};
+use muster_link::{Digest, Incarnation, Links, MAX_MEDIA, Time, ms};
 use muster_membership::ViewNumber;
 use serde::{Deserialize, Serialize};
 
+use crate::frame::KeyId;
 use crate::seats::Seats;
 
 /// The longest that an item waits for company: one frame, and time for our own to come first.
@@ -21,16 +22,14 @@ pub const PACKET_OVERHEAD: usize = 56;
 pub enum Item<'a> {
     /// An encrypted frame.
     Frame(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// The listener cannot decrypt what the recipient says, and asks for the key of this view.
-    Holds(ViewNumber),
-    /// The listener has the key that it lacked.
-    CaughtUp,
+    /// The listener lacks the recipient's keys from this view on, and this is an HPKE key for them.
+    Lacks(ViewNumber, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// One of the sender's keys: its id, its view's hash, and its secret, sealed for the recipient.
+    Key(KeyId, Digest, #[serde(with = "serde_bytes")] &'a [u8]),
     /// The sender's own frame, to play and to pass on to these seats of the frame's view.
     Forward(#[serde(with = "serde_bytes")] &'a [u8], Seats),
     /// How the listener hears the recipient.
     Report(Report),
-    /// The speaker's key is that of this view. A listener that needs an older one must say so.
-    Uses(ViewNumber),
 }
 
 /// What a listener has played of one speaker.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use muster_link::Incarnation;
 use muster_membership::{Seat, SeatIndex, View};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,11 @@ impl Seats {
     /// The seats of `view` that pass `test`.
     pub fn matching(view: &View, test: impl Fn(&Seat) -> bool) -> Self {
         Self::ALL.filter(view, test)
+    }
+
+    /// The seat of `peer` in `view`.
+    pub fn index_of(view: &View, peer: &Incarnation) -> Option<SeatIndex> {
+        view.seats.iter().position(|seat| seat.incarnation == *peer).map(|at| at as SeatIndex)
     }
 
     /// Those of these seats of `view` that pass `test`.

@@ -1,6 +1,7 @@
 //! The sending half: choose each frame's keys and routes, and mend what listeners report.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use muster_link::{DeviceId, Incarnation, Time, ms};
@@ -8,7 +9,8 @@ use muster_membership::{View, ViewNumber};
 
 use crate::flood::Witnesses;
 use crate::frame::{Frame, PERIOD};
-use crate::keychain::{Audience, Keychain};
+use crate::handing::KEYS_OF_ONE;
+use crate::keychain::Keychain;
 use crate::listeners::Listeners;
 use crate::listening::Listening;
 use crate::media::Context;
@@ -23,8 +25,11 @@ const RESEND_WITHIN: Duration = ms(150);
 const GRID_LIFE: Duration = ms(110);
 /// The most frames that are remembered.
 const MAX_HISTORY: usize = 24;
-/// A laggard that stops saying so has caught up or died: either way the old key can rest.
-const LAGGARD_SILENCE: Duration = ms(160);
+/// The key of a certified view usually comes within this time. Frames wait for it, because a drawn
+/// key has to be handed to every listener.
+const AWAIT_KEY: Duration = ms(50);
+/// How long a new seat counts as new: three frames.
+const JUST_MET: Duration = ms(60);
 /// After a pause this long, listeners have stopped watching for our frames.
 const PAUSE: Duration = ms(300);
 /// After a longer pause, the uplink is tried again.
@@ -48,8 +53,10 @@ const TOO_LATE: Duration = ms(300);
 /// What we say.
 #[derive(Default)]
 pub struct Speaking {
-    /// The view that each laggard holds, and when it last said so.
-    laggards: BTreeMap<Incarnation, (ViewNumber, Time)>,
+    /// Frames that wait for the newest view's key, and when each was spoken.
+    waiting: Vec<(Time, Frame)>,
+    /// The view whose key we had before the latest few, and when the last of those came.
+    met: (ViewNumber, Time),
     excluded: Vec<DeviceId>,
     /// Oldest first.
     history: VecDeque<Spoken>,
@@ -76,9 +83,41 @@ struct Grid {
 
 impl Speaking {
     pub fn speak(&mut self, cx: &mut Context, listening: &Listening, frame: &Frame) {
-        self.carry_companions(cx, listening);
-        let audiences = self.audiences(cx);
-        let Some(audience) = audiences.iter().map(|audience| audience.seats.len()).max() else {
+        self.waiting.push((cx.now, frame.clone()));
+        self.flush(cx, listening);
+    }
+
+    /// Takes a new certified view. What was said before a seat was given is not for that seat.
+    pub fn handle_view(&mut self, before: ViewNumber, view: &View) {
+        if view.seats.iter().any(|seat| seat.since > before) {
+            self.waiting.clear();
+        }
+    }
+
+    /// Notes that a key newer than that of view `before` has come.
+    pub fn handle_key(&mut self, now: Time, before: ViewNumber) {
+        self.met = (if now - self.met.1 < JUST_MET { self.met.0 } else { before }, now);
+    }
+
+    /// Sends the frames that wait, unless the key may yet come.
+    pub fn flush(&mut self, cx: &mut Context, listening: &Listening) {
+        let Some(&(since, _)) = self.waiting.first() else { return };
+        let keyless = cx.keys.seated_in().is_some_and(|view| cx.lanes.of(view.number).is_none());
+        if keyless && cx.now - since < AWAIT_KEY {
+            return;
+        }
+        // Nobody misses a newcomer that has never had a key.
+        if keyless && cx.keys.adopted() == ViewNumber::default() {
+            return self.waiting.retain(|(at, _)| *at > since);
+        }
+        for (_, frame) in std::mem::take(&mut self.waiting) {
+            self.send(cx, listening, &frame);
+        }
+    }
+
+    fn send(&mut self, cx: &mut Context, listening: &Listening, frame: &Frame) {
+        let audiences = self.audiences(cx, listening);
+        let Some(audience) = audiences.iter().map(|(_, seats)| seats.len()).max() else {
             return;
         };
         let silence = self.silence(cx.now).unwrap_or(Duration::MAX);
@@ -90,26 +129,27 @@ impl Speaking {
         }
         self.listeners.fade();
         // A newcomer is not on the air until everybody has had a frame, and has lost nothing yet.
-        let is_new = |it: &Audience| cx.keys.just_met(cx.now, &it.view, it.seats) == it.seats;
+        let is_new = |(view, seats): &(Arc<View>, Seats)| self.just_met(cx, view, *seats) == *seats;
         let eager = cx.now - self.spurt_at < PERIOD * 3 / 2 || audiences.iter().any(is_new);
         let allowance = self.allowance(cx, frame, audience, eager);
         self.thin = allowance < audience;
 
         let mut spoken = Spoken::new(cx.now, cx.backlog(), frame.clone());
-        for Audience { view, seats, as_members } in audiences {
-            let routes = match as_members {
+        for (view, seats) in audiences {
+            let Some(key) = cx.lanes.draw(&view, &cx.keys.me.1) else { continue };
+            // Companions cannot forward for each other.
+            let routes = match view.number == cx.keys.certified_number() {
                 true => self.routes(cx, listening, &view, seats, allowance),
                 false => Routes::mesh(seats),
             };
-            spoken.send(cx, &view, seats, routes);
+            spoken.send(cx, key, seats, routes);
             // Somebody in a large call loses nearly every frame, and a newcomer waits for them all.
-            let fresh = cx.keys.just_met(cx.now, &view, seats);
+            let fresh = self.just_met(cx, &view, seats);
             if !fresh.is_empty() && allowance / 2 >= seats.len() {
                 cx.end_packets();
-                spoken.send(cx, &view, fresh, Routes::mesh(fresh));
+                spoken.send(cx, key, fresh, Routes::mesh(fresh));
             }
         }
-        self.offer_older_keys(cx);
         if self.history.len() == MAX_HISTORY {
             self.history.pop_front();
         }
@@ -129,51 +169,27 @@ impl Speaking {
         cx.links.uplink().or(assumed).map_or(usize::MAX, |cap| packets(cap / 100 * PLANNED_SHARE))
     }
 
-    /// Companions who were listening as we took a newer key keep the old one until they can answer
-    /// whether they need it, so that they notice nothing.
-    fn carry_companions(&mut self, cx: &Context, listening: &Listening) {
+    /// Who gets a frame spoken now, with a view that seats them and us.
+    fn audiences(&self, cx: &Context, listening: &Listening) -> Vec<(Arc<View>, Seats)> {
         let since = self.reports_since(cx.now, listening);
-        let Some(view) = cx.keys.current_view() else { return };
-        let last = self.history.back_mut();
-        let Some(last) = last.filter(|last| cx.now - last.at < PAUSE && !last.is_from(view)) else {
-            return;
-        };
-        for peer in cx.keys.left_behind(cx.now, cx.links) {
-            let hears = self.listeners.get(&peer).hearing_at >= Some(since);
-            if let Some((version, _)) = last.sent_to(&peer).filter(|_| hears) {
-                self.laggards.entry(peer).or_insert((version.view.number, cx.now));
-            }
-        }
+        let begins = self.silence(cx.now).is_none_or(|silence| silence > PAUSE)
+            || cx.now - self.spurt_at < PAUSE;
+        let listens =
+            |peer: &Incarnation| begins || self.listeners.get(peer).hearing_at >= Some(since);
+        let is_member = |peer: &Incarnation| cx.keys.is_member(peer);
+        let members = cx.keys.seated_in().map(|view| (view, cx.keys.audience(view)));
+        let companions = cx.keys.companions.audiences(cx.now, cx.links, is_member, listens);
+        let audiences = members.into_iter().chain(companions).map(|(view, seats)| {
+            (view.clone(), seats.filter(view, |seat| !self.excluded.contains(&seat.device)))
+        });
+        audiences.filter(|(_, seats)| !seats.is_empty()).collect()
     }
 
-    /// Asks all who get an older key, or might need one, whether they do.
-    fn offer_older_keys(&self, cx: &mut Context) {
-        let Some(view) = cx.keys.current_view() else { return };
-        let mut companions = cx.keys.left_behind(cx.now, cx.links);
-        companions.retain(|peer| !self.laggards.contains_key(peer));
-        // One who holds our present key and lacks another's is about to lack ours too.
-        let served = self.laggards.iter().filter(|(_, (holds, _))| *holds < view);
-        for &peer in served.map(|(peer, _)| peer).chain(&companions) {
-            cx.send(peer, Item::Uses(view));
-        }
-    }
-
-    fn audiences(&mut self, cx: &Context) -> Vec<Audience> {
-        self.laggards.retain(|_, (_, at)| cx.now - *at < LAGGARD_SILENCE);
-        let mut laggards: Vec<_> =
-            self.laggards.iter().map(|(&l, &(holds, _))| (l, holds)).collect();
-        // A thin uplink has no room for two streams, so many laggards hold everybody back.
-        if self.thin && laggards.len() > SPARE {
-            let oldest = laggards.iter().map(|&(_, holds)| holds).min().unwrap_or_default();
-            laggards = cx.keys.members().map(|member| (member, oldest)).collect();
-        }
-        let mut audiences = cx.keys.audiences(cx.now, cx.links, laggards.into_iter());
-        if !self.excluded.is_empty() {
-            for Audience { view, seats, .. } in &mut audiences {
-                *seats = seats.filter(view, |seat| !self.excluded.contains(&seat.device));
-            }
-        }
-        audiences
+    /// Those of `seats` of `view` who have only just come to share a view with us.
+    fn just_met(&self, cx: &Context, view: &View, seats: Seats) -> Seats {
+        let (before, at) = self.met;
+        let mine = view.seat_of(cx.keys.me).map(|seat| seat.since).unwrap_or_default();
+        seats.filter(view, |seat| cx.now - at < JUST_MET && seat.since.max(mine) > before)
     }
 
     /// The mesh has the least delay and loss, so it is used unless it costs too much.
@@ -265,7 +281,7 @@ impl Speaking {
                 self.listeners.blame(now, peer, forwarder, served);
             }
             if age < RESEND_WITHIN + link.round_trip / 2
-                && cx.keys.is_with(version.view.number, &version.view.seats[usize::from(seat)])
+                && cx.keys.with(version.view.number, &peer).is_some()
                 && cx.backlog() < NO_REPAIRS
             {
                 version.resend(cx, peer);
@@ -273,40 +289,25 @@ impl Speaking {
         }
     }
 
-    /// Serves `peer` under the key that it holds, starting with the frames that it missed.
-    pub fn handle_holds(&mut self, cx: &mut Context, peer: Incarnation, holds: ViewNumber) {
-        let Some((view, seat)) = cx.keys.older_key_for(cx.now, cx.links, &peer, holds) else {
-            return;
-        };
-        if self.excluded.contains(&view.seats[usize::from(seat)].device) {
-            return;
-        }
-        // One who asks only long after the switch has been away, and is about to catch up anyway.
-        let round_trip = cx.links.health(&peer).map(|link| link.round_trip).unwrap_or_default();
-        if cx
-            .keys
-            .replaced_at(holds, &peer)
-            .is_some_and(|at| cx.now - at > round_trip + LAGGARD_SILENCE)
-            && !self.laggards.contains_key(&peer)
-        {
+    /// Hands `peer` the keys, from `view` on, under which it has been spoken to.
+    pub fn handle_lacks(
+        &mut self,
+        cx: &mut Context,
+        peer: Incarnation,
+        view: ViewNumber,
+        public: &[u8],
+    ) {
+        let hurried = self.listeners.get(&peer).handed_at.is_some_and(|at| cx.now - at < PERIOD);
+        if hurried || cx.keys.with(ViewNumber::default(), &peer).is_none() {
             return;
         }
-        let (holds, view, seats) = (view.number, view.clone(), Seats::from_iter([seat]));
-        self.laggards.insert(peer, (holds, cx.now));
-        // What was said before its seat is not for it, and an earlier life may have played it.
-        let since = view.seats[usize::from(seat)].since;
-        for spoken in self.history.iter_mut().filter(|spoken| spoken.is_from(since)) {
-            if cx.now - spoken.at < RESEND_WITHIN + round_trip / 2
-                && spoken.sent_to(&peer).is_none_or(|(version, _)| version.view.number > holds)
-                && cx.backlog() < NO_REPAIRS
-            {
-                spoken.send(cx, &view, seats, Routes::mesh(seats));
-            }
+        self.listeners.entry(peer).handed_at = Some(cx.now);
+        let lanes = cx.lanes.heard_by(peer, view).take(KEYS_OF_ONE);
+        let keys =
+            lanes.filter_map(|it| Some((it.id, it.view.hash(), cx.handing.seal(it, public)?)));
+        for (id, hash, sealed) in keys.collect::<Vec<_>>().into_iter().rev() {
+            cx.send(peer, Item::Key(id, hash, &sealed));
         }
-    }
-
-    pub fn handle_caught_up(&mut self, peer: &Incarnation) {
-        self.laggards.remove(peer);
     }
 
     pub fn exclude(&mut self, devices: &[DeviceId]) {
@@ -335,8 +336,7 @@ impl Speaking {
         self.spurt_at + (now - self.spurt_at).saturating_sub(life)
     }
 
-    pub fn expire(&mut self, now: Time, keys: &Keychain) {
-        self.laggards.retain(|_, (_, at)| now - *at < LAGGARD_SILENCE);
+    pub fn expire(&mut self, keys: &Keychain) {
         self.listeners.retain(|peer| keys.knows(peer));
     }
 }

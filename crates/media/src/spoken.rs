@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use muster_link::cache::warm;
 use muster_link::{Incarnation, Time};
-use muster_membership::{Sabotage, SeatIndex, View, ViewNumber};
+use muster_membership::{Sabotage, SeatIndex, View};
 
-use crate::frame::Frame;
+use crate::frame::{Frame, KeyId};
 use crate::media::{Context, MediaEvent, Sealed};
 use crate::packet::Item;
 use crate::routes::Routes;
@@ -24,8 +24,9 @@ pub struct Spoken {
     versions: Vec<Version>,
 }
 
-/// A frame under one view's key, and who has been sent it.
+/// A frame under one key, and who has been sent it.
 pub struct Version {
+    key: KeyId,
     pub view: Arc<View>,
     pub routes: Routes,
     sframe: Vec<u8>,
@@ -35,11 +36,6 @@ pub struct Version {
 }
 
 impl Spoken {
-    /// Whether it was spoken in `view` or a later one.
-    pub fn is_from(&self, view: ViewNumber) -> bool {
-        self.versions.iter().any(|version| version.view.number >= view)
-    }
-
     /// Whether it went straight to every listener.
     pub fn is_meshed(&self) -> bool {
         self.versions.iter().all(|version| version.routes.forwarded.is_empty())
@@ -54,10 +50,11 @@ impl Spoken {
         Self { at, queued, frame, packets: 0, versions: Vec::new() }
     }
 
-    /// Sends the frame to `seats` along `routes`, under the key of `view`.
-    pub fn send(&mut self, cx: &mut Context, view: &Arc<View>, seats: Seats, routes: Routes) {
+    /// Sends the frame to `seats` along `routes`, under `key`.
+    pub fn send(&mut self, cx: &mut Context, key: KeyId, seats: Seats, routes: Routes) {
         self.packets += routes.direct.len() + routes.forwarded.len();
-        let Some(version) = self.version(cx, view, seats) else { return };
+        let Some(version) = self.version(cx, key, seats) else { return };
+        let view = &version.view;
         let peer = |seat: SeatIndex| view.seats[usize::from(seat)].incarnation;
         for seat in routes.direct.iter() {
             cx.send(peer(seat), Item::Frame(&version.sframe));
@@ -69,39 +66,38 @@ impl Spoken {
         version.routes.forwarded.extend(routes.forwarded);
     }
 
-    /// The version under the oldest key that `peer` was sent, and its seat there.
+    /// The version that `peer` was sent, and its seat there.
     pub fn sent_to(&mut self, peer: &Incarnation) -> Option<(&mut Version, SeatIndex)> {
-        let sent = self.versions.iter_mut().filter_map(|version| {
-            let (seat, _) = version.sent.of(&version.view).find(|(_, s)| s.incarnation == *peer)?;
-            Some((version, seat))
-        });
-        sent.min_by_key(|(version, _)| version.view.number)
+        self.versions.iter_mut().find_map(|version| {
+            let seat = Seats::index_of(&version.view, peer)?;
+            version.sent.contains(seat).then_some((version, seat))
+        })
     }
 
-    /// The frame under the key of `view`, sealed now if `seats` are the first to need it.
-    fn version(
-        &mut self,
-        cx: &mut Context,
-        view: &Arc<View>,
-        seats: Seats,
-    ) -> Option<&mut Version> {
-        if let Some(at) = self.versions.iter().position(|known| known.view.number == view.number) {
+    /// The frame under `key`, sealed now if `seats` are the first to need it.
+    fn version(&mut self, cx: &mut Context, key: KeyId, seats: Seats) -> Option<&mut Version> {
+        if let Some(at) = self.versions.iter().position(|known| known.key == key) {
             return self.versions.get_mut(at);
         }
-        let sealer = cx.keys.sealer(view.number).filter(|_| !seats.is_empty())?;
-        let sequence = self.frame.sequence;
+        let lane = cx.lanes.get_mut(key).filter(|_| !seats.is_empty())?;
+        let (sealer, sequence) = (lane.sealer()?, self.frame.sequence);
         let sframe = if cx.probe.breaks(Sabotage::ReuseCounter) {
             sealer.seal_unchecked(sequence & !1, &self.frame.payload)
         } else {
             sealer.seal(&self.frame)?
         };
         if cx.probe.trace {
+            if key.draw > 0 && lane.listeners.is_empty() {
+                let secret = MediaEvent::Secret(key.view, lane.view.hash(), lane.secret.clone());
+                cx.events.push_back(secret);
+            }
             let to = seats.iter().collect();
-            let sealed = Sealed { view: view.number, sequence, to, sframe: sframe.clone() };
+            let sealed = Sealed { view: key.view, sequence, to, sframe: sframe.clone() };
             cx.events.push_back(MediaEvent::Sealed(sealed));
         }
-        let (routes, sent, lost) = Default::default();
-        self.versions.push(Version { view: view.clone(), routes, sframe, sent, lost });
+        lane.listeners = lane.listeners.union(seats);
+        let (view, (routes, sent, lost)) = (lane.view.clone(), Default::default());
+        self.versions.push(Version { key, view, routes, sframe, sent, lost });
         self.versions.last_mut()
     }
 }

@@ -44,8 +44,6 @@ pub enum KeyEvent {
     /// The key of a certified view that seats this incarnation. After a borrowed key, older ones may
     /// still follow, and are of no use.
     Keyed(Arc<View>, EpochSecret),
-    /// This view and all before it are on disk, so frames may be sent under their keys.
-    Saved(ViewNumber),
 }
 
 /// News of one call, for a person or a script.
@@ -263,6 +261,8 @@ pub enum Trace {
     Restored(Arc<View>),
     /// This peer holds a key of a view, certified or only proposed.
     Secret(Arc<View>, EpochSecret),
+    /// This peer holds a secret that a speaker drew or handed over, for frames of this view.
+    SpeakerSecret(ViewNumber, muster_link::Digest, EpochSecret),
     /// Which incarnation this peer is. It follows the first view that the peer has.
     Incarnation(muster_link::Incarnation),
     /// A rare path ran.

@@ -376,7 +376,7 @@ impl Peer {
         membership.links().set_addresses(Time::default(), &self.addresses);
         let call = membership.call();
         membership.recall(self.horizon(call));
-        self.calls.push(Call::new(membership, &self.who));
+        self.calls.push(Call::new(membership, &self.who, self.random.fork()));
         call
     }
 

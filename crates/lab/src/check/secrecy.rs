@@ -187,7 +187,7 @@ fn secrets(case: &Case) -> Vec<Secret> {
     let mut secrets = BTreeMap::new();
     for (who, witness) in case.cast.iter().enumerate() {
         for noted in &witness.notes {
-            if let Note::Secret(view, bytes) = noted.note {
+            if let Note::Secret(view, bytes) | Note::SpeakerSecret(view, bytes) = noted.note {
                 let new = || Secret { bytes, view, since: noted.at, holders: BTreeSet::new() };
                 let secret = secrets.entry((view, bytes)).or_insert_with(new);
                 secret.since = secret.since.min(noted.at);

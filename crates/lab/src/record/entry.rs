@@ -68,6 +68,8 @@ pub(crate) enum Note {
     Installed(ViewId, Option<u64>),
     Restored(ViewId),
     Secret(ViewId, [u8; 32]),
+    /// One that a speaker drew or handed over.
+    SpeakerSecret(ViewId, [u8; 32]),
     Incarnation(muster_node::Incarnation),
     /// The peer told its person that the view is on disk.
     Saved(ViewId),

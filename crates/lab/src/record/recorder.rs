@@ -278,6 +278,9 @@ impl<S: Sink> Recorder<S> {
             Trace::Restored(view) => Note::Restored(self.write_view(slot, view)),
             Trace::Incarnation(incarnation) => Note::Incarnation(*incarnation),
             Trace::Secret(view, secret) => Note::Secret(id(view), *secret.0),
+            Trace::SpeakerSecret(number, hash, secret) => {
+                Note::SpeakerSecret(ViewId { number: number.0, hash: *hash }, *secret.0)
+            }
             Trace::Rare(path) => return self.out.put(&Entry::Rare(path)),
         };
         self.note(now, slot, note);

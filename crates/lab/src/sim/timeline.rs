@@ -208,6 +208,9 @@ fn describe_trace(trace: &Trace) -> (Detail, String) {
             (Detail::Peers, format!("voted for {} in round {round} of seat {seat}", short(view)))
         }
         Trace::Incarnation(it) => (Detail::Peers, format!("is incarnation {it:.8}")),
+        Trace::SpeakerSecret(view, ..) => {
+            (Detail::Peers, format!("has a speaker's key for view {view}"))
+        }
         Trace::Secret(view, _) => (Detail::Peers, format!("has the key of {}", short(view))),
     }
 }

@@ -28,6 +28,8 @@ pub struct Peer {
     pub talking: bool,
     pub sealed: Vec<(Time, Sealed)>,
     pub behind: usize,
+    /// The secrets that it has drawn or been handed.
+    pub secrets: Vec<[u8; 32]>,
     /// When each frame of each speaker was played.
     played: BTreeMap<(usize, u32), Time>,
 }
@@ -125,14 +127,13 @@ impl Call {
         view
     }
 
-    /// Gives `peers` the certificate, and to those whom it seats the key and a finished save.
+    /// Gives `peers` the certificate, and to those whom it seats the key.
     pub fn install(&mut self, peers: impl IntoIterator<Item = usize>, Keyed(view, key): &Keyed) {
         for at in peers {
             self.tell(at, KeyEvent::Certified(view.clone()));
             if view.seat(&device(at)).is_some() {
                 self.tell(at, KeyEvent::Keyed(view.clone(), key.clone()));
             }
-            self.tell(at, KeyEvent::Saved(view.number));
         }
     }
 
@@ -230,10 +231,11 @@ impl Call {
 impl Peer {
     fn new(at: usize, random: Random) -> Self {
         let links = Links::new(random);
+        let random = Random::from_seed([at as u8; 32]);
         let probe = Probe { trace: true, sabotage: None };
-        let media = Media::new(device(at), links.incarnation(), probe);
-        let (sealed, played) = Default::default();
-        Self { links, media, running: true, talking: false, sealed, behind: 0, played }
+        let media = Media::new((device(at), links.incarnation()), probe, random);
+        let (sealed, secrets, played) = Default::default();
+        Self { links, media, running: true, talking: false, sealed, behind: 0, secrets, played }
     }
 
     fn wake(&mut self, now: Time, spoken: Option<Frame>) {
@@ -261,6 +263,7 @@ impl Peer {
                     assert_eq!(before, None, "played twice");
                 }
                 MediaEvent::Behind(..) => self.behind += 1,
+                MediaEvent::Secret(.., secret) => self.secrets.push(*secret.0),
                 MediaEvent::Sealed(new) => {
                     let same = |(_, old): &(_, Sealed)| {
                         (old.view, old.sequence) == (new.view, new.sequence)

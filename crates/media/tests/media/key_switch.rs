@@ -1,6 +1,6 @@
 //! Members go from one view's key to the next.
 
-use muster_link::ms;
+use muster_media::{Frame, FrameKey};
 use muster_membership::KeyEvent;
 
 use crate::call::Change::*;
@@ -42,49 +42,69 @@ fn audio_goes_on_after_a_storm_of_views_when_the_old_keys_are_erased() {
 }
 
 #[test]
-fn a_laggard_is_served_under_its_key_until_it_catches_up() {
-    let mut call = Call::new(3, 3);
-    let (old, new) = (call.view.0.number, call.decide([]));
-    call.install(0..2, &new);
-    let lagging = call.run(600);
-    call.install([2], &new);
-    let caught_up_at = call.now;
-    let end = call.listen(500).end;
-    assert_eq!(call.gap_ms(0..3, &(lagging.start..end)), 0);
-    assert!(call.last_sealed(0, old).unwrap() < caught_up_at + ms(80));
-    assert!((5..=13).contains(&call.peers[2].behind));
-}
-
-#[test]
-fn a_request_that_comes_after_its_withdrawal_keeps_the_old_key_for_one_round_trip() {
-    const HOLDS: u8 = 1;
-    let mut call = Call::new(2, 2);
-    let (old, asked_at) = (call.view.0.number, call.now);
-    call.commit([]);
-    call.deliver(1, 0, &[HOLDS, old.0 as u8]);
-    call.run(500);
-    assert!((asked_at..asked_at + ms(90)).contains(&call.last_sealed(0, old).unwrap()));
-}
-
-#[test]
-fn a_laggard_holds_the_old_key_in_use_for_one_second_at_most() {
-    let mut call = Call::new(3, 3);
-    let (old, new, saved_at) = (call.view.0.number, call.decide([]), call.now);
-    call.install(0..2, &new);
-    call.run(2_000);
-    assert!((ms(900)..ms(1_000)).contains(&(call.last_sealed(0, old).unwrap() - saved_at)));
+fn a_laggard_is_handed_the_new_key_and_holds_no_old_one_in_use() {
+    for members in [3, 12] {
+        let mut call = Call::new(members, members);
+        call.talk(0..2);
+        let (old, certified_at, start) = (call.view.0.number, call.now, call.run(0).start);
+        for _ in 0..10 {
+            let new = call.decide([]);
+            call.install(0..members - 1, &new);
+            call.run(300);
+        }
+        call.install([members - 1], &call.view.clone());
+        let end = call.listen(500).end;
+        assert_eq!(call.gap_ms(0..members, &(start..end)), 0);
+        assert!(call.last_sealed(0, old).unwrap() < certified_at);
+        assert!(call.peers[members - 1].behind > 0);
+    }
 }
 
 #[test]
 fn a_listener_back_from_silence_does_not_revive_an_old_key() {
     let mut call = Call::new(3, 3);
     call.peers[2].running = false;
-    let (old, new, saved_at) = (call.view.0.number, call.decide([]), call.now);
+    let (old, new, certified_at) = (call.view.0.number, call.decide([]), call.now);
     call.install(0..2, &new);
     call.run(600);
     call.peers[2].running = true;
     call.run(300);
-    assert!(call.last_sealed(0, old).unwrap() < saved_at);
+    assert!(call.last_sealed(0, old).unwrap() < certified_at);
+}
+
+#[test]
+fn a_key_that_was_put_down_is_never_taken_up_again() {
+    let mut call = Call::new(3, 3);
+    let (Keyed(view, secret), certified_at) = (call.view.clone(), call.now);
+    let next = call.decide([Expel(2)]);
+    call.tell(0, KeyEvent::Certified(next.0.clone()));
+    call.run(10_000);
+    call.tell(0, KeyEvent::Keyed(view.clone(), secret));
+    call.run(3_000);
+    assert!(call.last_sealed(0, view.number).unwrap() < certified_at);
+}
+
+#[test]
+fn a_key_that_is_given_twice_does_not_spend_a_counter_twice() {
+    let mut call = Call::silent(2, 2);
+    for said in [1, 2] {
+        call.install([0], &call.view.clone());
+        let peer = &mut call.peers[0];
+        peer.media.speak(call.now, &mut peer.links, &Frame { sequence: 7, payload: vec![said] });
+    }
+    call.peers[1].running = false;
+    call.run(1);
+    assert_eq!(call.peers[0].sealed.len(), 1);
+}
+
+#[test]
+fn a_proposal_to_expel_or_release_is_enough_to_stop_the_frames() {
+    let mut call = Call::new(5, 5);
+    let proposed = call.propose([Expel(2), Leave(3), Drop(4)]);
+    call.stage([0], &proposed);
+    let frames = call.listen(300);
+    let heard = [1, 2, 3, 4].map(|listener| call.heard(0, listener, &frames));
+    assert_eq!(heard, [frames.len(), 0, 0, frames.len()]);
 }
 
 #[test]
@@ -95,25 +115,46 @@ fn the_removed_get_nothing_more_and_cannot_ask_for_the_old_key() {
     call.deliver(0, 2, &packet(&new, 0, &frame(0, 0)));
     let frames = call.listen(500);
     assert!(call.last_sealed(0, old).unwrap() < certified_at);
-    assert_eq!(call.heard(0, 2, &frames), 0);
+    assert_eq!((call.heard(0, 2, &frames), call.peers[2].secrets.len()), (0, 0));
 }
 
 #[test]
-fn a_speaker_that_cannot_save_talks_on_briefly_to_those_still_seated() {
+fn a_speaker_without_the_new_key_draws_one_that_the_removed_cannot_have() {
     let mut call = Call::new(4, 4);
-    let new = call.decide([Leave(3)]);
+    let (Keyed(old, old_secret), new) = (call.view.clone(), call.decide([Leave(3)]));
     call.install(1..3, &new);
-    let Keyed(view, secret) = new;
-    call.tell(0, KeyEvent::Certified(view.clone()));
-    call.tell(0, KeyEvent::Keyed(view.clone(), secret));
+    call.tell(0, KeyEvent::Certified(new.0.clone()));
+    let before = call.peers[0].sealed.len();
     let frames = call.listen(2_500);
-    assert_eq!((call.heard(0, 1, &frames), call.heard(0, 3, &frames)), (75, 0));
-    assert_eq!(call.last_sealed(0, view.number), None);
-    assert_eq!(call.heard(1, 0, &frames), frames.len());
+    assert_eq!(call.gap_ms(0..3, &frames), 0);
+    assert_eq!((call.heard(0, 3, &frames), call.peers[3].secrets.len()), (0, 0));
+    for (_, sealed) in &call.peers[0].sealed[before..] {
+        assert_eq!(sealed.view, new.0.number);
+        assert_eq!(FrameKey::new(&old, &old_secret).open(&sealed.sframe), None);
+    }
 
-    call.tell(0, KeyEvent::Saved(view.number));
+    call.install([0], &new);
     let frames = call.listen(300);
     assert_eq!(call.gap_ms(0..3, &frames), 0);
+    let (_, last) = call.peers[0].sealed.last().unwrap();
+    assert!(FrameKey::new(&new.0, &new.1).open(&last.sframe).is_some());
+}
+
+#[test]
+fn a_drawn_key_does_not_outlast_its_list() {
+    let mut call = Call::new(3, 4);
+    let view = call.decide([]);
+    call.install(1..3, &view);
+    call.tell(0, KeyEvent::Certified(view.0));
+    let early = call.run(500);
+    let first = call.peers[0].secrets[0];
+    let view = call.decide([Join(3), Expel(2)]);
+    call.install([1, 3], &view);
+    call.tell(0, KeyEvent::Certified(view.0));
+    let late = call.listen(500);
+    assert_eq!([&early, &late].map(|frames| call.heard(0, 3, frames)), [0, late.len()]);
+    assert_eq!(call.heard(0, 2, &late), 0);
+    assert!(!call.peers[3].secrets.contains(&first));
 }
 
 #[test]
@@ -159,17 +200,8 @@ fn members_without_a_quorum_talk_on_when_nobody_has_the_newest_key() {
     let mut call = Call::new(3, 3);
     let view = call.decide([Leave(2)]);
     (0..2).for_each(|at| call.tell(at, KeyEvent::Certified(view.0.clone())));
-    (0..2).for_each(|at| call.tell(at, KeyEvent::Saved(view.0.number)));
     call.run(500);
     (0..2).for_each(|at| call.peers[at].media.set_quorate(call.now, false));
     let frozen = call.listen(10_000);
     assert_eq!((call.gap_ms(0..2, &frozen), call.heard(0, 2, &frozen)), (0, 0));
-
-    // A quorum can make a new key, and has the usual time for it.
-    (0..2).for_each(|at| call.peers[at].media.set_quorate(call.now, true));
-    let thawed = call.listen(1_000);
-    assert_eq!(call.gap_ms(0..2, &thawed), 0);
-    call.run(600);
-    let late = call.listen(200);
-    assert_eq!(call.heard(0, 1, &late), 0);
 }

@@ -2,7 +2,7 @@
 
 use super::Membership;
 use crate::record::{Held, Item, Restored};
-use crate::{Event, KeyEvent, Output, Sabotage, Trace};
+use crate::{Event, Output, Sabotage, Trace};
 use muster_link::{Time, ms};
 use std::collections::VecDeque;
 
@@ -53,7 +53,6 @@ impl Membership {
                 Held::Send(to, message) => self.send(now, to, message),
                 Held::Voted(view, ballot) => self.trace(Trace::VoteSaved(view, ballot)),
                 Held::Saved(view) => {
-                    self.outputs.push_back(Output::Key(KeyEvent::Saved(view.number)));
                     if view.seat_of(self.me).is_some() {
                         self.emit(Event::View(view.clone()));
                     }

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_link::{CallId, DeviceId, LinkEvent, Time, ms};
+use muster_link::{CallId, DeviceId, LinkEvent, Random, Time, ms};
 use muster_media::{Frame, Media, MediaEvent};
-use muster_membership::{Ending, Event, Membership, Output, Passage, Who};
+use muster_membership::{Ending, Event, Membership, Output, Passage, Trace, Who};
 
 use super::Action;
 use super::succession::{Lead, Part};
@@ -38,8 +38,12 @@ pub(super) struct Call {
 }
 
 impl Call {
-    pub fn new(mut membership: Membership, who: &Who) -> Self {
-        let media = Media::new(who.identity.device(), membership.links().incarnation(), who.probe);
+    pub fn new(mut membership: Membership, who: &Who, random: Random) -> Self {
+        let media = Media::new(
+            (who.identity.device(), membership.links().incarnation()),
+            who.probe,
+            random,
+        );
         Self {
             membership,
             media,
@@ -165,6 +169,8 @@ impl Call {
                 actions.extend(call.map(|call| Action::Play(call, speaker, frame)));
             }
             MediaEvent::Behind(peer, view) => self.membership.handle_sign(peer, view),
+            MediaEvent::Secret(view, hash, secret) => actions
+                .push_back(Action::Trace(self.id(), Trace::SpeakerSecret(view, hash, secret))),
             MediaEvent::Sealed(sealed) => actions.push_back(Action::Sealed(self.id(), sealed)),
         }
     }

@@ -1,0 +1,96 @@
+//! Keys that a speaker hands to a listener who cannot derive them.
+//!
+//! The listener lags, or the speaker drew the key itself. Either way the frames travel once, and the
+//! key follows. It is sealed to a key pair that is wiped soon after, because a link's own keys last
+//! as long as its incarnations, and would open past audio to whoever steals one.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use muster_keys::{Borrower, EpochSecret, Lender};
+use muster_link::{Digest, Incarnation, Random, Time, ms};
+
+use crate::cipher::SenderKey;
+use crate::frame::{self, Frame, KeyId};
+use crate::lanes::Lane;
+
+/// How long a handed key, or the key pair that we ask with, outlives its last use.
+const KEEP: Duration = ms(3_000);
+/// The most keys that are kept of one speaker.
+pub const KEYS_OF_ONE: usize = 4;
+
+/// Both ends of handing over.
+pub struct Handing {
+    lender: Lender,
+    /// What we ask with, and when it was made.
+    borrower: Option<(Borrower, Time)>,
+    /// Oldest first.
+    keys: VecDeque<Handed>,
+}
+
+struct Handed {
+    speaker: Incarnation,
+    id: KeyId,
+    key: SenderKey,
+    used_at: Time,
+}
+
+impl Handing {
+    pub fn new(random: Random) -> Self {
+        Self { lender: Lender::new(random), borrower: None, keys: VecDeque::new() }
+    }
+
+    /// The public key to ask with.
+    pub fn public(&mut self, now: Time) -> Vec<u8> {
+        self.borrower.get_or_insert_with(|| (self.lender.borrower(), now)).0.public().to_vec()
+    }
+
+    /// The secret of `lane`, for the owner of `public`.
+    pub fn seal(&self, lane: &Lane, public: &[u8]) -> Option<Vec<u8>> {
+        self.lender.lend(&lane.secret, lane.view.hash(), public)
+    }
+
+    /// Keeps a key that `speaker` has sealed for us. Gives its secret if it is new.
+    pub fn take(
+        &mut self,
+        now: Time,
+        speaker: Incarnation,
+        (id, view): (KeyId, Digest),
+        sealed: &[u8],
+    ) -> Option<EpochSecret> {
+        let theirs = |key: &Handed| key.speaker == speaker;
+        if self.keys.iter().any(|key| theirs(key) && key.id == id) {
+            return None;
+        }
+        let secret = self.borrower.as_ref()?.0.open(view, sealed)?;
+        if self.keys.iter().filter(|key| theirs(key)).count() >= KEYS_OF_ONE {
+            self.keys.remove(self.keys.iter().position(theirs)?);
+        }
+        self.keys.push_back(Handed { speaker, id, key: id.derive(view, &secret), used_at: now });
+        Some(secret)
+    }
+
+    /// Opens a frame, and says whose key it is under. Nobody can hand us a key in another's name.
+    pub fn open(&mut self, now: Time, id: KeyId, sframe: &[u8]) -> Option<(Incarnation, Frame)> {
+        self.keys.iter_mut().filter(|key| key.id == id).find_map(|key| {
+            let frame = frame::open(&key.key, sframe)?;
+            key.used_at = now;
+            Some((key.speaker, frame))
+        })
+    }
+
+    /// Whether we have lately needed a key handed to us.
+    pub fn is_in_use(&self) -> bool {
+        !self.keys.is_empty()
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.borrower.take_if(|(_, made_at)| now >= *made_at + KEEP);
+        self.keys.retain(|key| now < key.used_at + KEEP);
+    }
+
+    pub fn next_expiry(&self) -> Option<Time> {
+        let used = self.keys.iter().map(|key| key.used_at);
+        used.chain(self.borrower.as_ref().map(|(_, made_at)| *made_at)).min().map(|at| at + KEEP)
+    }
+}

@@ -1,0 +1,127 @@
+//! The keys that we talk under.
+//!
+//! Members get our frames under the key of the newest certified view, and under no older one. If we
+//! lack that key we draw one at random, and so we do for companions, who have no right to it. Every
+//! certificate closes all lanes, so a key is never in use for a list that it was not made for.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_keys::EpochSecret;
+use muster_link::{Incarnation, Random, Time, ms};
+use muster_membership::{View, ViewNumber};
+
+use crate::frame::{KeyId, Sealer};
+use crate::seats::Seats;
+
+/// How long a closed lane's secret is kept, for listeners who have its frames and lack its key.
+const KEEP_CLOSED: Duration = ms(500);
+
+/// All our lanes, oldest first.
+pub struct Lanes {
+    lanes: Vec<Lane>,
+    /// The newest view whose own key we have talked under. It only rises, so that no key gets a
+    /// second sealer, which would spend its counters again.
+    opened: ViewNumber,
+    draws: u16,
+    random: Random,
+}
+
+/// One key of ours.
+pub struct Lane {
+    pub id: KeyId,
+    pub view: Arc<View>,
+    pub secret: EpochSecret,
+    /// Those who may have the secret: all for whom a frame was sealed under it.
+    pub listeners: Seats,
+    state: State,
+}
+
+enum State {
+    Open(Box<Sealer>),
+    Closed(Time),
+}
+
+impl Lanes {
+    pub fn new(random: Random) -> Self {
+        Self { lanes: Vec::new(), opened: ViewNumber::default(), draws: 0, random }
+    }
+
+    /// Seals nothing more under any key so far.
+    pub fn close(&mut self, now: Time) {
+        let open = self.lanes.iter_mut().filter(|lane| lane.is_open());
+        open.for_each(|lane| lane.state = State::Closed(now));
+    }
+
+    /// Goes on under `secret`, which is that of the newest certified view.
+    pub fn open(&mut self, now: Time, view: Arc<View>, me: &Incarnation, secret: EpochSecret) {
+        if view.number > self.opened {
+            self.opened = view.number;
+            self.close(now);
+            self.push(view, me, 0, secret);
+        }
+    }
+
+    /// The open lane of `view`.
+    pub fn of(&self, view: ViewNumber) -> Option<KeyId> {
+        self.lanes.iter().rfind(|lane| lane.is_open() && lane.id.view == view).map(|lane| lane.id)
+    }
+
+    /// The same, with a key drawn now if there is none.
+    pub fn draw(&mut self, view: &Arc<View>, me: &Incarnation) -> Option<KeyId> {
+        if self.of(view.number).is_none() {
+            self.draws = self.draws % u16::MAX + 1;
+            let secret = EpochSecret(self.random.bytes().into());
+            self.push(view.clone(), me, self.draws, secret);
+        }
+        self.of(view.number)
+    }
+
+    fn push(&mut self, view: Arc<View>, me: &Incarnation, draw: u16, secret: EpochSecret) {
+        let Some(seat) = Seats::index_of(&view, me) else { return };
+        let id = KeyId { view: view.number, seat, draw };
+        let state = State::Open(Box::new(Sealer::new(id.derive(view.hash(), &secret))));
+        self.lanes.push(Lane { id, view, secret, listeners: Seats::default(), state });
+    }
+
+    pub fn get_mut(&mut self, id: KeyId) -> Option<&mut Lane> {
+        self.lanes.iter_mut().rfind(|lane| lane.id == id)
+    }
+
+    /// The lanes, from that of `view` on, in which `peer` has been spoken to. Newest first.
+    pub fn heard_by(&self, peer: Incarnation, view: ViewNumber) -> impl Iterator<Item = &Lane> {
+        self.lanes.iter().rev().filter(move |lane| {
+            let seat = Seats::index_of(&lane.view, &peer);
+            lane.id.view >= view && seat.is_some_and(|seat| lane.listeners.contains(seat))
+        })
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.lanes.retain(|lane| lane.erase_at().is_none_or(|at| now < at));
+    }
+
+    pub fn next_expiry(&self) -> Option<Time> {
+        self.lanes.iter().filter_map(Lane::erase_at).min()
+    }
+}
+
+impl Lane {
+    /// `None` once it is closed.
+    pub fn sealer(&mut self) -> Option<&mut Sealer> {
+        match &mut self.state {
+            State::Open(sealer) => Some(sealer),
+            State::Closed(_) => None,
+        }
+    }
+
+    fn is_open(&self) -> bool {
+        self.erase_at().is_none()
+    }
+
+    fn erase_at(&self) -> Option<Time> {
+        match self.state {
+            State::Open(_) => None,
+            State::Closed(at) => Some(at + KEEP_CLOSED),
+        }
+    }
+}
