@@ -19,6 +19,7 @@ mod keyless;
 mod keys;
 mod mute;
 mod script;
+mod seating;
 mod secrecy;
 mod sframe;
 mod spans;

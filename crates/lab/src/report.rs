@@ -43,6 +43,8 @@ pub struct Report {
     pub refused: u64,
     /// Drops of a peer that had been running and reachable for the last second.
     pub false_evictions: u64,
+    /// Such drops for which a member had voted while the peer was still away. They are not false.
+    pub late_drops: u64,
     /// Processor time of all peers for each frame played. Null in a simulation.
     pub cpu_us_per_frame: Option<f64>,
     /// Packets sent for each frame played.
@@ -81,6 +83,8 @@ pub struct Report {
     pub slowest: BTreeMap<String, Vec<Slow>>,
     /// What `false_evictions` counted.
     pub evicted: Vec<String>,
+    /// What `late_drops` counted.
+    pub dropped_late: Vec<String>,
     /// How much was examined.
     pub checked: Checked,
     /// How often each rare path of the protocol ran.

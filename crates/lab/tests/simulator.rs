@@ -132,6 +132,12 @@ fn a_slice_of_the_fault_search_finds_nothing() {
     }
 }
 
+/// Plays a scenario that the search once invented.
+fn assert_holds(text: &str) {
+    let report = Sim::new(Scenario::parse(text, None).unwrap(), Options::default()).run().check();
+    assert_eq!(report.exit_status(), 0, "{report}");
+}
+
 /// Plays `steps` in a call of three, with one peer to spare.
 fn assert_recovers(steps: &str) {
     let text = format!(
@@ -194,17 +200,14 @@ fn a_run_waits_for_the_old_call_when_its_successor_has_died() {
 #[test]
 fn a_leftover_record_of_a_call_of_one_is_no_call() {
     // Power fails after a lone member has regrouped, and brings back the record that it deleted.
-    let findings = search::play(9914, Options::default());
-    assert!(findings.failures.is_empty(), "{findings}");
+    assert_holds(include_str!("found/leftover_record.toml"));
 }
 
 #[test]
 fn a_thin_leader_asks_itself_again_for_a_vote_that_it_could_not_save() {
     // In both, a lone member proposes a join while its disk is full.
-    for seed in [134_224, 171_835] {
-        let findings = search::play(seed, Options::default());
-        assert!(findings.failures.is_empty(), "{findings}");
-    }
+    assert_holds(include_str!("found/unsaved_vote_1.toml"));
+    assert_holds(include_str!("found/unsaved_vote_2.toml"));
 }
 
 #[test]

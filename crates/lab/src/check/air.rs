@@ -7,6 +7,7 @@ use muster_node::CallId;
 
 use super::chain::Commit;
 use super::findings::{Field, Findings, Sample};
+use super::seating::Seating;
 use super::spans::Spans;
 use super::witness::Who;
 use super::world::{Epoch, State};
@@ -116,13 +117,30 @@ impl Air {
 
     /// What the waiter still needs of each member who stayed when it began, and until when.
     /// Only frames captured at or after `seated` count.
-    fn needs(&self, case: &Case, wait: &Wait, seated: Micros) -> Vec<(Who, Arrival, Micros)> {
+    fn needs(
+        &self,
+        case: &Case,
+        wait: &Wait,
+        seated: Micros,
+        seating: Option<Seating>,
+    ) -> Vec<(Who, Arrival, Micros)> {
         let (cast, me) = (case.cast, wait.who);
+        let readiness = seating.map(|seating| seating.readiness(case));
         let need = |other: Who| {
             let stay = self.stays[other].around(wait.from)?;
             let talk = cast[other].talk.around(wait.from).map_or(wait.from, |talk| talk.end);
             let hears = cast.first_heard(other, me, seated).min(talk);
-            let heard = cast.first_heard(me, other, seated);
+            let keyed =
+                readiness.as_ref().map_or(NEVER, |it| it.shared_with(case, other, wait.from));
+            // One that is muted or rightly held need only be able to be heard.
+            let heard = match is_muted(case) {
+                true => keyed.max(seated),
+                false => {
+                    let held = cast[me].excused.within(keyed..NEVER).next();
+                    let held = held.map_or(NEVER, |span| span.start.max(keyed).max(seated));
+                    cast.first_heard(me, other, seated).min(held)
+                }
+            };
             let last = if hears > heard { (other, me) } else { (me, other) };
             Some((other, Arrival { at: hears.max(heard).min(stay.end), last: Some(last) }, heard))
         };
@@ -139,7 +157,10 @@ impl Air {
                 (needs, seated) = (None, epoch.span.end);
                 return None;
             }
-            let needs = needs.get_or_insert_with(|| self.needs(case, wait, seated));
+            let seating = seating(case, wait, epoch);
+            needs.take_if(|(known, _)| *known != seating);
+            let (_, needs) =
+                needs.get_or_insert_with(|| (seating, self.needs(case, wait, seated, seating)));
             let mut arrival = Arrival { at: epoch.span.start.max(wait.from), last: None };
             let mut first_heard = NEVER;
             let counts = |other: Who| epoch.reach(wait.who, other) && count(&epoch.peers[other]);
@@ -195,6 +216,7 @@ impl Air {
         let seated = world
             .during(wait.from..end)
             .iter()
+            .filter(|_| !is_muted(case))
             .map(|epoch| seated_at(case, wait, epoch).max(epoch.span.start)..epoch.span.end);
         let window = wait.from..wait.until;
         if wait.until - wait.from
@@ -207,7 +229,7 @@ impl Air {
         let what = || {
             let (kind, at) = (wait.kind.name(), case.script.clock(wait.from));
             let epoch = world.at(end - 1);
-            let missing = self.needs(case, wait, wait.from).into_iter();
+            let missing = self.needs(case, wait, wait.from, seating(case, wait, epoch)).into_iter();
             let missing = missing.filter(|(other, ..)| epoch.reach(wait.who, *other));
             let last = missing.map(|(_, need, _)| need).max_by_key(|need| need.at);
             let lacks = match last.and_then(|need| need.last) {
@@ -273,6 +295,16 @@ impl Kind {
             Kind::Space => "return from a full disk",
         }
     }
+}
+
+fn is_muted(case: &Case) -> bool {
+    case.script.log.calls[case.cast.call].muted_arrivals
+}
+
+/// The waiter's seat, if its wait can end without its being heard.
+fn seating(case: &Case, wait: &Wait, epoch: &Epoch) -> Option<Seating> {
+    let silent = is_muted(case) || case.cast[wait.who].excused.touches(wait.from..wait.until);
+    silent.then(|| Seating::of(case, wait.who, epoch)).flatten()
 }
 
 /// Every try of every peer, in order of time.

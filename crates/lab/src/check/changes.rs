@@ -184,7 +184,11 @@ impl Changes<'_> {
             if last_second.iter().all(|epoch| epoch.peers[who].wanted) {
                 let (peer, number, at) = (cast[who].peer, view.id.number, script.clock(view.at));
                 let proposed = script.clock(view.proposed.min(view.at));
-                findings.evicted.push(format!(
+                // Consensus must finish a drop that somebody rightly voted for.
+                let is_late = view.votes.iter().any(|(voted, ..)| !fine(world.at(*voted)));
+                let drops =
+                    if is_late { &mut findings.dropped_late } else { &mut findings.evicted };
+                drops.push(format!(
                     "view {number}, proposed at {proposed}, dropped peer {peer} at {at}"
                 ));
             }

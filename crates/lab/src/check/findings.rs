@@ -30,6 +30,7 @@ pub struct Findings {
     pub views: u64,
     pub refused: u64,
     pub evicted: Vec<String>,
+    pub dropped_late: Vec<String>,
     pub checked: Checked,
 }
 

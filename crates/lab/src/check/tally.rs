@@ -40,6 +40,7 @@ pub fn report(script: &Script, lives: &[Vec<Life>], findings: Vec<Findings>) -> 
         let named = |text: &String| format!("{}: {text}", call.escape_debug());
         report.failures.extend(found.failures.iter().map(named));
         report.evicted.extend(found.evicted.iter().map(named));
+        report.dropped_late.extend(found.dropped_late.iter().map(named));
         report.frames_due += found.frames_due;
         report.frames_played += found.frames_played;
         report.views += found.views;
@@ -47,6 +48,7 @@ pub fn report(script: &Script, lives: &[Vec<Life>], findings: Vec<Findings>) -> 
         report.checked += &found.checked;
     }
     report.false_evictions = report.evicted.len() as u64;
+    report.late_drops = report.dropped_late.len() as u64;
     report.played_percent = ratio(100 * report.frames_played, report.frames_due);
     let sum = |count: fn(&Findings) -> u64| findings.iter().map(count).sum::<u64>();
     report.mute_percent = ratio(100 * sum(|it| it.frames_mute), sum(|it| it.frames_in_reach));

@@ -2,4 +2,5 @@
 
 mod figures;
 mod promises;
+mod speech;
 mod story;

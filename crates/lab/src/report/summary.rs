@@ -104,11 +104,12 @@ impl Report {
         }
         writeln!(
             f,
-            "Played {} of {} frames ({}%); {} false evictions",
+            "Played {} of {} frames ({}%); {} false evictions, {} late drops",
             self.frames_played,
             self.frames_due,
             number(self.played_percent, 2),
-            self.false_evictions
+            self.false_evictions,
+            self.late_drops
         )?;
         if let Some(percent) = self.mute_percent {
             writeln!(

@@ -24,6 +24,8 @@ pub struct Story {
     pub views: Vec<Arc<View>>,
     /// Speaker, listener and the capture times of frames that are lost between them.
     pub lost: Vec<(PeerIndex, PeerIndex, Range<u64>)>,
+    /// Peers who never talk.
+    pub silent: Vec<PeerIndex>,
     /// Views whose key has the same secret as the view before.
     pub stale_keys: Vec<u32>,
     /// How far each peer's clock is behind, in microseconds.
@@ -87,6 +89,7 @@ impl Story {
             log,
             views,
             lost,
+            silent: Vec::new(),
             stale_keys,
             clock_offsets,
             clock_error_us,
@@ -249,7 +252,8 @@ impl Story {
     }
 
     pub fn check(mut self) -> Report {
-        let audio: Vec<_> = (0..8).flat_map(|speaker| self.speech(speaker)).collect();
+        let audio: Vec<_> =
+            (0..8).filter(|it| !self.silent.contains(it)).flat_map(|it| self.speech(it)).collect();
         self.moments.extend(audio);
         self.moments.sort_by_key(|(at, ..)| *at);
         let mut recorders = std::collections::BTreeMap::new();
@@ -258,7 +262,7 @@ impl Story {
             let recorder = recorders.entry((*peer, self.life(*peer, *at))).or_insert_with(|| {
                 let mut recorder = Recorder::new(Vec::new(), now, *peer, self.log.devices[*peer]);
                 recorder.bind(CALL, 0, FRAME_BYTES);
-                recorder.talk(0, 0, true);
+                recorder.talk(0, 0, !self.silent.contains(peer));
                 recorder
             });
             match moment {
