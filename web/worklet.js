@@ -6,9 +6,18 @@ const LEAST_SLACK = 2 * BLOCK;
 const MOST_SLACK = 12 * BLOCK;
 /** Two seconds of blocks. The slack that so many have not needed is given up. */
 const REVIEW = 200;
+/** A message starts with this many 16-bit words of the peer's time. */
+const STAMP = 4;
+/** How many blocks the browser may hold between the microphone and this thread. */
+const IN_BROWSER = 4;
 
 class Headset extends AudioWorkletProcessor {
-  captured = new Int16Array(BLOCK);
+  /** A stamp from before any of the block was captured, and the block. */
+  captured = new Int16Array(STAMP + BLOCK);
+  /** The peer's time in its last answer. @type {Int16Array} */
+  stamp = new Int16Array(STAMP);
+  /** What that was as each of the last blocks began. @type {Int16Array[]} */
+  stamps = Array(IN_BROWSER).fill(this.stamp);
   filled = 0;
   /** @type {number[]} */
   queue = [];
@@ -28,10 +37,11 @@ class Headset extends AudioWorkletProcessor {
 
   /**
    * A late answer leaves a gap and then a longer queue, which is the slack for the next one.
-   * @param {Int16Array} block
+   * @param {Int16Array} answer
    */
-  take(block) {
-    this.queue.push(...block);
+  take(answer) {
+    if (answer.length > 0) this.stamp = answer.subarray(0, STAMP);
+    this.queue.push(...answer.subarray(STAMP));
     if (this.queue.length > MOST_SLACK) this.queue.splice(0, this.queue.length - LEAST_SLACK);
     if (++this.blocks % REVIEW === 0) {
       if (this.lowest >= LEAST_SLACK) this.queue.splice(0, this.lowest - BLOCK);
@@ -47,10 +57,13 @@ class Headset extends AudioWorkletProcessor {
     this.lowest = Math.min(this.lowest, this.queue.length);
     for (let at = 0; at < speaker.length; at++) {
       speaker[at] = (played[at] ?? 0) / 32768;
-      this.captured[this.filled++] = Math.max(-1, Math.min(1, microphone?.[at] ?? 0)) * 32767;
+      const sample = Math.max(-1, Math.min(1, microphone?.[at] ?? 0));
+      this.captured[STAMP + this.filled++] = sample * 32767;
       if (this.filled === BLOCK) {
         this.worker?.postMessage(microphone ? this.captured.buffer : new ArrayBuffer(0));
         this.filled = 0;
+        this.stamps.push(this.stamp);
+        this.captured.set(this.stamps.shift() ?? []);
       }
     }
     return true;

@@ -34,7 +34,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (mut reader, mut mouth) = (Reader::open(&speech)?, Mouth::default());
     let mut frames = Vec::new();
     while let Some(block) = reader.read()? {
-        frames.extend(mouth.capture(Time::default(), &block, Some(CallId([0; 16]))));
+        let spoken = mouth.capture(Time::default(), Time::default(), &block, Some(CallId([0; 16])));
+        frames.extend(spoken.into_iter().map(|it| it.frame));
     }
     let run = Sim::new(Scenario::load(&scenario, None)?, Options::default()).run();
     if !run.log.failures.is_empty() || run.records.len() != run.log.devices.len() {
@@ -44,7 +45,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let speaker = run.log.devices[speaker];
         let first = next_sequence(&speaker, run.log.started + FRAME_PERIOD);
         let arrival = |(sequence, delay): (u32, Duration)| {
-            let (_, frame) = frames.get(sequence.checked_sub(first)? as usize)?;
+            let frame = frames.get(sequence.checked_sub(first)? as usize)?;
             Some((capture_time(&speaker, sequence) + delay, frame.clone()))
         };
         let arrivals = run.records[listener].arrivals(&speaker).into_iter().filter_map(arrival);

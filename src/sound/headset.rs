@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use muster_node::Time;
 use muster_voice::{BLOCK, Block};
 
 use super::{LEASE, Sound, lock};
@@ -22,9 +23,10 @@ impl Sound {
 }
 
 impl Headset {
-    /// Takes a block from the page's microphone, and returns one for its loudspeaker. None while
+    /// Takes a block from the page's microphone, with a time before which none of it was captured,
+    /// and returns one for its loudspeaker. None while
     /// a newer page has the sound, or this one has no microphone and the system's devices work.
-    pub fn exchange(&self, microphone: Option<&Block>) -> Option<Block> {
+    pub fn exchange(&self, microphone: Option<&(Time, Block)>) -> Option<Block> {
         let (sound, now) = (&self.sound, muster_node::now());
         let works = |state: &&SoundState| state.condition == Condition::Working;
         if microphone.is_none() && lock(&sound.states).iter().filter(works).count() == 2 {
@@ -38,8 +40,8 @@ impl Headset {
             *lease = Some((self.number, now));
         }
         sound.page_microphone.store(microphone.is_some(), Ordering::Relaxed);
-        if let Some(block) = microphone.filter(|_| sound.options.mic.is_none()) {
-            sound.capture(block);
+        if let Some((captured, block)) = microphone.filter(|_| sound.options.mic.is_none()) {
+            sound.capture(*captured, block);
         }
         Some(if sound.options.speaker.is_none() { sound.play() } else { [0.0; BLOCK] })
     }

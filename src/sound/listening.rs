@@ -1,16 +1,15 @@
 //! The thread that feeds the loudspeaker, or the file in its place.
 
-use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
 use std::path::Path;
 
+use muster_voice::BLOCK_TIME;
 use muster_voice::device::Playback;
 use muster_voice::file::Writer;
 
 use super::options::is_pipe;
 use super::pace::{self, Pace};
-use super::{RETRY, Sound, lock};
+use super::{RETRY, Sound, lock, pipes};
 use crate::report::{Condition, Part};
 
 pub fn run(sound: &Sound) {
@@ -20,7 +19,7 @@ pub fn run(sound: &Sound) {
     };
     if let Some(path) = &sound.options.speaker {
         let (name, result) = match is_pipe(path) {
-            true => ("standard output".into(), pipe(sound)),
+            true => ("standard output".into(), pipes::play(sound)),
             false => (format!("{path:?}"), record(sound, path)),
         };
         result.unwrap_or_else(|error| fail(&format!("write to {name}"), error));
@@ -37,22 +36,11 @@ pub fn run(sound: &Sound) {
     }
 }
 
-fn pipe(sound: &Sound) -> io::Result<()> {
-    // Not through `Stdout`, which would split each block at a byte that looks like a line's end.
-    let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-    let mut writer = Writer::pipe(stdout, sound.options.rate)?;
-    let mut pace = Pace::new(pace::REAL_TIME);
-    loop {
-        pace.wait();
-        writer.write(&sound.play())?;
-    }
-}
-
 /// Returns once [`Sound::finish`] has taken the file.
 fn record(sound: &Sound, path: &Path) -> io::Result<()> {
     let wav = Writer::create(path, sound.options.rate)?;
     *lock(&sound.recording) = Some(wav);
-    let mut pace = Pace::new(pace::REAL_TIME);
+    let mut pace = Pace::new(BLOCK_TIME);
     loop {
         pace.wait();
         let block = sound.play();
@@ -79,8 +67,8 @@ fn play_device(sound: &Sound) -> io::Result<()> {
 /// With no output, plays to nobody for a while: the screens still show who speaks, and nothing
 /// stale is waiting when an output comes.
 fn idle(sound: &Sound) {
-    let mut pace = Pace::new(pace::REAL_TIME);
-    for _ in 0..RETRY.as_millis() / pace::REAL_TIME.as_millis() {
+    let mut pace = Pace::new(BLOCK_TIME);
+    for _ in 0..RETRY.as_millis() / BLOCK_TIME.as_millis() {
         pace.wait();
         if sound.options.speaker.is_some() || !sound.is_lent() {
             sound.play();

@@ -6,6 +6,7 @@ mod listening;
 mod need;
 mod options;
 mod pace;
+mod pipes;
 mod speaking;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use muster_node::{CallId, CallStatus, DeviceId, Frame, Handle, Phase, Time};
 use muster_voice::file::Writer;
-use muster_voice::{Block, Ears, EchoCanceller, Mouth, Talk, Tone};
+use muster_voice::{Block, Ears, EchoCanceller, Mouth, Spoken, Talk, Tone};
 
 use self::need::Need;
 pub use self::options::SoundOptions;
@@ -35,6 +36,8 @@ pub struct Sound {
     options: SoundOptions,
     talk: Mutex<Talk>,
     mouth: Mutex<Mouth>,
+    /// For [`Mouth::cut`], in microseconds: the peer's thread must not wait for the encoder.
+    mark: AtomicU64,
     ears: Mutex<(Ears, Receiver<Heard>)>,
     inbox: SyncSender<Heard>,
     /// Only while the system's microphone is open.
@@ -68,6 +71,7 @@ impl Sound {
             }),
             options,
             mouth: Mutex::default(),
+            mark: AtomicU64::new(0),
             ears: Mutex::new((Ears::default(), heard)),
             inbox,
             echo: Mutex::default(),
@@ -199,11 +203,13 @@ impl Sound {
         file.is_none() && self.is_lent()
     }
 
-    fn capture(&self, block: &Block) {
+    /// Takes a block of which nothing is from before `captured`.
+    fn capture(&self, captured: Time, block: &Block) {
         let call = self.talk().target();
         // Held while posting, so that frames stay in order when the source changes.
         let mut mouth = lock(&self.mouth);
-        for (call, frame) in mouth.capture(muster_node::now(), block, call) {
+        mouth.cut(Time::from_micros(self.mark.load(Ordering::Relaxed)));
+        for Spoken { call, frame, .. } in mouth.capture(muster_node::now(), captured, block, call) {
             if let Some(session) = self.session.get() {
                 session.post(move |session, cx| session.speak(cx, call, &frame));
             }

@@ -3,10 +3,6 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-/// The length of a block.
-pub const REAL_TIME: Duration = Duration::from_millis(10);
-/// For a live pipe: a little fast, so that a writer whose clock is ahead builds no backlog.
-pub const LIVE: Duration = Duration::from_micros(9_995);
 /// For a device, which should set the pace itself. One that never waits cannot then spin.
 pub const DEVICE: Duration = Duration::from_micros(9_900);
 /// After a longer stall, the rest of the lost time is not made up.
@@ -20,6 +16,11 @@ pub struct Pace {
 impl Pace {
     pub fn new(period: Duration) -> Self {
         Self { period, due: Instant::now() }
+    }
+
+    /// Makes now the turn of the block that was last waited for.
+    pub fn restart(&mut self) {
+        self.due = Instant::now() + self.period;
     }
 
     /// Waits for the next block's turn.

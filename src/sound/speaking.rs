@@ -4,45 +4,46 @@ use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::{io, thread};
 
+use muster_node::now;
 use muster_voice::device::Capture;
 use muster_voice::file::Reader;
-use muster_voice::{BLOCK, EchoCanceller};
+use muster_voice::{BLOCK, BLOCK_TIME, EchoCanceller, earlier};
 
 use super::options::is_pipe;
 use super::pace::{self, Pace};
-use super::{RETRY, Sound, lock};
+use super::{RETRY, Sound, lock, pipes};
 use crate::report::{Condition, Part};
 
 pub fn run(sound: &Sound) {
     let Some(path) = &sound.options.mic else { return watch_device(sound) };
-    let name = if is_pipe(path) { "standard input".into() } else { format!("{path:?}") };
-    let (condition, message) = match send_file(sound, path) {
+    let (name, result) = match is_pipe(path) {
+        true => ("standard input".into(), pipes::send(sound)),
+        false => (format!("{path:?}"), send_file(sound, path)),
+    };
+    // Pushes the last word through the encoder, and ends on silence.
+    let mut pace = Pace::new(BLOCK_TIME);
+    for _ in 0..if result.is_ok() { 6 } else { 0 } {
+        pace.wait();
+        sound.capture(now(), &[0.0; BLOCK]);
+    }
+    let (condition, message) = match result {
         Ok(()) => (Condition::Ended, format!("Sent all of {name}")),
         Err(error) => (Condition::Failed, format!("Cannot read {name}: {error}")),
     };
     sound.report(Part::Microphone, condition, format!("{message}. Still listening."));
 }
 
+/// A file is said as it is sent, so it waits until its first word will be heard.
 fn send_file(sound: &Sound, path: &Path) -> io::Result<()> {
-    let (mut reader, mut pace) = if is_pipe(path) {
-        (Reader::pipe(io::stdin(), sound.options.rate)?, Pace::new(pace::LIVE))
-    } else {
-        let reader = Reader::open(path)?;
-        // A pipe is live, but a file can wait until its first word will be heard.
-        while !sound.company.load(Ordering::Relaxed) {
-            thread::sleep(pace::REAL_TIME);
-        }
-        (reader, Pace::new(pace::REAL_TIME))
-    };
-    let mut send = |block| {
-        pace.wait();
-        sound.capture(&block);
-    };
-    while let Some(block) = reader.read()? {
-        send(block);
+    let mut reader = Reader::open(path)?;
+    while !sound.company.load(Ordering::Relaxed) {
+        thread::sleep(BLOCK_TIME);
     }
-    // Pushes the last word through the encoder, and ends on silence.
-    [[0.0; BLOCK]; 6].into_iter().for_each(send);
+    let mut pace = Pace::new(BLOCK_TIME);
+    while let Some(block) = reader.read()? {
+        pace.wait();
+        sound.capture(now(), &block);
+    }
     Ok(())
 }
 
@@ -68,13 +69,16 @@ fn send_device(sound: &Sound) -> io::Result<()> {
     let mut microphone = Capture::open()?;
     *lock(&sound.echo) = Some(EchoCanceller::default());
     let mut pace = Pace::new(pace::DEVICE);
-    let mut block = microphone.read()?;
+    let mut read = || io::Result::Ok((earlier(now(), microphone.delay()), microphone.read()?));
+    let (mut captured, mut block) = read()?;
+    // The echo canceller gives out the end of the block before.
+    let mut before = captured;
     sound.report(Part::Microphone, Condition::Working, "The microphone works.");
     while sound.wants_devices() {
         let clean = lock(&sound.echo).as_mut().map_or(block, |echo| echo.cancel(&block));
-        sound.capture(&clean);
+        sound.capture(std::mem::replace(&mut before, captured), &clean);
         pace.wait();
-        block = microphone.read()?;
+        (captured, block) = read()?;
     }
     Ok(())
 }

@@ -4,6 +4,7 @@ use std::f32::consts::TAU;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use hound::{SampleFormat, WavReader, WavSpec, WavWriter};
 use nix::sys::signal::Signal;
@@ -26,6 +27,10 @@ fn tune(rate: u32) -> impl Iterator<Item = f32> {
         (0..rate / 2).map(move |at| 0.3 * (TAU * (hertz * at % rate) as f32 / rate as f32).sin())
     };
     TUNE.into_iter().flat_map(note)
+}
+
+fn pcm(samples: impl Iterator<Item = f32>) -> Vec<u8> {
+    samples.flat_map(|sample| ((sample * 32_768.0) as i16).to_le_bytes()).collect()
 }
 
 fn save_tune(path: &Path) {
@@ -89,6 +94,7 @@ fn pipes_carry_raw_sound_and_events_step_aside() {
     let [radio, log] = ["Radio", "Log"].map(Device::new);
     let mut command = peer(&radio, &["call", "--mic", "-", "--rate", "8000"]);
     command.stdin(Stdio::piped());
+    let started = Instant::now();
     let mut gateway = Process::spawn(command);
     let mut command = peer(&log, &["join", &gateway.ticket(), "--speaker", "-", "--rate", "16000"]);
     command.arg("--json").stderr(Stdio::piped());
@@ -99,8 +105,9 @@ fn pipes_carry_raw_sound_and_events_step_aside() {
         stdout.read_to_end(&mut bytes).map(|_| bytes).unwrap()
     });
     gateway.view_of(&["Radio", "Log"]);
-    let pcm = tune(8_000).flat_map(|sample| ((sample * 32_768.0) as i16).to_le_bytes());
-    gateway.child.stdin.take().unwrap().write_all(&pcm.collect::<Vec<_>>()).unwrap();
+    // What a live source would have captured before the recorder had its seat is not for it.
+    let silence = std::iter::repeat_n(0.0, 8 * started.elapsed().as_millis() as usize);
+    gateway.child.stdin.take().unwrap().write_all(&pcm(silence.chain(tune(8_000)))).unwrap();
     sound(&mut gateway, "microphone", "ended");
     recorder.signal(Signal::SIGINT);
     assert_eq!(recorder.exit(), 0);
@@ -112,6 +119,16 @@ fn pipes_carry_raw_sound_and_events_step_aside() {
     let lines = BufReader::new(recorder.child.stderr.take().unwrap()).lines();
     let events: Vec<Value> = lines.map(|line| line.unwrap().parse().unwrap()).collect();
     assert!(events.iter().any(|event| event["event"] == "view"));
+}
+
+#[test]
+fn a_reader_that_stalls_is_left_less_than_a_second_to_catch_up() {
+    let log = Device::new("Log");
+    let mut recorder = Process::unread(peer(&log, &["call", "--speaker", "-", "--rate", "8000"]));
+    let mut stdout = recorder.child.stdout.take().unwrap();
+    stdout.read_exact(&mut [0; 160]).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(stdout.read(&mut [0; 1 << 16]).unwrap() < 16_000);
 }
 
 #[test]

@@ -7,6 +7,7 @@
 #![expect(unsafe_code, reason = "calls into libasound")]
 
 use std::ffi::{CStr, c_char, c_int, c_long, c_uint, c_ulong, c_void};
+use std::time::Duration;
 use std::{io, ptr};
 
 use libloading::Library;
@@ -32,6 +33,17 @@ impl Capture {
     /// Opens it.
     pub fn open() -> io::Result<Self> {
         Stream::open(CAPTURE, c"snd_pcm_readi").map(Self)
+    }
+
+    /// How long ago the start of the next block was captured, at most.
+    pub fn delay(&mut self) -> Duration {
+        let mut samples = 0;
+        // SAFETY: the stream is open.
+        match unsafe { (self.0.delay)(self.0.pcm, &mut samples) } {
+            0 => Duration::from_secs(samples.max(0) as u64) / RATE,
+            // It has overrun, and the next read starts it afresh.
+            _ => Duration::from_micros(BUFFER.into()),
+        }
     }
 
     /// Waits for the next block.
@@ -62,6 +74,7 @@ struct Stream {
     pcm: Pcm,
     transfer: Transfer,
     recover: unsafe extern "C" fn(Pcm, c_int, c_int) -> c_int,
+    delay: unsafe extern "C" fn(Pcm, *mut c_long) -> c_int,
     close: unsafe extern "C" fn(Pcm) -> c_int,
 }
 
@@ -93,10 +106,11 @@ impl Stream {
             let set: Set = function(&library, c"snd_pcm_set_params")?;
             let transfer = function(&library, transfer)?;
             let recover = function(&library, c"snd_pcm_recover")?;
+            let delay = function(&library, c"snd_pcm_delay")?;
             let close = function(&library, c"snd_pcm_close")?;
             let mut pcm = ptr::null_mut();
             check(open(&mut pcm, c"default".as_ptr(), direction, 0))?;
-            let stream = Self { pcm, transfer, recover, close };
+            let stream = Self { pcm, transfer, recover, delay, close };
             check(set(pcm, S16_LE, RW_INTERLEAVED, 1, RATE, 1, BUFFER))?;
             Ok(stream)
         }

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use muster_media::Frame;
 
 use crate::codec::{self, Decoder, Source};
-use crate::{BLOCK, Block, FRAME, RATE, power, stretch};
+use crate::{AUDIBLE, BLOCK, Block, FRAME, RATE, power, stretch};
 
 /// A time or a duration, in samples.
 pub type Samples = i64;
@@ -33,8 +33,6 @@ const MAX_FRAMES: usize = 30;
 const URGENT: Samples = 3 * PERIOD;
 /// How many missing frames in a row are concealed. Then the speaker is taken to have stopped.
 const MAX_CONCEALED: u32 = 5;
-/// -45 dB.
-const AUDIBLE: f32 = 3e-5;
 
 pub struct JitterBuffer {
     frames: BTreeMap<u32, Vec<u8>>,

@@ -6,11 +6,13 @@
 //!
 //! Samples are mono `f32` from -1 to 1, at [`RATE`].
 
+mod backlog;
 mod codec;
 pub mod device;
 mod ears;
 mod echo;
 pub mod file;
+mod intake;
 mod jitter;
 mod mouth;
 mod resample;
@@ -19,11 +21,13 @@ mod talk;
 mod tone;
 mod wav;
 
+pub use backlog::Backlog;
 pub use codec::FRAME_BYTES;
 pub use ears::Ears;
 pub use echo::EchoCanceller;
+pub use intake::{Intake, earlier};
 pub use jitter::Reception;
-pub use mouth::Mouth;
+pub use mouth::{Mouth, Spoken};
 pub use talk::{Microphone, PRESS_LIMIT, Talk};
 pub use tone::Tone;
 
@@ -33,6 +37,10 @@ pub const RATE: u32 = 16_000;
 pub const FRAME: usize = 320;
 /// The samples in a block, which is what devices take and give at a time: 10 ms.
 pub const BLOCK: usize = 160;
+/// How long a block lasts.
+pub const BLOCK_TIME: std::time::Duration = muster_link::ms(10);
+/// The power above which there is a sound: -45 dB.
+const AUDIBLE: f32 = 3e-5;
 
 /// 10 ms of sound.
 pub type Block = [f32; BLOCK];

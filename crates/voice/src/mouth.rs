@@ -21,26 +21,52 @@ pub struct Mouth {
     /// Less than a frame.
     pending: Vec<f32>,
     captured_at: Option<Time>,
+    /// No sound from before this time is sent.
+    mark: Time,
     spurt: Option<Spurt>,
 }
 
-/// One stretch of talk. It has its own encoder, because a frame holds a copy of the one before,
-/// which must not reach another call.
+/// A frame, and what the peer must know to send it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Spoken {
+    /// The call that it is for.
+    pub call: CallId,
+    /// The frame.
+    pub frame: Frame,
+    /// No sound from before this time has shaped it.
+    pub began: Time,
+}
+
+/// One stretch of talk to the same listeners. It has its own encoder, because each frame holds a
+/// copy of the one before, and depends on all before that.
 struct Spurt {
     call: CallId,
     encoder: Encoder,
+    began: Time,
     tail: u8,
 }
 
 impl Mouth {
-    /// Takes any number of samples, and returns the frames that they complete. `call` is what
-    /// [`Talk::target`](crate::Talk::target) says; with none, the samples only mark time.
+    /// Forgets all sound from before `mark`, and sends silence for any that is still to come. The
+    /// peer gives a mark when it refuses a frame, because the call has gained a listener.
+    pub fn cut(&mut self, mark: Time) {
+        self.mark = self.mark.max(mark);
+        if let Some(spurt) = self.spurt.as_mut().filter(|spurt| spurt.began < self.mark) {
+            (spurt.encoder, spurt.began) = (Encoder::new(), self.mark);
+            self.pending.fill(0.0);
+        }
+    }
+
+    /// Takes any number of samples, none of them from before `captured`, and returns the frames
+    /// that they complete. `call` is what [`Talk::target`](crate::Talk::target) says; with none,
+    /// the samples only mark time.
     pub fn capture(
         &mut self,
         now: Time,
+        captured: Time,
         samples: &[f32],
         call: Option<CallId>,
-    ) -> Vec<(CallId, Frame)> {
+    ) -> Vec<Spoken> {
         let gap = self.captured_at.map_or(Duration::ZERO, |last| now.max(last) - last);
         self.captured_at = Some(now);
         if gap >= PAUSE {
@@ -48,18 +74,21 @@ impl Mouth {
             self.pending.clear();
             self.spurt = None;
         }
+        let began = captured.min(now).max(self.mark);
         match (call, &mut self.spurt) {
-            (Some(call), Some(spurt)) if spurt.call == call => spurt.tail = TAIL,
+            (Some(call), Some(spurt)) if spurt.call == call => {
+                (spurt.began, spurt.tail) = (spurt.began.min(began), TAIL);
+            }
             (Some(call), _) => {
                 self.pending.fill(0.0);
-                self.spurt = Some(Spurt { call, encoder: Encoder::new(), tail: TAIL });
+                self.spurt = Some(Spurt { call, encoder: Encoder::new(), began, tail: TAIL });
             }
             (None, _) => {}
         }
+        let live = call.is_some() && captured >= self.mark;
         let mut frames = Vec::new();
         for sample in samples {
-            let audible = call.is_some() && !sample.is_nan();
-            self.pending.push(if audible { sample.clamp(-1.0, 1.0) } else { 0.0 });
+            self.pending.push(if live && !sample.is_nan() { sample.clamp(-1.0, 1.0) } else { 0.0 });
             if self.pending.len() == FRAME {
                 frames.extend(self.encode(call.is_some()));
                 self.pending.clear();
@@ -69,11 +98,12 @@ impl Mouth {
         frames
     }
 
-    fn encode(&mut self, talking: bool) -> Option<(CallId, Frame)> {
+    fn encode(&mut self, talking: bool) -> Option<Spoken> {
         self.spurt.take_if(|spurt| spurt.tail == 0);
         let spurt = self.spurt.as_mut()?;
         spurt.tail -= u8::from(!talking);
-        let payload = spurt.encoder.encode(&self.pending)?;
-        Some((spurt.call, Frame { sequence: self.sequence, payload }))
+        let frame =
+            Frame { sequence: self.sequence, payload: spurt.encoder.encode(&self.pending)? };
+        Some(Spoken { call: spurt.call, frame, began: spurt.began })
     }
 }

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use muster_voice::{BLOCK, Block, from_pcm, to_pcm};
+use muster_node::Time;
+use muster_voice::{BLOCK, from_pcm, to_pcm};
 use serde::Serialize;
 use tungstenite::protocol::{Role, WebSocketConfig};
 use tungstenite::{Error, Message, Result, WebSocket};
@@ -89,19 +90,24 @@ fn converse(socket: &mut Socket, screens: &Screens, talking: &mut bool) -> Resul
 }
 
 /// Answers each block from the page's microphone with one for its loudspeaker, so the browser's
-/// clock paces both. A block is 16-bit little-endian PCM. An empty one from the page says that it
-/// has no microphone, and an empty answer that the sound is elsewhere.
+/// clock paces both. A block is 16-bit little-endian PCM after a stamp. An answer's stamp is the
+/// peer's time, and the page gives back one that it had before it captured the block. An empty
+/// block says that the page has no microphone, and an empty answer that the sound is elsewhere.
 pub fn carry_sound(mut socket: Socket, sound: &Arc<Sound>) -> Result<()> {
     socket.get_ref().set_read_timeout(None)?;
     let headset = sound.headset();
     loop {
         let Some(Message::Binary(bytes)) = read(&mut socket)? else { continue };
-        let microphone: Option<Block> = <&[[u8; 2]; BLOCK]>::try_from(bytes.as_chunks().0)
-            .map(|block| block.map(|pcm| from_pcm(i16::from_le_bytes(pcm))))
-            .ok();
-        let played = headset.exchange(microphone.as_ref());
-        let pcm = played.iter().flatten().flat_map(|sample| to_pcm(*sample).to_le_bytes());
-        socket.send(Message::binary(pcm.collect::<Vec<_>>()))?;
+        let microphone = bytes.split_first_chunk().and_then(|(stamp, pcm)| {
+            let pcm = <&[[u8; 2]; BLOCK]>::try_from(pcm.as_chunks().0).ok()?;
+            let block = pcm.map(|pcm| from_pcm(i16::from_le_bytes(pcm)));
+            Some((Time::from_micros(u64::from_le_bytes(*stamp)), block))
+        });
+        let answer = headset.exchange(microphone.as_ref()).map(|block| {
+            let pcm = block.into_iter().flat_map(|sample| to_pcm(sample).to_le_bytes());
+            muster_node::now().as_micros().to_le_bytes().into_iter().chain(pcm).collect::<Vec<_>>()
+        });
+        socket.send(Message::binary(answer.unwrap_or_default()))?;
     }
 }
 

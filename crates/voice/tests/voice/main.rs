@@ -2,5 +2,6 @@
 
 mod files;
 mod listening;
+mod pipes;
 mod signal;
 mod talking;

@@ -29,8 +29,9 @@ pub fn vowel(seconds: usize) -> Vec<f32> {
 pub fn encode(samples: &[f32]) -> Vec<Frame> {
     let mut mouth = Mouth::default();
     let periods = samples.chunks(FRAME).enumerate();
-    let frames = periods.flat_map(|(n, period)| mouth.capture(at(n * 20), period, Some(OPS)));
-    frames.map(|(_, frame)| frame).collect()
+    let frames =
+        periods.flat_map(|(n, period)| mouth.capture(at(n * 20), at(n * 20), period, Some(OPS)));
+    frames.map(|spoken| spoken.frame).collect()
 }
 
 /// The root mean square.

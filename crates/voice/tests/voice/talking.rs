@@ -28,22 +28,43 @@ fn nothing_said_while_muted_or_to_another_call_shapes_a_frame() {
                 _ => (Some(OPS), 1.0),
             };
             let block: Vec<_> = block.iter().map(|sample| sample * gain).collect();
-            frames.extend(mouth.capture(at(n * 10), &block, call));
+            frames.extend(mouth.capture(at(n * 10), at(n * 10), &block, call));
         }
         frames
     };
     assert_eq!(frames(1.0, 1.0), frames(1.0, 0.0));
-    let to_ops = |medics| frames(medics, 1.0).into_iter().filter(|(call, _)| *call == OPS);
+    let to_ops = |medics| frames(medics, 1.0).into_iter().filter(|it| it.call == OPS);
     assert!(to_ops(1.0).eq(to_ops(0.0)));
-    let sequences: Vec<_> = to_ops(1.0).map(|(_, frame)| frame.sequence).collect();
+    let sequences: Vec<_> = to_ops(1.0).map(|it| it.frame.sequence).collect();
     assert_eq!(sequences, [10, 11, 12, 13, 14, 15, 16, 25, 26, 27, 28, 29, 30, 31]);
 }
 
 #[test]
 fn a_source_that_pauses_has_the_silent_periods_counted() {
     let mut mouth = Mouth::default();
-    mouth.capture(at(0), &[0.1; FRAME], Some(OPS));
-    assert_eq!(mouth.capture(at(5_000), &[0.1; FRAME], Some(OPS))[0].1.sequence / 10, 25);
+    mouth.capture(at(0), at(0), &[0.1; FRAME], Some(OPS));
+    let spoken = mouth.capture(at(5_000), at(0), &[0.1; FRAME], Some(OPS));
+    assert_eq!(spoken[0].frame.sequence / 10, 25);
+}
+
+#[test]
+fn nothing_captured_before_a_mark_shapes_a_frame_that_begins_after_it() {
+    // Sound takes 70 ms to reach the mouth, which learns of the mark in mid-frame.
+    let frames = |before: f32| {
+        let (mut mouth, mut frames) = (Mouth::default(), Vec::new());
+        for (n, block) in vowel(1).chunks(BLOCK).enumerate() {
+            if n == 47 {
+                mouth.cut(at(500));
+            }
+            let gain = if n < 50 { before } else { 1.0 };
+            let block: Vec<_> = block.iter().map(|sample| sample * gain).collect();
+            frames.extend(mouth.capture(at(n * 10 + 70), at(n * 10), &block, Some(OPS)));
+        }
+        frames.retain(|it| it.began >= at(500));
+        frames
+    };
+    assert_eq!(frames(1.0), frames(0.0));
+    assert!(frames(1.0).iter().map(|it| it.frame.sequence).eq(23..50));
 }
 
 fn in_both_calls() -> Talk {

@@ -1,0 +1,82 @@
+//! A pipe's source, a millisecond at a time. Each block holds the time at which it was captured.
+
+use muster_voice::{BLOCK, Intake};
+
+use crate::signal::at;
+
+const START: usize = 1_000;
+
+/// When each block that was sent had been captured, and how much later it was sent. `writes` gives
+/// the capture times of the blocks that arrive in a millisecond.
+fn send(seconds: usize, mut writes: impl FnMut(usize) -> Vec<usize>) -> Vec<(usize, usize)> {
+    let (mut intake, mut sent, mut due) = (Intake::new(at(START)), Vec::new(), 0);
+    for now in 0..seconds * 1_000 {
+        for captured in writes(now) {
+            intake.push(at(START + now), [(START + captured) as f32; BLOCK]);
+        }
+        if let Some((stamp, block)) = (now >= due).then(|| intake.pop()).flatten() {
+            let captured = block[0] as usize;
+            assert!(stamp <= at(captured), "sound of {captured} ms passes for {stamp:?}");
+            sent.push((captured - START, (now + START).saturating_sub(captured)));
+            due = now + 10;
+        }
+    }
+    sent
+}
+
+/// A source that captures whenever it is `open`, and writes what it has whenever it `flushes`.
+fn live(
+    open: impl Fn(usize) -> bool,
+    flushes: impl Fn(usize, usize) -> bool,
+) -> impl FnMut(usize) -> Vec<usize> {
+    let mut held = Vec::new();
+    move |now| {
+        held.extend((now >= 10 && now % 10 == 0 && open(now)).then(|| now - 10));
+        if flushes(now, held.len()) { std::mem::take(&mut held) } else { Vec::new() }
+    }
+}
+
+#[test]
+fn the_delay_of_a_stall_is_gone_within_two_seconds() {
+    for stall in [100, 500, 2_000, 30_000] {
+        let end = 3_000 + stall;
+        let sent = send(40, live(|_| true, |now, _| !(3_000..end).contains(&now)));
+        let after = sent.iter().filter(|(captured, delay)| captured + delay > end + 2_000);
+        assert!(after.map(|(_, delay)| *delay).max().unwrap() <= 70, "{stall}");
+    }
+}
+
+#[test]
+fn a_source_that_runs_fast_builds_no_delay() {
+    let mut written = 0;
+    let sent = send(60, |now| {
+        let is_due = now >= 10 && now * 101 / 1_000 > written;
+        written += usize::from(is_due);
+        Vec::from_iter(is_due.then(|| now - 10))
+    });
+    assert!(sent.iter().all(|(_, delay)| *delay <= 90));
+    assert!(sent.len() >= 5_990);
+}
+
+#[test]
+fn a_source_that_pauses_and_writes_in_lumps_is_sent_whole() {
+    for lump in [1, 13, 51, 200] {
+        let open = |now| !(3_300..9_000).contains(&now) && now < 20_000;
+        let sent = send(30, live(open, |now, held| held == lump || now == 20_000));
+        let captured = (10..30_000).step_by(10).filter(|now| open(*now)).map(|now| now - 10);
+        assert!(sent.iter().map(|(captured, _)| *captured).eq(captured), "{lump}");
+    }
+}
+
+#[test]
+fn a_recording_is_sent_whole_and_counts_as_said_when_its_turn_comes() {
+    let (mut intake, mut left) = (Intake::new(at(START)), 9_000);
+    for turn in 0..9_000 {
+        let now = START + turn * 10;
+        while left > 0 && intake.has_room() {
+            intake.push(at(now), [0.0; BLOCK]);
+            left -= 1;
+        }
+        assert_eq!(intake.pop().unwrap().0, at(now - 30));
+    }
+}

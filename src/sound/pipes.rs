@@ -1,0 +1,92 @@
+//! Standard input and output as a microphone and a loudspeaker. Neither end's stall or drift is
+//! allowed to become a lasting delay.
+
+use std::fs::File;
+use std::os::fd::AsFd;
+use std::sync::{Condvar, Mutex, PoisonError};
+use std::{io, thread};
+
+use muster_node::{Time, now};
+use muster_voice::file::{Reader, Writer};
+use muster_voice::{BLOCK_TIME, Backlog, Block, Intake};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use super::pace::Pace;
+use super::{Sound, lock};
+
+/// The most blocks that are left waiting for a reader that has stalled.
+const MAX_UNREAD: usize = 70;
+
+/// What has been read from standard input.
+struct Inlet {
+    /// And, after the last block, how the input ended.
+    intake: Mutex<(Intake, Option<io::Result<()>>)>,
+    stirred: Condvar,
+}
+
+/// Sends standard input until it ends.
+pub fn send(sound: &Sound) -> io::Result<()> {
+    let inlet = Inlet { intake: Mutex::new((Intake::new(now()), None)), stirred: Condvar::new() };
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let end = inlet.fill(sound.options.rate);
+            lock(&inlet.intake).1 = Some(end);
+            inlet.stirred.notify_all();
+        });
+        let mut pace = Pace::new(BLOCK_TIME);
+        while let Some((captured, block)) = inlet.next(&mut pace)? {
+            sound.capture(captured, &block);
+        }
+        Ok(())
+    })
+}
+
+impl Inlet {
+    fn fill(&self, rate: u32) -> io::Result<()> {
+        let mut reader = Reader::pipe(io::stdin(), rate)?;
+        while let Some(block) = reader.read()? {
+            let intake = self.stirred.wait_while(lock(&self.intake), |(it, _)| !it.has_room());
+            intake.unwrap_or_else(PoisonError::into_inner).0.push(now(), block);
+            self.stirred.notify_all();
+        }
+        Ok(())
+    }
+
+    /// Waits for the next block's turn. Time in which the source gave nothing is not made up.
+    fn next(&self, pace: &mut Pace) -> io::Result<Option<(Time, Block)>> {
+        pace.wait();
+        let mut intake = lock(&self.intake);
+        loop {
+            if let Some(next) = intake.0.pop() {
+                self.stirred.notify_all();
+                return Ok(Some(next));
+            } else if let Some(end) = intake.1.take() {
+                return end.map(|()| None);
+            }
+            intake = self.stirred.wait(intake).unwrap_or_else(PoisonError::into_inner);
+            pace.restart();
+        }
+    }
+}
+
+/// Plays to standard output until that fails. It never waits for the reader.
+pub fn play(sound: &Sound) -> io::Result<()> {
+    // Not through `Stdout`, which would split each block at a byte that looks like a line's end.
+    let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let mut writer = Writer::pipe(stdout.try_clone()?, sound.options.rate)?;
+    let block_bytes = (2.0 * f64::from(sound.options.rate) * BLOCK_TIME.as_secs_f64()) as usize;
+    let (mut pace, mut backlog) = (Pace::new(BLOCK_TIME), Backlog::default());
+    loop {
+        pace.wait();
+        let block = sound.play();
+        let unread = rustix::io::ioctl_fionread(&stdout).unwrap_or(0) as usize / block_bytes;
+        backlog.look(now(), unread);
+        let mut output = [PollFd::new(&stdout, PollFlags::OUT)];
+        let full = poll(&mut output, Some(&Timespec::default())) == Ok(0);
+        // A reader that has gone is found out by writing.
+        let gone = output[0].revents().contains(PollFlags::ERR);
+        if gone || !(backlog.drops(&block) || full || unread >= MAX_UNREAD) {
+            writer.write(&block)?;
+        }
+    }
+}
