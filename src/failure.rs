@@ -71,7 +71,7 @@ impl From<Refusal> for Failure {
             Refusal::NoCall => Reason::NoCall,
             Refusal::CutOff => Reason::CutOff,
             Refusal::Full => Reason::Full,
-            Refusal::Cancelled | Refusal::Apart => Reason::Cancelled,
+            Refusal::Cancelled | Refusal::Apart | Refusal::Unproven => Reason::Cancelled,
             Refusal::Barred => Reason::Barred,
             Refusal::Revoked => Reason::Revoked,
             Refusal::Denied => Reason::Denied,

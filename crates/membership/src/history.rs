@@ -1,20 +1,21 @@
-//! The newest stretch of the chain of views, and what of it a laggard needs.
+//! A stretch of the chain of views, with every view at hand.
 
-use std::collections::{BTreeSet, VecDeque};
+mod planning;
+
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use muster_consensus::Step;
 use muster_link::{DeviceId, wire};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{BATCH_BYTES, HISTORY_BYTES, HISTORY_VIEWS};
+pub(crate) use self::planning::Leg;
+use crate::limits::{HISTORY_BYTES, HISTORY_VIEWS};
 use crate::{Certificate, View, ViewNumber};
 
 /// How many certificates go to a peer whose view we cannot look up. A certificate is a bare
 /// quorum; four together hold the votes of nearly everyone.
 const BLIND_STEPS: usize = 4;
-const SMALL_CALL: usize = 12;
-const SPARE_BYTES: usize = 5_000;
 
 /// Consecutive committed views. Never empty.
 pub(crate) struct History {
@@ -64,15 +65,43 @@ impl History {
     }
 
     pub fn push(&mut self, view: Arc<View>, made_by: Arc<Certified>) {
-        assert_eq!(view.previous, self.view().hash(), "views are installed in order");
-        let bytes = wire::encode(&made_by).len();
-        self.entries.push_back(Entry { view, made_by: Some(made_by), bytes });
-        self.bytes += bytes;
+        self.append(view, made_by);
         while self.entries.len() > HISTORY_VIEWS
             || (self.bytes > HISTORY_BYTES && self.entries.len() > BLIND_STEPS)
         {
             self.bytes -= self.entries.pop_front().expect("never empty").bytes;
         }
+    }
+
+    /// The views of `chain` from `first` up to `until`. No signature is checked.
+    pub fn replay(chain: &Chain, first: ViewNumber, until: ViewNumber) -> Option<Self> {
+        let base = chain.base.clone().filter(|base| base.number == chain.after && base.is_sound());
+        let mut history = Self::new(base?);
+        history.extend(chain, first);
+        let mut history = Self::new(history.at(first)?.clone());
+        history.extend(chain, until);
+        Some(history)
+    }
+
+    /// Goes on along `chain` up to `until`, and forgets nothing. False if that gets no further.
+    pub fn extend(&mut self, chain: &Chain, until: ViewNumber) -> bool {
+        let from = self.view().number;
+        let Some(passed) = from.0.checked_sub(chain.after.0) else { return false };
+        let steps = chain.steps.iter().skip(passed as usize);
+        for certified in steps.take(until.0.saturating_sub(from.0) as usize) {
+            let Some(next) = certified.step.apply(self.view()) else { break };
+            self.append(Arc::new(next), certified.clone());
+        }
+        self.view().number > from
+    }
+
+    /// The oldest view's number.
+    pub fn first(&self) -> ViewNumber {
+        self.entries[0].view.number
+    }
+
+    pub fn at(&self, number: ViewNumber) -> Option<&Arc<View>> {
+        Some(&self.entries[self.position(number)?].view)
     }
 
     /// A view and the step that made it.
@@ -94,60 +123,11 @@ impl History {
         self.chain(0, self.entries.len() - 1, true)
     }
 
-    /// The shortest chain that takes a peer from its view `have` toward `until`, and that it can
-    /// verify. It includes the steps from `needed` on, where we have them.
-    ///
-    /// The peer may jump to a base that a majority of its own view has built on, so the chain
-    /// grows backward until its voters are such a majority, or it meets the peer's view.
-    pub fn plan(
-        &self,
-        have: ViewNumber,
-        needed: Option<ViewNumber>,
-        until: ViewNumber,
-    ) -> Option<Chain> {
-        let end = self.position(until).filter(|_| until > have)?;
-        let known = self.position(have);
-        let mut endorsers = BTreeSet::new();
-        let mut start = end;
-        while start > known.unwrap_or(0) {
-            let convinced = match known {
-                Some(at) => is_endorsed(&self.entries[at].view, &endorsers),
-                None if have == ViewNumber::default() => true,
-                None => end - start >= BLIND_STEPS,
-            };
-            if convinced && needed.is_none_or(|needed| self.entries[start].view.number < needed) {
-                break;
-            }
-            let certificate =
-                &self.entries[start].made_by.as_ref().expect("not the oldest").certificate;
-            start -= 1;
-            endorsers.extend(certificate.voters(&self.entries[start].view));
-        }
-        // In a small call a few more steps cost little, and let the peer serve laggards in its turn.
-        let mut spare = if self.view().seats.len() <= SMALL_CALL { SPARE_BYTES } else { 0 };
-        while start > known.unwrap_or(0) && self.entries[start].bytes <= spare {
-            spare -= self.entries[start].bytes;
-            start -= 1;
-        }
-        // A jump is no use if the steps that it skips are shorter than its base.
-        let skipped =
-            |at| self.entries.range(at + 1..=start).map(|entry| entry.bytes).sum::<usize>();
-        let base = || wire::encode(&self.entries[start].view).len();
-        let start = known.filter(|&at| at < start && skipped(at) <= base()).unwrap_or(start);
-        // A long chain goes in batches, and a jump must show its endorsers at once.
-        let fits = |start: usize| {
-            let mut bytes = 0;
-            let steps = self.entries.range(start + 1..=end);
-            steps
-                .take_while(|entry| {
-                    let room = bytes < BATCH_BYTES;
-                    bytes += entry.bytes;
-                    room
-                })
-                .count()
-        };
-        let start = known.filter(|_| start + fits(start) < end).unwrap_or(start);
-        Some(self.chain(start, start + fits(start), Some(start) != known))
+    fn append(&mut self, view: Arc<View>, made_by: Arc<Certified>) {
+        assert_eq!(view.previous, self.view().hash(), "views are installed in order");
+        let bytes = wire::encode(&made_by).len();
+        self.entries.push_back(Entry { view, made_by: Some(made_by), bytes });
+        self.bytes += bytes;
     }
 
     fn chain(&self, start: usize, end: usize, with_base: bool) -> Chain {
@@ -157,12 +137,7 @@ impl History {
     }
 
     fn position(&self, number: ViewNumber) -> Option<usize> {
-        let at = number.0.checked_sub(self.entries[0].view.number.0)? as usize;
+        let at = number.0.checked_sub(self.first().0)? as usize;
         (at < self.entries.len()).then_some(at)
     }
-}
-
-/// Whether `endorsers` include a majority of `view`.
-pub(crate) fn is_endorsed(view: &View, endorsers: &BTreeSet<DeviceId>) -> bool {
-    view.seats.iter().filter(|seat| endorsers.contains(&seat.device)).count() >= view.majority()
 }

@@ -4,8 +4,11 @@
 //! [`Membership`] is the state machine; `docs/protocol.md` tells the story.
 
 mod agenda;
+mod archive;
 mod audit;
 mod campaign;
+mod changes;
+mod endorsement;
 mod group_key;
 mod history;
 mod knocking;
@@ -26,6 +29,7 @@ mod ticket;
 mod ticket_book;
 mod tuning;
 
+pub use archive::Pages;
 pub use audit::{ChainLink, Fate, Finding, Flaw, Passage};
 pub use membership::{Bars, Estate, Membership, Opening, Post, Regrouping, Who};
 pub use muster_consensus::Legacy;

@@ -4,6 +4,7 @@
 //! which looks at the state as it is now and does whatever is due. So there is no lost wake-up to
 //! recover from: a message that goes missing leaves something due.
 
+mod believing;
 mod borrowing;
 mod catching_up;
 mod channel;
@@ -17,6 +18,7 @@ mod escorting;
 mod finding;
 mod founding;
 mod installing;
+mod keeping;
 mod keying;
 mod leading;
 mod leaving;
@@ -25,6 +27,7 @@ mod relatives;
 mod reporting;
 mod saving;
 mod seeking;
+mod serving;
 mod voting;
 mod vouching;
 
@@ -45,6 +48,7 @@ use self::closing::Closings;
 use self::dropping::Inquiry;
 use self::enrolment::Enrolment;
 pub use self::founding::Estate;
+use self::keeping::Keeper;
 use self::leaving::Intent;
 use self::regrouping::Offer;
 pub use self::regrouping::Regrouping;
@@ -94,6 +98,7 @@ pub struct Membership {
     round: Round,
     inquiry: Option<Inquiry>,
     catch_up: CatchUp,
+    keeper: Keeper,
     seeker: Seeker,
     neighbours: Neighbours,
     intent: Intent,
@@ -167,6 +172,7 @@ impl Membership {
         let Restored { history, acceptor, notes } = Restored::read(entries)?;
         let view = Some(history.view().clone()).filter(|view| view.call() == call)?;
         let mut restored = Self::new(now, who, random, call);
+        restored.keeper.archive.resume(&history);
         restored.intent = if notes.leaving { Intent::leaving(now) } else { Intent::In };
         (restored.history, restored.acceptor, restored.notes) = (Some(history), acceptor, notes);
         (restored.record, restored.saved) = (Some(Record::default()), Some(view.clone()));
@@ -200,6 +206,7 @@ impl Membership {
             round: Round::new(now),
             inquiry: None,
             catch_up: CatchUp::default(),
+            keeper: Keeper::default(),
             seeker: Seeker::default(),
             neighbours: Neighbours::default(),
             intent: Intent::In,
@@ -300,6 +307,7 @@ impl Membership {
             self.tend_papers(now, &view);
             self.update_polls(now, &view);
             self.scout(now, &view);
+            self.keep_chain(now, &view);
             self.pursue_closing(now, &view);
             if view.seat(&self.me.0).is_some() {
                 self.take_part(now, &view);
@@ -336,8 +344,9 @@ impl Membership {
             message,
             Message::Paxos(_, Paxos::Propose(_) | Paxos::Certified(..))
                 | Message::Chain(..)
+                | Message::Legs(..)
                 | Message::Keys(..)
-                | Message::Fetch { .. }
+                | Message::Fetch(_)
                 | Message::Close(_)
         );
         let Some(sender) = sender
@@ -354,9 +363,8 @@ impl Membership {
             (Message::Keys(number, keying, tree), _) => {
                 self.handle_keys(now, &sender.0, number, keying, tree)
             }
-            (Message::Fetch { have, keyed }, Some(view)) => {
-                self.handle_fetch(now, &view, sender, have, keyed)
-            }
+            (Message::Legs(legs, addresses), _) => self.handle_legs(now, sender, legs, addresses),
+            (Message::Fetch(fetch), Some(view)) => self.handle_fetch(now, &view, sender, fetch),
             (Message::Escort(escort), _) => self.handle_escort(now, sender, escort),
             (Message::Close(close), Some(view)) => self.handle_close(now, &view, sender, close),
             (Message::Papers(papers), _) => self.handle_papers(now, sender, papers),
@@ -379,6 +387,8 @@ impl Membership {
             Message::Poll(question, answer) => self.handle_poll(now, sender.0, &question, answer),
             Message::Borrow(public) => self.lend_key(now, view, sender, &public),
             Message::Lent(number, sealed) => self.handle_lent(sender, number, &sealed),
+            Message::WantPage(first, last) => self.give_page(now, sender, first, last),
+            Message::Page(last, page) => self.handle_page(now, sender, last, page),
             Message::WantTicket => self.give_ticket(now, view, sender),
             Message::Regrouped(ticket) => self.handle_offer(now, ticket),
             Message::Merge(ticket) if !view.charter.ancestors.is_empty() => {

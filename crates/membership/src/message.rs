@@ -13,10 +13,10 @@ use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Signature, wi
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::history::Chain;
+use crate::history::{Chain, Leg};
 use crate::membership::Close;
 use crate::papers::Papers;
-use crate::ticket::TicketSecret;
+use crate::ticket::{Print, TicketSecret};
 use crate::{Ballot, Certificate, Refusal, Ticket, ViewNumber, Vote};
 
 /// A message on a link.
@@ -31,17 +31,19 @@ pub(crate) enum Message {
     Testimony(u64, Testimony),
     /// A question to the people, and the sender's answer if it has one.
     Poll(Question, Option<(bool, Signature)>),
-    /// The sender has view `have` and the key of view `keyed`, and asks for what follows.
-    Fetch {
-        have: ViewNumber,
-        keyed: ViewNumber,
-    },
-    /// The sender's uplink is too busy to answer a fetch. The member at this address may not be.
+    Fetch(Fetch),
+    /// The sender is too busy to answer a fetch, or lacks the chain. The member here may do better.
     TryAt(SocketAddr),
     /// A view that seats the receiver is proposed. This member will send it the views up to that.
     Escort(Holder),
     /// Committed views. The addresses are of seats in the last.
     Chain(Chain, Addresses),
+    /// The answer to a fetch, with the addresses of the last view. Empty if the sender has no chain.
+    Legs(Vec<Leg>, Addresses),
+    /// The sender is to be a keeper, and lacks the steps between these views.
+    WantPage(ViewNumber, ViewNumber),
+    /// The last of those steps, which lead to this view, if the sender has them.
+    Page(ViewNumber, Option<Chain>),
     /// A view's keying, with the tree for a peer that it welcomes.
     Keys(ViewNumber, Arc<Keying>, Option<Arc<ByteBuf>>),
     /// The sender has a seat and no key, and this is an HPKE key to seal one to.
@@ -56,6 +58,16 @@ pub(crate) enum Message {
     Merge(Ticket),
     Papers(Papers),
     Close(Close),
+}
+
+/// Asks for what follows view `have`, and the key of view `keyed`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Fetch {
+    /// 0 asks a ticket's issuer for its newest view.
+    pub have: ViewNumber,
+    /// The sender would believe that view, but has yet to be sent it.
+    pub whole: bool,
+    pub keyed: ViewNumber,
 }
 
 impl Message {
@@ -122,6 +134,8 @@ pub(crate) struct Answer {
     pub device: DeviceId,
     pub incarnation: Incarnation,
     pub view: ViewNumber,
+    /// What a ticket that was issued now would say of the chain.
+    pub print: Print,
     pub quorate: bool,
     pub verdict: Verdict,
     /// Why a knocker that does not know the answerer may believe it.
@@ -201,6 +215,8 @@ pub(crate) enum Flag {
     Campaigning,
     /// It is in touch, but requests or proposals do not get through.
     Choked,
+    /// It holds all of the long chain that is to be had.
+    Keeper,
 }
 
 impl Status {

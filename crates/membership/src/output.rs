@@ -19,6 +19,8 @@ pub enum Output {
     Key(KeyEvent),
     /// For the disk. [`crate::Membership::handle_saved`] must follow.
     Write(Write),
+    /// For a file of its own, which needs no sync and no reply.
+    Archive(crate::Pages),
     /// For the device's other calls and its disk: a member has passed this on, and it is genuine.
     Notice(Notice),
     /// For the lab.
@@ -116,6 +118,9 @@ pub enum Refusal {
         "the others are in a call of their own: ask one of them for a new ticket, and join with it"
     )]
     Apart,
+    /// The call has gone on since our view or our ticket, and nobody has the chain that shows how.
+    #[error("nobody can prove that those who answer are this call: ask a member for a new ticket")]
+    Unproven,
     /// The device was expelled.
     #[error("this device has been expelled from the call")]
     Barred,
@@ -255,7 +260,7 @@ pub enum Trace {
     /// This peer has counted a quorum. No datagram with the certificate has left yet.
     Chosen(Arc<View>),
     /// This peer takes a view as committed, seated or not. View 1 has no certificate, and nor has a
-    /// view taken on trust or jumped to.
+    /// newcomer's first view or one that was jumped to.
     Installed(Arc<View>, Option<Certificate>),
     /// This peer restarted with this view as the newest on its disk.
     Restored(Arc<View>),

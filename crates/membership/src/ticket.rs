@@ -1,15 +1,16 @@
 //! Tickets: all that a newcomer needs, short enough for a text message.
 
 use std::fmt;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
 use data_encoding::BASE32_NOPAD;
-use muster_link::{CallId, DeviceId, Digest, Identity, Random, wire};
+use muster_keys::Holder;
+use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Random, wire};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::ViewNumber;
+use crate::{View, ViewNumber};
 
 const PREFIX: &str = "MUSTER";
 const VERSION: u8 = b'1';
@@ -25,16 +26,27 @@ pub struct Ticket {
     pub(crate) issued: ViewNumber,
     /// Whether the call asks its people about newcomers, so that to hold a ticket proves little.
     pub(crate) asks: bool,
-    pub(crate) contacts: Vec<Contact>,
+    /// The view before that, which a majority holds even if the issuer's died with it.
+    view: Print,
+    /// The issuer's incarnation. Its key is never saved, so no disk can speak for the issuer.
+    incarnation: Print,
+    /// The issuer's device, which may lead on to a successor.
+    device: [u8; 7],
+    /// Only hints: whoever answers there must prove what it says.
+    places: Vec<Place>,
 }
 
-/// A member that a ticket names. A newcomer believes nobody else about who is in the call.
+/// An address. Its port is left out if the one before has the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Contact {
-    fingerprint: [u8; 7],
-    ip: IpAddr,
-    port: [u8; 2],
+enum Place {
+    V4(Ipv4Addr),
+    V6(Ipv6Addr),
+    V4At(Ipv4Addr, [u8; 2]),
+    V6At(Ipv6Addr, [u8; 2]),
 }
+
+/// How a hash or a key begins. Only a second preimage would help a forger, so 80 bits will do.
+pub(crate) type Print = [u8; 10];
 
 /// The private half of an open ticket. The default opens nothing.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,22 +67,38 @@ pub enum TicketError {
 }
 
 impl Ticket {
-    /// Names as many of `contacts` as fit, in order.
+    /// Leads to as many of `addresses` as fit, in order. `issued` is the issuer's view, with its
+    /// [`Self::print_for`].
     pub(crate) fn new(
         call: CallId,
         secret: TicketSecret,
-        issued: ViewNumber,
-        contacts: impl IntoIterator<Item = Contact>,
+        (device, incarnation): Holder,
+        (issued, view): (ViewNumber, Print),
+        addresses: impl IntoIterator<Item = SocketAddr>,
     ) -> Self {
-        let mut ticket = Self { call, secret, issued, asks: false, contacts: Vec::new() };
-        for contact in contacts {
-            ticket.contacts.push(contact);
+        let (device, incarnation, places) = (start(&device.0), start(&incarnation.0), Vec::new());
+        let mut ticket =
+            Self { call, secret, issued, asks: false, view, incarnation, device, places };
+        for address in addresses {
+            let same_port = ticket.addresses().last().is_some_and(|it| it.port() == address.port());
+            let port = address.port().to_be_bytes();
+            ticket.places.push(match (address.ip(), same_port) {
+                (IpAddr::V4(ip), true) => Place::V4(ip),
+                (IpAddr::V6(ip), true) => Place::V6(ip),
+                (IpAddr::V4(ip), false) => Place::V4At(ip, port),
+                (IpAddr::V6(ip), false) => Place::V6At(ip, port),
+            });
             if ticket.to_string().len() > MAX_CHARS {
-                ticket.contacts.pop();
+                ticket.places.pop();
                 break;
             }
         }
         ticket
+    }
+
+    /// What a ticket that is issued in `view` says of the chain.
+    pub(crate) fn print_for(view: &View) -> Print {
+        start(&if view.number.0 > 1 { view.previous } else { view.hash() }.0)
     }
 
     /// The call that it admits to.
@@ -80,9 +108,16 @@ impl Ticket {
 
     /// Where it leads.
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> + '_ {
-        self.contacts
-            .iter()
-            .map(|contact| SocketAddr::new(contact.ip, u16::from_be_bytes(contact.port)))
+        self.places.iter().scan([0; 2], |port, place| {
+            let ip: IpAddr;
+            (ip, *port) = match *place {
+                Place::V4(ip) => (ip.into(), *port),
+                Place::V6(ip) => (ip.into(), *port),
+                Place::V4At(ip, port) => (ip.into(), port),
+                Place::V6At(ip, port) => (ip.into(), port),
+            };
+            Some(SocketAddr::new(ip, u16::from_be_bytes(*port)))
+        })
     }
 
     /// A ticket that leads to the same members, but that the call never opened.
@@ -90,8 +125,25 @@ impl Ticket {
         Self { secret: TicketSecret::new(random), ..self.clone() }
     }
 
-    pub(crate) fn names(&self, device: &DeviceId) -> bool {
-        self.contacts.iter().any(|contact| device.0.starts_with(&contact.fingerprint))
+    /// The number of the view that it [`Self::names`].
+    pub(crate) fn named(&self) -> ViewNumber {
+        ViewNumber(self.issued.0.saturating_sub(1).max(1))
+    }
+
+    pub(crate) fn names(&self, view: &View) -> bool {
+        view.number == self.named() && view.hash().0.starts_with(&self.view)
+    }
+
+    pub(crate) fn is_from(&self, incarnation: &Incarnation) -> bool {
+        incarnation.0.starts_with(&self.incarnation)
+    }
+
+    pub(crate) fn is_by(&self, device: &DeviceId) -> bool {
+        device.0.starts_with(&self.device)
+    }
+
+    pub(crate) fn leads_to(&self, address: SocketAddr) -> bool {
+        self.addresses().any(|it| (it.ip(), it.port()) == (address.ip(), address.port()))
     }
 
     fn from_base32(text: &[u8]) -> Option<Self> {
@@ -102,7 +154,11 @@ impl Ticket {
 }
 
 fn checksum(body: &[u8]) -> [u8; CHECK_BYTES] {
-    *Digest::of("muster ticket check", body).0.first_chunk().expect("a digest is longer")
+    start(&Digest::of("muster ticket check", body).0)
+}
+
+fn start<const N: usize>(bytes: &[u8; 32]) -> [u8; N] {
+    std::array::from_fn(|at| bytes[at])
 }
 
 impl fmt::Display for Ticket {
@@ -138,16 +194,6 @@ impl FromStr for Ticket {
             }
         }
         Err(error)
-    }
-}
-
-impl Contact {
-    pub fn new(device: &DeviceId, address: SocketAddr) -> Self {
-        Self {
-            fingerprint: *device.0.first_chunk().expect("a device id is longer"),
-            ip: address.ip(),
-            port: address.port().to_be_bytes(),
-        }
     }
 }
 

@@ -40,8 +40,10 @@ pub const GATHER_WRITES: Duration = ms(20);
 pub const WRITE_RETRY: Duration = ms(200);
 /// How long a newcomer knocks before it reports that nobody answers.
 pub const UNREACHABLE_AFTER: Duration = ms(1_500);
-/// How long a peer looks for a chain that it can verify before it takes a view on trust.
-pub const TRUST_AFTER: Duration = ms(500);
+/// How long a peer looks for a chain that it can verify before it tells its person.
+pub const UNPROVEN_AFTER: Duration = ms(2_000);
+/// How long a leaver that asks to join again waits to be shown the view that records its leave.
+pub const UNSHOWN_AFTER: Duration = ms(1_000);
 /// How long a leaver whose leave is certified waits for a majority to have that view.
 pub const LINGER_FOR: Duration = ms(30_000);
 /// How long a leaver whose leave is not certified keeps its vote.
@@ -57,7 +59,7 @@ pub const SHOW_AFTER: Duration = ms(250);
 pub const SHOW_EVERY: Duration = ms(20);
 /// How soon a member who has shown nothing in return is asked.
 pub const SHOW_AGAIN: Duration = ms(3_000);
-/// How long a page of notices may take.
+/// How long a page of notices, or of the long chain, may take.
 pub const PAGE_PATIENCE: Duration = ms(2_000);
 /// How soon a revoked device that the people have spared is put to them again.
 pub const MOVE_AGAIN: Duration = ms(60_000);

@@ -2,6 +2,8 @@
 
 mod call;
 mod channels;
+#[cfg(test)]
+mod hostile;
 mod neighbours;
 mod notices;
 mod overlap;
@@ -97,6 +99,8 @@ pub enum Action {
     /// Delete the call's record, in order with its writes, but keep this number for
     /// [`Peer::recall`]. No reply is due.
     Forget(CallId, ViewNumber),
+    /// Write these to the call's long chain, for [`Peer::restore_archive`]. No sync or reply is due.
+    Archive(CallId, crate::Pages),
     /// Add these to the notices on disk, for [`Peer::restore_notices`]. No reply is due.
     Keep(Vec<crate::Notice>),
     /// Play a speaker's frame.
@@ -168,6 +172,11 @@ impl Peer {
         Ok(())
     }
 
+    /// Takes the file of [`Action::Archive`], after the call's record.
+    pub fn restore_archive(&mut self, call: CallId, file: &[u8]) {
+        self.position(call).inspect(|at| self.calls[*at].membership.restore_archive(file));
+    }
+
     /// Starts a call. With `ask`, each newcomer needs a majority's yes.
     pub fn start_call(&mut self, now: Time, name: Name, ask: bool) -> CallId {
         let started = Membership::start(now, self.who.clone(), self.random.fork(), name, ask);
@@ -177,13 +186,15 @@ impl Peer {
     /// Asks to join, until it is in, is refused for good or hangs up. For a call that the peer
     /// already has, the ticket replaces the one that it asks with.
     pub fn join(&mut self, now: Time, ticket: &Ticket) -> CallId {
-        self.join_through_relative(now, ticket).unwrap_or_else(|| {
+        let call = self.join_through_relative(now, ticket).unwrap_or_else(|| {
             let at = self.enter(now, ticket);
             if !self.calls[at].is_shown() {
                 self.calls[at].part = Default::default();
             }
             ticket.call()
-        })
+        });
+        self.calls.iter_mut().for_each(|held| held.membership.take_word_of(ticket));
+        call
     }
 
     /// Hangs up. [`Event::Ended`] follows once the others have recorded it.

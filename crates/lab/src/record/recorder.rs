@@ -112,7 +112,7 @@ impl<S: Sink> Recorder<S> {
     pub fn action(&mut self, now: Time, action: &Action) {
         let call = match action {
             Action::Send(transmit) => return self.sent(now, transmit),
-            Action::Groups(_) | Action::Keep(_) | Action::Ring(_) => return,
+            Action::Groups(_) | Action::Archive(..) | Action::Keep(_) | Action::Ring(_) => return,
             Action::Save(call, _)
             | Action::Forget(call, _)
             | Action::Play(call, ..)
@@ -122,7 +122,11 @@ impl<S: Sink> Recorder<S> {
         };
         let Some(slot) = self.slot(call).or_else(|| self.bind_by_ancestors(action)) else { return };
         match action {
-            Action::Send(_) | Action::Groups(_) | Action::Keep(_) | Action::Ring(_) => {}
+            Action::Send(_)
+            | Action::Groups(_)
+            | Action::Archive(..)
+            | Action::Keep(_)
+            | Action::Ring(_) => {}
             Action::Save(..) => self.note(now, slot, Note::WriteIssued),
             Action::Forget(..) => self.note(now, slot, Note::Forgot),
             Action::Play(_, speaker, frame) => self.played(now, slot, speaker, frame),

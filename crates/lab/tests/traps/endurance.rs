@@ -18,7 +18,7 @@ fn a_split_that_lasts_an_hour_merges() {
     call.advance(HOUR).take_traces();
     assert_eq!((call.members(2), call.phase(3)), (vec![2, 5, 6], Some(Phase::CutOff)));
     call.talk("2-6", true).advance(100).listen().heal().becomes_call_of("2-6", 3_000);
-    assert!(call.longest_gap("3,4") <= UNNOTICED && took_path(&mut call, "view taken on trust"));
+    assert!(call.longest_gap("3,4") <= UNNOTICED && took_path(&mut call, "far fetch"));
     call.finish();
 }
 

@@ -63,6 +63,7 @@ fn the_leader_hangs_up() {
  1 [1] propose N+1
  1 [1] vote for N+1 in round 0
  2 [0, 2, 3, 4] vote for N+1 in round 0
+ 3 [3] chain handed on
  3 [1] certify N+1
  3 [1] install N+1
  4 [0, 2, 3, 4] install N+1

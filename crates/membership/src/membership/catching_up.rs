@@ -1,25 +1,25 @@
-//! Catching up along the chain of certificates, and serving those who do.
+//! Catching up along the chain of certificates: whom to ask, and when.
 //!
 //! The laggard asks, one source at a time, so nobody gets the same views from 59 members at once.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use muster_keys::Holder;
 use muster_link::{DeviceId, Incarnation, Time, wire};
 
 use super::Membership;
-use crate::history::{Certified, Chain, is_endorsed};
-use crate::limits::{MAX_COMMITS_BEHIND, MAX_EARLY};
-use crate::message::{Addresses, Flag, Message};
+use crate::ViewNumber;
+use crate::limits::MAX_EARLY;
+use crate::message::{Fetch, Flag, Message};
 use crate::presence::Contact;
-use crate::tuning::{BUSY_TICK, CONGESTED, KEYING_LIFE, REPEAT_EVERY, TRUST_AFTER, request_every};
-use crate::{Trace, View, ViewNumber};
+use crate::tuning::{
+    BUSY_TICK, CONGESTED, DROP_AFTER, KEYING_LIFE, REPEAT_EVERY, UNPROVEN_AFTER, request_every,
+};
 
-/// Somebody is likely to have the commits of the last this many views.
-const RECENT_VIEWS: u32 = 6;
+/// A newcomer whose ticket is more than this many views old had better hear from its issuer.
+const FRESH_TICKET: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct CatchUp {
@@ -36,10 +36,12 @@ pub(super) struct CatchUp {
     pub rests_until: Time,
     /// How often we have asked since we last got further.
     pub tries: u32,
-    /// How many of those tries brought a chain that we could not verify.
-    answered: u32,
     /// Since when the only chains on offer have been ones that we cannot verify.
-    unverified_since: Option<Time>,
+    unproven_since: Option<Time>,
+    /// Who has offered no better, and until when it is not asked again.
+    unhelpful: BTreeMap<Incarnation, Time>,
+    /// Where we were last told to ask.
+    pub referred_to: Option<SocketAddr>,
 }
 
 struct Early {
@@ -52,11 +54,31 @@ struct Early {
 impl CatchUp {
     /// Gives back the messages that waited for view `number` or an earlier one.
     pub fn handle_view(&mut self, number: ViewNumber) -> Vec<(Incarnation, Message)> {
-        self.unverified_since = None;
-        (self.behind_since, self.tries, self.answered) = (None, 0, 0);
+        self.forget_unproven();
+        (self.behind_since, self.tries) = (None, 0);
         let (ready, early) = self.early.drain(..).partition(|early| early.needs <= number);
         self.early = early;
         VecDeque::into_iter(ready).map(|early| (early.from, early.message)).collect()
+    }
+
+    /// There is a new reason to hope for a chain, or to doubt that we need one.
+    pub fn forget_unproven(&mut self) {
+        self.unproven_since = None;
+        self.unhelpful.clear();
+    }
+
+    /// Whether `peer` has had no chain for us, and is left alone for now.
+    pub fn is_unhelpful(&self, now: Time, peer: &Incarnation) -> bool {
+        self.unhelpful.get(peer).is_some_and(|until| now < *until)
+    }
+
+    pub fn has_asked(&self, peer: &Incarnation) -> bool {
+        self.source == Some(*peer)
+    }
+
+    /// Lets the next fetch go without waiting for more of the last one's answer.
+    pub fn hurry(&mut self) {
+        self.fetched_at = None;
     }
 }
 
@@ -103,7 +125,14 @@ impl Membership {
         let lacks_key =
             self.key.wanted_since.is_some() && !(self.key.lost && self.presence.is_quorate());
         let useful = (self.presence.contacts())
-            .filter(|(_, contact)| contact.view > have || (lacks_key && contact.view == have));
+            .filter(|(_, contact)| contact.view > have || (lacks_key && contact.view == have))
+            .filter(|(peer, _)| !self.catch_up.is_unhelpful(now, peer));
+        // Only the issuer's word spares a newcomer the views since its ticket.
+        let ticket = self.anchor().filter(|_| self.view().is_none());
+        let is_far = |peer: &Incarnation, view: ViewNumber| {
+            let stale = |issued: ViewNumber| view.0.saturating_sub(issued.0) > FRESH_TICKET;
+            ticket.is_some_and(|ticket| !ticket.is_from(peer) && stale(ticket.issued))
+        };
         // A leader on a thin uplink has its hands full, and is asked last.
         let spared = self.view().map(|view| view.leader).filter(|_| self.presence.is_thin());
         // Only those who were there before the next keying that we need are sure to have it.
@@ -123,7 +152,7 @@ impl Membership {
                     || self.links.is_busy(now, peer);
                 let unheard = age(health.in_touch_at);
                 let deaf = unheard >= self.presence.patience();
-                let rank = ((deaf, doubtful(contact)), spared, unheard);
+                let rank = ((deaf, is_far(peer, contact.view), doubtful(contact)), spared, unheard);
                 (age(health.heard_at) < self.presence.patience()).then_some((
                     rank,
                     *peer,
@@ -144,12 +173,13 @@ impl Membership {
         if tries > 0 && tries.is_multiple_of(2) && sources.iter().any(|it| is_listed(&it.1)) {
             sources.retain(|it| is_listed(&it.1));
         }
+        let far = is_far(&sources[0].1, sources[0].2);
         let own_since = since(&self.me.0).unwrap_or_default();
-        let CatchUp { behind_since, fetched_at, tries, answered, referred, asked, .. } =
-            &mut self.catch_up;
+        let CatchUp { behind_since, fetched_at, tries, referred, asked, .. } = &mut self.catch_up;
         // The very next view is usually on its way already.
         let expected = self.presence.is_quorate() && newest <= have.next();
         let grace = match (expected, spared, sources[0].0) {
+            (false, ..) if far && !*referred => trip + 2 * BUSY_TICK,
             (false, _, (_, true, _)) if *referred => trip,
             (false, ..) => Duration::ZERO,
             (true, Some(_), (_, false, _)) if self.key.keyed() < own_since => Duration::ZERO,
@@ -160,7 +190,7 @@ impl Membership {
         let first = if lacks_key && spared.is_some() { 3 } else { 2 };
         let wait = |tries: u32| (BUSY_TICK + trip) * (first + tries.min(10)) / 2;
         let due = (*behind_since.get_or_insert(now) + grace)
-            .max(fetched_at.map_or(now, |at| at + wait(tries.saturating_sub(*answered))));
+            .max(fetched_at.map_or(now, |at| at + wait(*tries)));
         if now < due {
             return self.wake_by(due);
         }
@@ -174,66 +204,42 @@ impl Membership {
         (*fetched_at, *tries) = (Some(now), *tries + 1);
         (self.catch_up.source, self.catch_up.referred) = (Some(source), false);
         self.wake_by(now + BUSY_TICK);
-        self.send(now, source, Message::Fetch { have, keyed: self.key.keyed() });
+        self.send(now, source, Message::Fetch(self.next_fetch(&source)));
     }
 
-    pub(super) fn handle_fetch(
-        &mut self,
-        now: Time,
-        view: &View,
-        asker: Holder,
-        have: ViewNumber,
-        keyed: ViewNumber,
-    ) {
-        let Some(history) = &self.history else { return };
-        // On a thin uplink, those with a seat go first.
-        let congestion = self.links.congestion();
-        let admitted =
-            self.presence.contact(&asker.1).is_some_and(|contact| now < contact.admitted_until);
-        let until = match admitted && !view.barred.contains(&asker.0) {
-            true => Some(view.number),
-            false => history.departure(&asker.0),
-        };
-        let seated = view.seat(&asker.0).is_some();
-        if congestion
-            > if seated || have == ViewNumber::default() { CONGESTED } else { CONGESTED / 4 }
-        {
-            return self.refer(now, view, asker.1, until == Some(view.number));
-        }
-        let (needed, keys) = self.keys_for(view, asker, keyed);
-        let waits = admitted && until == Some(view.number) && view.seat_of(asker).is_none();
-        let chain = match until {
-            // The least that lets a newcomer wait.
-            _ if waits && have == ViewNumber::default() && self.links.uplink().is_some() => {
-                Some(Chain {
-                    after: view.number,
-                    base: Some(history.view().clone()),
-                    steps: Vec::new(),
-                })
-            }
-            until => until.and_then(|until| history.plan(have, needed, until)),
-        };
-        if let Some(chain) = chain {
-            let hints = if chain.last() == view.number { self.all_hints(view) } else { Vec::new() };
-            self.send(now, asker.1, Message::Chain(chain, hints));
-        }
-        keys.into_iter().for_each(|keys| self.send(now, asker.1, keys));
-        if waits && (have > ViewNumber::default() || self.is_proposed(asker)) {
-            self.escort(now, asker.1, view.number);
+    /// What to ask `source` for. We skip to what a ticket vouches for, if that is ahead of us.
+    pub(super) fn next_fetch(&self, source: &Incarnation) -> Fetch {
+        let (have, keyed) = (self.number(), self.key.keyed());
+        // Proof from our own view costs only what has changed, so it is tried first.
+        let stuck = self.view().is_none() || self.catch_up.unproven_since.is_some();
+        match self.anchor().filter(|_| stuck) {
+            Some(it) if it.is_from(source) => Fetch { have: ViewNumber(0), whole: true, keyed },
+            Some(it) if it.named() > have => Fetch { have: it.named(), whole: true, keyed },
+            _ => Fetch { have, whole: false, keyed },
         }
     }
 
-    /// Tells `asker` of another member at random, if it `may_see` the list.
-    fn refer(&mut self, now: Time, view: &View, asker: Incarnation, may_see: bool) {
-        let able = self.presence.seats().iter().filter(|seat| {
-            seat.in_touch && seat.device != view.leader && !seat.status.is(Flag::Keyless)
-        });
-        let able = able.filter(|seat| !self.links.is_busy(now, &seat.voice));
-        let addresses: Vec<_> = able.filter_map(|seat| self.address_of(&seat.voice)).collect();
-        if may_see && !addresses.is_empty() {
-            let address = addresses[self.random.below(addresses.len())];
-            self.send(now, asker, Message::TryAt(address));
+    /// Notes an answer that we could not verify. The next source is asked without backing off.
+    pub(super) fn handle_unproven(&mut self, now: Time, source: Incarnation) {
+        let mut rest = (now - *self.catch_up.unproven_since.get_or_insert(now)) / 2;
+        if self.is_unproven(now) {
+            // They may have seated us, and must find us silent for long enough to undo that.
+            rest = rest.clamp(3 * DROP_AFTER, 10 * DROP_AFTER);
+            self.links.close(&source);
         }
+        let CatchUp { unhelpful, asked, tries, .. } = &mut self.catch_up;
+        unhelpful.retain(|_, until| now < *until);
+        unhelpful.insert(source, now + rest);
+        if asked.last() == Some(&source) {
+            *tries = (*tries).min(2 - *tries % 2);
+        }
+    }
+
+    /// Whether the call is said to have gone on, and for some time nobody has been able to prove it.
+    pub(super) fn is_unproven(&self, now: Time) -> bool {
+        let patience = UNPROVEN_AFTER + 8 * self.presence.round_trip();
+        self.catch_up.unproven_since.is_some_and(|since| now - since > patience)
+            && !self.presence.has_quorum(|seat| seat.status.view <= self.number())
     }
 
     /// Gets in touch with the member at `address` unless we are, and soon asks somebody again.
@@ -244,134 +250,11 @@ impl Membership {
         if let Some(application) = self.seeker.application() {
             self.links.knock(now, self.call, address, &wire::encode(&Some(application)));
         }
+        self.catch_up.referred_to = Some(address);
         let CatchUp { tries, referred, fetched_at, behind_since, .. } = &mut self.catch_up;
         (*tries, *referred, *fetched_at, *behind_since) = (0, true, None, Some(now));
         if let Some(contact) = self.presence.contact_mut(&from) {
             contact.busy_until = now + 5 * CONGESTED;
         }
-    }
-
-    /// The keyings that take `asker` from the key of view `keyed` toward that of `view`, and the
-    /// first view that it needs for them. One that is too far behind gets none, and may as well jump.
-    fn keys_for(
-        &self,
-        view: &View,
-        asker: Holder,
-        keyed: ViewNumber,
-    ) -> (Option<ViewNumber>, Vec<Message>) {
-        let (Some(history), Some(seat)) = (&self.history, view.seat_of(asker)) else {
-            return (None, Vec::new());
-        };
-        let first = keyed.next().max(seat.since);
-        if view.number.0.saturating_sub(first.0) >= MAX_COMMITS_BEHIND {
-            return (None, Vec::new());
-        }
-        let keys = (first.0..=view.number.0).map(ViewNumber).map_while(|number| {
-            let shelved = self.key.shelved(&history.get(number)?.1.keying)?;
-            let tree = shelved.tree.clone().filter(|_| number == seat.since);
-            Some(Message::Keys(number, shelved.keying.clone(), tree))
-        });
-        let keys: Vec<_> = keys.collect();
-        // A Welcome may still come from the proposer, and a recent commit from another member.
-        let recent = view.number.0.saturating_sub(first.0) < RECENT_VIEWS;
-        ((!keys.is_empty() || first == seat.since || recent).then_some(first), keys)
-    }
-
-    pub(super) fn handle_chain(
-        &mut self,
-        now: Time,
-        sender: Holder,
-        chain: Chain,
-        hints: Addresses,
-    ) {
-        let (have, last) = (self.number(), chain.last());
-        self.handle_sign(sender.1, last);
-        let known = self.view().filter(|_| have >= chain.after).cloned();
-        let Some(start) = known.clone().or(chain.base.clone()) else {
-            return self.park(now, sender, chain.after, Message::Chain(chain, hints));
-        };
-        if known.is_none()
-            && !(start.is_sound() && start.call() == self.call && start.number == chain.after)
-        {
-            return;
-        }
-        let mut views: Vec<(Arc<View>, Arc<Certified>)> = Vec::new();
-        let mut endorsers = BTreeSet::new();
-        for certified in chain.steps.into_iter().skip((start.number.0 - chain.after.0) as usize) {
-            let view = views.last().map_or(&start, |(view, _)| view);
-            let next = certified
-                .step
-                .apply(view)
-                .filter(|next| self.believes(&certified.certificate, view, next));
-            let Some(next) = next else { break };
-            endorsers.extend(certified.certificate.voters(view));
-            views.push((Arc::new(next), certified));
-        }
-        if known.is_none() {
-            if !self.may_jump(now, sender, &start, &endorsers) {
-                return;
-            }
-            self.rebase(now, start);
-        } else if views.len() > 1 {
-            self.trace(Trace::Rare("catch-up"));
-        }
-        for (next, certified) in views {
-            if !self.ended {
-                self.install(now, next, certified);
-            }
-        }
-        if self.number() > have {
-            // Nothing more is on its way, unless this answers our fetch and keyings follow.
-            let seated = self.view().is_some_and(|view| view.seat_of(self.me).is_some());
-            if self.presence.is_thin() && !(seated && self.catch_up.source == Some(sender.1)) {
-                self.catch_up.fetched_at = None;
-            }
-            self.await_escort(now);
-            self.settle(now, &if self.number() == last { hints } else { Vec::new() });
-        } else if let Some(view) = self
-            .view()
-            .filter(|view| view.number == last && view.seat(&sender.0).is_some())
-            .cloned()
-        {
-            self.note_addresses(&view, &hints);
-        }
-    }
-
-    /// Whether to believe in `base`, which does not follow from our own view step by step.
-    ///
-    /// A majority of our own view that voted on top of it is proof. A newcomer has no view, and
-    /// trusts the members that its ticket names. Someone too far behind for either must trust a
-    /// member of its own view, but only as a last resort: that member may since have been expelled.
-    fn may_jump(
-        &mut self,
-        now: Time,
-        sender: Holder,
-        base: &View,
-        endorsers: &BTreeSet<DeviceId>,
-    ) -> bool {
-        // A peer with no view has links only to those whom a ticket named, if not its latest one.
-        let named = self.view().is_none() || self.seeker.ticket_names(&sender.0);
-        let Some(view) = self.view().filter(|_| !(named && self.record.is_none())).cloned() else {
-            return named;
-        };
-        if base.charter != view.charter || !base.barred.starts_with(&view.barred) {
-            return false;
-        }
-        if is_endorsed(&view, endorsers) {
-            self.trace(Trace::Rare("jump"));
-            return true;
-        }
-        let contradicted = self.presence.has_quorum(|seat| seat.status.view <= view.number);
-        if contradicted || !(named || view.seat(&sender.0).is_some()) {
-            return false;
-        }
-        // An answer is no vain try, so the next source is asked without backing off.
-        self.catch_up.answered += 1;
-        let waited = now - *self.catch_up.unverified_since.get_or_insert(now);
-        let trusts = waited >= TRUST_AFTER + 2 * self.presence.round_trip();
-        if trusts {
-            self.trace(Trace::Rare("view taken on trust"));
-        }
-        trusts
     }
 }

@@ -29,8 +29,11 @@ impl Membership {
         secret: TicketSecret,
         addresses: &[SocketAddr],
     ) -> Ticket {
-        let ticket = Ticket::new(self.call, secret, view.number, self.contacts(view, addresses));
-        Ticket { asks: view.charter.ask, ..ticket }
+        let (issued, contacts) =
+            ((view.number, Ticket::print_for(view)), self.contacts(view, addresses));
+        let mut ticket = Ticket::new(self.call, secret, self.me, issued, contacts);
+        ticket.asks = view.charter.ask;
+        ticket
     }
 
     /// Asks for a view that cancels every open ticket.

@@ -12,7 +12,7 @@ use muster_link::{Knock, Time, ms, wire};
 use super::Membership;
 use crate::message::{Answer, Application, Message, Verdict, Wish};
 use crate::tuning::GUEST_LIFE;
-use crate::{Event, Refusal, View};
+use crate::{Event, Refusal, Ticket, View};
 
 /// How seldom a cancelled ticket may cost a signature check, and the person's attention.
 const QUIET_DOOR: Duration = ms(30_000);
@@ -60,6 +60,7 @@ impl Membership {
             device: self.me.0,
             incarnation: self.me.1,
             view: self.number(),
+            print: self.view().map(|view| Ticket::print_for(view)).unwrap_or_default(),
             quorate: self.presence.is_quorate()
                 && !self.is_giving_way()
                 && !self.acceptor.doubted().contains(&self.me.0),

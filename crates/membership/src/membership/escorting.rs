@@ -9,7 +9,7 @@ use muster_keys::Holder;
 use muster_link::{Incarnation, Time, wire};
 
 use super::Membership;
-use crate::message::Message;
+use crate::message::{Fetch, Message};
 use crate::presence::Escort;
 use crate::tuning::{AWAIT_ESCORT, ESCORT_FOR, GUEST_LIFE, MIN_WELCOMERS, THIN_FOLLOWERS};
 use crate::{Seat, View, ViewNumber};
@@ -71,15 +71,12 @@ impl Membership {
         if seats(self.me) {
             return;
         }
-        // Who an incarnation is, we take only from a view or from somebody whom the ticket names.
-        let vouched = self.record.is_none() && self.seeker.ticket_names(&sender.0);
-        let known = vouched || seats(escort);
+        // Who an incarnation is, we take only from a view, or from one whom it or the ticket names.
+        let introduces = seats(sender) || self.anchor().is_some_and(|it| it.is_from(&sender.1));
+        let known = seats(escort) || (self.record.is_none() && introduces);
         self.await_welcome(now);
         if known && self.presence.meet(now, &mut self.links, escort, None) {
-            // A newcomer that may trust its escort needs no proof that leads from its own view.
-            self.seeker.vouched = vouched.then_some(escort.0).or(self.seeker.vouched);
-            let have = if vouched { ViewNumber::default() } else { self.number() };
-            self.send(now, escort.1, Message::Fetch { have, keyed: self.key.keyed() });
+            self.send(now, escort.1, Message::Fetch(self.next_fetch(&escort.1)));
             self.catch_up.rests_until = now + 3 * self.presence.round_trip();
         } else {
             self.catch_up.rests_until = now;
@@ -135,7 +132,8 @@ impl Membership {
             if let Some(escort) = escort.filter(|escort| now < escort.until) {
                 let entrant = (seat.device, seat.incarnation);
                 let keyed = if is_crowded(view) { ViewNumber::default() } else { view.number };
-                self.handle_fetch(now, view, entrant, escort.view, keyed);
+                let fetch = Fetch { have: escort.view, whole: false, keyed };
+                self.handle_fetch(now, view, entrant, fetch);
             }
         }
     }

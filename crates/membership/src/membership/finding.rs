@@ -1,4 +1,4 @@
-//! Where people are: the way to each member, whom a ticket names, and the device's [`Neighbours`].
+//! Where people are: the way to each member, where a ticket leads, and the device's [`Neighbours`].
 
 use std::net::SocketAddr;
 
@@ -7,7 +7,6 @@ use muster_link::{DeviceId, is_link_local, wire};
 use super::Membership;
 use crate::message::{Application, Flag};
 use crate::presence::Reach;
-use crate::ticket::Contact;
 use crate::{Neighbours, Route, View};
 
 impl Membership {
@@ -33,28 +32,27 @@ impl Membership {
         direct.filter_map(|route| Some((route.device, route.health.address?)))
     }
 
-    /// Whom a ticket should name, best first, since only a few fit. A member in the open goes before
+    /// Where a ticket should lead, best first, since only a few fit. A member in the open goes before
     /// one behind a NAT, and then the leader. Next come we, at the first of `addresses`, and one who
     /// can be reached by the other version of IP.
-    pub(super) fn contacts(&self, view: &View, addresses: &[SocketAddr]) -> Vec<Contact> {
+    pub(super) fn contacts(&self, view: &View, addresses: &[SocketAddr]) -> Vec<SocketAddr> {
         let staying = |seat: &&Reach| seat.in_touch && !seat.status.is(Flag::Leaving);
         let staying = self.presence.seats().iter().filter(staying);
         let mut others: Vec<_> = staying.filter_map(|seat| self.route(seat)).collect();
         others.sort_by_key(|route| (route.health.hidden, route.device != view.leader));
-        let mut others = others.iter().filter_map(|one| Some((one.device, one.health.address?)));
+        let mut others = others.iter().filter_map(|one| one.health.address);
         // A NAT may forward our port.
         let ours = addresses.iter().chain(self.links.mapped().first());
-        let mut ours = ours.map(|address| (self.me.0, *address));
+        let mut ours = ours.copied();
         let first = [others.next(), ours.next(), others.next()];
-        let (near, far): (Vec<_>, Vec<_>) =
-            ours.partition(|(_, address)| is_link_local(address.ip()));
+        let (near, far): (Vec<_>, Vec<_>) = ours.partition(|address| is_link_local(address.ip()));
         let mut all: Vec<_> = first.into_iter().flatten().chain(far).chain(others).collect();
-        let unlike = |(_, address): &(_, SocketAddr)| address.is_ipv4() != all[0].1.is_ipv4();
+        let unlike = |address: &SocketAddr| address.is_ipv4() != all[0].is_ipv4();
         if let Some(at @ 3..) = all.iter().position(unlike) {
             all[2..=at].rotate_right(1);
         }
         all.extend(near);
-        all.iter().map(|(device, address)| Contact::new(device, *address)).collect()
+        all
     }
 
     fn route(&self, seat: &Reach) -> Option<Route> {

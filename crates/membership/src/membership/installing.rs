@@ -20,14 +20,16 @@ impl Membership {
         let history = self.history.as_mut().expect("a step follows a view");
         let previous = history.view().clone();
         history.push(next.clone(), certified.clone());
+        self.keeper.archive.push(&previous, &next, certified.clone());
         self.trace(Trace::Installed(next, Some(certified.certificate.clone())));
         self.enter(now, Some(previous), Item::Step(certified));
     }
 
     /// Starts the chain again at a view that is believed without its certificate.
     pub(super) fn rebase(&mut self, now: Time, base: Arc<View>) {
-        let previous =
-            self.history.replace(History::new(base.clone())).map(|old| old.view().clone());
+        let history = History::new(base.clone());
+        self.keeper.archive.resume(&history);
+        let previous = self.history.replace(history).map(|old| old.view().clone());
         self.open_gates(now, &base);
         self.trace(Trace::Installed(base.clone(), None));
         self.trace(Trace::Incarnation(self.me.1));

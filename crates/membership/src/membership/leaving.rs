@@ -6,7 +6,7 @@ use muster_link::{Time, ms};
 use super::Membership;
 use crate::message::Flag;
 use crate::presence::Reach;
-use crate::tuning::{LEAVE_FOR, LINGER_FOR, PROBE_EVERY, TRUST_AFTER, WISH_LIFE};
+use crate::tuning::{LEAVE_FOR, LINGER_FOR, PROBE_EVERY, UNSHOWN_AFTER, WISH_LIFE};
 use crate::{Ending, Refusal, View};
 
 /// What the person wants.
@@ -67,7 +67,7 @@ impl Membership {
             view.as_ref().and_then(|view| view.seat(&self.me.0).filter(|_| view.seats.len() > 1));
         // Members show a leaver only the views up to its leave, and may no longer have those.
         let unshown = self.seeker.outrun_for(now, self.number())
-            > 2 * TRUST_AFTER + 4 * self.presence.round_trip();
+            > UNSHOWN_AFTER + 4 * self.presence.round_trip();
         match (self.intent, seat.filter(|_| !(unshown && self.intent == Intent::Rejoining))) {
             (Intent::In, _) => {
                 // The disk did not know that we had left. We may hold the only proof of it.

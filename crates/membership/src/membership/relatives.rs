@@ -12,7 +12,6 @@ use super::Membership;
 use super::leaving::Intent;
 use crate::campaign::Campaign;
 use crate::message::{Answer, Message, Verdict};
-use crate::ticket::Contact;
 use crate::tuning::REPEAT_EVERY;
 use crate::{Output, Refusal, Ticket, View, ViewNumber};
 
@@ -75,8 +74,10 @@ impl Membership {
     pub(super) fn ticket_to(&self, from: SocketAddr, answer: &Answer) -> Ticket {
         let secret = self.seeker.ticket().map(|ticket| ticket.secret.clone()).unwrap_or_default();
         let asks = self.seeker.ticket().is_some_and(|ticket| ticket.asks);
-        let contacts = [Contact::new(&answer.device, from)];
-        Ticket { asks, ..Ticket::new(answer.call, secret, answer.view, contacts) }
+        let (issuer, view) = ((answer.device, answer.incarnation), (answer.view, answer.print));
+        let mut ticket = Ticket::new(answer.call, secret, issuer, view, [from]);
+        ticket.asks = asks;
+        ticket
     }
 
     /// A member whom we trust has answered from another call of the same descent.

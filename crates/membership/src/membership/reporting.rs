@@ -90,6 +90,7 @@ impl Membership {
             (Flag::DiskTrouble, self.record.as_ref().is_some_and(|record| record.is_troubled(now))),
             (Flag::Retired, self.retired),
             (Flag::Campaigning, self.round.campaign.is_takeover()),
+            (Flag::Keeper, self.keeper.archive.gap().is_none()),
             (Flag::Choked, self.round.choked),
             (Flag::Closed, self.has_closed()),
             (Flag::Closing, self.is_closing()),

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_consensus::{Claim, OpenTickets, Request, key_package_digest};
-use muster_link::{DeviceId, Digest, Time, wire};
+use muster_link::{Digest, Time, wire};
 use serde_bytes::ByteBuf;
 
 use super::Membership;
@@ -32,10 +32,8 @@ pub(super) struct Seeker {
     ticket: Option<Ticket>,
     /// What a member that refused our voucher has open.
     pub open_tickets: OpenTickets,
-    /// The last member that we believed for its voucher alone, until we are in.
-    pub vouched: Option<DeviceId>,
-    /// The view of the relative whose vouchers we inherited. It tells which of them still count.
-    pub came_from: Option<Arc<View>>,
+    /// The person gave that ticket, and no peer.
+    pub by_hand: bool,
     application: Option<Application>,
     /// The newest view that a member has told us to base our request on.
     basis: ViewNumber,
@@ -60,11 +58,6 @@ impl Seeker {
 
     pub fn ticket(&self) -> Option<&Ticket> {
         self.ticket.as_ref()
-    }
-
-    /// Whether our ticket names `device`, or it has shown that it held one too.
-    pub fn ticket_names(&self, device: &DeviceId) -> bool {
-        self.vouched == Some(*device) || self.ticket.as_ref().is_some_and(|it| it.names(device))
     }
 
     pub fn is_knocking(&self) -> bool {
@@ -132,12 +125,14 @@ impl Membership {
         }
         self.tickets.learn(ticket.secret.clone());
         self.seeker.basis = self.seeker.basis.max(ticket.issued);
-        if self
-            .seeker
-            .ticket
-            .replace(ticket.clone())
-            .is_none_or(|old| old.contacts != ticket.contacts)
-        {
+        let old = self.seeker.ticket.replace(ticket.clone());
+        if old.as_ref() != Some(ticket) {
+            self.seeker.by_hand = false;
+            if self.record.is_none() {
+                self.catch_up.forget_unproven();
+            }
+        }
+        if old.is_none_or(|old| !old.addresses().eq(ticket.addresses())) {
             self.seeker.start_over();
             self.refusal
                 .take_if(|refusal| matches!(refusal, Refusal::Unreachable | Refusal::NoCall));
@@ -160,15 +155,15 @@ impl Membership {
         let settled = self.presence.is_quorate() && back && now >= self.seeker.doubt_until;
         let listed = view.as_ref().is_none_or(|view| view.seat(&self.me.0).is_some());
         if seated && settled {
-            (self.seeker.bout, self.seeker.seeking_since, self.seeker.vouched) = Default::default();
+            (self.seeker.bout, self.seeker.seeking_since) = Default::default();
             (self.seeker.ticket, self.seeker.basis) =
                 (self.seeker.ticket.take().filter(|_| !self.intent.is_in()), ViewNumber::default());
             match self.key.lost {
-                true => self.renew_application(view.as_deref()),
+                true => self.renew_application(now, view.as_deref()),
                 false => self.seeker.application = None,
             }
         } else if self.intent.is_in() || listed {
-            self.renew_application(view.as_deref());
+            self.renew_application(now, view.as_deref());
             self.seeker.seeking_since.get_or_insert(now);
             self.knock(now, view.as_deref(), seated);
         } else {
@@ -178,9 +173,11 @@ impl Membership {
     }
 
     /// Signs a new request, unless the one that we have still says what we want.
-    fn renew_application(&mut self, view: Option<&View>) {
+    fn renew_application(&mut self, now: Time, view: Option<&View>) {
         // A leaver that must lead after a restart needs a seat and the key to do it with.
         let wants_seat = self.intent.is_in() || (self.round.campaign.is_ours() && !self.has_key());
+        // A seat in a view that we cannot believe would only be a silent one.
+        let wants_seat = wants_seat && !self.is_unproven(now);
         let rekey = self.key.lost;
         let seat = view.and_then(|view| {
             view.seat(&self.me.0)
@@ -268,6 +265,9 @@ impl Membership {
             && !self.presence.is_quorate()
             && self.seeker.ticket.is_some();
         self.wake_by(next_at);
+        if self.intent.is_in() && !unheard && self.is_unproven(now) {
+            return self.refuse(Refusal::Unproven);
+        }
         match !seated && self.intent.is_in() {
             true if unheard => self.refuse(Refusal::Unreachable),
             true if in_vain && self.refusal.is_none() => self.refuse(Refusal::CutOff),
@@ -297,26 +297,31 @@ impl Membership {
         let familiar = view.as_ref().is_some_and(|view| {
             view.seat(&answer.device).is_some() || view.dropped(&answer.device)
         });
-        let named = familiar || self.seeker.ticket_names(&answer.device);
-        let trusted = named || self.is_vouched_for(now, &answer);
+        let issuer = self.seeker.ticket().is_some_and(|it| it.is_by(&answer.device));
+        let known = familiar || issuer || self.is_vouched_for(now, from, &answer);
         if answer.call != self.call {
-            if trusted {
+            if known {
                 self.handle_relative(now, from, &answer);
             }
             return;
         }
-        if trusted && !named {
-            self.seeker.vouched = Some(answer.device);
+        // To heed a false verdict costs time, which whoever sits on that path can take anyway.
+        let heeded = known
+            || self.catch_up.referred_to == Some(from)
+            || self.seeker.ticket().is_some_and(|ticket| ticket.leads_to(from));
+        if familiar && answer.quorate && answer.view <= self.number() {
+            self.catch_up.forget_unproven();
         }
-        // Any member may have news that we can verify. A newcomer can verify nothing.
+        // Anybody may have news that we can verify.
         let useful = match view {
-            Some(_) => trusted || answer.view > self.number(),
-            // Nor does it vote with a member who is behind its ticket, and so may be an old disk.
+            Some(_) => heeded || answer.view > self.number(),
+            // A newcomer does not vote with a member who is behind its ticket, and so may be an old disk.
             None => {
-                trusted && answer.verdict == Verdict::Proceed && answer.view >= self.seeker.horizon
+                heeded && answer.verdict == Verdict::Proceed && answer.view >= self.seeker.horizon
             }
         };
         if useful
+            && !self.catch_up.is_unhelpful(now, &answer.incarnation)
             && self.presence.meet(
                 now,
                 &mut self.links,
@@ -328,7 +333,7 @@ impl Membership {
             self.links.probe(now, &answer.incarnation);
             view.iter().for_each(|view| self.arrange_links(now, view));
         }
-        if trusted {
+        if heeded {
             self.handle_verdict(now, view.as_deref(), from, &answer);
         }
     }
@@ -345,12 +350,13 @@ impl Membership {
             self.seeker.outrun =
                 self.seeker.outrun.filter(|it| it.0 == number).or(Some((number, now)));
         }
+        let unproven = self.is_unproven(now);
         let Some(bout) = &mut self.seeker.bout else { return };
         let (proceeds, again) =
             (answer.verdict == Verdict::Proceed, request_every(self.links.uplink()));
         let sponsored = bout.is_sponsored(now);
         bout.handle_answer(now, from, if proceeds { again } else { again / 3 });
-        if proceeds && !sponsored {
+        if proceeds && !sponsored && !unproven {
             // Our fetches so far may have been turned away.
             self.catch_up.tries = 0;
         }
@@ -358,6 +364,7 @@ impl Membership {
         let asked_with = self.seeker.application.as_ref().and_then(|ours| ours.request.voucher);
         let fits = self.seeker.ticket.as_ref().and(self.notes.vouchers.like(&answer.open_tickets));
         match answer.verdict {
+            Verdict::Proceed | Verdict::Wait if unproven => {}
             Verdict::Proceed | Verdict::Wait if answer.quorate => {
                 // A leaver passes on its own wish, and so must go on until it has met a quorum.
                 // Nor can the subject of our vote to expel lead, so the others must be found.

@@ -1,5 +1,7 @@
 //! Showing, and being shown, that a device has held a ticket.
 
+use std::net::SocketAddr;
+
 use muster_consensus::Voucher;
 use muster_link::{DeviceId, Identity, Time};
 
@@ -35,8 +37,8 @@ impl Membership {
     }
 
     /// Whether a stranger has held one of our tickets. It could then have a seat here for the
-    /// asking, so its word is as good as a member's.
-    pub(super) fn is_vouched_for(&self, now: Time, answer: &Answer) -> bool {
+    /// asking, so it is listened to. That is no reason to believe a view.
+    pub(super) fn is_vouched_for(&self, now: Time, from: SocketAddr, answer: &Answer) -> bool {
         let admits = |view: &View, voucher: &Voucher| {
             !view.charter.ask
                 && !view.barred.contains(&answer.device)
@@ -44,12 +46,14 @@ impl Membership {
         };
         let counts = |voucher: &Voucher| match self.view().filter(|_| self.record.is_some()) {
             Some(view) => admits(view, voucher),
-            // A newcomer cannot tell who has been barred since, so those whom its ticket names go first.
+            // A newcomer cannot tell who has been barred since, so where its ticket leads goes first.
             None => {
-                (self.seeker.is_unanswered(now) || self.refusal == Some(Refusal::CutOff))
-                    && self.seeker.ticket().is_none_or(|ticket| !ticket.asks)
+                let waited =
+                    self.seeker.is_unanswered(now) || self.refusal == Some(Refusal::CutOff);
+                let ticket = self.seeker.ticket();
+                (waited || ticket.is_some_and(|ticket| ticket.leads_to(from)))
+                    && (answer.call == self.call || ticket.is_none_or(|ticket| !ticket.asks))
                     && self.notes.vouchers.of(&voucher.ticket).is_some()
-                    && self.seeker.came_from.as_ref().is_none_or(|view| admits(view, voucher))
             }
         };
         answer.voucher.filter(counts).is_some_and(|voucher| voucher.is_for(&answer.device))

@@ -10,7 +10,6 @@ use muster_link::{Digest, Incarnation, wire};
 use super::room::{Room, address, identity};
 use crate::history::Chain;
 use crate::message::{Message, Paxos};
-use crate::ticket::Contact;
 use crate::{Ballot, Certificate, Content, Standing, Ticket, View, ViewNumber, Vote};
 
 type Overheard = Rc<RefCell<Vec<Message>>>;
@@ -61,7 +60,7 @@ fn expel_unannounced(room: &mut Room, subject: usize, unaware: usize) -> Arc<Vie
     let view = room.newest();
     tap(room, move |to, message| match message {
         Message::Paxos(_, Paxos::Propose(_)) => to == unaware,
-        Message::Paxos(_, Paxos::Certified(..)) | Message::Chain(..) => true,
+        Message::Paxos(_, Paxos::Certified(..)) | Message::Chain(..) | Message::Legs(..) => true,
         _ => false,
     });
     let mut voters = room.peers.keys().copied();
@@ -219,10 +218,8 @@ fn a_key_is_never_used_if_its_commit_keeps_a_member_whom_the_list_omits() {
 
 #[test]
 fn a_member_that_let_a_newcomer_in_is_not_believed_once_it_is_expelled() {
-    // The ticket leads to peer 3, which it does not name, so that peer's voucher is what counts.
     let mut room = Room::of(4);
-    let contacts = vec![Contact::new(&identity(9).device(), address(3))];
-    let ticket = Ticket { contacts, ..room.ticket(0) };
+    let ticket = room.ticket(3);
     room.join_with(4, &ticket);
     room.settle(&[0, 1, 2, 3, 4]);
     room.move_to_expel(0, 3);
@@ -249,11 +246,13 @@ fn whoever_moves_between_relatives_believes_no_holder_of_a_cancelled_ticket() {
     let expelled = room.peers.remove(&3).unwrap();
     room.move_to_expel(0, 3);
     room.settle(&[0, 1, 2]);
+    let (issuer, view) = ((identity(0).device(), room.incarnation(0)), room.newest());
     let relative = room.peers.remove(&2).unwrap().membership;
     room.peers = [(3, expelled)].into();
 
-    let contacts = vec![Contact::new(&identity(0).device(), address(3))];
-    room.join_with(2, &Ticket::new(room.call(), Default::default(), ViewNumber(1), contacts));
+    // A view on from the expulsion, which it has not been shown.
+    let issued = (view.number.next(), *view.hash().0.first_chunk().unwrap());
+    room.join_with(2, &Ticket::new(room.call(), Default::default(), issuer, issued, [address(3)]));
     room.at(2).inherit(&relative);
     room.advance(5_000);
     assert_eq!(room.at(2).view(), None);

@@ -8,7 +8,7 @@ use muster_link::{Incarnation, wire};
 use super::room::{Room, identity};
 use super::{dice, mangle};
 use crate::ViewNumber;
-use crate::history::Chain;
+use crate::history::{Chain, Leg};
 use crate::message::Message;
 
 /// Mangled copies of each message.
@@ -24,8 +24,11 @@ fn meddle(room: &mut Room, seed: u8, senders: Vec<Incarnation>) -> Rc<Cell<usize
         for copy in 0..COPIES {
             let mangled = mangle(&message, &mut dice);
             match wire::decode(&mangled) {
-                // A newcomer has to believe a member about its first view.
-                Some(Message::Chain(Chain { base: Some(_), .. }, _)) if senders.is_empty() => {
+                // A newcomer has to believe its ticket's issuer about its first view.
+                Some(Message::Legs(legs, _))
+                    if senders.is_empty()
+                        && matches!(legs[..], [Leg::Chain(Chain { base: Some(_), .. }), ..]) =>
+                {
                     continue;
                 }
                 Some(_) => count.set(count.get() + 1),

@@ -8,7 +8,7 @@ use muster_link::{DeviceId, Incarnation, Random, Signature};
 
 use super::dice;
 use super::room::Room;
-use crate::history::{Certified, History};
+use crate::history::{Certified, History, Leg};
 use crate::{
     Ballot, Certificate, Content, Seat, Standing, View, ViewNumber, Voice, Vote, is_quorum,
 };
@@ -95,32 +95,35 @@ fn a_laggard_within_the_history_can_verify_every_plan_and_gets_to_the_end() {
             let mut any = |from: u32| from + dice.below((length + 1 - from) as usize) as u32;
             let (mut have, until, needed) = (any(oldest), any(oldest), any(1));
             let needed = (dice.below(2) == 0).then_some(needed);
-            while let Some(plan) =
-                history.plan(ViewNumber(have), needed.map(ViewNumber), ViewNumber(until))
-            {
-                let made = plan.after.0 + 1..=plan.last().0;
-                assert!(
-                    plan.steps
-                        .iter()
-                        .map(|made| made.step.keying)
-                        .eq(made.clone().map(|n| at(n).0.hash()))
-                );
-                assert!(have < plan.last().0 && plan.last().0 <= until);
-                assert!(
-                    needed.is_none_or(|needed| plan.after.0 < needed.max(have + 1)),
-                    "it skips a step that is needed"
-                );
-                match &plan.base {
-                    None => assert_eq!(plan.after.0, have),
-                    Some(base) => {
-                        assert_eq!(base, &at(plan.after.0).0);
-                        let voters: BTreeSet<_> = made.flat_map(|number| &at(number).1).collect();
-                        let seats = &at(have).0.seats;
-                        let endorsing = seats.iter().filter(|seat| voters.contains(&seat.device));
-                        assert!(2 * endorsing.count() > seats.len(), "a jump without proof");
+            while have < until {
+                let legs = history.plan(&at(have).0, needed.map(ViewNumber), ViewNumber(until));
+                assert!(!legs.is_empty());
+                for leg in legs {
+                    let (last, known) = (leg.last().0, &at(have).0);
+                    let (after, steps, base) = match leg {
+                        Leg::Chain(chain) => (chain.after.0, chain.steps, chain.base),
+                        Leg::Jump(changes, steps) => {
+                            (changes.number().0, steps, changes.apply(known).map(Arc::new))
+                        }
+                    };
+                    let made = after + 1..=last;
+                    let hashes = made.clone().map(|number| at(number).0.hash());
+                    assert!(steps.iter().map(|made| made.step.keying).eq(hashes));
+                    assert!(have < last && last <= until);
+                    let skips = needed.is_some_and(|needed| after >= needed.max(have + 1));
+                    assert!(!skips, "it skips a step that is needed");
+                    match &base {
+                        None => assert_eq!(after, have),
+                        Some(base) => {
+                            assert_eq!(base, &at(after).0);
+                            let voters: BTreeSet<_> = made.flat_map(|it| &at(it).1).collect();
+                            let seats = &known.seats;
+                            let endorsing = seats.iter().filter(|it| voters.contains(&it.device));
+                            assert!(2 * endorsing.count() > seats.len(), "a jump without proof");
+                        }
                     }
+                    have = last;
                 }
-                have = plan.last().0;
             }
             assert!(have >= until);
         }
@@ -132,10 +135,10 @@ fn a_peer_from_before_the_history_gets_a_base_and_nothing_past_its_limit() {
     let (views, history) = any_chain(700, &mut dice(1));
     let oldest = history.whole().after.0;
     assert!(oldest > 1);
-    for (have, until) in [(0, 700), (0, oldest), (1, 700), (oldest - 1, oldest + 2)] {
-        let plan = history.plan(ViewNumber(have), None, ViewNumber(until)).unwrap();
+    for (believed, until) in [(true, 700), (true, oldest), (false, 700), (false, oldest + 2)] {
+        let plan = history.plan_whole(believed, None, ViewNumber(until)).unwrap();
         assert_eq!(plan.base.as_ref(), Some(&views[plan.after.0 as usize - 1].0));
         assert_eq!(plan.last().0, until);
     }
-    assert!(history.plan(ViewNumber(0), None, ViewNumber(oldest - 1)).is_none());
+    assert!(history.plan_whole(true, None, ViewNumber(oldest - 1)).is_none());
 }

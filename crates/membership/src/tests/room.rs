@@ -42,6 +42,8 @@ pub struct Room {
 pub struct Peer {
     pub membership: Membership,
     pub disk: Vec<Vec<u8>>,
+    /// The file of its long chain.
+    pub archive: Vec<u8>,
     /// The hashes of the views that it has voted for.
     pub votes: Vec<Digest>,
     /// Each key that it has given to media, staged or not.
@@ -133,8 +135,9 @@ impl Room {
     /// Sends `to` a knock from outside, from one of many `sockets`.
     pub fn knock(&mut self, socket: usize, to: usize, payload: &[u8]) {
         self.outsider.knock(self.now, self.call(), address(to), payload);
-        let knock = self.outsider.poll_transmit(self.now).expect("a knock leaves at once");
-        self.datagrams.push((OUTSIDE + socket, knock));
+        // One that is repeated may leave in slices.
+        let knock = std::iter::from_fn(|| self.outsider.poll_transmit(self.now));
+        self.datagrams.extend(knock.map(|datagram| (OUTSIDE + socket, datagram)));
     }
 
     /// A well-signed knock by a new incarnation of `peer`, without a ticket or a usable key package.
@@ -198,13 +201,13 @@ impl Room {
     pub fn forget_the_past(&mut self) {
         self.views = self.views.split_off(&self.newest().number);
         for peer in self.peers.values_mut() {
-            (peer.disk, peer.votes, peer.secrets) = Default::default();
+            (peer.disk, peer.archive, peer.votes, peer.secrets) = Default::default();
         }
     }
 
     fn add(&mut self, peer: usize, membership: Membership) {
-        let (disk, votes, secrets, key) = Default::default();
-        self.peers.insert(peer, Peer { membership, disk, votes, secrets, key });
+        let (disk, archive, votes, secrets, key) = Default::default();
+        self.peers.insert(peer, Peer { membership, disk, archive, votes, secrets, key });
         self.pump(peer);
     }
 
@@ -247,6 +250,10 @@ impl Room {
                     Write::Replace(entry) => peer.disk = vec![entry],
                 }
                 peer.membership.handle_saved(self.now, true);
+            }
+            Output::Archive(pages) => {
+                peer.archive.resize(pages.offset as usize, 0);
+                peer.archive.extend(pages.bytes);
             }
             Output::Key(KeyEvent::Staged(_, secret)) => peer.secrets.push(secret.0.to_vec()),
             Output::Key(KeyEvent::Keyed(view, secret)) => {

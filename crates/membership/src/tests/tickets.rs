@@ -2,22 +2,28 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use muster_link::{CallId, DeviceId, Random};
+use muster_link::{CallId, DeviceId, Incarnation, Random};
 
 use super::{dice, mangle};
-use crate::ticket::{Contact, TicketSecret};
+use crate::ticket::TicketSecret;
 use crate::{Ticket, TicketError, ViewNumber};
 
 fn any_ticket(dice: &mut Random) -> Ticket {
-    let contacts: Vec<_> = (0..=dice.below(6))
+    let addresses: Vec<_> = (0..=dice.below(6))
         .map(|_| {
             let ip = [IpAddr::from(dice.bytes::<4>()), dice.bytes::<16>().into()][dice.below(2)];
-            let address = SocketAddr::new(ip, u16::from_le_bytes(dice.bytes()));
-            Contact::new(&DeviceId(dice.bytes()), address)
+            SocketAddr::new(ip, [7460, u16::from_le_bytes(dice.bytes())][dice.below(2)])
         })
         .collect();
     let issued = ViewNumber(u32::from_le_bytes(dice.bytes()) >> dice.below(32));
-    Ticket::new(CallId(dice.bytes()), TicketSecret::new(dice), issued, contacts)
+    let issuer = (DeviceId(dice.bytes()), Incarnation(dice.bytes()));
+    Ticket::new(
+        CallId(dice.bytes()),
+        TicketSecret::new(dice),
+        issuer,
+        (issued, dice.bytes()),
+        addresses,
+    )
 }
 
 #[test]

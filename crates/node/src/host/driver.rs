@@ -202,6 +202,7 @@ impl<S: Socket, A: App> Driver<S, A> {
             let write = match action {
                 Action::Save(call, write) => Change::Save(call, write),
                 Action::Forget(call, horizon) => Change::Forget(call, horizon),
+                Action::Archive(call, pages) => Change::Archive(call, pages),
                 Action::Keep(notices) => Change::Keep(notices),
                 Action::Send(transmit) => {
                     self.outgoing.push(transmit);
@@ -230,6 +231,11 @@ fn write_all<A: App>(mut store: Store<impl Disk>, writes: Receiver<Change>, driv
     for change in writes {
         let (call, result) = match change {
             Change::Save(call, write) => (call, store.save(call, &write)),
+            Change::Archive(call, pages) => {
+                // Other members hand on what is lost.
+                let _ = store.archive(call, &pages);
+                continue;
+            }
             Change::Keep(notices) => {
                 // The peer heeds them all the same, and after a restart others give them back.
                 let _ = store.keep(&notices);

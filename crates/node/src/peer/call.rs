@@ -182,6 +182,7 @@ impl Call {
                 self.writing = true;
                 actions.push_back(Action::Save(self.id(), write));
             }
+            Output::Archive(pages) => actions.push_back(Action::Archive(self.id(), pages)),
             Output::Notice(notice) => self.learnt.push(notice),
             Output::Trace(trace) => actions.push_back(Action::Trace(self.id(), trace)),
             Output::Event(Event::Ended(ending)) => self.end(ending, actions),

@@ -122,6 +122,10 @@ impl Peer {
                 self.retire(now, call, successor);
                 Ok(successor)
             }
+            Regrouping::Follow(ticket) if !self.may_lead(call, ticket.call()) => {
+                self.membership(call)?.renew_offer();
+                self.regroup(now, call)
+            }
             Regrouping::Follow(ticket) => {
                 self.try_out(now, call, &ticket, false);
                 Ok(ticket.call())
@@ -171,6 +175,14 @@ impl Peer {
         self.calls[at].part = Part::Trial(None);
         self.calls[at].close(&mut self.actions);
         true
+    }
+
+    /// Whether word from the network may lead from `call` to `to`. It could name this very call, or
+    /// another that the person is in, which a move would take from them.
+    fn may_lead(&self, call: CallId, to: CallId) -> bool {
+        let root = |call| self.position(call).and_then(|at| self.calls[at].root());
+        let roots = root(call).zip(root(to));
+        call != to && roots.is_none_or(|(ours, theirs)| ours == theirs)
     }
 
     /// Starts to enter a relative of `call`. The person stays in `call` until that has worked.
@@ -297,6 +309,10 @@ impl Peer {
         let off_hook = self.calls[at].membership.is_off_hook();
         let lead =
             self.calls[at].lead.take().filter(|it| off_hook || matches!(it, Lead::Redirect(_)));
+        let lead = lead.filter(|lead| match lead {
+            Lead::Redirect(ticket) | Lead::Merge(ticket) => self.may_lead(call, ticket.call()),
+            Lead::Regroup => true,
+        });
         match (lead, &self.calls[at].part) {
             (Some(Lead::Regroup), Part::Own { merge_after }) if now >= *merge_after => {
                 return self.regroup(now, call).is_ok();

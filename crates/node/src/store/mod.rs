@@ -1,5 +1,6 @@
 //! What a peer keeps on disk: one record for each call.
 
+mod archive;
 mod disk;
 mod ended;
 mod format;
@@ -51,6 +52,8 @@ pub enum Change {
     Save(CallId, Write),
     /// From [`crate::Action::Forget`].
     Forget(CallId, ViewNumber),
+    /// From [`crate::Action::Archive`].
+    Archive(CallId, crate::Pages),
     /// From [`crate::Action::Keep`].
     Keep(Vec<crate::Notice>),
 }
@@ -100,6 +103,8 @@ impl<D: Disk> Store<D> {
             if restored.is_none() {
                 self.set_aside(call);
                 lost.push(call);
+            } else {
+                self.restore_archive(peer, call);
             }
         }
         self.carry_over(peer, now, old);
@@ -154,7 +159,7 @@ impl<D: Disk> Store<D> {
         self.remove_superseded(call)?;
         let record = file_name(call, RECORD);
         let draft = disk::draft_of(&record);
-        for name in [&draft, &file_name(call, DAMAGED)] {
+        for name in [&draft, &file_name(call, DAMAGED), &file_name(call, archive::CHAIN)] {
             disk::remove_if_present(&mut self.disk, name)?;
         }
         if !self.disk.list()?.contains(&record) {

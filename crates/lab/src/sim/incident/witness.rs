@@ -69,7 +69,11 @@ impl Witness {
                 }
                 self.largest_record = self.largest_record.max(*bytes);
             }
-            Action::Forget(..) | Action::Groups(_) | Action::Keep(_) | Action::Ring(_) => {}
+            Action::Forget(..)
+            | Action::Groups(_)
+            | Action::Archive(..)
+            | Action::Keep(_)
+            | Action::Ring(_) => {}
         }
         true
     }

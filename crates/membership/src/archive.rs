@@ -1,0 +1,186 @@
+//! The long chain: every step that somebody far behind may still need, in encoded pages.
+//!
+//! A peer keeps what it has seen, which costs no traffic. It has a gap wherever it jumped, and
+//! lacks all that came before its first view, unless it is asked to be a keeper and fetches those.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use muster_link::{Digest, wire};
+
+use crate::history::{Certified, Chain, History};
+use crate::{View, ViewNumber};
+
+/// The most bytes of pages.
+const ARCHIVE_BYTES: usize = 8 * 1024 * 1024;
+/// A page ends once it has this many bytes of steps, or this many steps.
+const PAGE_BYTES: usize = 32 * 1024;
+const PAGE_VIEWS: usize = 128;
+
+#[derive(Default)]
+pub(crate) struct Archive {
+    /// By their first and last views. Each is an encoded [`Chain`] with its base. They may overlap.
+    pages: BTreeMap<(ViewNumber, ViewNumber), Vec<u8>>,
+    bytes: usize,
+    /// The page that ends at the newest view, and the bytes of its steps.
+    open: Option<(Chain, usize)>,
+    /// Nothing before this view is to be fetched: it is not needed, does not fit, or nobody has it.
+    pub floor: ViewNumber,
+    /// The view before the last one seen to cancel every ticket.
+    cancelled_at: ViewNumber,
+    /// Pages that the disk has yet to be given.
+    unwritten: Vec<(ViewNumber, ViewNumber)>,
+    /// How much the disk holds, pages that have since been dropped included.
+    written: usize,
+}
+
+/// More of a call's long chain, for a file of its own. Losing it costs only traffic.
+#[derive(Clone, Debug)]
+pub struct Pages {
+    /// Where in the file they go. At 0, they replace it.
+    pub offset: u64,
+    /// What goes there.
+    pub bytes: Vec<u8>,
+}
+
+impl Archive {
+    /// Goes on from the newest view of `history`, which does not follow from the last one here.
+    pub fn resume(&mut self, history: &History) {
+        self.add(&history.whole());
+        self.turn_page(history.view().clone());
+    }
+
+    /// Adds the step that made `next` out of the newest view.
+    pub fn push(&mut self, previous: &View, next: &Arc<View>, certified: Arc<Certified>) {
+        let Some((page, bytes)) = &mut self.open else { return };
+        *bytes += wire::encode(&certified).len();
+        page.steps.push(certified);
+        if !next.tickets.iter().any(|ticket| previous.tickets.contains(ticket)) {
+            self.cancelled_at = previous.number;
+        }
+        if *bytes >= PAGE_BYTES || page.steps.len() >= PAGE_VIEWS {
+            self.turn_page(next.clone());
+        }
+    }
+
+    /// Keeps a stretch that starts with its base.
+    pub fn add(&mut self, page: &Chain) {
+        let (first, last) = (page.after, page.last());
+        if first == last || self.held_since(last) <= first {
+            return;
+        }
+        let encoded = wire::encode(page);
+        self.bytes += encoded.len();
+        self.pages.insert((first, last), encoded);
+        self.unwritten.push((first, last));
+        while self.bytes > ARCHIVE_BYTES {
+            self.drop_oldest();
+        }
+    }
+
+    /// Takes back the pages of the file, up to the first that is damaged.
+    pub fn restore(&mut self, file: &[u8]) {
+        let (unwritten, mut rest) = (self.unwritten.len(), file);
+        while let Some((page, more)) = unframe(rest) {
+            self.add(&page);
+            rest = more;
+        }
+        self.unwritten.truncate(unwritten);
+        self.written = file.len() - rest.len();
+    }
+
+    /// Drops what neither a dropped member of `view` nor an open ticket can need, and what `recent`
+    /// no longer covers either.
+    pub fn trim(&mut self, view: &View, recent: ViewNumber) {
+        let dropped = view.absent.iter().filter(|gone| gone.dropped).map(|gone| gone.since);
+        let needed = dropped.fold(self.cancelled_at, Ord::min).min(recent);
+        while self.pages.first_key_value().is_some_and(|((_, last), _)| *last <= needed) {
+            self.drop_oldest();
+        }
+    }
+
+    /// The newest gap above the floor: the last view held before it, if any, and the first after it.
+    pub fn gap(&self) -> Option<(ViewNumber, ViewNumber)> {
+        let end = self.held_since(self.open.as_ref()?.0.after);
+        let before = self.pages.keys().map(|(_, last)| *last).filter(|last| *last < end).max();
+        (end > self.floor.max(ViewNumber(1))).then_some((before.unwrap_or_default(), end))
+    }
+
+    /// Up to `views` views from `first` on, as far as they are held without a gap.
+    pub fn read(&self, first: ViewNumber, views: u32) -> Option<History> {
+        let until = ViewNumber(first.0.saturating_add(views));
+        let mut history = History::replay(&self.page_from(first)?, first, until)?;
+        while let Some(page) = self.page_from(history.view().number)
+            && history.extend(&page, until)
+        {}
+        Some(history)
+    }
+
+    /// What one page holds of the views from `first` up to `last`, which it ends with.
+    pub fn read_back(&self, first: ViewNumber, last: ViewNumber) -> Option<Chain> {
+        let page = self.page_from(ViewNumber(last.0.checked_sub(1)?))?;
+        let length = PAGE_VIEWS as u32;
+        let first = first.max(page.after).max(ViewNumber(last.0.saturating_sub(length)));
+        Some(History::replay(&page, first, last)?.whole()).filter(|it| it.last() == last)
+    }
+
+    /// The next change to the file.
+    pub fn poll_write(&mut self) -> Option<Pages> {
+        if self.unwritten.is_empty() {
+            return None;
+        }
+        let unwritten = std::mem::take(&mut self.unwritten);
+        let afresh = self.written > 2 * self.bytes + 4 * PAGE_BYTES;
+        let due = self.pages.iter().filter(|(views, _)| afresh || unwritten.contains(views));
+        let bytes: Vec<_> = due.flat_map(|(_, page)| frame(page)).collect();
+        let offset = if afresh { 0 } else { self.written };
+        self.written = offset + bytes.len();
+        Some(Pages { offset: offset as u64, bytes })
+    }
+
+    fn turn_page(&mut self, base: Arc<View>) {
+        let fresh = Chain { after: base.number, base: Some(base), steps: Vec::new() };
+        if let Some((full, _)) = self.open.replace((fresh, 0)) {
+            self.add(&full);
+        }
+    }
+
+    fn drop_oldest(&mut self) {
+        if let Some(((_, last), page)) = self.pages.pop_first() {
+            self.bytes -= page.len();
+            self.floor = self.floor.max(last);
+        }
+    }
+
+    /// The first view from which closed pages lead to `number` without a gap.
+    fn held_since(&self, number: ViewNumber) -> ViewNumber {
+        let reach = |since: ViewNumber, &(first, last): &(ViewNumber, ViewNumber)| {
+            if last >= since { since.min(first) } else { since }
+        };
+        self.pages.keys().rev().fold(number, reach)
+    }
+
+    /// A page that has view `number`, and the step after it.
+    fn page_from(&self, number: ViewNumber) -> Option<Chain> {
+        let open = self.open.as_ref().map(|(page, _)| page);
+        let open = open.filter(|page| (page.after..page.last()).contains(&number)).cloned();
+        let mut closed =
+            self.pages.iter().filter(|((first, last), _)| (first..last).contains(&&number));
+        open.or_else(|| wire::decode(closed.next_back()?.1))
+    }
+}
+
+/// A page in the file: its length, its bytes and their hash.
+fn frame(page: &[u8]) -> Vec<u8> {
+    [&(page.len() as u32).to_le_bytes(), page, &checksum(page)].concat()
+}
+
+fn unframe(file: &[u8]) -> Option<(Chain, &[u8])> {
+    let (length, rest) = file.split_first_chunk()?;
+    let (page, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    Some((wire::decode(page)?, rest.strip_prefix(&checksum(page))?))
+}
+
+fn checksum(page: &[u8]) -> [u8; 32] {
+    Digest::of("muster chain page", serde_bytes::Bytes::new(page)).0
+}

@@ -1,0 +1,79 @@
+//! A view, told as its differences from an older one that the receiver has.
+
+use std::sync::Arc;
+
+use muster_consensus::{MAX_BARRED, MAX_DROPPED, MAX_LEFT, MAX_MEMBERS};
+use muster_link::DeviceId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Absentee, Content, Seat, View, ViewNumber};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Changes {
+    /// The older view.
+    pub since: ViewNumber,
+    /// The newer one, with its long lists left empty.
+    rest: Content,
+    seats: Vec<Run<Arc<Seat>>>,
+    absent: Vec<Run<Arc<Absentee>>>,
+    barred: Vec<Run<DeviceId>>,
+}
+
+/// A part of a list.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Run<T> {
+    Kept { start: usize, end: usize },
+    New(T),
+}
+
+impl Changes {
+    pub fn between(old: &View, new: &View) -> Self {
+        let (seats, absent, barred) = Default::default();
+        Self {
+            since: old.number,
+            rest: Content { seats, absent, barred, ..Content::clone(new) },
+            seats: runs(&old.seats, &new.seats),
+            absent: runs(&old.absent, &new.absent),
+            barred: runs(&old.barred, &new.barred),
+        }
+    }
+
+    /// The newer view's number.
+    pub fn number(&self) -> ViewNumber {
+        self.rest.number
+    }
+
+    /// What the newer view is said to be. Only votes on top of it can show that it is so.
+    pub fn apply(&self, old: &View) -> Option<View> {
+        Some(View::from(Content {
+            seats: join(&old.seats, &self.seats, MAX_MEMBERS)?,
+            absent: join(&old.absent, &self.absent, MAX_DROPPED + MAX_LEFT)?,
+            barred: Arc::new(join(&old.barred, &self.barred, MAX_BARRED)?),
+            ..self.rest.clone()
+        }))
+    }
+}
+
+fn runs<T: Clone + PartialEq>(old: &[T], new: &[T]) -> Vec<Run<T>> {
+    let mut runs = Vec::new();
+    for item in new {
+        match runs.last_mut() {
+            Some(Run::Kept { end, .. }) if old.get(*end) == Some(item) => *end += 1,
+            _ => runs.push(match old.iter().position(|kept| kept == item) {
+                Some(start) => Run::Kept { start, end: start + 1 },
+                None => Run::New(item.clone()),
+            }),
+        }
+    }
+    runs
+}
+
+fn join<T: Clone>(old: &[T], runs: &[Run<T>], limit: usize) -> Option<Vec<T>> {
+    runs.iter().try_fold(Vec::new(), |mut list, run| {
+        match run {
+            Run::Kept { start, end } => list.extend_from_slice(old.get(*start..*end)?),
+            Run::New(item) => list.push(item.clone()),
+        }
+        (list.len() <= limit).then_some(list)
+    })
+}

@@ -1,0 +1,132 @@
+//! The fewest bytes that take a laggard forward, and that it can verify.
+//!
+//! A peer may jump to a view that a majority of its own has built on. Once half of a list has gone
+//! nobody on it can speak for what came later, so a long way takes one jump for each turnover.
+
+use std::sync::Arc;
+
+use muster_link::wire;
+use serde::{Deserialize, Serialize};
+
+use super::{BLIND_STEPS, Certified, Chain, History};
+use crate::changes::Changes;
+use crate::endorsement::{endorsers, is_endorsed};
+use crate::limits::BATCH_BYTES;
+use crate::{View, ViewNumber};
+
+/// The most certificates that are gathered for one jump.
+const PROOF_STEPS: usize = 16;
+
+/// One part of the way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Leg {
+    Chain(Chain),
+    /// A later view, and steps on top of it.
+    Jump(Box<Changes>, Vec<Arc<Certified>>),
+}
+
+impl Leg {
+    /// The view that it leads to.
+    pub fn last(&self) -> ViewNumber {
+        match self {
+            Leg::Chain(chain) => chain.last(),
+            Leg::Jump(base, steps) => {
+                ViewNumber(base.number().0.saturating_add(steps.len() as u32))
+            }
+        }
+    }
+}
+
+impl History {
+    /// Takes a peer from `known` toward `until`, for about one batch of bytes. No jump passes over a
+    /// step from `needed` on. Empty if `known` is too far before this stretch.
+    pub fn plan(&self, known: &View, needed: Option<ViewNumber>, until: ViewNumber) -> Vec<Leg> {
+        let (mut legs, mut known, mut bytes) = (Vec::new(), known, 0);
+        let Some(end) = self.position(until) else { return legs };
+        while known.number < until && bytes < BATCH_BYTES {
+            let Some(leg) = self.leg(known, self.last_base(needed, end), end) else { break };
+            let Some(reached) = self.at(leg.last()) else { break };
+            (known, bytes) = (reached, bytes + wire::encode(&leg).len());
+            match (legs.last_mut(), leg) {
+                (Some(Leg::Chain(Chain { steps, .. }) | Leg::Jump(_, steps)), Leg::Chain(more)) => {
+                    steps.extend(more.steps)
+                }
+                (_, leg) => legs.push(leg),
+            }
+        }
+        legs
+    }
+
+    /// A whole view for a peer that believes us, or for one whose view we cannot look up and which
+    /// may find its majority in the steps that follow.
+    pub fn plan_whole(
+        &self,
+        believed: bool,
+        needed: Option<ViewNumber>,
+        until: ViewNumber,
+    ) -> Option<Chain> {
+        let end = self.position(until)?;
+        let proof = if believed { 0 } else { BLIND_STEPS };
+        let start = self.last_base(needed, end).min(end.saturating_sub(proof));
+        Some(self.chain(start, self.batch_end(start, end), true))
+    }
+
+    fn leg(&self, known: &View, last_base: usize, end: usize) -> Option<Leg> {
+        let at = self.position(known.number);
+        let jump = self.furthest_proof(known, at.unwrap_or(0), end).and_then(|(base, reach)| {
+            let base = base.min(last_base);
+            let changes = Changes::between(known, &self.entries[base].view);
+            // A jump is no use if the steps that it skips are shorter than what it must say.
+            let pays =
+                |at| at < base && self.bytes_between(at, base) > wire::encode(&changes).len();
+            (at.is_none_or(pays) && self.bytes_between(base, reach) < 2 * BATCH_BYTES)
+                .then(|| Leg::Jump(Box::new(changes), self.chain(base, reach, false).steps))
+        });
+        jump.or_else(|| Some(Leg::Chain(self.chain(at?, at? + 1, false))))
+    }
+
+    /// The last few steps after `start` whose voters are a majority of `known`: the positions of the
+    /// view before them, and of the view that they lead to.
+    fn furthest_proof(&self, known: &View, start: usize, end: usize) -> Option<(usize, usize)> {
+        let stays = |view: &View| {
+            let staying =
+                known.seats.iter().filter(|it| view.seat_of((it.device, it.incarnation)).is_some());
+            staying.count() >= known.majority()
+        };
+        // Seats only ever go, so the views that hold such a majority come first.
+        let able =
+            self.entries.partition_point(|it| it.view.number <= known.number || stays(&it.view));
+        let voters = |at: usize| {
+            let made_by = self.entries[at + 1].made_by.as_ref();
+            made_by.map_or(0, |it| endorsers(known, &self.entries[at].view, &it.certificate))
+        };
+        let mut window = std::collections::VecDeque::new();
+        for base in (start..able.min(end)).rev() {
+            window.truncate(PROOF_STEPS - 1);
+            window.push_front(voters(base));
+            let mut gathered = 0;
+            let enough = window.iter().position(|voters| {
+                gathered |= voters;
+                is_endorsed(known, gathered)
+            });
+            if let Some(steps) = enough {
+                return Some((base, base + steps + 1));
+            }
+        }
+        None
+    }
+
+    /// The last position from which steps lead through every view from `needed` on.
+    fn last_base(&self, needed: Option<ViewNumber>, end: usize) -> usize {
+        let before = |needed: ViewNumber| needed.0.saturating_sub(self.first().next().0) as usize;
+        needed.map_or(end, before).min(end)
+    }
+
+    fn batch_end(&self, start: usize, end: usize) -> usize {
+        (start..end).find(|at| self.bytes_between(start, *at) >= BATCH_BYTES).unwrap_or(end)
+    }
+
+    fn bytes_between(&self, start: usize, end: usize) -> usize {
+        self.entries.range(start..=end).skip(1).map(|entry| entry.bytes).sum()
+    }
+}

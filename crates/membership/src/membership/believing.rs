@@ -1,0 +1,149 @@
+//! Which views a peer believes: those that follow from one that it believes already.
+//!
+//! The first comes from whoever gave the ticket. No other word counts, however long nobody offers
+//! better, because whoever can cut a peer off could then choose who hears it.
+
+use std::sync::Arc;
+
+use muster_keys::Holder;
+use muster_link::Time;
+
+use super::Membership;
+use crate::endorsement::{endorsers, is_endorsed};
+use crate::history::{Certified, Chain, Leg};
+use crate::message::{Addresses, Message};
+use crate::{Ticket, Trace, View, ViewNumber};
+
+impl Membership {
+    /// Takes the answer to a fetch. With no legs, the sender has no chain for us.
+    pub(super) fn handle_legs(
+        &mut self,
+        now: Time,
+        sender: Holder,
+        legs: Vec<Leg>,
+        hints: Addresses,
+    ) {
+        let (have, last) = (self.number(), legs.last().map(Leg::last));
+        for leg in legs {
+            let chain = match leg {
+                Leg::Chain(chain) => chain,
+                Leg::Jump(changes, steps) => {
+                    let old = self.history.as_ref().and_then(|history| history.at(changes.since));
+                    let base = old.and_then(|old| changes.apply(old)).map(Arc::new);
+                    Chain { after: changes.number(), base, steps }
+                }
+            };
+            if !self.follow(now, sender, chain) {
+                break;
+            }
+        }
+        if self.number() == have && last.is_none_or(|last| last > have) {
+            self.handle_unproven(now, sender.1);
+        }
+        self.arrive(now, sender, have, last.unwrap_or_default(), hints);
+    }
+
+    /// Takes steps that come unasked.
+    pub(super) fn handle_chain(
+        &mut self,
+        now: Time,
+        sender: Holder,
+        chain: Chain,
+        hints: Addresses,
+    ) {
+        let (have, last) = (self.number(), chain.last());
+        if have < chain.after && chain.base.is_none() {
+            self.handle_sign(sender.1, last);
+            return self.park(now, sender, chain.after, Message::Chain(chain, hints));
+        }
+        self.follow(now, sender, chain);
+        self.arrive(now, sender, have, last, hints);
+    }
+
+    /// Makes `ticket`, which the person has given, a reason to believe a later view of a call that
+    /// we have one of already.
+    pub fn take_word_of(&mut self, ticket: &Ticket) {
+        if self.seeker.ticket() == Some(ticket)
+            && !std::mem::replace(&mut self.seeker.by_hand, true)
+        {
+            self.catch_up.forget_unproven();
+        }
+    }
+
+    /// The ticket whose issuer and view we would believe. One that only a peer has passed on serves a
+    /// newcomer, but never overrules a record.
+    pub(super) fn anchor(&self) -> Option<&Ticket> {
+        self.seeker.ticket().filter(|_| self.record.is_none() || self.seeker.by_hand)
+    }
+
+    /// Installs what can be verified of `chain`. False if that is not all of it.
+    fn follow(&mut self, now: Time, sender: Holder, chain: Chain) -> bool {
+        let last = chain.last();
+        let known = self.view().filter(|view| view.number >= chain.after).cloned();
+        let fits = |base: &Arc<View>| {
+            base.is_sound() && base.call() == self.call && base.number == chain.after
+        };
+        let Some(start) = known.clone().or(chain.base.filter(fits)) else { return false };
+        let mut views: Vec<(Arc<View>, Arc<Certified>)> = Vec::new();
+        let mut voters = 0;
+        for certified in chain.steps.into_iter().skip((start.number.0 - chain.after.0) as usize) {
+            let view = views.last().map_or(&start, |(view, _)| view);
+            let next = certified.step.apply(view);
+            let next = next.filter(|next| self.believes(&certified.certificate, view, next));
+            let Some(next) = next else { break };
+            voters |= self.view().map_or(0, |ours| endorsers(ours, view, &certified.certificate));
+            views.push((Arc::new(next), certified));
+        }
+        if known.is_none() {
+            if !self.may_jump(sender, &start, voters) {
+                return false;
+            }
+            self.rebase(now, start);
+        } else if views.len() > 1 {
+            self.trace(Trace::Rare("catch-up"));
+        }
+        for (next, certified) in views {
+            if !self.ended {
+                self.install(now, next, certified);
+            }
+        }
+        self.number() >= last && !self.ended
+    }
+
+    /// Whether to believe in `base`, which does not follow from our own view step by step. `voters`
+    /// are the seats of our view that have voted on top of it.
+    fn may_jump(&mut self, sender: Holder, base: &View, voters: u128) -> bool {
+        let given = self.anchor().is_some_and(|it| it.is_from(&sender.1) || it.names(base));
+        let Some(view) = self.view() else { return given };
+        let continues = base.charter == view.charter && base.barred.starts_with(&view.barred);
+        let endorsed = continues && is_endorsed(view, voters);
+        if endorsed {
+            self.trace(Trace::Rare("jump"));
+        }
+        endorsed || (continues && given)
+    }
+
+    /// Follows a chain that was meant to take us from view `had` to view `last`.
+    fn arrive(
+        &mut self,
+        now: Time,
+        sender: Holder,
+        had: ViewNumber,
+        last: ViewNumber,
+        hints: Addresses,
+    ) {
+        self.handle_sign(sender.1, last);
+        let Some(view) = self.view().cloned() else { return };
+        if view.number > had {
+            // Nothing more is on its way, unless this answers our fetch and keyings follow.
+            let keys_follow = view.seat_of(self.me).is_some() && self.catch_up.has_asked(&sender.1);
+            if self.presence.is_thin() && !keys_follow {
+                self.catch_up.hurry();
+            }
+            self.await_escort(now);
+            self.settle(now, &if view.number == last { hints } else { Vec::new() });
+        } else if view.number == last && view.seat(&sender.0).is_some() {
+            self.note_addresses(&view, &hints);
+        }
+    }
+}
