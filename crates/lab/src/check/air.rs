@@ -47,8 +47,6 @@ enum Kind {
     Restart,
     Resume,
     Heal,
-    /// Its disk has room again. This must complete, but is no sample.
-    Space,
 }
 
 /// The end of a wait.
@@ -74,7 +72,6 @@ impl Air {
             if let Some((_, began)) = open[who].take_if(|_| wait.kind == Kind::Join) {
                 give_up(case, who, began, findings);
             }
-            open[who].take_if(|(kind, _)| *kind == Kind::Space);
             if wait.kind == Kind::Join {
                 waited[who] = Spans::default();
             }
@@ -292,7 +289,6 @@ impl Kind {
             Kind::Restart => "restart",
             Kind::Resume => "resume",
             Kind::Heal => "heal",
-            Kind::Space => "return from a full disk",
         }
     }
 }
@@ -328,8 +324,7 @@ fn waits(case: &Case) -> Vec<Wait> {
                 () if was.joins != is.joins => Kind::Join,
                 () if was.life != is.life => Kind::Restart,
                 () if was.paused => Kind::Resume,
-                () if was.is_isolated() => Kind::Heal,
-                () => Kind::Space,
+                () => Kind::Heal,
             };
             current[who].last().inspect(|&&last| waits[last].until = from);
             if !goes_on {
@@ -415,7 +410,7 @@ fn sample(case: &Case, who: Who, kind: Kind, at: Micros, end: &Arrival, findings
     let micros = counted(case, who, at..end.at);
     // A wait that lay wholly in time that is left out measures nothing, and its 0 would flatter.
     let unmeasured = micros == 0 && !case.world.at(end.at).peers[who].served;
-    if at < case.script.started || kind == Kind::Space || unmeasured {
+    if at < case.script.started || unmeasured {
         return;
     }
     let mut detail = kind.name().to_string();

@@ -56,7 +56,7 @@ impl Changes<'_> {
         }
         let members = self.switches(view, at, true, |who| view.seats.contains_key(&who));
         let end = self.settled(view.at, &members);
-        let waited = |who: Who, window| world.time(window, |epoch| epoch.peers[who].served);
+        let waited = |who: Who, window| world.time(window, |epoch| epoch.peers[who].must_rekey());
         let times = members.iter().map(|&(who, done)| (waited(who, at..done.min(end)), who));
         let number = view.id.number;
         if let Some((micros, who)) = times.max() {
@@ -67,7 +67,7 @@ impl Changes<'_> {
             let window = self.covered_from(before, view, at)..done.min(end);
             let longest = self.between_faults(window).map(|stretch| {
                 let served = world.when(stretch.clone(), |epoch| {
-                    epoch.peers[who].served && epoch.healthy_ids.contains(&view.call)
+                    epoch.peers[who].must_rekey() && epoch.healthy_ids.contains(&view.call)
                 });
                 (served.without(&cast[who].rough).length(), stretch.start)
             });
@@ -138,7 +138,7 @@ impl Changes<'_> {
     fn settled(&self, from: Micros, members: &[(Who, Micros)]) -> Micros {
         let epochs = self.case.world.during(from..NEVER).iter().filter(|epoch| epoch.healthy);
         let mut ends = epochs.filter_map(|epoch| {
-            let served = members.iter().filter(|(who, _)| epoch.peers[*who].served);
+            let served = members.iter().filter(|(who, _)| epoch.peers[*who].must_rekey());
             let done = served.map(|(_, done)| *done).fold(epoch.span.start.max(from), Micros::max);
             (done < epoch.span.end).then_some(done)
         });
@@ -155,7 +155,10 @@ impl Changes<'_> {
         let voting =
             |epoch: &Epoch| if leaves { epoch.peers[who].connected } else { epoch.healthy };
         let switching = members.iter().map(|&(member, done)| {
-            (world.time(from..done.min(end), |epoch| epoch.peers[member].served), cast[member].peer)
+            (
+                world.time(from..done.min(end), |epoch| epoch.peers[member].must_rekey()),
+                cast[member].peer,
+            )
         });
         let (switching, last) =
             switching.max().map_or((0, None), |(time, peer)| (time, Some(peer)));

@@ -13,16 +13,23 @@ pub struct Keys<'a> {
     chain: &'a Chain,
     /// When it saved each view.
     saved: BTreeMap<(CallId, u32), Micros>,
+    /// When it first knew of each view while its disk was full, and so was excused from saving it.
+    unsaved: BTreeMap<(CallId, u32), Micros>,
     /// In order of view, each with the time of the last frame under that key or an older one.
     lanes: BTreeMap<CallId, Vec<(&'a Lane<'a>, Micros)>>,
 }
 
 impl<'a> Keys<'a> {
     pub fn new(witness: &'a Witness, chain: &'a Chain) -> Self {
-        let mut keys = Self { chain, saved: BTreeMap::new(), lanes: BTreeMap::new() };
+        let (saved, unsaved, lanes) = Default::default();
+        let (mut keys, full) = (Self { chain, saved, unsaved, lanes }, witness.part.full());
         for noted in &witness.notes {
             if let Note::Saved(id) = noted.note {
                 keys.saved.entry((noted.call, id.number)).or_insert(noted.at);
+            } else if let Some((id, full)) =
+                noted.note.committed().zip(full.within(noted.at..NEVER).next())
+            {
+                keys.unsaved.entry((noted.call, id.number)).or_insert(full.start.max(noted.at));
             }
         }
         let mut lanes: Vec<_> = witness.lanes.iter().collect();
@@ -35,7 +42,7 @@ impl<'a> Keys<'a> {
         keys
     }
 
-    /// When it had saved `view` or a later one, and had sent its last frame under an older key to
+    /// When it had saved `view` or a later one, if it could, and had sent its last frame under an older key to
     /// a device that `counts`. What it began to send only after `until` is left out.
     pub fn switched(
         &self,
@@ -44,8 +51,10 @@ impl<'a> Keys<'a> {
         counts: impl Fn(&DeviceId) -> bool,
     ) -> Micros {
         let (call, number) = (view.call, view.id.number);
-        let saved = self.saved.range((call, number)..=(call, u32::MAX)).next();
-        let mut done = saved.map_or(NEVER, |(_, at)| *at);
+        let first = |times: &BTreeMap<_, Micros>| {
+            times.range((call, number)..=(call, u32::MAX)).next().map_or(NEVER, |(_, at)| *at)
+        };
+        let mut done = first(&self.saved).min(first(&self.unsaved));
         let lanes = self.lanes.get(&call).map_or(&[][..], Vec::as_slice);
         let older = &lanes[..lanes.partition_point(|(lane, _)| lane.view < number)];
         for (lane, last_use) in older.iter().rev() {

@@ -112,6 +112,16 @@ impl<'a> Part<'a> {
         self.conditions.iter().map(|(at, ..)| *at)
     }
 
+    /// When its disk is full.
+    pub fn full(&self) -> Spans {
+        let settings = self.deeds.iter().filter_map(|(at, deed)| match deed {
+            Deed::Disk { full, .. } => Some((*at, *full)),
+            _ => None,
+        });
+        let ends = settings.clone().skip(1).map(|(at, _)| at).chain([NEVER]);
+        settings.zip(ends).filter(|((_, full), _)| *full).map(|((at, _), end)| at..end).collect()
+    }
+
     /// When the promise of time does not cover it.
     pub fn rough(&self) -> Spans {
         self.when(|link, sync_ms| {

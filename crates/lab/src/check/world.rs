@@ -161,9 +161,14 @@ impl State {
         self.runs() && !self.is_isolated()
     }
 
-    /// The scenario has it in the call, and has neither taken it away nor filled its disk.
+    /// The scenario has it in the call, and has not taken it away.
     pub fn is_present(&self) -> bool {
-        self.wanted && self.is_up() && !self.full
+        self.wanted && self.is_up()
+    }
+
+    /// Whether its change of keys is timed. That needs no room on its disk.
+    pub fn must_rekey(&self) -> bool {
+        self.served || self.connected && self.full
     }
 
     /// Whether the promise of progress holds for it.

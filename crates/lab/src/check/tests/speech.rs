@@ -1,10 +1,11 @@
-//! Muted arrivals, real silences and late drops, on small histories.
+//! Muted arrivals, real silences, late drops and full disks, on small histories.
 
-use muster_node::{Action, Transmit};
+use muster_node::{Action, Trace, Transmit};
 
 use super::promises::assert_holds;
 use super::story::{CALL, Change, Story, change};
 use crate::record::Deed;
+use crate::report::Promise;
 
 /// Peer 3 asks at 1,500 to join a call of three. It has saved its view at 2,070.
 fn muted_join(silent: &[usize], peer_2_is_told: u64) -> Story {
@@ -66,7 +67,7 @@ fn a_drop_that_got_a_vote_while_its_peer_was_away_is_late_and_not_false() {
         story.deed(1200, Deed::Pause(2));
         story.deed(2000, Deed::Resume(2));
         let drop = Change { dropped: vec![2], ..change(3500, &[0, 1], &[0, 1]) };
-        let vote = muster_node::Trace::VoteSaved(story.draft(&drop), Default::default());
+        let vote = Trace::VoteSaved(story.draft(&drop), Default::default());
         story.trace(voted, 0, vote);
         story.commit(drop);
         story.commit(change(3700, &[0, 1], &[0, 1, 2]));
@@ -74,4 +75,31 @@ fn a_drop_that_got_a_vote_while_its_peer_was_away_is_late_and_not_false() {
         (report.late_drops, report.false_evictions)
     };
     assert_eq!((counts(1900), counts(2100)), ((1, 0), (0, 1)));
+}
+
+#[test]
+fn a_member_with_a_full_disk_stays() {
+    let mut story = Story::new(3, 4000);
+    story.deed(1500, Deed::Disk { peer: 2, sync_ms: 0.0, full: true });
+    story.lost.push((2, 0, 2000..2600));
+    assert!(story.check().broke(Promise::Time));
+}
+
+#[test]
+fn a_member_has_changed_keys_once_it_has_saved_the_view_unless_its_disk_is_full() {
+    let rekey = |full| {
+        let mut story = Story::new(4, 4000);
+        story.silent = vec![0, 1, 2, 3];
+        story.log.calls[0].muted_arrivals = true;
+        story.deed(1500, Deed::Disk { peer: 2, sync_ms: 0.0, full });
+        story.deed(1900, Deed::Leave(3, 0));
+        // The votes are on disk at 2,020. Peer 2 is told at 2,300, and saves at 3,010.
+        let proof =
+            story.commit(Change { untold: vec![2], ..change(2000, &[0, 1, 3], &[0, 1, 2]) });
+        story.trace(2300, 2, Trace::Installed(story.last(), Some(proof.clone())));
+        story.deed(2900, Deed::Disk { peer: 2, sync_ms: 0.0, full: false });
+        story.install(3000, 2, &story.last(), Some(proof));
+        assert_holds(story).timed.rekey_ms.max
+    };
+    assert_eq!((rekey(false), rekey(true)), (Some(990.0), Some(280.0)));
 }
