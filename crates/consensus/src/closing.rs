@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use muster_link::{CallId, DeviceId, Digest, Identity, Signature};
+use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::step::forget_oldest;
@@ -61,10 +61,10 @@ pub enum Place {
 }
 
 /// What a signer can remember of the call.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Memory {
-    /// It has no record, and may have voted for anything.
-    Blank,
+    /// It has no record, and may have voted for anything before it became this incarnation.
+    Blank(Incarnation),
     /// It has a record, but has restarted or retired since it was seated.
     Record,
     /// It is the seated incarnation, and still votes.
@@ -104,10 +104,9 @@ impl Signer {
     ) -> Option<Signature> {
         let listed = closing.roll.iter().find(|entry| entry.seat.device == identity.device())?;
         // To retire turns a sure memory into a record, which the roll need not know yet.
-        let memory = |entry: &Entry| entry.memory.min(Memory::Record);
-        let is_true = (&listed.seat, listed.vote, memory(listed))
-            == (&now.seat, now.vote, memory(now))
-            && listed.memory >= now.memory
+        let has_retired = (listed.memory, now.memory) == (Memory::Sure, Memory::Record);
+        let is_true = (&listed.seat, listed.vote) == (&now.seat, now.vote)
+            && (listed.memory == now.memory || has_retired)
             && (listed.place == now.place || listed.place == Place::Withheld);
         (is_true && closing.is_valid(view)).then(|| {
             self.closed = self.closed.max(Some(view.number));
@@ -154,8 +153,12 @@ impl Closing {
         };
         // Every majority of such a list then has a member who would remember its part in a decision.
         let remembers = |list: &View| {
-            let blank = self.roll.iter().filter(|entry| entry.memory == Memory::Blank);
-            blank.filter(|entry| list.seat(&entry.seat.device).is_some()).count() < list.majority()
+            let has_forgotten = |entry: &&Entry| match (entry.memory, list.seat(&entry.seat.device))
+            {
+                (Memory::Blank(life), Some(seat)) => seat.incarnation != life,
+                _ => false,
+            };
+            self.roll.iter().filter(has_forgotten).count() < list.majority()
         };
         self.view == view.hash()
             && self.roll.iter().map(|entry| entry.seat.device).eq(Self::signers(view, &self.steps))
@@ -164,7 +167,7 @@ impl Closing {
             && unfinished.iter().chain([view]).all(remembers)
             && !is_quorum(view.seats.len(), self.roll[..view.seats.len()].iter().map(voice))
             && self.seats().all(|seat| may_stay(seat) && seat.since == ViewNumber(1))
-            && self.successor(view).is_none_or(|first| first.is_sound())
+            && self.successor(view).is_some_and(|first| first.is_sound())
     }
 
     /// Whom an unfinished vote would expel. Its step holds a majority's yes.
@@ -184,7 +187,7 @@ impl Closing {
         self.roll.iter().filter(|entry| entry.place == Place::Seated).map(|entry| &entry.seat)
     }
 
-    /// The successor's first view, unless nobody stays.
+    /// The successor's first view. Somebody must be seated.
     fn successor(&self, view: &View) -> Option<View> {
         let hash = self.hash();
         let call = CallId(*hash.0.first_chunk().expect("a digest is longer"));
@@ -217,26 +220,15 @@ impl Closing {
     }
 }
 
-/// What comes of a closing that everybody has signed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Closed {
-    /// The first view of the successor.
-    Into(Arc<View>),
-    /// Everybody had hung up.
-    ForGood,
-}
-
 impl Deed {
-    /// What becomes of the call, if this closes `view`.
-    pub fn verify(&self, view: &View) -> Option<Closed> {
+    /// The successor's first view, if this closes `view`.
+    pub fn verify(&self, view: &View) -> Option<View> {
         let (roll, hash) = (&self.closing.roll, self.closing.hash());
         let mut signed = roll.iter().zip(&self.signatures);
         (self.closing.is_valid(view)
             && roll.len() == self.signatures.len()
             && signed
                 .all(|(entry, signature)| Closing::is_signed(hash, &entry.seat.device, signature)))
-        .then(|| {
-            self.closing.successor(view).map_or(Closed::ForGood, |first| Closed::Into(first.into()))
-        })
+        .then(|| self.closing.successor(view))?
     }
 }

@@ -3,14 +3,15 @@
 
 use rand::seq::SliceRandom;
 
-use super::invent::{BadDisks, Draft, seconds};
+use super::invent::{Draft, seconds};
 use crate::scenario::Peers;
 
 pub(super) type Fault = fn(&mut Draft);
 
 /// Those that never make the call smaller than it began.
 pub(super) const STEADY: &[Fault] = &[guests, quick_restart, slow_disk, move_house, wrong_clock];
-pub(super) const BAD_DISKS: &[Fault] = &[bad_disk, bad_disk, bad_disk_at_a_moment];
+pub(super) const BAD_DISKS: &[Fault] =
+    &[bad_disk, bad_disk, bad_disk_at_a_moment, small_beginnings];
 pub(super) const ANYWHERE: &[Fault] = &[
     comings_and_goings,
     intruder,
@@ -101,14 +102,32 @@ fn bad_disk_at_a_moment(draft: &mut Draft) {
     draft.step(PATIENCE + 1, format_args!("do = 'restart', who = '{all}', only_dead = true"));
 }
 
+/// A few keep disks from when they were the whole call, and bring those back, cut off or not.
+fn small_beginnings(draft: &mut Draft) {
+    let few = draft.some(3);
+    let rest: Peers = (0..=draft.peers).filter(|&peer| !few.contains(peer)).collect();
+    let others: Peers = rest.iter().filter(|&peer| peer < draft.peers).collect();
+    if others.iter().next().is_none() {
+        return;
+    }
+    for (deed, who) in [("join", &few), ("leave", &others), ("join", &others)] {
+        if (deed, who) == ("join", &others) {
+            draft.step(0, format_args!("do = 'snapshot', who = '{few}'"));
+        }
+        draft.step(0, format_args!("do = '{deed}', call = 'ops', who = '{who}'"));
+        draft.now += draft.range(300..1_500);
+    }
+    if draft.chance(0.7) {
+        draft.step(0, format_args!("do = 'split', sides = ['{few}','{rest}']"));
+    }
+    draft.step(1, format_args!("do = 'restart', who = '{few}', disk = 'old'"));
+    heal_later(draft);
+}
+
+/// Any peers, up to all of them. An old disk is from the start, or from any snapshot since.
 fn bad_disk_of(draft: &mut Draft) -> (Peers, &'static str) {
-    let BadDisks::Of(peers) = &draft.bad_disks else {
-        return (draft.some(draft.members / 2 + 1), "empty");
-    };
-    let mut peers = peers.clone();
-    peers.shuffle(&mut draft.dice);
-    peers.truncate(draft.range(1..=peers.len()));
-    (peers.into_iter().collect(), draft.pick(&["old", "old", "empty"]))
+    let most = draft.pick(&[1, draft.members / 2 + 1, draft.peers]);
+    (draft.some(most), draft.pick(&["old", "old", "empty"]))
 }
 
 fn outage(draft: &mut Draft) {

@@ -9,11 +9,10 @@ use std::ops::Range;
 
 use rand::RngExt;
 use rand::distr::uniform::{SampleRange, SampleUniform};
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::IndexedRandom;
 
 use super::faults::{ANYWHERE, BAD_DISKS, DUELS, Fault, STEADY, turnover};
 use crate::dice::{self, Dice};
-use crate::record::PeerIndex;
 use crate::scenario::Peers;
 
 /// Sizes of call, with their weights. Most calls are small, and small calls are quick to play.
@@ -32,21 +31,11 @@ pub(super) struct Draft {
     pub peers: usize,
     /// Milliseconds into the scenario.
     pub now: u32,
-    pub bad_disks: BadDisks,
     /// The usual one-way delay, jitter and loss, as keys.
     pub usual_network: String,
     /// The time of the latest step.
     end: u32,
     text: String,
-}
-
-/// Which disks may come back bad. Voting by every member is safe unless more than half the disks
-/// are bad and some of those are old, so no scenario may come to that.
-pub(super) enum BadDisks {
-    /// Any, but only empty.
-    Empty,
-    /// Those of these peers, old or empty. They are never more than half of a view of two or more.
-    Of(Vec<PeerIndex>),
 }
 
 /// The scenario of `seed`, as TOML.
@@ -55,8 +44,7 @@ pub fn invent(seed: u64) -> String {
     let duels = dice::new(seed, "duels", 0).random_bool(0.15);
     let faults = draft.choose_faults(duels);
     draft.write_calls();
-    let may_shrink = draft.members >= 3 && matches!(draft.bad_disks, BadDisks::Empty);
-    if may_shrink && dice::new(seed, "turnover", 0).random_bool(0.1) {
+    if draft.members >= 3 && dice::new(seed, "turnover", 0).random_bool(0.1) {
         turnover(&mut draft);
     }
     for _ in 0..draft.range(3..16) {
@@ -85,7 +73,6 @@ impl Draft {
             members,
             peers: members + dice.random_range(1..4 + members / 4),
             now: 0,
-            bad_disks: BadDisks::Empty,
             usual_network: format!(
                 "delay_ms = {delay}, jitter_ms = {jitter}, loss_percent = {loss}"
             ),
@@ -96,16 +83,8 @@ impl Draft {
     }
 
     fn choose_faults(&mut self, duels: bool) -> Vec<Fault> {
-        let mut members: Vec<_> = (0..self.members).collect();
-        members.shuffle(&mut self.dice);
-        // A call that never shrinks can afford bad disks in nearly half of its seats.
-        if self.members >= 5 && self.chance(0.15) {
-            members.truncate((self.members - 1) / 2);
-            self.bad_disks = BadDisks::Of(members);
+        if self.chance(0.1) {
             return [STEADY, BAD_DISKS].concat();
-        }
-        if self.chance(0.5) {
-            self.bad_disks = BadDisks::Of(members[..1].to_vec());
         }
         if duels {
             return [DUELS, &[super::faults::comings_and_goings]].concat();
@@ -125,26 +104,11 @@ impl Draft {
         self.write(format_args!("media = {{ talk = '{talk}', talkers = 1, spurt_s = 1 }}"));
         self.write(format_args!("\n[[call]]\nname = 'ops'\nmembers = '0-{last}'"));
         if self.chance(0.08) {
-            let members = self.side_members();
+            let members = self.some(4);
             self.write(format_args!("\n[[call]]\nname = 'side'\nmembers = '{members}'"));
         }
-        if let BadDisks::Of(peers) = &self.bad_disks {
-            let peers: Peers = peers.iter().copied().collect();
-            self.step(0, format_args!("do = 'snapshot', who = '{peers}'"));
-        }
-    }
-
-    /// A second call is held to the same limit on bad disks as the first.
-    fn side_members(&mut self) -> Peers {
-        let drawn = self.some(4);
-        let BadDisks::Of(bad_disks) = &self.bad_disks else { return drawn };
-        let (bad, good): (Vec<_>, Vec<_>) = drawn.iter().partition(|peer| bad_disks.contains(peer));
-        if bad.len() <= good.len().max(1) {
-            return drawn;
-        }
-        let others =
-            (0..self.peers).filter(|peer| !bad_disks.contains(peer) && !good.contains(peer));
-        drawn.iter().chain(others.take(bad.len() - good.len())).collect()
+        let all = Peers::all(self.peers);
+        self.step(0, format_args!("do = 'snapshot', who = '{all}'"));
     }
 
     fn put_right(&mut self) {

@@ -8,7 +8,7 @@ mod gathering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use muster_consensus::{Closed, Closing, Deed, Entry, Memory, Place, Signer, Step, keying_digest};
+use muster_consensus::{Closing, Deed, Entry, Memory, Place, Signer, Step, keying_digest};
 use muster_keys::{Epoch, Holder, Keying};
 use muster_link::{DeviceId, Digest, Signature, Time};
 use serde::{Deserialize, Serialize};
@@ -120,13 +120,13 @@ impl Membership {
     }
 
     fn send_offer(&mut self, now: Time, view: &View, founder: DeviceId) {
-        let offer = Arc::new(self.offer(now, view));
+        let offer = Arc::new(self.offer(now, view, founder));
         self.send_close(now, &founder, Close::Offer(view.hash(), offer));
     }
 
-    fn offer(&mut self, now: Time, view: &View) -> Offer {
+    fn offer(&mut self, now: Time, view: &View, founder: DeviceId) -> Offer {
         let memory = match self.record {
-            None => Memory::Blank,
+            None => Memory::Blank(self.me.1),
             Some(_) if view.seat_of(self.me).is_some() && !self.has_closed() => Memory::Sure,
             Some(_) => Memory::Record,
         };
@@ -135,10 +135,12 @@ impl Membership {
             let key_package = heir.key.keyring.key_package();
             (Box::new(heir), key_package.into())
         });
+        // If all have hung up, one goes on to end the call as its last member.
+        let stays = self.intent.wants_in() || founder == self.me.0;
         let accepted = self.acceptor.accepted();
         let entry = Entry {
             seat: heir.first_seat(),
-            place: if self.intent.wants_in() { Place::Seated } else { Place::Left },
+            place: if stays { Place::Seated } else { Place::Left },
             memory,
             vote: accepted.map(|accepted| accepted.view),
         };
@@ -151,7 +153,7 @@ impl Membership {
         if !fits || self.closings.heir.is_none() || !self.defer_to(view, &founder) {
             return;
         }
-        let entry = self.offer(now, view).entry;
+        let entry = self.offer(now, view, founder).entry;
         let Some(signature) = self.closings.signer.sign(view, closing, &entry, &self.who.identity)
         else {
             return self.send_offer(now, view, founder);
@@ -164,20 +166,19 @@ impl Membership {
     fn handle_done(&mut self, now: Time, hash: Digest, signatures: Vec<Signature>) {
         let Some(signed) = self.closings.signed.values().find(|it| it.hash == hash) else { return };
         let deed = Deed { closing: signed.roll.closing.clone(), signatures };
-        let Some(closed) = deed.verify(&signed.view) else { return };
+        let Some(first) = deed.verify(&signed.view) else { return };
         let roll = signed.roll.clone();
         let founded = self.closings.gathering.take().and_then(|ours| ours.epoch_of(hash));
         self.closings.signed.clear();
         self.closings.done = Some((hash, deed.signatures));
         self.trace(Trace::Rare("closing"));
-        match closed {
-            Closed::Into(first) if first.barred.contains(&self.me.0) => self.end(Ending::Expelled),
-            Closed::Into(first) if first.seat(&self.me.0).is_some() => {
-                self.go_on(now, first, &roll, founded)
-            }
-            _ if !self.intent.wants_in() => self.end(Ending::Left),
-            // We go on knocking, and are led to the successor.
-            _ => {}
+        // Whoever has no seat, and wants one, goes on knocking and is led there.
+        if first.seat(&self.me.0).is_some() {
+            self.go_on(now, Arc::new(first), &roll, founded);
+        } else if first.barred.contains(&self.me.0) {
+            self.end(Ending::Expelled);
+        } else if !self.intent.wants_in() {
+            self.end(Ending::Left);
         }
     }
 

@@ -6,7 +6,7 @@ use muster_node::CallId;
 
 use super::{Epoch, State};
 use crate::check::certificate::{Count, Standing};
-use crate::check::chain::{Chain, Commit};
+use crate::check::chain::{Addition, Chain, Commit};
 use crate::check::script::{Script, is_dead};
 use crate::check::witness::{Cast, Noted, Who, Witness};
 use crate::check::{Micros, NEVER};
@@ -271,7 +271,7 @@ impl<'a> Builder<'a> {
         let notes = self.cast[who].notes_until(self.at).iter().rev();
         let knows =
             notes.take_while(|noted| noted.life == life).any(|noted| noted.call == view.call);
-        // A lone member that has restarted goes on only by regrouping, which a leaver does not.
+        // A lone member that has restarted and hung up just ends the call.
         let alone = view.view.seats.len() == 1;
         let absent = life > seat.life && !self.now.peers[who].wanted && (alone || !knows);
         (!released && !absent).then_some(standing)
@@ -289,7 +289,36 @@ impl<'a> Builder<'a> {
             count.add(standing, self.may_be_expelled(at, view, who, near))
         });
         let members = view.view.seats.len();
-        count.is_quorum(members) || count.can_close(members)
+        count.is_quorum(members) || (count.can_close(members) && self.has_newcomers(at, view, near))
+    }
+
+    /// Whether each list that a member of `view` remembers voting for could be closed as well. For
+    /// all that they can tell it was chosen, and went on without them.
+    fn has_newcomers(&self, at: Micros, view: &Commit, near: &[Who]) -> bool {
+        let restarts = |who: Who, since: Micros| {
+            self.cast[who].part.restarts.iter().filter(move |(born, _)| (since..=at).contains(born))
+        };
+        let votes = self.chain.additions.get(&view.id.hash).into_iter().flatten();
+        let last: BTreeMap<_, _> =
+            votes.filter(|it| it.at <= at).map(|it| (it.voter, it)).collect();
+        let kept =
+            |it: &&Addition| restarts(it.voter, it.at).all(|(_, disk)| *disk != DiskState::Empty);
+        last.into_values().filter(kept).all(|Addition { at: voted, list, .. }| {
+            let mut count = Count::default();
+            for &who in list.iter().filter(|who| near.binary_search(who).is_ok()) {
+                let ended = self.ended.get(&(who, view.call)).is_some_and(|ended| ended > voted);
+                let standing = match view.seats.contains_key(&who) {
+                    true => self.standing(view, who),
+                    false if !self.now.peers[who].wanted => None,
+                    false if ended || restarts(who, *voted).next().is_some() => {
+                        Some(Standing::Blank)
+                    }
+                    false => Some(Standing::Sure),
+                };
+                standing.inspect(|standing| count.add(*standing, false));
+            }
+            count.can_close(list.len())
+        })
     }
 
     /// Whether `near` hold a vote to bar `who` that may have won, for all that they can tell. They
