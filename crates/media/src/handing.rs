@@ -16,6 +16,8 @@ use crate::lanes::Lane;
 
 /// How long a handed key, or the key pair that we ask with, outlives its last use.
 const KEEP: Duration = ms(3_000);
+/// In a call this small handing a key over costs little, so nobody waits for it to come by itself.
+pub const SMALL_CALL: usize = 8;
 /// The most keys that are kept of one speaker.
 pub const KEYS_OF_ONE: usize = 4;
 

@@ -8,6 +8,7 @@ use muster_link::{DeviceId, Digest, Incarnation, Time, ms};
 use muster_membership::{View, ViewNumber};
 
 use crate::frame::{Header, KeyId, PERIOD};
+use crate::handing::SMALL_CALL;
 use crate::keychain::Keychain;
 use crate::media::{Context, MediaEvent};
 use crate::packet::{HOLD, Item};
@@ -22,8 +23,6 @@ const KEEP_EARLY: Duration = ms(2_000);
 const FORWARD_WITHIN: Duration = ms(60);
 /// A missing key usually comes within this time, and then no speaker need hand it over.
 const CATCH_UP: Duration = ms(90);
-/// In a call this small handing a key over costs the speakers little, so it is asked for at once.
-const SMALL_CALL: usize = 8;
 /// Whoever is more views behind than this has been away, and may need longer.
 const NEAR: u32 = 3;
 /// How often a speaker is told, and our owner too, that we are behind.

@@ -9,7 +9,7 @@ use muster_membership::{View, ViewNumber};
 
 use crate::flood::Witnesses;
 use crate::frame::{Frame, PERIOD};
-use crate::handing::KEYS_OF_ONE;
+use crate::handing::{KEYS_OF_ONE, SMALL_CALL};
 use crate::keychain::Keychain;
 use crate::listeners::Listeners;
 use crate::listening::Listening;
@@ -103,7 +103,7 @@ impl Speaking {
     pub fn flush(&mut self, cx: &mut Context, listening: &Listening) {
         let Some(&(since, _)) = self.waiting.first() else { return };
         let keyless = cx.keys.seated_in().is_some_and(|view| cx.lanes.of(view.number).is_none());
-        if keyless && cx.now - since < AWAIT_KEY {
+        if keyless && cx.now - since < AWAIT_KEY && cx.keys.members() > SMALL_CALL {
             return;
         }
         // Nobody misses a newcomer that has never had a key.

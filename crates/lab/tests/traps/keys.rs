@@ -50,6 +50,11 @@ fn hundreds_of_frames_that_come_before_their_view_trip_no_limit() {
     call.drop_datagrams(|_, to, bytes| to == 7 && bytes.len() > 220);
     churn_views(&mut call, 0, 1);
     call.advance(2_500);
+    assert!(call.view_number(7) < call.view_number(0) && call.hears(7, 0));
+    // Now not even a handed key does.
+    call.drop_datagrams(|_, to, bytes| to == 7 && bytes.len() > 135);
+    churn_views(&mut call, 0, 1);
+    call.advance(2_500);
     assert!(call.view_number(7) < call.view_number(0) && !call.hears(7, 0));
 
     call.drop_nothing().becomes_call_of("0-8", 1_500).listen().advance(12_000);
@@ -75,8 +80,11 @@ fn a_laggard_that_meets_only_a_newcomer_borrows_the_key() {
     churn_views(&mut call, 0, 3);
     call.make("5", "join").within(500, |call| call.view_number(5) > 0);
     // The newcomer has none of the commits before its own, and the two are no quorum.
-    call.split(&["0-2,4", "3,5"]).within(1_500, |call| call.all_hear("3,5"));
-    assert!(took_path(&mut call, "key borrowed"));
+    let mut borrowed = false;
+    call.split(&["0-2,4", "3,5"]).within(1_500, |call| {
+        borrowed |= took_path(call, "key borrowed");
+        borrowed && call.all_hear("3,5")
+    });
     assert!(call.listen().advance(5_000).longest_gap("3,5") <= UNNOTICED);
     call.heal().becomes_call_of("0-5", 1_000);
 }
@@ -102,4 +110,16 @@ fn a_mute_member_finds_the_one_who_hears_it_though_that_one_had_left() {
         call.step("do = 'join', who = '11-19', via = 0");
         call.within(900, |call| call.members(1).contains(&11));
     }
+}
+
+#[test]
+fn a_member_with_a_full_disk_is_heard_and_never_goes_back() {
+    let mut call = Incident::with_members(3);
+    call.step("do = 'disk', who = '2', full = true").listen();
+    call.make("3", "join").advance(4_000);
+    assert!(call.all_hear("0-3"));
+    assert!(call.longest_gap("0-2") <= UNNOTICED);
+    call.restart("2", "intact").step("do = 'disk', who = '2', full = false");
+    call.becomes_call_of("0-3", 2_000);
+    call.finish();
 }
