@@ -92,9 +92,11 @@ fn a_search_outlives_a_seed_that_runs_too_long_and_its_shares_add_up() {
     let first = [&["search", "--from=505", "--seeds=2", "--json", a][..], &limits].concat();
     let said = Lab::start(&first).ends_with(1);
     assert!(said.contains("seed 505: hang, 53 peers") && said.contains("--seed 505"), "{said}");
-    Lab::start(&["search", "--seeds=1", "--json", b]).ends_with(0);
+    Lab::start(&["search", "--seeds=3", "--share=1/3", "--json", b]).ends_with(0);
     let said = Lab::start(&["search", "--sum", a, b]).ends_with(1);
     assert!(said.starts_with("3 seeds") && said.contains("like seed 505"), "{said}");
+    assert!(said.contains("from seed 505 to 506") && said.contains("--seed 505"), "{said}");
+    Lab::start(&["search", "--sum", a, a]).ends_with(2);
 }
 
 #[test]

@@ -39,7 +39,7 @@ impl Search {
         let lock = || shared.lock().expect("a run panics only while the lock is free");
         let next = || {
             let (seeds, findings) = &mut *lock();
-            seeds.next().filter(|_| findings.failures.len() < self.max_failures)
+            (findings.failures.len() < self.max_failures).then(|| seeds.next())?
         };
         let work = || {
             while let Some(seed) = next() {
@@ -52,7 +52,10 @@ impl Search {
             }
         };
         thread::scope(|scope| (0..self.threads).for_each(|_| drop(scope.spawn(work))));
-        std::mem::take(&mut lock().1)
+        let (left, mut findings) = std::mem::take(&mut *lock());
+        findings.ranges.push(self.seeds.start..left.start);
+        findings.unplayed = left.end - left.start;
+        findings
     }
 }
 

@@ -2,5 +2,6 @@
 
 mod figures;
 mod promises;
+mod side_calls;
 mod speech;
 mod story;

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::num::NonZero;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -22,6 +23,9 @@ pub struct SearchArgs {
     /// The first seed
     #[arg(long, value_name = "N", default_value_t = 0)]
     from: u64,
+    /// Try only this share of those seeds, such as 3/16 on the third of 16 machines
+    #[arg(long, value_name = "K/N", value_parser = share, conflicts_with_all = ["seed", "sum"])]
+    share: Option<(u64, u64)>,
     /// Replay this one seed, and print its report
     #[arg(long, value_name = "N", conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
@@ -34,9 +38,9 @@ pub struct SearchArgs {
     /// How many seeds run at once [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<u16>>,
-    /// Stop after this many seeds have failed
-    #[arg(long, value_name = "N", default_value_t = NonZero::new(20).unwrap())]
-    max_failures: NonZero<usize>,
+    /// Stop after this many seeds have failed [default: 20, and no limit with --json]
+    #[arg(long, value_name = "N")]
+    max_failures: Option<NonZero<usize>>,
     /// Report a seed as hung once it has used this much processor time
     #[arg(long, value_name = "SECONDS", default_value_t = NonZero::new(120).unwrap())]
     hang_after: NonZero<u32>,
@@ -83,29 +87,34 @@ impl SearchArgs {
         // A file that cannot be written should not come to light after hours.
         self.save(&Findings::default())?;
         let cores = std::thread::available_parallelism()?.get();
+        let (share, shares) = self.share.unwrap_or((1, 1));
+        let edge = |share: u64| {
+            let seeds = u128::from(self.seeds) * u128::from(share) / u128::from(shares);
+            self.from.saturating_add(seeds as u64)
+        };
+        let usual_limit = if self.json.is_some() { usize::MAX } else { 20 };
         let search = Search {
-            seeds: self.from..self.from.saturating_add(self.seeds),
+            seeds: edge(share - 1)..edge(share),
             threads: self.threads.map_or(cores, |threads| threads.get().into()),
             max_peers: self.max_peers.unwrap_or(usize::MAX),
-            max_failures: self.max_failures.get(),
+            max_failures: self.max_failures.map_or(usual_limit, NonZero::get),
         };
         let sabotage = self.options.sabotage.map(|name| format!("--sabotage={name:?}"));
         let limit = format!("--hang-after={}", self.hang_after);
         let flags: Vec<_> = sabotage.iter().cloned().chain([limit]).collect();
-        let sabotage = sabotage.map(|flag| format!(" {flag}")).unwrap_or_default();
+        let for_replay = sabotage.map(|flag| format!(" {flag}")).unwrap_or_default();
         let began = Instant::now();
         let play = |seed| watchdog::play_apart(seed, &flags);
         let findings = search.run(play, |seed, Findings { seeds, views, failures, .. }| {
             if let Some(failure) = failures.get(&seed) {
                 println!("seed {seed}: {failure}");
-                println!("  replay: muster lab search --seed {seed}{sabotage} --timeline");
             }
             if seeds.is_multiple_of(PROGRESS_EVERY) {
                 eprintln!("{seeds} seeds, {views} views, {} failed", failures.len());
             }
         });
         println!("took {:.0} s on {} threads", began.elapsed().as_secs_f64(), search.threads);
-        Ok(findings)
+        Ok(Findings { flags: for_replay, ..findings })
     }
 
     fn save(&self, findings: &Findings) -> anyhow::Result<()> {
@@ -115,12 +124,26 @@ impl SearchArgs {
     }
 }
 
+fn share(text: &str) -> Result<(u64, u64), &'static str> {
+    let numbers = text.split_once('/').and_then(|(k, n)| Some((k.parse().ok()?, n.parse().ok()?)));
+    numbers.filter(|(k, n)| (1..=*n).contains(k)).ok_or("must be K/N, with K from 1 to N")
+}
+
 fn sum(files: &[PathBuf]) -> anyhow::Result<Findings> {
     let read = |file: &Path| anyhow::Ok(serde_json::from_slice::<Findings>(&fs::read(file)?)?);
     let mut sum = Findings::default();
     for file in files {
         let part = read(file).with_context(|| format!("cannot read {}", file.display()))?;
-        anyhow::ensure!(part.seeds > 0, "{} is of a search that did not finish", file.display());
+        let name = file.display();
+        anyhow::ensure!(!part.ranges.is_empty(), "{name} is of a search that did not finish");
+        let is_repeat = |new: &Range<u64>| {
+            sum.ranges.iter().any(|old| new.start < old.end && old.start < new.end)
+        };
+        anyhow::ensure!(
+            !part.ranges.iter().any(is_repeat),
+            "{name} repeats seeds of an earlier file"
+        );
+        sum.flags.clone_from(&part.flags);
         sum += part;
     }
     Ok(sum)
