@@ -1,9 +1,12 @@
 //! Telling people and calls apart by name, when names are whatever their owners chose.
 
+mod looks;
+
 use std::fmt::Display;
 
 use muster_node::{DeviceId, Name, View};
 
+use self::looks::Looks;
 use crate::failure::{Failure, Reason};
 use crate::report::Members;
 
@@ -30,9 +33,9 @@ pub fn label_among<'a>(
     device: &DeviceId,
 ) -> String {
     let name = name.as_str();
-    let namesakes = names.filter(|other| other.as_str().eq_ignore_ascii_case(name));
-    // A name that imitates a tag gets a tag of its own.
-    if namesakes.count() > 1 || name.contains('#') { tag(name, device) } else { name.to_owned() }
+    let looks = Looks::of(name);
+    let namesakes = names.filter(|other| Looks::of(other.as_str()).resembles(looks));
+    if looks.misleads || namesakes.count() > 1 { tag(name, device) } else { name.to_owned() }
 }
 
 pub fn members(view: &View) -> Members {
@@ -45,6 +48,26 @@ pub fn members(view: &View) -> Members {
         call: view.call().to_string(),
         call_name: view.charter.name.to_string(),
     }
+}
+
+/// Puts things in the order in which people look for their names: whatever the letter case and
+/// accents, and with TEAM-2 before TEAM-10.
+pub fn sort<T>(things: &mut Vec<T>, name: impl Fn(&T) -> &str) {
+    let mut keyed: Vec<_> = things.drain(..).map(|it| (Name::plain(name(&it)), it)).collect();
+    keyed.sort_by(|(one, _), (other, _)| alphanumeric_sort::compare_str(one, other));
+    things.extend(keyed.into_iter().map(|(_, thing)| thing));
+}
+
+/// Whom to ring for what was typed. Of a name and callsign as a list shows them, the callsign
+/// serves where the whole has a tag or is too long.
+pub fn to_ring(typed: &str) -> Result<Name, Failure> {
+    let typed = Vec::from_iter(typed.split_whitespace()).join(" ");
+    let whole = typed.parse::<Name>();
+    match typed.strip_suffix(')').and_then(|it| it.rsplit_once(" (")) {
+        Some((name, callsign)) if name.contains('#') || whole.is_err() => callsign.parse(),
+        _ => whole,
+    }
+    .map_err(|error| Reason::NotPossible.because(error))
 }
 
 /// The one candidate that `query` means: by tag or whole id, by name in any letter case, or by the
@@ -104,6 +127,19 @@ mod tests {
     fn a_name_that_imitates_an_id_does_not_shield_its_owner() {
         let people = [("Eve", "e5e5e5e5ff"), ("e5e5e5e5ff", "f6f6f6f6ff")];
         assert_eq!(find("member", "e5e5e5e5ff", &people).unwrap(), "e5e5e5e5ff");
+    }
+
+    #[test]
+    fn names_are_sorted_as_people_look_for_them() {
+        let mut names = vec!["TEAM-10", "Zoe", "team-2", "Åsa", "Bo"];
+        sort(&mut names, |name| name);
+        assert_eq!(names, ["Åsa", "Bo", "team-2", "TEAM-10", "Zoe"]);
+    }
+
+    #[test]
+    fn a_tagged_name_is_rung_by_its_callsign() {
+        assert_eq!(to_ring("Ann#a1a1a1a1  (MED-1)").unwrap().as_str(), "MED-1");
+        assert_eq!(to_ring("Sam  (Driver)").unwrap().as_str(), "Sam (Driver)");
     }
 
     #[test]

@@ -67,6 +67,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<News, Fai
         unchanged: cards.len() - new - changed.len(),
         changed,
         still_valid,
+        strays: roster::strays(&people),
         sheet: out.join(SHEET).display().to_string(),
     }))
 }

@@ -60,6 +60,8 @@ pub struct Enrolment {
     /// Who must be given their card again.
     pub changed: Vec<Holder>,
     pub still_valid: Vec<Leftover>,
+    /// Channels that may be slips of the pen.
+    pub strays: Vec<super::roster::Stray>,
     pub sheet: String,
 }
 
@@ -204,6 +206,9 @@ impl Display for Enrolment {
         if !still_valid.is_empty() {
             let advice = "These earlier cards still work, until `muster org revoke DEVICE`:";
             write!(f, "\n{advice}{}", lines(still_valid.iter()))?;
+        }
+        for super::roster::Stray { channel, callsign, resembles } in &self.strays {
+            write!(f, "\nOnly {callsign} is on {channel}. Is {resembles} meant?")?;
         }
         write!(f, "\nTo print them, open {sheet:?}. Each card is a secret.")
     }

@@ -1,18 +1,33 @@
 //! Reading a roster as spreadsheets save it. What could be read in two ways is refused by row.
 
+mod channels;
+
 use std::collections::HashMap;
 
 use csv::StringRecord;
-use muster_node::{Channel, MAX_CHANNELS, Name, Person};
+use muster_node::{Name, Person};
 use unicode_normalization::UnicodeNormalization;
+
+use self::channels::Known;
+pub use self::channels::{Stray, strays};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 const COLUMNS: [&str; 3] = ["name", "callsign", "channels"];
+/// What each of those is called, in letters alone and in the singular. The first that is there counts.
+const TITLES: [&[&str]; 3] = [
+    &["name", "fullname", "displayname", "membername", "volunteername", "respondername", "person"],
+    &["callsign", "radiocallsign", "tacticalcallsign"],
+    &["channel", "radiochannel", "channelname", "assignedchannel", "talkgroup"],
+];
+/// What the two halves of a name are called, where no column has the whole.
+const HALVES: [&[&str]; 2] =
+    [&["firstname", "givenname", "forename"], &["lastname", "familyname", "surname"]];
+/// What people write for nothing, in letters alone.
+const PLACEHOLDERS: [&str; 9] =
+    ["", "na", "none", "nil", "null", "tba", "tbc", "tbd", "unassigned"];
 /// How many rows may stand above the header.
 const MAX_TITLE_ROWS: usize = 50;
 const MAX_PEOPLE: usize = 100_000;
-/// How many bad rows one message names.
-const MAX_PROBLEMS: usize = 10;
 const SAVE_AS: &str = "save the roster as \"CSV UTF-8\" or \"Unicode text\"";
 
 /// The row that names the columns.
@@ -22,6 +37,8 @@ struct Header {
     width: usize,
     /// Where each of [`COLUMNS`] is.
     columns: [Vec<usize>; 3],
+    /// Where the rest of the name is, if that has two columns.
+    surname: Option<usize>,
 }
 
 /// Everybody on the roster, or what is wrong with it.
@@ -31,13 +48,19 @@ pub fn parse(text: &str) -> Result<Vec<Person>, String> {
         return Err(format!("this is not a CSV file: {SAVE_AS}"));
     }
     let header = Header::find(&text)?;
-    let (mut people, mut problems, mut first_use) = (Vec::new(), Vec::new(), HashMap::new());
-    for (row, cells) in rows(&text, header.delimiter).filter(|(row, _)| *row > header.row) {
-        // Sheets that were pasted together repeat their header.
-        if Header::of(header.delimiter, row, &cells).columns == header.columns {
-            continue;
-        }
-        let person = header.person(&cells).and_then(|person| {
+    let below = rows(&text, header.delimiter).filter(|(row, _)| *row > header.row);
+    // Sheets that were pasted together repeat their header.
+    let is_header =
+        |(row, cells): &(_, _)| Header::of(header.delimiter, *row, cells).columns == header.columns;
+    let rows: Vec<_> = below.filter(|row| !is_header(row)).take(MAX_PEOPLE + 1).collect();
+    if rows.len() > MAX_PEOPLE {
+        return Err(format!("a roster can have {MAX_PEOPLE} rows at most"));
+    }
+    let known = Known::new(rows.iter().filter_map(|(_, cells)| cells.get(header.columns[2][0])));
+    let (mut people, mut first_use) = (Vec::new(), HashMap::new());
+    let mut problems = HashMap::<String, Vec<usize>>::new();
+    for (row, cells) in rows {
+        let person = header.person(&cells, &known).and_then(|person| {
             match *first_use.entry(person.callsign.folded()).or_insert(row) {
                 first if first == row => Ok(person),
                 first => Err(format!("row {first} has the callsign \"{}\" too", person.callsign)),
@@ -45,20 +68,25 @@ pub fn parse(text: &str) -> Result<Vec<Person>, String> {
         });
         match person {
             Ok(person) => people.push(person),
-            Err(problem) => problems.push(format!("row {row}: {problem}")),
+            Err(problem) => problems.entry(problem).or_default().push(row),
         }
-        if people.len() + problems.len() > MAX_PEOPLE {
-            return Err(format!("a roster can have {MAX_PEOPLE} rows at most"));
-        }
-    }
-    if let Some(more) = problems.len().checked_sub(MAX_PROBLEMS).filter(|more| *more > 0) {
-        problems.splice(MAX_PROBLEMS.., [format!("and {more} more")]);
     }
     match problems.len() {
         0 if people.is_empty() => Err(format!("nobody is listed below row {}", header.row)),
         0 => Ok(people),
-        _ => Err(problems.join("\n  ")),
+        _ => Err(list(problems)),
     }
+}
+
+/// Every bad row, with those that have one cause on one line.
+fn list(problems: HashMap<String, Vec<usize>>) -> String {
+    let mut problems = Vec::from_iter(problems);
+    problems.sort_by_key(|(_, rows)| rows[0]);
+    let line = |(problem, rows): &(String, Vec<usize>)| {
+        let numbers = Vec::from_iter(rows.iter().map(usize::to_string)).join(", ");
+        format!("{} {numbers}: {problem}", if rows.len() == 1 { "row" } else { "rows" })
+    };
+    Vec::from_iter(problems.iter().map(line)).join("\n  ")
 }
 
 /// The rows that hold a letter or a digit, numbered as a spreadsheet numbers them.
@@ -101,19 +129,29 @@ impl Header {
 
     /// "Call sign", "CALLSIGN" and "Channel(s)" all name their columns.
     fn of(delimiter: u8, row: usize, cells: &StringRecord) -> Self {
-        let word = |cell: &str| {
-            let letters: String = cell.chars().filter(|c| c.is_alphanumeric()).collect();
-            letters.to_lowercase().trim_end_matches('s').to_owned()
+        let words: Vec<_> = cells.iter().map(letters).collect();
+        let find = |titles: &[&str]| {
+            let at = |title: &&str| {
+                Vec::from_iter(
+                    (0..words.len()).filter(|at| words[*at].trim_end_matches('s') == *title),
+                )
+            };
+            titles.iter().map(at).find(|at| !at.is_empty()).unwrap_or_default()
         };
-        let words: Vec<_> = cells.iter().map(word).collect();
-        let find = |name| (0..words.len()).filter(|at| words[*at] == word(name)).collect();
-        Self { delimiter, row, width: cells.len(), columns: COLUMNS.map(find) }
+        let (mut columns, [first, last]) = (TITLES.map(find), HALVES.map(find));
+        let surname = last.first().copied().filter(|_| columns[0].is_empty());
+        if surname.is_some() {
+            columns[0] = first;
+        }
+        Self { delimiter, row, width: cells.len(), columns, surname }
     }
 
-    fn person(&self, cells: &StringRecord) -> Result<Person, String> {
+    fn person(&self, cells: &StringRecord, known: &Known) -> Result<Person, String> {
         let delimiter = char::from(self.delimiter);
         let [name, callsign, channels] =
             self.columns.each_ref().map(|at| cells.get(at[0]).unwrap_or_default());
+        let surname = self.surname.and_then(|at| cells.get(at)).unwrap_or_default();
+        let name = &format!("{name} {surname}")[..];
         let ours = || [name, callsign, channels].into_iter();
         if ours().any(|cell| cell.contains(char::REPLACEMENT_CHARACTER)) {
             return Err(format!("a letter is in an older encoding: {SAVE_AS}"));
@@ -126,10 +164,13 @@ impl Header {
         if cells.iter().any(|cell| cell.lines().skip(1).any(is_a_row)) {
             return Err("a quote is opened and not closed".into());
         }
+        if callsign.contains(is_text) && is_placeholder(callsign) {
+            return Err(format!("{:?} is no callsign: give each person one", tidy(callsign)));
+        }
         Ok(Person {
             name: parse_name("name", name)?,
             callsign: parse_name("callsign", callsign)?,
-            channels: parse_channels(channels)?,
+            channels: known.parse(channels)?,
         })
     }
 }
@@ -140,28 +181,13 @@ fn parse_name(column: &str, cell: &str) -> Result<Name, String> {
     })
 }
 
-/// A channel's name is one word. Spaces part words too, unless they look like part of a name:
-/// "MED 1" and "MED 2" must not both open a channel MED.
-fn parse_channels(cell: &str) -> Result<Vec<Channel>, String> {
-    let parts: Vec<_> = cell.split([',', ';', '|', '\n']).map(tidy).collect();
-    let parts: Vec<_> = parts.iter().filter(|part| !part.is_empty()).collect();
-    let is_suffix = |word: &str| word.chars().filter(|c| c.is_alphabetic()).count() < 2;
-    let spaced = parts
-        .iter()
-        .find(|part| part.contains(' ') && (parts.len() > 1 || part.split(' ').any(is_suffix)));
-    if let Some(part) = spaced {
-        let fix = "a channel's name is one word, such as MED-1, and commas part several";
-        return Err(format!("{part:?} could be one channel or several: {fix}"));
-    }
-    let words = parts.iter().flat_map(|part| part.split(' '));
-    let parse = |word: &str| word.parse().map_err(|error| format!("channel {word:.40?}: {error}"));
-    let mut channels = words.map(parse).collect::<Result<Vec<Channel>, _>>()?;
-    channels.sort();
-    channels.dedup();
-    match channels.len() {
-        ..=MAX_CHANNELS => Ok(channels),
-        count => Err(format!("it has {count} channels, and a card holds {MAX_CHANNELS} at most")),
-    }
+fn is_placeholder(cell: &str) -> bool {
+    PLACEHOLDERS.contains(&&*letters(cell))
+}
+
+/// Its letters and digits, in lower case.
+fn letters(cell: &str) -> String {
+    cell.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 
 /// One spelling for all that look alike in a cell: composed letters, single plain spaces, and the

@@ -4,8 +4,11 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
 
-const MAX_BYTES: usize = 64;
+const MAX_CHARS: usize = 64;
+/// Three long words in an Indic script, whose letters and vowel signs take three bytes each.
+const MAX_BYTES: usize = 128;
 
 /// The name of a member or a call. It holds nothing that could steer a terminal or reorder the
 /// text around it, whether it was typed here or came from a peer.
@@ -20,7 +23,7 @@ pub enum NameError {
     #[error("a name cannot be empty")]
     Empty,
     /// Too long.
-    #[error("a name can be at most {MAX_BYTES} bytes long")]
+    #[error("a name can be at most {MAX_CHARS} characters and {MAX_BYTES} bytes long")]
     TooLong,
     /// A control character, a line break or a direction override.
     #[error("a name cannot contain the control character {0:?}")]
@@ -37,6 +40,27 @@ impl Name {
     pub fn folded(&self) -> String {
         self.0.to_uppercase()
     }
+
+    /// The words of `text` in lower case, with no accents or punctuation.
+    pub fn plain(text: &str) -> String {
+        let mut plain = String::new();
+        for letter in text.nfkd().flat_map(char::to_lowercase) {
+            match letter {
+                '\u{300}'..='\u{36f}' | '\'' | '\u{2019}' | '\u{200b}'..='\u{200d}' => {}
+                // Unicode does not take these apart.
+                'ø' => plain.push('o'),
+                'ł' => plain.push('l'),
+                'đ' => plain.push('d'),
+                'ı' => plain.push('i'),
+                'ς' => plain.push('σ'),
+                'æ' => plain.push_str("ae"),
+                'ß' => plain.push_str("ss"),
+                '\u{2010}'..='\u{2015}' => plain.push(' '),
+                _ => plain.push(if letter.is_ascii_punctuation() { ' ' } else { letter }),
+            }
+        }
+        Vec::from_iter(plain.split_whitespace()).join(" ")
+    }
 }
 
 impl FromStr for Name {
@@ -50,7 +74,9 @@ impl FromStr for Name {
         match text.chars().find(steers) {
             Some(c) => Err(NameError::Control(c)),
             None if text.is_empty() => Err(NameError::Empty),
-            None if text.len() > MAX_BYTES => Err(NameError::TooLong),
+            None if text.len() > MAX_BYTES || text.chars().count() > MAX_CHARS => {
+                Err(NameError::TooLong)
+            }
             None => Ok(Self(text.to_owned())),
         }
     }

@@ -3,6 +3,7 @@
 //! `docs/ringing.md` tells the story.
 
 mod lines;
+mod naming;
 mod phone;
 mod ring;
 mod search;

@@ -171,6 +171,21 @@ fn a_shared_name_rings_nobody_and_gives_the_callsigns() {
 }
 
 #[test]
+fn a_part_of_a_name_rings_the_one_person_whom_it_fits() {
+    let team = ["Ana Silva", "Bén Okafor", "Søren de la Cruz", "Ana Cruz"];
+    let typed = [(BEN, "okafor"), (BEN, "BEN"), (BEN, "Bén Okafor (MED-1)"), (BEN, "med 1")];
+    for (callee, typed) in typed.into_iter().chain([(2, "soren cruz"), (2, "de la"), (3, "Ana")]) {
+        let mut lan = Lan::of(&team, 0);
+        lan.ring(ANA, typed);
+        lan.within(3_000, |lan| lan.state(callee) == Some(&RingState::Ringing));
+        assert_eq!(lan.devices.iter().filter(|device| !device.rings.is_empty()).count(), 2);
+    }
+    let mut lan = Lan::of(&team, 0);
+    lan.ring(ANA, "Cruz");
+    lan.misses(ANA, Miss::Ambiguous(vec![name("MED-2"), name("MED-3")]), 3_000);
+}
+
+#[test]
 fn one_device_cannot_keep_another_ringing() {
     let mut lan = Lan::of(&TEAM, 0);
     for _ in 0..3 {

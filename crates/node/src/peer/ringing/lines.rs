@@ -7,9 +7,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_link::{
-    CallId, Incarnation, LinkEvent, Links, Name, Random, Role, Signature, Time, ms, wire,
-};
+use muster_link::{CallId, Incarnation, LinkEvent, Links, Random, Role, Signature, Time, ms, wire};
 use muster_membership::Ticket;
 use muster_org::{Card, Credential, Notices};
 use serde::{Deserialize, Serialize};
@@ -68,9 +66,9 @@ pub struct Line {
     ended: bool,
 }
 
-/// The gate that the devices of this name or callsign keep.
-pub fn gate(card: &Card, name: &Name) -> CallId {
-    let digest = card.secret().derive("muster doorbell", &name.folded());
+/// The gate that is kept by the devices with this handle.
+pub fn gate(card: &Card, handle: &str) -> CallId {
+    let digest = card.secret().derive("muster doorbell", &handle);
     CallId(*digest.0.first_chunk().expect("a digest is longer"))
 }
 
@@ -237,7 +235,7 @@ mod tests {
     use super::*;
 
     fn card(organisation: u8, callsign: &str) -> Card {
-        let name: Name = callsign.parse().unwrap();
+        let name: muster_link::Name = callsign.parse().unwrap();
         let person = Person { name: name.clone(), callsign: name.clone(), channels: Vec::new() };
         Authority::new(name, &[organisation; 32]).card(&person, 0)
     }

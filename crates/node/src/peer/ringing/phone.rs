@@ -8,6 +8,7 @@ use muster_org::{Card, Credential};
 
 use super::Direction::{self, Incoming, Outgoing};
 use super::lines::{Line, Lines, Word, gate};
+use super::naming::{Fit, fit, handles};
 use super::search::Search;
 use super::{Miss, Ring, RingError, RingId, RingState};
 use crate::{Action, Peer, Phase};
@@ -71,8 +72,12 @@ impl Phone {
 
     pub fn place(&mut self, now: Time, peer: &mut Peer, name: Name) -> Result<RingId, RingError> {
         match self.ring() {
-            _ if same(&self.card.credential().callsign, &name) => return Err(RingError::Yourself),
-            Some(Ring { direction: Incoming, who: Some(who), .. }) if fits(who, &name) => {
+            _ if fit(self.card.credential(), &name) == Some(Fit::Callsign) => {
+                return Err(RingError::Yourself);
+            }
+            Some(Ring { direction: Incoming, who: Some(who), .. })
+                if fit(who, &name) > Some(Fit::Part) =>
+            {
                 return self.answer(now, peer);
             }
             Some(_) => return Err(RingError::UnderWay),
@@ -142,17 +147,15 @@ impl Phone {
         let mut addresses = peer.neighbours().ranked().to_vec();
         addresses.retain(|address| lines.proven().all(|(line, _)| line.address != *address));
         for address in search.due(now, &addresses, peer.uplink()) {
-            lines.knock(now, gate(&self.card, &ring.name), address);
+            lines.knock(now, gate(&self.card, &Name::plain(ring.name.as_str())), address);
         }
         let me = self.card.credential().device;
-        let wanted = |(_, who): &(_, &Credential)| fits(who, &ring.name) && who.device != me;
-        let mut found: Vec<_> = lines.proven().filter(wanted).collect();
-        let by_callsign = found.iter().any(|(_, who)| same(&who.callsign, &ring.name));
+        let mut found: Vec<_> = lines.proven().filter(|(_, who)| who.device != me).collect();
+        let best = found.iter().filter_map(|(_, who)| fit(who, &ring.name)).max();
+        found.retain(|(_, who)| best.is_some() && fit(who, &ring.name) == best);
         let settled = search.is_thorough(now, &addresses)
             && lines.lines.iter().all(|line| line.who.is_some());
-        if by_callsign {
-            found.retain(|(_, who)| same(&who.callsign, &ring.name));
-        } else if now < *until && (found.is_empty() || !settled) {
+        if best != Some(Fit::Callsign) && now < *until && (found.is_empty() || !settled) {
             return;
         }
         found.sort_by_key(|(_, who)| (who.callsign.folded(), std::cmp::Reverse(who.issue)));
@@ -210,7 +213,7 @@ impl Phone {
             // Each rings the other, so both want the call. One answers for its person: the one that
             // has not rung yet, or else the lower device.
             Some(Current { ring, with: with @ (With::Nobody(_) | With::Callee(_)), .. })
-                if again || ring.who.is_none() && fits(&who, &ring.name) =>
+                if again || ring.who.is_none() && fit(&who, &ring.name) > Some(Fit::Part) =>
             {
                 if matches!(ring.state, RingState::Connecting(_)) {
                     Some(Miss::Cancelled)
@@ -340,17 +343,9 @@ impl Phone {
 
 fn doorbell(card: &Card, random: &mut Random) -> Lines {
     let mut lines = Lines::new(Incoming, card.clone(), random.fork());
-    let me = card.credential();
-    lines.links.set_gates(&[&me.callsign, &me.name].map(|name| gate(card, name)));
+    let handles = handles(card.credential());
+    lines.links.set_gates(&Vec::from_iter(handles.iter().map(|handle| gate(card, handle))));
     lines
-}
-
-fn fits(who: &Credential, name: &Name) -> bool {
-    same(&who.callsign, name) || same(&who.name, name)
-}
-
-fn same(one: &Name, other: &Name) -> bool {
-    one.folded() == other.folded()
 }
 
 fn title(caller: &Credential, callee: &Credential) -> Name {

@@ -1,0 +1,105 @@
+//! The channels' column of a roster. A wrong channel is silent: its people wait where nobody talks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use muster_node::{Channel, MAX_CHANNELS, Person};
+use serde::{Deserialize, Serialize};
+
+use super::{is_placeholder, tidy};
+
+const ONE_WORD: &str = "a channel's name is one word, such as MED-1, and commas part several";
+/// How many channels of one, with the same numbers, are each compared with all the others.
+const MAX_COMPARED: usize = 200;
+
+/// The words that some cell of the roster clearly gives as a channel, in upper case.
+pub struct Known(BTreeSet<String>);
+
+/// A channel that has one person, and nearly the name of another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stray {
+    pub channel: String,
+    pub callsign: String,
+    pub resembles: String,
+}
+
+impl Known {
+    pub fn new<'a>(cells: impl Iterator<Item = &'a str>) -> Self {
+        let words = cells.flat_map(parts).filter(|part| !part.contains(' '));
+        Self(words.map(|word| word.to_uppercase()).collect())
+    }
+
+    pub fn parse(&self, cell: &str) -> Result<Vec<Channel>, String> {
+        let parts = parts(cell);
+        if let Some(part) = parts.iter().find(|part| is_placeholder(part)) {
+            return Err(format!("{part:.40?} could be a channel or none: leave the cell empty"));
+        }
+        let is_unclear = |part: &&String| {
+            part.contains(['/', '&', '+'])
+                || part.contains(' ') && (parts.len() > 1 || !self.is_list(part))
+        };
+        if let Some(part) = parts.iter().find(is_unclear) {
+            return Err(format!("{part:.80?} could be one channel or several: {ONE_WORD}"));
+        }
+        let words = parts.iter().flat_map(|part| part.split(' '));
+        let parse = |word: &str| word.parse().map_err(|why| format!("channel {word:.40?}: {why}"));
+        let channels = words.map(parse).collect::<Result<BTreeSet<Channel>, _>>()?;
+        match channels.len() {
+            ..=MAX_CHANNELS => Ok(channels.into_iter().collect()),
+            count => {
+                Err(format!("it has {count} channels, and a card holds {MAX_CHANNELS} at most"))
+            }
+        }
+    }
+
+    /// Whether spaces part channels here, and not the words of one: each word is numbered, as MED-1
+    /// is, or is a channel elsewhere. One word among numbered ones can hardly be anything else.
+    fn is_list(&self, part: &str) -> bool {
+        let letters = |word: &str| word.chars().filter(|c| c.is_alphabetic()).count();
+        let is_numbered = |word: &str| word.contains(char::is_numeric) && letters(word) > 1;
+        let others: Vec<_> = part.split(' ').filter(|word| !is_numbered(word)).collect();
+        let is_clear = |word: &&str| others.len() == 1 || self.0.contains(&word.to_uppercase());
+        others.iter().all(|word| letters(word) > 1 && is_clear(word) && !is_placeholder(word))
+    }
+}
+
+fn parts(cell: &str) -> Vec<String> {
+    cell.split([',', ';', '|', '\n']).map(tidy).filter(|part| !part.is_empty()).collect()
+}
+
+/// The channels that are probably slips of the pen. MED-2 is no slip for MED-1, but MED1 is.
+pub fn strays(people: &[Person]) -> Vec<Stray> {
+    let mut members = BTreeMap::<String, Vec<&Person>>::new();
+    for person in people {
+        person
+            .channels
+            .iter()
+            .for_each(|it| members.entry(it.to_string()).or_default().push(person));
+    }
+    // Those that differ in their numbers are never compared.
+    let mut by_number = BTreeMap::<Vec<&str>, Vec<(&String, String, usize)>>::new();
+    for (channel, people) in &members {
+        let numbers = channel.split(|c: char| !c.is_numeric()).filter(|it| !it.is_empty());
+        let letters = channel.chars().filter(|c| c.is_alphabetic()).collect();
+        let group = by_number.entry(numbers.map(|it| it.trim_start_matches('0')).collect());
+        group.or_default().push((channel, letters, people.len()));
+    }
+    let mut strays = Vec::new();
+    for group in by_number.values() {
+        for (channel, letters, _) in group.iter().filter(|it| it.2 == 1).take(MAX_COMPARED) {
+            let slips = match letters.chars().count() {
+                ..3 => 0,
+                3..8 => 1,
+                _ => 2,
+            };
+            let near = group.iter().filter(|(other, like, _)| {
+                other != channel && strsim::osa_distance(letters, like) <= slips
+            });
+            strays.extend(near.max_by_key(|it| it.2).map(|(other, ..)| Stray {
+                channel: channel.to_string(),
+                callsign: members[*channel][0].callsign.to_string(),
+                resembles: other.to_string(),
+            }));
+        }
+    }
+    strays
+}
