@@ -14,6 +14,8 @@ share=$root/usr/share
 
 install -D --strip "$program" "$root/usr/bin/muster"
 install -Dm644 -t "$root/usr/lib/systemd/user" packaging/muster.service
+install -Dm644 -t "$share/applications" packaging/muster.desktop
+install -Dm644 web/icon.svg "$share/icons/hicolor/scalable/apps/muster.svg"
 install -Dm644 -t "$share/doc/muster" README.md
 install -Dm644 LICENSE-MIT "$share/doc/muster/copyright"
 gzip -9nc CHANGELOG.md >"$share/doc/muster/changelog.gz"

@@ -72,7 +72,7 @@ pub enum PeerCommand {
     },
     /// Ring one person of your organisation
     Ring {
-        /// A callsign or a whole name, in any letter case
+        /// A callsign, a name or part of one, in any letter case, with or without accents
         #[arg(required = true, value_name = "NAME")]
         whom: Vec<String>,
         #[command(flatten)]
@@ -125,7 +125,13 @@ pub enum PeerCommand {
     /// Follow what happens, until the peer stops
     Events(Common),
     /// Print the secret address of the running peer's page
-    Page(Common),
+    Page {
+        /// Open it in the browser instead
+        #[arg(long)]
+        open: bool,
+        #[command(flatten)]
+        common: Common,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -233,7 +239,7 @@ impl PeerCommand {
             Self::Answer(common)
             | Self::Decline(common)
             | Self::Events(common)
-            | Self::Page(common)
+            | Self::Page { common, .. }
             | Self::Via { common, .. } => common,
         }
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::report::SoundState;
 
 /// What to try when nobody answers.
-pub const NO_PATH: &str = "check that you are on a member's network, ask for a new ticket, or give \
+pub const NO_PATH: &str = "check that you are on a member's network, or ask for a new ticket. Or give \
     a member's address with --via. `muster doctor` tests the way";
 
 pub const SAME_VERSION: &str = "The two cannot talk until both have the same version.";

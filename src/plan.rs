@@ -5,7 +5,7 @@ use crate::destination::join_request;
 use crate::failure::{Failure, Reason};
 use crate::output::Output;
 use crate::session::{Dial, Order, Request};
-use crate::{control, process};
+use crate::{control, names, process, screen};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -24,7 +24,11 @@ impl PeerCommand {
         if matches!(self, Self::Call { .. } | Self::Join { .. } | Self::Ring { .. }) {
             output.leave_last_word();
         }
+        let opens_page = matches!(self, Self::Page { open: true, .. });
         let Plan { home, request, via, start } = self.plan()?;
+        if opens_page {
+            return screen::open_page_of(&home);
+        }
         if !via.is_empty() {
             // With no peer running, the one that is about to start takes them.
             let _ = control::converse(&home, &Request::Via(via), |_| Ok(()));
@@ -49,14 +53,12 @@ impl PeerCommand {
             }
             Self::Join { words, open, start } => (join_request(&home, &words, open)?, Some(start)),
             Self::Ring { whom, start } => {
-                let words = Vec::from_iter(whom.iter().flat_map(|word| word.split_whitespace()));
-                let name = words.join(" ").parse().map_err(|e| Reason::NotPossible.because(e))?;
-                (Request::Dial(Dial::Ring(name)), Some(start))
+                (Request::Dial(Dial::Ring(names::to_ring(&whom.join(" "))?)), Some(start))
             }
             Self::Answer(_) => (Request::Dial(Dial::Answer(None)), None),
             Self::Decline(_) => (Request::Dial(Dial::Decline(None)), None),
             Self::Events(_) => (Request::Events, None),
-            Self::Page(_) => (Request::Page, None),
+            Self::Page { .. } => (Request::Page, None),
             Self::Via { addresses, .. } => (Request::Via(addresses), None),
             Self::Status(named) => (Request::Status { call: Target::from(named).call }, None),
             Self::Invite { cancel: false, named } => order(named.into(), Order::Invite),

@@ -80,6 +80,7 @@ pub enum Report {
         #[serde(flatten)]
         why: Option<Failure>,
         call: String,
+        call_name: String,
     },
     /// A revoked device is in the call, and hears it until a majority has put it out.
     Overheard {
@@ -189,6 +190,8 @@ pub struct Question {
     pub motion: Proposal,
     pub name: String,
     pub device: String,
+    /// As the call's list shows that device, or tagged if it has no seat.
+    pub subject: String,
     pub yes: usize,
     pub no: usize,
     pub needed: usize,
@@ -243,6 +246,9 @@ pub struct CallState {
     pub writable: bool,
     /// Whether one person rang another, so that it ends when one of them hangs up.
     pub rung: bool,
+    /// Changes whenever the tickets given out so far are cancelled.
+    #[serde(skip)]
+    pub ticket_round: u32,
 }
 
 /// One channel of the card.
@@ -330,7 +336,7 @@ impl CallState {
 }
 
 impl Question {
-    pub fn new(call: CallId, poll: &Poll, me: DeviceId) -> Self {
+    pub fn new(call: CallId, poll: &Poll, me: DeviceId, subject: String) -> Self {
         Self {
             motion: match poll.motion {
                 Motion::Admit => Proposal::Admit,
@@ -338,6 +344,7 @@ impl Question {
             },
             name: poll.name.to_string(),
             device: poll.subject.to_string(),
+            subject,
             yes: poll.yes,
             no: poll.no,
             needed: poll.needed,

@@ -175,12 +175,12 @@ fn message(ring: &Ring) -> String {
         (Miss::Revoked, _) => "this device's card has been revoked: ask for a new one".into(),
         (Miss::Lost, _) => format!("lost contact with {who}: try again"),
         (Miss::Unreachable { asked: 0 }, _) => format!(
-            "cannot reach {who}: no other device is in sight. Check the network, or give their \
+            "cannot reach {who}: no other device is in sight. Check the network. Or give their \
              address with --via"
         ),
         (Miss::Unreachable { .. }, _) => format!(
-            "cannot reach {who}. Give the callsign or the whole name, and check that they run \
-             `muster up`. On another network, give their address with --via"
+            "cannot reach {who}. Check the name or the callsign, and that their device is on and \
+             runs Muster. On another network, give their address with --via"
         ),
         (Miss::Ambiguous(callsigns), _) => {
             let callsigns: Vec<_> = callsigns.iter().map(ToString::to_string).collect();

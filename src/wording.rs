@@ -17,8 +17,7 @@ use crate::ring_news::{MissedRing, RingNews};
 const MAX_NAMES: usize = 8;
 const OFFER: &str =
     "Another member has regrouped. `muster regroup` follows them into the new call.";
-const TURNED_AWAY: &str =
-    "has a cancelled ticket. If they belong here, send them a new one from `muster invite`.";
+const TURNED_AWAY: &str = "has a cancelled ticket. If they belong here, invite them again. `muster invite` gives a new one.";
 pub const UNWRITABLE: &str =
     "Cannot write to the home folder: is the disk full? This device takes no part in votes.";
 
@@ -202,7 +201,7 @@ fn standing(phase: Standing) -> &'static str {
 }
 
 fn question(poll: &Question) -> String {
-    let subject = tag(&poll.name, &poll.device);
+    let subject = &poll.subject;
     let verb = match poll.motion {
         Proposal::Admit => "admit",
         Proposal::Expel => "expel",
@@ -227,6 +226,14 @@ pub fn tally(poll: &Question) -> String {
 pub fn sentence(message: &str) -> String {
     let mut letters = message.chars();
     letters.next().into_iter().flat_map(char::to_uppercase).chain(letters).chain(['.']).collect()
+}
+
+/// `text` without the sentences that name a command or an option, for somebody who may have no
+/// keyboard. So such advice always has a sentence of its own, after what is the matter.
+pub fn without_commands(text: &str) -> String {
+    let names_one = |sentence: &str| sentence.contains("`muster ") || sentence.contains(" --");
+    let kept = text.split_inclusive(". ").enumerate().filter(|(at, it)| *at == 0 || !names_one(it));
+    String::from_iter(kept.map(|(_, sentence)| sentence)).trim_end().to_owned()
 }
 
 fn state(call: &CallState) -> String {

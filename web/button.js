@@ -19,7 +19,7 @@ export function wireButton(send) {
   function press() {
     if (held || talk.disabled) return;
     held = true;
-    send(state === "open" ? "mute" : "press");
+    send("press");
   }
 
   function release() {

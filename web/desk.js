@@ -1,4 +1,4 @@
-// What is not a call: the channels' tiles, ringing somebody, and a ring that is under way.
+// What is not a call: the channels' tiles, tickets, ringing somebody, and a ring that is under way.
 
 import { confirm, READING_MS, show } from "./dialogs.js";
 import { drawBanner, drawList, find, findAs, findButton, write } from "./draw.js";
@@ -7,6 +7,7 @@ import { drawBanner, drawList, find, findAs, findButton, write } from "./draw.js
 
 const dial = findAs(document, "#dial", HTMLDialogElement);
 const ringing = findAs(document, "#ringing", HTMLDialogElement);
+const entry = findAs(document, "#entry", HTMLDialogElement);
 const whom = findAs(dial, "input", HTMLInputElement);
 
 /** Which ring is up, and since when. */
@@ -15,7 +16,7 @@ let shown = { id: 0, since: 0 };
 /** @param {Desk | null} desk @param {Send} send */
 export function drawDesk(desk, send) {
   find(document, "#desk").hidden = desk === null;
-  if (!desk) return dial.close();
+  if (!desk) return;
   const name = (/** @type {Tile} */ tile) => tile.name;
   drawList(find(document, "#channels"), "channel", desk.channels, name, (button, tile) => {
     drawTile(button, tile, send);
@@ -25,7 +26,7 @@ export function drawDesk(desk, send) {
   write(find(opener, ".state"), missed ? `${missed} missed` : "One person");
   opener.dataset.mood = missed ? "doubtful" : "calm";
   opener.onclick = () => {
-    show(dial);
+    show(dial, (scene) => scene.desk);
     whom.select();
   };
   /** @param {string} name */
@@ -51,6 +52,22 @@ export function drawDesk(desk, send) {
   });
 }
 
+/** Calls by ticket, for somebody who stands by. @param {Send} send */
+export function wireTickets(send) {
+  const ticket = findAs(entry, "input", HTMLInputElement);
+  findButton(document, "#start").onclick = () => send("start");
+  findButton(document, "#enter").onclick = () => {
+    ticket.value = "";
+    show(entry, (scene) => !scene.ending);
+  };
+  findButton(entry, ".close").onclick = () => entry.close();
+  findAs(entry, "form", HTMLFormElement).onsubmit = (event) => {
+    event.preventDefault();
+    entry.close();
+    send({ ticket: ticket.value });
+  };
+}
+
 /** @param {HTMLElement} button @param {Tile} tile @param {Send} send */
 function drawTile(button, { name, mood, state, place, call, chosen, speaking }, send) {
   write(find(button, "bdi"), name);
@@ -62,12 +79,13 @@ function drawTile(button, { name, mood, state, place, call, chosen, speaking }, 
   button.onclick = () => {
     if (call === null) return send({ join: name });
     if (place === "in") return send({ choose: call });
-    confirm(
-      `${name} has no call yet`,
-      "If you open it, everybody in reach who waits for it joins you.",
-      { verb: "Stay out", act: () => send({ order: [call, "leave"] }) },
-      { verb: "Open", act: () => send({ open_channel: name }) },
-    );
+    confirm({
+      question: `${name} has no call yet`,
+      detail: "If you open it, everybody in reach who waits for it joins you.",
+      grave: { verb: "Stay out", act: () => send({ order: [call, "leave"] }) },
+      other: { verb: "Open", act: () => send({ open_channel: name }) },
+      applies: ({ desk }) => desk?.channels.some((it) => it.name === name && it.place === place),
+    });
   };
 }
 
@@ -77,7 +95,7 @@ function drawTile(button, { name, mood, state, place, call, chosen, speaking }, 
  * @param {Ring | null} ring @param {Send} send
  */
 export function drawRing(ring, send) {
-  if (!ring) return ringing.close();
+  if (!ring) return;
   const { id, answerable, refusal } = ring;
   drawBanner(find(ringing, ".banner"), ring);
   const [answer, decline] = [findButton(ringing, ".answer"), findButton(ringing, ".decline")];
@@ -89,6 +107,6 @@ export function drawRing(ring, send) {
   if (ringing.open && id === shown.id) return;
   shown = { id, since: performance.now() };
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();
-  show(ringing);
+  show(ringing, (scene) => scene.ring);
   ringing.focus();
 }

@@ -2,8 +2,10 @@
 
 import { drawList, find, findAs, findButton, write } from "./draw.js";
 
-/** @import { Call, Invitation } from "./scene.js" */
+/** @import { Call, Invitation, Scene } from "./scene.js" */
 /** @typedef {{verb: string, act: () => void}} Choice */
+
+/** @typedef {(scene: Scene) => unknown} Applies Whether a dialog still makes sense. */
 
 /** How long something new on the page ignores taps, which were meant for what was there before. */
 export const READING_MS = 700;
@@ -16,8 +18,8 @@ const [confirmation, invitation, safety] = [
 /** The call whose codes are up, as it was then. @type {Call | undefined} */
 let compared;
 
-/** Whether there was a call in the last scene. */
-let inCall = false;
+/** That of the dialog that is open. @type {Applies} */
+let applies = () => true;
 
 /** Where the keyboard goes back to. @type {Element | null} */
 let opener = null;
@@ -30,24 +32,28 @@ for (const dialog of document.querySelectorAll("dialog")) {
   addEventListener("keydown", ({ key }) => key === "Escape" && dialog.close());
 }
 
-/** Not as a modal, which would put the talk button out of reach. @param {HTMLDialogElement} dialog */
-export function show(dialog) {
+/**
+ * Not as a modal, which would put the talk button out of reach.
+ * @param {HTMLDialogElement} dialog @param {Applies} condition It closes when this fails.
+ */
+export function show(dialog, condition) {
   if (document.querySelector("dialog[open]")) return;
+  applies = condition;
   // After a tap, Space must talk again, and not press the same button.
   opener = document.querySelector("button:focus-visible") ?? find(document, "#talk");
   dialog.show();
 }
 
 /**
- * @param {string} question @param {string} detail
- * @param {Choice} grave What cannot be undone. @param {Choice} [other]
+ * `grave` is what cannot be undone.
+ * @param {{question: string, detail: string, grave: Choice, other?: Choice | undefined, applies: Applies}} asking
  */
-export function confirm(question, detail, grave, other) {
+export function confirm({ question, detail, grave, other, applies }) {
   write(find(confirmation, "h2"), question);
   write(find(confirmation, "p"), detail);
   offer(findButton(confirmation, ".danger"), grave);
   offer(findButton(confirmation, ".primary"), other);
-  show(confirmation);
+  show(confirmation, applies);
 }
 
 /** @param {HTMLButtonElement} button @param {Choice | undefined} choice */
@@ -61,8 +67,9 @@ function offer(button, choice) {
   }, READING_MS);
 }
 
-/** @param {Invitation} invitation */
-export function showInvitation({ ticket, modules }) {
+/** @param {Invitation} invitation @param {Call} call */
+export function showInvitation({ ticket, modules }, { id, ticket_round }) {
+  write(find(invitation, ".ticket"), ticket);
   const canvas = findAs(invitation, "canvas", HTMLCanvasElement);
   canvas.width = canvas.height = modules.length;
   const pixels = modules.flat().flatMap((dark) => (dark ? [0, 0, 0, 255] : [255, 255, 255, 255]));
@@ -75,10 +82,12 @@ export function showInvitation({ ticket, modules }) {
       () => write(copy, "Copied"),
       () => write(copy, "The browser will not copy"),
     );
-  show(invitation);
+  show(invitation, ({ calls }) =>
+    calls.some((call) => call.id === id && call.seated && call.ticket_round === ticket_round),
+  );
 }
 
-/** Whoever has scanned it may now be waiting for a vote that it covers. */
+/** Whoever has scanned it has now asked, and the vote needs the room. */
 export function hideInvitation() {
   invitation.close();
 }
@@ -96,15 +105,14 @@ export function showSafetyCodes(call) {
     write(find(row, "dd"), code);
   });
   find(safety, ".newer").hidden = true;
-  show(safety);
+  show(safety, ({ calls }) => calls.some(({ id, seated }) => id === call.id && seated));
 }
 
-/** Offers newer codes, and takes down what the end of a call has made void. @param {Call[]} calls */
-export function updateDialogs(calls) {
-  const call = calls.find(({ id }) => id === compared?.id);
-  if (inCall && calls.length === 0) for (const dialog of [confirmation, invitation]) dialog.close();
-  inCall = calls.length > 0;
-  if (!call) return safety.close();
+/** Takes down a dialog that no longer applies, and offers newer codes. @param {Scene} scene */
+export function updateDialogs(scene) {
+  if (!applies(scene)) for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+  const call = scene.calls.find(({ id }) => id === compared?.id);
+  if (!call) return;
   const newer = find(safety, ".newer");
   newer.hidden = call.safety_codes[0]?.view === compared?.safety_codes[0]?.view;
   newer.onclick = () => showSafetyCodes(call);

@@ -55,3 +55,8 @@ export function drawList(parent, template, items, key, draw) {
     if (parent.children[at] !== element) parent.insertBefore(element, parent.children[at] ?? null);
   });
 }
+
+/** @param {{id: string}} item */
+export function idOf(item) {
+  return item.id;
+}

@@ -1,7 +1,7 @@
 // Draws each scene that the peer sends, and sends back what the person does.
 
 import { wireButton } from "./button.js";
-import { drawDesk, drawRing } from "./desk.js";
+import { drawDesk, drawRing, wireTickets } from "./desk.js";
 import {
   confirm,
   hideInvitation,
@@ -10,27 +10,29 @@ import {
   showSafetyCodes,
   updateDialogs,
 } from "./dialogs.js";
-import { drawBanner, drawList, find, findButton, write } from "./draw.js";
+import { drawBanner, drawList, find, findButton, idOf, write } from "./draw.js";
 import { connect } from "./line.js";
+import { drawPeople } from "./people.js";
 import { Sound } from "./sound.js";
 
-/** @import { Ask, Banner, Call, Order, Person, Scene, Send, Word } from "./scene.js" */
+/** @import { Ask, Banner, Call, Order, Scene, Send, Word } from "./scene.js" */
 
 /** How long the reason for a failed act stays up. */
 const PROBLEM_MS = 8000;
 /** The peer repeats the scene every second. After this long, the last one cannot be trusted. */
 const STALE_MS = 4000;
+const NEW_PAGE = "For a new page, open Muster from this device's list of applications.";
 /** @type {Banner} */
 const LOST = {
   mood: "bad",
   headline: "Muster is not answering",
-  detail: "Nobody can hear you through this page. If Muster was restarted, use its new page.",
+  detail: "Nobody can hear you through this page.",
 };
 /** @type {Banner} */
 const NO_KEY = {
   mood: "doubtful",
   headline: "This address has no key",
-  detail: "The command “muster page” prints the whole address.",
+  detail: "It cannot show a call.",
 };
 
 // The secret leaves the address bar, where it could be read over a shoulder, but survives a reload.
@@ -50,6 +52,7 @@ const line = /^\w+\.\w+$/.test(secret) ? connect("/scene", secret, handle, () =>
 /** @type {Send} */
 const send = (act) => line?.send(JSON.stringify(act));
 const drawButton = wireButton(send);
+wireTickets(send);
 
 /** Unset while there is no peer. @type {Scene | undefined} */
 let scene;
@@ -58,8 +61,6 @@ let problemTimer = 0;
 let staleTimer = 0;
 /** Which questions are on the page, and since when. */
 let questions = { ids: "", since: 0 };
-/** The first one that waits for an answer. @type {Element | null | undefined} */
-let asked;
 
 if (!line) end(NO_KEY);
 document.addEventListener("visibilitychange", stayAwake);
@@ -68,7 +69,10 @@ document.addEventListener("visibilitychange", stayAwake);
 function handle(data) {
   /** @type {Word} */
   const word = JSON.parse(String(data));
-  if ("invitation" in word) return showInvitation(word.invitation);
+  if ("invitation" in word) {
+    const call = scene?.calls.find(({ id }) => id === word.invitation.call);
+    return call && showInvitation(word.invitation, call);
+  }
   if ("problem" in word) {
     clearTimeout(problemTimer);
     problemTimer = window.setTimeout(tellProblem, PROBLEM_MS, "");
@@ -96,8 +100,9 @@ function end(why) {
   clearTimeout(staleTimer);
   if (scene) sound.stop();
   scene = undefined;
+  const ending = { ...why, detail: `${why.detail} ${NEW_PAGE}` };
   const nothing = { me: "", desk: null, ring: null, standby: null, calls: [], sound: false };
-  draw({ ...nothing, button: { ...why, state: "useless" }, notices: [], ending: why });
+  draw({ ...nothing, button: { ...why, state: "useless" }, notices: [], ending });
 }
 
 /** @param {string} text */
@@ -112,9 +117,10 @@ function stayAwake() {
 }
 
 /** @param {Scene} scene */
-function draw({ me, button, desk, ring, standby, calls, notices, ending }) {
-  const chosen =
-    ending ?? ring ?? standby ?? (calls.find((call) => call.chosen) ?? calls[0])?.banner;
+function draw(scene) {
+  const { me, button, desk, ring, standby, calls, notices, ending } = scene;
+  const own = calls.find((call) => call.chosen) ?? calls[0];
+  const chosen = ending ?? ring ?? standby ?? own?.banner;
   document.title = chosen ? `${chosen.headline} · Muster` : "Muster";
   write(find(document, "#me"), me);
   find(document, "#controls").hidden = ending !== null;
@@ -122,35 +128,66 @@ function draw({ me, button, desk, ring, standby, calls, notices, ending }) {
     find(document, `#${id}`).hidden = banner === null;
     if (banner) drawBanner(find(document, `#${id}`), banner);
   }
+  find(document, "#tickets").hidden = standby === null;
+  drawStatus(own, calls);
   drawDesk(desk, send);
   drawButton(button);
   const texts = [...new Set([problem, ...notices])].filter(Boolean);
   drawList(find(document, "#notices"), "notice", texts, String, write);
-  const ids = calls.flatMap((call) => call.questions.map(idOf)).join();
-  if (ids !== questions.ids) questions = { ids, since: performance.now() };
+  drawQuestions(calls);
   drawList(find(document, "#calls"), "call", calls, idOf, (section, call) => {
-    drawCall(section, call, calls.length > 1);
+    drawCall(section, call, call === own, calls.length > 1);
   });
-  const asking = document.querySelector(".yes:not([hidden])")?.parentElement;
-  if (asking && asking !== asked) {
-    hideInvitation();
-    asking.scrollIntoView({ block: "nearest" });
-  }
-  asked = asking;
-  updateDialogs(calls);
+  updateDialogs(scene);
   drawRing(ring, send);
 }
 
-/** @param {HTMLElement} section @param {Call} call @param {boolean} several */
-function drawCall(section, call, several) {
+/**
+ * What no dialog covers and no list scrolls away: how the call that is talked on stands, and who
+ * speaks in any call.
+ * @param {Call | undefined} own @param {Call[]} calls
+ */
+function drawStatus(own, calls) {
+  const status = find(document, "#status");
+  status.hidden = !own;
+  if (!own) return;
+  drawBanner(find(status, ".banner"), own.banner);
+  write(find(status, "h2"), own.name);
+  const speakers = calls.flatMap((call) => {
+    const names = call.people.filter((person) => person.speaking).map(({ name }) => name);
+    return names.map((name) => (call === own ? name : `${name} on ${call.name}`));
+  });
+  const line = find(status, "#speakers");
+  line.classList.toggle("speaking", speakers.length > 0);
+  write(line, speakers.length ? `Speaking: ${speakers.join(", ")}` : "Nobody is speaking");
+}
+
+/** The votes of all calls, first those that wait for an answer. @param {Call[]} calls */
+function drawQuestions(calls) {
+  const all = calls.flatMap((call) => call.questions.map((ask) => ({ ...ask, call: call.id })));
+  all.sort((one, other) => Number(other.answerable) - Number(one.answerable));
+  const key = (/** @type {Ask & {call: string}} */ { call, id }) => call + id;
+  const ids = all.map(key).join();
+  if (ids !== questions.ids) {
+    questions = { ids, since: performance.now() };
+    find(document, "#questions").scrollTop = 0;
+    if (all[0]?.answerable) hideInvitation();
+  }
+  drawList(find(document, "#questions"), "question", all, key, drawQuestion);
+}
+
+/** @param {HTMLElement} section @param {Call} call @param {boolean} own @param {boolean} several */
+function drawCall(section, call, own, several) {
   const order = (/** @type {Order} */ order) => send({ order: [call.id, order] });
+  const later = (/** @type {Scene} */ { calls }) => calls.find(({ id }) => id === call.id);
   section.ariaLabel = call.name;
   section.hidden = call.folded;
+  find(section, ".title").hidden = !several;
   write(find(section, "h2"), call.name);
+  find(section, ".banner").hidden = own;
   drawBanner(find(section, ".banner"), call.banner);
 
   const choose = findButton(section, ".choose");
-  choose.hidden = !several;
   choose.ariaPressed = String(call.chosen);
   choose.onclick = () => send({ choose: call.id });
   write(choose, call.chosen ? "You talk here" : "Talk here");
@@ -158,9 +195,11 @@ function drawCall(section, call, several) {
   find(section, ".regroup").hidden = call.regroup === null;
   write(find(section, ".regroup p"), call.regroup ?? "");
   findButton(section, ".regroup button").onclick = () =>
-    confirm(`Regroup ${call.name}?`, call.regroup ?? "", {
-      verb: "Regroup",
-      act: () => order("regroup"),
+    confirm({
+      question: `Regroup ${call.name}?`,
+      detail: call.regroup ?? "",
+      grave: { verb: "Regroup", act: () => order("regroup") },
+      applies: (scene) => later(scene)?.regroup,
     });
 
   const [invite, safety] = [findButton(section, ".invite"), findButton(section, ".safety")];
@@ -170,22 +209,17 @@ function drawCall(section, call, several) {
   const [leave, { verb, detail }] = [findButton(section, ".leave"), call.leaving];
   write(leave, verb);
   leave.onclick = () =>
-    confirm(`${verb} ${call.name}?`, detail, { verb, act: () => order("leave") });
-
-  // A long list scrolls, so the speakers are named above it too.
-  const speakers = call.people.filter((person) => person.speaking).map(({ name }) => name);
-  const summary = speakers.length ? `Speaking: ${speakers.join(", ")}` : "Nobody is speaking";
-  write(find(section, ".speakers"), call.seated ? summary : "");
-  drawList(find(section, ".questions"), "question", call.questions, idOf, (card, ask) => {
-    drawQuestion(card, ask, order);
-  });
-  drawList(find(section, ".people"), "person", call.people, idOf, (item, person) => {
-    drawPerson(findButton(item, "button"), person, order);
-  });
+    confirm({
+      question: `${verb} ${call.name}?`,
+      detail,
+      grave: { verb, act: () => order("leave") },
+      applies: later,
+    });
+  drawPeople(section, call, send);
 }
 
-/** @param {HTMLElement} card @param {Ask} ask @param {(order: Order) => void} order */
-function drawQuestion(card, { id, question, tally, answerable }, order) {
+/** @param {HTMLElement} card @param {Ask & {call: string}} ask */
+function drawQuestion(card, { call, id, question, tally, answerable }) {
   card.ariaLabel = question;
   write(find(card, "strong"), question);
   write(find(card, "span"), tally);
@@ -193,31 +227,8 @@ function drawQuestion(card, { id, question, tally, answerable }, order) {
     const button = findButton(card, yes ? ".yes" : ".no");
     button.hidden = !answerable;
     button.onclick = () => {
-      if (performance.now() - questions.since > READING_MS) order({ vote: { yes, about: id } });
+      if (performance.now() - questions.since <= READING_MS) return;
+      send({ order: [call, { vote: { yes, about: id } }] });
     };
   }
-}
-
-/** @param {HTMLButtonElement} button @param {Person} person @param {(order: Order) => void} order */
-function drawPerson(button, { id, name, callsign, marks, me, speaking, away }, order) {
-  write(find(button, ".name"), name);
-  drawList(find(button, ".marks"), "mark", marks, String, (element, mark) => {
-    element.className = mark;
-    write(element, mark);
-  });
-  button.classList.toggle("speaking", speaking);
-  button.classList.toggle("away", away);
-  button.disabled = me;
-  const detail = "The members vote on an expulsion. An expelled device can never come back.";
-  const expel = { verb: "Expel", act: () => order({ expel: id }) };
-  button.onclick = () => {
-    if (callsign === null) return confirm(`Expel ${name}?`, detail, expel);
-    const ring = { verb: "Ring", act: () => send({ ring: callsign }) };
-    confirm(`Ring ${name}, or expel?`, detail, expel, ring);
-  };
-}
-
-/** @param {{id: string}} item */
-function idOf(item) {
-  return item.id;
 }

@@ -54,6 +54,7 @@ export interface Call {
   leaving: { verb: string; detail: string };
   folded: boolean;
   seated: boolean;
+  ticket_round: number;
   safety_codes: { view: number; code: string }[];
 }
 
@@ -75,6 +76,7 @@ export interface Ask {
 }
 
 export interface Invitation {
+  call: string;
   ticket: string;
   modules: boolean[][];
 }
@@ -89,6 +91,8 @@ export type Act =
   | "release"
   | "open"
   | "mute"
+  | "start"
+  | { ticket: string }
   | { choose: string }
   | { join: string }
   | { open_channel: string }
@@ -100,6 +104,7 @@ export type Send = (act: Act) => void;
 
 // TypeScript's libraries leave out the globals of an audio worklet.
 declare global {
+  const sampleRate: number;
   class AudioWorkletProcessor {
     readonly port: MessagePort;
   }

@@ -1,6 +1,5 @@
 // The browser's microphone and loudspeaker. The peer decides whether anybody hears the former.
 
-const RATE = 16000;
 const ASKING = "Allow the microphone, so that you can talk.";
 /** @type {Record<string, string>} */
 const CAUSES = {
@@ -10,7 +9,8 @@ const CAUSES = {
 };
 
 export class Sound {
-  #context = new AudioContext({ sampleRate: RATE, latencyHint: "interactive" });
+  /** At the browser's own rate, since some take a microphone at no other. The peer converts. */
+  #context = new AudioContext({ latencyHint: "interactive" });
   #secret;
   #onTrouble;
   /** @type {AudioWorkletNode | undefined} */

@@ -1,19 +1,20 @@
 // The audio thread. Each 10 ms from the microphone is traded for 10 ms to play.
 
-const BLOCK = 160;
+const BLOCK = Math.round(sampleRate / 100);
 /** Samples kept in hand at first, and at most, against a late answer. */
 const LEAST_SLACK = 2 * BLOCK;
 const MOST_SLACK = 12 * BLOCK;
 /** Two seconds of blocks. The slack that so many have not needed is given up. */
 const REVIEW = 200;
-/** A message starts with this many 16-bit words of the peer's time. */
+/** The 16-bit words of a stamp, and of all before the samples: see src/screen/page/carrier.rs. */
 const STAMP = 4;
+const HEAD = STAMP + 3;
 /** How many blocks the browser may hold between the microphone and this thread. */
-const IN_BROWSER = 4;
+const IN_BROWSER = 3;
 
 class Headset extends AudioWorkletProcessor {
-  /** A stamp from before any of the block was captured, and the block. */
-  captured = new Int16Array(STAMP + BLOCK);
+  /** The next message. Its stamp is from before any of its sound was captured. */
+  captured = new Int16Array(HEAD + BLOCK);
   /** The peer's time in its last answer. @type {Int16Array} */
   stamp = new Int16Array(STAMP);
   /** What that was as each of the last blocks began. @type {Int16Array[]} */
@@ -58,9 +59,10 @@ class Headset extends AudioWorkletProcessor {
     for (let at = 0; at < speaker.length; at++) {
       speaker[at] = (played[at] ?? 0) / 32768;
       const sample = Math.max(-1, Math.min(1, microphone?.[at] ?? 0));
-      this.captured[STAMP + this.filled++] = sample * 32767;
+      this.captured[HEAD + this.filled++] = sample * 32767;
       if (this.filled === BLOCK) {
-        this.worker?.postMessage(microphone ? this.captured.buffer : new ArrayBuffer(0));
+        this.captured.set([sampleRate & 0xffff, sampleRate >> 16, microphone ? 1 : 0], STAMP);
+        this.worker?.postMessage(this.captured.buffer);
         this.filled = 0;
         this.stamps.push(this.stamp);
         this.captured.set(this.stamps.shift() ?? []);

@@ -36,7 +36,7 @@ impl Button {
             Microphone::Stuck => (Switch::Muted, "Let go, then hold to talk"),
             Microphone::Pressed(_) => (Switch::Pressed, "Talking"),
             Microphone::Open => (Switch::Open, "Open microphone"),
-            Microphone::Unattended => (Switch::Unattended, "Sending from --mic"),
+            Microphone::Unattended => (Switch::Unattended, "Sending by itself"),
         };
         let (mood, detail) = match (state, heard) {
             _ if microphone == Microphone::Stuck => (Mood::Doubtful, "Muted".into()),
@@ -58,7 +58,7 @@ impl Button {
     }
 
     pub fn without_sound() -> Self {
-        Self::useless("No voice", "This peer was started with --audio")
+        Self::useless("No voice", "Muster was started without sound")
     }
 
     pub fn without_microphone() -> Self {

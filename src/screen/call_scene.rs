@@ -2,10 +2,10 @@
 
 use super::button::{Button, Switch};
 use super::scene::{Banner, Mood};
-use crate::names::tag;
+use crate::names::sort;
 use crate::report::{CallState, Proposal, Question, SafetyCode, Standing};
 use crate::session::Glance;
-use crate::wording::{self};
+use crate::wording::{self, without_commands};
 use muster_node::{CallId, Kind};
 use serde::Serialize;
 
@@ -16,7 +16,7 @@ pub struct CallScene {
     /// Whether the button talks on this call.
     pub chosen: bool,
     pub banner: Banner,
-    /// The members, then those who were lately dropped and can still be expelled.
+    /// The members, and those who were lately dropped and can still be expelled, by name.
     pub people: Vec<Person>,
     pub questions: Vec<Ask>,
     /// What regrouping would do, if it is possible.
@@ -28,6 +28,8 @@ pub struct CallScene {
     #[serde(skip)]
     pub wants_company: bool,
     pub seated: bool,
+    /// Changes whenever the tickets given out so far are cancelled.
+    pub ticket_round: u32,
     pub safety_codes: Vec<SafetyCode>,
 }
 
@@ -100,7 +102,7 @@ impl CallScene {
             chosen: Some(id) == chosen,
             banner: standing(state, voice),
             people: people(state, &glance.device, speaking, talking),
-            questions: state.polls.iter().map(ask).collect(),
+            questions: state.polls.iter().map(|poll| ask(poll, &title(state))).collect(),
             regroup,
             leaving: Leaving { verb, detail },
             folded: channel && aside && state.polls.is_empty() && regroup.is_none(),
@@ -108,6 +110,7 @@ impl CallScene {
                 && !state.rung
                 && state.view.members.len() + state.dropped.len() == 1,
             seated: state.view.number > 0,
+            ticket_round: state.ticket_round,
             safety_codes: state.safety_codes.clone(),
         }
     }
@@ -123,7 +126,8 @@ fn standing(call: &CallState, voice: Voice) -> Banner {
     const FROZEN: &str = "Nobody can join or be removed.";
     const ALONE: &str = "Nobody can hear you.";
     let (reached, count) = (call.in_touch.len(), call.view.members.len());
-    let why = call.refusal.as_ref().map(|why| format!("Waiting: {}.", why.message));
+    let why =
+        call.refusal.as_ref().map(|why| without_commands(&format!("Waiting: {}.", why.message)));
     let (mood, headline, detail) = match call.phase {
         Standing::Joining => {
             (Mood::Doubtful, "Asking to join".into(), why.unwrap_or("Nobody hears you yet.".into()))
@@ -205,15 +209,17 @@ fn people(call: &CallState, me: &str, speaking: Option<&[String]>, talking: bool
         away: true,
     };
     let members = view.members.iter().zip(&view.devices).zip(&view.kinds).map(member);
-    members.chain(call.dropped.iter().map(dropped)).collect()
+    let mut people = members.chain(call.dropped.iter().map(dropped)).collect();
+    sort(&mut people, |person: &Person| &person.name);
+    people
 }
 
-fn ask(poll: &Question) -> Ask {
-    let subject = tag(&poll.name, &poll.device);
+fn ask(poll: &Question, call: &str) -> Ask {
+    let subject = &poll.subject;
     let question = match poll.motion {
-        _ if poll.about_me => "The others are voting on expelling you".into(),
-        Proposal::Admit => format!("Let {subject} in?"),
-        Proposal::Expel => format!("Expel {subject}?"),
+        _ if poll.about_me => format!("The others are voting on expelling you from {call}"),
+        Proposal::Admit => format!("Let {subject} into {call}?"),
+        Proposal::Expel => format!("Expel {subject} from {call}?"),
     };
     let answerable = poll.mine.is_none() && !poll.about_me;
     Ask { id: poll.device.clone(), question, tally: wording::tally(poll), answerable }
@@ -249,6 +255,7 @@ mod tests {
             refusal: None,
             writable: true,
             rung: false,
+            ticket_round: 0,
         };
         let Banner { mood, headline, detail } = standing(&call, voice);
         (mood, format!("{headline}. {detail}"))

@@ -5,6 +5,7 @@ use serde::Serialize;
 
 use super::call_scene::{CallScene, Person};
 use super::scene::{Banner, Mood};
+use crate::names::sort;
 use crate::report::{ChannelState, Place};
 use crate::ring_news::{Progress, RingNews};
 use crate::session::Glance;
@@ -71,7 +72,8 @@ impl Desk {
         let missed = glance.missed.iter();
         let missed =
             missed.map(|ring| Missed { callsign: ring.callsign.clone(), text: ring.words() });
-        let channels = glance.channels.as_ref()?.iter().map(tile).collect();
+        let mut channels: Vec<Tile> = glance.channels.as_ref()?.iter().map(tile).collect();
+        sort(&mut channels, |tile| &tile.name);
         Some(Self { channels, missed: missed.collect() })
     }
 }
@@ -108,7 +110,7 @@ pub fn standby(desk: Option<&Desk>) -> Banner {
             "You can be rung. When a channel has a call, you join it muted. To open one, choose it."
         }
         Some(_) => "You can be rung.",
-        None => "This device has no card. Type “muster call”, or “muster join” and a ticket.",
+        None => "This device has no card, so it cannot be rung. It can be in calls by ticket.",
     };
     Banner::new(Mood::Calm, "Standing by", detail)
 }

@@ -9,7 +9,9 @@ mod page;
 mod scene;
 pub mod terminal;
 
+use std::ffi::OsStr;
 use std::fmt::Display;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -27,6 +29,7 @@ use crate::failure::{Failure, Reason};
 use crate::report::Report;
 use crate::session::{Dial, Order, Request, Session, Sink};
 use crate::sound::{Sound, lock};
+use crate::{control, names};
 
 /// How often a screen looks at the peer, besides after each act.
 const REFRESH: Duration = Duration::from_millis(100);
@@ -53,6 +56,10 @@ enum Act {
     /// Talk on the call with this id.
     Choose(String),
     Order(String, Order),
+    /// Start a call that people join by ticket.
+    Start,
+    /// Join with the ticket in this text.
+    Ticket(String),
     /// Wait for a call on this channel.
     Join(String),
     /// Start a call on this channel.
@@ -65,6 +72,7 @@ enum Act {
 /// A ticket, as text and as a QR code.
 #[derive(Serialize)]
 struct Invitation {
+    call: String,
     ticket: String,
     /// Rows of modules, true where dark, with the light margin that scanners need.
     modules: Vec<Vec<bool>>,
@@ -89,13 +97,8 @@ impl Screens {
 
     /// Has the desktop open the page.
     pub fn open_page(self: &Arc<Self>) -> Result<(), Failure> {
-        let trouble = |cause: &dyn Display| {
-            let advice = "`muster page` prints its address";
-            Reason::Other.because(format!("cannot open the page ({cause}): {advice}"))
-        };
-        let browser = page::browser().ok_or_else(|| trouble(&"there is no desktop"))?;
-        let launch = self.page()?.launch(&browser, &self.home);
-        launch.map_err(|error| trouble(&format_args!("{}: {error}", browser.display())))
+        let page = self.page()?;
+        with_browser(|browser| page.launch(browser, &self.home))
     }
 
     /// Shows why the session is over, and returns once the pages have been told.
@@ -162,6 +165,8 @@ impl Screens {
                 }
             }
             Act::Order(call, order) => return self.ask(Request::Order { call: Some(call), order }),
+            Act::Start => return self.ask(Request::Call { title: None, ask: false, new: true }),
+            Act::Ticket(text) => return self.ask(Request::Join(Some(parse(&text)?))),
             Act::Join(channel) => {
                 let channel = parse(&channel)?;
                 self.session.call(move |session, cx| session.stand_by(cx, &channel))??;
@@ -170,7 +175,7 @@ impl Screens {
                 return self
                     .ask(Request::Channel { channel: parse(&channel)?, opening: Opening::Alone });
             }
-            Act::Ring(name) => return self.ask(Request::Dial(Dial::Ring(parse(&name)?))),
+            Act::Ring(name) => return self.ask(Request::Dial(Dial::Ring(names::to_ring(&name)?))),
             Act::Dial(dial) => return self.ask(Request::Dial(dial)),
         }
         Ok(None)
@@ -187,10 +192,31 @@ impl Screens {
         let (sink, reports) = Sink::new();
         self.session.call(|session, cx| session.serve(cx, request, sink))??;
         match reports.try_recv().as_deref() {
-            Ok(Report::Ticket { ticket, .. }) => Invitation::new(ticket).map(Some),
+            Ok(Report::Ticket { ticket, call }) => Invitation::new(call, ticket).map(Some),
             _ => Ok(None),
         }
     }
+}
+
+/// Has this desktop open the page of the peer that runs on `home`.
+pub fn open_page_of(home: &Path) -> Result<(), Failure> {
+    let mut address = String::new();
+    control::converse(home, &Request::Page, |report| {
+        if let Report::Page { address: given } = report {
+            address = given.clone();
+        }
+        Ok(())
+    })?;
+    with_browser(|browser| page::start_browser(browser, home, &address).map(drop))
+}
+
+fn with_browser(open: impl FnOnce(&OsStr) -> io::Result<()>) -> Result<(), Failure> {
+    let trouble = |cause: &dyn Display| {
+        let advice = "`muster page` prints its address";
+        Reason::Other.because(format!("cannot open the page ({cause}). {advice}"))
+    };
+    let browser = page::browser().ok_or_else(|| trouble(&"there is no desktop"))?;
+    open(&browser).map_err(|error| trouble(&format_args!("{}: {error}", browser.display())))
 }
 
 fn parse<T: FromStr<Err: ToString>>(text: &str) -> Result<T, Failure> {
@@ -201,9 +227,9 @@ fn parse<T: FromStr<Err: ToString>>(text: &str) -> Result<T, Failure> {
 }
 
 impl Invitation {
-    fn new(ticket: &str) -> Result<Self, Failure> {
+    fn new(call: &str, ticket: &str) -> Result<Self, Failure> {
         // Tickets are read in any letter case.
         let modules = crate::qr::modules(&ticket.to_uppercase(), crate::qr::Medium::Screen)?;
-        Ok(Self { ticket: ticket.to_owned(), modules })
+        Ok(Self { call: call.to_owned(), ticket: ticket.to_owned(), modules })
     }
 }

@@ -7,9 +7,9 @@ use super::button::Button;
 use super::call_scene::{CallScene, title};
 use super::desk::{self, Desk, RingScene};
 use crate::failure::Failure;
-use crate::report::{CallState, Report};
+use crate::report::{CallState, Proposal, Report};
 use crate::session::Glance;
-use crate::wording::{self, sentence};
+use crate::wording::{self, sentence, without_commands};
 
 /// `web/scene.d.ts` gives the same types to the page.
 #[derive(Clone, PartialEq, Serialize)]
@@ -66,7 +66,7 @@ impl Scene {
         for (_, call) in &glance.calls {
             faults.extend(call.warnings().map(|warning| format!("{}: {warning}", title(call))));
         }
-        faults.extend(glance.news.iter().filter_map(|report| news(report)));
+        faults.extend(glance.news.iter().filter_map(|report| news(report, glance)));
         Self {
             me: glance.name.clone(),
             button,
@@ -75,14 +75,16 @@ impl Scene {
             desk,
             calls,
             sound: true,
-            notices: faults,
+            notices: faults.iter().map(|text| without_commands(text)).collect(),
             ending: None,
         }
     }
 
     pub fn ending(failure: Option<&Failure>) -> Self {
         let ending = match failure {
-            Some(why) => Banner::new(Mood::Bad, "Not in the call", sentence(&why.message)),
+            Some(why) => {
+                Banner::new(Mood::Bad, "Not in the call", without_commands(&sentence(&why.message)))
+            }
             None => Banner::new(Mood::Calm, "Hung up", "Your microphone is off."),
         };
         Self {
@@ -105,9 +107,23 @@ impl Banner {
     }
 }
 
-fn news(report: &Report) -> Option<String> {
+/// It names people and calls as the lists do.
+fn news(report: &Report, glance: &Glance) -> Option<String> {
     match report {
-        Report::Ended { why: Some(why), .. } => Some(format!("Out of a call: {}.", why.message)),
+        Report::Ended { why: Some(why), call_name, .. } => {
+            let call = if call_name.is_empty() { "a call" } else { call_name };
+            Some(format!("Out of {call}: {}.", why.message))
+        }
+        Report::Poll(poll) => {
+            let call = glance.calls.iter().find(|(_, call)| call.view.call == poll.call)?;
+            let (who, call) = (&poll.subject, title(&call.1));
+            let motion = match poll.motion {
+                Proposal::Admit => format!("let {who} into {call}"),
+                Proposal::Expel => format!("expel {who} from {call}"),
+            };
+            let outcome = if poll.carried? { "is carried" } else { "has failed" };
+            Some(format!("The vote to {motion} {outcome}."))
+        }
         _ => wording::Narrator::default().tell(report),
     }
 }

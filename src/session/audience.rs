@@ -114,8 +114,9 @@ impl Audience {
     }
 
     /// Says that a call is over. Whoever waited for anything else has waited in vain.
-    pub fn end(&mut self, call: CallId, how: Parting, failure: Option<&Failure>) {
-        self.tell(call, Report::Ended { how, why: failure.cloned(), call: call.to_string() });
+    pub fn end(&mut self, call: CallId, name: &str, how: Parting, failure: Option<&Failure>) {
+        let (why, call_name) = (failure.cloned(), name.to_owned());
+        self.tell(call, Report::Ended { how, why, call: call.to_string(), call_name });
         let hung_up = Reason::NotPossible.because("this peer has hung up");
         self.fail(|waiter| waiter.call == call, failure.unwrap_or(&hung_up));
     }

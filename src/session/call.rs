@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_node::{
-    CallId, CallStatus, Channel, Context, DeviceId, Name, Phase, Refusal, Time, View,
+    CallId, CallStatus, Channel, Context, DeviceId, Name, Phase, Poll, Refusal, Time, View,
 };
 
 use super::hearing::Hearing;
@@ -39,6 +39,8 @@ pub struct Call {
     pub invites: bool,
     /// Whether a ticket is to be printed as soon as there is one.
     pub owes_ticket: bool,
+    /// How often the tickets have changed.
+    pub ticket_round: u32,
     /// Whether sound that has no button, a file's or synthetic, is kept out of it.
     pub muted: bool,
     /// The call that it has moved to, and that its last frames count towards.
@@ -74,6 +76,7 @@ impl Call {
             overheard_by: Vec::new(),
             invites: false,
             owes_ticket: false,
+            ticket_round: 0,
             muted: false,
             successor: None,
         }
@@ -113,8 +116,9 @@ impl Call {
     pub fn install(&mut self, view: Arc<View>) {
         // A ticket is a secret, and neither a channel nor a ring needs one.
         self.invites |= view.charter.channel.is_none() && !view.charter.rung;
-        self.owes_ticket |=
-            self.invites && self.view.as_ref().is_none_or(|old| old.tickets != view.tickets);
+        let renewed = self.view.as_ref().is_none_or(|old| old.tickets != view.tickets);
+        self.owes_ticket |= self.invites && renewed;
+        self.ticket_round += u32::from(renewed);
         if self.is_shown() || self.stage == Stage::Spare && view.seats.len() > 1 {
             self.stage = Stage::Wanted;
         }
@@ -132,6 +136,15 @@ impl Call {
             _ => Duration::ZERO,
         };
         status.refusal.filter(|_| now - since >= patience)
+    }
+
+    pub fn question(&self, cx: &Context, id: CallId, poll: &Poll, me: DeviceId) -> Question {
+        let subject = match self.view.as_deref().filter(|view| view.seat(&poll.subject).is_some()) {
+            Some(view) => Vetting::new(cx.peer, id)
+                .title(&label(view, &poll.subject), &poll.subject.to_string()),
+            None => names::tag(&poll.name, poll.subject),
+        };
+        Question::new(id, poll, me, subject)
     }
 
     pub fn state(&self, cx: &Context, status: &CallStatus, me: DeviceId) -> CallState {
@@ -157,11 +170,16 @@ impl Call {
             playing: self.hearing.playing(cx.now),
             heard_by: status.heard_by,
             safety_codes: view.map(|_| self.milestones.codes()).unwrap_or_default(),
-            polls: status.polls.iter().map(|poll| Question::new(status.call, poll, me)).collect(),
+            polls: status
+                .polls
+                .iter()
+                .map(|poll| self.question(cx, status.call, poll, me))
+                .collect(),
             regroup_offer: status.regroup_offer.map(|call| call.to_string()),
             refusal: status.refusal.map(|refusal| self.explain(refusal)),
             writable: status.writable,
             rung: self.rung,
+            ticket_round: self.ticket_round,
         }
     }
 }

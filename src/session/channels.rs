@@ -46,8 +46,8 @@ impl Call {
         let open = format!("`muster join {channel} --open`");
         failure.message = match refusal {
             Refusal::NoCall => format!(
-                "nobody within reach is on {channel}. Its call opens when somebody else joins, or \
-                 now with {open}. If others are on it already, give one's address with --via"
+                "nobody within reach is on {channel}. Its call opens when somebody else joins. To \
+                 open it now: {open}. If others are on it already, give one's address with --via"
             ),
             _ => format!("{refusal}. If the others are gone for good, {open} opens a new call"),
         };

@@ -7,7 +7,7 @@ use super::Session;
 use super::call::{Call, Stage};
 use crate::failure::Failure;
 use crate::names::{self};
-use crate::report::{Parting, Question, Report};
+use crate::report::{Parting, Report};
 
 impl Session {
     pub(super) fn handle_event(&mut self, cx: &mut Context, id: CallId, event: Event) {
@@ -53,7 +53,7 @@ impl Session {
             // The others end the attempt, and are reported as its failure.
             Event::Refused(_) if matches!(entry.stage, Stage::Joining(_)) => return,
             Event::Refused(refusal) => Report::Refused { why: refusal.into(), call },
-            Event::Poll(poll) => Report::Poll(Question::new(id, &poll, self.device)),
+            Event::Poll(poll) => Report::Poll(entry.question(cx, id, &poll, self.device)),
             Event::RegroupOffered { successor } => {
                 Report::RegroupOffered { successor: successor.to_string(), call }
             }
@@ -94,7 +94,7 @@ impl Session {
         };
         let failure = refusal.map(Failure::from);
         if std::mem::replace(&mut call.stage, Stage::Over) != Stage::Spare {
-            self.audience.end(id, how, failure.as_ref());
+            self.audience.end(id, call.title(), how, failure.as_ref());
             self.failure = failure.filter(|_| !self.stays_up);
         }
     }

@@ -12,7 +12,7 @@ use super::serving::Reply;
 use super::{Order, Session, Sink};
 use crate::failure::{Failure, Reason};
 use crate::names::{find, tag};
-use crate::report::{Question, Report};
+use crate::report::Report;
 
 /// How long a command waits for a new ticket or for its vote to be counted.
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
@@ -58,7 +58,7 @@ impl Session {
                 let polls = status
                     .polls
                     .iter()
-                    .map(|poll| Question::new(call, poll, self.device))
+                    .map(|poll| self.calls[&call].question(cx, call, poll, self.device))
                     .collect();
                 Reply::Now(Report::Polls { polls })
             }

@@ -24,9 +24,9 @@ impl Sound {
 
 impl Headset {
     /// Takes a block from the page's microphone, with a time before which none of it was captured,
-    /// and returns one for its loudspeaker. None while
-    /// a newer page has the sound, or this one has no microphone and the system's devices work.
-    pub fn exchange(&self, microphone: Option<&(Time, Block)>) -> Option<Block> {
+    /// and returns one for its loudspeaker. None while a newer page has the sound, or this one has
+    /// no microphone and the system's devices work.
+    pub fn exchange(&self, microphone: Option<(Time, &Block)>) -> Option<Block> {
         let (sound, now) = (&self.sound, muster_node::now());
         let works = |state: &&SoundState| state.condition == Condition::Working;
         if microphone.is_none() && lock(&sound.states).iter().filter(works).count() == 2 {
@@ -41,7 +41,7 @@ impl Headset {
         }
         sound.page_microphone.store(microphone.is_some(), Ordering::Relaxed);
         if let Some((captured, block)) = microphone.filter(|_| sound.options.mic.is_none()) {
-            sound.capture(*captured, block);
+            sound.capture(captured, block);
         }
         Some(if sound.options.speaker.is_none() { sound.play() } else { [0.0; BLOCK] })
     }

@@ -19,6 +19,7 @@ use muster_node::{CallId, CallStatus, DeviceId, Frame, Handle, Phase, Time};
 use muster_voice::file::Writer;
 use muster_voice::{Block, Ears, EchoCanceller, Mouth, Spoken, Talk, Tone};
 
+pub use self::headset::Headset;
 use self::need::Need;
 pub use self::options::SoundOptions;
 use crate::report::{Condition, Part, Report, SoundState, Standing};

@@ -28,7 +28,7 @@ test("a ring is heard, answered, talked on and hung up, or else declined or miss
   const [anas, bens] = await Promise.all([ana.page(), ben.page()]);
   await sees(bens, "Standing by");
 
-  await ring(anas, "ben  okafor");
+  await ring(anas, "ókafor");
   await sees(anas, "Ringing Ben Okafor (LOG-2)");
   await bens.getByRole("alertdialog", { name: "<b>Ana Silva (MED-1) is ringing" }).waitFor();
   assert.match(await bens.title(), /is ringing/);
@@ -44,6 +44,13 @@ test("a ring is heard, answered, talked on and hung up, or else declined or miss
     await sees(page, "Open microphone");
     await sees(page, "Heard by 1 of 1");
   }
+  // Holding the big button talks, whatever was before.
+  await button(bens, /^Open microphone/).hover();
+  await bens.mouse.down();
+  await sees(bens, "Talking");
+  await sees(anas, "Speaking: Ben Okafor (LOG-2)");
+  await bens.mouse.up();
+  await sees(bens, "Hold to talk");
   await shoot(bens, "rung-call");
   await isUsable(bens);
   await button(anas, "Hang up").tap();
@@ -51,7 +58,7 @@ test("a ring is heard, answered, talked on and hung up, or else declined or miss
   await sees(bens, "The other person hung up.");
   await sees(bens, "Standing by");
 
-  await ring(anas, "log-2");
+  await ring(anas, "Ben Okafor (LOG-2)");
   await respond(bens, "Decline");
   await sees(anas, "Ben Okafor (LOG-2) declined.");
 
@@ -102,11 +109,20 @@ test("channels are opened, joined muted, talked on, left and joined again", asyn
   await button(bens, "LOG-1 Not joined").tap();
   await button(anas, "LOG-1 2 on the air").waitFor();
 
+  // A question about a channel that has no call is void once it has one.
+  await button(bens, /^SEARCH/).tap();
+  await sees(bens, "has no call yet");
+  ana.ask("join", "SEARCH-AND-RESCUE-NORTH-VALLEY-2", "--open");
+  await bens.getByRole("dialog").waitFor({ state: "hidden" });
+  await button(anas, /^LOG-1/).tap();
+
   // An open microphone moves to a rung call, and afterwards is back on its channel, muted.
   await button(anas, "Keep microphone open").tap();
   await sees(anas, "Open microphone on LOG-1");
   await button(anas, "Ben Okafor (B-2) verified").tap();
   await shoot(anas, "person");
+  const choices = anas.getByRole("dialog").getByRole("button");
+  assert.deepEqual(await choices.allTextContents(), ["Back", "Ring", "Expel"]);
   await confirm(anas, "Ring");
   await respond(bens, "Answer");
   await sees(anas, "Open microphone to Ben Okafor");

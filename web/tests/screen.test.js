@@ -52,6 +52,7 @@ test("a cut-off call says so, and regroups", async (t) => {
   await Promise.all([sees(anas, "Nobody hears you"), sees(bens, "Muster is not answering")]);
   assert.doesNotMatch(await anas.innerText("body"), /On the air|You can talk/);
   assert.doesNotMatch(await bens.innerText("body"), /On the air|talk/);
+  await sees(bens, "open Muster from this device's list of applications");
   await shoot(anas, "unheard");
   await isUsable(anas);
 });
@@ -78,9 +79,10 @@ test("the QR code lets a newcomer ask, the members vote, and their codes agree",
   );
   const ticket = jsQR.default(Uint8ClampedArray.from(pixels), width, height)?.data ?? "";
 
+  await sees(anas, ticket.toLowerCase());
   const eves = await (await new Peer(t, "Eve").start("join", ticket)).page();
   await sees(eves, "Asking to join");
-  await sees(anas, /Let Eve#\w{8} in\?/);
+  await sees(anas, /Let Eve#\w{8} into Ana's call\?/);
   await shoot(anas, "vote");
   await isUsable(anas);
   await vote(anas, "No");
@@ -150,11 +152,16 @@ test("names are text, whatever they hold", async (t) => {
   for (const name of names) await ana.admit(name, "--audio=synthetic");
   const page = await ana.page();
   await sees(page, "5 in the call.");
-  assert.deepEqual(await page.locator(".name").allTextContents(), ["<h1>Ana", ...names]);
+  assert.deepEqual(await page.locator(".name").allTextContents(), [
+    names[1],
+    "<h1>Ana",
+    names[0],
+    ...names.slice(2),
+  ]);
   await shoot(page, "names");
   await isUsable(page);
   await button(page, "<img").tap();
-  await sees(page, `Expel ${names[0]}?`);
+  await sees(page, `Expel ${names[0]} from`);
   await confirm(page, "Expel");
   await sees(page, "You said yes.");
   assert.equal(await page.locator("body :is(img, script, i), h1 h1, #me h1").count(), 0);

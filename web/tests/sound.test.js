@@ -132,6 +132,23 @@ test("a newer window takes the sound, and the older one can take it back", async
   await sees(newer, "Another window has the sound.");
 });
 
+test("a browser that takes a microphone only at its own rate talks and listens", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  const [anas, bens] = [await ana.page(), await (await ana.admit("Ben")).page()];
+  await anas.addInitScript(() => {
+    window.AudioContext = class extends AudioContext {
+      /** @param {AudioContextOptions} [options] */
+      constructor(options) {
+        if (options?.sampleRate) throw new DOMException("another rate", "NotSupportedError");
+        super({ ...options, sampleRate: 22050 });
+      }
+    };
+  });
+  await anas.reload();
+  await Promise.all([hold(anas), hold(bens)]);
+  await Promise.all([hearsSpeech(anas), hearsSpeech(bens)]);
+});
+
 for (const [microphone, words] of /** @type {const} */ ([
   ["refused", "The microphone was refused."],
   ["missing", "No microphone was found."],

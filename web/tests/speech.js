@@ -24,7 +24,12 @@ export function recordOutput() {
   function tapped(to) {
     if (to instanceof AudioDestinationNode) {
       const tap = this.context.createScriptProcessor(4096, 1, 1);
-      tap.onaudioprocess = ({ inputBuffer }) => played.push(...inputBuffer.getChannelData(0));
+      let owed = 0;
+      tap.onaudioprocess = ({ inputBuffer }) => {
+        for (const sample of inputBuffer.getChannelData(0)) {
+          for (owed += 16000 / inputBuffer.sampleRate; owed >= 1; owed--) played.push(sample);
+        }
+      };
       Reflect.apply(connect, this, [tap]);
       Reflect.apply(connect, tap, [to]);
     }

@@ -28,6 +28,7 @@ pub use echo::EchoCanceller;
 pub use intake::{Intake, earlier};
 pub use jitter::Reception;
 pub use mouth::{Mouth, Spoken};
+pub use resample::Resampler;
 pub use talk::{Microphone, PRESS_LIMIT, Talk};
 pub use tone::Tone;
 

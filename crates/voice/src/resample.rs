@@ -8,6 +8,7 @@ const TAPS: usize = 64;
 /// Small, so that little waits for more input.
 const CHUNK: usize = 32;
 
+/// Changes the rate of one stream.
 pub struct Resampler {
     /// None if the rates are the same.
     filter: Option<Async<f32>>,

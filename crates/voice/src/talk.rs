@@ -44,10 +44,11 @@ impl Talk {
         Self { microphone: Microphone::Unattended, ..Self::default() }
     }
 
-    /// The button is down. Repeating this does not extend [`PRESS_LIMIT`].
+    /// The button is down, which always talks: an open microphone stays live until it is let go.
+    /// Repeating this does not extend [`PRESS_LIMIT`].
     pub fn press(&mut self, now: Time) {
         self.tick(now);
-        if self.microphone == Microphone::Muted {
+        if matches!(self.microphone, Microphone::Muted | Microphone::Open) {
             self.microphone = Microphone::Pressed(now);
         }
     }

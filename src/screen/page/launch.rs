@@ -34,21 +34,24 @@ pub fn browser() -> Option<OsString> {
     set("BROWSER").or_else(|| set("WAYLAND_DISPLAY").or(set("DISPLAY")).map(|_| "xdg-open".into()))
 }
 
+/// Every user can read a program's arguments, so the browser gets a private file that leads on.
+pub fn start_browser(browser: &OsStr, home: &Path, address: &str) -> io::Result<(Child, PathBuf)> {
+    let file = path::absolute(home)?.join(control::FOLDER).join("page.html");
+    let lead = format!(
+        "<!doctype html><title>Muster</title><meta http-equiv=refresh content=\"0;url={address}\">"
+    );
+    let mut options = File::options();
+    options.write(true).create(true).truncate(true).mode(0o600);
+    options.open(&file)?.write_all(lead.as_bytes())?;
+    let mut command = Command::new(browser);
+    command.arg(&file).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
+    // Ctrl-C is for the call, and must not close the person's browser.
+    Ok((command.process_group(0).spawn()?, file))
+}
+
 impl Page {
-    /// Every user can read a program's arguments, so the browser gets a private file that leads on.
     pub fn launch(&self, browser: &OsStr, home: &Path) -> io::Result<()> {
-        let file = path::absolute(home)?.join(control::FOLDER).join("page.html");
-        let lead = format!(
-            "<!doctype html><title>Muster</title><meta http-equiv=refresh content=\"0;url={}\">",
-            self.address()
-        );
-        let mut options = File::options();
-        options.write(true).create(true).truncate(true).mode(0o600);
-        options.open(&file)?.write_all(lead.as_bytes())?;
-        let mut command = Command::new(browser);
-        command.arg(&file).stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
-        // Ctrl-C is for the call, and must not close the person's browser.
-        let opener = command.process_group(0).spawn()?;
+        let (opener, file) = start_browser(browser, home, &self.address())?;
         *lock(&self.launch) = Some(Launch { opener, at: Instant::now(), file });
         Ok(())
     }

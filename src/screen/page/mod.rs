@@ -1,5 +1,6 @@
 //! The page's server: a few fixed files for anybody, and two WebSockets for whoever has the key.
 
+mod carrier;
 mod gate;
 mod launch;
 mod sockets;
@@ -14,7 +15,7 @@ use std::time::Duration;
 
 use self::gate::{Gate, Verdict};
 use self::launch::Launch;
-pub use self::launch::browser;
+pub use self::launch::{browser, start_browser};
 use super::Screens;
 use crate::control::connections;
 
@@ -30,7 +31,7 @@ macro_rules! web_file {
 }
 
 /// Path, media type and text. None holds anything about this peer.
-const FILES: [(&str, &str, &str); 12] = [
+const FILES: [(&str, &str, &str); 13] = [
     web_file!("/", "index.html", "text/html"),
     web_file!("/icon.svg", "icon.svg", "image/svg+xml"),
     web_file!("/page.css", "page.css", "text/css"),
@@ -40,6 +41,7 @@ const FILES: [(&str, &str, &str); 12] = [
     web_file!("/draw.js", "draw.js", "text/javascript"),
     web_file!("/line.js", "line.js", "text/javascript"),
     web_file!("/page.js", "page.js", "text/javascript"),
+    web_file!("/people.js", "people.js", "text/javascript"),
     web_file!("/sound.js", "sound.js", "text/javascript"),
     web_file!("/worker.js", "worker.js", "text/javascript"),
     web_file!("/worklet.js", "worklet.js", "text/javascript"),

@@ -7,20 +7,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use muster_node::Time;
-use muster_voice::{BLOCK, from_pcm, to_pcm};
 use serde::Serialize;
 use tungstenite::protocol::{Role, WebSocketConfig};
 use tungstenite::{Error, Message, Result, WebSocket};
 
 use super::Page;
+use super::carrier::Carrier;
 use crate::screen::scene::Scene;
 use crate::screen::{Act, Invitation, REFRESH, Screens};
 use crate::sound::Sound;
-use crate::wording::sentence;
+use crate::wording::{sentence, without_commands};
 
-/// Acts and blocks of sound are both far smaller.
-const MAX_MESSAGE: usize = 4_096;
+/// Room for 10 ms of sound at the highest rate, or a ticket in the message that it came in.
+const MAX_MESSAGE: usize = 16_384;
 /// How often an unchanged scene is repeated, so that a page can tell a quiet call from a dead peer.
 const PULSE: Duration = Duration::from_secs(1);
 
@@ -84,30 +83,21 @@ fn converse(socket: &mut Socket, screens: &Screens, talking: &mut bool) -> Resul
         match screens.act(act) {
             Ok(None) => {}
             Ok(Some(invitation)) => tell(socket, &Word::Invitation(invitation))?,
-            Err(failure) => tell(socket, &Word::Problem(sentence(&failure.message)))?,
+            Err(failure) => {
+                tell(socket, &Word::Problem(without_commands(&sentence(&failure.message))))?
+            }
         }
     }
 }
 
-/// Answers each block from the page's microphone with one for its loudspeaker, so the browser's
-/// clock paces both. A block is 16-bit little-endian PCM after a stamp. An answer's stamp is the
-/// peer's time, and the page gives back one that it had before it captured the block. An empty
-/// block says that the page has no microphone, and an empty answer that the sound is elsewhere.
+/// Answers each stretch of the page's microphone with one for its loudspeaker.
 pub fn carry_sound(mut socket: Socket, sound: &Arc<Sound>) -> Result<()> {
     socket.get_ref().set_read_timeout(None)?;
-    let headset = sound.headset();
+    let mut carrier = Carrier::new(sound.headset());
     loop {
-        let Some(Message::Binary(bytes)) = read(&mut socket)? else { continue };
-        let microphone = bytes.split_first_chunk().and_then(|(stamp, pcm)| {
-            let pcm = <&[[u8; 2]; BLOCK]>::try_from(pcm.as_chunks().0).ok()?;
-            let block = pcm.map(|pcm| from_pcm(i16::from_le_bytes(pcm)));
-            Some((Time::from_micros(u64::from_le_bytes(*stamp)), block))
-        });
-        let answer = headset.exchange(microphone.as_ref()).map(|block| {
-            let pcm = block.into_iter().flat_map(|sample| to_pcm(sample).to_le_bytes());
-            muster_node::now().as_micros().to_le_bytes().into_iter().chain(pcm).collect::<Vec<_>>()
-        });
-        socket.send(Message::binary(answer.unwrap_or_default()))?;
+        let Some(Message::Binary(message)) = read(&mut socket)? else { continue };
+        let Some(answer) = carrier.answer(&message) else { return socket.close(None) };
+        socket.send(Message::binary(answer))?;
     }
 }
 

@@ -21,7 +21,7 @@ const NEXT_REPEAT: Duration = Duration::from_millis(250);
 /// A question that has just come up takes no answer: the key was meant for the one before.
 const READING: Duration = Duration::from_millis(700);
 /// More than any name, and less than a screen.
-const MAX_TYPED: usize = 80;
+const MAX_TYPED: usize = 200;
 
 pub struct View {
     screens: Arc<Screens>,
@@ -103,7 +103,7 @@ impl View {
         if key == KeyCode::Char(' ') {
             let wait = if self.held_until.is_some() { NEXT_REPEAT } else { FIRST_REPEAT };
             self.held_until = Some(now + wait);
-            return self.act(if self.is_open() { Act::Mute } else { Act::Press });
+            return self.act(Act::Press);
         }
         self.message.clear();
         match std::mem::replace(&mut self.sheet, Sheet::None) {

@@ -109,6 +109,16 @@ fn an_open_microphone_closes_on_wake_join_or_a_change_of_call() {
 }
 
 #[test]
+fn holding_the_button_talks_even_if_the_microphone_was_open() {
+    let mut talk = in_both_calls();
+    talk.open(at(0));
+    talk.press(at(10));
+    assert_eq!(talk.target(), Some(OPS));
+    talk.release();
+    assert_eq!(talk.target(), None);
+}
+
+#[test]
 fn a_sentence_goes_on_through_a_regroup() {
     let mut talk = Talk::default();
     talk.set_calls(&[OPS]);

@@ -1,0 +1,56 @@
+// The list of a call's people, and finding one of them.
+
+import { confirm } from "./dialogs.js";
+import { drawList, find, findAs, findButton, idOf, write } from "./draw.js";
+
+/** @import { Call, Person, Send } from "./scene.js" */
+
+/** A list of up to this many is taken in at a glance. */
+const FEW = 8;
+
+/** @param {HTMLElement} section @param {Call} call @param {Send} send */
+export function drawPeople(section, call, send) {
+  const search = findAs(section, "input", HTMLInputElement);
+  search.hidden = call.people.length <= FEW && !search.value;
+  search.oninput = () => drawPeople(section, call, send);
+  // Space must go back to talking.
+  search.onkeydown = ({ key }) => key === "Enter" && find(document, "#talk").focus();
+  const words = plain(search.value).split(" ");
+  const found = call.people.filter(({ name }) => words.every((word) => plain(name).includes(word)));
+  write(
+    find(section, ".nobody"),
+    search.value && !found.length ? "Nobody here has that name." : "",
+  );
+  drawList(find(section, ".people"), "person", found, idOf, (item, person) => {
+    drawPerson(findButton(item, "button"), person, call, send);
+  });
+}
+
+/** Without letter case or accents. @param {string} text */
+function plain(text) {
+  return text
+    .normalize("NFKD")
+    .replace(/[\u0300-\u036f]/g, "")
+    .toLowerCase();
+}
+
+/** @param {HTMLButtonElement} button @param {Person} person @param {Call} call @param {Send} send */
+function drawPerson(button, { id, name, callsign, marks, me, speaking, away }, call, send) {
+  write(find(button, ".name"), name);
+  drawList(find(button, ".marks"), "mark", marks, String, (element, mark) => {
+    element.dataset.mark = mark;
+    write(element, mark);
+  });
+  button.classList.toggle("speaking", speaking);
+  button.classList.toggle("away", away);
+  button.disabled = me;
+  button.onclick = () =>
+    confirm({
+      question: callsign ? `Ring ${name}, or expel?` : `Expel ${name} from ${call.name}?`,
+      detail: "The members vote on an expulsion. An expelled device can never come back.",
+      grave: { verb: "Expel", act: () => send({ order: [call.id, { expel: id }] }) },
+      other: callsign ? { verb: "Ring", act: () => send({ ring: callsign }) } : undefined,
+      applies: ({ calls }) =>
+        calls.some((now) => now.id === call.id && now.people.some((one) => one.id === id)),
+    });
+}

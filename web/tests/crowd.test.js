@@ -1,0 +1,98 @@
+// Finding one's way on the page: among 60 people, under a dialog, and with no keyboard.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { button, confirm, eventually, isUsable, Peer, PHONE, sees, shoot, TABLET } from "./rig.js";
+
+/** @import { Page } from "playwright-core" */
+
+/** Nothing covers or clips them, at either size. @param {Page} page @param {(string | RegExp)[]} texts */
+async function keepsInView(page, ...texts) {
+  for (const viewport of [PHONE, TABLET]) {
+    await page.setViewportSize(viewport);
+    await page.locator("main").evaluate((main) => main.scrollTo(0, main.scrollHeight));
+    for (const text of texts) {
+      const shown = page.getByText(text).filter({ visible: true }).first();
+      const isOnTop = await shown.evaluate((element) => {
+        const { left, top, bottom } = element.getBoundingClientRect();
+        const at = (/** @type {number} */ y) => document.elementFromPoint(left + 2, y);
+        return [top + 2, bottom - 2].every((y) => element.contains(at(y)));
+      });
+      assert(isOnTop, `${text} at ${viewport.width} px`);
+    }
+  }
+}
+
+test("one of 60 is quick to find, and the state, a vote and the speaker stay in view", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call", "--call=North bridge");
+  const teams = Array.from({ length: 56 }, (_, at) => `TEAM-${at + 1}`);
+  const long = "लक्ष्मीनारायण वेंकटसुब्रमण्यम कृष्णमूर्ति";
+  const jose = await ana.admit("José Núñez", "--audio=none");
+  for (const name of [long, ...teams.toReversed()]) await ana.invite(name, "--audio=none");
+  await ana.admit("Zoe", "--audio=none");
+  const page = await ana.page();
+  await sees(page, "60 in the call.");
+  const names = () => page.locator(".name").allTextContents();
+  assert.deepEqual(await names(), ["Ana", "José Núñez", ...teams, "Zoe", long]);
+  await shoot(page, "crowd");
+  await isUsable(page);
+
+  await page.getByRole("searchbox").fill("nunez jo");
+  assert.deepEqual(await names(), ["José Núñez"]);
+  await page.getByRole("searchbox").fill("");
+
+  await button(page, "Keep microphone open").tap();
+  jose.ask("expel", "TEAM-7");
+  const essentials = [
+    /On the air|Not heard/,
+    "Speaking: Ana",
+    "Expel TEAM-7 from North bridge?",
+    /^Yes$/,
+  ];
+  await keepsInView(page, ...essentials);
+  await shoot(page, "crowd-vote");
+  await button(page, "Safety code").tap();
+  await keepsInView(page, ...essentials);
+  await shoot(page, "crowd-dialog");
+  await isUsable(page);
+});
+
+test("a dialog closes when it no longer applies", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  const ben = await ana.admit("Ben", "--audio=none");
+  const page = await ana.page();
+  const closes = () => page.getByRole("dialog").waitFor({ state: "hidden" });
+  await button(page, "Invite").tap();
+  await sees(page, "Scan to join");
+  ana.ask("invite", "--cancel");
+  await closes();
+  await button(page, "Ben").tap();
+  await sees(page, "Expel Ben from Ana's call?");
+  ben.ask("leave");
+  await closes();
+  await sees(page, "Alone in the call");
+});
+
+test("two tablets with no card start and join a call without a command", async (t) => {
+  const [ana, ben] = [await new Peer(t, "Ana").up(), await new Peer(t, "Ben").up()];
+  const [anas, bens] = await Promise.all([ana.page(), ben.page()]);
+  /** @param {string} text */
+  const enter = async (text) => {
+    await button(bens, "Join with a ticket").tap();
+    await bens.getByRole("textbox").fill(text);
+    await confirm(bens, "Join");
+  };
+  await sees(bens, "Standing by");
+  await shoot(bens, "no-card");
+  await isUsable(bens);
+  await enter("hello");
+  await eventually("it says why not", () => bens.innerText("#notices"));
+  await button(anas, "Start a call").tap();
+  await button(anas, "Invite").tap();
+  await sees(anas, "Scan to join");
+  await enter(`Here it is: ${await anas.innerText(".ticket")}`);
+  await sees(bens, "2 in the call.");
+  for (const page of [anas, bens]) {
+    assert.doesNotMatch(await page.innerText("body"), /muster [a-z]|`| --/);
+  }
+});
