@@ -17,8 +17,12 @@ fn shipped(name: &str) -> std::path::PathBuf {
 
 #[test]
 fn every_shipped_scenario_is_valid() {
-    let files: Vec<_> = shipped("").read_dir().unwrap().map(|file| file.unwrap().path()).collect();
-    assert!(files.len() >= 13);
+    let files: Vec<_> = ["", "radio", "hard"]
+        .into_iter()
+        .flat_map(|folder| shipped(folder).read_dir().unwrap())
+        .map(|file| file.unwrap().path())
+        .collect();
+    assert!(files.len() >= 35);
     for file in files.iter().filter(|file| file.extension().is_some_and(|end| end == "toml")) {
         Scenario::load(file, None).unwrap_or_else(|error| panic!("{}: {error}", file.display()));
     }
@@ -53,6 +57,13 @@ fn a_mistake_is_named_with_its_line() {
         (step("do = 'restart'\nwho = 1\ndisk = 'old'"), "no snapshot step comes before"),
         (step("do = 'split'\nsides = ['0-2', '2-3']"), "peer 2 is on two sides"),
         ("[[step]]\nat_s = 11\ndo = 'heal'".into(), "line 7: at_s = 11: is after the end"),
+        (step("do = 'radio'\nradio = 'camp'"), "line 9: radio = 'camp': no radio has that name"),
+        (step("do = 'radio'\nmembers = 1"), "line 9: unknown key `members`"),
+        ("[[radio]]\nname = 'a'\nmembers = 1\nkbit = 0".into(), "line 9: kbit = 0: must be from"),
+        (
+            "[[radio]]\nname = 'a'\nmembers = 1\n[[radio]]\nname = 'b'\nmembers = '0-2'".into(),
+            "peer 1 is on two radios",
+        ),
         ("[[churn]]\nper_s = 1\ndo = { nap = 1 }".into(), "line 8: unknown key `nap`"),
         ("[expect.at_most]\n'join_ms.p95' = 1".into(), "the report has no figure `join_ms.p95`"),
     ];

@@ -158,7 +158,11 @@ fn add_costs(report: &mut Report, script: &Script, lives: &[Vec<Life>]) {
 fn add_traffic(report: &mut Report, script: &Script, totals: &[Totals]) {
     report.radios.clone_from(&script.log.radios);
     report.radios.sort_by(|a, b| b.air_percent.total_cmp(&a.air_percent));
-    report.air_percent = report.radios.first().map(|radio| radio.air_percent);
+    report.air_percent = report
+        .radios
+        .first()
+        .filter(|_| script.ended > script.started)
+        .map(|radio| radio.air_percent);
     report.radio_drops = report.radios.iter().map(|it| it.queue_drops + it.backhaul_drops).sum();
     let mut loads = BTreeMap::new();
     for sent in totals.iter().flat_map(|peer| peer.loads.values()) {

@@ -130,14 +130,15 @@ impl Ether {
         }
     }
 
-    /// Follows the run, and gives the use of each radio here when the scenario's duration ends.
+    /// Follows the run, and gives the use of each radio here when the scenario's duration ends. Where
+    /// the calls never form, it gives the use since they began to.
     pub fn enter(&mut self, now: Time, stage: Stage) -> Vec<RadioUse> {
         self.handle_timeout(now);
         let is_here = |channel: &&mut Channel| {
             channel.radio.members.iter().all(|peer| !self.stations[peer].remote)
         };
         let channels = self.channels.iter_mut().filter(is_here);
-        if stage == Stage::Playing {
+        if stage <= Stage::Playing {
             channels.for_each(|channel| channel.open_account(now));
             return Vec::new();
         }

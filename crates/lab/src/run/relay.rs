@@ -133,3 +133,57 @@ fn address(delivery: Delivery, layout: &Layout) -> Transmit {
     bytes.extend(delivery.at.as_micros().to_le_bytes());
     Transmit { to, bytes }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn processes_share_one_queue_and_multicast_is_copied_to_each_listener() {
+        let text = "duration_s = 1\npeers = 3\ncall = [{ name = 'ops', members = 0 }]\n\
+            radio = [{ name = 'camp', members = '0-2', kbit = 1, packet_us = 0, multicast_kbit = 2, queue_ms = 9000 }]";
+        let (scenario, layout) =
+            (Scenario::parse(text, None).unwrap(), Layout::loopback(3, false).unwrap());
+        let clock = Clock::showing(Time::default(), muster_node::now());
+        let relay = Relay::start(&scenario, &layout, 0, clock).unwrap().unwrap();
+        let group: SocketAddr = "239.192.0.1:7000".parse().unwrap();
+        let sockets = [0, 1, 2].map(|peer| {
+            relay.ether().set_running(peer, Some(layout.address(peer, 0)));
+            relay.ether().set_groups(peer, vec![group]);
+            let socket = UdpSocket::bind(layout.address(peer, 0)).unwrap();
+            socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+            socket
+        });
+        // With their headers these take 1 s as a unicast, and 0.5 s as a multicast.
+        for (peer, to) in [(0, layout.address(2, 0)), (1, group)] {
+            let transmit = Transmit { to, bytes: vec![peer as u8; 97] };
+            let packet =
+                Packet::new((peer, layout.address(peer, 0)), transmit, layout.peer(to), None);
+            let Transmit { to, bytes } = post(packet, layout.relay(0));
+            sockets[peer].send_to(&bytes, to).unwrap();
+        }
+        let next = |peer: usize| {
+            let mut bytes = [0; 200];
+            assert_eq!(sockets[peer].recv(&mut bytes).unwrap(), 97 + 2 + 8);
+            let from = layout.at_port(u16::from_le_bytes([bytes[97], bytes[98]]));
+            assert_eq!(from, layout.address(bytes[0].into(), 0));
+            (bytes[0], u64::from_le_bytes(bytes[99..107].try_into().unwrap()))
+        };
+        let (_, first) = next(2);
+        assert_eq!([next(2), next(0)], [(1, first + 500_000); 2]);
+    }
+
+    #[test]
+    fn a_radio_is_dealt_to_one_host_and_cannot_be_placed_on_two() {
+        let text = "duration_s = 1\npeers = 6\ncall = [{ name = 'ops', members = 0 }]\n\
+            radio = [{ name = 'a', members = '0-1' }, { name = 'b', members = '2-4' }]";
+        let scenario = Scenario::parse(text, None).unwrap();
+        let hosts = vec![[127, 0, 0, 2].into(), [127, 0, 0, 3].into()];
+        let dealt = Layout::across(hosts, Vec::new(), 6, false, 6_000).unwrap();
+        assert!(check_places(&scenario, &dealt).unwrap_err().to_string().contains("radio \"a\""));
+        let kept = dealt.keeping_together(scenario.radios.iter().map(|radio| &radio.members));
+        assert_eq!([0, 1, 2, 3, 4, 5].map(|peer| kept.host(peer)), [0, 0, 1, 1, 1, 1]);
+    }
+}
