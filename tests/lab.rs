@@ -58,6 +58,16 @@ fn every_kind_of_step_works_on_real_processes() {
 }
 
 #[test]
+fn real_processes_share_a_radio() {
+    let out = tempdir().unwrap();
+    let radio = "radio = [{ name = 'camp', members = '0-2', multicast_kbit = 6000 }]";
+    Lab::run(&format!("{JOIN_AND_LEAVE}{radio}"), out.path(), &[]).ends_with(0);
+    let report = report(out.path());
+    assert_eq!(report["join_ms"]["count"], 1);
+    assert!(report["air_percent"].as_f64().unwrap() > 0.0, "{report}");
+}
+
+#[test]
 fn a_missed_bound_gives_status_3() {
     let out = tempdir().unwrap();
     let scenario = format!("{JOIN_AND_LEAVE}expect.at_most.\"join_ms.max\" = 20");

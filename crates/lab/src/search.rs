@@ -4,6 +4,7 @@ pub(crate) mod cli;
 mod faults;
 mod findings;
 mod invent;
+mod setting;
 mod watchdog;
 
 use std::ops::Range;

@@ -124,12 +124,32 @@ fn two_people_meets_its_bounds() {
 
 #[test]
 fn a_slice_of_the_fault_search_finds_nothing() {
-    let search = Search { seeds: 0..100, max_peers: 10, threads: 2, max_failures: 5 };
-    let findings = search.run(|seed| search::play(seed, Options::default()), |_, _| {});
+    let search = Search { seeds: 0..160, max_peers: 10, threads: 2, max_failures: 5 };
+    let play = |seed| {
+        let scenario = Scenario::parse(&search::invent(seed), None).unwrap();
+        if !is_scarce(&scenario) {
+            return search::play(seed, Options::default());
+        }
+        // Only `muster lab search` holds these to the promises of time and progress as well.
+        let report = Sim::new(scenario, Options::default()).run().check();
+        let is_slow = |promise| matches!(promise, Promise::Time | Promise::Progress);
+        assert!(report.violations.iter().all(|it| is_slow(it.promise)), "seed {seed}: {report}");
+        Default::default()
+    };
+    let findings = search.run(play, |_, _| {});
     assert!(findings.failures.is_empty(), "{findings}");
-    for path in ["adoption", "all-members quorum", "new group", "catch-up"] {
+    for path in ["adoption", "closing", "new group", "catch-up"] {
         assert!(findings.rare.contains_key(path), "no seed ran {path}:\n{findings}");
     }
+}
+
+/// Whether it has a radio, or a cap near what its speech needs.
+fn is_scarce(scenario: &Scenario) -> bool {
+    let caps = scenario.steps.iter().filter_map(|step| match &step.deed {
+        muster_lab::scenario::Deed::Network(patch) if patch.mtu.is_none() => patch.uplink_kbit,
+        _ => None,
+    });
+    !scenario.radios.is_empty() || caps.chain([scenario.network.uplink_kbit]).any(|cap| cap > 0.0)
 }
 
 /// Plays a scenario that the search once invented.

@@ -1,4 +1,4 @@
-//! When two staying peers could have no key in common, whatever the protocol did. Their gap is
+//! When two staying peers could have no key or no address in common, whatever the protocol did. Their gap is
 //! reported, but it is held to the promise of progress and not to the promise of time.
 
 use std::ops::Range;
@@ -6,12 +6,37 @@ use std::ops::Range;
 use super::chain::Commit;
 use super::spans::Spans;
 use super::witness::Who;
-use super::{Case, Micros, NEVER};
+use super::world::Epoch;
+use super::{Case, Micros, NEVER, SECOND};
 use crate::record::Deed;
 
 pub fn without_common_key(case: &Case, a: Who, b: Who) -> Spans {
     let shut = [(a, b), (b, a)].into_iter().flat_map(|(out, other)| shut_out(case, out, other));
-    shut.chain(yet_to_meet(case, a, b)).collect()
+    shut.chain(yet_to_meet(case, a, b)).chain(both_moved(case, a, b)).collect()
+}
+
+/// From when the two had both moved, neither having heard the other in between and with no member
+/// who stayed put to ask, until they heard each other again.
+fn both_moved(case: &Case, a: Who, b: Who) -> Spans {
+    let Case { cast, world, .. } = case;
+    let moves = |who: Who| {
+        let deeds = cast[who].part.deeds.iter();
+        deeds.filter(|(_, deed)| matches!(deed, Deed::Move(_))).map(|(at, _)| *at)
+    };
+    let pairs = moves(a).flat_map(|mine| moves(b).map(move |its| (mine.min(its), mine.max(its))));
+    let lost = pairs.filter_map(|(first, second)| {
+        let can_tell = |other: Who| {
+            let is_there = |epoch: &Epoch| {
+                epoch.peers[other].is_present() && epoch.reach(other, a) && epoch.reach(other, b)
+            };
+            cast[other].home(first).is_some()
+                && world.during(first..second + SECOND / 2).iter().all(is_there)
+                && !moves(other).any(|at| (first - SECOND..second + SECOND / 2).contains(&at))
+        };
+        let met = cast.first_heard(a, b, first).min(cast.first_heard(b, a, first));
+        (second - first < SECOND && !(0..cast.len()).any(can_tell)).then_some(second..met)
+    });
+    lost.collect()
 }
 
 /// When the two were in different relatives, and had not both used their seats in any one view since

@@ -4,6 +4,7 @@
 use rand::seq::SliceRandom;
 
 use super::invent::{Draft, seconds};
+use super::setting::tight_cap;
 use crate::scenario::Peers;
 
 pub(super) type Fault = fn(&mut Draft);
@@ -18,6 +19,7 @@ pub(super) const ANYWHERE: &[Fault] = &[
     expulsion,
     outage,
     outage,
+    mishap_in_a_vehicle,
     leader_outage,
     outage_at_a_moment,
     outage_at_a_moment,
@@ -134,6 +136,23 @@ fn outage(draft: &mut Draft) {
     let (who, (deed, undo)) = (draft.some(draft.members / 2 + 1), stoppage(draft));
     draft.step(0, format_args!("do = '{deed}', who = '{who}'"));
     let after = draft.gap() + draft.gap();
+    draft.step(after, format_args!("{undo}, who = '{who}'"));
+}
+
+/// One fault hits several neighbours at one instant.
+fn mishap_in_a_vehicle(draft: &mut Draft) {
+    let aboard = draft.range(2..=draft.peers.min(8));
+    let first = draft.range(0..=draft.peers - aboard);
+    let who: Peers = (first..first + aboard).collect();
+    let back_in_range = format!("do = 'network', {}", draft.usual_network);
+    let (fault, undo) = draft.pick(&[
+        ("do = 'move'", "do = 'move'"),
+        ("do = 'network', loss_percent = 100", &back_in_range),
+        ("do = 'power_loss'", "do = 'restart', only_dead = true"),
+        ("do = 'disk', full = true", "do = 'disk', full = false"),
+    ]);
+    let after = draft.gap() + draft.gap();
+    draft.step(0, format_args!("{fault}, who = '{who}'"));
     draft.step(after, format_args!("{undo}, who = '{who}'"));
 }
 
@@ -254,13 +273,14 @@ fn regroup(draft: &mut Draft) {
 fn bad_links(draft: &mut Draft) {
     let who = if draft.chance(0.5) { Peers::all(draft.peers) } else { draft.some(2) };
     let (loss, delay, jitter) = (draft.range(6..=30), draft.range(60..=250), draft.range(0..=50));
-    let keys = match draft.range(0..6) {
+    let keys = match draft.range(0..7) {
         0 => format!("loss_percent = {loss}"),
         1 => format!("loss_percent = {loss}, loss_burst = {}", draft.range(2..6)),
         2 => format!("delay_ms = {delay}, jitter_ms = {jitter}"),
         3 => format!("delay_ms = {delay}, jitter_ms = {jitter}, loss_percent = {loss}"),
         4 => "duplicate_percent = 20, corrupt_percent = 2".into(),
-        _ => format!("mtu = 1280, uplink_kbit = {}", 500 + 100 * draft.peers),
+        5 => format!("mtu = 1280, uplink_kbit = {}", 500 + 100 * draft.peers),
+        _ => format!("uplink_kbit = {}", tight_cap(draft)),
     };
     draft.step(0, format_args!("do = 'network', who = '{who}', {keys}"));
     if draft.chance(0.5) {
@@ -284,10 +304,8 @@ fn full_disk(draft: &mut Draft) {
 }
 
 fn move_house(draft: &mut Draft) {
-    let who = draft.some(1);
+    let who = draft.some(draft.members / 2 + 1);
     draft.step(0, format_args!("do = 'move', who = '{who}'"));
-    // Two peers that move at once cannot find each other again.
-    draft.now += 1_000;
 }
 
 fn wrong_clock(draft: &mut Draft) {

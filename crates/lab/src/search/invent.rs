@@ -12,12 +12,13 @@ use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::seq::IndexedRandom;
 
 use super::faults::{ANYWHERE, BAD_DISKS, DUELS, Fault, STEADY, turnover};
+use super::setting::{Setting, multicast_trouble, write_setting};
 use crate::dice::{self, Dice};
 use crate::scenario::Peers;
 
-/// Sizes of call, with their weights. Most calls are small, and small calls are quick to play.
+/// Sizes of call, with their weights. Most calls are small, and a fifth have over ten members.
 const SIZES: [(Range<usize>, u32); 5] =
-    [(1..2, 30), (2..6, 720), (6..11, 215), (11..25, 30), (25..61, 5)];
+    [(1..2, 25), (2..6, 595), (6..11, 180), (11..25, 130), (25..61, 70)];
 /// Milliseconds between faults: within one ballot, within one takeover, and either side of a drop.
 const GAPS: [(Range<u32>, u32); 5] =
     [(0..1, 15), (1..40, 20), (40..300, 30), (300..1_500, 22), (1_500..3_200, 13)];
@@ -33,6 +34,7 @@ pub(super) struct Draft {
     pub now: u32,
     /// The usual one-way delay, jitter and loss, as keys.
     pub usual_network: String,
+    pub setting: Setting,
     /// The time of the latest step.
     end: u32,
     text: String,
@@ -50,6 +52,9 @@ pub fn invent(seed: u64) -> String {
     for _ in 0..draft.range(3..16) {
         let fault = *faults.choose(&mut draft.dice).expect("some faults are chosen");
         fault(&mut draft);
+        if draft.chance(0.15) {
+            multicast_trouble(&mut draft);
+        }
         draft.now += draft.gap();
     }
     draft.put_right();
@@ -76,6 +81,7 @@ impl Draft {
             usual_network: format!(
                 "delay_ms = {delay}, jitter_ms = {jitter}, loss_percent = {loss}"
             ),
+            setting: Setting::default(),
             end: 0,
             text: String::new(),
             dice,
@@ -98,12 +104,10 @@ impl Draft {
     }
 
     fn write_calls(&mut self) {
-        let talk = if self.members <= 4 && self.chance(0.6) { "all" } else { "turns" };
-        let (network, last) = (self.usual_network.clone(), self.members - 1);
-        self.write(format_args!("network = {{ {network} }}"));
-        self.write(format_args!("media = {{ talk = '{talk}', talkers = 1, spurt_s = 1 }}"));
+        let (has_side_call, last) = (self.chance(0.08), self.members - 1);
+        write_setting(self, has_side_call);
         self.write(format_args!("\n[[call]]\nname = 'ops'\nmembers = '0-{last}'"));
-        if self.chance(0.08) {
+        if has_side_call {
             let members = self.some(4);
             self.write(format_args!("\n[[call]]\nname = 'side'\nmembers = '{members}'"));
         }

@@ -1,0 +1,91 @@
+//! Who talks in an invented scenario, and what the network can carry.
+//!
+//! Caps and radios come near to what the speech needs. They leave out only a load that no design
+//! could carry.
+
+use super::invent::Draft;
+use crate::scenario::Peers;
+
+/// One talker's frames, each in a packet of its own.
+const STREAM_KBIT: usize = 52;
+/// So many streams take three quarters of a Wi-Fi channel as unicast, at 250 µs a packet.
+const STREAMS_ON_WIFI: usize = 60;
+const WIFI: &str = "kbit = 24000, packet_us = 200";
+const HALOW: &str = "kbit = 2600, packet_us = 1500, multicast_kbit = 650";
+
+/// What the faults must know of the load.
+#[derive(Default)]
+pub(super) struct Setting {
+    /// The most that can talk at once to one peer, arrivals included.
+    talking: usize,
+    /// The radios that could carry the speech without multicast.
+    sturdy_radios: Vec<&'static str>,
+}
+
+/// Writes `network`, `media` and `radio`.
+pub(super) fn write_setting(draft: &mut Draft, has_side_call: bool) {
+    let on_radios = draft.chance(0.25);
+    let all_talk = !on_radios && draft.chance(if draft.members <= 4 { 0.6 } else { 0.1 });
+    let listen = on_radios && draft.peers > 7 || draft.chance(0.3);
+    let talkers = draft.pick(&[0, 1, 1, 1, 1, 2, 2, 2, 3, 4]).max(usize::from(all_talk));
+    let in_one_call = if all_talk || !listen { draft.peers } else { talkers.max(1) };
+    draft.setting.talking = in_one_call + if has_side_call { in_one_call.min(4) } else { 0 };
+
+    let cap = if draft.chance(0.1) { tight_cap(draft) } else { 0 };
+    let network = draft.usual_network.clone();
+    let (talk, arrivals) =
+        (if all_talk { "all" } else { "turns" }, if listen { "listen" } else { "talk" });
+    draft.write(format_args!("network = {{ {network}, uplink_kbit = {cap} }}"));
+    draft.write(format_args!(
+        "media = {{ talk = '{talk}', talkers = {talkers}, spurt_s = 1, arrivals = '{arrivals}' }}"
+    ));
+    if on_radios && draft.chance(0.7) {
+        write_radio(draft, "camp", Peers::all(draft.peers + 1), 0);
+    } else if on_radios {
+        // Every stream may have to cross, with room for the votes.
+        let (border, backhaul) = (draft.range(1..draft.peers), 2 * tight_cap(draft));
+        write_radio(draft, "north", (0..border).collect(), backhaul);
+        if draft.chance(0.6) {
+            write_radio(draft, "south", (border..=draft.peers).collect(), backhaul);
+        }
+    }
+}
+
+fn write_radio(draft: &mut Draft, name: &'static str, members: Peers, backhaul: usize) {
+    let (talking, size) = (draft.setting.talking, members.iter().count());
+    let rates = if talking == 1 && size <= 12 && backhaul == 0 && draft.chance(0.3) {
+        HALOW.into()
+    } else {
+        let sturdy = talking * size <= STREAMS_ON_WIFI;
+        draft.setting.sturdy_radios.extend(sturdy.then_some(name));
+        format!("{WIFI}, multicast_kbit = {}", if sturdy && draft.chance(0.3) { 0 } else { 6_000 })
+    };
+    let (rates, loss) = (rates.replace(", ", "\n"), draft.pick(&[0, 5, 5, 10]));
+    draft.write(format_args!(
+        "\n[[radio]]\nname = '{name}'\nmembers = '{members}'\n{rates}\n\
+         multicast_loss_percent = {loss}\nbackhaul_kbit = {backhaul}"
+    ));
+}
+
+/// An uplink in kbit/s, from 1.4 to 3 times what a peer needs if all share the forwarding.
+pub(super) fn tight_cap(draft: &mut Draft) -> usize {
+    let need = (STREAM_KBIT * (draft.setting.talking + 1)).max(90 + 4 * draft.peers);
+    need * draft.range(14..=30) / 10
+}
+
+/// A radio's multicast stops, is held back or is lossy for a while.
+pub(super) fn multicast_trouble(draft: &mut Draft) {
+    let radios = draft.setting.sturdy_radios.clone();
+    if radios.is_empty() {
+        return;
+    }
+    let (trouble, cure) = draft.pick(&[
+        ("multicast_kbit = 0", "multicast_kbit = 6000"),
+        ("multicast_delay_ms = 100", "multicast_delay_ms = 0"),
+        ("multicast_delay_ms = 300", "multicast_delay_ms = 0"),
+        ("multicast_loss_percent = 40", "multicast_loss_percent = 5"),
+    ]);
+    let (radio, after) = (draft.pick(&radios), draft.range(200..4_000));
+    draft.step(0, format_args!("do = 'radio', radio = '{radio}', {trouble}"));
+    draft.step(after, format_args!("do = 'radio', radio = '{radio}', {cure}"));
+}
