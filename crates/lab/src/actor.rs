@@ -242,6 +242,7 @@ impl<S: Sink> Actor<S> {
             Event::View(view) => self.tell(at, News::Seated(view.number.0)),
             Event::Phase(phase) => self.tell(at, News::Phase(id, *phase)),
             Event::Refused(refusal) => self.tell(at, News::Refused(*refusal)),
+            Event::Held(held) => self.tell(at, News::Held(*held)),
             Event::Poll(poll) => self.vote(now, peer, at, id, poll),
             // On a channel nobody types, so an offer waits for a press.
             Event::RegroupOffered { .. }

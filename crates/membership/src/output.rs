@@ -76,6 +76,8 @@ pub enum Event {
     TurnedAway(Name),
     /// Whether the call's record can be written. A peer that cannot write does not vote.
     Writable(bool),
+    /// Whether this person's speech is held back, since the network cannot carry every talker.
+    Held(bool),
     /// The call is over for this peer, and its state is gone.
     Ended(Ending),
 }

@@ -1,6 +1,7 @@
 //! Small made-up histories whose verdicts and figures can be worked out by hand.
 
 mod figures;
+mod holds;
 mod promises;
 mod side_calls;
 mod speech;

@@ -260,6 +260,7 @@ impl<S: Sink> Recorder<S> {
             Event::Phase(phase) => {
                 self.note(now, slot, Note::Live(matches!(phase, Phase::Live | Phase::CutOff)));
             }
+            Event::Held(held) => self.note(now, slot, Note::Held(*held)),
             Event::Ended(_) => self.note(now, slot, Note::Ended),
             Event::RegroupOffered { successor } => self.bind_successor(slot, *successor),
             Event::Moved { successor } => {
