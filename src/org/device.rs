@@ -4,7 +4,7 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use muster_node::{Card, Home, HomeError, Notice, Notices, PaperError, Store, ViewNumber};
+use muster_node::{Card, Home, HomeError, Kept, Notice, Notices, PaperError, Store, ViewNumber};
 
 use super::files;
 use super::news::{Cardholder, Disowned, News};
@@ -98,7 +98,8 @@ pub fn hold(path: &Path, notices: &[Notice]) -> Result<Vec<Disowned>, Failure> {
     let mut all = held(path, &card)?;
     let new: Vec<_> = notices.iter().filter(|it| all.insert((*it).clone())).cloned().collect();
     match Home::open(path) {
-        Ok(home) => Store::new(home.calls()?).keep(&new)?,
+        Ok(home) => Store::new(home.calls()?)
+            .keep(&Vec::from_iter(new.iter().cloned().map(Kept::Notice)))?,
         Err(HomeError::InUse(_)) => hand_to_peer(path, &card, &new)?,
         Err(error) => return Err(error.into()),
     }

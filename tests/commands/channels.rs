@@ -78,6 +78,8 @@ fn a_team_that_splits_regroups_and_grows_is_one_call_of_six_after_the_heal() {
     let _newcomers = [[0, 1, 4], [2, 3, 5]].map(|[first, second, newcomer]| {
         eventually(|| (site.call(first)["phase"] == "cut_off").then_some(()));
         site.devices[first].ask(&["regroup"]);
+        eventually(|| site.call(second)["regroup_offer"].is_string().then_some(()));
+        site.devices[second].ask(&["regroup"]);
         site.one_call(&[first, second]);
         let process = join(newcomer);
         site.one_call(&[first, second, newcomer]);

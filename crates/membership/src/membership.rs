@@ -42,7 +42,8 @@ use muster_link::{CallId, Identity, Incarnation, LinkEvent, Links, Random, Time,
 pub(crate) use self::borrowing::Loan;
 use self::catching_up::CatchUp;
 
-pub use self::channel::{Opening, Post};
+use self::channel::Barring;
+pub use self::channel::{ChannelBars, Opening, Post};
 pub(crate) use self::closing::Close;
 use self::closing::Closings;
 use self::dropping::Inquiry;
@@ -114,6 +115,7 @@ pub struct Membership {
     door_quiet_until: Time,
     /// Present in a call of a channel on our card.
     post: Option<Post>,
+    barring: Barring,
     /// We are on our way to a relative.
     merging: bool,
     /// The person has gone on to a successor. Only audio still passes here.
@@ -217,6 +219,7 @@ impl Membership {
             closings: Closings::default(),
             door_quiet_until: now,
             post: None,
+            barring: Barring::default(),
             merging: false,
             retired: false,
             status: Status::default(),
@@ -391,8 +394,8 @@ impl Membership {
             Message::Page(last, page) => self.handle_page(now, sender, last, page),
             Message::WantTicket => self.give_ticket(now, view, sender),
             Message::Regrouped(ticket) => self.handle_offer(now, ticket),
-            Message::Merge(ticket) if !view.charter.ancestors.is_empty() => {
-                self.handle_merge(now, ticket)
+            Message::Merge(ticket, voucher) if !view.charter.ancestors.is_empty() => {
+                self.handle_merge(now, view, sender, ticket, voucher)
             }
             _ => {}
         }

@@ -54,8 +54,9 @@ pub(crate) enum Message {
     Ticket(TicketSecret),
     /// The sender has regrouped, and this leads to the successor.
     Regrouped(Ticket),
-    /// This call has met a stronger one of the same descent, and this leads there.
-    Merge(Ticket),
+    /// This call has met a stronger one of the same descent. The ticket leads there and has no
+    /// secret. The voucher admits the receiver, and nobody else.
+    Merge(Ticket, Option<Voucher>),
     Papers(Papers),
     Close(Close),
 }
@@ -146,6 +147,8 @@ pub(crate) struct Answer {
     pub misses_you: bool,
     /// For a knocker at a channel's gate.
     pub bearer: Option<Bearer>,
+    /// For a knocker that is refused as revoked.
+    pub notice: Option<muster_org::Notice>,
 }
 
 /// What a card holder says of itself at a channel's gate.

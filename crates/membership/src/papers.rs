@@ -27,6 +27,8 @@ pub(crate) enum Papers {
     Want(Page),
     /// Answers a page, and says where the next one starts.
     Give(Vec<Notice>, Option<Mark>),
+    /// The notice about the receiver, whom the sender is leaving behind.
+    Out(Box<Notice>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 use crate::{View, ViewNumber};
 
 const PREFIX: &str = "MUSTER";
-const VERSION: u8 = b'1';
+const VERSION: u8 = b'2';
 const MAX_CHARS: usize = 160;
 const CHECK_BYTES: usize = 3;
 
@@ -56,7 +56,7 @@ pub(crate) struct TicketSecret([u8; 16]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TicketError {
     /// No ticket starts anywhere in the text.
-    #[error("this is not a ticket: a ticket starts with \"muster1\"")]
+    #[error("this is not a ticket: a ticket starts with \"muster2\"")]
     Missing,
     /// The checksum fails.
     #[error("the ticket is damaged or cut short: ask for it again")]
@@ -189,7 +189,7 @@ impl FromStr for Ticket {
                         None => error = TicketError::Damaged,
                     }
                 }
-                [b'2'..=b'9', ..] if error == TicketError::Missing => error = TicketError::Version,
+                [b'1'..=b'9', ..] if error == TicketError::Missing => error = TicketError::Version,
                 _ => {}
             }
         }

@@ -30,6 +30,7 @@ pub use muster_org::{
     OrgId, PaperError, Person, Register, Secret,
 };
 pub use peer::{
-    Action, Config, DamagedRecord, Direction, Miss, Peer, Ring, RingError, RingId, RingState,
+    Action, Bar, Config, DamagedRecord, Direction, Kept, Miss, Peer, Ring, RingError, RingId,
+    RingState,
 };
 pub use store::{Change, Disk, Folder, Record, Store, StoreError};

@@ -1,5 +1,6 @@
 //! The whole protocol as one state machine.
 
+mod bars;
 mod call;
 mod channels;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use muster_membership::{
     Trace, ViewNumber, Who, Write,
 };
 
+pub use self::bars::Bar;
 use self::call::Call;
 use self::neighbours::Upkeep;
 use self::overlap::Overlap;
@@ -49,6 +51,7 @@ pub struct Peer {
     addresses: Vec<SocketAddr>,
     neighbours: Neighbours,
     notices: crate::Notices,
+    bars: muster_membership::ChannelBars,
     upkeep: Upkeep,
     calls: Vec<Call>,
     actions: VecDeque<Action>,
@@ -101,8 +104,8 @@ pub enum Action {
     Forget(CallId, ViewNumber),
     /// Write these to the call's long chain, for [`Peer::restore_archive`]. No sync or reply is due.
     Archive(CallId, crate::Pages),
-    /// Add these to the notices on disk, for [`Peer::restore_notices`]. No reply is due.
-    Keep(Vec<crate::Notice>),
+    /// Add these to the lists on disk of whom to keep out. No reply is due.
+    Keep(Vec<Kept>),
     /// Play a speaker's frame.
     Play(CallId, DeviceId, Frame),
     /// Tell the person.
@@ -113,6 +116,15 @@ pub enum Action {
     Trace(CallId, Trace),
     /// Only with [`Probe::trace`].
     Sealed(CallId, Sealed),
+}
+
+/// What outlives the call in which it was learnt.
+#[derive(Clone, Debug)]
+pub enum Kept {
+    /// For [`Peer::restore_notices`].
+    Notice(crate::Notice),
+    /// For [`Peer::restore_bars`].
+    Bar(Bar),
 }
 
 /// A record that makes no sense. The call is treated as one whose record was lost.
@@ -136,6 +148,7 @@ impl Peer {
             addresses,
             neighbours,
             notices: Default::default(),
+            bars: Default::default(),
             upkeep: Upkeep::default(),
             calls,
             actions,
@@ -368,6 +381,9 @@ impl Peer {
             }
         }
         let action = self.actions.pop_front()?;
+        if let Action::Event(call, event) = &action {
+            self.follow_bars(*call, event);
+        }
         if let Action::Event(call, Event::Phase(Phase::Live)) = &action {
             self.position(*call).inspect(|at| self.inherit_from_relatives(*at));
         } else if let Action::Event(_, Event::View(_)) = &action {
@@ -384,6 +400,7 @@ impl Peer {
     fn add(&mut self, mut membership: Membership) -> CallId {
         membership.set_neighbours(&self.neighbours);
         membership.set_notices(&self.notices);
+        membership.set_channel_bars(&self.bars);
         membership.links().set_addresses(Time::default(), &self.addresses);
         let call = membership.call();
         membership.recall(self.horizon(call));

@@ -3,7 +3,7 @@
 use muster_node::Opening::{Alone, Never, WithCompany};
 use muster_node::{Authority, CommandError, Ending, Event, Person, Phase, Refusal};
 
-use crate::{MED, bars, expel, gather, open, refusal, site, site_with};
+use crate::{MED, bars, expel, follow, gather, open, refusal, site, site_with};
 
 #[test]
 fn a_live_call_is_found_and_entered_by_the_vote() {
@@ -114,7 +114,9 @@ fn one_tablet_that_kept_its_power_does_not_hold_up_the_morning() {
     site.make("1,2", "power_loss").advance(5_000);
     site.join_channel("3", MED, WithCompany).advance(10_000);
     assert_eq!(refusal(&mut site, 3), Some(Refusal::CutOff));
-    site.join_channel("4,5", MED, WithCompany).becomes_call_of("0,3-5", 5_000);
+    site.join_channel("4,5", MED, WithCompany).becomes_call_of("3-5", 5_000);
+    follow(&mut site, 0);
+    site.becomes_call_of("0,3-5", 1_000);
 }
 
 #[test]
@@ -164,6 +166,7 @@ fn somebody_who_hangs_up_can_come_straight_back() {
 /// Either side may win, so each has its turn at holding the tablet.
 #[test]
 fn a_merge_leaves_a_revoked_device_neither_audio_nor_a_ticket() {
+    let mut told = Vec::new();
     for (tablet, warned, rest) in [(2, 3..6, "0,1,3-5"), (5, 0..3, "0-4")] {
         let mut site = site(6, 1);
         site.split(&["0-2", "3-5"]);
@@ -181,5 +184,14 @@ fn a_merge_leaves_a_revoked_device_neither_audio_nor_a_ticket() {
             assert!(site.advance(200).are_apart(rest, &tablet.to_string()));
         }
         assert!(!site.has_on_disk(tablet, &ticket.0));
+        assert_eq!(site.calls(tablet), []);
+        let ended = site.take_events().into_iter().rev().find_map(|event| match event {
+            (peer, Event::Ended(ending)) if peer == tablet => Some(ending),
+            _ => None,
+        });
+        let has_notice = site.operate(tablet, |peer, _| peer.notices().revokes(&lost.device));
+        told.push((ended.unwrap(), has_notice));
     }
+    assert!(told.contains(&(Ending::Expelled, false)), "{told:?}");
+    assert!(told.contains(&(Ending::Refused(Refusal::Revoked), true)), "{told:?}");
 }

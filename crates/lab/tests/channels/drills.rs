@@ -3,7 +3,7 @@
 use muster_node::Opening::WithCompany;
 use muster_node::Phase;
 
-use crate::{MED, PROMISED_GAP, for_seeds, gather, site_with};
+use crate::{MED, PROMISED_GAP, follow, for_seeds, gather, site_with};
 
 /// From a wired LAN to a lossy radio mesh.
 fn network(seed: u64) -> &'static str {
@@ -53,9 +53,10 @@ fn a_team_that_splits_regroups_and_grows_is_one_call_of_six_after_the_heal() {
         let mut site = site_with(6, seed, network(seed));
         gather(&mut site, "0-3");
         site.split(&["0,1,4", "2,3,5"]);
-        for (leader, half, newcomer) in [(0, "0,1", "4"), (3, "2,3", "5")] {
+        for (leader, other, half, newcomer) in [(0, 1, "0,1", "4"), (3, 2, "2,3", "5")] {
             site.within(3_000, |site| site.phase(leader) == Some(Phase::CutOff));
             site.command(leader, |peer, now, call| peer.regroup(now, call)).unwrap();
+            follow(&mut site, other);
             site.becomes_call_of(half, 3_000).join_channel(newcomer, MED, WithCompany);
             site.becomes_call_of(&format!("{half},{newcomer}"), 3_000);
         }

@@ -5,6 +5,7 @@
 mod doors;
 mod drills;
 mod meetings;
+mod outcasts;
 mod scenarios;
 mod sweep;
 
@@ -58,6 +59,13 @@ fn gather(site: &mut Incident, people: &str) {
 fn open(site: &mut Incident, person: usize) {
     site.join_channel(&person.to_string(), MED, Alone);
     site.within(3_000, |site| site.members(person) == [person]);
+}
+
+/// Has `person` wait for the offer of another call, and take it.
+#[track_caller]
+fn follow(site: &mut Incident, person: usize) {
+    site.within(5_000, |site| site.status(person).is_some_and(|it| it.regroup_offer.is_some()));
+    site.command(person, |peer, now, call| peer.regroup(now, call)).unwrap();
 }
 
 fn refusal(site: &mut Incident, person: usize) -> Option<Refusal> {

@@ -3,7 +3,7 @@
 use muster_lab::sim::Incident;
 use muster_node::Opening::{Alone, WithCompany};
 
-use crate::{MED, UNNOTICED, bars, expel, for_seeds, gather, open, site};
+use crate::{MED, UNNOTICED, bars, expel, follow, for_seeds, gather, open, site};
 
 /// Two calls that know nothing of each other.
 fn apart(people: usize, seed: u64, sides: [&str; 2]) -> Incident {
@@ -53,7 +53,9 @@ fn a_call_opened_beside_a_minority_gives_way_to_the_majority() {
         gather(&mut site, "0-4");
         let original = site.calls(0);
         site.split(&["0-2", "3-5"]).advance(3_000).listen();
-        site.join_channel("5", MED, Alone).becomes_call_of("3-5", 5_000).advance(4_000);
+        site.join_channel("5", MED, Alone);
+        [3, 4].into_iter().for_each(|person| follow(&mut site, person));
+        site.becomes_call_of("3-5", 5_000).advance(4_000);
         site.heal().becomes_call_of("0-5", 5_000);
         assert_eq!(site.calls(5), original);
         assert!(site.longest_gap("0-2").max(site.longest_gap("3,4")) <= UNNOTICED);

@@ -164,7 +164,8 @@ impl Evening {
         self.alive[person] = true;
     }
 
-    /// The link heals, and everybody starts on the channel. Nobody regroups.
+    /// The link heals, and everybody starts on the channel. Nobody regroups, but each takes
+    /// the offer of a call that has its majority.
     fn put_right(&mut self) {
         println!("put right");
         let people = self.alive.len();
@@ -182,6 +183,13 @@ impl Evening {
         };
         for _ in 0..150 {
             self.say_yes(people);
+            for person in 0..people {
+                self.site.operate(person, |peer, now| {
+                    let offered =
+                        peer.status(now).into_iter().filter(|it| it.regroup_offer.is_some());
+                    offered.for_each(|it| _ = peer.regroup(now, it.call));
+                });
+            }
             if together(self.site.advance(100)) && together(self.site.advance(1_000)) {
                 let gap = self.site.listen().advance(4_000).longest_gap(all);
                 return assert!(gap <= PROMISED_GAP, "a gap of {gap} ms in the one call");

@@ -5,6 +5,7 @@
 //! regrouped calls are, and a pass does the work of a ticket. Until a peer finds a call, it holds a
 //! stand-in that has the gate's id and no view.
 
+mod bars;
 mod gate;
 mod watching;
 
@@ -12,6 +13,8 @@ use muster_link::{CallId, Random, Time};
 use muster_org::{Card, Channel, OrgId, Pass};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::bars::Barring;
+pub use self::bars::ChannelBars;
 use super::{Membership, Who};
 use crate::lookout::Lookout;
 use crate::tuning::REPEAT_EVERY;
@@ -37,6 +40,8 @@ pub struct Post {
     pub(super) pass: Pass,
     /// What the person has asked for, until they are on the air.
     opening: Option<Opening>,
+    /// The person has been heard on the channel since this process started.
+    has_spoken: bool,
     lookout: Lookout,
 }
 
@@ -51,6 +56,7 @@ impl Post {
             gate: CallId(*gate.0.first_chunk().expect("a digest is longer")),
             pass: card.credential().pass(),
             opening: None,
+            has_spoken: false,
             lookout: Lookout::default(),
         })
     }
@@ -125,6 +131,19 @@ impl Membership {
     /// Whether the person has asked for the channel, and has yet to be on the air there.
     pub(super) fn awaits_channel(&self) -> bool {
         self.post.as_ref().is_some_and(|post| post.opening.is_some())
+    }
+
+    /// Notes that the microphone is open.
+    pub fn handle_speech(&mut self) {
+        if self.post.as_ref().is_some_and(|post| !post.has_spoken) && self.is_on_air() {
+            self.post.iter_mut().for_each(|post| post.has_spoken = true);
+        }
+    }
+
+    /// Whether any call of the channel will do. That is so only until the person speaks: from then
+    /// on it takes their call's majority, or their own act, to move their microphone.
+    pub fn follows_any_call(&self) -> bool {
+        self.awaits_channel() || self.post.as_ref().is_some_and(|post| !post.has_spoken)
     }
 
     /// Whether this peer is on a channel with nobody whom a move would take along.

@@ -28,6 +28,9 @@ impl Membership {
         let request = Option::as_ref(&application).map(|it: &Application| &it.request);
         let seat = request.and_then(|request| view.index(&request.claim.device));
         let ticket = request.and_then(|request| Some(request.voucher?.ticket));
+        // One that has a seat stays until it is expelled: that may take its vote.
+        let unseated = request.filter(|_| seat.is_none());
+        let notice = unseated.and_then(|request| self.notice_about(&request.claim.device));
         if request.is_none() {
             self.scout.lead = Some(knock.from);
         }
@@ -42,12 +45,15 @@ impl Membership {
         };
         if let Some(verdict) = verdict {
             let bearer = self.greet_at_gate(now, &knock);
+            // An answer has room for one of a pass, a notice and a voucher.
+            let notice = notice.filter(|_| bearer.is_none());
+            let has_room = bearer.is_none() && notice.is_none();
             let answer = Answer {
-                // A pass vouches for its bearer, and an answer has no room for both.
-                voucher: self.voucher_to_show(ticket).filter(|_| bearer.is_none()),
+                voucher: self.voucher_to_show(ticket).filter(|_| has_room),
                 open_tickets: OpenTickets::of(&view),
                 misses_you: seat.is_some_and(|seat| !self.presence.reach(seat).in_touch),
                 bearer,
+                notice,
                 ..self.plain_answer(verdict)
             };
             self.send_answer(now, knock, &answer);
@@ -69,6 +75,7 @@ impl Membership {
             open_tickets: OpenTickets::default(),
             misses_you: false,
             bearer: None,
+            notice: None,
         }
     }
 

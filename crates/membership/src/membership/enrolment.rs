@@ -11,7 +11,7 @@ use super::Membership;
 use crate::message::Message;
 use crate::papers::{Acquaintances, Papers};
 use crate::tuning::{MOVE_AGAIN, SHOW_AFTER};
-use crate::{Motion, Output, View};
+use crate::{Ending, Motion, Output, Refusal, View};
 
 pub(super) struct Enrolment {
     notices: Notices,
@@ -36,6 +36,10 @@ impl Membership {
     /// Whether we hold a notice about `device`.
     pub(super) fn revoked(&self, device: &DeviceId) -> bool {
         self.enrolment.notices.revokes(device)
+    }
+
+    pub(super) fn notice_about(&self, device: &DeviceId) -> Option<Notice> {
+        self.enrolment.notices.get(device).cloned()
     }
 
     /// The credentials of the seats that our organisation vouches for, under the names they show.
@@ -75,16 +79,16 @@ impl Membership {
         }
     }
 
-    /// Says yes to expelling any revoked device, and asks if nobody has. A dropped one is barred
-    /// too, or it could return through a member who has no notice.
+    /// Says yes to expelling any revoked device, and asks if nobody has. One that has gone is
+    /// barred too, or it could return through a member who has no notice, or with a ticket it kept.
     fn expel_revoked(&mut self, now: Time, view: &View) {
         let polls = self.polls.list().into_iter().filter(|poll| poll.mine.is_none());
         for poll in polls.filter(|poll| self.revoked(&poll.subject)).collect::<Vec<_>>() {
             // An error says that the question is about us.
             _ = self.answer_poll(poll.id, poll.motion == Motion::Expel);
         }
-        let dropped = view.absent.iter().filter(|gone| gone.dropped).map(|gone| gone.device);
-        for device in view.seats.iter().map(|seat| seat.device).chain(dropped) {
+        let gone = view.absent.iter().map(|gone| gone.device);
+        for device in view.seats.iter().map(|seat| seat.device).chain(gone) {
             if self.revoked(&device)
                 && self.polls.expelling(&device).is_none()
                 && self.polls.last_defended(&device).is_none_or(|at| now - at >= MOVE_AGAIN)
@@ -115,6 +119,9 @@ impl Membership {
     }
 
     pub(super) fn handle_papers(&mut self, now: Time, (device, from): Holder, papers: Papers) {
+        if let Papers::Out(notice) = papers {
+            return self.handle_own_notice(*notice);
+        }
         let Some(card) = self.who.card.as_ref().filter(|_| !self.revoked(&device)) else { return };
         let acquaintances = &mut self.enrolment.acquaintances;
         if let Papers::Show(showing) = &papers
@@ -144,8 +151,29 @@ impl Membership {
                     self.send(now, from, Message::Papers(Papers::Want(page)));
                 }
             }
-            Papers::Give(..) => {}
+            Papers::Give(..) | Papers::Out(_) => {}
         }
+    }
+
+    /// Shows a revoked member its notice. No view will tell it, once the others have moved on.
+    pub fn tell_revoked(&mut self, now: Time, notice: &Notice) {
+        let seat = self.presence.seats().iter().find(|seat| seat.device == notice.device);
+        if let Some(voice) = seat.map(|seat| seat.voice) {
+            self.send(now, voice, Message::Papers(Papers::Out(notice.clone().into())));
+        }
+    }
+
+    /// The organisation's signature is enough, whoever brings it.
+    pub(super) fn handle_own_notice(&mut self, notice: Notice) {
+        self.learn(Some(notice).filter(|notice| notice.device == self.me.0));
+        if self.revoked(&self.me.0) {
+            self.put_out();
+        }
+    }
+
+    pub(super) fn put_out(&mut self) {
+        self.refuse(Refusal::Revoked);
+        self.end(Ending::Refused(Refusal::Revoked));
     }
 
     fn learn(&mut self, notices: impl IntoIterator<Item = Notice>) {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_consensus::Legacy;
+use muster_consensus::{Legacy, MAX_BARRED};
 use muster_keys::{Epoch, Keying};
 use muster_link::{CallId, DeviceId, Random, Time};
 
@@ -34,7 +34,7 @@ impl Membership {
 
     /// Starts the successor of a call of which only `estate` is left.
     pub fn succeed(now: Time, who: Who, random: Random, estate: Estate) -> Self {
-        Self::found_on(now, who, random, estate.legacy.charter.clone(), Some(estate))
+        Self::found_on(now, who, random, estate.legacy.charter.clone(), Some(estate), &[])
     }
 
     /// Draws the charter's id, and puts `parent` among its ancestors.
@@ -45,7 +45,8 @@ impl Membership {
         charter: Charter,
         parent: Option<&Self>,
     ) -> Self {
-        let mut founder = Self::found_on(now, who, random, charter, parent.and_then(Self::estate));
+        let (estate, barred) = (parent.and_then(Self::estate), parent.map(Self::lasting_bars));
+        let mut founder = Self::found_on(now, who, random, charter, estate, barred.unwrap_or(&[]));
         parent.inspect(|parent| founder.inherit(parent));
         founder
     }
@@ -54,12 +55,14 @@ impl Membership {
         Some(Estate { legacy: Legacy::of(self.view()?), addresses: self.notes.addresses.clone() })
     }
 
-    fn found_on(
+    /// The call bars `barred`, besides whom `estate` does.
+    pub(super) fn found_on(
         now: Time,
         who: Who,
         mut random: Random,
         charter: Charter,
         estate: Option<Estate>,
+        barred: &[DeviceId],
     ) -> Self {
         let call = CallId(random.bytes());
         let mut founder = Self::new(now, who, random, call);
@@ -71,6 +74,12 @@ impl Membership {
             }
             None => Content::first(Charter { call, ..charter }, seats),
         };
+        for device in barred {
+            if !first.barred.contains(device) && first.barred.len() < MAX_BARRED {
+                first.absent.retain(|gone| gone.device != *device);
+                Arc::make_mut(&mut first.barred).push(*device);
+            }
+        }
         first.tickets.push(founder.tickets.propose(&mut founder.random));
         let (epoch, keying) =
             founder.key.keyring.found(&[]).expect("a group of one needs nobody's key package");

@@ -9,7 +9,7 @@ use muster_link::{CallId, Time};
 use super::Membership;
 use crate::message::Message;
 use crate::tuning::{GUEST_LIFE, REPEAT_EVERY};
-use crate::{Charter, CommandError, Event, Output, Phase, Ticket, Trace, View};
+use crate::{Charter, CommandError, Event, Output, Phase, Ticket, Trace};
 
 /// Where a person who regroups goes.
 pub enum Regrouping {
@@ -60,7 +60,7 @@ impl Membership {
         let (who, charter) = (self.who.clone(), Charter::clone(&view.charter));
         let successor = Self::found(now, who, self.random.fork(), charter, Some(self));
         let ticket = successor.invite(addresses).expect("a founder holds its ticket");
-        self.send_to_members(now, &Message::Regrouped(ticket));
+        self.send_to_members(now, &Message::Regrouped(ticket.without_secret()));
         Ok(Regrouping::Found(Box::new(successor)))
     }
 
@@ -99,17 +99,6 @@ impl Membership {
             self.notes.addresses.entry(*device).or_insert(*address);
         }
         self.save_notes();
-    }
-
-    /// Gives our members a ticket for a relative that has won, but not those whom its view bars:
-    /// with the ticket they could come back as new devices.
-    pub fn lead_to(&mut self, now: Time, winner: &View, ticket: &Ticket) {
-        for seat in self.presence.seats().to_vec() {
-            let unwanted = winner.barred.contains(&seat.device) || self.revoked(&seat.device);
-            if seat.device != self.me.0 && !unwanted {
-                self.send(now, seat.voice, Message::Merge(ticket.clone()));
-            }
-        }
     }
 
     /// Stops taking part, because the person has gone on to another call.
@@ -163,9 +152,9 @@ impl Membership {
     pub(super) fn show_offer(&mut self, now: Time) {
         self.offer.take_if(|offer| now - offer.heard_at > GUEST_LIFE);
         let stranded = self.is_stranded(now) && self.intent.is_in();
+        let follows = self.follows_any_call();
         let Some(offer) = &mut self.offer else { return };
-        // Whoever is on a channel has asked to be in its call, whichever that is.
-        if self.post.is_some() {
+        if follows {
             self.outputs.extend(stranded.then_some(Output::MustRegroup));
         } else if !std::mem::replace(&mut offer.shown, stranded) && stranded {
             let successor = offer.ticket.call();

@@ -4,9 +4,12 @@
 //! total order says which goes on, and the members of the other join it by its ordinary vote.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use muster_link::{DeviceId, Time, ms};
+use muster_consensus::Voucher;
+use muster_keys::Holder;
+use muster_link::{CallId, DeviceId, Time, ms};
 
 use super::Membership;
 use super::leaving::Intent;
@@ -34,6 +37,8 @@ pub(super) struct Scout {
     /// Where a relative's knock, or else a datagram that we could not open, came from. That can be
     /// forged, so it earns one knock.
     pub lead: Option<SocketAddr>,
+    /// The members who have said to follow them, and where to.
+    movers: BTreeMap<DeviceId, CallId>,
 }
 
 impl Membership {
@@ -126,23 +131,24 @@ impl Membership {
             if self.polls.times_spared(device) > 0 {
                 return Bars::Declined;
             }
-            let name = view
-                .seat(device)
-                .map(|seat| &seat.name)
-                .or(view.absentee(device).map(|gone| &gone.name));
-            let name = name
-                .cloned()
-                .unwrap_or_else(|| format!("{device:.8}").parse().expect("hex is a name"));
-            self.move_to_expel(now, *device, name);
+            self.move_to_bar(now, &view, *device);
             bars = Bars::Asking;
         }
         bars
     }
 
+    /// Asks the people to expel a device that `view` may never have heard of.
+    pub(super) fn move_to_bar(&mut self, now: Time, view: &View, device: DeviceId) {
+        let seat = view.seat(&device).map(|seat| &seat.name);
+        let name = seat.or(view.absentee(&device).map(|gone| &gone.name)).cloned();
+        let name = name.unwrap_or_else(|| format!("{device:.8}").parse().expect("hex is a name"));
+        self.move_to_expel(now, device, name);
+    }
+
     /// Tells the members where the relative is that has refused `trial`. It may list one of them.
     pub fn share_lead(&mut self, now: Time, trial: &Self) {
         if let Some(ticket) = trial.seeker.ticket() {
-            self.send_to_members(now, &Message::Merge(ticket.clone()));
+            self.send_to_members(now, &Message::Merge(ticket.without_secret(), None));
         }
     }
 
@@ -152,13 +158,64 @@ impl Membership {
         self.stirred = true;
     }
 
-    /// A member has gone on to a relative, and says to follow. It can take no further key here, so
-    /// a takeover, which would make it deaf to us, waits until we have had time to get there.
-    pub(super) fn handle_merge(&mut self, now: Time, ticket: Ticket) {
+    /// Leads our members to a relative that has won, each with a voucher of its own. The secret
+    /// stays here: one of them may be a lost device that only the winner knows of.
+    pub fn lead_to(&mut self, now: Time, winner: &View, ticket: &Ticket) {
+        let key = ticket.secret.key();
+        for seat in self.presence.seats().to_vec() {
+            let unwanted = winner.barred.contains(&seat.device) || self.revoked(&seat.device);
+            if seat.device != self.me.0 && !unwanted {
+                let voucher = Voucher::new(&key, &seat.device);
+                self.send(now, seat.voice, Message::Merge(ticket.without_secret(), Some(voucher)));
+            }
+        }
+    }
+
+    /// Whether a revoked device that is with us may hold a ticket that `relative` has open.
+    pub fn endangers(&self, relative: &View) -> bool {
+        let listed = self.view().into_iter().flat_map(|view| view.tickets.iter().copied());
+        let mut ours = listed.chain(self.tickets.keys().map(|key| key.device()));
+        ours.any(|it| relative.tickets.contains(&it)) && !self.revoked_listeners().is_empty()
+    }
+
+    /// A member has gone on to a relative, and says to follow. That counts only if the movers and
+    /// those still with us are a majority: one member's word may be an expelled member's.
+    pub(super) fn handle_merge(
+        &mut self,
+        now: Time,
+        view: &View,
+        mover: Holder,
+        ticket: Ticket,
+        voucher: Option<Voucher>,
+    ) {
+        if ticket.call() == self.call || view.seat_of(mover).is_none() {
+            return;
+        }
+        // It can take no further key here, so a takeover, which would make it deaf to us, waits
+        // until we have had time to get there.
         if let Campaign::Idle { until } = &mut self.round.campaign {
             *until = (*until).max(now + 2 * REPEAT_EVERY);
         }
-        self.tickets.learn(ticket.secret.clone());
-        self.outputs.push_back(Output::Merge(ticket));
+        if let Some(voucher) = voucher.filter(|it| it.is_for(&self.me.0)) {
+            self.notes.vouchers.add(voucher);
+        }
+        self.scout.movers.retain(|device, _| view.seat(device).is_some());
+        self.scout.movers.insert(mover.0, ticket.call());
+        let moved = |device| self.scout.movers.get(device) == Some(&ticket.call());
+        let with_us = self.presence.seats().iter().filter(|it| it.in_touch || moved(&it.device));
+        if with_us.count() >= view.majority() {
+            self.outputs.push_back(Output::Merge(ticket));
+        } else {
+            self.handle_offer(now, ticket);
+        }
+    }
+}
+
+impl Ticket {
+    /// Leads to the same call, and opens nothing.
+    pub(super) fn without_secret(&self) -> Self {
+        let mut way = self.clone();
+        way.secret = Default::default();
+        way
     }
 }

@@ -287,6 +287,9 @@ impl Membership {
         else {
             return;
         };
+        if let Some(notice) = answer.notice {
+            return self.handle_own_notice(notice);
+        }
         if answer.bearer.is_some() && self.post.is_some() {
             self.handle_bearer(now, from, &answer);
             if answer.call != self.call || self.is_stand_in() {

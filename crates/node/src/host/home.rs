@@ -8,7 +8,7 @@ use data_encoding::HEXLOWER;
 use zeroize::Zeroizing;
 
 use super::settings;
-use crate::store::notices::NOTICES;
+use crate::store::kept::NOTICES;
 use crate::{Card, Disk, Folder, Identity, Notice, PaperError, StoreError, fresh_random};
 
 const CALLS: &str = "calls";

@@ -26,6 +26,8 @@ pub(super) struct Call {
     pub successor: Option<Box<Membership>>,
     /// The relative that has turned us away for want of an open ticket, until the person gives one.
     pub needs_ticket: Option<CallId>,
+    /// The move that is under way has neither a majority nor the person behind it.
+    pub drifts: bool,
     /// Once another call has taken this one's place: whom that bars, and the revoked.
     pub shut_out: Arc<Vec<DeviceId>>,
     /// Notices from its members, for the peer to collect.
@@ -51,6 +53,7 @@ impl Call {
             lead: None,
             successor: None,
             needs_ticket: None,
+            drifts: false,
             shut_out: Arc::default(),
             learnt: Vec::new(),
             untold: Vec::new(),
@@ -74,9 +77,15 @@ impl Call {
     /// What has arrived is handled first, so that the frames to pass on leave with this one.
     pub fn speak(&mut self, now: Time, frame: &Frame, actions: &mut VecDeque<Action>) {
         self.work(now, actions);
-        if !self.over && self.membership.is_off_hook() {
+        if !self.over && self.membership.is_off_hook() && !self.is_overheard() {
+            self.membership.handle_speech();
             self.media.speak(now, self.membership.links(), frame);
         }
+    }
+
+    /// Whether somebody whom the channel has barred would get our frames.
+    fn is_overheard(&self) -> bool {
+        self.membership.barred_listeners().any(|barred| !self.shut_out.contains(&barred))
     }
 
     pub fn handle_saved(&mut self, now: Time, saved: bool) {

@@ -1,6 +1,6 @@
 //! One set of [`Notices`] for all calls: what one call learns, the others and the disk are told.
 
-use super::{Action, Peer};
+use super::{Action, Kept, Peer};
 use crate::{CallId, Card, Credential, Notice, Notices};
 
 impl Peer {
@@ -52,12 +52,12 @@ impl Peer {
     }
 
     /// Gives those that were new.
-    fn add_notices(&mut self, mut checked: Vec<Notice>) -> Vec<Notice> {
+    fn add_notices(&mut self, mut checked: Vec<Notice>) -> Vec<Kept> {
         checked.retain(|notice| self.notices.insert(notice.clone()));
         if !checked.is_empty() {
             self.share_notices();
         }
-        checked
+        checked.into_iter().map(Kept::Notice).collect()
     }
 
     fn share_notices(&mut self) {

@@ -195,6 +195,7 @@ impl Peer {
         }
         // Now, so that it is in the first write: a restart may leave us only the new call.
         self.inherit_from(trial, own);
+        self.calls[own].drifts = false;
         let post = self.calls[own].membership.post();
         self.calls[trial].membership.take_over_post(now, post);
         if !self.calls[own].moves_to(ticket.call()) {
@@ -315,7 +316,9 @@ impl Peer {
         });
         match (lead, &self.calls[at].part) {
             (Some(Lead::Regroup), Part::Own { merge_after }) if now >= *merge_after => {
-                return self.regroup(now, call).is_ok();
+                let moves = self.regroup(now, call).is_ok();
+                self.position(call).inspect(|at| self.calls[*at].drifts = moves);
+                return moves;
             }
             (Some(Lead::Redirect(ticket)), Part::Own { .. }) => {
                 self.actions
@@ -389,7 +392,9 @@ impl Peer {
     fn pursue_merge(&mut self, now: Time, at: usize) -> bool {
         let Part::Merging { into, until, leads_others } = self.calls[at].part else { return false };
         self.report_refusal(now, at, into, leads_others);
-        let Some(trial) = self.position(into).filter(|_| now < until) else {
+        // The microphone may have opened since.
+        let wanted = !self.calls[at].drifts || self.calls[at].membership.follows_any_call();
+        let Some(trial) = self.position(into).filter(|_| now < until && wanted) else {
             self.calls[at].membership.renew_offer();
             let rest = if leads_others { REST } else { Duration::ZERO };
             self.calls[at].part = Part::Own { merge_after: now + rest };
@@ -415,6 +420,11 @@ impl Peer {
         }
         let live = status.phase == Phase::Live && membership.has_quorum();
         let Some(view) = status.view.filter(|_| live) else { return false };
+        if own.membership.endangers(&view) {
+            // First, since that voids the vouchers too.
+            _ = membership.cancel_tickets();
+            return false;
+        }
         let ticket = membership.invite(&self.addresses).ok().filter(|_| leads_others);
         let bars = membership.unite_bars(now, &barred);
         // Last night's bars are put to the people, but keep nobody out of this morning's call.
@@ -475,14 +485,16 @@ impl Peer {
         let (here, there) = (old.membership.status(now).in_touch, next.membership.status(now));
         let mut shut_out = next.membership.view().map(|it| it.barred.clone()).unwrap_or_default();
         for revoked in old.membership.revoked_listeners() {
-            // It was sent the ticket with the rest, and could come in as a guest.
-            let is_news = ![&shut_out, &old.shut_out].iter().any(|it| it.contains(&revoked.device));
-            if is_news {
-                _ = next.membership.cancel_tickets();
+            if !old.shut_out.contains(&revoked.device) {
+                old.membership.tell_revoked(now, &revoked);
             }
             Arc::make_mut(&mut shut_out).push(revoked.device);
         }
         old.shut_out = shut_out;
+        // Its notice may have come only after the move.
+        if there.view.as_ref().is_some_and(|view| old.membership.endangers(view)) {
+            _ = next.membership.cancel_tickets();
+        }
         let gone = there.view.iter().flat_map(|view| &view.absent);
         let left = gone.filter(|it| !it.dropped && it.since > from_view).map(|it| it.device);
         // Whoever still takes part in the old call is listening there, whatever the new one records.

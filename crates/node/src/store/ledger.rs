@@ -42,8 +42,11 @@ impl<T: Serialize + DeserializeOwned + Clone> Ledger<T> {
         Ok(held)
     }
 
-    /// Makes `new` durable. After a failure, some of it may be in the list.
-    pub fn add(&self, disk: &mut impl Disk, new: &[T]) -> io::Result<()> {
+    /// Moves `new` into the list. After a failure, some of it may be in both.
+    pub fn add(&self, disk: &mut impl Disk, new: &mut Vec<T>) -> io::Result<()> {
+        if new.is_empty() {
+            return Ok(());
+        }
         let (held, tails) = self.read(|name| disk.read(name)).map_err(io::Error::other)?;
         self.files.iter().zip(tails).try_for_each(|(file, tail)| match tail {
             Some(tail) => {
@@ -51,8 +54,10 @@ impl<T: Serialize + DeserializeOwned + Clone> Ledger<T> {
                 // A killed process may have left the file's name unsynced.
                 disk.sync_folder()
             }
-            None => self.rewrite(disk, file, &[&held, new].concat()),
-        })
+            None => self.rewrite(disk, file, &[&held[..], new].concat()),
+        })?;
+        new.clear();
+        Ok(())
     }
 
     fn rewrite(&self, disk: &mut impl Disk, file: &str, all: &[T]) -> io::Result<()> {

@@ -4,8 +4,8 @@ mod archive;
 mod disk;
 mod ended;
 mod format;
+pub(crate) mod kept;
 mod ledger;
-pub(crate) mod notices;
 mod upgrade;
 
 use std::collections::BTreeMap;
@@ -28,8 +28,8 @@ pub struct Store<D> {
     disk: D,
     /// The records that can be appended to: all before each tail is known to be synced.
     tails: BTreeMap<CallId, Tail>,
-    /// The notices that have yet to be written.
-    unkept: Vec<crate::Notice>,
+    /// The notices and bars that have yet to be written.
+    unkept: (Vec<crate::Notice>, Vec<crate::Bar>),
     /// For each successor that has yet to be saved, the call of format 1 that it carries on.
     superseded: BTreeMap<CallId, CallId>,
 }
@@ -55,7 +55,7 @@ pub enum Change {
     /// From [`crate::Action::Archive`].
     Archive(CallId, crate::Pages),
     /// From [`crate::Action::Keep`].
-    Keep(Vec<crate::Notice>),
+    Keep(Vec<crate::Kept>),
 }
 
 /// Why the saved calls cannot be loaded.
@@ -87,13 +87,19 @@ pub enum StoreError {
 impl<D: Disk> Store<D> {
     /// A store over `disk`. Call [`Self::restore`] or [`Self::load`] before anything else.
     pub fn new(disk: D) -> Self {
-        Self { disk, tails: BTreeMap::new(), unkept: Vec::new(), superseded: BTreeMap::new() }
+        Self {
+            disk,
+            tails: BTreeMap::new(),
+            unkept: Default::default(),
+            superseded: BTreeMap::new(),
+        }
     }
 
-    /// Gives `peer` its notices, returns it to each saved call, and names the calls whose records were damaged.
+    /// Gives `peer` its notices and bars, returns it to each saved call, and names the calls whose records were damaged.
     pub fn restore(&mut self, peer: &mut Peer, now: Time) -> Result<Vec<CallId>, StoreError> {
         self.tombstones()?.iter().for_each(|ended| peer.recall(ended.call, ended.horizon));
-        peer.restore_notices(notices::NOTICES.load(&mut self.disk)?);
+        peer.restore_notices(kept::NOTICES.load(&mut self.disk)?);
+        peer.restore_bars(kept::BARS.load(&mut self.disk)?);
         let (mut lost, mut old) = (Vec::new(), Vec::new());
         for Record { call, entries, outdated } in self.load()? {
             let restored = entries.and_then(|entries| match outdated {
@@ -138,6 +144,8 @@ impl<D: Disk> Store<D> {
 
     /// Makes `write` durable. After a failure, only a replacement can succeed.
     pub fn save(&mut self, call: CallId, write: &Write) -> io::Result<()> {
+        // What a full disk refused goes first. If it fails again, it waits for the next write.
+        let _ = self.keep(&[]);
         let tail = match (write, self.tails.remove(&call)) {
             (Write::Append(entry), Some(tail)) => {
                 append(&mut self.disk, &file_name(call, RECORD), tail, entry)?

@@ -39,7 +39,8 @@ impl Membership {
         from: SocketAddr,
         answer: &Answer,
     ) {
-        let barred = self.view().is_some_and(|view| view.barred.contains(&answer.device));
+        let barred = self.view().is_some_and(|view| view.barred.contains(&answer.device))
+            || self.lasting_bars().contains(&answer.device);
         let (Some(post), Some(bearer)) = (&mut self.post, &answer.bearer) else { return };
         if barred || !bearer.pass.admits(post.organisation, &answer.device, &post.channel) {
             return;

@@ -18,12 +18,19 @@ const MAX_TURNS: usize = 3;
 impl Membership {
     /// Knocks at the channel's gate, and says so or opens a call if nobody is on the air.
     pub(in crate::membership) fn look_out(&mut self, now: Time) {
+        if self.post.is_some() && self.revoked(&self.me.0) {
+            return self.put_out();
+        }
         // Somebody who hung up and came back waits for that leave to be recorded. If it cannot be,
         // they take it back, or they could neither talk here nor go on to another call.
         if self.post.is_some() && self.intent == Intent::Rejoining && self.is_stranded(now) {
             self.take_back_leave();
         }
         let members = self.seats_on_air() as u32;
+        let live = members > 0 && self.presence.is_quorate() && self.intent.is_in();
+        if let Some(view) = self.view().filter(|_| live).cloned() {
+            self.uphold_bars(now, &view);
+        }
         let leads = self.view().is_some_and(|view| view.leader == self.me.0);
         let Some(post) = self.post.as_mut().filter(|_| self.intent.is_in()) else { return };
         // To open a call from one that is cut off is to regroup, which only a person may ask for.
@@ -89,6 +96,7 @@ impl Membership {
         let mut post = self.post.clone().filter(|_| free)?;
         let first =
             self.is_stand_in() && post.lookout.company(now).iter().all(|seen| seen.on_air == 0);
+        let barred = self.lasting_bars().to_vec();
         let charter = Charter {
             call: post.gate,
             name: post.channel.name().clone(),
@@ -98,7 +106,8 @@ impl Membership {
             // One that is opened beside a cut-off call ranks below it, should that have a majority.
             ancestors: vec![(post.gate, ViewNumber(first.into()))],
         };
-        let mut opened = Self::found(now, self.who.clone(), self.random.fork(), charter, None);
+        let mut opened =
+            Self::found_on(now, self.who.clone(), self.random.fork(), charter, None, &barred);
         post.lookout.start_sweep(now);
         opened.post = Some(post);
         Some(opened)

@@ -1,23 +1,27 @@
-//! The notices that a device holds.
+//! Whom a device keeps out: the revoked, and those whom its channels have barred.
 
 use std::io;
 
 use super::ledger::Ledger;
 use super::{Disk, Store};
-use crate::Notice;
+use crate::{Bar, Kept, Notice};
 
 pub(crate) const NOTICES: Ledger<Notice> =
     Ledger { files: ["notices.copy", "notices"], first_format: lines };
+pub(super) const BARS: Ledger<Bar> =
+    Ledger { files: ["bars.copy", "bars"], first_format: |_| None };
 
 impl<D: Disk> Store<D> {
-    /// Makes notices durable, and any that an earlier call could not.
-    pub fn keep(&mut self, notices: &[Notice]) -> io::Result<()> {
-        self.unkept.extend_from_slice(notices);
-        if !self.unkept.is_empty() {
-            NOTICES.add(&mut self.disk, &self.unkept)?;
-            self.unkept.clear();
+    /// Makes these durable, and any that an earlier call could not.
+    pub fn keep(&mut self, kept: &[Kept]) -> io::Result<()> {
+        let (notices, bars) = &mut self.unkept;
+        for kept in kept {
+            match kept {
+                Kept::Notice(notice) => notices.push(notice.clone()),
+                Kept::Bar(bar) => bars.push(*bar),
+            }
         }
-        Ok(())
+        NOTICES.add(&mut self.disk, notices).and(BARS.add(&mut self.disk, bars))
     }
 }
 

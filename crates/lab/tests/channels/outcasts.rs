@@ -1,0 +1,90 @@
+//! What somebody who was expelled from a channel can still get to hear: nothing, unless the people say so.
+
+use muster_lab::sim::Incident;
+use muster_node::Opening::{Alone, WithCompany};
+use muster_node::{Ending, Event, Refusal};
+
+use crate::{MED, bars, expel, for_seeds, gather, open, site};
+
+/// Lets time pass, in which `listener` hears none of `speakers`. They may hear the listener.
+#[track_caller]
+fn never_hears(site: &mut Incident, listener: usize, speakers: &[usize], ms: u64) {
+    for _ in 0..ms / 50 {
+        site.advance(50);
+        assert!(speakers.iter().all(|speaker| !site.hears(listener, *speaker)));
+    }
+}
+
+/// Persons 0 and 1 expel person 2 and hang up. Whoever else there is knows nothing of that.
+fn after_an_expulsion(people: usize, seed: u64) -> Incident {
+    let mut site = site(people, seed);
+    gather(&mut site, "0-2");
+    expel(&mut site, &[0, 1], 2);
+    for person in [0, 1] {
+        site.advance(1_000).command(person, |peer, now, call| peer.leave(now, call)).unwrap();
+    }
+    site.advance(5_000);
+    site
+}
+
+fn is_withheld(site: &mut Incident, person: usize) -> bool {
+    !site.command(person, |peer, _, call| peer.barred_listeners(call)).is_empty()
+}
+
+/// Person 4's microphone is open throughout, and nobody touches that device.
+#[test]
+fn a_cut_off_member_is_never_heard_in_the_call_of_an_expelled_one() {
+    for_seeds(0..4, |seed| {
+        let mut site = site(6, seed);
+        gather(&mut site, "0-4");
+        site.split(&["0-3", "4", "5"]).advance(4_000);
+        expel(&mut site, &[0, 1, 2], 3);
+        site.advance(1_000).split(&["0-2", "3", "4", "5"]);
+        open(&mut site, 3);
+        never_hears(site.split(&["0-2", "3,4", "5"]), 3, &[4], 15_000);
+
+        // Nor does it help to have company.
+        site.split(&["0-2", "3,5", "4"])
+            .join_channel("5", MED, WithCompany)
+            .becomes_call_of("3,5", 5_000);
+        never_hears(site.split(&["0-2", "3-5"]), 3, &[4], 15_000);
+        site.split(&["0-2,4", "3,5"]).becomes_call_of("0-2,4", 5_000);
+    });
+}
+
+#[test]
+fn a_bar_outlives_its_call_and_a_restart() {
+    let mut site = after_an_expulsion(3, 1);
+    site.restart("0,1", "intact").show_lan("0,1", 0);
+    gather(&mut site, "0,1");
+    site.take_events();
+    never_hears(site.join_channel("2", MED, WithCompany), 2, &[0, 1], 3_000);
+    let refused = |event: &_| matches!(event, (2, Event::Ended(Ending::Refused(Refusal::Barred))));
+    assert!(site.take_events().iter().any(refused));
+}
+
+#[test]
+fn the_expelled_draw_nobody_by_being_there_first() {
+    let mut site = after_an_expulsion(3, 1);
+    open(&mut site, 2);
+    site.join_channel("0,1", MED, WithCompany);
+    never_hears(&mut site, 2, &[0, 1], 10_000);
+    assert!(site.is_call_of("0,1"));
+}
+
+#[test]
+fn whoever_remembers_a_bar_is_silent_until_the_people_have_answered() {
+    for expels in [true, false] {
+        let mut site = after_an_expulsion(4, 1);
+        site.join_channel("3", MED, Alone);
+        gather(&mut site, "2,3");
+        never_hears(site.join_channel("0", MED, WithCompany), 2, &[0], 8_000);
+        assert!(site.hears(0, 3) && is_withheld(&mut site, 0));
+
+        site.vote("3", expels).becomes_call_of(if expels { "0,3" } else { "0,2,3" }, 2_000);
+        assert_eq!((bars(&mut site, 0, 2), is_withheld(&mut site, 0)), (expels, false));
+        site.split(&["0", "1-3"]).restart("0", "intact").advance(3_000);
+        open(&mut site, 0);
+        assert_eq!(bars(&mut site, 0, 2), expels, "the answer holds for the next call too");
+    }
+}

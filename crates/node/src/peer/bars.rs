@@ -1,0 +1,82 @@
+//! One list of bars for each channel: what any of its calls votes, the later ones and the disk are told.
+
+use std::sync::Arc;
+
+use muster_link::{CallId, DeviceId};
+use muster_membership::{Event, Motion, Poll};
+use serde::{Deserialize, Serialize};
+
+use super::{Action, Kept, Peer};
+
+/// The most bars of one channel, of which the oldest go. A call that starts with them all has as
+/// much room again for its own.
+const MAX_BARS: usize = 512;
+
+/// A change in whom a channel bars.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Bar {
+    gate: CallId,
+    device: DeviceId,
+    lifted: bool,
+}
+
+impl Peer {
+    /// The members of a channel's call who were expelled from an earlier one. While there is any,
+    /// [`Self::speak`] sends nothing there, and the people are asked to expel them again.
+    pub fn barred_listeners(&self, call: CallId) -> Vec<DeviceId> {
+        let held = self.position(call).map(|at| &self.calls[at]);
+        held.into_iter().flat_map(|call| call.membership.barred_listeners()).collect()
+    }
+
+    /// Takes back what [`Action::Keep`] saved, in order, and before any record.
+    pub fn restore_bars(&mut self, saved: impl IntoIterator<Item = Bar>) {
+        saved.into_iter().for_each(|bar| _ = self.apply_bar(bar));
+    }
+
+    /// Notes what `event` says of the bars of the call's channel.
+    pub(super) fn follow_bars(&mut self, call: CallId, event: &Event) {
+        match event {
+            Event::Committed(passage) => self.keep_bars(call, &passage.view.barred, false),
+            Event::Poll(poll) if self.is_spared(call, poll) => {
+                self.keep_bars(call, &[poll.subject], true)
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether so many have said no that a majority is out of the question. A lapse says nothing.
+    fn is_spared(&self, call: CallId, poll: &Poll) -> bool {
+        let view = self.position(call).and_then(|at| self.calls[at].membership.view());
+        let seats = view.iter().flat_map(|view| &view.seats);
+        let asked = seats.filter(|seat| seat.device != poll.subject).count();
+        (poll.motion, poll.outcome) == (Motion::Expel, Some(false))
+            && poll.no > 0
+            && asked < poll.no + poll.needed
+    }
+
+    pub(super) fn keep_bars(&mut self, call: CallId, devices: &[DeviceId], lifted: bool) {
+        let gate = self.position(call).and_then(|at| self.calls[at].membership.channel_gate());
+        let (Some(gate), me) = (gate, self.who.identity.device()) else { return };
+        let newest = &devices[devices.len().saturating_sub(MAX_BARS)..];
+        let bars =
+            newest.iter().filter(|it| **it != me).map(|&device| Bar { gate, device, lifted });
+        let new: Vec<_> = bars.filter(|bar| self.apply_bar(*bar)).map(Kept::Bar).collect();
+        if !new.is_empty() {
+            // Ahead of the view's own write, so that no crash keeps the view without its bars.
+            self.actions.push_front(Action::Keep(new));
+            self.calls.iter_mut().for_each(|call| call.membership.set_channel_bars(&self.bars));
+        }
+    }
+
+    /// False if it changes nothing.
+    fn apply_bar(&mut self, Bar { gate, device, lifted }: Bar) -> bool {
+        if self.bars.get(&gate).is_some_and(|barred| barred.contains(&device)) != lifted {
+            return false;
+        }
+        let barred = Arc::make_mut(&mut self.bars).entry(gate).or_default();
+        barred.retain(|other| *other != device);
+        barred.extend((!lifted).then_some(device));
+        barred.drain(..barred.len().saturating_sub(MAX_BARS));
+        true
+    }
+}
