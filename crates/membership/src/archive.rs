@@ -116,12 +116,21 @@ impl Archive {
         Some(history)
     }
 
-    /// What one page holds of the views from `first` up to `last`, which it ends with.
+    /// One page's worth of the views from `first` up to `last`, which it ends with. It may span
+    /// several pages here, so that short ones do not multiply as the chain is handed on.
     pub fn read_back(&self, first: ViewNumber, last: ViewNumber) -> Option<Chain> {
-        let page = self.page_from(ViewNumber(last.0.checked_sub(1)?))?;
-        let length = PAGE_VIEWS as u32;
-        let first = first.max(page.after).max(ViewNumber(last.0.saturating_sub(length)));
-        Some(History::replay(&page, first, last)?.whole()).filter(|it| it.last() == last)
+        let open = self.open.as_ref()?.0.after;
+        let held = self.held_since(last.min(open));
+        let first = first.max(held).max(ViewNumber(last.0.saturating_sub(PAGE_VIEWS as u32)));
+        let all = self.read(first, last.0.checked_sub(first.0)?)?.whole();
+        let mut bytes = 0;
+        let fits = all.steps.iter().rev().take_while(|step| {
+            let room = bytes < PAGE_BYTES;
+            bytes += wire::encode(step).len();
+            room
+        });
+        let first = ViewNumber(all.last().0 - fits.count() as u32);
+        Some(History::replay(&all, first, last)?.whole()).filter(|it| it.last() == last)
     }
 
     /// The next change to the file.
