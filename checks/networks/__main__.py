@@ -20,6 +20,7 @@ SHARING: list[Story] = [
     hazards.into_range,
     finding.mesh,
     radio.groups,
+    hazards.many_interfaces,
     hazards.narrow_path,
     hazards.second_address,
     finding.ipv6,
@@ -44,7 +45,6 @@ SHARING: list[Story] = [
 ALONE: list[Story] = [finding.crowd, hazards.dead_neighbours]
 ON_REQUEST: list[Story] = [
     finding.idle_crowd,
-    hazards.many_interfaces,
     radio.airtime_ipv4,
     radio.airtime_ipv6,
     radio.airtime_snooping,

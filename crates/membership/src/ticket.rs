@@ -14,7 +14,10 @@ use crate::{View, ViewNumber};
 
 const PREFIX: &str = "MUSTER";
 const VERSION: u8 = b'2';
+/// One text message.
 const MAX_CHARS: usize = 160;
+/// Two, for a host on so many networks that one cannot name them all.
+const LONGEST: usize = 306;
 const CHECK_BYTES: usize = 3;
 
 /// An invitation to one call. Whoever holds it may ask to join, so it is a secret.
@@ -79,21 +82,41 @@ impl Ticket {
         let (device, incarnation, places) = (start(&device.0), start(&incarnation.0), Vec::new());
         let mut ticket =
             Self { call, secret, issued, asks: false, view, incarnation, device, places };
+        ticket.lead_to(addresses, MAX_CHARS);
+        ticket
+    }
+
+    /// Makes sure that it names all of `ways_in`, since only its reader knows which one is of use.
+    /// It keeps its best address, and as many others as then fit.
+    pub fn with_each(mut self, ways_in: &[SocketAddr]) -> Self {
+        let named: Vec<_> = self.addresses().collect();
+        if ways_in.iter().any(|way| !named.contains(way)) {
+            self.places.clear();
+            self.lead_to(named.iter().take(1).chain(ways_in).copied(), LONGEST);
+            self.lead_to(named, MAX_CHARS);
+        }
+        self
+    }
+
+    /// Adds those that are new, until one would make it longer than `limit`.
+    fn lead_to(&mut self, addresses: impl IntoIterator<Item = SocketAddr>, limit: usize) {
         for address in addresses {
-            let same_port = ticket.addresses().last().is_some_and(|it| it.port() == address.port());
+            if self.addresses().any(|named| named == address) {
+                continue;
+            }
+            let same_port = self.addresses().last().is_some_and(|it| it.port() == address.port());
             let port = address.port().to_be_bytes();
-            ticket.places.push(match (address.ip(), same_port) {
+            self.places.push(match (address.ip(), same_port) {
                 (IpAddr::V4(ip), true) => Place::V4(ip),
                 (IpAddr::V6(ip), true) => Place::V6(ip),
                 (IpAddr::V4(ip), false) => Place::V4At(ip, port),
                 (IpAddr::V6(ip), false) => Place::V6At(ip, port),
             });
-            if ticket.to_string().len() > MAX_CHARS {
-                ticket.places.pop();
+            if self.to_string().len() > limit {
+                self.places.pop();
                 break;
             }
         }
-        ticket
     }
 
     /// What a ticket that is issued in `view` says of the chain.
@@ -183,7 +206,7 @@ impl FromStr for Ticket {
         for (at, _) in letters.match_indices(PREFIX).take(16) {
             match &letters.as_bytes()[at + PREFIX.len()..] {
                 [VERSION, rest @ ..] => {
-                    let mut ends = 1..=rest.len().min(MAX_CHARS);
+                    let mut ends = 1..=rest.len().min(LONGEST);
                     match ends.find_map(|end| Self::from_base32(&rest[..end])) {
                         Some(ticket) => return Ok(ticket),
                         None => error = TicketError::Damaged,

@@ -220,7 +220,8 @@ impl Peer {
     /// A ticket for the call.
     pub fn invite(&self, _now: Time, call: CallId) -> Result<Ticket, CommandError> {
         let call = self.calls.iter().find(|held| held.id() == call && held.is_shown());
-        call.ok_or(CommandError::NoSuchCall)?.membership.invite(&self.addresses)
+        let ticket = call.ok_or(CommandError::NoSuchCall)?.membership.invite(&self.addresses)?;
+        Ok(ticket.with_each(&self.upkeep.ways_in))
     }
 
     /// Asks for a view that cancels every ticket given out so far.

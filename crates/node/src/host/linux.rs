@@ -19,7 +19,7 @@ use nix::sys::socket::SockaddrStorage;
 use nix::time::{ClockId, clock_gettime};
 
 pub(super) use self::group::Group;
-pub(super) use self::interfaces::Changes;
+pub(super) use self::interfaces::{Changes, ways_in};
 pub use self::interfaces::{Interface, addresses, interfaces};
 pub use self::udp::{Port, Udp, bind};
 use crate::{Lanes, Time};

@@ -7,6 +7,7 @@ use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 
 use super::address_book;
+use super::linux::ways_in;
 use super::surroundings::Surroundings;
 use crate::*;
 
@@ -98,6 +99,7 @@ impl<A: App + Send> Node<A> {
             addresses: addresses(address),
             probe: Probe::default(),
         });
+        peer.set_ways_in(ways_in(address));
         remembered(home.path())
             .into_iter()
             .rev()

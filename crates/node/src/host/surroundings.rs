@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use super::lan::Lan;
-use super::linux::{Bell, Changes, addresses, interfaces};
+use super::linux::{Bell, Changes, addresses, interfaces, ways_in};
 use crate::{Handle, Lanes, Network};
 
 /// How often to look again where the system gives no word of changes, or the search has failed.
@@ -64,9 +64,10 @@ fn follow<A: 'static>(bound: SocketAddr, orders: &Orders, peer: &Handle<A>) -> i
         let present = Network { interfaces: interfaces(bound.ip()), multicast };
         let moved = known.as_ref() != Some(&present);
         if moved {
-            let (own, network) = (addresses(bound), present.clone());
+            let (own, ways_in, network) = (addresses(bound), ways_in(bound), present.clone());
             peer.post(|_, cx| {
                 cx.network = Some(network);
+                cx.peer.set_ways_in(ways_in);
                 cx.peer.set_addresses(cx.now, own);
             });
         }

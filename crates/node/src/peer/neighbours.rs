@@ -29,6 +29,7 @@ pub(super) struct Upkeep {
     /// When typed addresses are next hailed, if there are any.
     pub hail_at: Option<Time>,
     rounds: u32,
+    pub ways_in: Vec<SocketAddr>,
 }
 
 impl Peer {
@@ -75,6 +76,11 @@ impl Peer {
         self.neighbours.set_own(&addresses);
         self.addresses = addresses;
         self.share_neighbours();
+    }
+
+    /// Says which addresses every ticket must name: one on each network that the host is on.
+    pub fn set_ways_in(&mut self, ways_in: Vec<SocketAddr>) {
+        self.upkeep.ways_in = ways_in;
     }
 
     /// How each other member of a call is reached.

@@ -1,5 +1,6 @@
 //! This host's addresses, and word of when they change. Nothing is sent to find out.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -79,22 +80,17 @@ pub fn addresses(bound: SocketAddr) -> Vec<SocketAddr> {
     if !bound.ip().is_unspecified() {
         return vec![at(bound.ip())];
     }
-    let found: Vec<_> = in_turns(&interfaces(bound.ip())).map(at).collect();
+    let found: Vec<_> = interfaces(bound.ip()).into_iter().map(|one| at(one.ip)).collect();
     // Loopback is of use only on a host with no network at all.
     if found.is_empty() { vec![at([127, 0, 0, 1].into())] } else { found }
 }
 
-/// A ticket has room for a few addresses, and only its reader knows which interface is of use. So
-/// each has its turn before any has a second.
-fn in_turns(best_first: &[Interface]) -> impl Iterator<Item = IpAddr> {
-    let turn = |at: usize| {
-        let one = &best_first[at];
-        let earlier = best_first[..at].iter().filter(|other| other.index == one.index);
-        (one.is_host_only(), is_link_local(one.ip), earlier.count())
-    };
-    let mut places = Vec::from_iter(0..best_first.len());
-    places.sort_by_key(|at| turn(*at));
-    places.into_iter().map(|at| best_first[at].ip)
+/// The best address of each interface that leads to other hosts. A network that has only link-local
+/// addresses cannot work without multicast, so discovery leads in there.
+pub(in crate::host) fn ways_in(bound: SocketAddr) -> Vec<SocketAddr> {
+    let (mut found, mut seen) = (interfaces(bound.ip()), BTreeSet::new());
+    found.retain(|one| !one.is_host_only() && !is_link_local(one.ip) && seen.insert(one.index));
+    found.iter().map(|one| SocketAddr::new(one.ip, bound.port())).collect()
 }
 
 /// Becomes readable when an interface or an address comes or goes.
