@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -26,6 +26,10 @@ const GATHER: Duration = Duration::from_millis(10);
 /// So a peer announces itself again this often, and up to a quarter later. That also keeps others'
 /// caches fresh, whose queries would grow with the square of the crowd.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(18);
+/// In a crowd somebody is always announcing. So a peer skips a turn for each so many that it knows,
+/// until it sees a new one. Its records last for over five turns.
+const CROWD: usize = 12;
+const MAX_SKIPS: usize = 3;
 /// How long the goodbye may take to leave.
 const GOODBYE: Duration = Duration::from_millis(100);
 /// Twice the records of as many peers as are taken from the LAN, with all their addresses.
@@ -39,6 +43,17 @@ pub(super) struct Lan {
     closed: Arc<AtomicBool>,
     /// What is announced, and when next.
     service: Option<(ServiceInfo, Time)>,
+    company: Arc<Company>,
+    /// The turns since the last announcement.
+    skipped: usize,
+}
+
+/// How many peers the LAN shows.
+#[derive(Default)]
+struct Company {
+    count: AtomicUsize,
+    /// Whether one has appeared since the last turn. It may not know of us.
+    grown: AtomicBool,
 }
 
 impl Lan {
@@ -54,7 +69,8 @@ impl Lan {
             return Err(io::Error::other("there is no network but loopback"));
         }
         let daemon = ServiceDaemon::new().map_err(failed)?;
-        let mut lan = Self { daemon, closed: Arc::default(), service: None };
+        let (closed, service, company, skipped) = Default::default();
+        let mut lan = Self { daemon, closed, service, company, skipped };
         let ips: Vec<_> = interfaces.iter().map(|one| one.ip).collect();
         lan.daemon.disable_interface(IfKind::All).map_err(failed)?;
         lan.daemon.enable_interface(ips.clone()).map_err(failed)?;
@@ -72,7 +88,8 @@ impl Lan {
         }
 
         let (daemon, closed) = (lan.daemon.clone(), lan.closed.clone());
-        let mut shown = Shown { interfaces: interfaces.to_vec(), peers: BTreeMap::new() };
+        let company = lan.company.clone();
+        let mut shown = Shown { interfaces: interfaces.to_vec(), peers: BTreeMap::new(), company };
         thread::Builder::new().name("muster-lan".into()).spawn(move || {
             let is_open = || !closed.load(Ordering::Relaxed);
             // The library ends a search whose reader falls behind.
@@ -96,8 +113,15 @@ impl Lan {
         let Some((service, due)) = &mut self.service else { return Duration::MAX };
         if now() >= *due {
             *due = next_announcement();
-            // A library that has stopped counts as swollen, and is begun again.
-            let _ = self.daemon.register(service.clone());
+            self.skipped += 1;
+            let crowds = self.company.count.load(Ordering::Relaxed) / CROWD;
+            if self.company.grown.swap(false, Ordering::Relaxed)
+                || self.skipped > crowds.min(MAX_SKIPS)
+            {
+                self.skipped = 0;
+                // A library that has stopped counts as swollen, and is begun again.
+                let _ = self.daemon.register(service.clone());
+            }
         }
         *due - now()
     }
@@ -120,12 +144,13 @@ impl Drop for Lan {
 struct Shown {
     interfaces: Vec<Interface>,
     peers: BTreeMap<String, Vec<SocketAddr>>,
+    company: Arc<Company>,
 }
 
 impl Shown {
     /// Returns whether that changes the list.
     fn handle(&mut self, event: ServiceEvent) -> bool {
-        match event {
+        let changed = match event {
             ServiceEvent::ServiceResolved(service) => {
                 let room = self.peers.len() < Neighbours::MAX_NEARBY
                     || self.peers.contains_key(&service.fullname);
@@ -135,7 +160,10 @@ impl Shown {
             }
             ServiceEvent::ServiceRemoved(_, name) => self.peers.remove(&name).is_some(),
             _ => false,
-        }
+        };
+        let before = self.company.count.swap(self.peers.len(), Ordering::Relaxed);
+        self.company.grown.fetch_or(self.peers.len() > before, Ordering::Relaxed);
+        changed
     }
 
     /// Those on the best subnet that we share. Nobody can aim our knocks at a host elsewhere.
