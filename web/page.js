@@ -149,10 +149,10 @@ function draw(scene) {
  */
 function drawStatus(own, calls) {
   const status = find(document, "#status");
-  status.hidden = !own;
+  status.hidden = find(document, "#own").hidden = !own;
+  write(find(document, "#own"), own?.name ?? "");
   if (!own) return;
   drawBanner(find(status, ".banner"), own.banner);
-  write(find(status, "h2"), own.name);
   const speakers = calls.flatMap((call) => {
     const names = call.people.filter((person) => person.speaking).map(({ name }) => name);
     return names.map((name) => (call === own ? name : `${name} on ${call.name}`));

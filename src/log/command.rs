@@ -42,7 +42,7 @@ impl LogCommand {
             None => Reading::of_home(&self.common.home()?)?,
         };
         if self.verify || self.export {
-            lines.retain(|line| matches!(line.entry, Entry::Link { .. }));
+            lines.retain(|line| matches!(line.entry, Entry::Link { .. }) || line.entry.is_paper());
         }
         if let Some(query) = &self.call {
             let calls = choose(query, &tell(&lines, false))?;
@@ -84,8 +84,11 @@ impl LogCommand {
             print::csv(&rows, &zone, out)?;
         } else if self.common.json {
             rows.iter().try_for_each(|row| write!(out, "{}", files::text(row)))?;
-            for (call, Story { name, stretches, .. }) in verified {
-                let verdict = json!({"event": "verified", "call": call, "call_name": name, "stretches": stretches});
+            for (call, Story { name, stretches, papers, .. }) in verified {
+                let mut verdict = json!({"event": "verified", "call": call, "call_name": name, "stretches": stretches});
+                if let Some(organisation) = papers.organisation {
+                    verdict["organisation"] = organisation.to_string().into();
+                }
                 writeln!(out, "{verdict}")?;
             }
         } else if rows.is_empty() && sound {
@@ -103,7 +106,11 @@ impl LogCommand {
 
 fn tell(lines: &[Line], verify: bool) -> BTreeMap<String, Story> {
     let mut stories = BTreeMap::<_, Story>::new();
-    lines.iter().for_each(|line| stories.entry(line.call.clone()).or_default().read(line, verify));
+    let (papers, others): (Vec<_>, Vec<_>) = lines.iter().partition(|line| line.entry.is_paper());
+    for line in papers.into_iter().chain(others) {
+        stories.entry(line.call.clone()).or_default().read(line, verify);
+    }
+    stories.retain(|_, story| !story.rows.is_empty() || story.flaw.is_some());
     stories
 }
 

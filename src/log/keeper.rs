@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use data_encoding::BASE64;
 use jiff::Timestamp;
-use muster_node::{CallId, ChainLink, DeviceId, Event, Passage, Phase, Time, View};
+use muster_node::{CallId, ChainLink, DeviceId, Event, Passage, Peer, Phase, Time, View};
 
 use super::files::{Tail, VERSION};
 use super::{Entry, Line};
@@ -30,6 +30,8 @@ pub struct Log {
     /// When each stretch of talk began, and its last frame.
     talking: BTreeMap<(CallId, DeviceId), (Time, Time)>,
     cut_off: BTreeSet<CallId>,
+    /// Whose papers have been written in each call, and whether that was a notice.
+    vetted: BTreeSet<(CallId, DeviceId, bool)>,
     writer: Option<(SyncSender<Note>, JoinHandle<()>)>,
 }
 
@@ -45,24 +47,35 @@ struct Writer {
     tail: Option<Tail>,
     /// The last view of each call that goes on.
     views: BTreeMap<CallId, Arc<View>>,
+    /// The papers of those calls, for each new file.
+    papers: Vec<(CallId, Entry)>,
 }
 
 impl Log {
     pub fn start(home: &Path) -> io::Result<Self> {
         let (notes, queue) = mpsc::sync_channel(QUEUE);
-        let writer = Writer { home: home.to_owned(), tail: None, views: BTreeMap::new() };
+        let writer = Writer {
+            home: home.to_owned(),
+            tail: None,
+            views: BTreeMap::new(),
+            papers: Vec::new(),
+        };
         let thread =
             thread::Builder::new().name("muster-log".into()).spawn(|| writer.run(queue))?;
         Ok(Self {
             talking: BTreeMap::new(),
             cut_off: BTreeSet::new(),
+            vetted: BTreeSet::new(),
             writer: Some((notes, thread)),
         })
     }
 
-    pub fn handle_event(&mut self, call: CallId, event: &Event) {
+    pub fn handle_event(&mut self, peer: &Peer, call: CallId, event: &Event) {
         let news = match event {
-            Event::Committed(passage) => News::View(passage.clone()),
+            Event::Committed(passage) => {
+                self.vet(peer, call, &passage.view);
+                News::View(passage.clone())
+            }
             Event::Phase(Phase::CutOff) if self.cut_off.insert(call) => News::Entry(Entry::CutOff),
             Event::Phase(Phase::Live) if self.cut_off.remove(&call) => News::Entry(Entry::InTouch),
             Event::Moved { successor } => {
@@ -74,9 +87,24 @@ impl Log {
         self.note(Note(Timestamp::now(), call, news));
     }
 
+    /// Writes what is newly known of the people of `view`. Call it about once a second.
+    pub fn vet(&mut self, peer: &Peer, call: CallId, view: &View) {
+        let people = view.seats.iter().map(|seat| &seat.device).chain(view.barred.iter());
+        let notices = people.filter_map(|device| peer.notices().get(device));
+        let notices = notices.map(|it| (it.device, true, Entry::Revoked { notice: it.clone() }));
+        let cards = peer.verified(call).into_iter();
+        let cards = cards.map(|credential| (credential.device, false, Entry::Card { credential }));
+        for (device, is_notice, entry) in cards.chain(notices) {
+            if self.vetted.insert((call, device, is_notice)) {
+                self.note(Note(Timestamp::now(), call, News::Entry(entry)));
+            }
+        }
+    }
+
     /// The call is over for this device, whether or not the others have recorded that.
     pub fn end(&mut self, call: CallId) {
         self.cut_off.remove(&call);
+        self.vetted.retain(|(of, ..)| *of != call);
         self.end_talk(|of, _, _| of == call);
         self.note(Note(Timestamp::now(), call, News::Entry(Entry::Ended)));
     }
@@ -147,10 +175,15 @@ impl Writer {
                 let last = self.views.insert(call, passage.view.clone());
                 passage.links(last.as_deref()).into_iter().map(link).collect()
             }
+            News::Entry(paper) if paper.is_paper() => {
+                self.papers.push((call, paper.clone()));
+                vec![paper]
+            }
             // A join that came to nothing is no part of any call's story.
             News::Entry(_) if !self.views.contains_key(&call) => Vec::new(),
             News::Entry(Entry::Ended) => {
                 self.views.remove(&call);
+                self.papers.retain(|(of, _)| *of != call);
                 vec![Entry::Ended]
             }
             News::Entry(entry) => vec![entry],
@@ -164,6 +197,9 @@ impl Writer {
                 for (call, view) in earlier {
                     tail.add(&line(&call, link(ChainLink::base(view))))?;
                 }
+                self.papers
+                    .iter()
+                    .try_for_each(|(call, paper)| tail.add(&line(call, paper.clone())))?;
                 tail
             }
         };

@@ -7,6 +7,7 @@ mod chain;
 mod command;
 mod files;
 mod keeper;
+mod papers;
 mod print;
 mod story;
 
@@ -28,11 +29,15 @@ struct Line {
     version: u32,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "entry", rename_all = "snake_case")]
 enum Entry {
     /// A [`muster_node::ChainLink`], in base64.
     Link { link: String },
+    /// A member has shown this, and the device has found it good.
+    Card { credential: muster_node::Credential },
+    /// The device holds this notice about somebody in the call.
+    Revoked { notice: muster_node::Notice },
     /// The line's time is when the talk began.
     Spoke { device: String, ms: u64 },
     /// This device reaches no majority.
@@ -43,6 +48,12 @@ enum Entry {
     Moved { successor: String },
     /// The call is over for it.
     Ended,
+}
+
+impl Entry {
+    fn is_paper(&self) -> bool {
+        matches!(self, Self::Card { .. } | Self::Revoked { .. })
+    }
 }
 
 impl Line {

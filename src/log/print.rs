@@ -4,10 +4,11 @@ use std::io::{self, Write};
 
 use jiff::tz::TimeZone;
 
+use super::papers::title;
 use super::story::{Happening, Row, Story};
 use crate::names::tag;
 
-const COLUMNS: [&str; 10] = [
+const COLUMNS: [&str; 12] = [
     "time",
     "call",
     "view",
@@ -18,11 +19,14 @@ const COLUMNS: [&str; 10] = [
     "members",
     "approved_by",
     "successor",
+    "mark",
+    "callsign",
 ];
 
 /// One line. With `votes`, it says who voted.
 pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
-    let (name, members) = (row.name.as_deref().unwrap_or_default(), row.members.join(", "));
+    let name = title(row.name.as_deref().unwrap_or_default(), row.mark, row.callsign.as_deref());
+    let members = row.members.join(", ");
     let mut what = match row.event {
         Happening::Started => format!("{members} started the call"),
         Happening::Present => format!("In the call: {members}"),
@@ -30,6 +34,9 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
         Happening::Returned => format!("{name} came back"),
         Happening::Left => format!("{name} left"),
         Happening::Dropped => format!("{name} was cut off, and dropped"),
+        Happening::Expelled if row.mark == Some("revoked") => {
+            format!("{name} was expelled, because the card was revoked")
+        }
         Happening::Expelled => format!("{name} was expelled"),
         Happening::Spoke => format!("{name} spoke for {:.1} s", row.seconds.unwrap_or_default()),
         Happening::CutOff => "This device was cut off from the majority".to_owned(),
@@ -62,6 +69,9 @@ pub fn verdict(call: &str, story: &Story) -> String {
         let start = if first == 1 { "from the start" } else { "the first taken on trust" };
         text += &format!("\n  Views {first} to {last}, {start}. View {last} has the code {code}");
     }
+    if let Some(organisation) = story.papers.organisation {
+        text += &format!("\n  Its cards are those of the organisation #{organisation}");
+    }
     text
 }
 
@@ -82,6 +92,8 @@ pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()
             row.members.join(", "),
             row.approved_by.join(", "),
             id(&row.successor),
+            row.mark.unwrap_or_default().to_owned(),
+            row.callsign.clone().unwrap_or_default(),
         ];
         table.write_record(cells.map(|cell| defused(&cell)))?;
     }

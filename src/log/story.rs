@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use data_encoding::BASE64;
 use jiff::Timestamp;
-use muster_node::{DeviceId, Digest, Fate, ViewNumber};
+use muster_node::{DeviceId, Digest, Fate, Name, ViewNumber};
 use serde::Serialize;
 
 use super::chain::{Chain, Shown};
+use super::papers::{Papers, Standing, title};
 use super::{Entry, Line};
 use crate::names::{label_among, tag};
 use crate::session::safety_code;
@@ -23,6 +24,11 @@ pub struct Row {
     pub view: Option<u32>,
     pub name: Option<String>,
     pub device: Option<String>,
+    /// `verified`, `guest` or `revoked`, if the log's device had a card to check others by.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mark: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub callsign: Option<String>,
     pub seconds: Option<f64>,
     /// Who was there, or else whose votes chose the view.
     pub members: Vec<String>,
@@ -66,10 +72,11 @@ pub struct Story {
     pub stretches: Vec<Stretch>,
     /// The first thing that is wrong with its chain.
     pub flaw: Option<String>,
+    pub papers: Papers,
     chain: Chain,
     hashes: BTreeMap<ViewNumber, Digest>,
-    /// All who have been seated, by id.
-    names: BTreeMap<String, String>,
+    /// The name and label of all who have been seated, by id.
+    names: BTreeMap<String, (Name, String)>,
 }
 
 impl Story {
@@ -82,6 +89,9 @@ impl Story {
                     Ok(finding) => self.take(line, finding),
                     Err(flaw) => self.reject(flaw),
                 };
+            }
+            Entry::Card { .. } | Entry::Revoked { .. } => {
+                return self.papers.read(line).unwrap_or_else(|flaw| self.reject(flaw));
             }
             Entry::Spoke { device, ms } => Row {
                 view: None,
@@ -109,7 +119,7 @@ impl Story {
         }
         for (device, name) in &seats {
             let label = label_among(seats.iter().map(|(_, name)| name), name, device);
-            self.names.insert(device.to_string(), label);
+            self.names.insert(device.to_string(), (name.clone(), label));
         }
         self.name = name.to_string();
         if known.is_some() {
@@ -121,7 +131,7 @@ impl Story {
         self.stretches.push(Stretch { first, last, code });
         if voters.is_empty() {
             let event = if last == 1 { Happening::Started } else { Happening::Present };
-            let members = self.names_of(seats.iter().map(|(device, _)| device));
+            let members = self.names_of(line, seats.iter().map(|(device, _)| device));
             self.rows.push(Row { members, ..self.row(line, event) });
         }
         for (device, fate, yeses) in fates {
@@ -132,7 +142,8 @@ impl Story {
                 Fate::Dropped => Happening::Dropped,
                 Fate::Expelled => Happening::Expelled,
             };
-            let (members, approved_by) = (self.names_of(&voters), self.names_of(&yeses));
+            let (members, approved_by) =
+                (self.names_of(line, &voters), self.names_of(line, &yeses));
             self.rows.push(Row {
                 members,
                 approved_by,
@@ -156,6 +167,8 @@ impl Story {
             view: self.chain.number(),
             name: None,
             device: None,
+            mark: None,
+            callsign: None,
             seconds: None,
             members: Vec::new(),
             approved_by: Vec::new(),
@@ -164,14 +177,22 @@ impl Story {
     }
 
     fn about(&self, line: &Line, event: Happening, device: String) -> Row {
-        Row { name: Some(self.name_of(&device)), device: Some(device), ..self.row(line, event) }
+        let (name, Standing { mark, callsign }) = self.who(line, &device);
+        Row { name: Some(name), device: Some(device), mark, callsign, ..self.row(line, event) }
     }
 
-    fn name_of(&self, device: &str) -> String {
-        self.names.get(device).cloned().unwrap_or_else(|| tag("", device))
+    fn who(&self, line: &Line, device: &str) -> (String, Standing) {
+        let known = self.names.get(device);
+        let label = known.map_or_else(|| tag("", device), |(_, label)| label.clone());
+        (label, self.papers.standing(device, known.map(|(name, _)| name), line.time))
     }
 
-    fn names_of<'a>(&self, devices: impl IntoIterator<Item = &'a DeviceId>) -> Vec<String> {
-        devices.into_iter().map(|device| self.name_of(&device.to_string())).collect()
+    fn names_of<'a>(
+        &self,
+        line: &Line,
+        devices: impl IntoIterator<Item = &'a DeviceId>,
+    ) -> Vec<String> {
+        let people = devices.into_iter().map(|device| self.who(line, &device.to_string()));
+        people.map(|(name, it)| title(&name, it.mark, it.callsign.as_deref())).collect()
     }
 }

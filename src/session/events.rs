@@ -11,7 +11,7 @@ use crate::report::{Parting, Report};
 
 impl Session {
     pub(super) fn handle_event(&mut self, cx: &mut Context, id: CallId, event: Event) {
-        self.log.handle_event(id, &event);
+        self.log.handle_event(cx.peer, id, &event);
         self.next_review = Some(cx.now);
         let entry = self.calls.entry(id).or_insert_with(|| Call::new(Stage::Wanted));
         let call = id.to_string();

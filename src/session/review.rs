@@ -62,6 +62,11 @@ impl Session {
         let id = status.call;
         let Some(call) = self.calls.get_mut(&id) else { return };
         call.channel.clone_from(&status.channel);
+        status
+            .view
+            .iter()
+            .filter(|_| call.is_open())
+            .for_each(|view| self.log.vet(cx.peer, id, view));
         call.rung |= cx.peer.is_rung(id);
         if call.owes_ticket
             && call.is_shown()

@@ -2,10 +2,11 @@
 
 use std::fs;
 
+use muster_node::Home;
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Device, call_of};
+use crate::support::{Device, authority, call_of, enrolled, eventually};
 
 fn rows(device: &Device, options: &[&str]) -> Vec<Value> {
     let text = device.words(&[&["log", "--json"], options].concat());
@@ -37,6 +38,39 @@ fn eventful_call() -> [Device; 4] {
     ann.signal(Signal::SIGINT);
     assert_eq!((ann.exit(), bob.exit()), (0, 0));
     devices
+}
+
+#[test]
+fn the_log_tells_a_card_holder_from_a_guest_and_a_revocation_from_an_expulsion() {
+    let roster = [("Ann", "A-1", ""), ("Bo", "B-2", ""), ("Dana Dispatch", "D-3", "")];
+    let [ann, bo, dana] = enrolled(roster);
+    let (mut anns, ticket) = ann.call(&[]);
+    let (_bos, _danas) = (bo.join(&ticket), dana.join(&ticket));
+    let verified = |device: &Device| device.ask(&["status"])["calls"][0]["verified"].clone();
+    eventually(|| [&ann, &bo].iter().all(|it| verified(it)[2].is_object()).then_some(()));
+    let (file, card) = (ann.home.with_file_name("notice"), Home::peek_card(&dana.home));
+    let notice = authority().revoke(card.unwrap().unwrap().credential());
+    ann.ask(&["notice", &notice.text()]);
+    anns.view_of(&["Ann", "Bo", "Dana Dispatch"]);
+    anns.view_of(&["Ann", "Bo"]);
+    let guest = Device::new("Dana Dispatch");
+    let _guests = guest.join(&ann.invite(&[]));
+    anns.view_of(&["Ann", "Bo", "Dana Dispatch"]);
+    anns.signal(Signal::SIGINT);
+    anns.exit();
+
+    let export = ann.words(&["log", "--export"]);
+    fs::write(&file, &export).unwrap();
+    for text in [ann.words(&["log"]), guest.words(&["log", "--verify", file.to_str().unwrap()])] {
+        for line in [
+            "[verified] Dana Dispatch (D-3) joined",
+            "[revoked] Dana Dispatch (D-3) was expelled, because the card was revoked",
+            "[guest] Dana Dispatch joined",
+        ] {
+            assert!(text.contains(line), "no {line} in {text}");
+        }
+    }
+    assert!(ann.words(&["log", "--csv"]).contains(",revoked,D-3\n"));
 }
 
 #[test]

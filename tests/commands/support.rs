@@ -38,8 +38,7 @@ impl Device {
 
     /// One of the tests' organisation. Spaces part the channels.
     pub fn enrolled(name: &'static str, callsign: &str, channels: &str) -> Self {
-        let (device, authority) =
-            (Self::new(name), Authority::new("Relief".parse().unwrap(), &[1; 32]));
+        let (device, authority) = (Self::new(name), authority());
         let (name, callsign) = (name.parse().unwrap(), callsign.parse().unwrap());
         let channels = channels.split_whitespace().map(|one| one.parse().unwrap()).collect();
         Home::enrol(&device.home, &authority.card(&Person { name, callsign, channels }, 0))
@@ -214,6 +213,11 @@ impl Drop for Process {
         let _ = self.child.kill();
         let _ = self.child.wait();
     }
+}
+
+/// The tests' organisation.
+pub fn authority() -> Authority {
+    Authority::new("Relief".parse().unwrap(), &[1; 32])
 }
 
 /// People of one organisation: each one's name, callsign and channels.

@@ -14,8 +14,8 @@ async function keepsInView(page, ...texts) {
     for (const text of texts) {
       const shown = page.getByText(text).filter({ visible: true }).first();
       const isOnTop = await shown.evaluate((element) => {
-        const { left, top, bottom } = element.getBoundingClientRect();
-        const at = (/** @type {number} */ y) => document.elementFromPoint(left + 2, y);
+        const { left, right, top, bottom } = element.getBoundingClientRect();
+        const at = (/** @type {number} */ y) => document.elementFromPoint((left + right) / 2, y);
         return [top + 2, bottom - 2].every((y) => element.contains(at(y)));
       });
       assert(isOnTop, `${text} at ${viewport.width} px`);
@@ -34,6 +34,7 @@ test("one of 60 is quick to find, and the state, a vote and the speaker stay in 
   await sees(page, "60 in the call.");
   const names = () => page.locator(".name").allTextContents();
   assert.deepEqual(await names(), ["Ana", "José Núñez", ...teams, "Zoe", long]);
+  await sees(page, "Hold to talk");
   await shoot(page, "crowd");
   await isUsable(page);
 

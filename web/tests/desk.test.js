@@ -48,7 +48,7 @@ test("a ring is heard, answered, talked on and hung up, or else declined or miss
   await button(bens, /^Open microphone/).hover();
   await bens.mouse.down();
   await sees(bens, "Talking");
-  await sees(anas, "Speaking: Ben Okafor (LOG-2)");
+  await sees(anas, /Speaking: .*Ben Okafor/);
   await bens.mouse.up();
   await sees(bens, "Hold to talk");
   await shoot(bens, "rung-call");

@@ -46,7 +46,7 @@ test("the terminal shows the call, takes its keys, and is restored by Ctrl-C", a
   assert.equal(terminal.modes(), "alternate 1, cursor 0");
 
   const ben = await new Peer(t, "Ben").start("join", ticket, "--audio=synthetic");
-  await terminal.shows(/Let Ben#\w+ in\? .* y: yes/);
+  await terminal.shows(/Let Ben#\w+ into Ana's call\? .* y: yes/);
   await sleep(800);
   terminal.type("Y");
   await terminal.shows(/Listening only\. 2 in the call/);
