@@ -44,13 +44,13 @@ impl Acceptor {
     }
 
     /// Promises `ballot`, unless it is outbid.
-    pub fn promise(&mut self, ballot: Ballot) -> bool {
+    pub(crate) fn promise(&mut self, ballot: Ballot) -> bool {
         self.promised = self.promised.max(Some(ballot));
         self.promised == Some(ballot)
     }
 
     /// Votes, unless the ballot is outbid or we have voted for another view in its round 0 or in it.
-    pub fn accept(&mut self, vote: Accepted) -> bool {
+    pub(crate) fn accept(&mut self, vote: Accepted) -> bool {
         let same_ballot = |old: &Accepted| {
             old.ballot == vote.ballot || (old.ballot.round, vote.ballot.round) == (0, 0)
         };

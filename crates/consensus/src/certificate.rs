@@ -1,89 +1,176 @@
-//! Ballots, votes, and the certificate that a quorum of votes makes.
+//! Votes, the certificate that a quorum of them makes, and the view that it shows to be chosen.
 
-use muster_link::{DeviceId, Identity, Signature};
+use std::sync::Arc;
+
+use muster_link::{DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
-use crate::evidence::each_signed;
-use crate::{SeatIndex, Standing, View, Voice, is_quorum};
+use crate::ballot::{Answer, Answers, Quorum};
+use crate::joint::{each, set_of};
+use crate::{Ballot, SeatIndex, Seats, Step, View};
 
-/// One attempt to decide the next view. Ballots are ordered by their fields, in this order.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Ballot {
-    /// Round 0 has no first phase.
-    pub round: u32,
-    /// The proposer's seat in the deciding view.
-    pub proposer: SeatIndex,
-    /// Random, so that a proposer who lost its disk never uses one ballot twice.
-    pub nonce: u64,
+/// A view that a quorum of the view before it voted for. Only a checked certificate makes one.
+#[derive(Clone, Debug)]
+pub struct Chosen {
+    view: Arc<View>,
+    certified: Arc<Certified>,
+}
+
+/// A step and the votes that are said to have chosen it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Certified {
+    /// The step.
+    pub step: Arc<Step>,
+    /// The votes.
+    pub certificate: Certificate,
+}
+
+/// A quorum's votes in one ballot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificate {
+    ballot: Ballot,
+    votes: Box<Quorum<()>>,
 }
 
 /// A member's vote for a view.
-///
-/// The signature is for the purpose `muster vote`, over the tuple of the deciding view's hash, the
-/// new view's hash, the ballot and the standing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Vote {
-    /// The voter's seat in the deciding view.
-    pub seat: SeatIndex,
-    /// How far the voter's memory can be trusted.
-    pub standing: Standing,
-    /// By the seat's device.
-    pub signature: Signature,
+pub struct Vote(pub(crate) Answer<()>);
+
+/// The votes so far for one step in one ballot. Anybody who is shown them can count them.
+#[derive(Clone, Debug)]
+pub struct Tally {
+    view: Arc<View>,
+    step: Arc<Step>,
+    next: Arc<View>,
+    votes: Answers<()>,
 }
 
-/// A quorum's votes in one ballot, in order of seat.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Certificate {
-    /// The ballot.
-    pub ballot: Ballot,
-    /// The votes.
-    pub votes: Vec<Vote>,
+/// The new view's hash covers that of the view which decides.
+pub(crate) fn vote_topic(next: &View, ballot: Ballot) -> Digest {
+    Digest::of("muster vote", &(next.hash(), ballot))
 }
 
-impl Vote {
-    pub fn new(
-        next: &View,
-        ballot: Ballot,
-        seat: SeatIndex,
-        standing: Standing,
-        identity: &Identity,
-    ) -> Self {
-        let signature =
-            identity.sign("muster vote", &(next.previous, next.hash(), ballot, standing));
-        Self { seat, standing, signature }
+/// The seats whose votes for `next` count for nothing, because it expels them.
+pub(crate) fn expelled(view: &View, next: &View) -> Seats {
+    let new_bars = next.barred.iter().skip(view.barred.len());
+    set_of(new_bars.filter_map(|device| view.index(device)))
+}
+
+fn devices(view: &View, seats: Seats) -> impl Iterator<Item = DeviceId> {
+    each(seats).filter_map(|seat| Some(view.at(seat)?.device))
+}
+
+impl Chosen {
+    /// The view.
+    pub fn view(&self) -> &Arc<View> {
+        &self.view
     }
 
-    pub fn is_signed(&self, voter: &DeviceId, next: &View, ballot: Ballot) -> bool {
-        voter.signed(
-            "muster vote",
-            &(next.previous, next.hash(), ballot, self.standing),
-            &self.signature,
-        )
+    /// What shows others that it was chosen.
+    pub fn certified(&self) -> &Arc<Certified> {
+        &self.certified
+    }
+
+    /// Takes `certified` at its word, so that tests can see the checks catch a peer that does.
+    #[cfg(feature = "sabotage")]
+    pub fn unchecked(view: &View, certified: Arc<Certified>) -> Option<Self> {
+        Some(Self { view: Arc::new(certified.step.apply(view)?), certified })
+    }
+}
+
+impl Certified {
+    /// The view after `view`, if the step fits and the certificate holds.
+    pub fn check(self: &Arc<Self>, view: &View) -> Option<Chosen> {
+        let next = self.step.apply(view).filter(|next| self.certificate.certifies(view, next))?;
+        Some(Chosen { view: Arc::new(next), certified: self.clone() })
     }
 }
 
 impl Certificate {
     /// Whether this shows that the members of `view` chose `next`.
     pub fn certifies(&self, view: &View, next: &View) -> bool {
-        let votes = self.votes.iter().map(|vote| (vote.seat, vote));
         next.previous == view.hash()
-            && each_signed(view, votes, |voter, vote| vote.is_signed(voter, next, self.ballot))
-            && self.is_quorum(view, next)
+            && self.votes.holds(
+                view,
+                self.ballot,
+                vote_topic(next, self.ballot),
+                expelled(view, next),
+            )
     }
 
-    /// Counts votes that are known to be signed, each by a different seat.
-    pub fn is_quorum(&self, view: &View, next: &View) -> bool {
-        let voices = self.votes.iter().zip(self.voters(view));
-        let voice = |(vote, voter): (&Vote, DeviceId)| Voice {
-            standing: vote.standing,
-            doubted: next.barred.contains(&voter),
-        };
-        is_quorum(view.seats.len(), voices.map(voice))
+    /// The ballot.
+    pub fn ballot(&self) -> Ballot {
+        self.ballot
     }
 
+    /// How many voted.
+    pub fn votes(&self) -> u32 {
+        self.votes.seats().count_ones()
+    }
+
+    /// The members of `view` who voted.
     pub fn voters(&self, view: &View) -> impl Iterator<Item = DeviceId> {
-        self.votes.iter().filter_map(|vote| Some(view.seats.get(usize::from(vote.seat))?.device))
+        devices(view, self.votes.seats())
+    }
+
+    /// The seats of `own` whose very keys are among these votes of `view`. Anybody can make up a
+    /// view that lists their devices, so only the keys show that they have built on it.
+    pub fn endorsers(&self, view: &View, own: &View) -> Seats {
+        let voters = each(self.votes.sure.seats()).filter_map(|seat| view.at(seat));
+        set_of(voters.filter_map(|voter| {
+            own.index(&voter.device).filter(|at| own.seats[usize::from(*at)].key == voter.key)
+        }))
+    }
+
+    /// The members of `view` whose seat keys signed both this and `other`.
+    pub fn signers_in_common(&self, other: &Self, view: &View) -> Vec<DeviceId> {
+        devices(view, self.votes.sure.seats() & other.votes.sure.seats()).collect()
+    }
+}
+
+impl Vote {
+    /// The voter's seat in the deciding view.
+    pub fn seat(&self) -> SeatIndex {
+        self.0.seat()
+    }
+}
+
+impl Tally {
+    /// `None` if the step does not fit `view`.
+    pub fn new(view: Arc<View>, ballot: Ballot, step: Arc<Step>) -> Option<Self> {
+        let next = Arc::new(step.apply(&view)?);
+        Some(Self { votes: Answers::new(ballot, vote_topic(&next, ballot)), view, step, next })
+    }
+
+    /// The ballot.
+    pub fn ballot(&self) -> Ballot {
+        self.votes.ballot
+    }
+
+    /// Who has voted.
+    pub fn answered(&self) -> Seats {
+        self.votes.seats()
+    }
+
+    /// Counts a vote, and gives the view if the votes now choose it.
+    pub fn add(&mut self, vote: Vote) -> Option<Chosen> {
+        self.votes.add(&self.view, vote.0).then_some(())?;
+        let expelled = expelled(&self.view, &self.next);
+        let votes = self.votes.seal(&self.view, |_| expelled)?;
+        Some(self.choose(votes))
+    }
+
+    /// Takes one vote for a quorum, so that tests can see the checks catch a peer that does.
+    #[cfg(feature = "sabotage")]
+    pub fn skip(&mut self, vote: Vote) -> Option<Chosen> {
+        self.votes.add(&self.view, vote.0);
+        let votes = self.votes.seal_too_few(&self.view)?;
+        Some(self.choose(votes))
+    }
+
+    fn choose(&self, votes: Quorum<()>) -> Chosen {
+        let certificate = Certificate { ballot: self.ballot(), votes: Box::new(votes) };
+        let certified = Arc::new(Certified { step: self.step.clone(), certificate });
+        Chosen { view: self.next.clone(), certified }
     }
 }

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::step::forget_oldest;
 use crate::{
-    Absentee, Change, Content, Legacy, MAX_LEFT, MAX_TICKETS, Seat, Standing, Step, View,
-    ViewNumber, Voice, is_quorum,
+    Absentee, Change, Content, Legacy, MAX_LEFT, Seat, Standing, Step, View, ViewNumber, Voice,
+    is_quorum,
 };
 
 /// A proposal to close one view. Its hash is the successor's id, so no id has two first views.
@@ -167,7 +167,7 @@ impl Closing {
             && unfinished.iter().chain([view]).all(remembers)
             && !is_quorum(view.seats.len(), self.roll[..view.seats.len()].iter().map(voice))
             && self.seats().all(|seat| may_stay(seat) && seat.since == ViewNumber(1))
-            && self.successor(view).is_some_and(|first| first.is_sound())
+            && self.successor(view).is_some()
     }
 
     /// Whom an unfinished vote would expel. Its step holds a majority's yes.
@@ -214,9 +214,8 @@ impl Closing {
         if self.steps.iter().flat_map(|step| &step.changes).any(Change::cancels_tickets) {
             first.tickets.clear();
         }
-        first.tickets.push(self.ticket);
-        first.tickets.drain(..first.tickets.len().saturating_sub(MAX_TICKETS));
-        Some(first.into())
+        first.open_ticket(self.ticket);
+        View::check(first).ok()
     }
 }
 

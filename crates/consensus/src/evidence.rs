@@ -7,9 +7,8 @@ use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Name, Signatu
 use muster_org::Pass;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::SILENCE_VIEWS;
 use crate::voucher::Voucher;
-use crate::{Charter, SeatIndex, View, ViewNumber};
+use crate::{Charter, SeatIndex, SeatKey, View, ViewNumber};
 
 /// A device asks for a seat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +24,8 @@ pub struct Request {
 pub struct Claim {
     pub device: DeviceId,
     pub incarnation: Incarnation,
+    /// What the incarnation will vote with.
+    pub key: SeatKey,
     pub name: Name,
     pub kind: crate::Kind,
     /// A view that the device has heard of. Any later seat or leave of the device voids the claim.
@@ -149,69 +150,6 @@ impl Notice {
     }
 }
 
-/// The leader asks: which of these can you not reach?
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Query {
-    pub nonce: u64,
-    /// The query is about the seats of this view, and outlives it by a few.
-    pub basis: ViewNumber,
-    pub suspects: Vec<DeviceId>,
-}
-
-/// One member's answer to a query.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Testimony {
-    /// Bit `i` is set if suspect `i` is silent.
-    silent: u128,
-    signature: Signature,
-}
-
-/// A query and its answers, in order of seat.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Silence {
-    pub query: Query,
-    pub witnesses: Vec<(SeatIndex, Testimony)>,
-}
-
-impl Query {
-    pub fn testify(
-        &self,
-        call: CallId,
-        identity: &Identity,
-        is_silent: impl Fn(&DeviceId) -> bool,
-    ) -> Testimony {
-        let bits =
-            self.suspects.iter().zip(0..u128::BITS).filter(|(suspect, _)| is_silent(suspect));
-        let silent = bits.fold(0, |silent, (_, bit)| silent | 1 << bit);
-        Testimony { silent, signature: identity.sign("muster silence", &(call, self, silent)) }
-    }
-
-    pub fn is_answered(&self, call: CallId, witness: &DeviceId, testimony: &Testimony) -> bool {
-        witness.signed("muster silence", &(call, self, testimony.silent), &testimony.signature)
-    }
-}
-
-impl Silence {
-    /// The seated suspects whom a majority of `view` found silent.
-    pub fn dropped(&self, view: &View) -> Vec<DeviceId> {
-        let Query { basis, suspects, .. } = &self.query;
-        let fresh = view.number.0.checked_sub(basis.0).is_some_and(|age| age <= SILENCE_VIEWS);
-        let dropped = suspects.iter().zip(0..u128::BITS).filter(|(suspect, bit)| {
-            let agree = self.witnesses.iter().filter(|(_, said)| said.silent >> bit & 1 == 1);
-            let seated = view.seat(suspect).is_some_and(|seat| seat.since <= *basis);
-            fresh && seated && agree.count() >= view.majority()
-        });
-        dropped.map(|(suspect, _)| *suspect).collect()
-    }
-
-    pub fn is_signed(&self, view: &View) -> bool {
-        let witnesses = self.witnesses.iter().map(|(seat, testimony)| (*seat, testimony));
-        each_signed(view, witnesses, |device, said| {
-            self.query.is_answered(view.call(), device, said)
-        })
-    }
-}
-
 /// Names one question put to the people.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PollId(pub u64);
@@ -274,24 +212,14 @@ impl Question {
 }
 
 impl Mandate {
+    /// Whether a majority of `view` said yes. The seats strictly rise, so that none counts twice.
     pub fn is_signed(&self, view: &View) -> bool {
-        let yeses = self.yeses.iter().map(|(seat, signature)| (*seat, signature));
         self.yeses.len() >= view.majority()
-            && each_signed(view, yeses, |device, yes| {
-                self.question.is_answered(view.call(), device, true, yes)
+            && self.yeses.is_sorted_by(|one, next| one.0 < next.0)
+            && self.yeses.iter().all(|(index, yes)| {
+                view.at(*index).is_some_and(|seat| {
+                    self.question.is_answered(view.call(), &seat.device, true, yes)
+                })
             })
     }
-}
-
-/// Whether the seats exist and strictly rise, so that none counts twice, and each signed its item.
-pub(crate) fn each_signed<T>(
-    view: &View,
-    items: impl IntoIterator<Item = (SeatIndex, T)>,
-    signed: impl Fn(&DeviceId, T) -> bool,
-) -> bool {
-    let mut last = None;
-    items.into_iter().all(|(index, item)| {
-        last.replace(index) < Some(index)
-            && view.seats.get(usize::from(index)).is_some_and(|seat| signed(&seat.device, item))
-    })
 }

@@ -1,29 +1,44 @@
 //! The rules by which the members of one view decide the next: all that agreement rests on.
 //!
 //! Nothing here knows a clock, a link or who is in touch. `docs/protocol.md` tells the story.
+//!
+//! Three types carry the argument. A [`View`] has passed [`View::check`]. A [`Voter`] alone holds a
+//! seat key, and signs only what the rules allow. A [`Chosen`] comes only from a quorum's votes.
 
 #![allow(missing_docs)]
 
 mod acceptor;
+mod ballot;
+mod canvass;
 mod certificate;
 mod closing;
 mod descent;
 mod evidence;
+mod joint;
 mod limits;
 mod proposal;
 mod quorum;
+mod seat_key;
+mod silence;
 mod step;
 mod view;
+mod voter;
 mod voucher;
 
 pub use acceptor::*;
-pub use certificate::*;
+pub use ballot::{Ballot, TieBreaker};
+pub use canvass::{Canvass, Promise, Promises};
+pub use certificate::{Certificate, Certified, Chosen, Tally, Vote};
 pub use closing::*;
 pub use descent::*;
 pub use evidence::*;
+pub use joint::Seats;
 pub use limits::*;
 pub use proposal::*;
 pub use quorum::*;
+pub use seat_key::SeatKey;
+pub use silence::*;
 pub use step::*;
 pub use view::*;
+pub use voter::Voter;
 pub use voucher::*;

@@ -16,3 +16,5 @@ pub const MAX_VOUCHERS: usize = 2 * MAX_TICKETS;
 pub const SILENCE_VIEWS: u32 = 32;
 /// How many regroups back a call's tickets and members can still find it.
 pub const MAX_ANCESTORS: usize = 4;
+/// The most members whose signatures are listed one by one. Those of more are added up.
+pub const MAX_UNSUMMED: usize = 8;

@@ -4,17 +4,13 @@
 //! in nothing but a forgetful voter. Here any two quorums overlap in a voter who
 //! has never restarted. `journal/quorum-after-restarts.md` has the argument.
 
-use serde::{Deserialize, Serialize};
-
 /// How far a voter's memory can be trusted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Standing {
     /// The seated incarnation: it remembers all that it said.
     Sure,
-    /// A later incarnation, with a record that may be old.
+    /// A later incarnation, whose record may be old or lost.
     Restarted,
-    /// A later incarnation that lost its record.
-    Blank,
 }
 
 /// One member's voice in a phase of a ballot.

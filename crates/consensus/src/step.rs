@@ -9,9 +9,9 @@ use muster_keys::Keying;
 use muster_link::{DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
-use crate::evidence::{Act, Admission, Mandate, Notice, Question, Request, Silence};
-use crate::limits::{MAX_BARRED, MAX_DROPPED, MAX_LEFT, MAX_MEMBERS, MAX_TICKETS};
-use crate::{Absentee, Content, Motion, Seat, View};
+use crate::evidence::{Act, Admission, Mandate, Notice, Question, Request};
+use crate::limits::{MAX_DROPPED, MAX_LEFT};
+use crate::{Absentee, Content, Motion, Seat, Silence, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
@@ -55,14 +55,10 @@ impl Step {
         for change in &self.changes {
             change.apply(view, &mut next)?;
         }
-        next.tickets.extend(self.ticket);
-        next.tickets.drain(..next.tickets.len().saturating_sub(MAX_TICKETS));
+        self.ticket.into_iter().for_each(|ticket| next.open_ticket(ticket));
         forget_oldest(&mut next.absent, true, MAX_DROPPED);
         forget_oldest(&mut next.absent, false, MAX_LEFT);
-        let whole =
-            next.seats.iter().any(|seat| seat.device == next.leader) && !next.tickets.is_empty();
-        let bounded = next.seats.len() <= MAX_MEMBERS && next.barred.len() <= MAX_BARRED;
-        (whole && bounded).then(|| next.into())
+        View::check(next).ok()
     }
 
     /// Whether every change carries the signatures that it needs in `view`.
@@ -120,14 +116,13 @@ impl Change {
                 let must_ask = request.judge(view).ok()? == Admission::Newcomer && view.charter.ask;
                 let asked =
                     mandate.as_ref().is_some_and(|yes| yes.question == Question::admit(claim));
-                // Two seats with one incarnation would share a link.
-                let mut others = next.seats.iter().filter(|seat| seat.device != claim.device);
-                if must_ask != asked || others.any(|seat| seat.incarnation == claim.incarnation) {
+                if must_ask != asked {
                     return None;
                 }
                 let seat = Arc::new(Seat {
                     device: claim.device,
                     incarnation: claim.incarnation,
+                    key: claim.key.clone(),
                     name: claim.name.clone(),
                     kind: claim.kind,
                     since: next.number,

@@ -1,5 +1,6 @@
 //! A view: one numbered member list, and the public facts that the next vote is judged by.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
@@ -8,7 +9,8 @@ use muster_link::{CallId, DeviceId, Digest, Incarnation, Name};
 use muster_org::{Channel, OrgId};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_BARRED, MAX_MEMBERS};
+use crate::limits::{MAX_ANCESTORS, MAX_BARRED, MAX_DROPPED, MAX_LEFT, MAX_MEMBERS, MAX_TICKETS};
+use crate::{SeatKey, Seats};
 
 /// A view's place in its call's sequence. The first is 1, and 0 means none yet.
 #[derive(
@@ -32,9 +34,9 @@ impl fmt::Display for ViewNumber {
 /// A position in one view's list of seats.
 pub type SeatIndex = u8;
 
-/// A view and its hash. It is encoded as its [`Content`] alone, so the two always agree.
+/// A view that has passed [`View::check`], and its hash. It is encoded as its [`Content`] alone, so the two always agree.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Content")]
+#[serde(try_from = "Content")]
 pub struct View {
     content: Content,
     #[serde(skip_serializing)]
@@ -87,8 +89,10 @@ pub struct Charter {
 pub struct Seat {
     /// The member.
     pub device: DeviceId,
-    /// The only incarnation that holds the key, and whose vote is sure.
+    /// The only incarnation that holds the call's key.
     pub incarnation: Incarnation,
+    /// What that incarnation votes with.
+    pub key: SeatKey,
     /// What the member calls itself.
     pub name: Name,
     /// What the member says it is.
@@ -123,7 +127,69 @@ pub struct Absentee {
     pub dropped: bool,
 }
 
+/// The rule of views that some content breaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unsound {
+    /// Its number is 0, or absurd.
+    #[error("the view's number is out of range")]
+    Number,
+    /// One of its lists is past its limit.
+    #[error("a list in the view is too long")]
+    TooLong,
+    /// Nobody could be invited.
+    #[error("the view has no open ticket")]
+    NoTicket,
+    /// Its leader is not seated.
+    #[error("the view's leader has no seat")]
+    Leaderless,
+    /// A device is seated, absent or barred twice over, or two seats would share a link.
+    #[error("the view lists somebody twice")]
+    Twice,
+}
+
 impl View {
+    /// Makes a view, if `content` keeps every rule. No other way leads to one, be it from a step,
+    /// the network or a disk.
+    pub fn check(content: Content) -> Result<Self, Unsound> {
+        let Content { seats, absent, barred, tickets, .. } = &content;
+        let dropped = absent.iter().filter(|gone| gone.dropped).count();
+        let devices = seats.iter().map(|seat| seat.device).chain(absent.iter().map(|it| it.device));
+        let devices: BTreeSet<_> = devices.collect();
+        let incarnations: BTreeSet<_> = seats.iter().map(|seat| seat.incarnation).collect();
+        if !(1..u32::MAX / 2).contains(&content.number.0) {
+            Err(Unsound::Number)
+        } else if seats.len() > MAX_MEMBERS
+            || barred.len() > MAX_BARRED
+            || dropped > MAX_DROPPED
+            || absent.len() - dropped > MAX_LEFT
+            || tickets.len() > MAX_TICKETS
+            || content.charter.ancestors.len() > MAX_ANCESTORS
+        {
+            Err(Unsound::TooLong)
+        } else if tickets.is_empty() {
+            Err(Unsound::NoTicket)
+        } else if seats.iter().all(|seat| seat.device != content.leader) {
+            Err(Unsound::Leaderless)
+        } else if devices.len() < seats.len() + absent.len()
+            || incarnations.len() < seats.len()
+            || barred.iter().any(|device| devices.contains(device))
+        {
+            Err(Unsound::Twice)
+        } else {
+            Ok(Self::hashed(content))
+        }
+    }
+
+    /// Makes a view of anything, for tests.
+    #[cfg(feature = "sabotage")]
+    pub fn unchecked(content: Content) -> Self {
+        Self::hashed(content)
+    }
+
+    fn hashed(content: Content) -> Self {
+        Self { hash: Digest::of("muster view", &content), content }
+    }
+
     /// The hash that votes sign and the next view names.
     pub fn hash(&self) -> Digest {
         self.hash
@@ -144,6 +210,11 @@ impl View {
         self.seat(&device).filter(|seat| seat.incarnation == incarnation)
     }
 
+    /// The seat at a position.
+    pub fn at(&self, index: SeatIndex) -> Option<&Arc<Seat>> {
+        self.seats.get(usize::from(index))
+    }
+
     /// The position of `device` in the list.
     pub fn index(&self, device: &DeviceId) -> Option<SeatIndex> {
         self.seats.iter().position(|seat| seat.device == *device).map(|at| at as SeatIndex)
@@ -159,26 +230,30 @@ impl View {
         self.absentee(device).is_some_and(|absentee| absentee.dropped)
     }
 
+    /// Whether these seats are more than half.
+    pub fn is_majority(&self, seats: Seats) -> bool {
+        seats.count_ones() as usize >= self.majority()
+    }
+
     /// The fewest members who are more than half.
     pub fn majority(&self) -> usize {
         self.seats.len() / 2 + 1
     }
+}
 
-    /// Whether a view that was not built here, step by step, has the shape that steps keep.
-    pub fn is_sound(&self) -> bool {
-        let own_index =
-            |(at, seat): (usize, &Arc<Seat>)| self.index(&seat.device) == Some(at as SeatIndex);
-        (1..u32::MAX / 2).contains(&self.number.0)
-            && self.seats.len() <= MAX_MEMBERS
-            && self.barred.len() <= MAX_BARRED
-            && self.seats.iter().enumerate().all(own_index)
-            && self.seat(&self.leader).is_some()
+impl TryFrom<Content> for View {
+    type Error = Unsound;
+
+    fn try_from(content: Content) -> Result<Self, Unsound> {
+        Self::check(content)
     }
 }
 
-impl From<Content> for View {
-    fn from(content: Content) -> Self {
-        Self { hash: Digest::of("muster view", &content), content }
+impl Content {
+    /// Opens a ticket, and closes the oldest if that makes too many.
+    pub fn open_ticket(&mut self, ticket: DeviceId) {
+        self.tickets.push(ticket);
+        self.tickets.drain(..self.tickets.len().saturating_sub(MAX_TICKETS));
     }
 }
 

@@ -109,11 +109,12 @@ impl Call {
         let seat = |(device, incarnation)| Seat {
             device,
             incarnation,
+            key: Default::default(),
             kind: Default::default(),
             name: name(),
             since: self.number,
         };
-        View::from(Content {
+        View::unchecked(Content {
             charter: Charter {
                 call: CALL,
                 name: name(),

@@ -96,10 +96,9 @@ impl ChainLink {
     pub fn follow(last: Option<&View>, bytes: &[u8], verify: bool) -> Result<Finding, Flaw> {
         let broken = Flaw::Broken(last.map(|view| view.number).unwrap_or_default());
         let Certified { step, certificate } = match wire::decode(bytes).ok_or(broken)? {
-            Self(Piece::Base(view)) if view.is_sound() => {
+            Self(Piece::Base(view)) => {
                 return Ok(Finding { view, voters: Vec::new(), fates: Vec::new() });
             }
-            Self(Piece::Base(_)) => return Err(broken),
             Self(Piece::Step(certified)) => Arc::unwrap_or_clone(certified),
         };
         let last = last.ok_or(broken)?;

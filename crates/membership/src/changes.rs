@@ -45,12 +45,13 @@ impl Changes {
 
     /// What the newer view is said to be. Only votes on top of it can show that it is so.
     pub fn apply(&self, old: &View) -> Option<View> {
-        Some(View::from(Content {
+        View::check(Content {
             seats: join(&old.seats, &self.seats, MAX_MEMBERS)?,
             absent: join(&old.absent, &self.absent, MAX_DROPPED + MAX_LEFT)?,
             barred: Arc::new(join(&old.barred, &self.barred, MAX_BARRED)?),
             ..self.rest.clone()
-        }))
+        })
+        .ok()
     }
 }
 

@@ -5,13 +5,14 @@ mod planning;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+pub(crate) use muster_consensus::Certified;
 use muster_consensus::Step;
 use muster_link::{DeviceId, wire};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::planning::Leg;
 use crate::limits::{HISTORY_BYTES, HISTORY_VIEWS};
-use crate::{Certificate, View, ViewNumber};
+use crate::{View, ViewNumber};
 
 /// How many certificates go to a peer whose view we cannot look up. A certificate is a bare
 /// quorum; four together hold the votes of nearly everyone.
@@ -28,13 +29,6 @@ struct Entry {
     /// What made the view. Only the oldest entry may lack it.
     made_by: Option<Arc<Certified>>,
     bytes: usize,
-}
-
-/// A step and the votes that chose it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Certified {
-    pub step: Arc<Step>,
-    pub certificate: Certificate,
 }
 
 /// A stretch of the chain.
@@ -75,7 +69,7 @@ impl History {
 
     /// The views of `chain` from `first` up to `until`. No signature is checked.
     pub fn replay(chain: &Chain, first: ViewNumber, until: ViewNumber) -> Option<Self> {
-        let base = chain.base.clone().filter(|base| base.number == chain.after && base.is_sound());
+        let base = chain.base.clone().filter(|base| base.number == chain.after);
         let mut history = Self::new(base?);
         history.extend(chain, first);
         let mut history = Self::new(history.at(first)?.clone());

@@ -8,7 +8,6 @@ mod archive;
 mod audit;
 mod campaign;
 mod changes;
-mod endorsement;
 mod group_key;
 mod history;
 mod knocking;
@@ -35,7 +34,7 @@ pub use membership::{Bars, ChannelBars, Estate, Membership, Opening, Post, Regro
 pub use muster_consensus::Legacy;
 pub use muster_consensus::{
     Absentee, Ballot, Certificate, Charter, Content, Kind, MAX_MEMBERS, Motion, PollId, Seat,
-    SeatIndex, Standing, View, ViewNumber, Voice, Vote, is_quorum,
+    SeatIndex, SeatKey, Standing, View, ViewNumber, Voice, Vote, is_quorum,
 };
 pub use muster_link::{Name, NameError};
 pub use neighbours::Neighbours;

@@ -35,7 +35,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_consensus::{Acceptor, Notice};
+use muster_consensus::{Notice, Voter};
 use muster_keys::{Holder, Keyring};
 use muster_link::{CallId, Identity, Incarnation, LinkEvent, Links, Random, Time, ms, wire};
 
@@ -83,7 +83,7 @@ pub struct Membership {
 
     /// `None` until a newcomer has fetched its first view.
     history: Option<History>,
-    acceptor: Acceptor,
+    voter: Voter,
     notes: Notes,
     /// `None` until a view lists this device: a newcomer who never gets in leaves nothing on disk.
     record: Option<Record>,
@@ -176,7 +176,8 @@ impl Membership {
         let mut restored = Self::new(now, who, random, call);
         restored.keeper.archive.resume(&history);
         restored.intent = if notes.leaving { Intent::leaving(now) } else { Intent::In };
-        (restored.history, restored.acceptor, restored.notes) = (Some(history), acceptor, notes);
+        (restored.history, restored.notes) = (Some(history), notes);
+        restored.voter.recall(&view, acceptor);
         (restored.record, restored.saved) = (Some(Record::default()), Some(view.clone()));
         restored.open_gates(now, &view);
         restored.survey(now);
@@ -190,13 +191,13 @@ impl Membership {
         let me = (who.identity.device(), links.incarnation());
         Self {
             key: GroupKey::new(me, Keyring::new(&who.identity, me.1, random.fork())),
+            voter: Voter::new(who.identity.clone(), &mut random),
             call,
             who,
             me,
             random,
             links,
             history: None,
-            acceptor: Acceptor::default(),
             notes: Notes::default(),
             record: None,
             saved: None,
@@ -383,9 +384,9 @@ impl Membership {
 
     fn handle_from_member(&mut self, now: Time, view: &View, sender: Holder, message: Message) {
         match message {
-            Message::Query(asker, query) => self.testify(now, asker, &query),
+            Message::Query(asker, query) => self.testify(now, view, asker, &query),
             Message::Testimony(nonce, testimony) => {
-                self.handle_testimony(sender.0, nonce, testimony)
+                self.handle_testimony(view, sender.0, nonce, testimony)
             }
             Message::Poll(question, answer) => self.handle_poll(now, sender.0, &question, answer),
             Message::Borrow(public) => self.lend_key(now, view, sender, &public),
@@ -412,7 +413,7 @@ impl Membership {
 
     fn survey(&mut self, now: Time) {
         let status = self.own_status(now);
-        self.presence.doubted = self.acceptor.doubted();
+        self.presence.doubted = self.voter.acceptor().doubted();
         if let Some(history) = &self.history {
             let addresses = &mut self.notes.addresses;
             if self.presence.survey(now, &self.links, history.view(), (self.me, status), addresses)

@@ -3,10 +3,9 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-pub(crate) use muster_consensus::Addresses;
 use muster_consensus::{
-    Attempt, Notice, OpenTickets, Promise, Proposal, Query, Question, Request, Step, Testimony,
-    Voucher,
+    Handover, Notice, OpenTickets, Promise, Proposal, Query, Question, Request, Step, Testimony,
+    TieBreaker, Voucher,
 };
 use muster_keys::{Holder, Keying};
 use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Signature, wire};
@@ -17,7 +16,10 @@ use crate::history::{Chain, Leg};
 use crate::membership::Close;
 use crate::papers::Papers;
 use crate::ticket::{Print, TicketSecret};
-use crate::{Ballot, Certificate, Refusal, Ticket, ViewNumber, Vote};
+use crate::{Ballot, Certificate, Refusal, SeatIndex, Ticket, ViewNumber, Vote};
+
+/// Hints of where seats are. Addresses are no part of a view, so a member can move without one.
+pub(crate) type Addresses = Vec<(SeatIndex, SocketAddr)>;
 
 /// A message on a link.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -96,19 +98,31 @@ impl Message {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Paxos {
-    Prepare(Attempt),
+    Prepare(Ballot),
     /// With the step that the promise reports, and its keying if the sender has it.
     Promise(Ballot, Promise, Option<(Arc<Step>, Option<Arc<Keying>>)>),
-    Propose(Arc<Proposal>),
+    Propose(Arc<Proposed>),
     Vote(Ballot, Vote),
     /// The proposal of the view with this hash has won.
     Certified(Digest, Certificate),
     /// The sender has promised this ballot.
     Busy(Ballot),
     /// The leader gives the receiver round 0.
-    Handover(Signature),
+    Handover(Handover),
+    /// The sender has restarted, and could answer a ballot that names this.
+    TieBreaker(TieBreaker),
     /// The sender has long been passing on this device's request for a seat.
     Overdue(DeviceId),
+}
+
+/// A proposal, and what members need to act on it at once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Proposed {
+    pub proposal: Proposal,
+    /// Missing only if the step was adopted from members who no longer had it.
+    pub keying: Option<Arc<Keying>>,
+    /// Where the new seats are.
+    pub addresses: Addresses,
 }
 
 /// A change that one device asks for.

@@ -58,6 +58,7 @@ pub(crate) struct Notes {
 }
 
 /// What may happen only after a write.
+#[allow(clippy::large_enum_variant, reason = "most are messages")]
 pub(crate) enum Held {
     Send(Incarnation, Message),
     Voted(Arc<View>, Ballot),
@@ -178,7 +179,7 @@ impl Restored {
             for item in wire::decode::<Vec<Item>>(entry)? {
                 match item {
                     Item::Base(view) => {
-                        history = Some(History::new(view.is_sound().then_some(view)?));
+                        history = Some(History::new(view));
                         acceptor = Acceptor::default();
                     }
                     Item::Step(certified) => {

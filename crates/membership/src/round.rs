@@ -1,13 +1,14 @@
 //! The state of the vote on the next view. It starts afresh with every view.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use muster_consensus::{Attempt, Step};
+use muster_consensus::{Step, Tally, TieBreaker};
 use muster_keys::Holder;
 use muster_link::{Digest, Incarnation, Time};
 
-use crate::campaign::{Campaign, Tally};
-use crate::{Ballot, Certificate, View};
+use crate::campaign::Campaign;
+use crate::{Ballot, Certificate, SeatIndex, View};
 
 /// All that is known of the vote on the next view and need not survive a restart.
 pub(crate) struct Round {
@@ -29,12 +30,14 @@ pub(crate) struct Round {
     pub missed_since: Option<Time>,
     /// Long messages seem not to reach us, or ours nobody.
     pub choked: bool,
-    /// The leader handed us round 0. It can be used once, however often that message arrives.
-    pub inherited: bool,
+    /// What restarted members have offered, and which incarnation each is.
+    pub tie_breakers: BTreeMap<SeatIndex, (Incarnation, TieBreaker)>,
+    /// Whom we last offered to break a tie, and when.
+    pub offered_to: Option<(Incarnation, Time)>,
     /// Since when we have been ready to found a new MLS group.
     pub founding_since: Option<Time>,
     /// The highest first phase that we have yet to agree to, and when it came.
-    pub prepare: Option<(Attempt, Time)>,
+    pub prepare: Option<(Ballot, Time)>,
     pub proposals: Vec<(Arc<View>, Arc<Step>)>,
     /// The votes that we have been shown for the ballot in which we last voted.
     pub recount: Option<Tally>,
@@ -57,7 +60,8 @@ impl Round {
             held_back: false,
             missed_since: None,
             choked: false,
-            inherited: false,
+            tie_breakers: BTreeMap::new(),
+            offered_to: None,
             founding_since: None,
             prepare: None,
             proposals: Vec::new(),
@@ -73,7 +77,7 @@ impl Round {
         let seat = view.index(&me.0).filter(|_| view.leader == me.0 && view.seat_of(me).is_some());
         let round = Self::new(now);
         match seat {
-            Some(seat) => Self { campaign: Campaign::by_right(seat, me.1), ..round },
+            Some(seat) => Self { campaign: Campaign::by_right(seat), ..round },
             None => round,
         }
     }

@@ -1,95 +1,101 @@
-//! An exhaustive check of the voting rule, for small calls.
+//! An exhaustive check of the vote on one view, for small calls.
 //!
-//! [`Model::check`] tries every order of ballots, answers and restarts, and asks the shipped
-//! [`muster_membership::is_quorum`] about each set of answers. It looks for a fork: two different
-//! successors of one view, each with a certificate. Ballots are bounded; restarts are not.
+//! [`Model::check`] tries every order of promises, proposals, handovers, votes and restarts. All of
+//! them are made, signed and checked by `muster_consensus` itself: the model holds no rule of its
+//! own. It looks for a fork: two different successors of the view, each with a certificate.
+//!
+//! Once a successor is chosen, anybody may be a former member. From then on every device's disk is
+//! in hostile hands, and so is the running program of whomever that successor expels.
 //!
 //! `journal/quorum-after-restarts.md` says what the model leaves out, and why that hides no fork.
 
+#![cfg(feature = "sabotage")]
+
+mod cast;
 mod search;
 mod state;
 
 pub use search::Report;
-pub use state::{Act, Record, Step};
+pub use state::Act;
 
 /// What to check.
 #[derive(Clone, Debug)]
 pub struct Model {
-    /// The disk of each device: four devices at most.
-    pub disks: Vec<Disk>,
-    /// The views that vote on a successor, in order: one or two.
-    pub views: Vec<View>,
+    /// How many seats the view has. Seat 0 leads.
+    pub members: u8,
+    /// The seat to which the leader may give round 0.
+    pub heir: Option<u8>,
+    /// Who may hold each round, from 0 on, and what it proposes if it is free to.
+    pub rounds: Vec<(u8, Wish)>,
+    /// How many restarts there may be in all. Each finds an intact, an old or an empty disk.
+    pub restarts: u8,
     /// The rule as shipped, or a change to it.
     pub rule: Rule,
-    /// Skip states that can do no more harm than another that is visited. The tests compare the
-    /// verdicts with and without.
-    pub shortcuts: bool,
 }
 
-/// The worst that a device may find whenever it restarts. Each kind allows the milder ones too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Disk {
-    /// The record as last saved.
-    Intact,
-    /// No record.
-    Empty,
-    /// Any record that the device ever saved.
-    Old,
+/// What a proposer wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wish {
+    /// A view like no other proposer's, with the same members.
+    Rekey,
+    /// To expel this seat, with a majority's yes.
+    Expel(u8),
 }
 
-/// One view that votes.
-#[derive(Clone, Debug)]
-pub struct View {
-    /// Its devices, as places in [`Model::disks`].
-    pub members: std::ops::Range<usize>,
-    /// How many ballots it may hold, ballot 0 included: six at most over all views.
-    pub ballots: usize,
-}
-
-/// The shipped rule, and changes that show what each part of it is for.
+/// The shipped rule, and ways of weakening it that show what each part is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
     /// As shipped.
     Shipped,
-    /// No quorum of the second kind, "every member".
-    FirstKindOnly,
-    /// Every voter counts as sure.
-    PlainMajority,
-    /// A restarted peer answers ballots that do not name it.
+    /// The seat key survives a restart, so that every voter counts as sure.
+    SeatKeyOnDisk,
+    /// A ballot can name a tie-breaker that has yet to start.
     NoNaming,
-    /// The blank mark does not survive a restart.
-    UnsavedBlank,
-    /// A view that seats a device makes its later incarnations sure too.
-    SeatByDevice,
+    /// A leader can use round 0 and give it away too.
+    ZeroTwice,
+    /// The last seat's key is copied out of the running member, though nothing expels it.
+    SeatKeyCopied,
 }
 
 impl Model {
-    /// A call in which every device sits in every view, and view `i` holds `ballots[i]` ballots.
-    pub fn new(rule: Rule, disks: &[Disk], ballots: &[usize]) -> Self {
-        let views = ballots.iter().map(|&ballots| View { members: 0..disks.len(), ballots });
-        Self { disks: disks.to_vec(), views: views.collect(), rule, shortcuts: true }
+    /// The shipped rule, with no heir, in which each of `proposers` wants a view of its own.
+    pub fn new(members: u8, proposers: &[u8], restarts: u8) -> Self {
+        let rounds = proposers.iter().map(|seat| (*seat, Wish::Rekey)).collect();
+        Self { members, heir: None, rounds, restarts, rule: Rule::Shipped }
     }
 
-    /// What the shipped rule claims: no fork, unless more than half of a view's disks are bad and
-    /// one of those is old.
-    pub fn is_claimed_safe(&self) -> bool {
-        self.views.iter().all(|view| {
-            let disks = &self.disks[view.members.clone()];
-            let bad = disks.iter().filter(|&&disk| disk != Disk::Intact).count();
-            2 * bad <= disks.len() || !disks.contains(&Disk::Old)
-        })
-    }
-}
-
-impl Disk {
-    /// Every mix of disks that `devices` can have, order aside.
-    pub fn mixes(devices: usize) -> impl Iterator<Item = Vec<Disk>> {
-        let counts = (0..=devices).flat_map(|bad| (0..=bad).map(move |old| (bad, old)));
-        counts.map(move |(bad, old)| {
-            let mut disks = vec![Disk::Intact; devices];
-            disks[..bad].fill(Disk::Empty);
-            disks[..old].fill(Disk::Old);
-            disks
-        })
+    /// Every way to share `rounds` rounds among `members`, with and without an heir, in which at
+    /// most one round would expel somebody. Those that only rename seats count once.
+    pub fn all(members: u8, rounds: usize, restarts: u8) -> Vec<Self> {
+        // A seat comes into play only after all lower ones.
+        let next_seats = |model: &Self| {
+            let expelled = model.rounds.iter().map(|(seat, wish)| match wish {
+                Wish::Rekey => *seat,
+                Wish::Expel(other) => *seat.max(other),
+            });
+            0..members.min(expelled.chain(model.heir).max().unwrap_or(0) + 2)
+        };
+        let first = |heir| Self { heir, ..Self::new(members, &[0], restarts) };
+        let mut models = vec![first(None), first(Some(1))];
+        for _ in 1..rounds {
+            let longer = |model: &Self, seat| {
+                let rounds = [&model.rounds[..], &[(seat, Wish::Rekey)]].concat();
+                Self { rounds, ..model.clone() }
+            };
+            models =
+                models.iter().flat_map(|it| next_seats(it).map(|seat| longer(it, seat))).collect();
+        }
+        // In a call of two, the expelled would have to say yes itself.
+        for model in models.clone().into_iter().filter(|_| members > 2) {
+            for (round, seat) in
+                (0..rounds).flat_map(|at| next_seats(&model).map(move |it| (at, it)))
+            {
+                if seat != model.rounds[round].0 {
+                    models.push(model.clone());
+                    models.last_mut().expect("just pushed").rounds[round].1 = Wish::Expel(seat);
+                }
+            }
+        }
+        models
     }
 }

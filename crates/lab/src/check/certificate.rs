@@ -1,10 +1,12 @@
 //! The quorum rule and the check of certificates, written afresh from their specification.
 
+pub mod format;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
-use muster_node::{Certificate, Digest};
+use muster_node::Digest;
 
+use self::format::Certificate;
 use super::Case;
 use super::chain::Commit;
 use super::findings::Findings;
@@ -88,21 +90,11 @@ pub fn check(case: &Case, findings: &mut Findings) {
 }
 
 fn verify(before: &Commit, commit: &Commit, encoded: &[u8]) -> Result<(), String> {
-    let Certificate { ballot, votes } =
+    let certificate: Certificate =
         postcard::from_bytes(encoded).map_err(|_| "that cannot be read")?;
-    let (mut count, mut voted) = (Count::default(), BTreeSet::new());
-    for vote in &votes {
-        let seat =
-            before.view.seats.get(usize::from(vote.seat)).filter(|_| voted.insert(vote.seat));
-        let seat = seat.ok_or(format!("with a vote too many from seat {}", vote.seat))?;
-        let claim = (before.id.hash, commit.id.hash, ballot, vote.standing);
-        let signed = postcard::to_extend(&claim, b"muster vote\0".to_vec()).expect("fixed size");
-        UnparsedPublicKey::new(&ED25519, &seat.device.0)
-            .verify(&signed, &vote.signature.0)
-            .map_err(|_| format!("with a bad signature from seat {}", vote.seat))?;
-        let sure = vote.standing == muster_node::Standing::Sure;
-        let standing = if sure { Standing::Sure } else { Standing::Restarted };
-        count.add(standing, commit.view.barred.contains(&seat.device));
+    let mut count = Count::default();
+    for (seat, standing) in certificate.signers(&before.view, commit.id.hash)? {
+        count.add(standing, commit.view.barred.contains(&before.view.seats[seat].device));
     }
     let members = before.view.seats.len();
     let Count { voters, sure, .. } = count;

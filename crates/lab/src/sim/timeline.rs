@@ -200,7 +200,7 @@ fn describe_trace(trace: &Trace) -> (Detail, String) {
         Trace::Rare(path) => (Detail::Views, format!("rare path: {path}")),
         Trace::Installed(view, None) => (Detail::Views, format!("trusts {}", long(view))),
         Trace::Installed(view, Some(certificate)) => {
-            let (round, votes) = (certificate.ballot.round, certificate.votes.len());
+            let (round, votes) = (certificate.ballot().round, certificate.votes());
             (Detail::Peers, format!("installs {}: round {round}, {votes} votes", short(view)))
         }
         Trace::VoteSaved(view, ballot) => {

@@ -211,7 +211,7 @@ impl Evening {
             match trace {
                 Trace::Installed(view, certificate) => {
                     if let Some((votes, before)) = certificate.zip(self.views.get(&view.previous)) {
-                        let voters = BTreeSet::from_iter(votes.votes.iter().map(|vote| vote.seat));
+                        let voters = BTreeSet::from_iter(votes.voters(before));
                         assert!(voters.len() >= before.majority(), "a minority changed a call");
                     }
                     self.views.insert(view.hash(), view);

@@ -75,7 +75,7 @@ impl Call {
                 peer.links.open(Time::default(), incarnation, role, Some(address(other)));
             }
         }
-        let view = Keyed(Arc::new(nothing().into()), EpochSecret(random.bytes().into()));
+        let view = Keyed(Arc::new(View::unchecked(nothing())), EpochSecret(random.bytes().into()));
         let mut call = Self { peers, network, now: Time::default(), view, random };
         call.commit((0..members).map(Change::Join));
         call.peers[..members].iter_mut().for_each(|peer| peer.media.set_quorate(call.now, true));
@@ -104,14 +104,22 @@ impl Call {
                 (self.peers[at].links.incarnation(), matches!(change, Change::Drop(_)));
             match change {
                 Change::Join(_) => next.seats.push(
-                    Seat { device, incarnation, kind: Default::default(), name, since }.into(),
+                    Seat {
+                        device,
+                        incarnation,
+                        key: Default::default(),
+                        kind: Default::default(),
+                        name,
+                        since,
+                    }
+                    .into(),
                 ),
                 Change::Expel(_) => Arc::make_mut(&mut next.barred).push(device),
                 _ => next.absent.push(Absentee { device, name, since, dropped }.into()),
             }
         }
         next.leader = next.seats[0].device;
-        Keyed(Arc::new(next.into()), EpochSecret(self.random.bytes().into()))
+        Keyed(Arc::new(View::unchecked(next)), EpochSecret(self.random.bytes().into()))
     }
 
     /// Makes the next view, and tells nobody.

@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{BLIND_STEPS, Certified, Chain, History};
 use crate::changes::Changes;
-use crate::endorsement::{endorsers, is_endorsed};
 use crate::limits::BATCH_BYTES;
 use crate::{View, ViewNumber};
 
@@ -98,7 +97,7 @@ impl History {
             self.entries.partition_point(|it| it.view.number <= known.number || stays(&it.view));
         let voters = |at: usize| {
             let made_by = self.entries[at + 1].made_by.as_ref();
-            made_by.map_or(0, |it| endorsers(known, &self.entries[at].view, &it.certificate))
+            made_by.map_or(0, |it| it.certificate.endorsers(&self.entries[at].view, known))
         };
         let mut window = std::collections::VecDeque::new();
         for base in (start..able.min(end)).rev() {
@@ -107,7 +106,7 @@ impl History {
             let mut gathered = 0;
             let enough = window.iter().position(|voters| {
                 gathered |= voters;
-                is_endorsed(known, gathered)
+                known.is_majority(gathered)
             });
             if let Some(steps) = enough {
                 return Some((base, base + steps + 1));

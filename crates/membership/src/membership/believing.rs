@@ -5,12 +5,12 @@
 
 use std::sync::Arc;
 
+use muster_consensus::Chosen;
 use muster_keys::Holder;
 use muster_link::Time;
 
 use super::Membership;
-use crate::endorsement::{endorsers, is_endorsed};
-use crate::history::{Certified, Chain, Leg};
+use crate::history::{Chain, Leg};
 use crate::message::{Addresses, Message};
 use crate::{Ticket, Trace, View, ViewNumber};
 
@@ -80,19 +80,15 @@ impl Membership {
     fn follow(&mut self, now: Time, sender: Holder, chain: Chain) -> bool {
         let last = chain.last();
         let known = self.view().filter(|view| view.number >= chain.after).cloned();
-        let fits = |base: &Arc<View>| {
-            base.is_sound() && base.call() == self.call && base.number == chain.after
-        };
+        let fits = |base: &Arc<View>| base.call() == self.call && base.number == chain.after;
         let Some(start) = known.clone().or(chain.base.filter(fits)) else { return false };
-        let mut views: Vec<(Arc<View>, Arc<Certified>)> = Vec::new();
+        let mut views: Vec<Chosen> = Vec::new();
         let mut voters = 0;
         for certified in chain.steps.into_iter().skip((start.number.0 - chain.after.0) as usize) {
-            let view = views.last().map_or(&start, |(view, _)| view);
-            let next = certified.step.apply(view);
-            let next = next.filter(|next| self.believes(&certified.certificate, view, next));
-            let Some(next) = next else { break };
-            voters |= self.view().map_or(0, |ours| endorsers(ours, view, &certified.certificate));
-            views.push((Arc::new(next), certified));
+            let view = views.last().map_or(&start, Chosen::view);
+            let Some(next) = self.believe(&certified, view) else { break };
+            voters |= self.view().map_or(0, |ours| certified.certificate.endorsers(view, ours));
+            views.push(next);
         }
         if known.is_none() {
             if !self.may_jump(sender, &start, voters) {
@@ -102,9 +98,9 @@ impl Membership {
         } else if views.len() > 1 {
             self.trace(Trace::Rare("catch-up"));
         }
-        for (next, certified) in views {
+        for next in views {
             if !self.ended {
-                self.install(now, next, certified);
+                self.install(now, next);
             }
         }
         self.number() >= last && !self.ended
@@ -116,7 +112,7 @@ impl Membership {
         let given = self.anchor().is_some_and(|it| it.is_from(&sender.1) || it.names(base));
         let Some(view) = self.view() else { return given };
         let continues = base.charter == view.charter && base.barred.starts_with(&view.barred);
-        let endorsed = continues && is_endorsed(view, voters);
+        let endorsed = continues && view.is_majority(voters);
         if endorsed {
             self.trace(Trace::Rare("jump"));
         }

@@ -137,7 +137,7 @@ impl Membership {
         });
         // If all have hung up, one goes on to end the call as its last member.
         let stays = self.intent.wants_in() || founder == self.me.0;
-        let accepted = self.acceptor.accepted();
+        let accepted = self.voter.acceptor().accepted();
         let entry = Entry {
             seat: heir.first_seat(),
             place: if stays { Place::Seated } else { Place::Left },

@@ -69,7 +69,7 @@ impl Membership {
             print: self.view().map(|view| Ticket::print_for(view)).unwrap_or_default(),
             quorate: self.presence.is_quorate()
                 && !self.is_giving_way()
-                && !self.acceptor.doubted().contains(&self.me.0),
+                && !self.voter.acceptor().doubted().contains(&self.me.0),
             verdict,
             voucher: None,
             open_tickets: OpenTickets::default(),

@@ -1,37 +1,36 @@
 //! Dropping the silent. The proposer suspects, and a majority's fresh answers decide.
 
-use std::collections::BTreeMap;
-
-use muster_consensus::{Query, Silence, Testimony};
+use muster_consensus::{Hearing, Query, Silence, Testimony};
 use muster_link::{DeviceId, Incarnation, Time, ms};
 
 use super::Membership;
 use crate::message::Message;
 use crate::presence::Reach;
 use crate::tuning::{BUSY_TICK, DROP_AFTER, DROP_TOGETHER, PROBE_EVERY};
-use crate::{Trace, View};
+use crate::{Standing, Trace, View};
 
 /// A query of ours that is still fresh, and the answers so far.
 pub(super) struct Inquiry {
-    query: Query,
+    hearing: Hearing,
     asked_at: Time,
-    answers: BTreeMap<DeviceId, Testimony>,
 }
 
 impl Membership {
     pub(super) fn inquire(&mut self, now: Time, view: &View) {
-        let trip = self.presence.round_trip();
+        let (trip, found) = (self.presence.round_trip(), self.finding(view).is_some());
         let still_silent = |device: &DeviceId| {
             let reach = view.index(device).map(|seat| self.presence.reach(seat));
             reach.is_some_and(|it| !it.stirring && self.presence.misses(now, it, 0))
         };
-        let answers = |seat: &&Reach| seat.in_touch && !still_silent(&seat.device);
+        let answers = |seat: &&Reach| {
+            seat.in_touch && seat.standing == Standing::Sure && !still_silent(&seat.device)
+        };
         let in_touch = self.presence.seats().iter().filter(answers).count();
-        let fruitless =
-            |inquiry: &Inquiry| inquiry.answers.len() >= in_touch && self.finding(view).is_none();
+        let fruitless = |inquiry: &Inquiry| inquiry.hearing.answers() >= in_touch && !found;
         let is_over = |inquiry: &Inquiry| {
             let life = if fruitless(inquiry) { PROBE_EVERY + trip } else { ms(400) + 3 * trip };
-            now - inquiry.asked_at > life || !inquiry.query.suspects.iter().all(still_silent)
+            now - inquiry.asked_at > life
+                || !inquiry.hearing.query().suspects.iter().all(still_silent)
         };
         if self.inquiry.as_ref().is_some_and(is_over) {
             self.inquiry = None;
@@ -59,40 +58,37 @@ impl Membership {
             self.trace(Trace::Rare("hurried drop"));
         }
         self.broadcast(now, Message::Query(self.me.1, query.clone()));
-        self.inquiry = Some(Inquiry { query, asked_at: now, answers: BTreeMap::new() });
+        self.inquiry = Some(Inquiry { hearing: Hearing::new(query), asked_at: now });
     }
 
-    pub(super) fn testify(&mut self, now: Time, asker: Incarnation, query: &Query) {
+    pub(super) fn testify(&mut self, now: Time, view: &View, asker: Incarnation, query: &Query) {
         // The asker may have had its quorum back for longer than we.
-        let silent = |seat: &&Reach| self.presence.misses(now, seat, 1);
         let is_silent = |suspect: &DeviceId| {
-            self.presence.seats().iter().filter(silent).any(|seat| seat.device == *suspect)
+            view.index(suspect)
+                .is_some_and(|it| self.presence.misses(now, self.presence.reach(it), 1))
         };
-        let testimony = query.testify(self.call, &self.who.identity, is_silent);
-        self.send(now, asker, Message::Testimony(query.nonce, testimony));
-    }
-
-    pub(super) fn handle_testimony(&mut self, witness: DeviceId, nonce: u64, testimony: Testimony) {
-        let inquiry = self.inquiry.as_mut().filter(|inquiry| inquiry.query.nonce == nonce);
-        if let Some(inquiry) =
-            inquiry.filter(|inquiry| inquiry.query.is_answered(self.call, &witness, &testimony))
-        {
-            inquiry.answers.insert(witness, testimony);
+        let bits = query.suspects.iter().zip(0..u128::BITS).filter(|(it, _)| is_silent(it));
+        let silent = bits.fold(0, |silent, (_, bit)| silent | 1 << bit);
+        if let Some(testimony) = self.voter.testify(query, silent) {
+            self.send(now, asker, Message::Testimony(query.nonce, testimony));
         }
     }
 
-    /// The least evidence that drops all whom the answers so far can drop.
-    pub(super) fn finding(&self, view: &View) -> Option<Silence> {
-        let Inquiry { query, answers, .. } = self.inquiry.as_ref()?;
-        let witnesses = view
-            .seats
-            .iter()
-            .zip(0..)
-            .filter_map(|(seat, index)| Some((index, *answers.get(&seat.device)?)));
-        let whole = Silence { query: query.clone(), witnesses: witnesses.collect() };
-        let dropped = Some(whole.dropped(view)).filter(|dropped| !dropped.is_empty())?;
-        let mut least = whole.clone();
-        least.witnesses.truncate(view.majority());
-        Some(if least.dropped(view) == dropped { least } else { whole })
+    pub(super) fn handle_testimony(
+        &mut self,
+        view: &View,
+        witness: DeviceId,
+        nonce: u64,
+        testimony: Testimony,
+    ) {
+        if let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.hearing.query().nonce == nonce)
+        {
+            inquiry.hearing.add(view, &witness, testimony);
+        }
+    }
+
+    /// The evidence that the answers so far give for a drop.
+    pub(super) fn finding(&mut self, view: &View) -> Option<Silence> {
+        self.inquiry.as_mut()?.hearing.finding(view)
     }
 }

@@ -36,6 +36,8 @@ pub(super) struct Election {
 /// What stands in the way of leading, worst first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Handicap {
+    /// Only a seated incarnation may propose.
+    pub restarted: bool,
     no_quorum: bool,
     pub keyless: bool,
     departing: bool,
@@ -51,6 +53,7 @@ impl Handicap {
 
     pub fn of(seat: &Reach, expelled: &[DeviceId]) -> Self {
         Self {
+            restarted: seat.standing != Standing::Sure,
             no_quorum: seat.status.is(Flag::NoQuorum),
             choked: seat.status.is(Flag::Choked),
             keyless: seat.status.is(Flag::Keyless) || seat.standing != Standing::Sure,
@@ -96,9 +99,10 @@ impl Membership {
             candidates.iter().position(|seat| *seat == me).expect("in touch with ourselves") as u32;
         // A leader that is still there hands over or acts by itself, which is quicker than a duel.
         let expels_leader = expelled.contains(&view.leader);
-        let courtesy = me != leader && !suspected && !expels_leader && (sure(leader) || !sure(me));
+        let courtesy = me != leader && !suspected && !expels_leader && sure(leader);
         let wait = rank * (ms(200) + 2 * trip) + u32::from(courtesy) * (ms(60) + trip);
         let our_turn = match self.round.contested_since {
+            _ if !sure(me) => None,
             Some(since) => Some(since + wait),
             None => (me == leader && self.presence.is_quorate()).then_some(now),
         };
@@ -111,7 +115,7 @@ impl Membership {
         questions
             .filter(|question| question.motion == Motion::Expel)
             .map(|question| question.subject)
-            .chain(self.acceptor.doubted())
+            .chain(self.voter.acceptor().doubted())
             .collect()
     }
 
@@ -149,7 +153,7 @@ impl Membership {
 
     /// Whether we know of a change that waits for the leader.
     fn is_awaited(&self) -> bool {
-        !self.agenda.is_empty() || self.acceptor.accepted().is_some()
+        !self.agenda.is_empty() || self.voter.acceptor().accepted().is_some()
     }
 
     fn leader_silence(&self, now: Time, leader: SeatIndex) -> Duration {
@@ -165,7 +169,7 @@ impl Membership {
     /// A ballot that we answered may have been chosen, so it must not be left open. The leader is
     /// told first, and suspected if that does not help.
     fn is_stuck(&mut self, now: Time, view: &View, leader: SeatIndex) -> bool {
-        let Some(promised) = self.acceptor.promised() else { return false };
+        let Some(promised) = self.voter.acceptor().promised() else { return false };
         let waited = now - *self.round.answered_at.get_or_insert(now);
         let patience = self.ballot_patience();
         // A promise that was read from a faulty record may name no seat.

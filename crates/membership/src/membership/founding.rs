@@ -80,17 +80,21 @@ impl Membership {
                 Arc::make_mut(&mut first.barred).push(*device);
             }
         }
-        first.tickets.push(founder.tickets.propose(&mut founder.random));
+        // Whoever is barred from one call may still start another.
+        Arc::make_mut(&mut first.barred).retain(|device| *device != founder.me.0);
+        first.open_ticket(founder.tickets.propose(&mut founder.random));
+        let first = View::check(first).expect("a sound view leaves a sound successor");
         let (epoch, keying) =
             founder.key.keyring.found(&[]).expect("a group of one needs nobody's key package");
-        founder.begin(now, Arc::new(first.into()), Some((epoch, Arc::new(keying))));
+        founder.begin(now, Arc::new(first), Some((epoch, Arc::new(keying))));
         founder
     }
 
     /// The seat that a first view would give us.
     pub(super) fn first_seat(&self) -> Arc<Seat> {
         let ((device, incarnation), name) = (self.me, self.who.name.clone());
-        Arc::new(Seat { device, incarnation, name, kind: self.who.kind, since: ViewNumber(1) })
+        let key = self.voter.key().clone();
+        Arc::new(Seat { device, incarnation, key, name, kind: self.who.kind, since: ViewNumber(1) })
     }
 
     /// Takes our seat in the call's `first` view. With no key we ask for a new one, like any member.

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use muster_consensus::Acceptor;
+use muster_consensus::Chosen;
 use muster_link::{DeviceId, Time};
 
 use super::Membership;
-use crate::history::{Certified, History};
+use crate::history::History;
 use crate::limits::MAX_ADDRESSES;
 use crate::message::Addresses;
 use crate::record::{Held, Item, Record};
@@ -15,8 +15,9 @@ use crate::tuning::FORMER_SIDE_LIFE;
 use crate::{Ending, Event, KeyEvent, Output, Passage, Trace, View};
 
 impl Membership {
-    /// Installs the view after the newest, which `certified` has been checked to certify.
-    pub(super) fn install(&mut self, now: Time, next: Arc<View>, certified: Arc<Certified>) {
+    /// Installs the view after the newest.
+    pub(super) fn install(&mut self, now: Time, chosen: Chosen) {
+        let (next, certified) = (chosen.view().clone(), chosen.certified().clone());
         let history = self.history.as_mut().expect("a step follows a view");
         let previous = history.view().clone();
         history.push(next.clone(), certified.clone());
@@ -51,7 +52,7 @@ impl Membership {
         if seat.is_some() {
             self.record.get_or_insert_with(Record::default);
         }
-        self.acceptor = Acceptor::default();
+        self.voter.enter(&view);
         let made_by = match &item {
             Item::Step(certified) => previous.map(|previous| (previous, certified.clone())),
             _ => None,

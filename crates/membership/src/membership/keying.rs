@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_consensus::{Proposal, Step, keying_digest};
+use muster_consensus::{Step, keying_digest};
 use muster_keys::{EpochSecret, Keying};
 use muster_link::{DeviceId, Time, ms};
 use serde_bytes::ByteBuf;
@@ -11,14 +11,16 @@ use serde_bytes::ByteBuf;
 use super::Membership;
 use crate::ViewNumber;
 use crate::group_key::Progress;
+use crate::message::Proposed;
 use crate::presence::Reach;
 use crate::tuning::BUSY_TICK;
 use crate::{KeyEvent, Output, Sabotage, Trace, View};
 
 impl Membership {
-    pub(super) fn shelve_keying(&mut self, now: Time, number: ViewNumber, proposal: &Proposal) {
+    pub(super) fn shelve_keying(&mut self, now: Time, number: ViewNumber, proposed: &Proposed) {
+        let named = proposed.proposal.step().keying;
         if let Some(keying) =
-            proposal.keying.clone().filter(|keying| keying_digest(keying) == proposal.step.keying)
+            proposed.keying.clone().filter(|keying| keying_digest(keying) == named)
         {
             self.key.shelve(now, number.next(), keying, None);
         }

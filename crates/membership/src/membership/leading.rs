@@ -6,29 +6,33 @@ mod composing;
 mod proposing;
 mod recounting;
 mod relieving;
+mod tie_breaking;
 
 use std::sync::Arc;
 
-use muster_consensus::{Attempt, Warrant, hand_over, is_handed_over};
-use muster_link::{DeviceId, Signature, Time, ms, wire};
+use muster_consensus::{Handover, Warrant};
+use muster_link::{DeviceId, Time, ms, wire};
 
 use super::Membership;
 use super::election::Election;
 use crate::campaign::{Campaign, Effort};
 use crate::message::{Flag, Message, Paxos};
 use crate::presence::Reach;
-use crate::tuning::{CONGESTED, PROBE_EVERY, REPEAT_EVERY};
+use crate::tuning::{CONGESTED, REPEAT_EVERY};
 use crate::{Ballot, SeatIndex, Trace, View};
 
 /// Up to this round, a ballot that cannot win is given up at once.
 const QUICK_ROUNDS: u32 = 2;
+/// The most rounds that one refusal makes us skip.
+const MAX_ROUNDS_AHEAD: u32 = 1_024;
 
 impl Membership {
     pub(super) fn lead(&mut self, now: Time, view: &Arc<View>, election: &Election) {
         self.volunteer_vote(now, view, election);
+        self.offer_to_break_ties(now, view, election);
         self.notice_choking(now);
         // Whoever shares our vote to expel us promises us nothing, so we could only outbid them.
-        if self.acceptor.doubted().contains(&self.me.0) && !self.is_proposing() {
+        if self.voter.acceptor().doubted().contains(&self.me.0) && !self.is_proposing() {
             self.round.campaign = Campaign::Idle { until: now };
             return;
         }
@@ -85,47 +89,34 @@ impl Membership {
 
     /// Another member whose first phase we have answered and not outbid, and who is still at it.
     fn rival(&self, election: &Election) -> Option<&Reach> {
-        let ballot =
-            self.acceptor.promised().filter(|it| it.round > 0 && Some(*it) > self.round.ours)?;
+        let ballot = self
+            .voter
+            .acceptor()
+            .promised()
+            .filter(|it| it.round > 0 && Some(*it) > self.round.ours)?;
         let seat = election.candidates.contains(&ballot.proposer).then_some(ballot.proposer)?;
         Some(self.presence.reach(seat))
             .filter(|rival| rival.device != self.me.0 && rival.status.is(Flag::Campaigning))
     }
 
-    /// Whether our ballot fails to name restarted members whose votes it needs.
-    fn overlooks_voters(&self, now: Time) -> bool {
-        let Some((attempt, effort)) = self.round.campaign.attempt() else { return false };
-        let slow = effort.is_some_and(|effort| now - effort.began_at > self.ballot_patience());
-        // By then every voter who lives has at least acknowledged it.
-        let trip = self.presence.round_trip();
-        let asked_at = effort.map(|it| it.began_at).filter(|at| now - *at > PROBE_EVERY + 2 * trip);
-        let may_vote = |seat: &Reach| {
-            seat.may_answer(attempt)
-                && asked_at.is_none_or(|at| seat.heard_at > Some(at + trip / 2))
-        };
-        self.presence.is_quorate()
-            && self.presence.seats().iter().any(|seat| seat.in_touch && !seat.may_answer(attempt))
-            && (slow || !self.presence.has_quorum(may_vote))
-    }
-
     /// Whether our ballot is outbid, or no longer called for.
     fn must_give_up(&self, now: Time, view: &View, election: &Election) -> bool {
-        let Some((attempt, effort)) = self.round.campaign.attempt() else { return false };
+        let Some((ballot, effort)) = self.round.campaign.ballot() else { return false };
         let patience = self.ballot_patience();
         let slow = effort.is_some_and(|effort| now - effort.began_at > patience);
         let lost = |effort: &Effort| {
             let Some(outbid_at) = effort.outbid_at else { return false };
             // The higher ballot may be long dead. If not, its first phase is here within a trip.
             // In later rounds it may be that of a rival who cannot reach us, and needs time.
-            let doomed = attempt.ballot.round <= QUICK_ROUNDS
+            let doomed = ballot.round <= QUICK_ROUNDS
                 && !self.presence.has_quorum(|seat| !effort.refusers.contains(&seat.device));
             now - outbid_at > if doomed { self.presence.round_trip() / 2 } else { patience / 2 }
         };
         let outbid = effort.is_some_and(lost)
-            || (self.acceptor.promised().is_some_and(|promised| promised > attempt.ballot)
+            || (self.voter.acceptor().promised().is_some_and(|promised| promised > ballot)
                 && !self.is_proposing());
         // Once somebody has promised, the ballot has outbid the leader and must be finished.
-        let unanswered = matches!(&self.round.campaign, Campaign::Preparing(_, canvass) if canvass.promises.is_empty());
+        let unanswered = matches!(&self.round.campaign, Campaign::Preparing(_, canvass) if canvass.answered() == 0);
         let needless = unanswered
             && slow
             && view.leader != self.me.0
@@ -137,16 +128,15 @@ impl Membership {
     /// Asks again those who have not answered: they may have been behind, or unable to write.
     fn repeat(&mut self, now: Time, view: &View) {
         let trip = self.presence.round_trip();
-        let (effort, every, paxos, answered): (_, _, _, Vec<_>) = match &mut self.round.campaign {
+        let (effort, every, paxos, answered): (_, _, _, u128) = match &mut self.round.campaign {
             Campaign::Preparing(effort, canvass) => {
-                let paxos = Paxos::Prepare(effort.attempt.clone());
-                (effort, REPEAT_EVERY, paxos, canvass.promises.keys().copied().collect())
+                let paxos = Paxos::Prepare(effort.ballot);
+                (effort, REPEAT_EVERY, paxos, canvass.answered())
             }
-            Campaign::Proposing(effort, count) => {
-                let voters = count.tally.certificate.votes.iter().map(|vote| vote.seat);
+            Campaign::Proposing(effort, proposed, tally) => {
                 // A proposal that was spread has had no acknowledgement, and no resend.
                 let every = if self.presence.is_thin() { REPEAT_EVERY } else { ms(1_000) };
-                (effort, every, Paxos::Propose(count.proposal.clone()), voters.collect())
+                (effort, every, Paxos::Propose(proposed.clone()), tally.answered())
             }
             _ => return,
         };
@@ -166,8 +156,8 @@ impl Membership {
             .presence
             .seats()
             .iter()
-            .zip(0..)
-            .filter(|(seat, index)| seat.in_touch && !answered.contains(index));
+            .zip(0..u128::BITS)
+            .filter(|(seat, index)| seat.in_touch && answered >> index & 1 == 0);
         let missing: Vec<_> = missing.map(|(seat, _)| seat.voice).collect();
         if self.presence.is_thin() && message.proves_its_origin() {
             self.links.broadcast(now, &missing, &wire::encode(&message));
@@ -181,15 +171,17 @@ impl Membership {
     }
 
     pub(super) fn handle_busy(&mut self, now: Time, refuser: DeviceId, promised: Ballot) {
-        self.round.highest = self.round.highest.max(promised.round);
+        // Nobody's mere word may use up the rounds.
+        let credible = promised.round.min(self.round.highest.saturating_add(MAX_ROUNDS_AHEAD));
+        self.round.highest = self.round.highest.max(credible);
         match &mut self.round.campaign {
-            Campaign::Preparing(effort, _) | Campaign::Proposing(effort, _)
-                if promised > effort.attempt.ballot =>
+            Campaign::Preparing(effort, _) | Campaign::Proposing(effort, ..)
+                if promised > effort.ballot =>
             {
                 effort.outbid_at.get_or_insert(now);
                 effort.refusers.insert(refuser);
             }
-            Campaign::Ready(attempt, _) if promised > attempt.ballot => {
+            Campaign::Ready(ballot, _) if promised > *ballot => {
                 self.round.campaign = Campaign::Idle { until: now }
             }
             _ => {}
@@ -198,28 +190,22 @@ impl Membership {
 
     /// Round 0 needs no first phase, so giving it away unused is the quickest way to step down.
     fn hand_over(&mut self, now: Time, view: &View, heir: SeatIndex) {
+        let Some(handover) = self.voter.hand_over(heir) else { return };
         let voice = self.presence.reach(heir).voice;
         self.trace(Trace::Rare("handover"));
         self.round.campaign = Campaign::HandedOver(voice, now + self.ballot_patience());
         for wish in self.agenda.pass_on(now, voice, true, self.links.uplink()) {
             self.send(now, voice, Message::Wish(wish));
         }
-        self.send(
-            now,
-            voice,
-            Message::Paxos(view.number, Paxos::Handover(hand_over(view, heir, &self.who.identity))),
-        );
+        self.send(now, voice, Message::Paxos(view.number, Paxos::Handover(handover)));
     }
 
-    pub(super) fn handle_handover(&mut self, view: &View, signature: Signature) {
-        let unused = matches!(self.round.campaign, Campaign::Idle { .. })
-            && self.round.highest == 0
-            && !self.round.inherited;
-        let seat = view.index(&self.me.0).filter(|_| unused && view.seat_of(self.me).is_some());
-        if let Some(seat) = seat.filter(|seat| is_handed_over(view, *seat, &signature)) {
-            self.round.inherited = true;
-            self.round.campaign =
-                Campaign::Ready(Attempt::zero(seat, self.me.1), Warrant::Handover(signature));
+    pub(super) fn handle_handover(&mut self, view: &View, handover: Handover) {
+        let idle = matches!(self.round.campaign, Campaign::Idle { .. }) && self.round.highest == 0;
+        let zero = view.index(&self.me.0).map(Ballot::zero);
+        let ours = |zero: &Ballot| self.voter.may_use(*zero) && handover.names(view, zero.proposer);
+        if let Some(zero) = zero.filter(|zero| idle && ours(zero)) {
+            self.round.campaign = Campaign::Ready(zero, Warrant::Handover(handover));
         }
     }
 

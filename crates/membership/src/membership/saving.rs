@@ -22,7 +22,7 @@ impl Membership {
     pub(super) fn write(&mut self, now: Time) {
         let (Some(record), Some(history)) = (&mut self.record, &self.history) else { return };
         let write =
-            record.poll_write(now, || Restored::items(history, &self.acceptor, &self.notes));
+            record.poll_write(now, || Restored::items(history, self.voter.acceptor(), &self.notes));
         let released =
             self.who.probe.breaks(Sabotage::ReportSaveEarly).then(|| record.release_early());
         // A write that hangs is news too.

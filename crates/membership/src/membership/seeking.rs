@@ -107,7 +107,7 @@ impl Membership {
     /// The oldest view on whose successor this device has not voted.
     pub fn horizon(&self) -> ViewNumber {
         let number = self.number();
-        self.seeker.horizon.max(self.acceptor.accepted().map_or(number, |_| number.next()))
+        self.seeker.horizon.max(self.voter.acceptor().accepted().map_or(number, |_| number.next()))
     }
 
     /// Says at which [`Self::horizon`] this device once forgot the call. Its vote is of no use to
@@ -197,6 +197,7 @@ impl Membership {
         let claim = Claim {
             device: self.me.0,
             incarnation: self.me.1,
+            key: self.voter.key().clone(),
             name: self.who.name.clone(),
             kind: self.who.kind,
             basis: self.number().max(self.seeker.basis),
@@ -371,7 +372,7 @@ impl Membership {
             Verdict::Proceed | Verdict::Wait if answer.quorate => {
                 // A leaver passes on its own wish, and so must go on until it has met a quorum.
                 // Nor can the subject of our vote to expel lead, so the others must be found.
-                let can_lead = !self.acceptor.doubted().contains(&answer.device);
+                let can_lead = !self.voter.acceptor().doubted().contains(&answer.device);
                 let looked_after = proceeds && self.intent.is_in() && can_lead;
                 bout.sponsored_until = if looked_after { now + 2 * again } else { now };
                 self.refusal.take_if(|_| self.intent.is_in());

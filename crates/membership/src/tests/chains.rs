@@ -57,7 +57,7 @@ fn an_expelled_member_cannot_give_a_cut_off_peer_a_false_view() {
 
     let (seats, leader) = (view.seats[3..].to_vec(), identity(3).device());
     let offers =
-        offers(&view, View::from(Content { number, seats, leader, ..Content::clone(&view) }));
+        offers(&view, View::unchecked(Content { number, seats, leader, ..Content::clone(&view) }));
     let (expelled, knock) = room.application(3, view.number);
     for _ in 0..200 {
         room.knock(0, 4, &knock);
@@ -85,9 +85,10 @@ fn a_newcomer_believes_no_member_but_its_issuer_about_a_view_that_its_ticket_doe
     for number in (1..6).map(ViewNumber) {
         let seats = view.seats[1..].to_vec();
         let leader = identity(1).device();
-        for offer in
-            offers(&view, View::from(Content { number, seats, leader, ..Content::clone(&view) }))
-        {
+        for offer in offers(
+            &view,
+            View::unchecked(Content { number, seats, leader, ..Content::clone(&view) }),
+        ) {
             room.tell(member, 3, &offer);
         }
     }

@@ -4,13 +4,13 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use muster_consensus::{Act, Attempt, Change, Notice, Promise, Proposal, Step, Warrant, hand_over};
-use muster_link::{Digest, Incarnation, wire};
+use muster_consensus::{Act, Canvass, Change, Notice, Step, Tally, Voter, Warrant};
+use muster_link::{Digest, wire};
 
 use super::room::{Room, address, identity};
 use crate::history::Chain;
-use crate::message::{Message, Paxos};
-use crate::{Ballot, Certificate, Content, Standing, Ticket, View, ViewNumber, Vote};
+use crate::message::{Message, Paxos, Proposed};
+use crate::{Ballot, Content, Ticket, View, ViewNumber};
 
 type Overheard = Rc<RefCell<Vec<Message>>>;
 
@@ -27,7 +27,7 @@ fn tap(room: &mut Room, lost: impl Fn(usize, &Message) -> bool + 'static) -> Ove
     overheard
 }
 
-fn proposals(overheard: &Overheard) -> Vec<Arc<Proposal>> {
+fn proposals(overheard: &Overheard) -> Vec<Arc<Proposed>> {
     let proposal = |message: &Message| match message {
         Message::Paxos(_, Paxos::Propose(proposal)) => Some(proposal.clone()),
         _ => None,
@@ -35,17 +35,17 @@ fn proposals(overheard: &Overheard) -> Vec<Arc<Proposal>> {
     overheard.borrow().iter().filter_map(proposal).collect()
 }
 
-/// `step`, proposed and signed by the member whose seat `ballot` names.
-fn propose(view: &View, step: Step, attempt: (Ballot, Incarnation), warrant: Warrant) -> Proposal {
-    let attempt = Attempt { ballot: attempt.0, proposer: attempt.1, roll: Vec::new() };
-    let proposer = view.seats[usize::from(attempt.ballot.proposer)].device;
-    let proposer = (0..).map(identity).find(|identity| identity.device() == proposer).unwrap();
-    let signature = Proposal::sign(&attempt, &step.apply(view).unwrap(), &proposer);
-    let (step, addresses) = (Arc::new(step), Vec::new());
-    Proposal { attempt, warrant, step, keying: None, addresses, signature }
+/// Takes `peer` out of the room, and its seat key out of its memory.
+fn steal(room: &mut Room, peer: usize, view: &Arc<View>) -> Voter {
+    room.peers.remove(&peer).unwrap().membership.stolen_voter(view)
 }
 
-fn sent(view: &View, proposal: Proposal) -> Message {
+fn propose(thief: &Voter, step: Step, ballot: Ballot, warrant: Warrant) -> Proposed {
+    let proposal = thief.clone().propose(ballot, warrant, Arc::new(step)).unwrap();
+    Proposed { proposal, keying: None, addresses: Vec::new() }
+}
+
+fn sent(view: &View, proposal: Proposed) -> Message {
     Message::Paxos(view.number, Paxos::Propose(Arc::new(proposal)))
 }
 
@@ -76,24 +76,21 @@ fn expel_unannounced(room: &mut Room, subject: usize, unaware: usize) -> Arc<Vie
 fn a_member_whose_expulsion_is_chosen_cannot_skip_the_first_phase() {
     let mut room = Room::of(5);
     let view = expel_unannounced(&mut room, 4, 3);
-    let (expelled, ballot) = (room.incarnation(4), Ballot { round: 99, proposer: 4, nonce: 0 });
-    room.peers.remove(&4);
+    let (expelled, ballot) = (room.incarnation(4), Ballot { round: 99, ..Ballot::zero(4) });
+    let thief = steal(&mut room, 4, &view);
 
-    let own = Promise::new(&view, ballot, (4, Standing::Sure), None, &identity(4));
-    let posing = |seat| Promise::new(&view, ballot, (seat, Standing::Sure), None, &identity(4));
-    let warrants = [
-        Warrant::Leader,
-        Warrant::Handover(hand_over(&view, 4, &identity(4))),
-        Warrant::Promises(vec![], vec![]),
-        Warrant::Promises(vec![own; 3], vec![]),
-        Warrant::Promises(vec![posing(2), posing(3), own], vec![]),
-    ];
+    // It has kept a quorum's promises for another ballot.
+    let earlier = Ballot { round: 1, ..ballot };
+    let mut canvass = Canvass::new(view.clone(), earlier);
+    for peer in room.peers.values() {
+        canvass.add(peer.membership.stolen_voter(&view).promise(earlier).unwrap(), None);
+    }
+    let warrants = [Warrant::Leader, Warrant::Promises(canvass.conclude(&[]).unwrap().0)];
     let rival = no_change(4).apply(&view).unwrap().hash();
     for voter in 1..=3 {
-        // It may also claim that the proposal is the voter's own.
-        for proposer in [expelled, room.incarnation(voter)] {
+        for ballot in [ballot, Ballot::zero(4)] {
             for warrant in warrants.clone() {
-                let proposal = propose(&view, no_change(4), (ballot, proposer), warrant);
+                let proposal = propose(&thief, no_change(4), ballot, warrant);
                 room.tell(expelled, voter, &sent(&view, proposal));
             }
         }
@@ -116,8 +113,8 @@ fn a_leader_whose_expulsion_is_chosen_cannot_use_round_zero() {
     let view = expel_unannounced(&mut room, 1, 5);
     assert_eq!(view.leader, identity(1).device());
     let expelled = room.incarnation(1);
-    room.peers.remove(&1);
-    let proposal = propose(&view, no_change(1), (Ballot::zero(1), expelled), Warrant::Leader);
+    let thief = steal(&mut room, 1, &view);
+    let proposal = propose(&thief, no_change(1), Ballot::zero(1), Warrant::Leader);
     room.tell(expelled, 5, &sent(&view, proposal));
 
     room.meddler = None;
@@ -130,8 +127,7 @@ fn a_leader_whose_expulsion_is_chosen_cannot_name_an_heir() {
     let mut room = Room::of(6);
     let view = expel_unannounced(&mut room, 0, 5);
     let expelled = room.incarnation(0);
-    room.peers.remove(&0);
-    let handover = Paxos::Handover(hand_over(&view, 5, &identity(0)));
+    let handover = Paxos::Handover(steal(&mut room, 0, &view).hand_over(5).unwrap());
     room.meddler = None;
     room.tell(expelled, 5, &Message::Paxos(view.number, handover));
 
@@ -173,7 +169,7 @@ fn replays_do_nothing_once_their_subject_has_rejoined() {
 
     // Nor would voters take the old evidence from a proposer.
     let changes: Vec<_> =
-        proposals(&overheard).iter().flat_map(|p| p.step.changes.clone()).collect();
+        proposals(&overheard).iter().flat_map(|p| p.proposal.step().changes.clone()).collect();
     assert!(changes.iter().any(|change| matches!(change, Change::Drop(_))));
     assert!(changes.iter().any(|change| matches!(change, Change::Notice(_))));
     for change in changes {
@@ -192,19 +188,23 @@ fn a_key_is_never_used_if_its_commit_keeps_a_member_whom_the_list_omits() {
     room.at(0).cancel_tickets().unwrap();
     room.advance(20);
     let leaked = room.peers[&4].secrets[keys_before].clone();
-    room.peers.retain(|&peer, _| peer != 0 && peer != 4);
+    let thief = steal(&mut room, 0, &view);
+    room.peers.remove(&4);
     room.meddler = None;
 
     // The same commit is then certified with a list that omits peer 4.
     let honest = proposals(&overheard).remove(0);
     let leave = Notice::new(view.call(), Act::Leave(view.seats[4].since), &identity(4));
-    let mut step = Step::clone(&honest.step);
+    let mut step = Step::clone(honest.proposal.step());
     step.changes.push(Change::Notice(leave));
     let (next, ballot) = (step.apply(&view).unwrap(), Ballot::zero(0));
-    let proposal = propose(&view, step, (ballot, leader), Warrant::Leader);
-    let proposal = sent(&view, Proposal { keying: honest.keying.clone(), ..proposal });
-    let vote = |seat| Vote::new(&next, ballot, seat, Standing::Sure, &identity(seat.into()));
-    let certificate = Certificate { ballot, votes: (1..=3).map(vote).collect() };
+    let mut tally = Tally::new(view.clone(), ballot, Arc::new(step.clone())).unwrap();
+    let proposal = propose(&thief, step, ballot, Warrant::Leader);
+    let warranted = proposal.proposal.check(&view).unwrap();
+    let proposal = sent(&view, Proposed { keying: honest.keying.clone(), ..proposal });
+    let mut voters = room.peers.values().map(|peer| peer.membership.stolen_voter(&view));
+    let chosen = voters.find_map(|mut voter| tally.add(voter.vote(&warranted).unwrap()));
+    let certificate = chosen.unwrap().certified().certificate.clone();
     let certified = Message::Paxos(view.number, Paxos::Certified(next.hash(), certificate));
     for member in 1..=3 {
         room.tell(leader, member, &proposal);
@@ -228,7 +228,7 @@ fn a_member_that_let_a_newcomer_in_is_not_believed_once_it_is_expelled() {
 
     let view = room.newest();
     let number = ViewNumber(view.number.0 + 5);
-    let base = Some(Arc::new(View::from(Content { number, ..Content::clone(&view) })));
+    let base = Some(Arc::new(View::unchecked(Content { number, ..Content::clone(&view) })));
     let chain = Message::Chain(Chain { after: number, base, steps: Vec::new() }, Vec::new());
     let (expelled, knock) = room.application(3, view.number);
     for _ in 0..50 {

@@ -4,22 +4,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use muster_consensus::Step;
-use muster_link::{DeviceId, Incarnation, Random, Signature};
+use muster_link::{DeviceId, Incarnation, Random, wire};
 
 use super::dice;
 use super::room::Room;
 use crate::history::{Certified, History, Leg};
-use crate::{
-    Ballot, Certificate, Content, Seat, Standing, View, ViewNumber, Voice, Vote, is_quorum,
-};
+use crate::{Ballot, Certificate, Content, Seat, Standing, View, ViewNumber, Voice, is_quorum};
 
 /// Every way for `members` to answer or not, each with any standing, doubted or not.
 fn every_answer(members: u32) -> impl Iterator<Item = Vec<Option<Voice>>> {
-    (0..7_usize.pow(members)).map(move |code| {
+    (0..5_usize.pow(members)).map(move |code| {
         let voice = |seat| {
-            let digit = code / 7_usize.pow(seat) % 7;
-            let standing =
-                *[Standing::Sure, Standing::Restarted, Standing::Blank].get(digit / 2)?;
+            let digit = code / 5_usize.pow(seat) % 5;
+            let standing = *[Standing::Sure, Standing::Restarted].get(digit / 2)?;
             Some(Voice { standing, doubted: digit % 2 == 1 })
         };
         (0..members).map(voice).collect()
@@ -46,6 +43,13 @@ fn the_quorum_rule_is_the_one_that_the_manual_states() {
     }
 }
 
+/// A certificate that only says which seats voted.
+fn unsigned_certificate(voters: &[usize]) -> Certificate {
+    let seats = voters.iter().fold(0_u128, |seats, seat| seats | 1 << seat);
+    let (no_signatures, no_tie) = ([0_u8, 0], 0_u8);
+    wire::decode(&wire::encode(&(Ballot::default(), vec![seats], no_signatures, no_tie))).unwrap()
+}
+
 /// A view, and the voters who chose it.
 type Chosen = (Arc<View>, Vec<DeviceId>);
 
@@ -62,20 +66,20 @@ fn any_chain(length: u32, dice: &mut Random) -> (Vec<Chosen>, History) {
         }
         let (device, incarnation) = (DeviceId(dice.bytes()), Incarnation(dice.bytes()));
         seats.push(Arc::new(Seat { device, incarnation, ..Seat::clone(&view.seats[0]) }));
-        let next = Content { number, previous: view.hash(), seats, ..Content::clone(&view) };
-        let next = Arc::new(View::from(next));
+        let next = Content {
+            number,
+            previous: view.hash(),
+            seats,
+            leader: device,
+            ..Content::clone(&view)
+        };
+        let next = Arc::new(View::unchecked(next));
 
         let mut voters = Vec::from_iter(0..view.seats.len());
         while voters.len() > view.majority() {
             voters.remove(dice.below(voters.len()));
         }
-        let vote = |&seat: &usize| Vote {
-            seat: seat as u8,
-            standing: Standing::Sure,
-            signature: Signature([0; 64]),
-        };
-        let certificate =
-            Certificate { ballot: Ballot::default(), votes: voters.iter().map(vote).collect() };
+        let certificate = unsigned_certificate(&voters);
         // The step only says which view it made.
         let step = Step { changes: Vec::new(), leader: device, ticket: None, keying: next.hash() };
         history.push(next.clone(), Arc::new(Certified { step: Arc::new(step), certificate }));

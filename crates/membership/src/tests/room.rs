@@ -145,7 +145,9 @@ impl Room {
         let Who { identity, name, kind, .. } = who(peer);
         let (device, incarnation) = (identity.device(), Incarnation(self.dice.bytes()));
         let key_package = key_package_digest(&[0]);
-        let claim = Claim { device, incarnation, name, kind, basis, key_package, rekey: false };
+        let key = Default::default();
+        let claim =
+            Claim { device, incarnation, key, name, kind, basis, key_package, rekey: false };
         let request = Arc::new(Request::new(self.call(), claim, &identity, None));
         let application = Application { request, key_package: Arc::new(ByteBuf::from([0])) };
         (incarnation, wire::encode(&Some(application)))

@@ -2,7 +2,8 @@
 
 use muster_node::{Action, EpochSecret, Event, Sealed, Standing, Trace, ViewNumber};
 
-use super::story::{CALL, Change, Story, change};
+use super::story::{CALL, Change, Story, change, recode};
+use crate::check::certificate::format;
 use crate::record::{Deed, DiskState, Link};
 use crate::report::{Promise, Report};
 
@@ -70,9 +71,11 @@ fn the_expelled_is_no_part_of_the_majority() {
 #[test]
 fn one_peers_forged_certificate_breaks_one_view() {
     let mut story = joining(3000);
-    let mut forged =
-        story.commit(Change { untold: vec![2], ..change(2000, &[0, 1], &[0, 1, 2, 3]) });
-    forged.votes[1].signature.0[0] ^= 1;
+    let real = story.commit(Change { untold: vec![2], ..change(2000, &[0, 1], &[0, 1, 2, 3]) });
+    let mut forged: format::Certificate = recode(&real);
+    let format::Proof::Each(votes) = &mut forged.proof else { panic!("the call is small") };
+    votes[1][0] ^= 1;
+    let forged = recode(&forged);
     story.install(2060, 2, &story.last(), Some(forged));
     assert_breaks(story, Promise::OneView, "bad signature from seat 1");
 }

@@ -28,7 +28,8 @@ fn broken(members: &[PeerIndex], barred: &[PeerIndex], keyed: &[PeerIndex]) -> V
     let seats =
         draft.seats.iter().map(|seat| muster_node::Seat { since: number, ..(**seat).clone() });
     let seats = seats.map(Arc::new).collect();
-    let view = Arc::new(View::from(Content { charter, number, seats, ..Content::clone(&draft) }));
+    let view =
+        Arc::new(View::unchecked(Content { charter, number, seats, ..Content::clone(&draft) }));
     story.act(3000, 0, Action::Trace(SIDE, Trace::Installed(view.clone(), None)));
     for &peer in keyed {
         let secret = EpochSecret(SECRET.into());

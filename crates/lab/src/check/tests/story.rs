@@ -10,6 +10,7 @@ use std::sync::Arc;
 use muster_membership::{Absentee, Charter, Content};
 use muster_node::*;
 
+use crate::check::certificate::format::{self, Proof, Tie};
 use crate::check::check;
 use crate::check::sframe::Key;
 use crate::record::{self, Applied, CallPlan, Deed, DiskState, Log, PeerIndex, Recorder};
@@ -54,6 +55,15 @@ pub struct Change {
     pub standings: Vec<(PeerIndex, Standing)>,
     /// Members who are not told.
     pub untold: Vec<PeerIndex>,
+}
+
+/// The same bytes as another type.
+pub fn recode<T: serde::de::DeserializeOwned>(value: &impl serde::Serialize) -> T {
+    postcard::from_bytes(&postcard::to_stdvec(value).unwrap()).unwrap()
+}
+
+fn seat_secret(incarnation: Incarnation) -> Identity {
+    Identity::from_seed(&Digest::of("story seat key", &incarnation).0)
 }
 
 pub fn ms(millis: u64) -> Time {
@@ -149,10 +159,11 @@ impl Story {
     pub fn commit(&mut self, change: Change) -> Certificate {
         let (view, at) = (self.draft(&change), change.at);
         let certificate = self.certify(&view, &change);
+        let (ballot, certificate): (_, Certificate) = (certificate.ballot, recode(&certificate));
         self.views.push(view.clone());
         self.trace(at, change.voters[0], Trace::Proposed(view.clone()));
         for &voter in &change.voters {
-            self.trace(at + 20, voter, Trace::VoteSaved(view.clone(), certificate.ballot));
+            self.trace(at + 20, voter, Trace::VoteSaved(view.clone(), ballot));
         }
         self.trace(at + 40, change.voters[0], Trace::Chosen(view.clone()));
         for &member in change.members.iter().filter(|member| !change.untold.contains(member)) {
@@ -188,6 +199,7 @@ impl Story {
             let new = Seat {
                 device: device(peer),
                 incarnation,
+                key: recode(&(seat_secret(incarnation).device(), vec![0_u8; 48])),
                 kind: Default::default(),
                 name: name.clone(),
                 since: number,
@@ -202,7 +214,7 @@ impl Story {
                 dropped: true,
             })
         };
-        Arc::new(View::from(Content {
+        Arc::new(View::unchecked(Content {
             charter: Charter {
                 call: CALL,
                 name: name.clone(),
@@ -218,21 +230,40 @@ impl Story {
             leader: device(&change.voters[0]),
             barred: Arc::new(change.barred.iter().map(device).collect()),
             absent: change.dropped.iter().map(absentee).collect(),
-            tickets: Vec::new(),
+            tickets: vec![DeviceId([0; 32])],
             step: Digest([0; 32]),
         }))
     }
 
-    pub fn certify(&self, view: &View, change: &Change) -> Certificate {
-        let (before, ballot) = (self.last(), Ballot::default());
-        let vote = |&voter: &PeerIndex| {
-            let standing = change.standings.iter().find(|(peer, _)| *peer == voter);
-            let standing = standing.map_or(Standing::Sure, |(_, standing)| *standing);
-            let claim = (before.hash(), view.hash(), ballot, standing);
-            let signature = self.identities[voter].sign("muster vote", &claim);
-            Vote { seat: before.index(&self.log.devices[voter]).unwrap(), standing, signature }
+    /// The first restarted voter breaks the tie. Any others sign as though they held their seats.
+    fn certify(&self, view: &View, change: &Change) -> format::Certificate {
+        let (before, new_key) = (self.last(), Identity::from_seed(&[99; 32]));
+        let seat = |peer: &PeerIndex| before.index(&self.log.devices[*peer]).unwrap();
+        let restarted: Vec<_> = change.standings.iter().map(|(peer, _)| seat(peer)).collect();
+        let (key, tie) = (new_key.device().0, restarted.first().copied());
+        let ballot =
+            Ballot { tie_breaker: tie.map(|it| format::name(it, key)), ..Ballot::default() };
+        let vote = |key: &Identity| {
+            key.sign("muster seat", &format::topic(view.hash(), ballot)).0.to_vec()
         };
-        Certificate { ballot, votes: change.voters.iter().map(vote).collect() }
+        let sure = change.voters.iter().map(seat).filter(|seat| Some(*seat) != tie);
+        let sure = std::collections::BTreeSet::from_iter(sure);
+        let votes = sure.iter().map(|seat| match restarted.contains(seat) {
+            true => vote(&new_key),
+            false => vote(&seat_secret(before.seats[usize::from(*seat)].incarnation)),
+        });
+        let tie = change.standings.first().map(|(peer, _)| {
+            let by_device =
+                self.identities[*peer].sign("muster tie-breaker", &(before.hash(), key));
+            Tie { seat: seat(peer), key, by_device: by_device.0.to_vec(), vote: vote(&new_key) }
+        });
+        let proof = Proof::Each(votes.collect());
+        format::Certificate {
+            ballot,
+            sure: vec![sure.iter().map(|seat| 1 << seat).sum()],
+            proof,
+            tie,
+        }
     }
 
     pub fn secret(&self, view: &View) -> [u8; 32] {

@@ -2,100 +2,78 @@
 
 use std::sync::Arc;
 
-use muster_consensus::{Attempt, Licence, Promise, Step, Warrant, keying_digest, licence};
+use muster_consensus::{Canvass, Promise, Step, Warrant, keying_digest};
 use muster_keys::Keying;
 use muster_link::Time;
 
-use crate::campaign::{Campaign, Canvass, Effort};
+use crate::campaign::{Campaign, Effort};
 use crate::membership::Membership;
 use crate::message::{Message, Paxos};
-use crate::{Ballot, Standing, Trace, View, Voice, is_quorum};
+use crate::{Ballot, Trace, View};
 
 impl Membership {
-    pub(super) fn prepare(&mut self, now: Time, view: &View) {
-        let promised = self.acceptor.promised().map_or(0, |ballot| ballot.round);
-        self.round.highest = self.round.highest.max(promised).saturating_add(1);
-        let proposer = view.index(&self.me.0).expect("listed");
+    pub(super) fn prepare(&mut self, now: Time, view: &Arc<View>) {
+        let promised = self.voter.acceptor().promised().map_or(0, |ballot| ballot.round);
         let ballot = Ballot {
-            round: self.round.highest,
-            proposer,
-            nonce: u64::from_le_bytes(self.random.bytes()),
+            round: self.round.highest.max(promised).saturating_add(1),
+            proposer: view.index(&self.me.0).expect("listed"),
+            tie_breaker: self.best_tie_breaker().map(|it| it.name()),
         };
-        self.round.ours = Some(ballot);
-        let restarted = self.presence.seats().iter().filter(|seat| seat.standing != Standing::Sure);
-        let attempt = Attempt {
-            ballot,
-            proposer: self.me.1,
-            roll: restarted.map(|seat| seat.voice).collect(),
-        };
+        if !self.voter.may_use(ballot) {
+            return;
+        }
+        (self.round.highest, self.round.ours) = (ballot.round, Some(ballot));
         self.trace(Trace::Rare("first phase"));
         self.show_vote(now, view, self.me.1);
-        self.send_to_members(now, &Message::Paxos(view.number, Paxos::Prepare(attempt.clone())));
-        self.round.campaign = Campaign::Preparing(Effort::new(now, attempt), Canvass::default());
+        self.send_to_members(now, &Message::Paxos(view.number, Paxos::Prepare(ballot)));
+        let canvass = Canvass::new(view.clone(), ballot);
+        self.round.campaign = Campaign::Preparing(Effort::new(now, ballot), canvass);
         self.conclude_canvass(now, view);
     }
 
     pub(in crate::membership) fn count_promise(
         &mut self,
         now: Time,
-        view: &View,
+        view: &Arc<View>,
         ballot: Ballot,
         promise: Promise,
         accepted: Option<(Arc<Step>, Option<Arc<Keying>>)>,
     ) {
         let Campaign::Preparing(effort, canvass) = &mut self.round.campaign else { return };
-        if ballot != effort.attempt.ballot
-            || !promise.is_signed(&promise.device(view), view, ballot)
-        {
+        let (step, keying) = accepted.unzip();
+        if ballot != effort.ballot || !canvass.add(promise, step) {
             return;
         }
-        if let Some((_, hash)) = promise.accepted {
-            let Some((step, keying)) = accepted else { return };
-            let is_valid = |step: &Step| {
-                step.apply(view).is_some_and(|next| next.hash() == hash) && step.is_signed(view)
-            };
-            if !canvass.reported.contains_key(&hash) && !is_valid(&step) {
-                return;
-            }
-            let step = canvass.reported.entry(hash).or_insert(step);
-            if let Some(keying) = keying.filter(|keying| keying_digest(keying) == step.keying) {
-                self.key.shelve(now, view.number.next(), keying, None);
-            }
+        let named = promise.reported().and_then(|hash| Some(canvass.reported(&hash)?.keying));
+        if let Some(keying) = keying.flatten().filter(|it| Some(keying_digest(it)) == named) {
+            self.key.shelve(now, view.number.next(), keying, None);
         }
-        canvass.promises.insert(promise.seat, promise);
         self.conclude_canvass(now, view);
     }
 
-    fn conclude_canvass(&mut self, now: Time, view: &View) {
+    fn conclude_canvass(&mut self, now: Time, view: &Arc<View>) {
+        let mut expelled = self.being_expelled(view);
+        expelled
+            .retain(|it| *it != self.me.0 && self.presence.has_quorum(|seat| seat.device != *it));
+        expelled.truncate(1);
         let Campaign::Preparing(effort, canvass) = &mut self.round.campaign else { return };
-        let attempt = effort.attempt.clone();
-        let promises: Vec<_> = canvass.promises.values().copied().collect();
-        let doubted = canvass.doubted(view);
-        match licence(view, &promises, &doubted) {
-            Some(Licence::Anything) => {
-                self.round.campaign = Campaign::Ready(attempt, Warrant::Promises(promises, doubted))
+        let ballot = effort.ballot;
+        match canvass.conclude(&expelled) {
+            Some((promises, None)) => {
+                self.round.campaign = Campaign::Ready(ballot, Warrant::Promises(promises))
             }
-            Some(Licence::Only(hash)) => {
-                let step = canvass.reported[&hash].clone();
+            Some((promises, Some(step))) => {
                 let next = Arc::new(step.apply(view).expect("checked when it was reported"));
                 self.trace(Trace::Rare("adoption"));
                 self.stage(now, &next, &step);
-                self.propose(now, attempt, Warrant::Promises(promises, doubted), step, next);
+                self.propose(now, view, (ballot, Warrant::Promises(promises)), step, next);
             }
             // Our own promise comes last: a takeover that nobody agrees to must not cost our vote.
             None => {
-                let standings = promises
-                    .iter()
-                    .map(|promise| promise.standing)
-                    .chain([self.presence.reach(attempt.ballot.proposer).standing]);
-                let enough = is_quorum(
-                    view.seats.len(),
-                    standings.map(|standing| Voice { standing, doubted: false }),
-                );
-                if (enough || view.leader == self.me.0)
-                    && !std::mem::replace(&mut canvass.asked_ourselves, true)
+                if (canvass.lacks_only_its_own() || view.leader == self.me.0)
+                    && !std::mem::replace(&mut effort.asked_ourselves, true)
                 {
-                    self.promise(now, view, &attempt);
+                    self.promise(now, view, ballot);
                 }
             }
         }

@@ -31,9 +31,9 @@ impl Membership {
 
     /// So is a proposal that nobody answers, though a quorum has been there to do so.
     pub(super) fn notice_choking(&mut self, now: Time) {
-        if let Campaign::Proposing(effort, count) = &self.round.campaign {
+        if let Campaign::Proposing(effort, _, tally) = &self.round.campaign {
             let waited = (now - effort.began_at).min(self.presence.quorate_for(now));
-            let ignored = count.tally.certificate.votes.len() <= 1 && effort.refusers.is_empty();
+            let ignored = tally.answered().count_ones() <= 1 && effort.refusers.is_empty();
             self.round.choked |= ignored && waited > 2 * self.rival_patience();
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_consensus::{Change, Step, Warrant, keying_digest};
+use muster_consensus::{Change, Silence, Step, Warrant, keying_digest};
 use muster_keys::Holder;
 use muster_link::{DeviceId, Incarnation, Time};
 
@@ -14,12 +14,13 @@ use crate::campaign::Campaign;
 use crate::message::Flag;
 use crate::presence::Reach;
 use crate::tuning::{PROBE_EVERY, THIN_ENTRANTS, WISH_LIFE, heartbeat};
-use crate::{Ballot, KeyEvent, Trace, View};
+use crate::{KeyEvent, Trace, View};
 
 impl Membership {
     /// Proposes a view if there is anything to change, or a new leader to name.
     pub(super) fn propose_changes(&mut self, now: Time, view: &Arc<View>, election: &Election) {
-        let Campaign::Ready(attempt, warrant) = &self.round.campaign else { return };
+        let silence = self.finding(view);
+        let Campaign::Ready(ballot, warrant) = &self.round.campaign else { return };
         let founds = self.key.keyed() < view.number;
         let key_is_coming = founds && view.seat_of(self.me).is_some() && !self.key.lost;
         if key_is_coming || (view.seats.len() == 1 && !self.intent.is_in()) {
@@ -29,7 +30,7 @@ impl Membership {
             return self.wake_by(now + PROBE_EVERY);
         }
         let waited = now - if founds { *self.round.founding_since.get_or_insert(now) } else { now };
-        let draft = self.draft(now, view, attempt.ballot);
+        let draft = self.draft(now, view, warrant, silence);
         if founds && !self.may_found(waited, view, &draft) {
             return;
         }
@@ -49,7 +50,7 @@ impl Membership {
         let stay: Vec<Holder> =
             seated.map(|seat| (seat.device, seat.incarnation)).chain([self.me]).collect();
         let Draft { changes, entrants, held_back, .. } = draft;
-        let (attempt, warrant) = (attempt.clone(), warrant.clone());
+        let right = (*ballot, warrant.clone());
         self.round.held_back = held_back;
         if held_back {
             self.presence.probe_seats(now, &mut self.links, |seat| seat.in_touch);
@@ -75,7 +76,7 @@ impl Membership {
         if let Some(secret) = self.key.stage(now, &next, epoch, Arc::new(keying)) {
             self.emit_key(KeyEvent::Staged, next.clone(), secret);
         }
-        self.propose(now, attempt, warrant, step, next);
+        self.propose(now, view, right, step, next);
     }
 
     /// Whether we have `waited` long enough to found a new MLS group, which leaves out all who have
@@ -107,7 +108,13 @@ impl Membership {
         too_few && now - self.round.began_at < WISH_LIFE
     }
 
-    fn draft<'a>(&'a self, now: Time, view: &'a View, ballot: Ballot) -> Draft<'a> {
+    fn draft<'a>(
+        &'a self,
+        now: Time,
+        view: &'a View,
+        warrant: &Warrant,
+        silence: Option<Silence>,
+    ) -> Draft<'a> {
         let lately = heartbeat(view.seats.len(), false) + PROBE_EVERY + self.presence.round_trip();
         let lately = Time::from_micros(now.as_micros().saturating_sub(lately.as_micros() as u64));
         let mut draft = Draft::new(
@@ -117,7 +124,7 @@ impl Membership {
             self.key.keyed() == view.number,
             lately,
         );
-        if let Some(silence) = self.finding(view) {
+        if let Some(silence) = silence {
             draft.remove(Change::Drop(silence), now);
         }
         // A request proves only that its sender is heard. That will do, unless it is known not to.
@@ -129,7 +136,7 @@ impl Membership {
             !wary || in_touch_at >= Some(lately)
         };
         let mut mandates = self.polls.mandates(view);
-        mandates.retain(|mandate| ballot.round > 0 || mandate.question.subject != view.leader);
+        mandates.retain(|mandate| warrant.may_expel(view, &mandate.question.subject));
         let max_entrants = if self.links.uplink().is_some() { THIN_ENTRANTS } else { usize::MAX };
         self.agenda.fill(&mut draft, mandates, max_entrants, may_enter);
         draft
@@ -144,6 +151,7 @@ impl Membership {
             let other = seat.device != self.me.0;
             let mut handicap = Handicap::of(seat, &expelled);
             handicap.keyless &= other && !draft.changes_seat_of(&seat.device);
+            handicap.restarted &= !draft.changes_seat_of(&seat.device);
             (handicap, other)
         });
         fittest.expect("a proposer stays").device

@@ -2,39 +2,42 @@
 
 use std::sync::Arc;
 
-use muster_consensus::{Attempt, Proposal, Step, Warrant};
+use muster_consensus::{Chosen, Step, Tally, Warrant};
 use muster_link::{Time, wire};
 
-use crate::campaign::{Campaign, Count, Effort, Tally};
-use crate::history::{Certified, Chain};
+use crate::campaign::{Campaign, Effort};
+use crate::history::Chain;
 use crate::membership::Membership;
-use crate::message::{Message, Paxos};
+use crate::message::{Message, Paxos, Proposed};
 use crate::tuning::THIN_FOLLOWERS;
-use crate::{Ballot, Sabotage, Trace, View, Vote};
+use crate::{Ballot, Trace, View, Vote};
 
 impl Membership {
     pub(super) fn propose(
         &mut self,
         now: Time,
-        attempt: Attempt,
-        warrant: Warrant,
+        view: &Arc<View>,
+        (ballot, warrant): (Ballot, Warrant),
         step: Arc<Step>,
         next: Arc<View>,
     ) {
+        let proposal = self.voter.propose(ballot, warrant, step.clone());
+        let Some((proposal, tally)) = proposal.zip(Tally::new(view.clone(), ballot, step.clone()))
+        else {
+            self.round.campaign = Campaign::Idle { until: now };
+            return;
+        };
         self.trace(Trace::Proposed(next.clone()));
         let shelved = self
             .key
             .shelved(&step.keying)
             .map(|shelved| (shelved.keying.clone(), shelved.tree.clone()));
-        let proposal = Arc::new(Proposal {
-            signature: Proposal::sign(&attempt, &next, &self.who.identity),
-            attempt: attempt.clone(),
-            warrant,
+        let proposed = Arc::new(Proposed {
+            proposal,
             keying: shelved.clone().map(|(keying, _)| keying),
             addresses: self.hints(&next, |seat| seat.since == next.number),
-            step: step.clone(),
         });
-        let message = Message::Paxos(self.number(), Paxos::Propose(proposal.clone()));
+        let message = Message::Paxos(self.number(), Paxos::Propose(proposed.clone()));
         self.broadcast(now, message);
         // The Welcome and the tree are large, so they travel while the members vote.
         let affordable = !self.assign_escorts(now, &next, &step);
@@ -43,44 +46,34 @@ impl Membership {
             step.requests()
                 .for_each(|request| self.send(now, request.claim.incarnation, keys.clone()));
         }
-        let count = Count { proposal, tally: Tally::new(attempt.ballot, step, next) };
-        self.round.campaign = Campaign::Proposing(Effort::new(now, attempt), count);
+        self.round.campaign = Campaign::Proposing(Effort::new(now, ballot), proposed, tally);
     }
 
     pub(in crate::membership) fn count_vote(
         &mut self,
         now: Time,
-        view: &View,
+        view: &Arc<View>,
         ballot: Ballot,
         vote: Vote,
     ) {
-        let skips_vote = self.who.probe.breaks(Sabotage::SkipVote);
+        let count = Tally::add;
+        #[cfg(feature = "sabotage")]
+        let count =
+            if self.who.probe.breaks(crate::Sabotage::SkipVote) { Tally::skip } else { count };
         let (tally, ours) = match &mut self.round.campaign {
-            Campaign::Proposing(effort, count) if effort.attempt.ballot == ballot => {
-                (Some(&mut count.tally), true)
-            }
+            Campaign::Proposing(_, _, tally) if tally.ballot() == ballot => (Some(tally), true),
             _ => (self.recount(view, ballot), false),
         };
-        let Some(Tally { step, next, certificate }) = tally else { return };
-        let Err(at) = certificate.votes.binary_search_by_key(&vote.seat, |counted| counted.seat)
-        else {
-            return;
-        };
-        if !vote.is_signed(&view.seats[usize::from(vote.seat)].device, next, ballot) {
-            return;
-        }
-        certificate.votes.insert(at, vote);
-        if certificate.is_quorum(view, next) || skips_vote {
-            let certified = Certified { step: step.clone(), certificate: certificate.clone() };
-            let next = next.clone();
+        if let Some(chosen) = tally.and_then(|tally| count(tally, vote)) {
             if !ours {
                 self.trace(Trace::Rare("recount"));
             }
-            self.announce(now, view, next, Arc::new(certified));
+            self.announce(now, view, chosen);
         }
     }
 
-    fn announce(&mut self, now: Time, view: &View, next: Arc<View>, certified: Arc<Certified>) {
+    fn announce(&mut self, now: Time, view: &View, chosen: Chosen) {
+        let (next, certified) = (chosen.view(), chosen.certified());
         self.trace(Trace::Chosen(next.clone()));
         self.broadcast_to_others(
             now,
@@ -107,10 +100,10 @@ impl Membership {
         let chain = Chain { after: view.number, base: None, steps: vec![certified.clone()] };
         let chain = wire::encode(&Message::Chain(
             chain,
-            self.hints(&next, |seat| seat.since == next.number),
+            self.hints(next, |seat| seat.since == next.number),
         ));
         followers.iter().for_each(|follower| self.links.send(now, follower, &chain));
-        self.install(now, next, certified);
+        self.install(now, chosen);
         self.settle(now, &Vec::new());
     }
 

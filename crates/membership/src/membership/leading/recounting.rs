@@ -1,13 +1,13 @@
 //! Counting a ballot again when its proposer has gone.
 //!
 //! A certificate is only a quorum's signed votes, so anybody who is shown them can make it. That
-//! takes no promise and no write, and not even a quorum: the votes keep the standing that they had.
+//! takes no promise and no write, and not even a quorum: a vote outlives the key that signed it.
 
 use std::sync::Arc;
 
+use muster_consensus::Tally;
 use muster_link::{Incarnation, Time};
 
-use crate::campaign::Tally;
 use crate::membership::Membership;
 use crate::membership::election::Election;
 use crate::message::{Message, Paxos};
@@ -23,7 +23,9 @@ impl Membership {
     ) -> bool {
         let is_vote = |held: &Message| matches!(held, Message::Paxos(_, Paxos::Vote(..)));
         let saved = self.record.as_ref().is_some_and(|record| !record.holds_answer(is_vote));
-        let Some(accepted) = self.acceptor.accepted().filter(|_| saved) else { return false };
+        let Some(accepted) = self.voter.acceptor().accepted().filter(|_| saved) else {
+            return false;
+        };
         let vote = Paxos::Vote(accepted.ballot, accepted.vote);
         self.send(now, to, Message::Paxos(view.number, vote));
         true
@@ -35,7 +37,7 @@ impl Membership {
         let passed_over = usize::from(election.overdue && !election.contested);
         let Some(&seat) = election.candidates.get(passed_over) else { return };
         let heir = self.presence.reach(seat).voice;
-        let proposer = self.acceptor.accepted().map(|accepted| accepted.ballot.proposer);
+        let proposer = self.voter.acceptor().accepted().map(|accepted| accepted.ballot.proposer);
         let has_it = proposer == Some(seat) && view.seats[usize::from(seat)].incarnation == heir;
         if !(election.contested || election.overdue) {
             self.round.shown_to = None;
@@ -45,11 +47,11 @@ impl Membership {
     }
 
     /// The tally of `ballot`, if we last voted in it ourselves, and so know its step.
-    pub(super) fn recount(&mut self, view: &View, ballot: Ballot) -> Option<&mut Tally> {
-        let accepted = self.acceptor.accepted().filter(|accepted| accepted.ballot == ballot)?;
-        if self.round.recount.as_ref().is_none_or(|tally| tally.certificate.ballot != ballot) {
-            let next = Arc::new(accepted.step.apply(view)?);
-            self.round.recount = Some(Tally::new(ballot, accepted.step.clone(), next));
+    pub(super) fn recount(&mut self, view: &Arc<View>, ballot: Ballot) -> Option<&mut Tally> {
+        let accepted =
+            self.voter.acceptor().accepted().filter(|accepted| accepted.ballot == ballot)?;
+        if self.round.recount.as_ref().is_none_or(|tally| tally.ballot() != ballot) {
+            self.round.recount = Tally::new(view.clone(), ballot, accepted.step.clone());
         }
         self.round.recount.as_mut()
     }

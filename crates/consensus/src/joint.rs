@@ -1,0 +1,220 @@
+//! What many seats of one view say on one topic, with all their signatures.
+//!
+//! In a large view the signatures are one BLS sum. Each counts with a weight that the view's hash
+//! decides (Boneh, Drijvers and Neven, 2018), so no key can be chosen to cancel the others. Proofs
+//! of possession would not do: a laggard checks sums in views whose admissions it never saw.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+
+use blst::min_pk::Signature as Point;
+use blst::{BLST_ERROR, MultiPoint};
+use muster_link::{Digest, Signature, wire};
+use serde::{Deserialize, Serialize};
+
+use crate::seat_key::{SUITE, Share, is_summed};
+use crate::{SeatIndex, View};
+
+const WEIGHT_BITS: usize = 128;
+/// How many good sums are remembered.
+const REMEMBERED: usize = 32;
+
+/// Some seats of one view: bit `i` stands for seat `i`.
+pub type Seats = u128;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Joint<T> {
+    /// Each thing that is said, in rising order, and by whom.
+    pub groups: Vec<(T, Seats)>,
+    proof: Proof,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Proof {
+    /// In order of group, and then of seat.
+    Each(Vec<Signature>),
+    Sum(#[serde(with = "serde_bytes")] [u8; 96]),
+}
+
+/// Signatures as they come in. Summable ones are checked together, and singly only if that fails.
+#[derive(Clone, Debug)]
+pub(crate) struct Pool<T> {
+    pub topic: Digest,
+    entries: BTreeMap<SeatIndex, Entry<T>>,
+}
+
+#[derive(Clone, Debug)]
+struct Entry<T> {
+    says: T,
+    share: Share,
+    checked: bool,
+}
+
+pub(crate) fn each(seats: Seats) -> impl Iterator<Item = SeatIndex> {
+    (0..Seats::BITS as SeatIndex).filter(move |seat| seats >> seat & 1 == 1)
+}
+
+pub(crate) fn set_of(seats: impl IntoIterator<Item = SeatIndex>) -> Seats {
+    seats.into_iter().fold(0, |all, seat| all | Seats::checked_shl(1, seat.into()).unwrap_or(0))
+}
+
+impl<T: Ord + Serialize> Joint<T> {
+    pub fn seats(&self) -> Seats {
+        self.groups.iter().fold(0, |all, (_, seats)| all | seats)
+    }
+
+    /// Whether all the seats exist, none counts twice, and each signed what it is shown to say.
+    pub fn is_signed(&self, view: &View, topic: Digest) -> bool {
+        let count: usize = self.groups.iter().map(|(_, seats)| seats.count_ones() as usize).sum();
+        let sound = count > 0
+            && each(self.seats()).filter(|seat| view.at(*seat).is_some()).count() == count
+            && self.groups.iter().all(|(_, seats)| *seats != 0)
+            && self.groups.is_sorted_by(|one, next| one.0 < next.0);
+        match &self.proof {
+            Proof::Each(signatures) if sound && !is_summed(view) && signatures.len() == count => {
+                self.sayings().zip(signatures).all(|((seat, says), signature)| {
+                    view.seats[usize::from(seat)].key.single.signed((topic, says), signature)
+                })
+            }
+            Proof::Sum(sum) if sound && is_summed(view) => {
+                remembering(Digest::of("muster sum", &(view.hash(), topic, self)), || {
+                    self.check_sum(view, topic, sum) == Some(BLST_ERROR::BLST_SUCCESS)
+                })
+            }
+            _ => false,
+        }
+    }
+
+    fn sayings(&self) -> impl Iterator<Item = (SeatIndex, &T)> {
+        self.groups.iter().flat_map(|(says, seats)| each(*seats).map(move |seat| (seat, says)))
+    }
+
+    fn check_sum(&self, view: &View, topic: Digest, sum: &[u8]) -> Option<BLST_ERROR> {
+        let (mut keys, mut messages) = (Vec::new(), Vec::new());
+        for (says, seats) in &self.groups {
+            let points = each(*seats).map(|seat| view.seats[usize::from(seat)].key.point());
+            let points: Vec<_> = points.collect::<Option<_>>()?;
+            keys.push(points.mult(&weights(view, *seats), WEIGHT_BITS).to_public_key());
+            messages.push(wire::encode(&(topic, says)));
+        }
+        let messages: Vec<_> = messages.iter().map(Vec::as_slice).collect();
+        let keys: Vec<_> = keys.iter().collect();
+        Some(Point::uncompress(sum).ok()?.aggregate_verify(true, &messages, SUITE, &keys, true))
+    }
+}
+
+fn weights(view: &View, seats: Seats) -> Vec<u8> {
+    let weight = |seat| Digest::of("muster weight", &(view.hash(), seat)).0;
+    each(seats).flat_map(|seat| weight(seat).into_iter().take(WEIGHT_BITS / 8)).collect()
+}
+
+/// A sum takes a millisecond or two to check, and is often seen again: in a proposal that is
+/// repeated, in a chain, or by the next peer of a simulation.
+fn remembering(claim: Digest, check: impl FnOnce() -> bool) -> bool {
+    thread_local!(static GOOD: RefCell<VecDeque<Digest>> = const { RefCell::new(VecDeque::new()) });
+    GOOD.with_borrow_mut(|good| {
+        if !good.contains(&claim) && check() {
+            good.truncate(REMEMBERED - 1);
+            good.push_front(claim);
+        }
+        good.contains(&claim)
+    })
+}
+
+impl<T: Clone + Ord + Serialize> Pool<T> {
+    pub fn new(topic: Digest) -> Self {
+        Self { topic, entries: BTreeMap::new() }
+    }
+
+    /// Takes a seat's share. A forgery may get in, but cannot keep the real one out.
+    pub fn add(&mut self, view: &View, seat: SeatIndex, says: T, share: Share) -> bool {
+        let held = self.entries.get(&seat);
+        let summable = matches!(share, Share::Summable(_));
+        if view.at(seat).is_none()
+            || summable != is_summed(view)
+            || held.is_some_and(|held| held.says == says && (held.checked || held.share == share))
+        {
+            return false;
+        }
+        let entry = Entry { says, share, checked: !summable || held.is_some() };
+        let good = !entry.checked || entry.is_signed(view, seat, self.topic);
+        if good {
+            self.entries.insert(seat, entry);
+        }
+        good
+    }
+
+    pub fn sayings(&self) -> impl Iterator<Item = (SeatIndex, &T)> {
+        self.entries.iter().map(|(seat, entry)| (*seat, &entry.says))
+    }
+
+    pub fn seats(&self) -> Seats {
+        set_of(self.entries.keys().copied())
+    }
+
+    /// Joins the shares of the seats that `choose` picks. Any that prove forged are thrown out,
+    /// and it picks again.
+    pub fn seal(
+        &mut self,
+        view: &View,
+        choose: impl Fn(&Self) -> Option<Seats>,
+    ) -> Option<Joint<T>> {
+        loop {
+            let joint = self.join(view, choose(self)? & self.seats());
+            if let Some(joint) =
+                joint.filter(|it| !is_summed(view) || it.is_signed(view, self.topic))
+            {
+                return Some(joint);
+            }
+            let before = self.entries.len();
+            self.entries.retain(|seat, entry| {
+                entry.checked = entry.checked || entry.is_signed(view, *seat, self.topic);
+                entry.checked
+            });
+            if self.entries.len() == before {
+                return None;
+            }
+        }
+    }
+
+    fn join(&self, view: &View, seats: Seats) -> Option<Joint<T>> {
+        let mut groups = BTreeMap::<T, Seats>::new();
+        for seat in each(seats) {
+            *groups.entry(self.entries[&seat].says.clone()).or_default() |= 1 << seat;
+        }
+        let share = |seat| self.entries[&seat].share;
+        let proof = if is_summed(view) && seats != 0 {
+            let points: Vec<_> = each(seats).map(|it| share(it).point()).collect::<Option<_>>()?;
+            Proof::Sum(points.mult(&weights(view, seats), WEIGHT_BITS).to_signature().compress())
+        } else {
+            let signers = groups.values().flat_map(|seats| each(*seats));
+            Proof::Each(signers.map(|seat| share(seat).single()).collect::<Option<_>>()?)
+        };
+        Some(Joint { groups: groups.into_iter().collect(), proof })
+    }
+}
+
+impl<T: Serialize> Entry<T> {
+    fn is_signed(&self, view: &View, seat: SeatIndex, topic: Digest) -> bool {
+        let (key, statement) = (&view.seats[usize::from(seat)].key, (topic, &self.says));
+        match self.share {
+            Share::Single(signature) => key.single.signed(statement, &signature),
+            Share::Summable(_) => {
+                self.share.point().zip(key.point()).is_some_and(|(share, key)| {
+                    share.verify(true, &wire::encode(&statement), SUITE, &[], &key, true)
+                        == BLST_ERROR::BLST_SUCCESS
+                })
+            }
+        }
+    }
+}
+
+impl Share {
+    fn single(self) -> Option<Signature> {
+        if let Share::Single(signature) = self { Some(signature) } else { None }
+    }
+
+    fn point(self) -> Option<Point> {
+        if let Share::Summable(bytes) = self { Point::uncompress(&bytes).ok() } else { None }
+    }
+}

@@ -1,0 +1,119 @@
+//! Seat keys: what an incarnation votes with. One is never saved, so no disk can vote for a seat.
+//!
+//! Each has two halves. Ed25519 is quick, and signs what stands alone and all that a small call
+//! says. BLS signatures add up, so that a large call's majority fits in one packet.
+
+use std::fmt;
+use std::sync::OnceLock;
+
+use blst::min_pk::{PublicKey, SecretKey};
+use muster_link::{DeviceId, Digest, Identity, Random, Signature, wire};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::View;
+use crate::limits::MAX_UNSUMMED;
+
+const PURPOSE: &str = "muster seat";
+pub(crate) const SUITE: &[u8] = b"MUSTER_BLS12381G2_XMD:SHA-256_SSWU_RO_";
+
+/// The public half of a seat key. Nobody can sign for the default.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SeatKey {
+    pub(crate) single: SingleKey,
+    #[serde(with = "serde_bytes")]
+    summable: [u8; 48],
+    /// Views share their seats, so each key is unpacked once.
+    #[serde(skip)]
+    point: OnceLock<Option<PublicKey>>,
+}
+
+/// The Ed25519 half.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SingleKey(DeviceId);
+
+/// The secret half. It wipes itself, and has no encoding.
+#[derive(Clone)]
+pub(crate) struct SeatSecret {
+    single: Identity,
+    summable: SecretKey,
+    pub key: SeatKey,
+}
+
+/// One seat's signature on something that many sign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Share {
+    Single(Signature),
+    Summable(#[serde(with = "serde_bytes")] [u8; 96]),
+}
+
+/// What is signed: the hash of a purpose and an occasion, and what the signer says to that.
+pub(crate) type Statement<'a, T> = (Digest, &'a T);
+
+impl SeatSecret {
+    pub fn new(random: &mut Random) -> Self {
+        let mut seed = || Zeroizing::new(random.bytes::<32>());
+        let single = Identity::from_seed(&seed());
+        let summable = SecretKey::key_gen(&*seed(), &[]).expect("32 bytes are enough");
+        let key = SeatKey {
+            single: SingleKey(single.device()),
+            summable: summable.sk_to_pk().compress(),
+            point: OnceLock::new(),
+        };
+        Self { single, summable, key }
+    }
+
+    pub fn sign<T: Serialize>(&self, statement: Statement<T>) -> Signature {
+        self.single.sign(PURPOSE, &statement)
+    }
+
+    /// Signs as the members of `view` do together.
+    pub fn share<T: Serialize>(&self, view: &View, statement: Statement<T>) -> Share {
+        match is_summed(view) {
+            true => Share::Summable(
+                self.summable.sign(&wire::encode(&statement), SUITE, &[]).compress(),
+            ),
+            false => Share::Single(self.sign(statement)),
+        }
+    }
+}
+
+/// Whether the members of `view` add their signatures up.
+pub(crate) fn is_summed(view: &View) -> bool {
+    view.seats.len() > MAX_UNSUMMED
+}
+
+impl SingleKey {
+    pub fn signed<T: Serialize>(&self, statement: Statement<T>, signature: &Signature) -> bool {
+        self.0.signed(PURPOSE, &statement, signature)
+    }
+}
+
+impl SeatKey {
+    /// The BLS half. Whether it is in the right subgroup is checked on the sum.
+    pub(crate) fn point(&self) -> Option<PublicKey> {
+        *self.point.get_or_init(|| PublicKey::uncompress(&self.summable).ok())
+    }
+}
+
+impl Default for SeatKey {
+    fn default() -> Self {
+        // Neither is a point of its curve.
+        let single = SingleKey(DeviceId(std::array::from_fn(|at| if at == 0 { 2 } else { 0 })));
+        Self { single, summable: [0; 48], point: OnceLock::new() }
+    }
+}
+
+impl PartialEq for SeatKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.single == other.single && self.summable == other.summable
+    }
+}
+
+impl Eq for SeatKey {}
+
+impl fmt::Debug for SeatKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SeatKey({:?})", self.single.0)
+    }
+}

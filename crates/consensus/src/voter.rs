@@ -1,0 +1,162 @@
+//! One incarnation's part in the vote. It alone holds the seat key, so these are all the rules for
+//! what that key signs.
+
+#[cfg(feature = "sabotage")]
+mod forging;
+
+use std::sync::Arc;
+
+use muster_link::{CallId, Digest, Identity, Random};
+use serde::Serialize;
+
+use crate::ballot::Answer;
+use crate::canvass::promise_topic;
+use crate::certificate::vote_topic;
+use crate::seat_key::SeatSecret;
+use crate::{
+    Accepted, Acceptor, Ballot, Handover, Promise, Proposal, Query, SeatIndex, SeatKey, Step,
+    Testimony, TieBreaker, View, ViewNumber, Vote, Warrant, Warranted,
+};
+
+/// Promises, votes and proposes in one view at a time, and never goes back to one that it has left.
+///
+/// A copy could say two things, so only tests can make one.
+#[cfg_attr(feature = "sabotage", derive(Clone))]
+pub struct Voter {
+    identity: Identity,
+    secret: SeatSecret,
+    view: Option<Arc<View>>,
+    acceptor: Acceptor,
+    /// The highest ballot that it has proposed in, or given away.
+    spent: Option<Ballot>,
+    /// The last view that it has left after signing in it.
+    left: Option<(CallId, ViewNumber)>,
+}
+
+impl Voter {
+    /// Draws a seat key for a new incarnation of a device.
+    pub fn new(identity: Identity, random: &mut Random) -> Self {
+        let (view, acceptor, spent, left) = Default::default();
+        Self { identity, secret: SeatSecret::new(random), view, acceptor, spent, left }
+    }
+
+    /// What its seat will list.
+    pub fn key(&self) -> &SeatKey {
+        &self.secret.key
+    }
+
+    /// What it has promised and voted for in this view.
+    pub fn acceptor(&self) -> &Acceptor {
+        &self.acceptor
+    }
+
+    /// Moves on to the vote that `view` holds.
+    pub fn enter(&mut self, view: &Arc<View>) {
+        let Some(old) = self.view.replace(view.clone()).filter(|old| old.hash() != view.hash())
+        else {
+            return;
+        };
+        if self.spent.take().or(std::mem::take(&mut self.acceptor).promised()).is_some() {
+            let same_call = self.left.filter(|(call, _)| *call == old.call());
+            self.left = same_call.max(Some((old.call(), old.number)));
+        }
+    }
+
+    /// Starts in `view` with what an earlier incarnation saved there. Its last vote can then be
+    /// shown again, but is never reported as this one's.
+    pub fn recall(&mut self, view: &Arc<View>, saved: Acceptor) {
+        if self.view.is_none() {
+            (self.view, self.acceptor) = (Some(view.clone()), saved);
+        }
+    }
+
+    /// The view, our device's seat in it, and whether that seat lists our key.
+    fn place(&self) -> Option<(&Arc<View>, SeatIndex, bool)> {
+        let is_past = |view: &View| {
+            self.left.is_some_and(|(call, number)| call == view.call() && view.number <= number)
+        };
+        let view = self.view.as_ref().filter(|view| !is_past(view))?;
+        let seat = view.index(&self.identity.device())?;
+        Some((view, seat, view.seats[usize::from(seat)].key == self.secret.key))
+    }
+
+    /// What a ballot must name for us to answer, if the seat is an earlier incarnation's and the
+    /// list can be tied.
+    pub fn tie_breaker(&self) -> Option<TieBreaker> {
+        let (view, seat, sure) = self.place()?;
+        (!sure && view.seats.len().is_multiple_of(2))
+            .then(|| TieBreaker::new(view, seat, self.secret.key.single, &self.identity))
+    }
+
+    fn answer<T: Default + Serialize>(
+        &self,
+        ballot: Ballot,
+        topic: Digest,
+        says: T,
+    ) -> Option<Answer<T>> {
+        if let (view, seat, true) = self.place()? {
+            let share = self.secret.share(view, (topic, &says));
+            return Some(Answer::Sure(seat, says, share));
+        }
+        let me = self.tie_breaker().filter(|me| ballot.tie_breaker == Some(me.name()))?;
+        Some(Answer::Tie(me, self.secret.sign((topic, &T::default()))))
+    }
+
+    /// Promises `ballot`, if it may.
+    pub fn promise(&mut self, ballot: Ballot) -> Option<Promise> {
+        let (view, ..) = self.place()?;
+        // So a member whose expulsion is chosen never gets a quorum's promises to misreport.
+        if ballot.round == 0 || self.acceptor.doubted().contains(&view.at(ballot.proposer)?.device)
+        {
+            return None;
+        }
+        let report = self.acceptor.accepted().map(|accepted| (accepted.ballot, accepted.view));
+        let promise = Promise(self.answer(ballot, promise_topic(view, ballot), report)?);
+        self.acceptor.promise(ballot).then_some(promise)
+    }
+
+    /// Votes for a proposal, if it may.
+    pub fn vote(&mut self, Warranted { ballot, step, next }: &Warranted) -> Option<Vote> {
+        self.place().filter(|(view, ..)| view.hash() == next.previous)?;
+        let vote = Vote(self.answer(*ballot, vote_topic(next, *ballot), ())?);
+        let accepted = Accepted { ballot: *ballot, view: next.hash(), step: step.clone(), vote };
+        self.acceptor.accept(accepted).then_some(vote)
+    }
+
+    /// Whether `ballot` is ours, and unused. Only a seated incarnation has any, because only it
+    /// knows which it has used.
+    pub fn may_use(&self, ballot: Ballot) -> bool {
+        self.place().is_some_and(|(_, seat, sure)| sure && seat == ballot.proposer)
+            && self.spent < Some(ballot)
+    }
+
+    fn spend(&mut self, ballot: Ballot) -> Option<Arc<View>> {
+        self.spent = Some(self.may_use(ballot).then_some(ballot)?);
+        self.view.clone()
+    }
+
+    /// Makes the one proposal of `ballot`.
+    pub fn propose(
+        &mut self,
+        ballot: Ballot,
+        warrant: Warrant,
+        step: Arc<Step>,
+    ) -> Option<Proposal> {
+        let view = self.spend(ballot)?;
+        let next = step.apply(&view)?;
+        Some(Proposal::new(&self.secret, (ballot, warrant), step, &next))
+    }
+
+    /// Gives round 0 to `heir`, if we lead and have not used it.
+    pub fn hand_over(&mut self, heir: SeatIndex) -> Option<Handover> {
+        let leader = self.view.as_ref().and_then(|view| view.index(&view.leader))?;
+        let view = self.spend(Ballot::zero(leader))?;
+        Some(Handover::new(&self.secret, &view, heir))
+    }
+
+    /// Answers a query, if we hold a seat. Bit `i` of `silent` is set if suspect `i` is.
+    pub fn testify(&self, query: &Query, silent: u128) -> Option<Testimony> {
+        let (view, ..) = self.place().filter(|(.., sure)| *sure)?;
+        Some(Testimony { silent, share: self.secret.share(view, (query.topic(view), &silent)) })
+    }
+}

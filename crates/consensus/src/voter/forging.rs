@@ -1,0 +1,64 @@
+//! What somebody can sign who keeps no rule. Only tests have it.
+
+use std::sync::Arc;
+
+use super::Voter;
+use crate::ballot::Answer;
+use crate::canvass::promise_topic;
+use crate::certificate::vote_topic;
+use crate::{
+    Ballot, Promise, Proposal, SeatIndex, Step, TieBreaker, View, Vote, Warrant, Warranted,
+};
+
+impl Voter {
+    /// A copy that has forgotten all that it said: what somebody has who took the seat key out of a
+    /// running member.
+    pub fn stolen(&self) -> Self {
+        let (view, acceptor, spent, left) = Default::default();
+        Self { view, acceptor, spent, left, ..self.clone() }
+    }
+
+    /// The highest ballot that it has used. With its acceptor, that is all that it remembers.
+    pub fn spent(&self) -> Option<Ballot> {
+        self.spent
+    }
+
+    /// Votes for `next` as though the seat were ours, and as though the ballot named us.
+    pub fn forge_votes(
+        &self,
+        view: &View,
+        Warranted { ballot, next, .. }: &Warranted,
+    ) -> [Vote; 2] {
+        let (seat, statement) = (self.seat_in(view), (vote_topic(next, *ballot), &()));
+        let me = TieBreaker::new(view, seat, self.secret.key.single, &self.identity);
+        let sure = Answer::Sure(seat, (), self.secret.share(view, statement));
+        [Vote(sure), Vote(Answer::Tie(me, self.secret.sign(statement)))]
+    }
+
+    /// Promises as though the seat were ours, and claims to have voted for any view in any ballot.
+    pub fn forge_promise(
+        &self,
+        view: &View,
+        ballot: Ballot,
+        vote: Option<(Ballot, &View)>,
+    ) -> Promise {
+        let report = vote.map(|(ballot, next)| (ballot, next.hash()));
+        let share = self.secret.share(view, (promise_topic(view, ballot), &report));
+        Promise(Answer::Sure(self.seat_in(view), report, share))
+    }
+
+    /// Proposes in any ballot.
+    pub fn forge_proposal(
+        &self,
+        view: &View,
+        right: (Ballot, Warrant),
+        step: Arc<Step>,
+    ) -> Proposal {
+        let next = step.apply(view).expect("the step fits");
+        Proposal::new(&self.secret, right, step, &next)
+    }
+
+    fn seat_in(&self, view: &View) -> SeatIndex {
+        view.index(&self.identity.device()).expect("its device is listed")
+    }
+}

@@ -1,0 +1,108 @@
+//! A certificate's bytes and signatures, as `docs/protocol.md` specifies them.
+
+use aws_lc_rs::digest::{SHA256, digest};
+use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
+use blst::min_pk::{PublicKey, Signature};
+use blst::{BLST_ERROR, MultiPoint};
+use muster_node::{Ballot, Digest, View};
+use serde::{Deserialize, Serialize};
+
+use super::Standing;
+
+const SUITE: &[u8] = b"MUSTER_BLS12381G2_XMD:SHA-256_SSWU_RO_";
+
+#[derive(Serialize, Deserialize)]
+pub struct Certificate {
+    pub ballot: Ballot,
+    /// One set of seats, as bits.
+    pub sure: Vec<u128>,
+    pub proof: Proof,
+    pub tie: Option<Tie>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Proof {
+    Each(Vec<Vec<u8>>),
+    Sum(Vec<u8>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Tie {
+    pub seat: u8,
+    pub key: [u8; 32],
+    pub by_device: Vec<u8>,
+    pub vote: Vec<u8>,
+}
+
+fn bytes(purpose: &str, value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, [purpose.as_bytes(), &[0]].concat()).expect("plain data")
+}
+
+fn hash(purpose: &str, value: &impl Serialize) -> [u8; 32] {
+    digest(&SHA256, &bytes(purpose, value)).as_ref().try_into().expect("32 bytes")
+}
+
+/// What every voter for the view with hash `next` signs.
+pub fn topic(next: Digest, ballot: Ballot) -> [u8; 32] {
+    hash("muster vote", &(next, ballot))
+}
+
+/// What a ballot calls a tie-breaker.
+pub fn name(seat: u8, key: [u8; 32]) -> [u8; 16] {
+    *hash("muster tie-breaker", &(seat, key)).first_chunk().expect("32 bytes")
+}
+
+fn signed(key: &[u8], purpose: &str, value: &impl Serialize, signature: &[u8]) -> bool {
+    UnparsedPublicKey::new(&ED25519, key).verify(&bytes(purpose, value), signature).is_ok()
+}
+
+/// The Ed25519 and BLS halves of a seat's key.
+fn seat_key(view: &View, seat: usize) -> ([u8; 32], Vec<u8>) {
+    let encoded = postcard::to_stdvec(&view.seats[seat].key).expect("plain data");
+    postcard::from_bytes(&encoded).expect("two keys")
+}
+
+fn is_sum(view: &View, seats: &[usize], topic: &[u8], sum: &[u8]) -> Option<bool> {
+    let keys = seats.iter().map(|seat| PublicKey::uncompress(&seat_key(view, *seat).1).ok());
+    let weight = |seat: &usize| hash("muster weight", &(view.hash(), *seat as u8))[..16].to_vec();
+    let weights: Vec<_> = seats.iter().flat_map(weight).collect();
+    let key = keys.collect::<Option<Vec<_>>>()?.mult(&weights, 128).to_public_key();
+    let verdict = Signature::uncompress(sum).ok()?.verify(true, topic, SUITE, &[], &key, true);
+    Some(verdict == BLST_ERROR::BLST_SUCCESS)
+}
+
+impl Certificate {
+    /// The seats of `view` that have signed for `next`, or what is wrong with it.
+    pub fn signers(&self, view: &View, next: Digest) -> Result<Vec<(usize, Standing)>, String> {
+        let [sure @ (1..)] = self.sure[..] else { return Err("without one set of voters".into()) };
+        let seats: Vec<usize> = (0..128).filter(|seat| sure >> seat & 1 == 1).collect();
+        let tie = self.tie.as_ref().map(|tie| usize::from(tie.seat));
+        let stray = seats.iter().chain(&tie).find(|seat| **seat >= view.seats.len());
+        if let Some(seat) = stray.copied().or(tie.filter(|tie| seats.contains(tie))) {
+            return Err(format!("with a vote too many from seat {seat}"));
+        }
+        let topic = topic(next, self.ballot);
+        match &self.proof {
+            Proof::Each(votes) if votes.len() == seats.len() => {
+                for (seat, vote) in seats.iter().zip(votes) {
+                    if !signed(&seat_key(view, *seat).0, "muster seat", &topic, vote) {
+                        return Err(format!("with a bad signature from seat {seat}"));
+                    }
+                }
+            }
+            Proof::Sum(sum) if is_sum(view, &seats, &topic, sum) == Some(true) => {}
+            _ => return Err("with bad signatures".into()),
+        }
+        if let Some(Tie { seat, key, by_device, vote }) = &self.tie {
+            let device = view.seats[usize::from(*seat)].device;
+            if self.ballot.tie_breaker != Some(name(*seat, *key))
+                || !signed(&device.0, "muster tie-breaker", &(view.hash(), key), by_device)
+                || !signed(key, "muster seat", &topic, vote)
+            {
+                return Err(format!("with a bad tie-breaker in seat {seat}"));
+            }
+        }
+        let sure = seats.into_iter().map(|seat| (seat, Standing::Sure));
+        Ok(sure.chain(tie.map(|seat| (seat, Standing::Restarted))).collect())
+    }
+}
