@@ -1,30 +1,28 @@
 //! Long splits in which the majority is replaced again and again, so that only the chain can merge them.
 //!
-//! `MUSTER_TURNOVERS=12600` makes it an hour of seven changes a second, which takes minutes.
-
-use std::collections::VecDeque;
+//! `MUSTER_TURNOVERS` makes them longer. 12,600 is an hour of seven changes a second: more than is kept.
 
 use muster_lab::sim::Incident;
 use muster_node::{Phase, Refusal};
 
 use crate::{UNNOTICED, bars, call_by_hand, move_to_expel, took_path};
 
-/// Peers 7 and 8 are cut off, after peer 9 was expelled. Meanwhile the most senior of the
-/// others keeps leaving and joining as a newcomer. Gives those, most senior first.
-fn long_apart() -> (Incident, VecDeque<usize>) {
+/// Peers 7 and 8 are cut off, after peer 9 was expelled. Meanwhile the others but the first `stayers`
+/// take turns to leave and join as newcomers. Gives them all, most senior first.
+fn long_apart(stayers: usize) -> (Incident, Vec<usize>) {
     let mut call = call_by_hand(10);
     move_to_expel(&mut call, 0, 9);
     call.vote("1-5", true).within(500, |call| bars(call, 7, 9) && bars(call, 8, 9));
     call.talk("0-9", false).split(&["0-6", "7,8"]).advance(3_000);
-    let mut members = VecDeque::from(call.members(0));
+    let mut members = call.members(0);
     let turnovers = std::env::var("MUSTER_TURNOVERS").map_or(30, |it| it.parse().unwrap());
     for _ in 0..turnovers {
-        let senior = members[0];
+        let senior = members[stayers];
         call.command(senior, |peer, now, id| peer.leave(now, id)).unwrap();
         call.within(2_000, |call| call.calls(senior).is_empty());
-        let ticket = call.invite(members[1]);
+        let ticket = call.invite(members[stayers + 1]);
         call.join(&senior.to_string(), &ticket).within(2_000, |call| call.view_number(senior) > 0);
-        members.rotate_left(1);
+        members[stayers..].rotate_left(1);
         call.advance(150).take_traces();
         call.take_events();
     }
@@ -34,9 +32,8 @@ fn long_apart() -> (Incident, VecDeque<usize>) {
     (call, members)
 }
 
-#[test]
-fn a_split_merges_though_everybody_who_saw_it_begin_has_forgotten_the_call() {
-    let (mut call, _) = long_apart();
+fn merges(stayers: usize) {
+    let (mut call, _) = long_apart(stayers);
     let took = call.heal().within(30_000, |call| call.is_call_of("0-8"));
     println!("merged in {took:?}, at view {}", call.view_number(7));
     assert!(took.as_secs() < 3 && call.longest_gap("7,8") <= UNNOTICED);
@@ -44,10 +41,19 @@ fn a_split_merges_though_everybody_who_saw_it_begin_has_forgotten_the_call() {
 }
 
 #[test]
+fn a_split_merges_by_the_chain_of_one_who_stayed() {
+    merges(1);
+}
+
+#[test]
+fn a_split_merges_though_everybody_who_saw_it_begin_has_forgotten_the_call() {
+    merges(0);
+}
+
+#[test]
 fn with_every_keeper_gone_a_minority_talks_on_and_reaches_nobody_else_until_its_people_act() {
-    let (mut call, members) = long_apart();
+    let (mut call, members) = long_apart(0);
     let list = |peers: &[usize]| Vec::from_iter(peers.iter().map(usize::to_string)).join(",");
-    let members = Vec::from(members);
     let (keepers, rest) = (list(&members[..3]), list(&members[3..]));
     let before = call.view_number(7);
     call.make(&keepers, "kill").becomes_call_of(&rest, 4_000).heal();
