@@ -50,6 +50,10 @@ pub enum Report {
         name: String,
         call: String,
     },
+    /// A stranger has led an old ticket to this call, so the microphone is closed.
+    Unverified {
+        call: String,
+    },
     Moved {
         successor: String,
         call: String,

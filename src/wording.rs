@@ -17,6 +17,8 @@ use crate::ring_news::{MissedRing, RingNews};
 const MAX_NAMES: usize = 8;
 const OFFER: &str =
     "Another member has regrouped. `muster regroup` follows them into the new call.";
+const UNVERIFIED: &str = "Whoever gave you the ticket has not vouched for this call, so your \
+    microphone is closed. Check who is in it before you talk.";
 const TURNED_AWAY: &str = "has a cancelled ticket. If they belong here, invite them again. `muster invite` gives a new one.";
 pub const UNWRITABLE: &str =
     "Cannot write to the home folder: is the disk full? This device takes no part in votes.";
@@ -94,6 +96,7 @@ impl Narrator {
             Report::TurnedAway { name, call } => {
                 (call, format!("Somebody called {name} {TURNED_AWAY}"))
             }
+            Report::Unverified { call } => (call, UNVERIFIED.into()),
             Report::Moved { call, .. } => (call, "Carrying on in a new, regrouped call.".into()),
             Report::Writable { writable: true, call } => (call, "The disk works again.".into()),
             Report::Writable { writable: false, call } => (call, UNWRITABLE.into()),

@@ -21,6 +21,11 @@ impl Session {
             self.sound.iter().for_each(|sound| sound.sound(Tone::OffAir));
             self.end(id, how, None);
         }
+        if matches!(event, Event::Unverified) {
+            // From here on the microphone is the gate, and only the person opens it.
+            self.mute(id);
+            cx.peer.confirm(id);
+        }
         let entry = self.calls.get_mut(&id).expect("it was just entered");
         let report = match event {
             Event::Ended(ending) => {
@@ -57,6 +62,7 @@ impl Session {
             Event::RegroupOffered { successor } => {
                 Report::RegroupOffered { successor: successor.to_string(), call }
             }
+            Event::Unverified => Report::Unverified { call },
             Event::TurnedAway(name) => Report::TurnedAway { name: name.to_string(), call },
             Event::Writable(writable) => Report::Writable { writable, call },
         };

@@ -248,6 +248,7 @@ impl<S: Sink> Actor<S> {
             Event::RegroupOffered { .. }
                 if self.roles[at].hung_up || self.roles[at].part.channel => {}
             Event::RegroupOffered { .. } => self.regroup(now, peer, at, id),
+            Event::Unverified => peer.confirm(id),
             Event::Moved { successor } => {
                 self.tell(at, News::Moved(*successor));
                 self.adopt(now, peer, at, *successor);

@@ -26,7 +26,12 @@ pub enum Output {
     /// For the lab.
     Trace(Trace),
     /// The call that a newcomer asked for was regrouped, and this leads to its successor.
-    Redirect(Ticket),
+    Redirect {
+        /// The way there.
+        ticket: Ticket,
+        /// Whether the ticket's issuer says so, or on a channel a card holder.
+        verified: bool,
+    },
     /// This peer's channel's call is to be opened or followed.
     MustRegroup,
     /// Everybody has closed the call, and this is our seat in its successor.
@@ -72,6 +77,9 @@ pub enum Event {
         /// The call to use from now on.
         successor: CallId,
     },
+    /// Somebody other than its issuer has led an old ticket here. That may be an expelled member, so
+    /// the peer listens, and sends no audio until the person confirms the call.
+    Unverified,
     /// A device that was once invited has asked with a ticket that is cancelled. It gave this name.
     TurnedAway(Name),
     /// Whether the call's record can be written. A peer that cannot write does not vote.

@@ -96,7 +96,11 @@ impl Membership {
         else {
             match can_seat_us {
                 _ if !self.intent.wants_in() || self.seeker.is_sponsored(now) => {}
-                true => self.outputs.push_back(Output::Redirect(ticket)),
+                true => {
+                    let issuer = self.seeker.ticket().is_some_and(|it| it.is_by(&answer.device));
+                    let verified = issuer || self.post.is_some();
+                    self.outputs.push_back(Output::Redirect { ticket, verified });
+                }
                 false => self.refuse(Refusal::CutOff),
             }
             return;

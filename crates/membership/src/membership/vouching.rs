@@ -38,7 +38,7 @@ impl Membership {
 
     /// Whether a stranger has held one of our tickets. It could then have a seat here for the
     /// asking, so it is listened to. That is no reason to believe a view.
-    pub(super) fn is_vouched_for(&self, now: Time, from: SocketAddr, answer: &Answer) -> bool {
+    pub(super) fn is_vouched_for(&self, now: Time, _: SocketAddr, answer: &Answer) -> bool {
         let admits = |view: &View, voucher: &Voucher| {
             !view.charter.ask
                 && !view.barred.contains(&answer.device)
@@ -46,13 +46,10 @@ impl Membership {
         };
         let counts = |voucher: &Voucher| match self.view().filter(|_| self.record.is_some()) {
             Some(view) => admits(view, voucher),
-            // A newcomer cannot tell who has been barred since, so where its ticket leads goes first.
+            // A newcomer cannot tell who has been barred since, so its ticket's issuer goes first.
             None => {
-                let waited =
-                    self.seeker.is_unanswered(now) || self.refusal == Some(Refusal::CutOff);
-                let ticket = self.seeker.ticket();
-                (waited || ticket.is_some_and(|ticket| ticket.leads_to(from)))
-                    && (answer.call == self.call || ticket.is_none_or(|ticket| !ticket.asks))
+                (self.seeker.is_unanswered(now) || self.refusal == Some(Refusal::CutOff))
+                    && (answer.call == self.call || self.seeker.ticket().is_none_or(|it| !it.asks))
                     && self.notes.vouchers.of(&voucher.ticket).is_some()
             }
         };

@@ -30,6 +30,8 @@ pub(super) struct Call {
     pub drifts: bool,
     /// Once another call has taken this one's place: whom that bars, and the revoked.
     pub shut_out: Arc<Vec<DeviceId>>,
+    /// A stranger's word has led here, and the person has yet to confirm the call.
+    pub unverified: bool,
     /// Notices from its members, for the peer to collect.
     pub learnt: Vec<crate::Notice>,
     /// The views that were committed during a trial, for the record, should the trial succeed.
@@ -55,6 +57,7 @@ impl Call {
             needs_ticket: None,
             drifts: false,
             shut_out: Arc::default(),
+            unverified: false,
             learnt: Vec::new(),
             untold: Vec::new(),
             writing: false,
@@ -77,7 +80,8 @@ impl Call {
     /// What has arrived is handled first, so that the frames to pass on leave with this one.
     pub fn speak(&mut self, now: Time, frame: &Frame, actions: &mut VecDeque<Action>) {
         self.work(now, actions);
-        if !self.over && self.membership.is_off_hook() && !self.is_overheard() {
+        if !self.over && self.membership.is_off_hook() && !(self.unverified || self.is_overheard())
+        {
             self.membership.handle_speech();
             self.media.speak(now, self.membership.links(), frame);
         }
@@ -201,7 +205,9 @@ impl Call {
             Output::Event(event) => {
                 actions.extend(self.is_shown().then(|| Action::Event(self.id(), event)))
             }
-            Output::Redirect(ticket) => self.lead = Some(Lead::Redirect(ticket)),
+            Output::Redirect { ticket, verified } => {
+                self.lead = Some(Lead::Redirect(ticket, verified))
+            }
             Output::Successor(successor) => self.successor = Some(successor),
             Output::MustRegroup => self.lead = Some(Lead::Regroup),
             Output::Merge(ticket) => self.lead = Some(Lead::Merge(ticket)),

@@ -36,7 +36,8 @@ struct Tally {
     hostile: usize,
     views: usize,
     moves: usize,
-    frames: usize,
+    /// By listener.
+    frames: [usize; PEERS],
 }
 
 fn address(peer: usize) -> SocketAddr {
@@ -151,7 +152,7 @@ impl Site {
                 Some(Action::Forget(call, ..)) => _ = self.disks[at].remove(&call),
                 Some(Action::Event(_, Event::View(_))) => self.tally.views += 1,
                 Some(Action::Event(_, Event::Moved { .. })) => self.tally.moves += 1,
-                Some(Action::Play(..)) => self.tally.frames += 1,
+                Some(Action::Play(..)) => self.tally.frames[at] += 1,
                 Some(_) => {}
             }
         }
@@ -225,6 +226,32 @@ impl Site {
     }
 }
 
+#[test]
+fn a_stale_ticket_that_a_stranger_leads_to_a_successor_sends_no_audio_until_it_is_confirmed() {
+    for (issuer, is_heard) in [(0, false), (1, true)] {
+        let mut site = Site::new(0);
+        let call = site.peers[0].start_call(site.now, name(0), false);
+        site.advance(TICK);
+        let first = site.peers[0].invite(site.now, call).unwrap();
+        site.peers[1].join(site.now, &first);
+        site.advance(600);
+        let ticket = site.peers[issuer].invite(site.now, call).unwrap();
+        site.sides[0] = 1;
+        site.advance(2_000);
+        let successor = site.peers[1].regroup(site.now, call).unwrap();
+        site.peers[2].join(site.now, &ticket);
+        site.advance(1_500);
+        let hears = |site: &mut Site| {
+            site.tally.frames = [0; PEERS];
+            site.advance(200);
+            [1, 2].map(|listener| site.tally.frames[listener] > 0)
+        };
+        assert_eq!(hears(&mut site), [is_heard, true]);
+        site.peers[2].confirm(successor);
+        assert_eq!(hears(&mut site), [true, true]);
+    }
+}
+
 /// `MUSTER_HOSTILE=FIRST..END` tries other seeds.
 #[test]
 fn nothing_that_arrives_aborts_a_peer_or_spoils_its_next_call() {
@@ -247,6 +274,6 @@ fn nothing_that_arrives_aborts_a_peer_or_spoils_its_next_call() {
     }
     println!("{tally:?}");
     assert!(
-        tally.hostile > 10_000 && tally.views > 100 && tally.moves > 5 && tally.frames > 10_000
+        tally.hostile > 10_000 && tally.views > 100 && tally.moves > 5 && tally.frames[0] > 2_000
     );
 }

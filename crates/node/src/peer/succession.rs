@@ -46,7 +46,8 @@ type Since = (Time, ViewNumber);
 /// Word of where a call goes on.
 pub(super) enum Lead {
     Regroup,
-    Redirect(Ticket),
+    /// With whether it is verified.
+    Redirect(Ticket, bool),
     Merge(Ticket),
 }
 
@@ -175,6 +176,11 @@ impl Peer {
         self.calls[at].part = Part::Trial(None);
         self.calls[at].close(&mut self.actions);
         true
+    }
+
+    /// Lets audio go to a call of [`Event::Unverified`]. Only a person's act should lead here.
+    pub fn confirm(&mut self, call: CallId) {
+        self.position(call).inspect(|at| self.calls[*at].unverified = false);
     }
 
     /// Whether word from the network may lead from `call` to `to`. It could name this very call, or
@@ -309,9 +315,9 @@ impl Peer {
         let Some(at) = self.position(call) else { return false };
         let off_hook = self.calls[at].membership.is_off_hook();
         let lead =
-            self.calls[at].lead.take().filter(|it| off_hook || matches!(it, Lead::Redirect(_)));
+            self.calls[at].lead.take().filter(|it| off_hook || matches!(it, Lead::Redirect(..)));
         let lead = lead.filter(|lead| match lead {
-            Lead::Redirect(ticket) | Lead::Merge(ticket) => self.may_lead(call, ticket.call()),
+            Lead::Redirect(ticket, _) | Lead::Merge(ticket) => self.may_lead(call, ticket.call()),
             Lead::Regroup => true,
         });
         match (lead, &self.calls[at].part) {
@@ -320,7 +326,8 @@ impl Peer {
                 self.position(call).inspect(|at| self.calls[*at].drifts = moves);
                 return moves;
             }
-            (Some(Lead::Redirect(ticket)), Part::Own { .. }) => {
+            (Some(Lead::Redirect(ticket, verified)), Part::Own { .. }) => {
+                let unverified = self.calls[at].unverified || !verified;
                 self.actions
                     .push_back(Action::Event(call, Event::Moved { successor: ticket.call() }));
                 if off_hook {
@@ -332,7 +339,9 @@ impl Peer {
                 }
                 let post = self.calls[at].membership.post();
                 let entered = self.enter(now, &ticket);
-                self.calls[entered].part = Part::default();
+                self.calls[entered].unverified = unverified;
+                self.actions
+                    .extend(unverified.then_some(Action::Event(ticket.call(), Event::Unverified)));
                 self.calls[entered].membership.take_over_post(now, post);
                 // It may be a trial that we had given up.
                 self.calls[entered].part = Part::default();
@@ -456,6 +465,7 @@ impl Peer {
         let at = self.position(call).expect("a call that the peer is in");
         let next = self.position(successor).expect("entered before the old call is left");
         self.inherit_from(next, at);
+        self.calls[next].unverified |= self.calls[at].unverified;
         self.calls[at].membership.retire();
         let view = self.calls[next].membership.view().map(|view| view.number).unwrap_or_default();
         self.calls[at].part = Part::Retired { successor, since: (now, view) };

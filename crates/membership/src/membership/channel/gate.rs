@@ -64,7 +64,7 @@ impl Membership {
         } else if on_air > 0 && self.is_stand_in() {
             // It cannot admit anybody now, but it may heal, or miss this very device's vote.
             let ticket = self.ticket_to(from, answer);
-            self.outputs.push_back(Output::Redirect(ticket));
+            self.outputs.push_back(Output::Redirect { ticket, verified: true });
         }
     }
 
