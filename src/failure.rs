@@ -31,6 +31,8 @@ pub enum Reason {
     /// Only ever a reason to wait.
     NoCall = 17,
     NotOnCard = 18,
+    /// Another device has the same card or identity.
+    Twin = 19,
     PortInUse = 20,
     HomeInUse = 21,
     NoPeer = 22,
@@ -75,6 +77,7 @@ impl From<Refusal> for Failure {
             Refusal::Barred => Reason::Barred,
             Refusal::Revoked => Reason::Revoked,
             Refusal::Denied => Reason::Denied,
+            Refusal::Twin => Reason::Twin,
         };
         reason.because(refusal)
     }

@@ -54,6 +54,10 @@ pub enum Report {
     Unverified {
         call: String,
     },
+    /// Another device is using this one's card or identity.
+    Twin {
+        call: String,
+    },
     Moved {
         successor: String,
         call: String,
@@ -185,7 +189,7 @@ pub enum Parting {
     /// The other person of a rung call has been out of touch for too long.
     OtherLost,
     Expelled,
-    /// It never got in.
+    /// It never got in, or another device with its identity has its seat.
     Refused,
 }
 

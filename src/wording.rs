@@ -19,6 +19,8 @@ const OFFER: &str =
     "Another member has regrouped. `muster regroup` follows them into the new call.";
 const UNVERIFIED: &str = "Whoever gave you the ticket has not vouched for this call, so your \
     microphone is closed. Check who is in it before you talk.";
+const TWIN: &str = "Another device is using this card or identity, and only the later one stays in \
+    the call. If that device is not yours, have the card revoked.";
 const TURNED_AWAY: &str = "has a cancelled ticket. If they belong here, invite them again. `muster invite` gives a new one.";
 pub const UNWRITABLE: &str =
     "Cannot write to the home folder: is the disk full? This device takes no part in votes.";
@@ -93,6 +95,7 @@ impl Narrator {
             Report::Microphone { open: false, call } => (call, "Muted.".into()),
             Report::Poll(poll) => (&poll.call, question(poll)),
             Report::RegroupOffered { call, .. } => (call, OFFER.into()),
+            Report::Twin { call } => (call, TWIN.into()),
             Report::TurnedAway { name, call } => {
                 (call, format!("Somebody called {name} {TURNED_AWAY}"))
             }

@@ -178,6 +178,7 @@ fn is_news(report: &Report) -> bool {
                 | Report::SettingLost { .. }
                 | Report::NoAnswer { .. }
                 | Report::TurnedAway { .. }
+                | Report::Twin { .. }
                 | Report::Unverified { .. }
         ),
     }

@@ -29,6 +29,13 @@ impl Session {
         let entry = self.calls.get_mut(&id).expect("it was just entered");
         let report = match event {
             Event::Ended(ending) => {
+                // To go back onto the channel by itself would put the twin out in turn.
+                let displaced = ending == Ending::Refused(Refusal::Twin);
+                if let Some(channel) = entry.channel.clone().filter(|_| displaced) {
+                    self.stay_out(&channel, true)
+                        .into_iter()
+                        .for_each(|it| self.audience.announce(it));
+                }
                 match ending {
                     Ending::Left => self.end(id, Parting::Left, None),
                     Ending::Expelled => self.end(id, Parting::Expelled, Some(Refusal::Barred)),
@@ -63,6 +70,7 @@ impl Session {
                 Report::RegroupOffered { successor: successor.to_string(), call }
             }
             Event::Unverified => Report::Unverified { call },
+            Event::Twin => Report::Twin { call },
             Event::TurnedAway(name) => Report::TurnedAway { name: name.to_string(), call },
             Event::Writable(writable) => Report::Writable { writable, call },
         };

@@ -260,7 +260,7 @@ impl<S: Sink> Actor<S> {
                     self.tell(at, News::Ended(*ending));
                 }
             }
-            Event::Committed(_) | Event::TurnedAway(_) | Event::Writable(_) => {}
+            Event::Committed(_) | Event::TurnedAway(_) | Event::Twin | Event::Writable(_) => {}
         }
     }
 

@@ -82,6 +82,9 @@ pub enum Event {
     Unverified,
     /// A device that was once invited has asked with a ticket that is cancelled. It gave this name.
     TurnedAway(Name),
+    /// Another device has this one's identity, and has taken its seat. This one takes the seat back
+    /// once, and then ends with [`Refusal::Twin`].
+    Twin,
     /// Whether the call's record can be written. A peer that cannot write does not vote.
     Writable(bool),
     /// Whether this person's speech is held back, since the network cannot carry every talker.
@@ -140,6 +143,9 @@ pub enum Refusal {
     /// The people said no.
     #[error("the members voted not to admit this device")]
     Denied,
+    /// Another device with the same identity has the seat.
+    #[error("another device with the same card or identity has taken this one's place")]
+    Twin,
 }
 
 /// Why a call ended for this peer.
@@ -149,7 +155,7 @@ pub enum Ending {
     Left,
     /// A certified view bars it.
     Expelled,
-    /// It never got in.
+    /// It never got in, or a twin has its seat.
     Refused(Refusal),
     /// It went on in another call, as [`Event::Moved`] said.
     Moved,
