@@ -1,6 +1,6 @@
 //! Which calls get this peer's sound.
 
-use muster_node::{CallId, CallStatus, Context, Frame};
+use muster_node::{CallId, CallStatus, Context, Frame, Time};
 
 use super::Session;
 use super::audience::Until;
@@ -56,9 +56,10 @@ impl Session {
         }
     }
 
-    pub fn speak(&mut self, cx: &mut Context, id: CallId, frame: &Frame) {
-        cx.peer.speak(cx.now, id, frame);
-        if self.calls.get(&id).is_some_and(|call| call.view.is_some()) {
+    pub fn speak(&mut self, cx: &mut Context, id: CallId, frame: &Frame, began: Time) {
+        if let Err(stale) = cx.peer.speak(cx.now, id, frame, began) {
+            self.sound.iter().for_each(|sound| sound.cut(stale.mark));
+        } else if self.calls.get(&id).is_some_and(|call| call.view.is_some()) {
             self.log.handle_frame(cx.now, id, self.device);
         }
     }
@@ -68,7 +69,7 @@ impl Session {
             let frame = Frame { sequence, payload: vec![sequence as u8; SYNTHETIC_FRAME] };
             let open = self.calls.iter().filter(|(_, call)| call.is_shown() && !call.muted);
             for id in Vec::from_iter(open.map(|(id, _)| *id)) {
-                self.speak(cx, id, &frame);
+                self.speak(cx, id, &frame, cx.now);
             }
         }
     }

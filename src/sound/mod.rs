@@ -124,6 +124,11 @@ impl Sound {
         let _ = self.inbox.try_send(Heard::Frame(speaker, frame));
     }
 
+    /// Takes the mark with which the peer has refused a frame.
+    pub fn cut(&self, mark: Time) {
+        self.mark.fetch_max(mark.as_micros(), Ordering::Relaxed);
+    }
+
     /// Sounds the tone that goes with `report`, if there is one.
     pub fn handle_report(&self, report: &Report) {
         self.sound(match report {
@@ -210,9 +215,11 @@ impl Sound {
         // Held while posting, so that frames stay in order when the source changes.
         let mut mouth = lock(&self.mouth);
         mouth.cut(Time::from_micros(self.mark.load(Ordering::Relaxed)));
-        for Spoken { call, frame, .. } in mouth.capture(muster_node::now(), captured, block, call) {
+        for Spoken { call, frame, began } in
+            mouth.capture(muster_node::now(), captured, block, call)
+        {
             if let Some(session) = self.session.get() {
-                session.post(move |session, cx| session.speak(cx, call, &frame));
+                session.post(move |session, cx| session.speak(cx, call, &frame, began));
             }
         }
     }

@@ -10,7 +10,7 @@ use hound::{SampleFormat, WavReader, WavSpec, WavWriter};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Device, Process};
+use crate::support::{Device, Process, eventually};
 
 const TUNE: [u32; 4] = [400, 1_000, 600, 1_400];
 
@@ -119,6 +119,38 @@ fn pipes_carry_raw_sound_and_events_step_aside() {
     let lines = BufReader::new(recorder.child.stderr.take().unwrap()).lines();
     let events: Vec<Value> = lines.map(|line| line.unwrap().parse().unwrap()).collect();
     assert!(events.iter().any(|event| event["event"] == "view"));
+}
+
+#[test]
+fn a_newcomer_hears_nothing_that_waited_in_a_stalled_gateway() {
+    let [ann, bo, radio, log] = ["Ann", "Bo", "Radio", "Log"].map(Device::new);
+    let (_ann, ticket) = ann.call(&[]);
+    let _bo = bo.join(&ticket);
+    let mut command = peer(&radio, &["join", &ticket, "--mic", "-", "--rate", "8000"]);
+    command.stdin(Stdio::piped());
+    let mut gateway = Process::spawn(command);
+    gateway.view_of(&["Ann", "Bo", "Radio"]);
+    let mut stdin = gateway.child.stdin.take().unwrap();
+    let mut say = |note: usize| {
+        for block in pcm(tune(8_000).skip(note * 4_000).take(4_000)).chunks(160) {
+            std::thread::sleep(Duration::from_millis(10));
+            stdin.write_all(block).unwrap();
+        }
+    };
+    say(0);
+    gateway.signal(Signal::SIGSTOP);
+    (1..3).for_each(&mut say);
+    let mut recorder = Process::spawn(peer(&log, &["join", &ticket, "--speaker", "out.wav"]));
+    recorder.next("view");
+    gateway.signal(Signal::SIGCONT);
+
+    let heard = eventually(|| {
+        say(3);
+        let mut wav = WavReader::open(log.home.with_file_name("out.wav")).ok()?;
+        let notes = notes(&Vec::from_iter(wav.samples().map_while(Result::ok)), 48_000);
+        notes.contains(&TUNE[3]).then_some(notes)
+    });
+    assert_eq!(heard, TUNE[3..]);
 }
 
 #[test]

@@ -129,7 +129,7 @@ impl<S: Sink> Actor<S> {
             let role = &mut self.roles[at];
             while let Some(frame) = role.voice.poll_frame(now, &self.device, &role.part) {
                 if let Some(id) = role.id {
-                    peer.speak(now, id, &frame);
+                    peer.speak(now, id, &frame, now).expect("no seat is newer than now");
                 }
             }
         }

@@ -31,6 +31,6 @@ pub use muster_org::{
 };
 pub use peer::{
     Action, Bar, Config, DamagedRecord, Direction, Kept, Miss, Peer, Ring, RingError, RingId,
-    RingState,
+    RingState, Stale,
 };
 pub use store::{Change, Disk, Folder, Record, Store, StoreError};

@@ -1,5 +1,6 @@
 //! The whole protocol as one state machine.
 
+mod audience;
 mod bars;
 mod call;
 mod channels;
@@ -22,6 +23,7 @@ use muster_membership::{
     Trace, ViewNumber, Who, Write,
 };
 
+pub use self::audience::Stale;
 pub use self::bars::Bar;
 use self::call::Call;
 use self::neighbours::Upkeep;
@@ -251,11 +253,21 @@ impl Peer {
     }
 
     /// Sends a frame, if the peer is on the air in that call.
-    pub fn speak(&mut self, now: Time, call: CallId, frame: &Frame) {
-        self.calls
-            .iter_mut()
-            .filter(|held| held.heard_as() == Some(call))
-            .for_each(|held| held.speak(now, frame, &mut self.actions));
+    ///
+    /// `began` is a time before which none of the sound that shaped the frame was captured. That
+    /// counts every wait in a device, pipe or queue, and all that its encoder has ever been given.
+    /// A frame is refused if the call has gained a listener since then.
+    pub fn speak(
+        &mut self,
+        now: Time,
+        call: CallId,
+        frame: &Frame,
+        began: Time,
+    ) -> Result<(), Stale> {
+        let hearing = self.calls.iter_mut().filter(|held| held.heard_as() == Some(call));
+        let refusals =
+            hearing.filter_map(|it| it.speak(now, frame, began, &mut self.actions).err());
+        refusals.max_by_key(|stale| stale.mark).map_or(Ok(()), Err)
     }
 
     /// Every call that the peer is in, or is entering or leaving.

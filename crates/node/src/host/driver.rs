@@ -182,6 +182,9 @@ impl<S: Socket, A: App> Driver<S, A> {
             }
         });
         self.fills_in = (slept * PLENTY).checked_div(datagrams).unwrap_or(Duration::MAX);
+        // A seat must not count as known from before its datagram came, however long that took.
+        let now = self.app.now();
+        cx.now = now;
         if ready.bell {
             self.tasks.try_iter().for_each(|task| task(&mut self.app, &mut cx));
             cx.network.take().inspect(|network| self.socket.set_network(now, network));

@@ -9,6 +9,7 @@ use muster_media::{Frame, Media, MediaEvent};
 use muster_membership::{Ending, Event, Membership, Output, Passage, Trace, Who};
 
 use super::Action;
+use super::audience::{Audience, Stale};
 use super::succession::{Lead, Part};
 
 /// How long a call counts as changing: long enough for a newcomer's first frames to arrive.
@@ -36,6 +37,7 @@ pub(super) struct Call {
     pub learnt: Vec<crate::Notice>,
     /// The views that were committed during a trial, for the record, should the trial succeed.
     untold: Vec<Passage>,
+    audience: Audience,
     writing: bool,
     over: bool,
     changing_until: Time,
@@ -60,6 +62,7 @@ impl Call {
             unverified: false,
             learnt: Vec::new(),
             untold: Vec::new(),
+            audience: Audience::default(),
             writing: false,
             over: false,
             changing_until: Time::default(),
@@ -78,13 +81,21 @@ impl Call {
     }
 
     /// What has arrived is handled first, so that the frames to pass on leave with this one.
-    pub fn speak(&mut self, now: Time, frame: &Frame, actions: &mut VecDeque<Action>) {
+    pub fn speak(
+        &mut self,
+        now: Time,
+        frame: &Frame,
+        began: Time,
+        actions: &mut VecDeque<Action>,
+    ) -> Result<(), Stale> {
         self.work(now, actions);
+        self.audience.admits(began)?;
         if !self.over && self.membership.is_off_hook() && !(self.unverified || self.is_overheard())
         {
             self.membership.handle_speech();
             self.media.speak(now, self.membership.links(), frame);
         }
+        Ok(())
     }
 
     /// Whether somebody whom the channel has barred would get our frames.
@@ -130,6 +141,7 @@ impl Call {
     }
 
     fn work(&mut self, now: Time, actions: &mut VecDeque<Action>) {
+        self.audience.follow(now, self.heard_as());
         if !self.untold.is_empty() && self.is_shown() {
             let untold = std::mem::take(&mut self.untold).into_iter().map(Event::Committed);
             actions.extend(untold.map(|event| Action::Event(self.id(), event)));
@@ -190,7 +202,10 @@ impl Call {
 
     fn handle_output(&mut self, now: Time, output: Output, actions: &mut VecDeque<Action>) {
         match output {
-            Output::Key(event) => self.media.handle_key(now, self.membership.links(), event),
+            Output::Key(event) => {
+                self.audience.handle_key(now, &event);
+                self.media.handle_key(now, self.membership.links(), event)
+            }
             Output::Write(write) => {
                 self.writing = true;
                 actions.push_back(Action::Save(self.id(), write));

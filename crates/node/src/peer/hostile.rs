@@ -136,7 +136,9 @@ impl Site {
         }
         peer.handle_timeout(now);
         let frame = Frame { sequence: (now.as_micros() / 20_000) as _, payload: vec![1; 40] };
-        peer.status(now).iter().for_each(|status| peer.speak(now, status.call, &frame));
+        peer.status(now)
+            .iter()
+            .for_each(|status| peer.speak(now, status.call, &frame, now).unwrap());
         for _ in 0..100_000 {
             match peer.poll_action(now) {
                 None => return,

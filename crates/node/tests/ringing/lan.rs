@@ -193,7 +193,7 @@ impl Lan {
                 ticks.is_multiple_of(FRAME_TICKS).then(|| self.calls(who)).into_iter().flatten()
             {
                 let frame = Frame { sequence: (ticks / FRAME_TICKS) as u32, payload: vec![0; 80] };
-                self.act(who, |peer, now| peer.speak(now, call, &frame));
+                self.act(who, |peer, now| peer.speak(now, call, &frame, now)).unwrap();
             }
             if std::mem::take(&mut self.devices[who].stirred) {
                 self.carry_out(who);

@@ -76,7 +76,7 @@ impl Incident {
             let frame = Frame { sequence, payload: vec![0; 80] };
             for speaker in 0..self.scenario.peers - 1 {
                 for call in self.calls(speaker) {
-                    self.operate(speaker, |peer, now| peer.speak(now, call, &frame));
+                    self.operate(speaker, |peer, now| peer.speak(now, call, &frame, now)).unwrap();
                 }
             }
             self.next_frame = Some(sequence + 1);

@@ -1,0 +1,58 @@
+//! Keeps the past from newcomers.
+//!
+//! A key keeps old frames from a new seat, but not old sound: that can wait in a pipe, a device or
+//! a queue, and an encoder carries it into every later frame. So a call notes when it last gained a
+//! listener, and takes no frame that sound from before then has shaped.
+
+use std::sync::Arc;
+
+use muster_link::{CallId, Time};
+use muster_membership::{KeyEvent, Seat, View};
+
+/// A frame that was not sent, because the call has gained a listener since its sound began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the sound is older than a listener's seat")]
+pub struct Stale {
+    /// Start a new encoder, and give it no sound that was captured before this time.
+    pub mark: Time,
+}
+
+/// Who may hear what this peer says in one call, and since when.
+#[derive(Default)]
+pub(super) struct Audience {
+    /// The newest view whose key may be in use.
+    view: Option<Arc<View>>,
+    /// The call whose microphone it hears.
+    hears: Option<CallId>,
+    mark: Time,
+}
+
+impl Audience {
+    /// Takes each event before media does.
+    pub fn handle_key(&mut self, now: Time, event: &KeyEvent) {
+        let (KeyEvent::Certified(view) | KeyEvent::Keyed(view, _)) = event else { return };
+        let known = self.view.as_deref();
+        if known.is_some_and(|known| known.number >= view.number) {
+            return;
+        }
+        let is_known = |seat: &Arc<Seat>| {
+            let old = known.and_then(|known| known.seat(&seat.device));
+            old.is_some_and(|old| (old.incarnation, old.since) == (seat.incarnation, seat.since))
+        };
+        if !view.seats.iter().all(is_known) {
+            self.mark = now;
+        }
+        self.view = Some(view.clone());
+    }
+
+    /// Notes whose microphone it hears. To another call's, all its seats are new.
+    pub fn follow(&mut self, now: Time, hears: Option<CallId>) {
+        if std::mem::replace(&mut self.hears, hears) != hears {
+            self.mark = now;
+        }
+    }
+
+    pub fn admits(&self, began: Time) -> Result<(), Stale> {
+        if began >= self.mark { Ok(()) } else { Err(Stale { mark: self.mark }) }
+    }
+}

@@ -1,0 +1,46 @@
+# Keeping the past from newcomers, and delay out of pipes
+
+## The problem
+
+At `09203b5` a joiner heard sound from before its seat: Opus's copy of the frame before, its
+look-ahead, and whatever waited on the way to the encoder. A gateway that was stopped for 2 s stayed
+2 s behind for good, and a later joiner recorded 1.7 s from before it was launched. The keys were
+right. The fault was that nothing knew when sound had been captured.
+
+## The mark is a time, and is learnt by refusal
+
+| Option | Verdict |
+| --- | --- |
+| Drop the copy, or wait some frames | The encoder's bytes still depend on old sound after 5 s |
+| A counter that the peer publishes, and each source reads before it captures | Not built. No source can read it early enough: a sound card, a browser and a pipe all hand over sound that is already old. It would have to be turned into a time anyway, and needs an action and a table of calls |
+| `speak` takes the earliest capture time that shaped the frame, and refuses with the mark | Chosen. An embedder cannot call it without saying how old its sound is, and the refusal says how to recover. It costs the one frame that is refused, which held old sound anyway |
+
+The gate is in the peer and not in media, because only the peer knows that a microphone has moved to
+a successor, whose seats are all new to it.
+
+Old sound could still go to the old listeners, under pair keys and from a second encoder. That was not
+built, so a join costs everybody the sound in flight: by the bounds in `docs/voice.md`, some tens of
+milliseconds from a card or a page, and up to two lumps from a source that writes in lumps.
+
+## How old is a pipe's sound?
+
+Three rules were thought through and dropped.
+
+- **When it was read.** Wrong by the length of any stall.
+- **Counted back from the end of its lump.** Wrong for `sox`, which keeps part of a lump through a
+  squelch's pause and writes it with the next transmission. It also makes a recording that is piped
+  in count as a minute old, so that the peer's own join silences all of it.
+- **When the pipe was last empty.** A long lump empties the pipe between two writes.
+
+What holds is that no source captures faster than real time. So the clock runs on with the samples,
+from the last block that was followed by no rush. A recording then counts as said when its turn
+comes, with no rule of its own. The price: a lump that arrives after a pause in which somebody joined
+cannot be told from sound that was held back, and loses as much as could have been.
+
+## Which backlog is delay?
+
+A cap on the queue chops up a source that writes in lumps, and a recording. Playing 0.05% fast, as the
+first release did, takes over an hour to shed 2 s. The rule is CoDel's: the least that waited during a
+second is delay, if the flow was steady. It serves both directions. On the way out, sound cannot be
+taken back from the pipe, so what is left for a stalled reader is capped at 700 ms, which leaves time
+to notice and shed it within 2 s.
