@@ -65,6 +65,23 @@ fn the_morning_after_a_blackout_five_others_are_in_one_call() {
 }
 
 #[test]
+fn a_device_that_only_listens_follows_by_itself_and_one_that_has_spoken_is_asked() {
+    let site = Site::of(&["Ann", "Bob", "Cy", "Di", "Ed", "Flo"]);
+    let join = |person| site.start(person, &["join", "MED-1"]);
+    let (mut ann, mut bob, others) = (site.start(0, &["up"]), join(1), [2, 3, 4].map(join));
+    _ = [&mut ann, &mut bob].map(|process| process.until("view", seats(5)));
+    ann.until("hearing", |event| event["speakers"].to_string().contains("Bob"));
+    drop(others);
+    bob.phase("cut_off");
+
+    let mut flo = site.start(5, &["join", "MED-1", "--open"]);
+    ann.until("view", seats(2));
+    bob.next("regroup_offered");
+    assert!(flo.until("view", seats(2))["members"] == serde_json::json!(["Flo", "Ann"]));
+    assert_eq!(site.call(1)["phase"], "cut_off");
+}
+
+#[test]
 fn a_team_that_splits_regroups_and_grows_is_one_call_of_six_after_the_heal() {
     let site = Site::of(&["Ann", "Bob", "Cy", "Di", "Ed", "Flo"]);
     let join = |person| site.start(person, &["join", "MED-1"]);

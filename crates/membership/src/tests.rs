@@ -5,6 +5,7 @@ mod floods;
 mod forgeries;
 mod mangle;
 mod mangling;
+mod merges;
 mod models;
 mod room;
 mod tickets;

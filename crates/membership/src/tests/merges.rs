@@ -1,0 +1,67 @@
+//! What one member's word to follow it can do, and what it gives away.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use muster_consensus::Legacy;
+use muster_link::{LinkEvent, wire};
+
+use super::dice;
+use super::room::{Room, address, identity, who};
+use crate::message::Message;
+use crate::{Estate, Membership, Output, Ticket};
+
+/// Five members of a call that has relatives, and the founder of some other call.
+fn successor() -> (Room, Membership) {
+    let mut room = Room::of(1);
+    let estate = Estate { legacy: Legacy::of(&room.newest()), addresses: Default::default() };
+    *room.at(0) = Membership::succeed(room.now, who(0), dice(2), estate);
+    room.views.clear();
+    room.advance(100);
+    for peer in 1..5 {
+        room.join(peer, 0);
+        room.settle(&Vec::from_iter(0..=peer));
+    }
+    let other = Membership::start(room.now, who(3), dice(3), "other".parse().unwrap(), false);
+    (room, other)
+}
+
+#[test]
+fn a_cut_off_member_follows_only_once_the_movers_make_a_majority_with_it() {
+    let (mut room, other) = successor();
+    let merge = wire::encode(&Message::Merge(other.invite(&[address(3)]).unwrap(), None));
+    let movers = [3, 3, 2].map(|peer| room.incarnation(peer));
+    room.peers.retain(|peer, _| *peer == 4);
+    room.advance(3_000);
+    let follows = movers.map(|mover| {
+        let now = room.now;
+        room.at(4).handle_link(now, LinkEvent::Message(mover, merge.clone()));
+        let outputs = Vec::from_iter(std::iter::from_fn(|| room.at(4).poll_output(now)));
+        outputs.iter().any(|output| matches!(output, Output::Merge(_) | Output::MustRegroup))
+    });
+    assert_eq!(follows, [false, false, true]);
+}
+
+#[test]
+fn a_merge_gives_each_member_its_own_voucher_and_nobody_the_secret() {
+    let (mut room, winner) = successor();
+    let (view, ticket): (_, Ticket) =
+        (winner.view().unwrap(), winner.invite(&[address(3)]).unwrap());
+    let sent = Rc::new(RefCell::new(Vec::new()));
+    let seen = sent.clone();
+    room.meddler = Some(Box::new(move |to, letter| {
+        if let Some(Message::Merge(way, voucher)) = wire::decode(&letter.1) {
+            seen.borrow_mut().push((to, way, voucher.unwrap()));
+        }
+        vec![letter]
+    }));
+    let now = room.now;
+    room.at(0).lead_to(now, view, &ticket);
+    room.advance(100);
+    assert_eq!(sent.borrow().len(), 4);
+    for (to, way, voucher) in sent.borrow().iter() {
+        assert!(way.call() == view.call() && way.secret == Default::default());
+        let fits = (0..5).filter(|peer| voucher.is_for(&identity(*peer).device()));
+        assert!(view.tickets.contains(&voucher.ticket) && fits.eq([*to]));
+    }
+}
