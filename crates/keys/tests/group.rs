@@ -69,6 +69,17 @@ fn a_removed_member_gets_no_later_secret() {
 }
 
 #[test]
+fn a_commit_that_changes_nothing_replaces_the_leaf_key_of_its_maker() {
+    let (_, epochs) = group(3);
+    // The tree's length, the node's presence and type, and the key's length come first.
+    let first_leaf_key = |epoch: &Epoch| epoch.tree()[5..37].to_vec();
+    let (by_another, _) = epochs[1].commit(&[], &[]).unwrap();
+    let (by_itself, _) = epochs[0].commit(&[], &[]).unwrap();
+    assert_eq!(first_leaf_key(&by_another), first_leaf_key(&epochs[0]));
+    assert_ne!(first_leaf_key(&by_itself), first_leaf_key(&epochs[0]));
+}
+
+#[test]
 fn a_joiner_gets_no_earlier_secret() {
     let (_, old) = group(3);
     let mut joiner = keyring(8, 0);

@@ -90,6 +90,7 @@ pub struct Membership {
     /// The newest saved view.
     saved: Option<Arc<View>>,
     key: GroupKey,
+    renewal: leading::renewing::Renewal,
     tickets: TicketBook,
 
     presence: Presence,
@@ -201,6 +202,7 @@ impl Membership {
             notes: Notes::default(),
             record: None,
             saved: None,
+            renewal: Default::default(),
             tickets: TicketBook::default(),
             presence: Presence::default(),
             agenda: Agenda::default(),

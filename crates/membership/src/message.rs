@@ -234,6 +234,8 @@ pub(crate) enum Flag {
     Choked,
     /// It holds all of the long chain that is to be had.
     Keeper,
+    /// Its leaf key is due to be renewed.
+    OldLeaf,
 }
 
 impl Status {

@@ -1,6 +1,7 @@
 //! Ways to go deaf under a healthy list.
 
 use muster_lab::sim::Incident;
+use muster_node::Trace;
 
 use crate::{PROMISED_GAP, UNNOTICED, churn_views, took_path};
 
@@ -122,4 +123,19 @@ fn a_member_with_a_full_disk_is_heard_and_never_goes_back() {
     call.restart("2", "intact").step("do = 'disk', who = '2', full = false");
     call.becomes_call_of("0-3", 2_000);
     call.finish();
+}
+
+#[test]
+fn every_member_renews_its_leaf_within_ten_minutes_of_a_leave_and_nobody_notices() {
+    let mut call = Incident::with_members(6);
+    call.make("5", "leave").talk("0-4", false).advance(535_000).talk("0-4", true).advance(1_000);
+    let (before, _) = (call.view_number(0), call.take_traces());
+    call.listen().advance(15_000);
+    let traces = call.take_traces().into_iter();
+    let renewed = traces.filter(|(_, trace)| matches!(trace, Trace::Rare("leaf renewed")));
+    let mut renewed: Vec<_> = renewed.map(|(peer, _)| peer).collect();
+    renewed.sort_unstable();
+    assert_eq!(renewed, [0, 1, 2, 3, 4]);
+    assert_eq!((call.view_number(0), call.leader()), (before + 5, Some(0)));
+    assert!(call.longest_gap("0-4") <= UNNOTICED);
 }

@@ -6,6 +6,7 @@ mod composing;
 mod proposing;
 mod recounting;
 mod relieving;
+pub(super) mod renewing;
 mod tie_breaking;
 
 use std::sync::Arc;
@@ -44,6 +45,9 @@ impl Membership {
             if self.rival(election).is_none() {
                 self.prepare(now, view);
             }
+        }
+        if self.renew_leaves(now, view, election) {
+            return;
         }
         match &self.round.campaign {
             Campaign::Idle { until } | Campaign::HandedOver(_, until) => {

@@ -91,6 +91,7 @@ impl Membership {
             (Flag::Retired, self.retired),
             (Flag::Campaigning, self.round.campaign.is_takeover()),
             (Flag::Keeper, self.keeper.archive.gap().is_none()),
+            (Flag::OldLeaf, self.has_old_leaf(now)),
             (Flag::Choked, self.round.choked),
             (Flag::Closed, self.has_closed()),
             (Flag::Closing, self.is_closing()),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_consensus::{Change, Silence, Step, Warrant, keying_digest};
-use muster_keys::Holder;
-use muster_link::{DeviceId, Incarnation, Time};
+use muster_keys::{Epoch, Holder, Keying};
+use muster_link::{DeviceId, Digest, Incarnation, Time};
 
 use super::super::Membership;
 use super::super::election::{Election, Handicap};
@@ -71,12 +71,26 @@ impl Membership {
             self.trace(Trace::Rare("new group"));
         }
         let ticket = needs_ticket.then(|| self.tickets.propose(&mut self.random));
-        let step = Arc::new(Step { changes, leader, ticket, keying: keying_digest(&keying) });
+        let step = |keying| Step { changes, leader, ticket, keying };
+        self.propose_keyed(now, view, right, (epoch, keying), step);
+    }
+
+    /// Stages our own commit, and proposes the `step` that names it. Gives the view that this makes.
+    pub(super) fn propose_keyed(
+        &mut self,
+        now: Time,
+        view: &Arc<View>,
+        right: (crate::Ballot, Warrant),
+        (epoch, keying): (Epoch, Keying),
+        step: impl FnOnce(Digest) -> Step,
+    ) -> Arc<View> {
+        let step = Arc::new(step(keying_digest(&keying)));
         let next = Arc::new(step.apply(view).expect("a draft takes only changes that fit"));
         if let Some(secret) = self.key.stage(now, &next, epoch, Arc::new(keying)) {
             self.emit_key(KeyEvent::Staged, next.clone(), secret);
         }
-        self.propose(now, view, right, step, next);
+        self.propose(now, view, right, step, next.clone());
+        next
     }
 
     /// Whether we have `waited` long enough to found a new MLS group, which leaves out all who have

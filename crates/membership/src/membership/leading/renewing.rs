@@ -1,0 +1,113 @@
+//! Renewing each member's leaf key.
+//!
+//! Every commit is encrypted to the leaves, so a stolen leaf key and a former member's last epoch
+//! open all the epochs between. Only a member's own commit replaces its leaf. So the leader lends
+//! round 0 to a member whose leaf is old, and that member proposes a view that changes nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_consensus::{Step, Warrant};
+use muster_link::{Digest, Time, ms};
+
+use crate::campaign::Campaign;
+use crate::membership::Membership;
+use crate::membership::election::{Election, Handicap};
+use crate::message::Flag;
+use crate::{Trace, View, ViewNumber};
+
+/// A leaf is old this long after the first departure that it has seen.
+const LEAF_LIFE: Duration = ms(540_000);
+/// The time between renewals, which lets a full call finish within a minute.
+const SPACING: Duration = ms(400);
+/// A renewal waits for a moment when nothing else does, but no longer than this.
+const PATIENCE: Duration = ms(5_000);
+
+#[derive(Default)]
+pub(in crate::membership) struct Renewal {
+    /// The last view that we looked at.
+    seen: Option<Arc<View>>,
+    /// When somebody first lost a seat while we had our present leaf.
+    exposed_at: Option<Time>,
+    /// The view by which we last proposed to renew it.
+    proposed: Option<(ViewNumber, Digest)>,
+    /// As the leader: since when we have known of an old leaf, with no renewal.
+    due_since: Option<Time>,
+}
+
+impl Membership {
+    /// Whether our leaf should be renewed.
+    pub(in crate::membership) fn has_old_leaf(&self, now: Time) -> bool {
+        let seat = self.view().filter(|it| it.seats.len() > 1).and_then(|it| it.seat_of(self.me));
+        seat.is_some() && self.renewal.exposed_at.is_some_and(|at| now - at > LEAF_LIFE)
+    }
+
+    /// Uses round 0 for a renewal, if one is due. Returns whether it did.
+    pub(super) fn renew_leaves(
+        &mut self,
+        now: Time,
+        view: &Arc<View>,
+        election: &Election,
+    ) -> bool {
+        self.date_leaf(now, view);
+        let Campaign::Ready(_, warrant) = &self.round.campaign else { return false };
+        let lent = matches!(warrant, Warrant::Handover(_));
+        if election.contested || !self.presence.is_quorate() || self.key.keyed() < view.number {
+            return false;
+        }
+        if lent || !matches!(warrant, Warrant::Leader) {
+            return lent && self.has_old_leaf(now) && self.propose_renewal(now, view);
+        }
+        let old = election.candidates.iter().copied().filter(|seat| {
+            let reach = self.presence.reach(*seat);
+            let shown = reach.device == self.me.0 || reach.status.view == view.number;
+            reach.status.is(Flag::OldLeaf)
+                && shown
+                && Handicap::of(reach, &[]) == Handicap::default()
+        });
+        let old: Vec<_> = old.collect();
+        let since = self.renewal.due_since.take().filter(|_| !old.is_empty());
+        let waited = now - since.unwrap_or(now);
+        if waited < if self.agenda.is_empty() { SPACING } else { PATIENCE } {
+            self.renewal.due_since = (!old.is_empty()).then(|| since.unwrap_or(now));
+            self.renewal.due_since.inspect(|_| self.wake_by(now + SPACING / 4));
+            return false;
+        }
+        let seat = old[self.random.below(old.len())];
+        if self.presence.reach(seat).device == self.me.0 {
+            return self.propose_renewal(now, view);
+        }
+        self.hand_over(now, view, seat);
+        true
+    }
+
+    /// A leaf is new with its seat, and after a renewal that won.
+    fn date_leaf(&mut self, now: Time, view: &Arc<View>) {
+        let seen = self.renewal.seen.replace(view.clone());
+        let Some(seen) = seen.filter(|seen| seen.number < view.number) else { return };
+        let decided = self.renewal.proposed.take_if(|(number, _)| *number <= view.number);
+        let won = |(number, hash)| {
+            let chosen = self.history.as_ref().and_then(|history| history.get(number));
+            chosen.is_some_and(|(chosen, _)| chosen.hash() == hash)
+        };
+        if seen.seat_of(self.me) != view.seat_of(self.me) || decided.is_some_and(won) {
+            self.renewal.exposed_at = None;
+        }
+        let left = seen.seats.iter().any(|seat| view.seat(&seat.device) != Some(seat));
+        if left || seen.number.next() < view.number {
+            self.renewal.exposed_at.get_or_insert(now);
+        }
+    }
+
+    fn propose_renewal(&mut self, now: Time, view: &Arc<View>) -> bool {
+        let Campaign::Ready(ballot, warrant) = &self.round.campaign else { return false };
+        let right = (*ballot, warrant.clone());
+        let stay: Vec<_> = view.seats.iter().map(|seat| (seat.device, seat.incarnation)).collect();
+        let Some(key) = self.key.commit(view, &stay, &[]) else { return false };
+        let step = |keying| Step { changes: Vec::new(), leader: view.leader, ticket: None, keying };
+        self.trace(Trace::Rare("leaf renewed"));
+        let next = self.propose_keyed(now, view, right, key, step);
+        self.renewal.proposed = Some((next.number, next.hash()));
+        true
+    }
+}
