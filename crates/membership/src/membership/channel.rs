@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::bars::Barring;
 pub use self::bars::ChannelBars;
-use super::{Membership, Who};
+use super::{Intent, Membership, Who};
 use crate::lookout::Lookout;
 use crate::tuning::REPEAT_EVERY;
 use crate::{CommandError, View};
@@ -86,9 +86,17 @@ impl Membership {
         self.post.as_ref().map(|post| &post.channel)
     }
 
+    /// Whether others still list this device, so that they may need its vote though it has hung up.
+    pub fn is_counted_on(&self) -> bool {
+        self.view().is_some_and(|view| view.seats.len() > 1 && view.seat(&self.me.0).is_some())
+    }
+
     /// Sweeps every known address for the channel's call, unless this peer is live in one.
     pub fn look_for_call(&mut self, now: Time, opening: Opening) {
-        let live = self.is_on_air() && self.presence.is_quorate();
+        if !self.intent.wants_in() {
+            self.set_intent(Intent::Rejoining);
+        }
+        let live = self.is_on_air() && self.presence.is_quorate() && self.intent.is_in();
         if let Some(post) = self.post.as_mut().filter(|_| !live) {
             post.opening = Some(opening);
             post.lookout.start_sweep(now);

@@ -19,12 +19,11 @@ impl Peer {
         channel: &Channel,
         opening: Opening,
     ) -> Result<CallId, CommandError> {
-        let held = self.calls.iter().find(|call| {
-            let membership = &call.membership;
-            call.is_shown() && membership.is_off_hook() && membership.channel() == Some(channel)
-        });
-        let call = match held {
-            Some(call) => call.id(),
+        let shown = self.calls.iter().filter(|call| call.is_shown()).map(|call| &call.membership);
+        let mut on_channel = shown.filter(|call| call.channel() == Some(channel));
+        let off_hook = on_channel.clone().find(|call| call.is_off_hook());
+        let call = match off_hook.or_else(|| on_channel.find(|call| call.is_counted_on())) {
+            Some(call) => call.call(),
             None => {
                 let stand_in =
                     Membership::stand_in(now, self.who.clone(), self.random.fork(), channel)?;

@@ -45,6 +45,8 @@ impl Membership {
         if barred || !bearer.pass.admits(post.organisation, &answer.device, &post.channel) {
             return;
         }
+        // Whoever opens no call has nothing better to try than one in which nobody is on the air.
+        let last_resort = self.refusal.is_some() && !post.would_open();
         let (on_air, in_a_call) = (usize::from(bearer.seats), answer.call != post.gate);
         if !(answer.call == self.call && self.presence.is_quorate()) {
             let sighting = Sighting { device: answer.device, at: now, on_air, opens: bearer.opens };
@@ -61,7 +63,7 @@ impl Membership {
             }
         } else if answer.quorate {
             self.handle_relative(now, from, answer);
-        } else if on_air > 0 && self.is_stand_in() {
+        } else if (on_air > 0 || last_resort) && self.is_stand_in() {
             // It cannot admit anybody now, but it may heal, or miss this very device's vote.
             let ticket = self.ticket_to(from, answer);
             self.outputs.push_back(Output::Redirect { ticket, verified: true });
