@@ -9,7 +9,8 @@ use std::net::SocketAddr;
 
 use muster_node::cache::warm;
 use muster_node::{
-    Action, CallId, CommandError, DeviceId, Event, Motion, Peer, Phase, Poll, Time, Trace, View,
+    Action, CallId, CommandError, DeviceId, Event, Motion, Opening, Peer, Phase, Poll, Time, Trace,
+    View,
 };
 
 use self::gate::Gate;
@@ -45,6 +46,7 @@ struct Role {
     friends: Vec<DeviceId>,
     hung_up: bool,
     next_press: Time,
+    follows: Option<CallId>,
 }
 
 impl<S: Sink> Actor<S> {
@@ -179,13 +181,24 @@ impl<S: Sink> Actor<S> {
             self.recorder.bind(id, part.call, part.frame_bytes);
         }
         let (voice, armed, friends, next_press) = Default::default();
-        self.roles.push(Role { part, id: None, voice, armed, friends, next_press, hung_up: false });
+        self.roles.push(Role {
+            part,
+            id: None,
+            voice,
+            armed,
+            friends,
+            next_press,
+            follows: None,
+            hung_up: false,
+        });
     }
 
     fn perform(&mut self, now: Time, peer: &mut Peer, at: usize, task: Task) {
         let role = &mut self.roles[at];
         match (task, role.id) {
             (Task::Found(_), _) if role.part.channel => self.open_channel(now, peer, at),
+            (Task::Open, _) => self.tune_in(now, peer, at, Opening::Alone),
+            (Task::Follow(successor), _) => role.follows = Some(successor),
             (Task::StandBy, _) => self.stand_by(now, peer, at),
             (Task::Meet(known), _) => {
                 known.into_iter().for_each(|(device, address)| peer.remember(device, address));
@@ -244,6 +257,9 @@ impl<S: Sink> Actor<S> {
             Event::Refused(refusal) => self.tell(at, News::Refused(*refusal)),
             Event::Held(held) => self.tell(at, News::Held(*held)),
             Event::Poll(poll) => self.vote(now, peer, at, id, poll),
+            Event::RegroupOffered { successor } if self.roles[at].follows == Some(*successor) => {
+                self.regroup(now, peer, at, id)
+            }
             // On a channel nobody types, so an offer waits for a press.
             Event::RegroupOffered { .. }
                 if self.roles[at].hung_up || self.roles[at].part.channel => {}

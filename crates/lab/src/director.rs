@@ -5,6 +5,7 @@ mod cast;
 mod channels;
 mod churn;
 mod deeds;
+mod former;
 mod invitations;
 mod news;
 mod stages;
@@ -69,6 +70,8 @@ pub enum Command {
     PowerLoss(PeerIndex),
     /// Keep a copy of its disk.
     Snapshot(PeerIndex),
+    /// Give a thief its snapshot, to use against the calls with these ids.
+    Steal(Briefing, Vec<CallId>),
     /// SIGSTOP.
     Pause(PeerIndex),
     /// SIGCONT.

@@ -78,6 +78,8 @@ pub enum Task {
     Join(Ticket),
     /// Wait on its channel, as `muster up` does.
     StandBy,
+    /// Open a call on its channel, as `muster join --open` does.
+    Open,
     /// Remember where these devices are.
     Meet(Vec<(DeviceId, SocketAddr)>),
     /// Hang up.
@@ -92,6 +94,8 @@ pub enum Task {
     Expel(DeviceId),
     /// Regroup.
     Regroup,
+    /// On a channel, take the offer of this successor, which a step has had somebody start.
+    Follow(CallId),
     /// Stop at the next of these moments, and at no other.
     Arm(Vec<Moment>),
 }

@@ -137,6 +137,10 @@ pub enum Deed {
     },
     /// Regroups the call.
     Regroup,
+    /// Opens a call on the channel, though it be barred.
+    Open,
+    /// A thief takes its snapshot, if it has lost its seat. Only in the simulator.
+    Steal,
     /// SIGKILL.
     Kill,
     /// SIGKILL, and what was not synced is lost or torn.

@@ -3,6 +3,7 @@
 pub(crate) mod cli;
 mod faults;
 mod findings;
+mod former;
 mod invent;
 mod setting;
 mod watchdog;

@@ -6,6 +6,7 @@
 mod disk;
 mod host;
 mod incident;
+mod thieves;
 mod timeline;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -17,6 +18,7 @@ use muster_node::{Action, Sabotage, Time, Transmit};
 use self::host::{Host, Input};
 pub use self::incident::Incident;
 use self::incident::Witness;
+use self::thieves::{Thieves, thief_at};
 pub use self::timeline::Detail;
 use self::timeline::Timeline;
 use crate::agenda::Agenda;
@@ -39,6 +41,7 @@ pub struct Sim {
     ether: Ether,
     hosts: Vec<Host>,
     agenda: Agenda<Event>,
+    thieves: Thieves,
     timeline: Timeline,
     /// Present in a test.
     witness: Option<Witness>,
@@ -66,6 +69,7 @@ pub struct Outcome {
 enum Event {
     Datagram { from: SocketAddr, to: SocketAddr, bytes: Vec<u8> },
     Wake(PeerIndex),
+    Thieves,
 }
 
 impl Sim {
@@ -78,6 +82,7 @@ impl Sim {
             ether: Ether::new(&scenario, dice::new(scenario.seed, "links", 0)),
             hosts: (0..scenario.peers).map(host).collect(),
             agenda: Agenda::default(),
+            thieves: Thieves::new(&scenario),
             timeline: Timeline::new(options.timeline, scenario.clone()),
             witness: None,
             director: Director::new(now, scenario, options.sabotage),
@@ -117,7 +122,9 @@ impl Sim {
                 self.give(peer, Input::Alarm);
             }
             Some(Event::Wake(_)) => {}
-            Some(Event::Datagram { from, to, bytes }) => {
+            Some(Event::Thieves) => self.let_thieves_act(),
+            Some(Event::Datagram { from, to, mut bytes }) => {
+                self.thieves.overhear(self.now, from, to, &mut bytes);
                 if let Some(peer) = peer_at(to).filter(|&peer| self.hosts[peer].address == to) {
                     self.give(peer, Input::Datagram(from, bytes));
                 }
@@ -145,6 +152,7 @@ impl Sim {
                     self.ether.set_running(peer, None);
                 }
                 Command::Snapshot(peer) => self.hosts[peer].snapshot(),
+                Command::Steal(briefing, calls) => self.steal(&briefing, &calls),
                 Command::Pause(peer) => self.hosts[peer].pause(),
                 Command::Resume(peer) => {
                     for input in self.hosts[peer].resume() {
@@ -197,6 +205,12 @@ impl Sim {
     fn send(&mut self, sender: PeerIndex, transmit: Transmit) {
         let receiver = peer_at(transmit.to).filter(|&receiver| receiver < self.hosts.len());
         let host = &self.hosts[sender];
+        if thief_at(transmit.to).is_some() {
+            let Transmit { to, bytes } = transmit;
+            return self
+                .agenda
+                .push(self.now + WIRE, Event::Datagram { from: host.address, to, bytes });
+        }
         let packet = Packet::new((sender, host.address), transmit, receiver, host.audience());
         if packet.may_reach(host.audience()) {
             self.timeline.datagram(self.now, &packet);
@@ -236,4 +250,5 @@ fn peer_at(address: SocketAddr) -> Option<PeerIndex> {
     let SocketAddr::V4(address) = address else { return None };
     let ip = Some(address.ip()).filter(|ip| !ip.is_multicast())?;
     Some(ip.to_bits().checked_sub(FIRST_ADDRESS)? as PeerIndex)
+        .filter(|_| address.ip().is_private())
 }

@@ -30,7 +30,9 @@ mod tuning;
 
 pub use archive::Pages;
 pub use audit::{ChainLink, Fate, Finding, Flaw, Passage};
-pub use membership::{Bars, ChannelBars, Estate, Membership, Opening, Post, Regrouping, Who};
+pub use membership::{
+    Bars, ChannelBars, Estate, Forger, Membership, Opening, Post, Regrouping, Who,
+};
 pub use muster_consensus::Legacy;
 pub use muster_consensus::{
     Absentee, Ballot, Certificate, Charter, Content, Kind, MAX_MEMBERS, Motion, PollId, Seat,

@@ -192,6 +192,11 @@ impl Peer {
         self.position(call).inspect(|at| self.calls[*at].membership.restore_archive(file));
     }
 
+    /// What a thief could do with the calls that have been restored. For the simulator.
+    pub fn into_forgers(self) -> Vec<crate::Forger> {
+        self.calls.into_iter().filter_map(|call| crate::Forger::new(call.membership)).collect()
+    }
+
     /// Starts a call. With `ask`, each newcomer needs a majority's yes.
     pub fn start_call(&mut self, now: Time, name: Name, ask: bool) -> CallId {
         let started = Membership::start(now, self.who.clone(), self.random.fork(), name, ask);

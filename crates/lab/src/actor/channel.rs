@@ -66,7 +66,7 @@ impl<S: Sink> Actor<S> {
         calls
     }
 
-    fn tune_in(&mut self, now: Time, peer: &mut Peer, at: usize, opening: Opening) {
+    pub(super) fn tune_in(&mut self, now: Time, peer: &mut Peer, at: usize, opening: Opening) {
         let role = &mut self.roles[at];
         role.hung_up = false;
         if let Ok(id) = peer.join_channel(now, &cards::channel(role.part.call), opening) {

@@ -85,11 +85,13 @@ fn leak(
     let moved = notes.rfind(|it| it.at <= lane.used.start && it.note == Note::Moved(lane.call))?.at;
     let had_quorum =
         world.time(moved - LATELY..moved, |it| it.peers[speaker].home == Some(from)) > 0;
-    (chain.get(from, 1).is_some() && !had_quorum && chain.barred[device] < moved)
+    // One who has yet to be heard in this life is a newcomer, and takes the call that it finds.
+    let spoke = witness.lanes.iter().any(|it| it.life == lane.life && it.call == from);
+    (spoke && !had_quorum && chain.barred[device] < moved)
         .then_some("who is barred, though it had no majority and nobody had pressed")
 }
 
-/// Since when that life of the peer has known of each bar: from a view that it saw, or that an
+/// Since when that life of the peer has known of each bar: from a view that lists it, or that an
 /// earlier life saved on the disk that it still has.
 fn known_bars(case: &Case, who: Who, life: usize) -> BTreeMap<DeviceId, Micros> {
     let witness = &case.cast[who];
@@ -101,6 +103,9 @@ fn known_bars(case: &Case, who: Who, life: usize) -> BTreeMap<DeviceId, Micros> 
         let saved = matches!(noted.note, Note::Saved(_)) && earlier.contains(&noted.life);
         let id = noted.note.committed().filter(|_| saved || noted.life == life);
         let view = id.and_then(|id| case.chain.get(noted.call, id.number).filter(|it| it.id == id));
+        // A stranger has only somebody's word for a view, and must not take lasting bars from it.
+        let view =
+            view.filter(|it| it.seats.contains_key(&who) || it.view.dropped(&witness.device));
         for device in view.iter().flat_map(|commit| commit.view.barred.iter()) {
             known.entry(*device).or_insert(noted.at);
         }

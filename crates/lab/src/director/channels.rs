@@ -44,6 +44,15 @@ impl Director {
         self.order(call, peer, Task::Meet(known));
     }
 
+    /// A `regroup` step has everybody in reach follow, also those who press no button.
+    pub(super) fn lead_channel(&mut self, call: CallIndex, peer: PeerIndex, successor: CallId) {
+        if self.uses_card(call, peer) && self.cast.member(call, peer).regrouping {
+            for other in self.cast.present(call, |member| member.belongs()) {
+                self.order(call, other, Task::Follow(successor));
+            }
+        }
+    }
+
     /// A channel may have several calls at once. Its name means the one that most people are in.
     pub(super) fn review_channel(&mut self, call: CallIndex) {
         if !self.scenario.calls[call].channel {

@@ -34,6 +34,8 @@ impl Director {
             Leave => self.leave(call(), peer),
             Expel { vote_no } => self.expel(call(), peer, vote_no),
             Regroup => self.regroup(call(), peer),
+            Open => self.open(call(), peer),
+            Steal => self.steal(call(), peer),
             Kill => self.kill(peer, false),
             PowerLoss => self.kill(peer, true),
             Snapshot => {

@@ -73,6 +73,7 @@ impl Director {
             News::Moved(successor) => {
                 self.learn_id(call, successor);
                 self.cast.calls[call].id = Some(successor);
+                self.lead_channel(call, peer, successor);
                 let member = self.cast.member(call, peer);
                 (member.view, member.regrouping) = (0, false);
             }

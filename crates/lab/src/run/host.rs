@@ -140,6 +140,7 @@ impl Host {
             }
             // Each peer reads the log when it next sends, so a change wakes nobody.
             Command::Network(change) => self.changes.write_all(&encode(&change))?,
+            Command::Steal(..) => anyhow::bail!("only `muster lab sim` can play a `steal` step"),
             Command::Stage(stage) => self.enter(stage),
         }
         Ok(())
@@ -297,7 +298,7 @@ impl Site {
 /// The one peer that a command concerns, or none if it concerns every host.
 pub fn addressee(command: &Command) -> Option<PeerIndex> {
     match command {
-        Command::Start(briefing, _) => Some(briefing.peer),
+        Command::Start(briefing, _) | Command::Steal(briefing, _) => Some(briefing.peer),
         Command::Order(peer, _)
         | Command::Kill(peer)
         | Command::PowerLoss(peer)

@@ -11,11 +11,13 @@ use super::{Call, CallIndex, Deed, DiskState, Moment, Peers, Radio, Step, Who, c
 type ReadDeed = fn(Table, usize) -> Result<Deed>;
 
 /// Each `do`, with the keys that only it takes.
-const DEEDS: [(&str, (&[&str], ReadDeed)); 17] = [
+const DEEDS: [(&str, (&[&str], ReadDeed)); 19] = [
     ("join", (&["via", "invite"], join)),
     ("leave", (&[], |_, _| Ok(Deed::Leave))),
     ("expel", (&["vote_no"], expel)),
     ("regroup", (&[], |_, _| Ok(Deed::Regroup))),
+    ("open", (&[], |_, _| Ok(Deed::Open))),
+    ("steal", (&[], |_, _| Ok(Deed::Steal))),
     ("kill", (&["when"], |_, _| Ok(Deed::Kill))),
     ("power_loss", (&["when"], |_, _| Ok(Deed::PowerLoss))),
     ("snapshot", (&[], |_, _| Ok(Deed::Snapshot))),
@@ -101,7 +103,8 @@ pub(super) fn step(
     let when = table.read("when", |field| field.choice(&MOMENTS))?;
     let needs_call = when.is_some()
         || who == Who::Leader
-        || matches!(deed, Deed::Join { .. } | Deed::Leave | Deed::Expel { .. } | Deed::Regroup);
+        || matches!(deed, Deed::Join { .. } | Deed::Leave | Deed::Expel { .. } | Deed::Regroup)
+        || matches!(deed, Deed::Open | Deed::Steal);
     let call = match table.get("call") {
         None if !needs_call => None,
         None if calls.len() == 1 => Some(0),

@@ -12,6 +12,7 @@ use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::seq::IndexedRandom;
 
 use super::faults::{ANYWHERE, BAD_DISKS, DUELS, Fault, STEADY, turnover};
+use super::former;
 use super::setting::{Setting, multicast_trouble, write_setting};
 use crate::dice::{self, Dice};
 use crate::scenario::Peers;
@@ -35,6 +36,8 @@ pub(super) struct Draft {
     /// The usual one-way delay, jitter and loss, as keys.
     pub usual_network: String,
     pub setting: Setting,
+    /// Whether the main call is a channel, and its people have cards.
+    pub channel: bool,
     /// The time of the latest step.
     end: u32,
     text: String,
@@ -48,6 +51,10 @@ pub fn invent(seed: u64) -> String {
     draft.write_calls();
     if draft.members >= 3 && dice::new(seed, "turnover", 0).random_bool(0.1) {
         turnover(&mut draft);
+    }
+    if draft.members >= 3 && dice::new(seed, "former", 0).random_bool(0.35) {
+        let episodes = if draft.channel { former::ON_A_CHANNEL } else { former::ANY_CALL };
+        draft.pick(episodes)(&mut draft);
     }
     for _ in 0..draft.range(3..16) {
         let fault = *faults.choose(&mut draft.dice).expect("some faults are chosen");
@@ -82,6 +89,7 @@ impl Draft {
                 "delay_ms = {delay}, jitter_ms = {jitter}, loss_percent = {loss}"
             ),
             setting: Setting::default(),
+            channel: dice::new(seed, "channel", 0).random_bool(0.35),
             end: 0,
             text: String::new(),
             dice,
@@ -107,6 +115,8 @@ impl Draft {
         let (has_side_call, last) = (self.chance(0.08), self.members - 1);
         write_setting(self, has_side_call);
         self.write(format_args!("\n[[call]]\nname = 'ops'\nmembers = '0-{last}'"));
+        let channel = self.channel;
+        self.write(format_args!("channel = {channel}"));
         if has_side_call {
             let members = self.some(4);
             self.write(format_args!("\n[[call]]\nname = 'side'\nmembers = '{members}'"));

@@ -25,7 +25,9 @@ pub(super) struct Setting {
 /// Writes `network`, `media` and `radio`.
 pub(super) fn write_setting(draft: &mut Draft, has_side_call: bool) {
     let on_radios = draft.chance(0.25);
-    let all_talk = !on_radios && draft.chance(if draft.members <= 4 { 0.6 } else { 0.1 });
+    // Only an open microphone can be led astray, and it takes five to expel behind a laggard's back.
+    let small = if draft.channel { 7 } else { 4 };
+    let all_talk = !on_radios && draft.chance(if draft.members <= small { 0.6 } else { 0.1 });
     let listen = on_radios && draft.peers > 7 || draft.chance(0.3);
     let talkers = draft.pick(&[0, 1, 1, 1, 1, 2, 2, 2, 3, 4]).max(usize::from(all_talk));
     let in_one_call = if all_talk || !listen { draft.peers } else { talkers.max(1) };

@@ -117,6 +117,13 @@ impl Host {
         self.snapshot = self.store.disk().copy();
     }
 
+    /// A peer that has started from a copy of the snapshot.
+    pub fn run_snapshot(&self, now: Time, config: muster_node::Config) -> Peer {
+        let mut peer = Peer::new(config);
+        let _ = Store::new(self.snapshot.clone()).restore(&mut peer, now);
+        peer
+    }
+
     pub fn pause(&mut self) {
         if let Some(process) = &mut self.process {
             process.backlog.get_or_insert_default();

@@ -51,6 +51,7 @@ impl Timeline {
             Command::Stage(stage) => {
                 self.lab(now, format_args!("{stage:?}"));
             }
+            Command::Steal(thief, _) => self.lab(now, format_args!("Steal({})", thief.peer)),
             Command::Snapshot(peer) => self.lab(now, format_args!("Snapshot({peer})")),
             Command::PowerLoss(peer) => self.lab(now, format_args!("PowerLoss({peer})")),
             Command::Order(peer, Order::Call(call, task)) => {
@@ -64,7 +65,7 @@ impl Timeline {
                         let (id, named) = (ticket.call(), named.collect::<Vec<_>>());
                         told(format_args!("join {id:.4} through {named:?}"));
                     }
-                    Task::Expel(_) | Task::Regroup | Task::StandBy => {
+                    Task::Expel(_) | Task::Regroup | Task::StandBy | Task::Open => {
                         told(format_args!("{task:?}"))
                     }
                     Task::Talk(_) if self.tells(Detail::Peers) => told(format_args!("{task:?}")),

@@ -4,6 +4,7 @@
 
 mod doors;
 mod drills;
+mod former;
 mod meetings;
 mod outcasts;
 mod scenarios;

@@ -1,0 +1,101 @@
+//! Thieves, who have a copy of a former member's disk and a tape of what it sent and was sent.
+//!
+//! Each has an address of its own, from which it reaches everybody: no split protects a laggard.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use muster_node::{CallId, Forger, Transmit};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::{Event, Sim};
+use crate::dice::{self, Dice};
+use crate::orders::Briefing;
+use crate::record::PeerIndex;
+use crate::scenario::{Deed, Scenario};
+
+const LAIR: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
+/// How often they act, and how long their datagrams take.
+const TICK: Duration = Duration::from_millis(10);
+const TAPE_LENGTH: usize = 256;
+const REPLAYS_PER_TICK: f64 = 0.3;
+
+pub(super) struct Thieves {
+    /// The port of each is one more than its position.
+    gang: Vec<(PeerIndex, Vec<Forger>)>,
+    /// A sample of each peer's datagrams, with their senders. Empty if no step will steal.
+    tapes: Vec<Vec<(SocketAddr, Transmit)>>,
+    dice: Dice,
+}
+
+impl Thieves {
+    pub fn new(scenario: &Scenario) -> Self {
+        let steals = scenario.steps.iter().any(|step| step.deed == Deed::Steal);
+        let tapes = (0..scenario.peers).filter(|_| steals).map(|_| Vec::new()).collect();
+        Self { gang: Vec::new(), tapes, dice: dice::new(scenario.seed, "thieves", 0) }
+    }
+
+    /// Sees a datagram as it arrives, and takes it if it is for a thief.
+    pub fn overhear(
+        &mut self,
+        now: muster_node::Time,
+        from: SocketAddr,
+        to: SocketAddr,
+        bytes: &mut [u8],
+    ) {
+        if let Some((_, forgers)) = thief_at(to).and_then(|at| self.gang.get_mut(at)) {
+            return forgers.iter_mut().for_each(|forger| forger.handle_datagram(now, from, bytes));
+        }
+        for end in [from, to].into_iter().filter_map(super::peer_at) {
+            let Some(tape) = self.tapes.get_mut(end) else { continue };
+            // The start is kept for long, since first contact is the most worth replaying.
+            if tape.len() == TAPE_LENGTH && self.dice.random_bool(0.05) {
+                tape.swap_remove(self.dice.random_range(0..TAPE_LENGTH));
+            }
+            if tape.len() < TAPE_LENGTH {
+                tape.push((from, Transmit { to, bytes: bytes.to_vec() }));
+            }
+        }
+    }
+}
+
+impl Sim {
+    /// Gives a thief the peer's snapshot, to use against these calls.
+    pub(super) fn steal(&mut self, briefing: &Briefing, calls: &[CallId]) {
+        let gang = &mut self.thieves.gang;
+        let copy =
+            self.hosts[briefing.peer].run_snapshot(self.now, briefing.config(lair(gang.len())));
+        let mut forgers = copy.into_forgers();
+        forgers.retain(|forger| calls.contains(&forger.call()));
+        gang.push((briefing.peer, forgers));
+        if gang.len() == 1 {
+            self.agenda.push(self.now, Event::Thieves);
+        }
+    }
+
+    pub(super) fn let_thieves_act(&mut self) {
+        let (Thieves { gang, tapes, dice }, later) = (&mut self.thieves, self.now + TICK);
+        for (at, (peer, forgers)) in gang.iter_mut().enumerate() {
+            let mut send = |from, Transmit { to, bytes }| {
+                self.agenda.push(later, Event::Datagram { from, to, bytes });
+            };
+            forgers.iter_mut().flat_map(|it| it.act(self.now)).for_each(|it| send(lair(at), it));
+            let replay = tapes.get(*peer).and_then(|tape| tape.choose(dice));
+            if let Some((sender, datagram)) = replay.filter(|_| dice.random_bool(REPLAYS_PER_TICK))
+            {
+                let (to, bytes) = (datagram.to, datagram.bytes.clone());
+                send(if dice.random() { *sender } else { lair(at) }, Transmit { to, bytes });
+            }
+        }
+        self.agenda.push(later, Event::Thieves);
+    }
+}
+
+pub(super) fn thief_at(address: SocketAddr) -> Option<usize> {
+    usize::from(address.port()).checked_sub(1).filter(|_| address.ip() == LAIR)
+}
+
+fn lair(thief: usize) -> SocketAddr {
+    (LAIR, thief as u16 + 1).into()
+}

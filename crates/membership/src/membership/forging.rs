@@ -1,0 +1,152 @@
+//! A thief with a former member's disk, for the simulator. No peer runs any of this.
+//!
+//! It has all that a restart would have, and tells every lie that this lets it sign.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use muster_consensus::{Claim, Request, Step, Tally, Voter, Warrant, key_package_digest};
+use muster_link::{CallId, Digest, Incarnation, LinkEvent, Role, Time, Transmit, ms, wire};
+use serde_bytes::ByteBuf;
+
+use super::Membership;
+use crate::history::{Chain, Leg};
+use crate::message::{Answer, Application, Message, Paxos, Proposed, Status, Verdict};
+use crate::{Ballot, Content, Seat, View, Vote};
+
+/// Tries to make those who are still in its last view believe in a next one of its own.
+pub struct Forger {
+    stolen: Membership,
+    view: Arc<View>,
+    lies: Vec<Message>,
+    /// The votes for its proposal, if the disk has let it sign one.
+    tally: Tally,
+    victims: BTreeSet<Incarnation>,
+    due: Time,
+}
+
+impl Forger {
+    /// Takes a call as it was restored. `None` if its view does not list the device.
+    pub fn new(mut stolen: Membership) -> Option<Self> {
+        let (view, (leader, incarnation)) = (stolen.view()?.clone(), stolen.me);
+        let step =
+            Arc::new(Step { changes: vec![], leader, ticket: None, keying: Digest([0; 32]) });
+
+        // In a view that seats only itself, under a new key, it can certify whatever it likes.
+        let mut voter = Voter::new(stolen.who.identity.clone(), &mut stolen.random);
+        let seat =
+            Seat { incarnation, key: voter.key().clone(), ..Seat::clone(view.seat(&leader)?) };
+        let (number, seats) = (view.number.next(), vec![Arc::new(seat)]);
+        let base =
+            Content { number, previous: view.hash(), seats, leader, ..Content::clone(&view) };
+        let base = Arc::new(View::check(base).ok()?);
+        voter.enter(&base);
+        let (proposal, vote) = propose(&mut voter, &base, &step)?;
+        let chosen = Tally::new(base.clone(), Ballot::zero(0), step.clone())?.add(vote);
+        let steps = vec![chosen?.certified().clone()];
+        let jump = Chain { after: number, base: Some(base), steps: steps.clone() };
+        let mut lies = vec![
+            Message::Paxos(view.number, proposal),
+            Message::Chain(Chain { after: view.number, base: None, steps }, vec![]),
+            Message::Legs(vec![Leg::Chain(jump.clone())], vec![]),
+            Message::Chain(jump, vec![]),
+        ];
+
+        // This works only if a restart gets the seat's key back, as it never must.
+        let (proposal, vote) = propose(&mut stolen.voter, &view, &step).unzip();
+        lies.extend(proposal.map(|proposal| Message::Paxos(view.number, proposal)));
+        let tally = Tally::new(view.clone(), Ballot::zero(view.index(&leader)?), step)?;
+        let (victims, due) = Default::default();
+        let mut forger = Self { stolen, view, lies, tally, victims, due };
+        vote.into_iter().for_each(|vote| forger.count(vote));
+        Some(forger)
+    }
+
+    /// The call.
+    pub fn call(&self) -> CallId {
+        self.stolen.call
+    }
+
+    /// Takes a UDP payload.
+    pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) {
+        self.stolen.links.handle_datagram(now, from, datagram);
+    }
+
+    /// Does what is due, and gives what to send. Call it every few milliseconds.
+    pub fn act(&mut self, now: Time) -> Vec<Transmit> {
+        self.stolen.links.handle_timeout(now);
+        while let Some(event) = self.stolen.links.poll_event() {
+            self.handle_link(now, event);
+        }
+        if now >= self.due {
+            self.due = now + ms(100);
+            self.knock(now);
+            for lie in self.lies.iter().map(wire::encode) {
+                self.victims.iter().for_each(|victim| self.stolen.links.send(now, victim, &lie));
+            }
+        }
+        std::iter::from_fn(|| self.stolen.links.poll_transmit(now)).collect()
+    }
+
+    fn handle_link(&mut self, now: Time, event: LinkEvent) {
+        match event {
+            LinkEvent::Answer { from, binding, payload } => {
+                let Some(answer) = Answer::open(binding, &payload) else { return };
+                if answer.call == self.stolen.call && answer.view <= self.view.number {
+                    self.stolen.links.open(now, answer.incarnation, Role::Guest, Some(from));
+                    self.victims.insert(answer.incarnation);
+                } else if self.victims.remove(&answer.incarnation) {
+                    self.stolen.links.close(&answer.incarnation);
+                }
+            }
+            LinkEvent::Knock(knock) => {
+                let plain = self.stolen.plain_answer(Verdict::Proceed);
+                let answer = Answer { view: self.view.number.next(), quorate: true, ..plain };
+                self.stolen.send_answer(now, knock, &answer);
+            }
+            LinkEvent::Message(_, message) => {
+                if let Some(Message::Paxos(_, Paxos::Vote(_, vote))) = wire::decode(&message) {
+                    self.count(vote);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn count(&mut self, vote: Vote) {
+        let steps = self.tally.add(vote).map(|chosen| vec![chosen.certified().clone()]);
+        let chain = steps.map(|steps| Chain { after: self.view.number, base: None, steps });
+        self.lies.extend(chain.map(|chain| Message::Chain(chain, vec![])));
+    }
+
+    /// Asks everybody for a link and no seat, as one who knows of a newer view.
+    fn knock(&mut self, now: Time) {
+        let Membership { links, who, voter, notes, me: (device, incarnation), call, .. } =
+            &mut self.stolen;
+        let basis = self.view.number.next();
+        let claim = Claim {
+            device: *device,
+            incarnation: *incarnation,
+            key: voter.key().clone(),
+            name: who.name.clone(),
+            kind: who.kind,
+            basis,
+            key_package: key_package_digest(&[]),
+            rekey: false,
+        };
+        let request = Arc::new(Request::new(*call, claim, &who.identity, None));
+        let knock =
+            wire::encode(&Some(Application { request, key_package: Arc::new(ByteBuf::new()) }));
+        links.set_status(&wire::encode(&Status::new(basis, [])));
+        notes.addresses.values().for_each(|to| links.knock(now, *call, *to, &knock));
+    }
+}
+
+/// Proposes `step` in round 0 as the leader of `view`, and votes for it.
+fn propose(voter: &mut Voter, view: &Arc<View>, step: &Arc<Step>) -> Option<(Paxos, Vote)> {
+    let proposal =
+        voter.propose(Ballot::zero(view.index(&step.leader)?), Warrant::Leader, step.clone())?;
+    let vote = voter.vote(&proposal.check(view)?)?;
+    Some((Paxos::Propose(Arc::new(Proposed { proposal, keying: None, addresses: vec![] })), vote))
+}
