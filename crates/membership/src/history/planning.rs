@@ -15,6 +15,8 @@ use crate::{View, ViewNumber};
 
 /// The most certificates that are gathered for one jump.
 const PROOF_STEPS: usize = 16;
+/// An answer ends once it has this many. Audio waits while they are checked, a millisecond or two each.
+const BATCH_STEPS: usize = 48;
 
 /// One part of the way.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,10 +44,13 @@ impl History {
     pub fn plan(&self, known: &View, needed: Option<ViewNumber>, until: ViewNumber) -> Vec<Leg> {
         let (mut legs, mut known, mut bytes) = (Vec::new(), known, 0);
         let Some(end) = self.position(until) else { return legs };
-        while known.number < until && bytes < BATCH_BYTES {
+        let mut checks = 0;
+        while known.number < until && bytes < BATCH_BYTES && checks < BATCH_STEPS {
             let Some(leg) = self.leg(known, self.last_base(needed, end), end) else { break };
             let Some(reached) = self.at(leg.last()) else { break };
             (known, bytes) = (reached, bytes + wire::encode(&leg).len());
+            let (Leg::Chain(Chain { steps, .. }) | Leg::Jump(_, steps)) = &leg;
+            checks += steps.len();
             match (legs.last_mut(), leg) {
                 (Some(Leg::Chain(Chain { steps, .. }) | Leg::Jump(_, steps)), Leg::Chain(more)) => {
                     steps.extend(more.steps)

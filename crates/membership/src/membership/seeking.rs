@@ -302,7 +302,7 @@ impl Membership {
             view.seat(&answer.device).is_some() || view.dropped(&answer.device)
         });
         let issuer = self.seeker.ticket().is_some_and(|it| it.is_by(&answer.device));
-        let known = familiar || issuer || self.is_vouched_for(now, from, &answer);
+        let known = familiar || issuer || self.is_vouched_for(now, &answer);
         if answer.call != self.call {
             if known {
                 self.handle_relative(now, from, &answer);

@@ -15,7 +15,7 @@ use crate::{Trace, View, ViewNumber};
 /// Somebody is likely to have the commits of the last this many views.
 const RECENT_VIEWS: u32 = 6;
 /// How much of the archive is read for one answer. Audio waits meanwhile.
-const FAR_VIEWS: u32 = 256;
+const FAR_VIEWS: u32 = 128;
 
 impl Membership {
     pub(super) fn handle_fetch(&mut self, now: Time, view: &View, asker: Holder, fetch: Fetch) {

@@ -1,7 +1,5 @@
 //! Showing, and being shown, that a device has held a ticket.
 
-use std::net::SocketAddr;
-
 use muster_consensus::Voucher;
 use muster_link::{DeviceId, Identity, Time};
 
@@ -38,7 +36,7 @@ impl Membership {
 
     /// Whether a stranger has held one of our tickets. It could then have a seat here for the
     /// asking, so it is listened to. That is no reason to believe a view.
-    pub(super) fn is_vouched_for(&self, now: Time, _: SocketAddr, answer: &Answer) -> bool {
+    pub(super) fn is_vouched_for(&self, now: Time, answer: &Answer) -> bool {
         let admits = |view: &View, voucher: &Voucher| {
             !view.charter.ask
                 && !view.barred.contains(&answer.device)

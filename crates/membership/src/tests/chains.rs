@@ -4,7 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use muster_link::wire;
+use muster_consensus::{MAX_BARRED, MAX_TICKETS};
+use muster_link::{DeviceId, Digest, wire};
 
 use super::room::{Room, identity};
 use crate::changes::Changes;
@@ -190,4 +191,38 @@ fn a_returner_is_sent_what_has_changed_and_not_the_list() {
     room.restart(23, &disk);
     room.settle(&Vec::from_iter(0..24));
     assert_eq!(jumps.get(), 1);
+}
+
+/// A newcomer believes its issuer, whose views need only be well formed.
+#[test]
+fn no_first_view_aborts_a_newcomer() {
+    let last = ViewNumber(u32::MAX / 2 - 1);
+    let cases = [last, ViewNumber(100)].map(|number| (0..16).map(move |shape| (number, shape)));
+    for (number, shape) in cases.into_iter().flatten() {
+        let [alone, leads, crowded, regroups] = [1, 2, 4, 8].map(|bit| shape & bit > 0);
+        let mut room = Room::of(2);
+        room.meddler = Some(Box::new(|to, letter| Vec::from_iter((to != 2).then_some(letter))));
+        room.join(2, 0);
+        room.advance(100);
+        let (real, issuer) = (room.newest(), room.incarnation(0));
+        let mut content = Content { number, ..Content::clone(&real) };
+        content.seats.drain(..if alone { 2 } else { 0 });
+        content.leader = identity(if alone || leads { 2 } else { 0 }).device();
+        if crowded {
+            let device = |at: usize| DeviceId(Digest::of("stranger", &at).0);
+            content.barred = Arc::new((0..MAX_BARRED).map(device).collect());
+            content.tickets = (0..MAX_TICKETS).map(device).collect();
+        }
+        let base = Some(Arc::new(View::check(content).unwrap()));
+        room.tell(issuer, 2, &Message::Chain(Chain { after: number, base, steps: Vec::new() }, Vec::new()));
+        assert_eq!(room.at(2).view().map(|view| view.number), Some(number));
+        room.peers.retain(|peer, _| *peer == 2);
+        room.advance(2_000);
+        let now = room.now;
+        match regroups {
+            true => _ = room.at(2).regroup(now, &[]),
+            false => _ = room.at(2).cancel_tickets(),
+        }
+        room.advance(500);
+    }
 }
