@@ -35,7 +35,11 @@ fn long_apart(stayers: usize) -> (Incident, Vec<usize>) {
 fn merges(stayers: usize) {
     let (mut call, _) = long_apart(stayers);
     let took = call.heal().within(30_000, |call| call.is_call_of("0-8"));
-    println!("merged in {took:?}, at view {}, gap {} ms", call.view_number(7), call.longest_gap("7,8"));
+    println!(
+        "merged in {took:?}, at view {}, gap {} ms",
+        call.view_number(7),
+        call.longest_gap("7,8")
+    );
     assert!(took.as_secs() < 3 && call.longest_gap("7,8") <= UNNOTICED);
     assert!(took_path(&mut call, "jump"));
 }

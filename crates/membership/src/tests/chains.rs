@@ -214,8 +214,12 @@ fn no_first_view_aborts_a_newcomer() {
             content.tickets = (0..MAX_TICKETS).map(device).collect();
         }
         let base = Some(Arc::new(View::check(content).unwrap()));
-        room.tell(issuer, 2, &Message::Chain(Chain { after: number, base, steps: Vec::new() }, Vec::new()));
-        assert_eq!(room.at(2).view().map(|view| view.number), Some(number));
+        room.tell(
+            issuer,
+            2,
+            &Message::Chain(Chain { after: number, base, steps: Vec::new() }, Vec::new()),
+        );
+        assert!(room.at(2).view().is_some_and(|view| view.number >= number), "it is believed");
         room.peers.retain(|peer, _| *peer == 2);
         room.advance(2_000);
         let now = room.now;

@@ -83,14 +83,15 @@ impl Membership {
         right: (crate::Ballot, Warrant),
         (epoch, keying): (Epoch, Keying),
         step: impl FnOnce(Digest) -> Step,
-    ) -> Arc<View> {
+    ) -> Option<Arc<View>> {
         let step = Arc::new(step(keying_digest(&keying)));
-        let next = Arc::new(step.apply(view).expect("a draft takes only changes that fit"));
+        // A draft takes only changes that fit, but a first view may be the last that can be numbered.
+        let next = Arc::new(step.apply(view)?);
         if let Some(secret) = self.key.stage(now, &next, epoch, Arc::new(keying)) {
             self.emit_key(KeyEvent::Staged, next.clone(), secret);
         }
         self.propose(now, view, right, step, next.clone());
-        next
+        Some(next)
     }
 
     /// Whether we have `waited` long enough to found a new MLS group, which leaves out all who have

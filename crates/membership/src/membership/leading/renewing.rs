@@ -107,7 +107,7 @@ impl Membership {
         let step = |keying| Step { changes: Vec::new(), leader: view.leader, ticket: None, keying };
         self.trace(Trace::Rare("leaf renewed"));
         let next = self.propose_keyed(now, view, right, key, step);
-        self.renewal.proposed = Some((next.number, next.hash()));
+        self.renewal.proposed = next.map(|next| (next.number, next.hash()));
         true
     }
 }
