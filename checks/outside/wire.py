@@ -6,9 +6,9 @@ from network import Datagram
 from scene import Scene
 
 MDNS = "224.0.0.251"
-MEDIA = b"\x10"
+MEDIA = b"\x20"
 FRAME_BYTES = 80
-SEALED = (MEDIA, b"\x11", b"\x14")
+SEALED = (MEDIA, b"\x21", b"\x24")
 
 
 def check_wire(scene: Scene, datagrams: list[Datagram]) -> None:
