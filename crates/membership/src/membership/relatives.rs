@@ -9,13 +9,13 @@ use std::net::SocketAddr;
 
 use muster_consensus::Voucher;
 use muster_keys::Holder;
-use muster_link::{CallId, DeviceId, Time, ms};
+use muster_link::{DeviceId, Time, ms};
 
 use super::Membership;
 use super::leaving::Intent;
 use crate::campaign::Campaign;
 use crate::message::{Answer, Message, Verdict};
-use crate::tuning::REPEAT_EVERY;
+use crate::tuning::{GUEST_LIFE, REPEAT_EVERY};
 use crate::{Output, Refusal, Ticket, View, ViewNumber};
 
 /// Whether a call bars all whom a relative bars.
@@ -37,8 +37,8 @@ pub(super) struct Scout {
     /// Where a relative's knock, or else a datagram that we could not open, came from. That can be
     /// forged, so it earns one knock.
     pub lead: Option<SocketAddr>,
-    /// The members who have said to follow them, and where to.
-    movers: BTreeMap<DeviceId, CallId>,
+    /// The members who have said to follow them, and when.
+    movers: BTreeMap<DeviceId, Time>,
 }
 
 impl Membership {
@@ -48,6 +48,8 @@ impl Membership {
     /// all whom they knew have moved or left.
     pub(super) fn scout(&mut self, now: Time, view: &View) {
         let root = view.charter.ancestors.last().map(|(root, _)| *root);
+        // A call that still has its quorum after this long has not merged after all.
+        self.scout.movers.retain(|_, at| now - *at < GUEST_LIFE || !self.presence.is_quorate());
         // A channel has a lookout for this.
         if now < self.scout.due
             || self.post.is_some()
@@ -121,6 +123,9 @@ impl Membership {
             if wins && answer.quorate && self.intent.is_in() {
                 self.outputs.push_back(Output::Merge(ticket));
             }
+        } else if can_seat_us && self.scout.movers.contains_key(&answer.device) && self.has_merged() {
+            // Their word came while we were on another way, or they have moved again since.
+            self.outputs.push_back(Output::Merge(ticket));
         } else if can_seat_us {
             self.handle_offer(now, ticket);
         }
@@ -182,8 +187,7 @@ impl Membership {
         ours.any(|it| relative.tickets.contains(&it)) && !self.revoked_listeners().is_empty()
     }
 
-    /// A member has gone on to a relative, and says to follow. That counts only if the movers and
-    /// those still with us are a majority: one member's word may be an expelled member's.
+    /// A member has gone on to a relative, and says to follow.
     pub(super) fn handle_merge(
         &mut self,
         now: Time,
@@ -203,15 +207,20 @@ impl Membership {
         if let Some(voucher) = voucher.filter(|it| it.is_for(&self.me.0)) {
             self.notes.vouchers.add(voucher);
         }
-        self.scout.movers.retain(|device, _| view.seat(device).is_some());
-        self.scout.movers.insert(mover.0, ticket.call());
-        let moved = |device| self.scout.movers.get(device) == Some(&ticket.call());
-        let with_us = self.presence.seats().iter().filter(|it| it.in_touch || moved(&it.device));
-        if with_us.count() >= view.majority() {
+        self.scout.movers.insert(mover.0, now);
+        if self.has_merged() {
             self.outputs.push_back(Output::Merge(ticket));
         } else {
             self.handle_offer(now, ticket);
         }
+    }
+
+    /// Whether the movers and those still with us are a majority. The word of fewer may be that of
+    /// the expelled.
+    fn has_merged(&self) -> bool {
+        let seats = self.presence.seats();
+        let with_us = seats.iter().filter(|it| it.in_touch || self.scout.movers.contains_key(&it.device));
+        2 * with_us.count() > seats.len()
     }
 }
 
