@@ -96,6 +96,12 @@ pub enum Report {
         by: Disowned,
         call: String,
     },
+    /// The microphone is closed while these have seats: the channel has barred them. With none,
+    /// it works again.
+    Withheld {
+        barred: Vec<String>,
+        call: String,
+    },
     /// A saved call was damaged, and has been set aside.
     RecordLost {
         call: String,

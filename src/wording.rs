@@ -61,6 +61,13 @@ impl Narrator {
             }
             Report::Enrolment(news) => return Some(news.to_string()),
             Report::Overheard { by, call } => (call, by.warning()),
+            Report::Withheld { barred, call } if barred.is_empty() => {
+                (call, "Your microphone works again.".into())
+            }
+            Report::Withheld { barred, call } => {
+                let each = barred.iter().map(|name| crate::org::Vetting::withheld_from(name));
+                (call, each.collect::<Vec<_>>().join(" "))
+            }
             Report::Missed { count } => return Some(format!("({count} lines were left out.)")),
             Report::Ring(news)
                 if self.has_last_word && self.calls.is_empty() && news.is_failure() =>

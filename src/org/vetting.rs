@@ -1,10 +1,10 @@
 //! Who in a call is who they say, as this device's organisation has it.
 
-use muster_node::{CallId, Peer};
+use muster_node::{CallId, CallStatus, DeviceId, Peer};
 use serde::{Deserialize, Serialize};
 
 use super::news::{Disowned, Holder};
-use crate::names::tag;
+use crate::names::{label, tag};
 
 /// Unlike a view, it is this peer's own: each checks against its own card.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -14,6 +14,8 @@ pub struct Vetting {
     pub verified: Vec<Holder>,
     /// Revoked devices that can still hear.
     pub revoked: Vec<Disowned>,
+    /// Members who were expelled from an earlier call of the channel. The microphone is closed.
+    pub barred: Vec<String>,
 }
 
 impl Vetting {
@@ -22,7 +24,13 @@ impl Vetting {
             enrolled: peer.card().is_some(),
             verified: peer.verified(call).iter().map(|credential| Holder::of(credential)).collect(),
             revoked: peer.revoked_listeners(call).iter().map(Disowned::of).collect(),
+            barred: Vec::new(),
         }
+    }
+
+    pub fn barred(peer: &Peer, status: &CallStatus) -> Vec<String> {
+        let name = |it: &DeviceId| status.view.as_ref().map_or(tag("", it), |view| label(view, it));
+        peer.barred_listeners(status.call).iter().map(name).collect()
     }
 
     /// One word on a member, to show where no name can reach. With a card, everybody gets one.
@@ -39,14 +47,25 @@ impl Vetting {
         self.holder(device).map_or(label.to_owned(), |it| format!("{label} ({})", it.callsign))
     }
 
-    /// What to tell people about each revoked device that can still hear.
+    /// What to tell people about each member that should not be one.
     pub fn warnings(&self, members: usize, cut_off: bool) -> impl Iterator<Item = String> {
         let why = match (cut_off, members) {
             (true, _) => "This side is cut off, so it cannot remove it.",
             (_, 2) => "A call of two cannot remove it: hang up.",
             _ => "It stays until a majority votes it out.",
         };
-        self.revoked.iter().map(move |one| format!("{} {why}", one.warning()))
+        let barred = self.barred.iter().map(|name| Self::withheld_from(name));
+        self.revoked
+            .iter()
+            .map(Disowned::warning)
+            .chain(barred)
+            .map(move |it| format!("{it} {why}"))
+    }
+
+    pub fn withheld_from(name: &str) -> String {
+        format!(
+            "Your microphone is closed: {name} was expelled from this channel, and is in the call."
+        )
     }
 
     fn holder(&self, device: &str) -> Option<&Holder> {

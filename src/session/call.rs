@@ -35,6 +35,8 @@ pub struct Call {
     pub milestones: Milestones,
     /// The revoked devices that the person has been told can hear.
     pub overheard_by: Vec<DeviceId>,
+    /// The barred members for whom the person has been told that the microphone is closed.
+    pub withheld_from: Vec<String>,
     /// Whether people come in by ticket, so that each new one is printed unasked.
     pub invites: bool,
     /// Whether a ticket is to be printed as soon as there is one.
@@ -74,6 +76,7 @@ impl Call {
             hearing: Hearing::default(),
             milestones: Milestones::default(),
             overheard_by: Vec::new(),
+            withheld_from: Vec::new(),
             invites: false,
             owes_ticket: false,
             ticket_round: 0,
@@ -163,7 +166,10 @@ impl Call {
         CallState {
             view: view.map_or_else(unseated, names::members),
             phase: status.phase.into(),
-            vetting: Vetting::new(cx.peer, status.call),
+            vetting: Vetting {
+                barred: Vetting::barred(cx.peer, status),
+                ..Vetting::new(cx.peer, status.call)
+            },
             in_touch: view.map(|view| names(view, &mut status.in_touch.iter())).unwrap_or_default(),
             dropped: view.map(dropped).unwrap_or_default(),
             speakers: self.hearing.speakers(),

@@ -89,6 +89,11 @@ impl Session {
                 .tell(id, Report::Overheard { by: Disowned::of(notice), call: id.to_string() });
         }
         call.overheard_by = revoked.map(|notice| notice.device).collect();
+        let barred = crate::org::Vetting::barred(cx.peer, status);
+        if call.is_shown() && call.withheld_from != barred {
+            call.withheld_from.clone_from(&barred);
+            self.audience.tell(id, Report::Withheld { barred, call: id.to_string() });
+        }
         if let Some(refusal) = call.lost_patience(cx.now, status) {
             self.hang_up(cx, id);
             self.end(id, Parting::Refused, Some(refusal));

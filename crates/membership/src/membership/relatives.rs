@@ -123,7 +123,8 @@ impl Membership {
             if wins && answer.quorate && self.intent.is_in() {
                 self.outputs.push_back(Output::Merge(ticket));
             }
-        } else if can_seat_us && self.scout.movers.contains_key(&answer.device) && self.has_merged() {
+        } else if can_seat_us && self.scout.movers.contains_key(&answer.device) && self.has_merged()
+        {
             // Their word came while we were on another way, or they have moved again since.
             self.outputs.push_back(Output::Merge(ticket));
         } else if can_seat_us {
@@ -219,7 +220,8 @@ impl Membership {
     /// the expelled.
     fn has_merged(&self) -> bool {
         let seats = self.presence.seats();
-        let with_us = seats.iter().filter(|it| it.in_touch || self.scout.movers.contains_key(&it.device));
+        let with_us =
+            seats.iter().filter(|it| it.in_touch || self.scout.movers.contains_key(&it.device));
         2 * with_us.count() > seats.len()
     }
 }
