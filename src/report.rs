@@ -62,6 +62,11 @@ pub enum Report {
         successor: String,
         call: String,
     },
+    Forked {
+        view: u32,
+        signers: Vec<String>,
+        call: String,
+    },
     Writable {
         writable: bool,
         call: String,

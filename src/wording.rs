@@ -108,6 +108,15 @@ impl Narrator {
             }
             Report::Unverified { call } => (call, UNVERIFIED.into()),
             Report::Moved { call, .. } => (call, "Carrying on in a new, regrouped call.".into()),
+            Report::Forked { view, signers, call } => {
+                let (both, what) = (signers.join(", "), "Your microphone is closed.");
+                (
+                    call,
+                    format!(
+                        "Two different lists were signed as view {view}. {what} Signed both: {both}."
+                    ),
+                )
+            }
             Report::Writable { writable: true, call } => (call, "The disk works again.".into()),
             Report::Writable { writable: false, call } => (call, UNWRITABLE.into()),
             Report::Ended { why: Some(_), call, .. }

@@ -73,8 +73,15 @@ impl Session {
             Event::Twin => Report::Twin { call },
             Event::TurnedAway(name) => Report::TurnedAway { name: name.to_string(), call },
             Event::Writable(writable) => Report::Writable { writable, call },
+            Event::Forked { view, signers } => {
+                let signers = signers.iter().map(|it| names::tag(&it.name, it.device)).collect();
+                Report::Forked { view: view.0, signers, call }
+            }
         };
         if entry.stage != Stage::Spare {
+            if matches!(report, Report::Forked { .. }) {
+                self.mute(id);
+            }
             self.sound.iter().for_each(|sound| sound.handle_report(&report));
             self.audience.tell(id, report);
         }

@@ -276,7 +276,11 @@ impl<S: Sink> Actor<S> {
                     self.tell(at, News::Ended(*ending));
                 }
             }
-            Event::Committed(_) | Event::TurnedAway(_) | Event::Twin | Event::Writable(_) => {}
+            Event::Committed(_)
+            | Event::TurnedAway(_)
+            | Event::Twin
+            | Event::Writable(_)
+            | Event::Forked { .. } => {}
         }
     }
 

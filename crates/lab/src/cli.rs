@@ -28,7 +28,8 @@ pub enum LabCommand {
         #[command(flatten)]
         places: Places,
         /// Switch off this defence in every peer, to see the checks notice
-        #[arg(long, value_name = "DEFENCE", value_parser = sim::sabotage_named)]
+        #[cfg_attr(feature = "sabotage", arg(long, value_name = "DEFENCE", value_parser = sim::sabotage_named))]
+        #[cfg_attr(not(feature = "sabotage"), arg(skip))]
         sabotage: Option<Sabotage>,
     },
     /// Play a scenario in one process, on a simulated clock

@@ -51,7 +51,8 @@ pub struct Sim {
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Options {
     /// Switch off this defence in every peer, to see the checks notice
-    #[arg(long, value_name = "DEFENCE", value_parser = sabotage_named)]
+    #[cfg_attr(feature = "sabotage", arg(long, value_name = "DEFENCE", value_parser = sabotage_named))]
+    #[cfg_attr(not(feature = "sabotage"), arg(skip))]
     pub sabotage: Option<Sabotage>,
     /// Print what happens, as it happens
     #[arg(long, value_name = "DETAIL", num_args = 0..=1, default_missing_value = "views")]
@@ -237,6 +238,7 @@ impl Outcome {
     }
 }
 
+#[cfg(feature = "sabotage")]
 pub(crate) fn sabotage_named(name: &str) -> Result<Sabotage, serde::de::value::Error> {
     serde::Deserialize::deserialize(serde::de::value::StrDeserializer::new(name))
 }

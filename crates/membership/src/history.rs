@@ -112,6 +112,12 @@ impl History {
         Some(self.entries.iter().rfind(belongs)?.view.number.next().min(self.view().number))
     }
 
+    /// The steps that we have after view `after`, up to view `until`.
+    pub fn between(&self, after: ViewNumber, until: ViewNumber) -> Option<Chain> {
+        let (start, end) = (self.position(after.max(self.first()))?, self.position(until)?);
+        (start < end).then(|| self.chain(start, end, false))
+    }
+
     /// All of it, for the disk.
     pub fn whole(&self) -> Chain {
         self.chain(0, self.entries.len() - 1, true)

@@ -4,6 +4,7 @@
 //! which looks at the state as it is now and does whatever is due. So there is no lost wake-up to
 //! recover from: a message that goes missing leaves something due.
 
+mod alarm;
 mod believing;
 mod borrowing;
 mod catching_up;
@@ -128,6 +129,8 @@ pub struct Membership {
     phase: Option<Phase>,
     refusal: Option<Refusal>,
     ended: bool,
+    /// The person has been told of a fork.
+    forked: bool,
     /// Messages to ourselves, and early ones whose time has come.
     inbox: VecDeque<(Incarnation, Message)>,
     outputs: VecDeque<Output>,
@@ -231,6 +234,7 @@ impl Membership {
             phase: None,
             refusal: None,
             ended: false,
+            forked: false,
             inbox: VecDeque::new(),
             outputs: VecDeque::new(),
             stirred: true,
@@ -373,6 +377,7 @@ impl Membership {
             }
             (Message::Legs(legs, addresses), _) => self.handle_legs(now, sender, legs, addresses),
             (Message::Fetch(fetch), Some(view)) => self.handle_fetch(now, &view, sender, fetch),
+            (Message::Rival(chain), _) => self.handle_rival(now, sender, &chain),
             (Message::Escort(escort), _) => self.handle_escort(now, sender, escort),
             (Message::Close(close), Some(view)) => self.handle_close(now, &view, sender, close),
             (Message::Papers(papers), _) => self.handle_papers(now, sender, papers),

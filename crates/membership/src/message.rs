@@ -34,6 +34,8 @@ pub(crate) enum Message {
     /// A question to the people, and the sender's answer if it has one.
     Poll(Question, Option<(bool, Signature)>),
     Fetch(Fetch),
+    /// The receiver has named a view that is not the sender's. This is how the sender came to its own.
+    Rival(Chain),
     /// The sender is too busy to answer a fetch, or lacks the chain. The member here may do better.
     TryAt(SocketAddr),
     /// A view that seats the receiver is proposed. This member will send it the views up to that.
@@ -68,6 +70,8 @@ pub(crate) enum Message {
 pub(crate) struct Fetch {
     /// 0 asks a ticket's issuer for its newest view.
     pub have: ViewNumber,
+    /// How the hash of that view begins, if the sender has installed it.
+    pub mark: Option<[u8; 8]>,
     /// The sender would believe that view, but has yet to be sent it.
     pub whole: bool,
     pub keyed: ViewNumber,

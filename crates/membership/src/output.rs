@@ -89,6 +89,14 @@ pub enum Event {
     Writable(bool),
     /// Whether this person's speech is held back, since the network cannot carry every talker.
     Held(bool),
+    /// Two different lists have certificates for one view number, so somebody runs altered code or
+    /// has copied a seat key. It is told once. The call goes on, but its microphone should close.
+    Forked {
+        /// The number.
+        view: ViewNumber,
+        /// The members whose seat keys signed both.
+        signers: Vec<Arc<crate::Seat>>,
+    },
     /// The call is over for this peer, and its state is gone.
     Ended(Ending),
 }
@@ -290,16 +298,21 @@ pub enum Trace {
     Rare(&'static str),
 }
 
-/// A defence that the lab switches off, to show that its checks notice.
+/// A defence that the lab switches off, to show that its checks notice. Without the
+/// `sabotage` feature, which only tests turn on, there is none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sabotage {
     /// A proposer certifies on its own vote alone, and others believe it.
+    #[cfg(feature = "sabotage")]
     SkipVote,
     /// Every view reuses the previous view's media key.
+    #[cfg(feature = "sabotage")]
     KeepOldKey,
     /// A sender reuses frame counters.
+    #[cfg(feature = "sabotage")]
     ReuseCounter,
     /// A write counts as saved as soon as it is issued.
+    #[cfg(feature = "sabotage")]
     ReportSaveEarly,
 }
 
@@ -312,6 +325,7 @@ pub struct Probe {
     pub sabotage: Option<Sabotage>,
 }
 
+#[cfg(feature = "sabotage")]
 impl Probe {
     /// Whether `defence` is switched off.
     pub fn breaks(&self, defence: Sabotage) -> bool {

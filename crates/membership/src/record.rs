@@ -143,6 +143,7 @@ impl Record {
     }
 
     /// What the write under way holds back, for the lab's sabotage.
+    #[cfg(feature = "sabotage")]
     pub fn release_early(&mut self) -> VecDeque<Held> {
         self.writing.as_mut().map(|(_, held)| std::mem::take(held)).unwrap_or_default()
     }

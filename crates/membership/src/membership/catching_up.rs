@@ -10,6 +10,7 @@ use muster_keys::Holder;
 use muster_link::{DeviceId, Incarnation, Time, wire};
 
 use super::Membership;
+use super::alarm::mark;
 use crate::ViewNumber;
 use crate::limits::MAX_EARLY;
 use crate::message::{Fetch, Flag, Message};
@@ -213,9 +214,15 @@ impl Membership {
         // Proof from our own view costs only what has changed, so it is tried first.
         let stuck = self.view().is_none() || self.catch_up.unproven_since.is_some();
         match self.anchor().filter(|_| stuck) {
-            Some(it) if it.is_from(source) => Fetch { have: ViewNumber(0), whole: true, keyed },
-            Some(it) if it.named() > have => Fetch { have: it.named(), whole: true, keyed },
-            _ => Fetch { have, whole: false, keyed },
+            Some(it) if it.is_from(source) => {
+                Fetch { have: ViewNumber(0), mark: None, whole: true, keyed }
+            }
+            Some(it) if it.named() > have => {
+                Fetch { have: it.named(), mark: None, whole: true, keyed }
+            }
+            _ => {
+                Fetch { have, mark: self.view().map(|view| mark(view.hash())), whole: false, keyed }
+            }
         }
     }
 

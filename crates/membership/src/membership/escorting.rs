@@ -132,7 +132,7 @@ impl Membership {
             if let Some(escort) = escort.filter(|escort| now < escort.until) {
                 let entrant = (seat.device, seat.incarnation);
                 let keyed = if is_crowded(view) { ViewNumber::default() } else { view.number };
-                let fetch = Fetch { have: escort.view, whole: false, keyed };
+                let fetch = Fetch { have: escort.view, mark: None, whole: false, keyed };
                 self.handle_fetch(now, view, entrant, fetch);
             }
         }

@@ -14,7 +14,7 @@ use crate::group_key::Progress;
 use crate::message::Proposed;
 use crate::presence::Reach;
 use crate::tuning::BUSY_TICK;
-use crate::{KeyEvent, Output, Sabotage, Trace, View};
+use crate::{KeyEvent, Output, Trace, View};
 
 impl Membership {
     pub(super) fn shelve_keying(&mut self, now: Time, number: ViewNumber, proposed: &Proposed) {
@@ -119,11 +119,13 @@ impl Membership {
         &mut self,
         event: fn(Arc<View>, EpochSecret) -> KeyEvent,
         view: Arc<View>,
-        mut secret: EpochSecret,
+        secret: EpochSecret,
     ) {
-        if self.who.probe.breaks(Sabotage::KeepOldKey) {
-            secret.0.fill(0);
-        }
+        #[cfg(feature = "sabotage")]
+        let secret = match self.who.probe.breaks(crate::Sabotage::KeepOldKey) {
+            true => EpochSecret(Default::default()),
+            false => secret,
+        };
         self.trace(Trace::Secret(view.clone(), secret.clone()));
         self.outputs.push_back(Output::Key(event(view, secret)));
     }

@@ -2,7 +2,7 @@
 
 use super::Membership;
 use crate::record::{Held, Item, Restored};
-use crate::{Event, Output, Sabotage, Trace};
+use crate::{Event, Output, Trace};
 use muster_link::{Time, ms};
 use std::collections::VecDeque;
 
@@ -23,13 +23,15 @@ impl Membership {
         let (Some(record), Some(history)) = (&mut self.record, &self.history) else { return };
         let write =
             record.poll_write(now, || Restored::items(history, self.voter.acceptor(), &self.notes));
+        #[cfg(feature = "sabotage")]
         let released =
-            self.who.probe.breaks(Sabotage::ReportSaveEarly).then(|| record.release_early());
+            self.who.probe.breaks(crate::Sabotage::ReportSaveEarly).then(|| record.release_early());
         // A write that hangs is news too.
         if let Some(at) = record.next_write().or(record.is_writing().then(|| now + ms(100))) {
             self.wake_by(at);
         }
         self.outputs.extend(write.map(Output::Write));
+        #[cfg(feature = "sabotage")]
         if let Some(released) = released.filter(|released| !released.is_empty()) {
             self.release(now, released);
         }

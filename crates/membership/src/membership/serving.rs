@@ -19,8 +19,9 @@ const FAR_VIEWS: u32 = 128;
 
 impl Membership {
     pub(super) fn handle_fetch(&mut self, now: Time, view: &View, asker: Holder, fetch: Fetch) {
+        let Fetch { have, mark, whole, keyed } = fetch;
+        mark.into_iter().for_each(|theirs| self.compare_views(now, asker, have, theirs));
         let Some(history) = &self.history else { return };
-        let Fetch { have, whole, keyed } = fetch;
         let admitted = !view.barred.contains(&asker.0)
             && self.presence.contact(&asker.1).is_some_and(|it| now < it.admitted_until);
         let until = if admitted { Some(view.number) } else { history.departure(&asker.0) };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use muster_consensus::{Act, Canvass, Change, Notice, Step, Tally, Voter, Warrant};
 use muster_link::{Digest, wire};
 
-use super::room::{Room, address, identity};
+use super::room::{Peer, Room, address, identity};
 use crate::history::Chain;
 use crate::message::{Message, Paxos, Proposed};
 use crate::{Ballot, Content, Ticket, View, ViewNumber};
@@ -256,4 +256,61 @@ fn whoever_moves_between_relatives_believes_no_holder_of_a_cancelled_ticket() {
     room.at(2).inherit(&relative);
     room.advance(5_000);
     assert_eq!(room.at(2).view(), None);
+}
+
+/// A call of three goes on without peer 2, and then peer 0 hangs up. Gives peer 2's view, peer 0's
+/// seat key in it, and peer 1. Only peer 2 is left in the room, which knows no later view.
+fn leave_a_laggard(room: &mut Room) -> (Arc<View>, Voter, Peer) {
+    let (view, laggard) = (room.newest(), room.peers.remove(&2).unwrap());
+    let seat_key = room.at(0).stolen_voter(&view);
+    room.settle(&[0, 1]);
+    let now = room.now;
+    room.at(0).leave(now);
+    room.settle(&[1]);
+    let stayer = room.peers.remove(&1).unwrap();
+    room.peers = [(2, laggard)].into();
+    room.views.retain(|number, _| *number <= view.number);
+    (view, seat_key, stayer)
+}
+
+/// Has `thief` propose to peer 2 in seat 0, and certify that if peer 2 votes.
+fn lie_to_the_laggard(room: &mut Room, view: &Arc<View>, thief: &Voter) {
+    let (incarnation, knock) = room.application(0, view.number);
+    room.knock(0, 2, &knock);
+    room.advance(20);
+    let (step, ballot) = (Arc::new(no_change(0)), Ballot::zero(0));
+    let proposal = thief.forge_proposal(view, (ballot, Warrant::Leader), step.clone());
+    let warranted = proposal.check(view);
+    room.tell(incarnation, 2, &sent(view, Proposed { proposal, keying: None, addresses: vec![] }));
+    let Some(warranted) = warranted else { return };
+    let mut tally = Tally::new(view.clone(), ballot, step).unwrap();
+    tally.add(room.at(2).stolen_voter(view).vote(&warranted).unwrap());
+    let chosen = tally.add(thief.forge_votes(view, &warranted)[0]).unwrap();
+    let certified = Paxos::Certified(chosen.view().hash(), chosen.certified().certificate.clone());
+    room.tell(incarnation, 2, &Message::Paxos(view.number, certified));
+}
+
+#[test]
+fn the_key_on_a_leavers_disk_gets_no_vote_from_a_laggard() {
+    let mut room = Room::of(3);
+    let (view, ..) = leave_a_laggard(&mut room);
+    let votes = room.peers[&2].votes.len();
+    lie_to_the_laggard(&mut room, &view, &Voter::new(identity(0), &mut super::dice(9)));
+    assert_eq!((room.peers[&2].votes.len(), room.newest()), (votes, view));
+}
+
+#[test]
+fn a_fork_by_a_copied_seat_key_is_told_once_on_each_side_with_who_signed_twice() {
+    let mut room = Room::of(3);
+    let (view, seat_key, stayer) = leave_a_laggard(&mut room);
+    lie_to_the_laggard(&mut room, &view, &seat_key);
+    assert_eq!(room.newest().number, view.number.next());
+
+    let real = stayer.membership.view().unwrap().clone();
+    room.views.insert(real.number, real);
+    room.peers.insert(1, stayer);
+    room.advance(10_000);
+    for peer in [1, 2] {
+        assert_eq!(room.peers[&peer].forks, [(view.number.next(), vec![identity(0).device()])]);
+    }
 }

@@ -48,6 +48,8 @@ pub struct Peer {
     pub votes: Vec<Digest>,
     /// Each key that it has given to media, staged or not.
     pub secrets: Vec<Vec<u8>>,
+    /// Each fork that it has told of, with those who signed twice.
+    pub forks: Vec<(ViewNumber, Vec<muster_link::DeviceId>)>,
     /// Its newest certified key.
     key: Option<(ViewNumber, Vec<u8>)>,
 }
@@ -208,8 +210,8 @@ impl Room {
     }
 
     fn add(&mut self, peer: usize, membership: Membership) {
-        let (disk, archive, votes, secrets, key) = Default::default();
-        self.peers.insert(peer, Peer { membership, disk, archive, votes, secrets, key });
+        let (disk, archive, votes, secrets, forks, key) = Default::default();
+        self.peers.insert(peer, Peer { membership, disk, archive, votes, secrets, forks, key });
         self.pump(peer);
     }
 
@@ -278,6 +280,9 @@ impl Room {
                     "peer {index} has a second view {}",
                     view.number
                 );
+            }
+            Output::Event(Event::Forked { view, signers }) => {
+                peer.forks.push((view, signers.iter().map(|seat| seat.device).collect()))
             }
             Output::Event(Event::Ended(_)) => _ = self.peers.remove(&index),
             _ => {}

@@ -1,0 +1,147 @@
+//! Certificates, warrants and views, at the sizes that the model check cannot reach.
+
+use std::sync::Arc;
+
+use muster_consensus::*;
+use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Random, wire};
+
+fn voter(seat: u8, life: u8) -> Voter {
+    let mut random = Random::from_seed(Digest::of("life", &(seat, life)).0);
+    Voter::new(Identity::from_seed(&[seat; 32]), &mut random)
+}
+
+fn content(members: u8) -> Content {
+    let name = || "test".parse().unwrap();
+    let seat = |seat| Seat {
+        device: Identity::from_seed(&[seat; 32]).device(),
+        incarnation: Incarnation([seat; 32]),
+        key: voter(seat, 0).key().clone(),
+        name: name(),
+        kind: Kind::Person,
+        since: ViewNumber(1),
+    };
+    let (call, ancestors) = (CallId([0; 16]), Vec::new());
+    let charter = Charter { call, name: name(), ask: false, rung: false, channel: None, ancestors };
+    let first = Content::first(charter, (0..members).map(seat).map(Arc::new).collect());
+    Content { tickets: vec![DeviceId([0; 32])], ..first }
+}
+
+fn call(members: u8) -> (Arc<View>, Vec<Voter>) {
+    let view = Arc::new(View::check(content(members)).unwrap());
+    let mut voters: Vec<_> = (0..members).map(|seat| voter(seat, 0)).collect();
+    voters.iter_mut().for_each(|voter| voter.enter(&view));
+    (view, voters)
+}
+
+fn step(view: &View, changes: Vec<Change>) -> Arc<Step> {
+    Arc::new(Step { changes, leader: view.leader, ticket: None, keying: Digest([0; 32]) })
+}
+
+#[test]
+fn a_takeover_that_drops_a_member_of_sixty_takes_a_few_hundred_bytes() {
+    let (view, mut voters) = call(60);
+    let query =
+        Query { nonce: u64::MAX, basis: view.number, suspects: vec![view.seats[59].device] };
+    let ballot = Ballot { round: 1, ..Ballot::zero(1) };
+    let (mut hearing, mut canvass) =
+        (Hearing::new(query.clone()), Canvass::new(view.clone(), ballot));
+    for (voter, seat) in voters[..31].iter_mut().zip(&view.seats) {
+        assert!(hearing.finding(&view).is_none() && canvass.conclude(&[]).is_none());
+        hearing.add(&view, &seat.device, voter.testify(&query, 1).unwrap());
+        canvass.add(voter.promise(ballot).unwrap(), None);
+    }
+    let step = step(&view, vec![Change::Drop(hearing.finding(&view).unwrap())]);
+    let warrant = Warrant::Promises(canvass.conclude(&[]).unwrap().0);
+    let proposal = voters[1].propose(ballot, warrant, step.clone()).unwrap();
+    let (warranted, tally) =
+        (proposal.check(&view).unwrap(), Tally::new(view.clone(), ballot, step));
+    let mut tally = tally.unwrap();
+    let chosen = voters.iter_mut().find_map(|it| tally.add(it.vote(&warranted).unwrap())).unwrap();
+
+    assert_eq!(chosen.certified().check(&view).unwrap().view().seats.len(), 59);
+    let certificate = &chosen.certified().certificate;
+    let sizes = (wire::encode(&proposal).len(), wire::encode(certificate).len());
+    assert!(certificate.votes() == 31 && sizes.0 < 400 && sizes.1 < 120, "{sizes:?}");
+}
+
+#[test]
+fn forged_votes_neither_count_nor_keep_the_real_ones_out() {
+    for members in [5, 11] {
+        let (view, mut voters) = call(members);
+        let (step, zero) = (step(&view, Vec::new()), Ballot::zero(0));
+        let proposal = voters[0].propose(zero, Warrant::Leader, step.clone()).unwrap();
+        let warranted = proposal.check(&view).unwrap();
+        let mut tally = Tally::new(view.clone(), zero, step).unwrap();
+        for forged in (0..members).flat_map(|seat| voter(seat, 1).forge_votes(&view, &warranted)) {
+            assert!(tally.add(forged).is_none());
+        }
+        let last =
+            voters.iter_mut().position(|it| tally.add(it.vote(&warranted).unwrap()).is_some());
+        assert_eq!(last, Some(view.majority() - 1));
+    }
+}
+
+#[test]
+fn no_changed_bit_leaves_a_certificate_good() {
+    for members in [3, 9] {
+        let (view, mut voters) = call(members);
+        let (step, zero) = (step(&view, Vec::new()), Ballot::zero(0));
+        let proposal = voters[0].propose(zero, Warrant::Leader, step.clone()).unwrap();
+        let warranted = proposal.check(&view).unwrap();
+        let mut tally = Tally::new(view.clone(), zero, step).unwrap();
+        let chosen = voters.iter_mut().find_map(|it| tally.add(it.vote(&warranted)?)).unwrap();
+        let bytes = wire::encode(&chosen.certified().certificate);
+        for bit in 0..8 * bytes.len() {
+            let mut bytes = bytes.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            let changed: Option<Certificate> = wire::decode(&bytes);
+            assert!(changed.is_none_or(|it| !it.certifies(&view, chosen.view())), "bit {bit}");
+        }
+    }
+}
+
+#[test]
+fn votes_in_a_made_up_view_endorse_nothing_for_the_devices_that_it_lists() {
+    let (own, _) = call(3);
+    let mut forged = content(3);
+    let mut thieves: Vec<_> = (0..3).map(|seat| voter(seat, 1)).collect();
+    for (seat, thief) in forged.seats.iter_mut().zip(&thieves) {
+        Arc::make_mut(seat).key = thief.key().clone();
+    }
+    let forged = Arc::new(View::check(forged).unwrap());
+    thieves.iter_mut().for_each(|thief| thief.enter(&forged));
+    let (step, zero) = (step(&forged, Vec::new()), Ballot::zero(0));
+    let proposal = thieves[0].propose(zero, Warrant::Leader, step.clone()).unwrap();
+    let warranted = proposal.check(&forged).unwrap();
+    let mut tally = Tally::new(forged.clone(), zero, step).unwrap();
+    let chosen = thieves.iter_mut().find_map(|it| tally.add(it.vote(&warranted)?)).unwrap();
+    let endorsers = |known| chosen.certified().certificate.endorsers(&forged, known);
+    assert_eq!((endorsers(&forged), endorsers(&own)), (0b11, 0));
+}
+
+#[test]
+fn a_voter_never_signs_again_in_a_view_that_it_has_left() {
+    let (view, mut voters) = call(2);
+    let (step, zero) = (step(&view, Vec::new()), Ballot::zero(0));
+    assert!(voters[0].propose(zero, Warrant::Leader, step.clone()).is_some());
+    voters[0].enter(&Arc::new(step.apply(&view).unwrap()));
+    voters[0].enter(&view);
+    assert!(!voters[0].may_use(zero) && voters[0].hand_over(1).is_none());
+}
+
+#[test]
+fn a_view_that_breaks_a_rule_is_neither_made_nor_read() {
+    let good = content(2);
+    let (seat, stranger) = (good.seats[0].clone(), DeviceId([9; 32]));
+    for (content, flaw) in [
+        (Content { tickets: Vec::new(), ..good.clone() }, Unsound::NoTicket),
+        (Content { tickets: vec![stranger; MAX_TICKETS + 1], ..good.clone() }, Unsound::TooLong),
+        (Content { number: ViewNumber(0), ..good.clone() }, Unsound::Number),
+        (Content { leader: stranger, ..good.clone() }, Unsound::Leaderless),
+        (Content { barred: vec![seat.device].into(), ..good.clone() }, Unsound::Twice),
+        (Content { seats: vec![seat.clone(), seat], ..good.clone() }, Unsound::Twice),
+    ] {
+        assert_eq!(wire::decode::<View>(&wire::encode(&content)), None);
+        assert_eq!(View::check(content), Err(flaw));
+    }
+}
