@@ -63,6 +63,8 @@ of that device can have voted on the view's successor. The new seat is sure with
 
 ## The model check
 
+This is the model of `09203b5`. [Its successor](seat-keys.md#the-model-check) drives the real code.
+
 `crates/model` searches every order of promises, votes, catching up and restarts, and asks the
 shipped `is_quorum`. Each device is given the worst disk that it may come back with: intact, empty,
 or any record that it ever saved. Ballots are bounded and restarts are not: an incarnation is never

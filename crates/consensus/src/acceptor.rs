@@ -16,19 +16,26 @@ pub struct Acceptor {
     accepted: Option<Accepted>,
 }
 
+/// A vote that was cast.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Accepted {
+    /// Its ballot.
     pub ballot: Ballot,
+    /// The hash of the view voted for.
     pub view: Digest,
+    /// What makes that view.
     pub step: Arc<Step>,
+    /// The vote itself, to be shown again.
     pub vote: Vote,
 }
 
 impl Acceptor {
+    /// The highest ballot that it has answered.
     pub fn promised(&self) -> Option<Ballot> {
         self.promised
     }
 
+    /// Its last vote.
     pub fn accepted(&self) -> Option<&Accepted> {
         self.accepted.as_ref()
     }

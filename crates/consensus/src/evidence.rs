@@ -13,23 +13,31 @@ use crate::{Charter, SeatIndex, SeatKey, View, ViewNumber};
 /// A device asks for a seat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
+    /// What the device has signed.
     pub claim: Claim,
     signature: Signature,
+    /// Its proof of a ticket.
     pub voucher: Option<Voucher>,
     /// For a channel's call: the organisation's word that the device may enter.
     pub pass: Option<Pass>,
 }
 
+/// What a device says of the seat that it asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
+    /// Who signs.
     pub device: DeviceId,
+    /// Its present life.
     pub incarnation: Incarnation,
     /// What the incarnation will vote with.
     pub key: SeatKey,
+    /// What the device calls itself.
     pub name: Name,
+    /// What it says it is.
     pub kind: crate::Kind,
     /// A view that the device has heard of. Any later seat or leave of the device voids the claim.
     pub basis: ViewNumber,
+    /// The hash of its MLS key package.
     pub key_package: Digest,
     /// It wants a new seat even if this incarnation has one, because it lacks the key.
     pub rekey: bool,
@@ -49,6 +57,7 @@ pub enum Admission {
 /// Why a request can do nothing in some view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Objection {
+    /// It was expelled.
     Barred,
     /// It already has what it asks for.
     Seated,
@@ -56,10 +65,12 @@ pub enum Objection {
     Early,
     /// The device has had a seat, or left, since its basis.
     Stale,
+    /// It is a newcomer with no open ticket.
     NoTicket,
 }
 
 impl Request {
+    /// Signs `claim`.
     pub fn new(call: CallId, claim: Claim, identity: &Identity, voucher: Option<Voucher>) -> Self {
         let signature = identity.sign("muster request", &(call, &claim));
         Self { signature, voucher, pass: None, claim }
@@ -97,6 +108,7 @@ impl Request {
             || self.voucher.is_some_and(|voucher| view.tickets.contains(&voucher.ticket))
     }
 
+    /// Whether the claim, and any voucher or pass, are well signed.
     pub fn is_signed(&self, charter: &Charter) -> bool {
         let call = charter.call;
         let passes = self.pass.as_ref().zip(charter.channel.as_ref());
@@ -108,6 +120,7 @@ impl Request {
     }
 }
 
+/// How a claim names a key package.
 pub fn key_package_digest(key_package: &[u8]) -> Digest {
     Digest::of("muster key package", serde_bytes::Bytes::new(key_package))
 }
@@ -124,12 +137,15 @@ pub enum Act {
 /// An act, signed by the member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
+    /// Who signs.
     pub device: DeviceId,
+    /// What it does.
     pub act: Act,
     signature: Signature,
 }
 
 impl Notice {
+    /// Signs `act`.
     pub fn new(call: CallId, act: Act, identity: &Identity) -> Self {
         Self {
             device: identity.device(),
@@ -138,6 +154,7 @@ impl Notice {
         }
     }
 
+    /// Whether it would change `view`.
     pub fn applies(&self, view: &View) -> bool {
         view.seat(&self.device).is_some_and(|seat| match self.act {
             Act::Leave(since) => seat.since == since,
@@ -145,6 +162,7 @@ impl Notice {
         })
     }
 
+    /// Whether its device signed it, for `call`.
     pub fn is_signed(&self, call: CallId) -> bool {
         self.device.signed("muster notice", &(call, self.act), &self.signature)
     }
@@ -166,16 +184,22 @@ pub enum Motion {
 /// A question to the people. It names no view, so answers add up while views change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Question {
+    /// Its id.
     pub id: PollId,
+    /// What is asked.
     pub motion: Motion,
+    /// About whom.
     pub subject: DeviceId,
+    /// What the device calls itself.
     pub name: Name,
 }
 
 /// A question and a majority's yes, in order of seat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mandate {
+    /// The question.
     pub question: Question,
+    /// Each signed by the seat's device.
     pub yeses: Vec<(SeatIndex, Signature)>,
 }
 
@@ -196,10 +220,12 @@ impl Question {
         Self { id, motion, subject, name }
     }
 
+    /// Signs a person's yes or no.
     pub fn answer(&self, call: CallId, yes: bool, identity: &Identity) -> Signature {
         identity.sign("muster opinion", &(call, self, yes))
     }
 
+    /// Whether `member`, who is not the subject, gave this answer.
     pub fn is_answered(
         &self,
         call: CallId,

@@ -5,8 +5,6 @@
 //! Three types carry the argument. A [`View`] has passed [`View::check`]. A [`Voter`] alone holds a
 //! seat key, and signs only what the rules allow. A [`Chosen`] comes only from a quorum's votes.
 
-#![allow(missing_docs)]
-
 mod acceptor;
 mod ballot;
 mod canvass;

@@ -13,9 +13,12 @@ use crate::evidence::{Act, Admission, Mandate, Notice, Question, Request};
 use crate::limits::{MAX_DROPPED, MAX_LEFT};
 use crate::{Absentee, Content, Motion, Seat, Silence, View};
 
+/// What a ballot decides.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
+    /// The changes, in order.
     pub changes: Vec<Change>,
+    /// Who leads the next view.
     pub leader: DeviceId,
     /// The public half of a ticket to open.
     pub ticket: Option<DeviceId>,
@@ -28,8 +31,11 @@ pub struct Step {
 pub enum Change {
     /// The mandate is for a newcomer to a call that asks its people.
     Seat(Arc<Request>, Option<Mandate>),
+    /// A leave, or the end of the open tickets.
     Notice(Notice),
+    /// The silent lose their seats.
     Drop(Silence),
+    /// A device is barred.
     Expel(Mandate),
 }
 
@@ -74,6 +80,7 @@ impl Step {
         })
     }
 
+    /// The requests that it grants.
     pub fn requests(&self) -> impl Iterator<Item = &Request> {
         self.changes.iter().filter_map(|change| match change {
             Change::Seat(request, _) => Some(&**request),
@@ -81,6 +88,7 @@ impl Step {
         })
     }
 
+    /// Whom it bars.
     pub fn expelled(&self) -> impl Iterator<Item = DeviceId> {
         self.changes.iter().filter_map(|change| match change {
             Change::Expel(mandate) => Some(mandate.question.subject),
@@ -89,6 +97,7 @@ impl Step {
     }
 }
 
+/// How a step names its keying.
 pub fn keying_digest(keying: &Keying) -> Digest {
     Digest::of("muster keying", keying)
 }
@@ -105,6 +114,7 @@ impl Change {
         }
     }
 
+    /// Whether it closes every open ticket.
     pub fn cancels_tickets(&self) -> bool {
         matches!(self, Change::Expel(_) | Change::Notice(Notice { act: Act::CancelTickets(_), .. }))
     }
@@ -169,7 +179,8 @@ fn unseat(next: &mut Content, device: &DeviceId, dropped: bool) {
     }));
 }
 
-pub fn forget_oldest(absent: &mut Vec<Arc<Absentee>>, dropped: bool, keep: usize) {
+/// Keeps the newest `keep` of those who were `dropped`, or of those who left.
+pub(crate) fn forget_oldest(absent: &mut Vec<Arc<Absentee>>, dropped: bool, keep: usize) {
     let mut excess =
         absent.iter().filter(|gone| gone.dropped == dropped).count().saturating_sub(keep);
     absent.retain(|gone| {

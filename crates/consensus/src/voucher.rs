@@ -28,16 +28,19 @@ pub struct Vouchers(Vec<Voucher>);
 pub struct OpenTickets([[u8; 4]; MAX_TICKETS]);
 
 impl Voucher {
+    /// Signs for `holder`.
     pub fn new(ticket: &Identity, holder: &DeviceId) -> Self {
         Self { ticket: ticket.device(), signature: ticket.sign(PURPOSE, holder) }
     }
 
+    /// Whether the ticket signed for `holder`.
     pub fn is_for(&self, holder: &DeviceId) -> bool {
         self.ticket.signed(PURPOSE, holder, &self.signature)
     }
 }
 
 impl Vouchers {
+    /// Keeps a voucher, and forgets the oldest if there are too many.
     pub fn add(&mut self, voucher: Voucher) {
         if self.of(&voucher.ticket).is_none() {
             self.0.drain(..self.0.len().saturating_sub(MAX_VOUCHERS - 1));
@@ -45,6 +48,7 @@ impl Vouchers {
         }
     }
 
+    /// The one for `ticket`.
     pub fn of(&self, ticket: &DeviceId) -> Option<Voucher> {
         self.0.iter().find(|voucher| voucher.ticket == *ticket).copied()
     }
@@ -55,12 +59,14 @@ impl Vouchers {
         self.0.iter().rfind(fits).copied()
     }
 
+    /// All of them.
     pub fn all(&self) -> &[Voucher] {
         &self.0
     }
 }
 
 impl OpenTickets {
+    /// Those of `view`.
     pub fn of(view: &View) -> Self {
         let start = |at: usize| view.tickets.get(at).and_then(|key| key.0.first_chunk().copied());
         Self(std::array::from_fn(|at| start(at).or(start(0)).unwrap_or_default()))

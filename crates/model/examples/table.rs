@@ -1,7 +1,9 @@
 //! Checks every model within the given bounds, and fails if one forks.
 //!
+//! The arguments are members, rounds and restarts.
+//!
 //! ```sh
-//! cargo run --release -p muster-model --example table -- 3 3 1   # members, rounds, restarts
+//! cargo run --release -p muster-model --features sabotage --example table -- 3 2 1
 //! ```
 
 use std::process::ExitCode;

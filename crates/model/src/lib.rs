@@ -7,7 +7,7 @@
 //! Once a successor is chosen, anybody may be a former member. From then on every device's disk is
 //! in hostile hands, and so is the running program of whomever that successor expels.
 //!
-//! `journal/quorum-after-restarts.md` says what the model leaves out, and why that hides no fork.
+//! `journal/seat-keys.md` says what the model leaves out, and why that hides no fork.
 
 #![cfg(feature = "sabotage")]
 
