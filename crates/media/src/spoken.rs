@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use muster_link::cache::warm;
 use muster_link::{Incarnation, Time};
-use muster_membership::{SeatIndex, View};
+use muster_membership::{Sabotage, SeatIndex, View};
 
 use crate::frame::{Frame, KeyId};
 use crate::media::{Context, MediaEvent, Sealed};
@@ -81,12 +81,10 @@ impl Spoken {
         }
         let lane = cx.lanes.get_mut(key).filter(|_| !seats.is_empty())?;
         let (sealer, sequence) = (lane.sealer()?, self.frame.sequence);
-        let sframe = match () {
-            #[cfg(feature = "sabotage")]
-            () if cx.probe.breaks(muster_membership::Sabotage::ReuseCounter) => {
-                sealer.seal_unchecked(sequence & !1, &self.frame.payload)
-            }
-            () => sealer.seal(&self.frame)?,
+        let sframe = if cx.probe.breaks(Sabotage::ReuseCounter) {
+            sealer.seal_unchecked(sequence & !1, &self.frame.payload)
+        } else {
+            sealer.seal(&self.frame)?
         };
         if cx.probe.trace {
             if key.draw > 0 && lane.listeners.is_empty() {

@@ -309,7 +309,6 @@ pub enum Sabotage {
     #[cfg(feature = "sabotage")]
     KeepOldKey,
     /// A sender reuses frame counters.
-    #[cfg(feature = "sabotage")]
     ReuseCounter,
     /// A write counts as saved as soon as it is issued.
     #[cfg(feature = "sabotage")]
@@ -325,10 +324,9 @@ pub struct Probe {
     pub sabotage: Option<Sabotage>,
 }
 
-#[cfg(feature = "sabotage")]
 impl Probe {
     /// Whether `defence` is switched off.
     pub fn breaks(&self, defence: Sabotage) -> bool {
-        self.sabotage == Some(defence)
+        cfg!(feature = "sabotage") && self.sabotage == Some(defence)
     }
 }
