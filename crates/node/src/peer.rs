@@ -390,6 +390,7 @@ impl Peer {
     fn next_action(&mut self, now: Time) -> Option<Action> {
         while self.actions.is_empty() {
             self.calls.iter_mut().for_each(|call| call.pump(now, &mut self.actions));
+            self.gather_bars();
             if !self.gather_notices()
                 & !self.follow_succession(now)
                 & !self.pursue_rings(now)

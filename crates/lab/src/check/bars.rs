@@ -91,21 +91,26 @@ fn leak(
         .then_some("who is barred, though it had no majority and nobody had pressed")
 }
 
-/// Since when that life of the peer has known of each bar: from a view that lists it, or that an
+/// Since when that life of the peer has known of each bar: from a call that has seated it, or that an
 /// earlier life saved on the disk that it still has.
 fn known_bars(case: &Case, who: Who, life: usize) -> BTreeMap<DeviceId, Micros> {
     let witness = &case.cast[who];
     let restarts = &witness.part.restarts[..life.min(witness.part.restarts.len())];
     let same_disk = restarts.iter().rposition(|(_, disk)| *disk != DiskState::Intact);
     let earlier = same_disk.map_or(0, |at| at + 1)..life;
-    let mut known = BTreeMap::new();
+    let (mut known, mut records) = (BTreeMap::new(), BTreeSet::new());
     for noted in &witness.notes {
         let saved = matches!(noted.note, Note::Saved(_)) && earlier.contains(&noted.life);
         let id = noted.note.committed().filter(|_| saved || noted.life == life);
         let view = id.and_then(|id| case.chain.get(noted.call, id.number).filter(|it| it.id == id));
+        match noted.note {
+            Note::Saved(_) | Note::Restored(_) => _ = records.insert((noted.life, noted.call)),
+            Note::Forgot => _ = records.remove(&(noted.life, noted.call)),
+            _ => {}
+        }
         // A stranger has only somebody's word for a view, and must not take lasting bars from it.
-        let view =
-            view.filter(|it| it.seats.contains_key(&who) || it.view.dropped(&witness.device));
+        let seated = |view: &Commit| view.seats.get(&who).is_some_and(|it| it.life == noted.life);
+        let view = view.filter(|it| records.contains(&(noted.life, noted.call)) || seated(it));
         for device in view.iter().flat_map(|commit| commit.view.barred.iter()) {
             known.entry(*device).or_insert(noted.at);
         }

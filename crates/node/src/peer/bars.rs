@@ -44,6 +44,15 @@ impl Peer {
         }
     }
 
+    /// Notes the bars of the calls that the peer is only trying, or has retired from.
+    pub(super) fn gather_bars(&mut self) {
+        for at in 0..self.calls.len() {
+            if let Some(barred) = self.calls[at].unshown_bars.take() {
+                self.keep_bars(self.calls[at].id(), &barred, false);
+            }
+        }
+    }
+
     /// Whether so many have said no that a majority is out of the question. A lapse says nothing.
     fn is_spared(&self, call: CallId, poll: &Poll) -> bool {
         let view = self.position(call).and_then(|at| self.calls[at].membership.view());

@@ -35,6 +35,8 @@ pub(super) struct Call {
     pub unverified: bool,
     /// Notices from its members, for the peer to collect.
     pub learnt: Vec<crate::Notice>,
+    /// The bars of its newest view, if that came while its events were not shown.
+    pub unshown_bars: Option<Arc<Vec<DeviceId>>>,
     /// The views that were committed during a trial, for the record, should the trial succeed.
     untold: Vec<Passage>,
     audience: Audience,
@@ -61,6 +63,7 @@ impl Call {
             shut_out: Arc::default(),
             unverified: false,
             learnt: Vec::new(),
+            unshown_bars: None,
             untold: Vec::new(),
             audience: Audience::default(),
             writing: false,
@@ -214,8 +217,9 @@ impl Call {
             Output::Notice(notice) => self.learnt.push(notice),
             Output::Trace(trace) => actions.push_back(Action::Trace(self.id(), trace)),
             Output::Event(Event::Ended(ending)) => self.end(ending, actions),
-            Output::Event(Event::Committed(passage)) if matches!(self.part, Part::Trial(_)) => {
-                self.untold.push(passage)
+            Output::Event(Event::Committed(passage)) if !self.is_shown() => {
+                self.unshown_bars = Some(passage.view.barred.clone());
+                self.untold.extend(matches!(self.part, Part::Trial(_)).then_some(passage));
             }
             Output::Event(event) => {
                 actions.extend(self.is_shown().then(|| Action::Event(self.id(), event)))
