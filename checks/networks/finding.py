@@ -78,7 +78,7 @@ def instances(world: World, host: int) -> set[bytes]:
 
 
 def asking_call(scene: Scene) -> None:
-    """Where a ticket is not enough to get in, it is not enough to be believed either."""
+    """Where a ticket is not enough to get in, a stale one still leads to those who decide."""
     world = World(scene)
     ana, ben, cy = (world.host(f"host{n}", "lan", f"10.1.0.{n}/24") for n in range(1, 4))
     ticket = scene.found(ana, "--ask")
@@ -89,9 +89,13 @@ def asking_call(scene: Scene) -> None:
     scene.whole("joins", "a stale ticket finds the member that it names", [ana, ben])
     ana.hang_up()
     scene.whole("progress", "the issuer leaves", [ben])
-    scene.exits(
-        "no path", "a member that it does not name is not believed", cy.start("join", ticket), 12
-    )
+    cy.start("join", ticket)
+    asked = lambda: ben.last("poll").get("device") == cy.device
+    scene.soon("joins", "a member that it does not name is asked", asked)
+    time.sleep(1)
+    scene.claim("votes", "it is told nothing before the yes", not cy.last("view"))
+    scene.vote("yes", cy, [ben])
+    scene.whole("joins", "that member proves the call to it", [ben, cy])
 
 
 def relatives(scene: Scene) -> None:
@@ -180,7 +184,9 @@ def new_addresses(scene: Scene) -> None:
     if scene.whole("joins", "the call comes back on another network", members):
         back = next(entry.at for entry in last.events if entry.what == "view")
         scene.figure("back after the last has started, ms", round((back - last.started_at) * 1000))
-    scene.claim("joins", "it is the same call", last.last("view").get("call") == call)
+    onward = {"call": call, "successor": last.last("view").get("call")}
+    moves = [member.last("moved") for member in members]
+    scene.claim("joins", "all go on from the same call", all(m == onward for m in moves), moves)
 
 
 def mesh(scene: Scene) -> None:
