@@ -15,6 +15,7 @@ mod restarts;
 mod returning;
 mod splits;
 mod transcripts;
+mod twins;
 mod waits;
 
 use muster_lab::sim::Incident;

@@ -3,10 +3,13 @@
 //! A notice is an opinion, like a person's. It shuts this peer's door and casts its yes, and the
 //! removal is still a majority's. So no view is valid or not by who holds what.
 
+mod twin;
+
 use muster_keys::Holder;
 use muster_link::{DeviceId, Incarnation, Time};
 use muster_org::{Credential, Mark, Notice, Notices};
 
+use self::twin::Twin;
 use super::Membership;
 use crate::message::Message;
 use crate::papers::{Acquaintances, Papers};
@@ -16,13 +19,14 @@ use crate::{Ending, Motion, Output, Refusal, View};
 pub(super) struct Enrolment {
     notices: Notices,
     acquaintances: Acquaintances,
+    twin: Twin,
     due: Time,
 }
 
 impl Enrolment {
     pub fn new(me: Incarnation) -> Self {
-        let (notices, due) = Default::default();
-        Self { notices, acquaintances: Acquaintances::new(me), due }
+        let (notices, twin, due) = Default::default();
+        Self { notices, acquaintances: Acquaintances::new(me), twin, due }
     }
 }
 

@@ -74,6 +74,7 @@ impl Membership {
         if view.barred.contains(&self.me.0) {
             self.end(Ending::Expelled);
         }
+        self.watch_for_twin(now, &view);
     }
 
     /// Follows one or more installs: links to the new seats, and messages that were early.

@@ -144,7 +144,7 @@ impl Membership {
     }
 
     pub(super) fn seek(&mut self, now: Time) {
-        if self.is_stand_in() {
+        if self.is_stand_in() || self.ended {
             return;
         }
         let view = self.view().cloned();
@@ -349,7 +349,7 @@ impl Membership {
         from: SocketAddr,
         answer: &Answer,
     ) {
-        let number = self.number();
+        let (number, has_twin) = (self.number(), self.has_twin(now));
         if answer.quorate && answer.view > number {
             self.seeker.outrun =
                 self.seeker.outrun.filter(|it| it.0 == number).or(Some((number, now)));
@@ -377,6 +377,8 @@ impl Membership {
                 bout.sponsored_until = if looked_after { now + 2 * again } else { now };
                 self.refusal.take_if(|_| self.intent.is_in());
             }
+            // We must see for ourselves whether it is our twin that has the seat.
+            Verdict::Stale if has_twin => {}
             Verdict::Stale if self.seeker.application().is_some_and(outdated) => {
                 (self.seeker.basis, self.seeker.application) = (answer.view, None);
             }

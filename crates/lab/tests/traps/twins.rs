@@ -1,0 +1,63 @@
+//! One card on two tablets.
+
+use muster_lab::sim::Incident;
+use muster_node::{Ending, Event, Person, Refusal};
+
+use crate::UNNOTICED;
+
+const FIRST: usize = 3;
+const SECOND: usize = 4;
+
+/// A call of peers 0 to 2 and the first tablet, and the second tablet asks to join.
+fn with_twins(founder: usize, settings: &str) -> Incident {
+    let mut call = Incident::by_hand_with(5, settings);
+    let name = || "Dee".parse().unwrap();
+    let person = Person { name: name(), callsign: name(), channels: Vec::new() };
+    let card = call.authority().card(&person, 0);
+    let ticket = call.enrol(FIRST, &card).enrol(SECOND, &card).start(founder, false);
+    for peer in (0..=FIRST).filter(|peer| *peer != founder) {
+        call.join(&peer.to_string(), &ticket).advance(1_000);
+    }
+    call.listen().take_events();
+    let ticket = call.invite(1);
+    call.join(&SECOND.to_string(), &ticket);
+    call
+}
+
+#[test]
+fn the_later_tablet_stays_and_both_people_are_told() {
+    for founder in [0, FIRST] {
+        let mut call = with_twins(founder, "");
+        let before = call.view_number(1);
+        call.advance(20_000);
+        let (views, gap) = (call.view_number(1) - before, call.longest_gap("0-2"));
+        assert!(views <= 5 && gap <= UNNOTICED, "{views} views, and a gap of {gap} ms");
+        assert!(call.calls(FIRST).is_empty() && call.calls(SECOND).len() == 1);
+        assert!(call.hears(SECOND, 1));
+        let events = call.take_events();
+        let told = |who, test: fn(&Event) -> bool| {
+            events.iter().filter(|(peer, event)| *peer == who && test(event)).count()
+        };
+        let gave_way = |it: &Event| matches!(it, Event::Ended(Ending::Refused(Refusal::Twin)));
+        assert_eq!([told(FIRST, gave_way), told(SECOND, |it| matches!(it, Event::Twin))], [1, 1]);
+    }
+}
+
+#[test]
+fn just_one_stays_on_slow_and_lossy_links() {
+    for seed in 0..40 {
+        let network = "network = { delay_ms = 60, jitter_ms = 40, loss_percent = 5 }";
+        let mut call = with_twins([0, FIRST][seed % 2], &format!("seed = {seed}\n{network}"));
+        let settled = call.advance(10_000).view_number(1);
+        let stayed = Vec::from_iter([FIRST, SECOND].into_iter().filter(|it| call.hears(*it, 1)));
+        assert!(stayed.len() == 1 && call.advance(5_000).view_number(1) == settled, "seed {seed}");
+    }
+}
+
+#[test]
+fn nobody_gives_way_to_a_twin_that_has_gone() {
+    let mut call = with_twins(0, "network = { delay_ms = 25 }");
+    call.within(1_000, |call| call.view_number(1) == 5);
+    call.make(&SECOND.to_string(), "kill").advance(10_000);
+    assert!(call.calls(FIRST).len() == 1 && call.hears(FIRST, 1));
+}

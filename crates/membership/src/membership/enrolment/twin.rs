@@ -1,0 +1,46 @@
+//! One identity on two devices: a copied disk, or one card on two tablets.
+//!
+//! The call cannot tell a twin from a restart, and seats whichever asks. But a life that has ended
+//! cannot take a seat that we were given after it, so whoever loses one in that way knows. The first
+//! time, it takes the seat back, which tells the twin in turn. The second time, it gives way. So
+//! both people are told, nobody gives way to a twin that has gone, and the later comer stays.
+
+use std::time::Duration;
+
+use muster_link::Time;
+
+use crate::{Ending, Event, Membership, Refusal, View, ViewNumber};
+
+/// How long a twin is kept in mind. One that comes later is a new one.
+const MEMORY: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Twin {
+    /// The view that gave this life its latest seat, unless a twin has since taken that.
+    seated: Option<ViewNumber>,
+    met_at: Option<Time>,
+}
+
+impl Membership {
+    /// Looks at who sits for our device in a view that has just been installed.
+    pub(in crate::membership) fn watch_for_twin(&mut self, now: Time, view: &View) {
+        let Some(seat) = view.seat(&self.me.0) else { return };
+        if seat.incarnation == self.me.1 {
+            self.enrolment.twin.seated = Some(seat.since);
+        } else if self.enrolment.twin.seated.take_if(|ours| *ours < seat.since).is_some() {
+            // If a request of ours could yet put the twin out, both might give way.
+            let asked = self.seeker.outstanding.as_ref();
+            let may_return = asked.is_some_and(|(request, _)| request.claim.basis >= seat.since);
+            if !self.has_twin(now) {
+                self.emit(Event::Twin);
+            } else if !may_return {
+                self.end(Ending::Refused(Refusal::Twin));
+            }
+            self.enrolment.twin.met_at = Some(now);
+        }
+    }
+
+    pub(in crate::membership) fn has_twin(&self, now: Time) -> bool {
+        self.enrolment.twin.met_at.is_some_and(|at| now - at < MEMORY)
+    }
+}
