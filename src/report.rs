@@ -257,6 +257,8 @@ pub struct CallState {
     pub playing: Vec<String>,
     /// While this peer talks, how many listeners report that they play it.
     pub heard_by: Option<usize>,
+    /// The devices that are known to be unable to follow.
+    pub not_following: Vec<String>,
     /// The current view's first.
     pub safety_codes: Vec<SafetyCode>,
     pub polls: Vec<Question>,

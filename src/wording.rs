@@ -139,7 +139,7 @@ impl Narrator {
             Report::Ended { call, .. } => (call, "Hung up.".into()),
             Report::SettingLost { file } => {
                 return Some(format!(
-                    "The setting {file:?} was damaged. Check your name and channels with `muster status`."
+                    "The setting {file:?} was damaged. Check your name and channels. `muster status` lists them."
                 ));
             }
             Report::RecordLost { call } => {
@@ -281,6 +281,7 @@ fn state(call: &CallState) -> String {
             (*name == view.leader, "  leader"),
             (heard.contains(name), "  heard"),
             (!call.in_touch.contains(name), "  out of touch"),
+            (call.not_following.contains(device), "  cannot hear"),
         ];
         let notes: String = notes.iter().filter(|note| note.0).map(|note| note.1).collect();
         let mark = call.vetting.mark(device).map(|mark| format!("{mark:10}")).unwrap_or_default();

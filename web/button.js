@@ -44,8 +44,9 @@ export function wireButton(send) {
   // A screen reader or a switch can click but not hold, so such a click latches.
   talk.onclick = (event) => event.detail === 0 && (held ? release() : press());
   // A tapped button must not keep the focus, or Space would press it again instead of talking.
-  addEventListener("click", ({ detail }) => {
-    if (detail > 0 && !document.querySelector("dialog[open]")) talk.focus({ preventScroll: true });
+  addEventListener("click", ({ detail, target }) => {
+    const typing = target instanceof HTMLInputElement || document.querySelector("dialog[open]");
+    if (detail > 0 && !typing) talk.focus({ preventScroll: true });
   });
   addEventListener("keydown", (event) => {
     if (!isTalkKey(event)) return;

@@ -154,7 +154,7 @@ function drawStatus(own, calls) {
   if (!own) return;
   drawBanner(find(status, ".banner"), own.banner);
   const speakers = calls.flatMap((call) => {
-    const names = call.people.filter((person) => person.speaking).map(({ name }) => name);
+    const names = call.people.filter((person) => person.speaking).map(({ cited }) => cited);
     return names.map((name) => (call === own ? name : `${name} on ${call.name}`));
   });
   const line = find(status, "#speakers");

@@ -14,7 +14,9 @@ export function drawPeople(section, call, send) {
   search.hidden = call.people.length <= FEW && !search.value;
   search.oninput = () => drawPeople(section, call, send);
   // Space must go back to talking.
-  search.onkeydown = ({ key }) => key === "Enter" && find(document, "#talk").focus();
+  search.onkeydown = ({ key }) => {
+    if (key === "Enter") find(document, "#talk").focus();
+  };
   const words = plain(search.value).split(" ");
   const found = call.people.filter(({ name }) => words.every((word) => plain(name).includes(word)));
   write(
@@ -35,7 +37,7 @@ function plain(text) {
 }
 
 /** @param {HTMLButtonElement} button @param {Person} person @param {Call} call @param {Send} send */
-function drawPerson(button, { id, name, callsign, marks, me, speaking, away }, call, send) {
+function drawPerson(button, { id, name, cited, callsign, marks, me, speaking, away }, call, send) {
   write(find(button, ".name"), name);
   drawList(find(button, ".marks"), "mark", marks, String, (element, mark) => {
     element.dataset.mark = mark;
@@ -46,7 +48,7 @@ function drawPerson(button, { id, name, callsign, marks, me, speaking, away }, c
   button.disabled = me;
   button.onclick = () =>
     confirm({
-      question: callsign ? `Ring ${name}, or expel?` : `Expel ${name} from ${call.name}?`,
+      question: callsign ? `Ring ${name}, or expel?` : `Expel ${cited} from ${call.name}?`,
       detail: "The members vote on an expulsion. An expelled device can never come back.",
       grave: { verb: "Expel", act: () => send({ order: [call.id, { expel: id }] }) },
       other: callsign ? { verb: "Ring", act: () => send({ ring: callsign }) } : undefined,

@@ -61,6 +61,7 @@ export interface Call {
 export interface Person {
   id: string;
   name: string;
+  cited: string;
   callsign: string | null;
   marks: string[];
   me: boolean;

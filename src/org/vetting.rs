@@ -47,6 +47,14 @@ impl Vetting {
         self.holder(device).map_or(label.to_owned(), |it| format!("{label} ({})", it.callsign))
     }
 
+    /// The title for where no mark can stand beside it: a guest may have typed anybody's.
+    pub fn cite(&self, label: &str, device: &str) -> String {
+        match self.mark(device).filter(|_| self.holder(device).is_none()) {
+            Some(mark) => format!("{mark} {label}"),
+            None => self.title(label, device),
+        }
+    }
+
     /// What to tell people about each member that should not be one.
     pub fn warnings(&self, members: usize, cut_off: bool) -> impl Iterator<Item = String> {
         let why = match (cut_off, members) {

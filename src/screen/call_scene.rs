@@ -45,6 +45,8 @@ pub struct Person {
     /// What to give to `Order::Expel`.
     pub id: String,
     pub name: String,
+    /// The name for a sentence, where no marks show.
+    pub cited: String,
     /// What to ring, if this is somebody else of the organisation.
     pub callsign: Option<String>,
     pub marks: Vec<&'static str>,
@@ -184,6 +186,7 @@ fn people(call: &CallState, me: &str, speaking: Option<&[String]>, talking: bool
             (*kind == Kind::Gateway, "gateway"),
             (speaking, "speaking"),
             (away, "out of touch"),
+            (!away && call.not_following.contains(id), "cannot hear"),
         ];
         let marks = marks.iter().filter(|mark| mark.0).map(|mark| mark.1);
         let marks = call.vetting.mark(id).into_iter().chain(marks).collect();
@@ -192,6 +195,7 @@ fn people(call: &CallState, me: &str, speaking: Option<&[String]>, talking: bool
         Person {
             id: id.clone(),
             name: call.vetting.title(name, id),
+            cited: call.vetting.cite(name, id),
             callsign,
             marks,
             me,
@@ -202,6 +206,7 @@ fn people(call: &CallState, me: &str, speaking: Option<&[String]>, talking: bool
     let dropped = |tag: &String| Person {
         id: tag.clone(),
         name: tag.clone(),
+        cited: tag.clone(),
         callsign: None,
         marks: vec!["dropped"],
         me: false,
@@ -249,6 +254,7 @@ mod tests {
             speakers: Vec::new(),
             playing: Vec::new(),
             heard_by: None,
+            not_following: Vec::new(),
             safety_codes: Vec::new(),
             polls: Vec::new(),
             regroup_offer: None,

@@ -122,7 +122,7 @@ fn speaker(call: &CallScene) -> Option<&Person> {
 fn activity(call: &CallScene) -> String {
     match speaker(call) {
         _ if call.banner.mood != Mood::Good => call.banner.headline.clone(),
-        Some(person) => format!("{} is speaking", person.name),
+        Some(person) => format!("{} is speaking", person.cited),
         None => format!("{} on the air", call.people.iter().filter(|person| !person.away).count()),
     }
 }

@@ -144,7 +144,7 @@ impl Call {
     pub fn question(&self, cx: &Context, id: CallId, poll: &Poll, me: DeviceId) -> Question {
         let subject = match self.view.as_deref().filter(|view| view.seat(&poll.subject).is_some()) {
             Some(view) => Vetting::new(cx.peer, id)
-                .title(&label(view, &poll.subject), &poll.subject.to_string()),
+                .cite(&label(view, &poll.subject), &poll.subject.to_string()),
             None => names::tag(&poll.name, poll.subject),
         };
         Question::new(id, poll, me, subject)
@@ -175,6 +175,9 @@ impl Call {
             speakers: self.hearing.speakers(),
             playing: self.hearing.playing(cx.now),
             heard_by: status.heard_by,
+            not_following: Vec::from_iter(
+                cx.peer.not_following(cx.now, status.call).iter().map(DeviceId::to_string),
+            ),
             safety_codes: view.map(|_| self.milestones.codes()).unwrap_or_default(),
             polls: status
                 .polls

@@ -67,6 +67,8 @@ impl Session {
             .iter()
             .filter(|_| call.is_open())
             .for_each(|view| self.log.vet(cx.peer, id, view));
+        let synthetic = self.metronome.is_some();
+        cx.peer.set_listening(id, self.sound.as_ref().map_or(synthetic, |it| it.has_speaker()));
         call.rung |= cx.peer.is_rung(id);
         if call.owes_ticket
             && call.is_shown()

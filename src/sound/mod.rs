@@ -190,6 +190,11 @@ impl Sound {
         }
     }
 
+    /// False if what is played is known to reach no page, loudspeaker or file.
+    pub fn has_speaker(&self) -> bool {
+        self.faults().iter().all(|fault| fault.part != Part::Speaker)
+    }
+
     /// Whether a page has the sound.
     pub fn is_lent(&self) -> bool {
         lock(&self.lease).is_some_and(|(_, at)| muster_node::now() < at + LEASE)

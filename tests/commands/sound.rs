@@ -183,6 +183,7 @@ fn a_missing_device_or_file_is_named_and_the_call_goes_on() {
         process.hears(&["Ann"]);
         let status = device.words(&["status"]);
         assert!(causes.iter().all(|cause| status.contains(cause)), "{status}");
+        eventually(|| device.words(&["status"]).contains("  cannot hear").then_some(()));
         members.push(process);
     }
 }

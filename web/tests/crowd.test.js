@@ -38,9 +38,11 @@ test("one of 60 is quick to find, and the state, a vote and the speaker stay in 
   await shoot(page, "crowd");
   await isUsable(page);
 
-  await page.getByRole("searchbox").fill("nunez jo");
+  await page.getByRole("searchbox").tap();
+  await page.keyboard.type("nunez jo");
   assert.deepEqual(await names(), ["José Núñez"]);
-  await page.getByRole("searchbox").fill("");
+  await page.getByRole("searchbox").clear();
+  assert.equal((await names()).length, 60);
 
   await button(page, "Keep microphone open").tap();
   jose.ask("expel", "TEAM-7");

@@ -170,9 +170,9 @@ test("names are text, whatever they hold", async (t) => {
 test("a team's call marks its recorder and gateway, and counts who hears", async (t) => {
   const ana = await new Peer(t, "Ana").start("call", "--call=North bridge");
   const team = ["Ben", "Chidi", "Dagny", "Emre", "Farah", "Goran", "Hana", "Ines", "Jun"];
-  for (const name of team) await ana.admit(name, "--audio=none");
+  for (const name of team) await ana.admit(name, "--audio=synthetic");
   await ana.admit("Log", `--speaker=${join(folder, "log.wav")}`);
-  await ana.admit("VHF 16", `--mic=${SPEECH}`);
+  await ana.admit("VHF 16", `--mic=${SPEECH}`, `--speaker=${join(folder, "vhf.wav")}`);
   const page = await ana.page();
   await sees(page, "12 in the call. 1 recorder. 1 gateway.");
   await button(page, "Log recorder").waitFor();

@@ -82,7 +82,7 @@ test("a dispatcher hears two calls and talks on one", async (t) => {
 
 test("the button lets go on blur, and a closed page leaves nothing live", async (t) => {
   const ana = await new Peer(t, "Ana").start("call");
-  await ana.admit("Ben", "--audio=none");
+  await ana.admit("Ben", "--audio=synthetic");
   const page = await ana.page();
   const sending = () => ana.ask("status").calls[0].heard_by !== null;
   await sees(page, "Hold to talk");
@@ -109,7 +109,7 @@ test("the button lets go on blur, and a closed page leaves nothing live", async 
 
 test("a button that stays down lets go by itself, and says so", async (t) => {
   const ana = await new Peer(t, "Ana").start("call");
-  await ana.admit("Ben", "--audio=none");
+  await ana.admit("Ben", "--audio=synthetic");
   const page = await ana.page();
   await hold(page);
   await sees(page, "Heard by 1 of 1");

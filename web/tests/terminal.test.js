@@ -70,7 +70,7 @@ test("holding Space talks, and letting go stops", async (t) => {
   const ana = new Peer(t, "Ana");
   const terminal = inTerminal(ana, "call");
   await terminal.shows(/Alone/);
-  await ana.admit("Ben", "--audio=none");
+  await ana.admit("Ben", "--audio=synthetic");
   // The page is only the microphone here.
   await ana.page();
   await terminal.shows(/Hold to talk\. Muted/);

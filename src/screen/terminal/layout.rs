@@ -251,12 +251,7 @@ impl Rows {
 
 fn speakers(call: &CallScene) -> String {
     let speakers = call.people.iter().filter(|person| person.speaking);
-    // No marks show here, and a guest may have typed somebody's name and callsign.
-    let name = |person: &Person| match person.marks.first() {
-        Some(mark @ &("guest" | "revoked")) => format!("{mark} {}", person.name),
-        _ => person.name.clone(),
-    };
-    let names: Vec<_> = speakers.map(name).collect();
+    let names: Vec<_> = speakers.map(|person| person.cited.as_str()).collect();
     if names.is_empty() {
         "Nobody is speaking".into()
     } else {

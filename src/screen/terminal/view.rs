@@ -200,7 +200,7 @@ impl View {
             }
             KeyCode::Char('x') => match self.picked() {
                 Some(person) => {
-                    let question = format!("Ask the members to expel {} for good?", person.name);
+                    let question = format!("Ask the members to expel {} for good?", person.cited);
                     self.sheet = Sheet::Confirm(question, order(Order::Expel(person.id.clone())));
                 }
                 None => self.message = "First pick somebody with the arrow keys.".into(),

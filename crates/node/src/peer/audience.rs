@@ -6,8 +6,10 @@
 
 use std::sync::Arc;
 
-use muster_link::{CallId, Time};
+use muster_link::{CallId, DeviceId, Time};
 use muster_membership::{KeyEvent, Seat, View};
+
+use super::Peer;
 
 /// A frame that was not sent, because the call has gained a listener since its sound began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,6 +27,20 @@ pub(super) struct Audience {
     /// The call whose microphone it hears.
     hears: Option<CallId>,
     mark: Time,
+}
+
+impl Peer {
+    /// Says whether anybody or anything here can hear the call. At first they can.
+    pub fn set_listening(&mut self, call: CallId, listening: bool) {
+        let playing = self.calls.iter_mut().filter(|held| held.heard_as() == Some(call));
+        playing.for_each(|held| held.listening = listening);
+    }
+
+    /// The members who are known to be unable to follow the call.
+    pub fn not_following(&self, _now: Time, call: CallId) -> Vec<DeviceId> {
+        let deaf = self.position(call).is_some_and(|at| !self.calls[at].listening);
+        Vec::from_iter(deaf.then(|| self.who.identity.device()))
+    }
 }
 
 impl Audience {

@@ -39,6 +39,8 @@ pub(super) struct Call {
     pub unshown_bars: Option<Arc<Vec<DeviceId>>>,
     /// The views that were committed during a trial, for the record, should the trial succeed.
     untold: Vec<Passage>,
+    /// Whether anybody at this device can hear what it plays.
+    pub listening: bool,
     audience: Audience,
     writing: bool,
     over: bool,
@@ -65,6 +67,7 @@ impl Call {
             learnt: Vec::new(),
             unshown_bars: None,
             untold: Vec::new(),
+            listening: true,
             audience: Audience::default(),
             writing: false,
             over: false,
