@@ -26,7 +26,8 @@ fn a_call_returns_after_everybody_is_killed() {
     drop(peers);
     let mut bob = devices[1].start(&["join"]);
     let mut ann = devices[0].start(&["call"]);
-    ann.until("ticket", |ticket| &ticket["call"] == call);
+    let moved = ann.until("moved", |moved| &moved["call"] == call);
+    ann.until("ticket", |ticket| ticket["call"] == moved["successor"]);
     ann.hears(&["Bob"]);
     bob.hears(&["Ann"]);
 }

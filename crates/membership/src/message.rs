@@ -163,6 +163,8 @@ pub(crate) struct Answer {
     pub open_tickets: OpenTickets,
     /// The knocker has a seat here that it may not know of, and its vote is missed.
     pub misses_you: bool,
+    /// The call that was knocked at is closed, and the answerer can show that.
+    pub has_trail: bool,
     /// For a knocker at a channel's gate.
     pub bearer: Option<Bearer>,
     /// For a knocker that is refused as revoked.

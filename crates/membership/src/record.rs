@@ -2,6 +2,8 @@
 //!
 //! No secret is among it. So no restart can reuse a key and nonce, however old the disk.
 
+mod trail;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -11,6 +13,7 @@ use muster_consensus::{Acceptor, Vouchers};
 use muster_link::{DeviceId, Incarnation, Time, wire};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::trail::{Stretch, Trail};
 use crate::history::{Certified, History};
 use crate::limits::{HISTORY_VIEWS, RECORD_BYTES};
 use crate::message::Message;
@@ -45,9 +48,10 @@ pub(crate) enum Item {
     /// For the vote on the view after the newest.
     Acceptor(Acceptor),
     Notes(Notes),
+    Trail(Trail),
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Notes {
     /// The person hung up.
     pub leaving: bool,
@@ -55,6 +59,9 @@ pub(crate) struct Notes {
     pub retired: bool,
     pub addresses: BTreeMap<DeviceId, SocketAddr>,
     pub vouchers: Vouchers,
+    /// It is large and never changes, so it is an item of its own.
+    #[serde(skip)]
+    pub trail: Trail,
 }
 
 /// What may happen only after a write.
@@ -176,6 +183,7 @@ impl Restored {
     pub fn read(entries: &[Vec<u8>]) -> Option<Self> {
         let mut history: Option<History> = None;
         let (mut acceptor, mut notes) = (Acceptor::default(), None);
+        let mut trail = Trail::new();
         for entry in entries {
             for item in wire::decode::<Vec<Item>>(entry)? {
                 match item {
@@ -190,10 +198,11 @@ impl Restored {
                     }
                     Item::Acceptor(saved) => acceptor = saved,
                     Item::Notes(saved) => notes = Some(saved),
+                    Item::Trail(saved) => trail = saved,
                 }
             }
         }
-        Some(Self { history: history?, acceptor, notes: notes? })
+        Some(Self { history: history?, acceptor, notes: Notes { trail, ..notes? } })
     }
 
     /// The items from which [`Self::read`] gives this state back.
@@ -201,6 +210,12 @@ impl Restored {
         let chain = history.whole();
         let views =
             chain.base.into_iter().map(Item::Base).chain(chain.steps.into_iter().map(Item::Step));
-        views.chain([Item::Acceptor(acceptor.clone()), Item::Notes(notes.clone())]).collect()
+        views
+            .chain([
+                Item::Acceptor(acceptor.clone()),
+                Item::Notes(notes.clone()),
+                Item::Trail(notes.trail.clone()),
+            ])
+            .collect()
     }
 }

@@ -4,19 +4,22 @@
 //! package, so the successor's first view seats them all. The rules are in `muster_consensus`.
 
 mod gathering;
+mod trail;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use muster_consensus::{Closing, Deed, Entry, Memory, Place, Signer, Step, keying_digest};
 use muster_keys::{Epoch, Holder, Keying};
-use muster_link::{DeviceId, Digest, Signature, Time};
+use muster_link::{CallId, DeviceId, Digest, Signature, Time};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use self::gathering::Gathering;
+use self::trail::Tracking;
 use super::Membership;
 use crate::message::{Addresses, Message};
+use crate::record::Trail;
 use crate::tuning::REPEAT_EVERY;
 use crate::{Ending, Output, Trace, View, ViewNumber};
 
@@ -32,6 +35,9 @@ pub(crate) enum Close {
     Signed(Digest, Signature),
     /// Everybody has signed the closing with this hash.
     Done(Digest, Vec<Signature>),
+    /// The sender has this view of a call that the receiver's succeeds.
+    Whither(CallId, ViewNumber),
+    Trail(Trail),
 }
 
 /// What a signer would sign now. It binds the signer to nothing.
@@ -64,6 +70,7 @@ pub(super) struct Closings {
     /// What we tell a signer that has missed the end.
     done: Option<(Digest, Vec<Signature>)>,
     gathering: Option<Gathering>,
+    tracking: Option<Tracking>,
 }
 
 struct Signed {
@@ -77,7 +84,7 @@ struct Signed {
 
 impl Membership {
     /// Whether we have signed a closing, and so cast no vote in the newest view.
-    pub(super) fn has_closed(&self) -> bool {
+    pub fn has_closed(&self) -> bool {
         self.view().is_some_and(|view| self.closings.signer.is_retired(view))
     }
 
@@ -98,13 +105,16 @@ impl Membership {
             Close::Offer(..) => {}
             Close::Roll(roll) => self.sign_roll(now, view, roll),
             Close::Signed(hash, signature) => self.take_signature(now, from.0, hash, signature),
-            Close::Done(hash, signatures) => self.handle_done(now, hash, signatures),
+            Close::Done(hash, signatures) => _ = self.handle_done(now, hash, signatures),
+            Close::Whither(call, have) => self.show_trail(now, from, call, have),
+            Close::Trail(trail) => self.handle_trail(now, view, trail),
         }
     }
 
     /// Does what is due as a signer and as a founder.
     pub(super) fn pursue_closing(&mut self, now: Time, view: &Arc<View>) {
         self.gather(now, view);
+        self.closings.tracking.take_if(|_| self.presence.is_quorate());
         if !self.has_closed() {
             self.closings.signed.clear();
         }
@@ -163,30 +173,44 @@ impl Membership {
         self.closings.signed.insert(founder, Signed { view, roll, hash, signature, due: now });
     }
 
-    fn handle_done(&mut self, now: Time, hash: Digest, signatures: Vec<Signature>) {
-        let Some(signed) = self.closings.signed.values().find(|it| it.hash == hash) else { return };
+    /// False unless this completes a closing that we have signed.
+    fn handle_done(&mut self, now: Time, hash: Digest, signatures: Vec<Signature>) -> bool {
+        let Some(signed) = self.closings.signed.values().find(|it| it.hash == hash) else {
+            return false;
+        };
         let deed = Deed { closing: signed.roll.closing.clone(), signatures };
-        let Some(first) = deed.verify(&signed.view) else { return };
+        let Some(first) = deed.verify(&signed.view) else { return false };
         let roll = signed.roll.clone();
+        let trail = self.trail_to_successor(&signed.view, deed.clone());
         let founded = self.closings.gathering.take().and_then(|ours| ours.epoch_of(hash));
         self.closings.signed.clear();
         self.closings.done = Some((hash, deed.signatures));
         self.trace(Trace::Rare("closing"));
         // Whoever has no seat, and wants one, goes on knocking and is led there.
         if first.seat(&self.me.0).is_some() {
-            self.go_on(now, Arc::new(first), &roll, founded);
+            self.go_on(now, Arc::new(first), &roll, founded, trail);
         } else if first.barred.contains(&self.me.0) {
             self.end(Ending::Expelled);
         } else if !self.intent.wants_in() {
             self.end(Ending::Left);
         }
+        true
     }
 
     /// Brings the heir to life, in the seat that `first` gives it.
-    fn go_on(&mut self, now: Time, first: Arc<View>, roll: &Roll, founded: Option<Epoch>) {
+    fn go_on(
+        &mut self,
+        now: Time,
+        first: Arc<View>,
+        roll: &Roll,
+        founded: Option<Epoch>,
+        trail: Trail,
+    ) {
         let Some((mut heir, _)) = self.closings.heir.take() else { return };
         (heir.call, heir.wake_at, heir.post) = (first.call(), now, self.post.clone());
         heir.inherit(self);
+        heir.notes.trail = trail;
+        self.links.uplink().inspect(|cap| heir.links.suspect_uplink(now, *cap));
         let epoch = founded.or_else(|| heir.key.keyring.join(&roll.keying, &roll.tree).ok());
         heir.begin(now, first, epoch.map(|epoch| (epoch, roll.keying.clone())));
         if !self.intent.wants_in() {

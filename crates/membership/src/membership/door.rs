@@ -34,6 +34,9 @@ impl Membership {
         if request.is_none() {
             self.scout.lead = Some(knock.from);
         }
+        let must_sign = request.is_some_and(|it| self.needs_signature_of(&view, &it.claim.device));
+        let has_trail =
+            request.is_some_and(|it| self.meet_straggler(now, knock.gate, it, knock.from));
         let verdict = match (ancestor, application) {
             // Somebody who has hung up leads nobody here.
             (Some(_), _) if !self.intent.wants_in() => None,
@@ -51,7 +54,9 @@ impl Membership {
             let answer = Answer {
                 voucher: self.voucher_to_show(ticket).filter(|_| has_room),
                 open_tickets: OpenTickets::of(&view),
-                misses_you: seat.is_some_and(|seat| !self.presence.reach(seat).in_touch),
+                misses_you: must_sign
+                    || seat.is_some_and(|seat| !self.presence.reach(seat).in_touch),
+                has_trail,
                 bearer,
                 notice,
                 ..self.plain_answer(verdict)
@@ -74,6 +79,7 @@ impl Membership {
             voucher: None,
             open_tickets: OpenTickets::default(),
             misses_you: false,
+            has_trail: false,
             bearer: None,
             notice: None,
         }

@@ -127,7 +127,7 @@ impl Membership {
         {
             // Their word came while we were on another way, or they have moved again since.
             self.outputs.push_back(Output::Merge(ticket));
-        } else if can_seat_us {
+        } else if !self.track(now, from, answer) && can_seat_us {
             self.handle_offer(now, ticket);
         }
     }

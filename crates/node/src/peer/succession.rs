@@ -191,6 +191,18 @@ impl Peer {
         call != to && roots.is_none_or(|(ours, theirs)| ours == theirs)
     }
 
+    /// Goes after a call that was closed without us. True if there is one.
+    fn follow_trail(&mut self, now: Time) -> bool {
+        let lead = |call: &mut Call| {
+            let ticket = call.membership.poll_trail()?;
+            let free = matches!(call.part, Part::Own { merge_after } if now >= merge_after);
+            (free && !call.is_over()).then(|| (call.id(), ticket))
+        };
+        let Some((call, ticket)) = self.calls.iter_mut().find_map(lead) else { return false };
+        self.try_out(now, call, &ticket, false);
+        true
+    }
+
     /// Starts to enter a relative of `call`. The person stays in `call` until that has worked.
     fn try_out(&mut self, now: Time, call: CallId, ticket: &Ticket, leads_others: bool) {
         self.position(ticket.call()).inspect(|at| self.calls[*at].membership.resume(now));
@@ -293,7 +305,7 @@ impl Peer {
 
     /// Takes each move a step further. True if that may have given a call more to do.
     pub(super) fn follow_succession(&mut self, now: Time) -> bool {
-        if self.take_up_successor(now) {
+        if self.take_up_successor(now) || self.follow_trail(now) {
             return true;
         }
         let moving = |call: &&Call| {
@@ -303,6 +315,7 @@ impl Peer {
         // A peer may also be leaving one relative while it joins another.
         let overlaps = |(at, call): (usize, &Call)| {
             !matches!(call.part, Part::Own { .. })
+                || call.membership.has_closed()
                 || self.calls[..at].iter().any(|it| it.root().is_some() && it.root() == call.root())
         };
         if self.calls.iter().enumerate().any(overlaps) {

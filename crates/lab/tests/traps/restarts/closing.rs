@@ -1,0 +1,113 @@
+//! Calls that can never vote again, and go on in a successor.
+
+use muster_lab::sim::Incident;
+use muster_node::{Event, Phase, Trace};
+
+use crate::{UNNOTICED, call_by_hand, churn_views, took_path};
+
+fn black_out(call: &mut Incident, who: &str) {
+    call.make(who, "power_loss").restart(who, "intact").becomes_call_of(who, 2_000);
+}
+
+fn was_offered_a_regroup(call: &mut Incident) -> bool {
+    call.take_events().iter().any(|(_, event)| matches!(event, Event::RegroupOffered { .. }))
+}
+
+#[test]
+fn two_old_disks_that_were_once_the_whole_call_make_another_and_then_merge() {
+    let mut call = Incident::with_members(2);
+    let id = call.calls(0);
+    call.make("0,1", "snapshot").make("2-7", "join").becomes_call_of("0-7", 3_000);
+    call.split(&["0,1", "2-7"]).restart("0,1", "old").becomes_call_of("0,1", 2_000);
+    assert_ne!(call.calls(0), id);
+    call.advance(3_000).heal().becomes_call_of("0-7", 3_000);
+    assert_eq!(call.calls(0), id);
+    call.finish();
+}
+
+#[test]
+fn nothing_closes_until_the_last_member_is_back() {
+    let mut call = Incident::with_members(5);
+    let id = call.calls(0);
+    call.make("0-4", "power_loss").restart("0-3", "intact").advance(10_000);
+    assert_eq!((call.calls(0), call.phase(0)), (id, Some(Phase::Returning)));
+    call.restart("4", "intact").becomes_call_of("0-4", 1_000);
+    assert_eq!(call.finish().timed.merge_ms.count, 5);
+}
+
+#[test]
+fn those_who_never_restarted_talk_on_through_a_closing() {
+    let mut call = Incident::with_members(5);
+    call.listen().take_traces();
+    call.restart("0-2", "intact").becomes_call_of("0-4", 2_000);
+    assert!(took_path(call.advance(5_000), "closing") && call.longest_gap("3,4") <= UNNOTICED);
+    call.finish();
+}
+
+#[test]
+fn an_expulsion_that_a_blackout_cuts_short_holds_in_the_successor() {
+    for subject in [0, 3] {
+        let mut call = Incident::with_members(4);
+        let votes = |(_, trace): &(_, Trace)| matches!(trace, Trace::VoteSaved(..));
+        call.advance(500).take_traces();
+        call.make(&subject.to_string(), "expel");
+        call.within(2_000, |call| call.take_traces().iter().any(votes));
+        let rest = if subject == 0 { "1-3" } else { "0-2" };
+        call.restart("0-3", "intact").becomes_call_of(rest, 3_000);
+        assert_eq!(call.advance(3_000).calls(subject), []);
+        assert_eq!(call.status(1).unwrap().view.unwrap().barred.len(), 1);
+        call.finish();
+    }
+}
+
+#[test]
+fn a_dropped_member_follows_two_closings_unasked() {
+    let mut call = call_by_hand(4);
+    call.make("3", "kill").advance(4_000);
+    for _ in 0..2 {
+        churn_views(&mut call, 0, 3);
+        black_out(call.advance(200), "0-2");
+    }
+    call.advance(5_000).take_events();
+    call.restart("3", "intact").becomes_call_of("0-3", 2_000);
+    assert!(took_path(&mut call, "trail") && !was_offered_a_regroup(&mut call));
+}
+
+#[test]
+fn a_signer_that_restarts_before_it_hears_the_end_follows_unasked() {
+    let mut call = call_by_hand(3);
+    let id = call.calls(0);
+    call.restart("0-2", "intact").within(2_000, |call| call.calls(0) != id);
+    assert_eq!(call.calls(2), id);
+    call.make("2", "kill").advance(500).take_events();
+    call.restart("2", "intact").becomes_call_of("0-2", 2_000);
+    assert!(!was_offered_a_regroup(&mut call));
+}
+
+#[test]
+fn a_member_whose_view_is_later_than_the_one_closed_is_not_drawn_in() {
+    let mut call = call_by_hand(2);
+    call.advance(100).make("0,1", "snapshot");
+    let ticket = call.invite(0);
+    call.join("2", &ticket).becomes_call_of("0-2", 1_000);
+    call.split(&["0,1", "2"]).restart("0,1", "old").becomes_call_of("0,1", 2_000);
+    call.advance(5_000).heal().advance(5_000);
+    assert_eq!(call.calls(2), [ticket.call()]);
+    assert!(was_offered_a_regroup(&mut call));
+}
+
+#[test]
+fn a_leader_that_has_hung_up_signs_and_gets_no_seat() {
+    let mut call = call_by_hand(3);
+    call.make("1,2", "kill").command(0, |peer, now, id| peer.leave(now, id)).unwrap();
+    call.advance(500).restart("1,2", "intact").becomes_call_of("1,2", 2_000);
+    assert_eq!((call.view_number(1), call.advance(500).calls(0)), (1, vec![]));
+}
+
+#[test]
+fn a_ticket_outlasts_more_blackouts_than_a_call_has_ancestors() {
+    let mut call = call_by_hand(3);
+    let ticket = call.invite(1);
+    (0..6).for_each(|_| black_out(call.advance(200), "0-2"));
+    call.join("3", &ticket).becomes_call_of("0-3", 1_000);
+}

@@ -1,0 +1,148 @@
+//! Leading those who missed a closing to its successor: the dropped, and signers who restarted.
+//!
+//! The signers keep the closed call's last views and its deed. Whoever still knocks at that call
+//! checks them from its own view on, and then follows unasked, as it would have returned.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_consensus::{Deed, MAX_ANCESTORS, Request};
+use muster_keys::Holder;
+use muster_link::{CallId, Incarnation, Time, ms};
+
+use super::{Close, Membership};
+use crate::message::{Answer, Message};
+use crate::record::{Stretch, Trail};
+use crate::tuning::REPEAT_EVERY;
+use crate::{Ending, Ticket, Trace, View, ViewNumber};
+
+/// How long a trail is asked for before the person is told of a successor that is not proven.
+const TRAIL_PATIENCE: Duration = ms(1_500);
+
+/// Our search for a trail.
+pub(super) struct Tracking {
+    began_at: Time,
+    ask_at: Time,
+    /// The first view of the call that it has led to.
+    reached: Option<Arc<View>>,
+    /// Leads to a member of that call who has just answered.
+    ticket: Option<Ticket>,
+}
+
+impl Membership {
+    /// The trail of the successor that `deed` makes of the `closed` view.
+    pub(super) fn trail_to_successor(&self, closed: &View, deed: Deed) -> Trail {
+        let stretch = self.history.as_ref().map(|history| Stretch::new(history, closed, deed));
+        let mut trail: Trail = self.notes.trail.iter().cloned().chain(stretch).collect();
+        trail.drain(..trail.len().saturating_sub(MAX_ANCESTORS));
+        trail
+    }
+
+    /// Opens a link to one who knocks at a closed call's `gate`, so that it can ask for the trail.
+    /// False if we have none for it.
+    pub(in crate::membership) fn meet_straggler(
+        &mut self,
+        now: Time,
+        gate: CallId,
+        request: &Request,
+        from: SocketAddr,
+    ) -> bool {
+        let straggler = (request.claim.device, request.claim.incarnation);
+        let met = self.presence.contact(&straggler.1).is_some();
+        let shown = self.trail_for(straggler, gate).first();
+        shown.is_some_and(|it| met || request.is_signed(&it.charter))
+            && self.presence.meet(now, &mut self.links, straggler, Some(from))
+    }
+
+    pub(super) fn show_trail(&mut self, now: Time, asker: Holder, call: CallId, have: ViewNumber) {
+        if let Some((first, rest)) = self.trail_for(asker, call).split_first()
+            && let Some(first) = first.from(have)
+        {
+            let trail = [&[first], rest].concat();
+            self.send(now, asker.1, Message::Close(Close::Trail(trail)));
+        }
+    }
+
+    /// What `asker` may see of the trail from `call` on. One who has no place here sees only a
+    /// closing that it signed.
+    fn trail_for(&self, (asker, _): Holder, call: CallId) -> &[Stretch] {
+        let Some(at) = self.notes.trail.iter().position(|it| it.charter.call == call) else {
+            return &[];
+        };
+        let mut signers =
+            self.notes.trail[at].deed.closing.roll.iter().map(|entry| entry.seat.device);
+        match self.view() {
+            Some(view) if view.seat(&asker).is_some() || view.dropped(&asker) => {
+                &self.notes.trail[at..]
+            }
+            _ if signers.any(|signer| signer == asker) => &self.notes.trail[at..=at],
+            _ => &[],
+        }
+    }
+
+    /// Takes an answer from a successor, and follows if a trail has led there. False if only the
+    /// person can decide.
+    pub(in crate::membership) fn track(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        answer: &Answer,
+    ) -> bool {
+        if !answer.has_trail {
+            return false;
+        }
+        let fresh = Tracking { began_at: now, ask_at: now, reached: None, ticket: None };
+        let tracking = self.closings.tracking.get_or_insert(fresh);
+        if let Some(first) = tracking.reached.clone().filter(|first| first.call() == answer.call) {
+            // The answerer may be anybody, so only the view is believed.
+            let (issuer, view) = ((answer.device, Incarnation([0; 32])), Ticket::print_for(&first));
+            let mut ticket =
+                Ticket::new(answer.call, Default::default(), issuer, (first.number, view), [from]);
+            ticket.asks = first.charter.ask;
+            tracking.ticket = Some(ticket);
+            return true;
+        }
+        let patient = now - tracking.began_at < TRAIL_PATIENCE + 4 * self.presence.round_trip();
+        if now >= tracking.ask_at {
+            tracking.ask_at = now + if patient { REPEAT_EVERY } else { TRAIL_PATIENCE };
+            let ask = Message::Close(Close::Whither(self.call, self.number()));
+            self.presence.meet(
+                now,
+                &mut self.links,
+                (answer.device, answer.incarnation),
+                Some(from),
+            );
+            self.send(now, answer.incarnation, ask);
+        }
+        patient
+    }
+
+    /// A ticket for the call that this one is proven to go on in, each time that one answers.
+    pub fn poll_trail(&mut self) -> Option<Ticket> {
+        self.closings.tracking.as_mut()?.ticket.take().filter(|_| self.intent.is_in())
+    }
+
+    pub(super) fn handle_trail(&mut self, now: Time, view: &Arc<View>, trail: Trail) {
+        let Some(Stretch { deed, .. }) = trail.first().filter(|_| self.closings.tracking.is_some())
+        else {
+            return;
+        };
+        if trail.len() == 1 && self.handle_done(now, deed.closing.hash(), deed.signatures.clone()) {
+            return;
+        }
+        let Some(first) = trail.iter().try_fold(view.clone(), |view, stretch| stretch.follow(view))
+        else {
+            return;
+        };
+        self.trace(Trace::Rare("trail"));
+        if first.barred.contains(&self.me.0) {
+            self.end(Ending::Expelled);
+        } else if !self.intent.wants_in() {
+            self.end(Ending::Left);
+        } else if let Some(tracking) = &mut self.closings.tracking {
+            tracking.reached = Some(first);
+            self.seeker.start_over();
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! What the signers keep of a closed call: enough for anybody at one of its last views to check the end.
+
+use std::sync::Arc;
+
+use muster_consensus::Deed;
+use muster_link::wire;
+use serde::{Deserialize, Serialize};
+
+use crate::history::{Certified, History};
+use crate::{Charter, View, ViewNumber};
+
+/// The most bytes of steps that are kept of one closed call. A whole trail fits in a message.
+const STRETCH_BYTES: usize = 56 * 1024;
+
+/// The calls whose closings have led to this one, oldest first.
+pub(crate) type Trail = Vec<Stretch>;
+
+/// The end of one closed call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Stretch {
+    pub charter: Arc<Charter>,
+    /// The view that the first step applies to.
+    after: ViewNumber,
+    steps: Vec<Arc<Certified>>,
+    pub deed: Deed,
+}
+
+impl Stretch {
+    /// What `history` has up to the `closed` view.
+    pub fn new(history: &History, closed: &View, deed: Deed) -> Self {
+        let chain = history.whole();
+        let mut steps = chain.steps;
+        steps.truncate(closed.number.0.saturating_sub(chain.after.0) as usize);
+        let mut bytes = 0;
+        let excess = steps.iter().rposition(|step| {
+            bytes += wire::encode(step).len();
+            bytes > STRETCH_BYTES
+        });
+        steps.drain(..excess.map_or(0, |at| at + 1));
+        let after = ViewNumber(closed.number.0 - steps.len() as u32);
+        Self { charter: closed.charter.clone(), after, steps, deed }
+    }
+
+    /// The part that a peer with view `have` needs.
+    pub fn from(&self, have: ViewNumber) -> Option<Self> {
+        // A signer may have learned of one more view than was closed.
+        let passed = (have.0.checked_sub(self.after.0)? as usize).min(self.steps.len());
+        Some(Self { after: have, steps: self.steps[passed..].to_vec(), ..self.clone() })
+    }
+
+    /// The successor's first view, if this leads there from `view`.
+    pub fn follow(&self, view: Arc<View>) -> Option<Arc<View>> {
+        let passed = view.number.0.checked_sub(self.after.0)? as usize;
+        let mut steps = self.steps.iter().skip(passed);
+        let last = steps.try_fold(view, |view, step| Some(step.check(&view)?.view().clone()))?;
+        self.deed.verify(&last).map(Arc::new)
+    }
+}

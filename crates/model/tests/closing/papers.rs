@@ -1,0 +1,186 @@
+//! The real views, steps and rolls that stand behind the model's small states.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use muster_consensus::{
+    Act, Charter, Claim, Closing, Content, Deed, Entry, Mandate, Memory, Notice, Place, Question,
+    Request, Seat, Signer, Step, View, ViewNumber, Voucher,
+};
+use muster_link::{CallId, Digest, Identity, Incarnation, Name, Signature};
+
+pub const MOST: usize = 4;
+const CALL: CallId = CallId([1; 16]);
+
+/// How often each device has restarted.
+pub type Lives = [u8; MOST];
+/// What each device has offered to sign.
+pub type Lines = [Option<Line>; MOST];
+
+/// A signature, and its signer afterwards.
+type Signed = (Signer, Signature);
+
+/// What the second view does, besides giving new seats to all who have restarted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    Reseat,
+    /// One more device joins.
+    Admit,
+    /// The last member leaves.
+    Release,
+    /// The last member is expelled.
+    Expel,
+}
+
+/// A small stand-in for an [`Entry`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Line {
+    pub life: u8,
+    pub sure: bool,
+    pub has_record: bool,
+    pub has_voted: bool,
+}
+
+pub struct Papers {
+    pub members: usize,
+    pub change: Change,
+    pub first: Arc<View>,
+    devices: Vec<Identity>,
+    steps: HashMap<Lives, (Arc<Step>, Arc<View>)>,
+    signed: HashMap<(Lives, Lines, usize, Line), Option<Signed>>,
+}
+
+impl Papers {
+    pub fn new(members: usize, change: Change) -> Self {
+        let devices: Vec<_> = (0..=MOST as u8).map(|it| Identity::from_seed(&[it; 32])).collect();
+        let charter = Charter {
+            call: CALL,
+            name: name(),
+            ask: false,
+            rung: false,
+            channel: None,
+            ancestors: Vec::new(),
+        };
+        let seats = (0..members).map(|who| seat(&devices[who], incarnation(who, 0))).collect();
+        let mut first = Content::first(charter, seats);
+        first.open_ticket(devices[MOST].device());
+        let first = Arc::new(View::check(first).expect("a sound view"));
+        Self { members, change, first, devices, steps: HashMap::new(), signed: HashMap::new() }
+    }
+
+    /// How many devices take part.
+    pub fn devices(&self) -> usize {
+        self.members + usize::from(self.change == Change::Admit)
+    }
+
+    /// The size of the second view, which seats the first so many devices.
+    pub fn stay(&self) -> usize {
+        self.devices() - usize::from(matches!(self.change, Change::Release | Change::Expel))
+    }
+
+    /// The step that was proposed when the devices were in these lives, and its view.
+    pub fn step(&mut self, lives: Lives) -> (Arc<Step>, Arc<View>) {
+        use muster_consensus::Change as Real;
+        if let Some(known) = self.steps.get(&lives) {
+            return known.clone();
+        }
+        let (ticket, last) = (&self.devices[MOST], &self.devices[self.members - 1]);
+        let entrants = (0..self.stay()).filter(|who| lives[*who] > 0 || *who >= self.members);
+        let request = |who: usize| {
+            let (device, incarnation) = (self.devices[who].device(), incarnation(who, lives[who]));
+            let (key, kind, key_package) =
+                (Default::default(), Default::default(), Digest([0; 32]));
+            let claim = Claim {
+                device,
+                incarnation,
+                key,
+                name: name(),
+                kind,
+                basis: ViewNumber(1),
+                key_package,
+                rekey: false,
+            };
+            let voucher = Voucher::new(ticket, &device);
+            Real::Seat(Arc::new(Request::new(CALL, claim, &self.devices[who], Some(voucher))), None)
+        };
+        let mut changes: Vec<_> = entrants.map(request).collect();
+        let question = Question::expel(last.device(), name(), 0);
+        let yeses = (0..self.members - 1)
+            .map(|who| (who as u8, question.answer(CALL, true, &self.devices[who])));
+        changes.extend(match self.change {
+            Change::Release => {
+                Some(Real::Notice(Notice::new(CALL, Act::Leave(ViewNumber(1)), last)))
+            }
+            Change::Expel => Some(Real::Expel(Mandate { yeses: yeses.collect(), question })),
+            Change::Reseat | Change::Admit => None,
+        });
+        let (leader, ticket) = (self.devices[0].device(), Some(ticket.device()));
+        let step = Arc::new(Step { changes, leader, ticket, keying: Digest([0; 32]) });
+        let next = Arc::new(step.apply(&self.first).expect("the step fits"));
+        self.steps.entry(lives).or_insert((step, next)).clone()
+    }
+
+    /// What `who`, as it is `now`, makes of the roll of `lines`.
+    pub fn sign(&mut self, lives: Lives, lines: Lines, who: usize, now: Line) -> Option<Signed> {
+        if !self.signed.contains_key(&(lives, lines, who, now)) {
+            let (closing, entry) = (self.closing(lives, lines), self.entry(lives, who, now));
+            let mut signer = Signer::default();
+            let signature = signer.sign(&self.first, &closing, &entry, &self.devices[who]);
+            self.signed.insert((lives, lines, who, now), signature.map(|it| (signer, it)));
+        }
+        self.signed[&(lives, lines, who, now)].clone()
+    }
+
+    /// Whether the successor bars the last member, once all in the roll have signed it.
+    pub fn successor_bars(&mut self, lives: Lives, lines: Lines) -> bool {
+        let listed = lines.into_iter().enumerate().filter_map(|(who, line)| Some((who, line?)));
+        let signatures = listed
+            .map(|(who, line)| self.sign(lives, lines, who, line).expect("it did").1)
+            .collect();
+        let deed = Deed { closing: Arc::new(self.closing(lives, lines)), signatures };
+        let successor = deed.verify(&self.first).expect("what everybody signs is a deed");
+        successor.barred.contains(&self.devices[self.members - 1].device())
+    }
+
+    fn closing(&mut self, lives: Lives, lines: Lines) -> Closing {
+        let unfinished = lines.iter().flatten().any(|line| line.has_voted);
+        let steps = Vec::from_iter(unfinished.then(|| self.step(lives).0));
+        let listed = lines.into_iter().enumerate().filter_map(|(who, line)| Some((who, line?)));
+        let mut roll: Vec<_> = listed.map(|(who, line)| self.entry(lives, who, line)).collect();
+        let seated = self.members - usize::from(unfinished && self.change == Change::Expel);
+        roll.iter_mut().skip(seated).for_each(|entry| entry.place = Place::Withheld);
+        let (founder, ticket) = (self.devices[0].device(), self.devices[MOST].device());
+        Closing { view: self.first.hash(), roll, steps, founder, ticket, keying: Digest([0; 32]) }
+    }
+
+    fn entry(&mut self, lives: Lives, who: usize, line: Line) -> Entry {
+        let memory = match line {
+            Line { sure: true, .. } => Memory::Sure,
+            Line { has_record: true, .. } => Memory::Record,
+            _ => Memory::Blank(incarnation(who, line.life)),
+        };
+        let seat = seat(&self.devices[who], incarnation(MOST + who, line.life));
+        let vote = line.has_voted.then(|| self.step(lives).1.hash());
+        Entry { seat, place: Place::Seated, memory, vote }
+    }
+}
+
+fn name() -> Name {
+    "x".parse().expect("a name")
+}
+
+fn incarnation(who: usize, life: u8) -> Incarnation {
+    Incarnation([16 * who as u8 + life; 32])
+}
+
+fn seat(device: &Identity, incarnation: Incarnation) -> Arc<Seat> {
+    let (key, kind) = Default::default();
+    Arc::new(Seat {
+        device: device.device(),
+        incarnation,
+        key,
+        name: name(),
+        kind,
+        since: ViewNumber(1),
+    })
+}
