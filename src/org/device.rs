@@ -4,7 +4,7 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use muster_node::{Card, Home, HomeError, Kept, Notice, Notices, PaperError, Store, ViewNumber};
+use muster_node::{Card, Home, HomeError, Kept, Notice, Notices, PaperError, Store};
 
 use super::files;
 use super::news::{Cardholder, Disowned, News};
@@ -57,7 +57,7 @@ fn make_way(home: &Home, card: &Card, replace: bool) -> Result<(), Failure> {
             "this home has {loss}: --replace gives that up, and --home makes a second device"
         )));
     }
-    Ok(calls.iter().try_for_each(|record| store.forget(record.call, ViewNumber::default()))?)
+    Ok(calls.iter().try_for_each(|record| store.forget(record.call))?)
 }
 
 /// The whole ones are taken even if others are damaged, and the command then fails.

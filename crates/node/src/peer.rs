@@ -20,7 +20,7 @@ use muster_link::{CallId, DeviceId, Identity, Random, Slices, Time, Transmit, Wi
 use muster_media::{Frame, Sealed};
 use muster_membership::{
     CallStatus, CommandError, Event, Membership, Name, Neighbours, Phase, PollId, Probe, Ticket,
-    Trace, ViewNumber, Who, Write,
+    Trace, Who, Write,
 };
 
 pub use self::audience::Stale;
@@ -33,9 +33,6 @@ pub use self::ringing::{Direction, Miss, Ring, RingError, RingId, RingState};
 
 /// How long a datagram that no call takes keeps the peer from being patient.
 const WARY_FOR: Duration = Duration::from_millis(250);
-
-/// How many calls that have ended are remembered.
-pub(crate) const CALLS_RECALLED: usize = 64;
 
 /// One device in all its calls: events in, actions out. It has no socket, disk, clock or thread.
 ///
@@ -65,8 +62,6 @@ pub struct Peer {
     /// Which call is offered the next datagram first. Relatives share gates, and a knock must get
     /// its turn with each.
     first_offer: usize,
-    /// The [`Membership::horizon`] of each call that has ended here, newest first.
-    horizons: VecDeque<(CallId, ViewNumber)>,
     overlap: Overlap,
     ringing: Ringing,
     widths: Widths,
@@ -101,9 +96,8 @@ pub enum Action {
     Groups(Vec<SocketAddr>),
     /// Write and sync, then call [`Peer::handle_saved`]. A call has one write under way at most.
     Save(CallId, Write),
-    /// Delete the call's record, in order with its writes, but keep this number for
-    /// [`Peer::recall`]. No reply is due.
-    Forget(CallId, ViewNumber),
+    /// Delete the call's record, in order with its writes. No reply is due.
+    Forget(CallId),
     /// Write these to the call's long chain, for [`Peer::restore_archive`]. No sync or reply is due.
     Archive(CallId, crate::Pages),
     /// Add these to the lists on disk of whom to keep out. No reply is due.
@@ -157,19 +151,10 @@ impl Peer {
             orphaned_writes,
             wary_until: Time::default(),
             first_offer: 0,
-            horizons: VecDeque::new(),
             overlap: Overlap::default(),
             widths: Widths::default(),
             slices: Slices::default(),
         }
-    }
-
-    /// Takes what was kept of an [`Action::Forget`]. Give the oldest first, before any record.
-    pub fn recall(&mut self, call: CallId, horizon: ViewNumber) {
-        let horizon = horizon.max(self.horizon(call));
-        self.horizons.retain(|(ended, _)| *ended != call);
-        self.horizons.truncate(CALLS_RECALLED - 1);
-        self.horizons.push_front((call, horizon));
     }
 
     /// Returns to a call from the entries of its record.
@@ -411,18 +396,12 @@ impl Peer {
         Some(action)
     }
 
-    fn horizon(&self, call: CallId) -> ViewNumber {
-        let ended = self.horizons.iter().find(|(ended, _)| *ended == call);
-        ended.map(|(_, horizon)| *horizon).unwrap_or_default()
-    }
-
     fn add(&mut self, mut membership: Membership) -> CallId {
         membership.set_neighbours(&self.neighbours);
         membership.set_notices(&self.notices);
         membership.set_channel_bars(&self.bars);
         membership.links().set_addresses(Time::default(), &self.addresses);
         let call = membership.call();
-        membership.recall(self.horizon(call));
         self.calls.push(Call::new(membership, &self.who, self.random.fork()));
         call
     }
@@ -451,9 +430,6 @@ impl Peer {
         let before = self.calls.len();
         for ended in Vec::from_iter(self.calls.extract_if(.., |call| call.is_over())) {
             self.orphaned_writes.extend(ended.is_writing().then_some(ended.id()));
-            if ended.membership.view().is_some() {
-                self.recall(ended.id(), ended.membership.horizon());
-            }
         }
         self.calls.len() < before
     }

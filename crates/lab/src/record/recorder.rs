@@ -114,7 +114,7 @@ impl<S: Sink> Recorder<S> {
             Action::Send(transmit) => return self.sent(now, transmit),
             Action::Groups(_) | Action::Archive(..) | Action::Keep(_) | Action::Ring(_) => return,
             Action::Save(call, _)
-            | Action::Forget(call, _)
+            | Action::Forget(call)
             | Action::Play(call, ..)
             | Action::Event(call, _)
             | Action::Trace(call, _)

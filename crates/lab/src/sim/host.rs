@@ -217,7 +217,7 @@ impl Host {
         let (syncs, write) = match action {
             Action::Save(call, write @ Write::Append(_)) => (1, Change::Save(call, write)),
             Action::Save(call, write @ Write::Replace(_)) => (2, Change::Save(call, write)),
-            Action::Forget(call, horizon) => (1, Change::Forget(call, horizon)),
+            Action::Forget(call) => (1, Change::Forget(call)),
             Action::Archive(call, pages) => (0, Change::Archive(call, pages)),
             Action::Keep(notices) => (2, Change::Keep(notices)),
             _ => return,
@@ -278,7 +278,7 @@ impl Backlog {
 fn carry_out(store: &mut Store<SimDisk>, change: &Change) -> bool {
     match change {
         Change::Save(call, write) => store.save(*call, write).is_ok(),
-        Change::Forget(call, horizon) => store.forget(*call, *horizon).is_ok(),
+        Change::Forget(call) => store.forget(*call).is_ok(),
         Change::Archive(call, pages) => store.archive(*call, pages).is_ok(),
         Change::Keep(notices) => store.keep(notices).is_ok(),
     }

@@ -115,7 +115,7 @@ impl Timeline {
             Action::Save(call, Write::Replace(entry)) => {
                 (Detail::Peers, call, format!("replaces its record with {} bytes", entry.len()))
             }
-            Action::Forget(call, _) => (Detail::Views, call, "forgets the call".into()),
+            Action::Forget(call) => (Detail::Views, call, "forgets the call".into()),
             Action::Event(call, Event::View(view)) => {
                 (Detail::Peers, call, format!("saved {}", short(view)))
             }

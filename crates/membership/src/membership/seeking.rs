@@ -37,8 +37,6 @@ pub(super) struct Seeker {
     application: Option<Application>,
     /// The newest view that a member has told us to base our request on.
     basis: ViewNumber,
-    /// The [`Membership::horizon`] at which this device last forgot the call.
-    pub horizon: ViewNumber,
     bout: Option<Bout>,
     /// Which neighbours have been asked, and when.
     around: Lookout,
@@ -104,19 +102,6 @@ impl Seeker {
 }
 
 impl Membership {
-    /// The oldest view on whose successor this device has not voted.
-    pub fn horizon(&self) -> ViewNumber {
-        let number = self.number();
-        self.seeker.horizon.max(self.voter.acceptor().accepted().map_or(number, |_| number.next()))
-    }
-
-    /// Says at which [`Self::horizon`] this device once forgot the call. Its vote is of no use to
-    /// members who are behind that, and who would decide those views again.
-    pub fn recall(&mut self, horizon: ViewNumber) {
-        self.seeker.horizon = horizon;
-        self.seeker.basis = self.seeker.basis.max(horizon);
-    }
-
     /// Asks for a seat with `ticket`, also after hanging up.
     pub fn rejoin(&mut self, now: Time, ticket: &Ticket) {
         self.notice_sleep(now);
@@ -319,10 +304,7 @@ impl Membership {
         // Anybody may have news that we can verify.
         let useful = match view {
             Some(_) => heeded || answer.view > self.number(),
-            // A newcomer does not vote with a member who is behind its ticket, and so may be an old disk.
-            None => {
-                heeded && answer.verdict == Verdict::Proceed && answer.view >= self.seeker.horizon
-            }
+            None => heeded && answer.verdict == Verdict::Proceed,
         };
         if useful
             && !self.catch_up.is_unhelpful(now, &answer.incarnation)

@@ -204,7 +204,7 @@ impl<S: Socket, A: App> Driver<S, A> {
             }
             let write = match action {
                 Action::Save(call, write) => Change::Save(call, write),
-                Action::Forget(call, horizon) => Change::Forget(call, horizon),
+                Action::Forget(call) => Change::Forget(call),
                 Action::Archive(call, pages) => Change::Archive(call, pages),
                 Action::Keep(notices) => Change::Keep(notices),
                 Action::Send(transmit) => {
@@ -244,9 +244,9 @@ fn write_all<A: App>(mut store: Store<impl Disk>, writes: Receiver<Change>, driv
                 let _ = store.keep(&notices);
                 continue;
             }
-            Change::Forget(call, horizon) => {
+            Change::Forget(call) => {
                 // A record that outlives its call is like an old disk, which is allowed for.
-                let _ = store.forget(call, horizon);
+                let _ = store.forget(call);
                 continue;
             }
         };

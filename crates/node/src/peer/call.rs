@@ -243,14 +243,10 @@ impl Call {
 
     fn end(&mut self, ending: Ending, actions: &mut VecDeque<Action>) {
         self.over = true;
-        actions.push_back(self.forget());
+        actions.push_back(Action::Forget(self.id()));
         if !matches!(self.part, Part::Trial(_)) {
             actions.push_back(Action::Event(self.id(), Event::Ended(ending)));
         }
-    }
-
-    pub fn forget(&self) -> Action {
-        Action::Forget(self.id(), self.membership.horizon())
     }
 
     pub fn is_over(&self) -> bool {

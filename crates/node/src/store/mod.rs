@@ -2,7 +2,6 @@
 
 mod archive;
 mod disk;
-mod ended;
 mod format;
 pub(crate) mod kept;
 mod ledger;
@@ -15,10 +14,8 @@ use data_encoding::HEXLOWER;
 use muster_v1::SavedCall;
 
 pub use self::disk::{Disk, Folder};
-use self::ended::Tombstone;
 use self::format::{Tail, Unreadable};
-use crate::peer::CALLS_RECALLED;
-use crate::{CallId, Peer, Time, ViewNumber, Write};
+use crate::{CallId, Peer, Time, Write};
 
 const RECORD: &str = "call";
 const DAMAGED: &str = "damaged";
@@ -51,7 +48,7 @@ pub enum Change {
     /// From [`crate::Action::Save`].
     Save(CallId, Write),
     /// From [`crate::Action::Forget`].
-    Forget(CallId, ViewNumber),
+    Forget(CallId),
     /// From [`crate::Action::Archive`].
     Archive(CallId, crate::Pages),
     /// From [`crate::Action::Keep`].
@@ -97,7 +94,10 @@ impl<D: Disk> Store<D> {
 
     /// Gives `peer` its notices and bars, returns it to each saved call, and names the calls whose records were damaged.
     pub fn restore(&mut self, peer: &mut Peer, now: Time) -> Result<Vec<CallId>, StoreError> {
-        self.tombstones()?.iter().for_each(|ended| peer.recall(ended.call, ended.horizon));
+        // Version 1 kept these of calls that had ended.
+        for name in self.disk.list()?.iter().filter(|name| name.ends_with(".ended")) {
+            let _ = self.disk.remove(name);
+        }
         peer.restore_notices(kept::NOTICES.load(&mut self.disk)?);
         peer.restore_bars(kept::BARS.load(&mut self.disk)?);
         let (mut lost, mut old) = (Vec::new(), Vec::new());
@@ -161,31 +161,16 @@ impl<D: Disk> Store<D> {
         Ok(())
     }
 
-    /// Replaces a call's record, if there is one, by a tombstone that holds only `horizon`.
-    pub fn forget(&mut self, call: CallId, horizon: ViewNumber) -> io::Result<()> {
+    /// Deletes all that is kept of a call.
+    pub fn forget(&mut self, call: CallId) -> io::Result<()> {
         self.tails.remove(&call);
         self.remove_superseded(call)?;
         let record = file_name(call, RECORD);
         let draft = disk::draft_of(&record);
-        for name in [&draft, &file_name(call, DAMAGED), &file_name(call, archive::CHAIN)] {
+        for name in [&draft, &file_name(call, DAMAGED), &file_name(call, archive::CHAIN), &record] {
             disk::remove_if_present(&mut self.disk, name)?;
         }
-        if !self.disk.list()?.contains(&record) {
-            return self.disk.sync_folder();
-        }
-        let earlier = self.tombstones()?;
-        let serial = earlier.last().map_or(0, |last| last.serial.saturating_add(1));
-        let (same, others): (Vec<_>, Vec<_>) = earlier.iter().partition(|old| old.call == call);
-        let horizon = same.iter().map(|old: &&Tombstone| old.horizon).fold(horizon, Ord::max);
-        let tombstone = Tombstone { serial, call, horizon }.file_name();
-        self.disk.rename(&record, &tombstone)?;
-        self.disk.sync_folder()?;
-        // A crash from here on only leaves more on disk than is needed.
-        for old in others.iter().rev().skip(CALLS_RECALLED - 1).chain(&same) {
-            self.disk.remove(&old.file_name())?;
-        }
-        self.disk.write(&draft, 0, &[])?;
-        self.disk.rename(&draft, &tombstone)
+        self.disk.sync_folder()
     }
 
     /// The disk underneath.
@@ -196,14 +181,6 @@ impl<D: Disk> Store<D> {
     /// Gives the disk back.
     pub fn into_disk(self) -> D {
         self.disk
-    }
-
-    /// Oldest first.
-    fn tombstones(&mut self) -> io::Result<Vec<Tombstone>> {
-        let mut found: Vec<_> =
-            self.disk.list()?.iter().filter_map(|name| Tombstone::parse(name)).collect();
-        found.sort();
-        Ok(found)
     }
 
     fn replace(&mut self, call: CallId, entry: &[u8]) -> io::Result<Tail> {

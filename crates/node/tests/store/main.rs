@@ -5,7 +5,7 @@ mod saved;
 use std::collections::BTreeMap;
 use std::io;
 
-use muster_node::{CallId, Disk, Folder, Random, Record, Store, StoreError, ViewNumber, Write};
+use muster_node::{CallId, Disk, Folder, Random, Record, Store, StoreError, Write};
 
 const CALL: CallId = CallId([7; 16]);
 
@@ -26,25 +26,8 @@ fn real_files_keep_appends_replacements_and_forgetting() {
     store.save(CALL, &Write::Append(vec![5])).unwrap();
     assert_eq!(reopen().0.unwrap(), [[4], [5]]);
 
-    store.forget(CALL, ViewNumber(7)).unwrap();
-    let tombstone = format!("{CALL}.7.0.ended");
-    assert_eq!(store.disk().list().unwrap(), [tombstone.as_str()]);
-    assert!(store.disk().read(&tombstone).unwrap().is_empty() && store.load().unwrap().is_empty());
-}
-
-#[test]
-fn only_the_newest_tombstones_are_kept_and_one_for_each_call() {
-    let mut store = Store::new(Memory::default());
-    for (id, horizon) in (0..100).map(|id| (id, 9)).chain([(99, 12), (99, 3)]) {
-        let call = CallId([id; _]);
-        store.save(call, &Write::Replace(vec![1])).unwrap();
-        store.forget(call, ViewNumber(horizon)).unwrap();
-    }
-    let mut names = store.disk().list().unwrap();
-    names.sort();
-    assert_eq!(names.len(), 64);
-    assert_eq!(names[0], format!("{}.9.36.ended", CallId([36; _])));
-    assert_eq!(names[63], format!("{}.12.101.ended", CallId([99; _])));
+    store.forget(CALL).unwrap();
+    assert!(store.disk().list().unwrap().is_empty() && store.load().unwrap().is_empty());
 }
 
 #[test]

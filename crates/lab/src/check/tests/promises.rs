@@ -134,7 +134,7 @@ fn a_view_reported_before_its_sync_breaks_disk() {
 fn a_write_from_before_a_call_was_forgotten_saves_nothing_of_its_next_record() {
     let mut story = joining(3000);
     story.act(1990, 3, Action::Save(CALL, muster_node::Write::Append(Vec::new())));
-    story.act(1995, 3, Action::Forget(CALL, Default::default()));
+    story.act(1995, 3, Action::Forget(CALL));
     story.commit(change(2000, &[0, 1], &[0, 1, 2, 3]));
     assert_breaks(story, Promise::Disk, "peer 3 reported view 3 saved, but had synced view 0");
 }
