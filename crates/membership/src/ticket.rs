@@ -46,6 +46,9 @@ enum Place {
     V6(Ipv6Addr),
     V4At(Ipv4Addr, [u8; 2]),
     V6At(Ipv6Addr, [u8; 2]),
+    /// The second half of an IPv6 address on the same network as the last one.
+    Near([u8; 8]),
+    NearAt([u8; 8], [u8; 2]),
 }
 
 /// How a hash or a key begins. Only a second preimage would help a forger, so 80 bits will do.
@@ -106,7 +109,15 @@ impl Ticket {
             }
             let same_port = self.addresses().last().is_some_and(|it| it.port() == address.port());
             let port = address.port().to_be_bytes();
+            let last = self.addresses().filter_map(|it| match it.ip() {
+                IpAddr::V6(ip) => Some(halves(ip).0),
+                IpAddr::V4(_) => None,
+            });
+            let network = last.last();
+            let is_near = |ip| Some(halves(ip).0) == network;
             self.places.push(match (address.ip(), same_port) {
+                (IpAddr::V6(ip), true) if is_near(ip) => Place::Near(halves(ip).1),
+                (IpAddr::V6(ip), false) if is_near(ip) => Place::NearAt(halves(ip).1, port),
                 (IpAddr::V4(ip), true) => Place::V4(ip),
                 (IpAddr::V6(ip), true) => Place::V6(ip),
                 (IpAddr::V4(ip), false) => Place::V4At(ip, port),
@@ -131,14 +142,20 @@ impl Ticket {
 
     /// Where it leads.
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> + '_ {
-        self.places.iter().scan([0; 2], |port, place| {
+        self.places.iter().scan((0, [0; 2]), |(network, port), place| {
+            let near = |host| Ipv6Addr::from_bits(*network | u128::from(u64::from_be_bytes(host)));
             let ip: IpAddr;
             (ip, *port) = match *place {
                 Place::V4(ip) => (ip.into(), *port),
                 Place::V6(ip) => (ip.into(), *port),
                 Place::V4At(ip, port) => (ip.into(), port),
                 Place::V6At(ip, port) => (ip.into(), port),
+                Place::Near(host) => (near(host).into(), *port),
+                Place::NearAt(host, port) => (near(host).into(), port),
             };
+            if let IpAddr::V6(ip) = ip {
+                *network = halves(ip).0;
+            }
             Some(SocketAddr::new(ip, u16::from_be_bytes(*port)))
         })
     }
@@ -178,6 +195,11 @@ impl Ticket {
 
 fn checksum(body: &[u8]) -> [u8; CHECK_BYTES] {
     start(&Digest::of("muster ticket check", body).0)
+}
+
+/// An address's network, in place, and its host.
+fn halves(ip: Ipv6Addr) -> (u128, [u8; 8]) {
+    (ip.to_bits() >> 64 << 64, (ip.to_bits() as u64).to_be_bytes())
 }
 
 fn start<const N: usize>(bytes: &[u8; 32]) -> [u8; N] {
