@@ -41,5 +41,23 @@ The old record is removed only after the successor's is durable, or when the per
 finds both sees that it already has a relative. The test cuts the power at each of 40 disk steps, in four
 ways each, and every call must come back exactly once.
 
-What it costs: the upgrade is a regroup that the person asked for only by installing it. A member whose
+## Twenty at once
+
+The fixtures have three members, and passed. Then we killed 20 processes of the release that were in one
+call, and started the new program on their homes. Calls of two to eight formed on the way, and the people in
+them moved on again. Whoever was busy trying another call at that moment lost its quorum, and was only
+offered the merged call.
+
+| Rule | Runs in which all 20 were one call within 15 s |
+| --- | --- |
+| The merge as it was | 0 of 4 |
+| Also follow the movers, wherever they answer from later | 3 of 7 |
+| Also go on merging for 15 s after the quorum went, and give up at once on a call that froze | 6 of 6, in 0.9 to 2.9 s |
+
+The second row missed members who had a seat only on trial: they count toward the quorum, and leave without
+a word. These were real processes on loopback, on a busy machine.
+
+## What it costs
+
+The upgrade is a regroup that the person asked for only by installing it. A member whose
 record lags behind an expulsion can share a call with the expelled device until it meets a member who knows.
