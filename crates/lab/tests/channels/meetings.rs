@@ -3,7 +3,7 @@
 use muster_lab::sim::Incident;
 use muster_node::Opening::{Alone, WithCompany};
 
-use crate::{MED, UNNOTICED, bars, expel, follow, for_seeds, gather, open, site};
+use crate::{MED, UNNOTICED, bars, expel, follow, for_seeds, gather, open, site, site_with};
 
 /// Two calls that know nothing of each other.
 fn apart(people: usize, seed: u64, sides: [&str; 2]) -> Incident {
@@ -31,6 +31,19 @@ fn people_who_each_open_a_call_at_once_end_up_in_one() {
             site.command(person, |peer, now, call| peer.regroup(now, call)).unwrap();
         }
         site.becomes_call_of("0-5", 5_000);
+    });
+}
+
+/// Calls of two and three form on the way, and lose their quorums as their people move on.
+#[test]
+fn nobody_is_left_in_a_call_that_the_rest_only_passed_through() {
+    for_seeds(0..6, |seed| {
+        let mut site = site_with(16, seed, "delay_ms = 5, jitter_ms = 20");
+        site.join_channel("0-15", MED, Alone);
+        for person in 0..16 {
+            site.command(person, |peer, now, call| peer.regroup(now, call)).unwrap();
+        }
+        site.within(10_000, |site| site.advance(99).is_call_of("0-15"));
     });
 }
 

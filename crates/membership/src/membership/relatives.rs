@@ -18,6 +18,9 @@ use crate::message::{Answer, Message, Verdict};
 use crate::tuning::{GUEST_LIFE, REPEAT_EVERY};
 use crate::{Output, Refusal, Ticket, View, ViewNumber};
 
+/// For how long a call that set out to merge with a majority may go on without one.
+const MERGE_LASTS: std::time::Duration = ms(15_000);
+
 /// Whether a call bars all whom a relative bars.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bars {
@@ -39,6 +42,8 @@ pub(super) struct Scout {
     pub lead: Option<SocketAddr>,
     /// The members who have said to follow them, and when.
     movers: BTreeMap<DeviceId, Time>,
+    /// Until when the call counts as merging, though those who go first take its quorum away.
+    merges_until: Time,
 }
 
 impl Membership {
@@ -119,10 +124,13 @@ impl Membership {
             theirs < (Reverse(*parted_at), ancestors.len(), self.call)
         });
         let wins = self.gives_way_by_size(&view, answer).unwrap_or(wins);
+        let gives_way = wins && answer.quorate && self.intent.is_in();
         if self.presence.is_quorate() {
-            if wins && answer.quorate && self.intent.is_in() {
-                self.outputs.push_back(Output::Merge(ticket));
+            if gives_way {
+                self.merge(now, ticket);
             }
+        } else if gives_way && now < self.scout.merges_until {
+            self.outputs.push_back(Output::Merge(ticket));
         } else if can_seat_us && self.scout.movers.contains_key(&answer.device) && self.has_merged()
         {
             // Their word came while we were on another way, or they have moved again since.
@@ -210,10 +218,15 @@ impl Membership {
         }
         self.scout.movers.insert(mover.0, now);
         if self.has_merged() {
-            self.outputs.push_back(Output::Merge(ticket));
+            self.merge(now, ticket);
         } else {
             self.handle_offer(now, ticket);
         }
+    }
+
+    fn merge(&mut self, now: Time, ticket: Ticket) {
+        self.scout.merges_until = now + MERGE_LASTS;
+        self.outputs.push_back(Output::Merge(ticket));
     }
 
     /// Whether the movers and those still with us are a majority. The word of fewer may be that of

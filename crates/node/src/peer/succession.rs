@@ -428,13 +428,14 @@ impl Peer {
         membership.renew_ticket(now, &own.membership);
         let status = membership.status(now);
         let frozen = (status.phase == Phase::CutOff).then_some(Refusal::CutOff);
-        match status.refusal.or(frozen).filter(|_| own.membership.channel().is_some()) {
-            Some(Refusal::Barred | Refusal::Revoked) => {
+        let on_channel = own.membership.channel().is_some();
+        match status.refusal.or(frozen) {
+            Some(Refusal::Barred | Refusal::Revoked) if on_channel => {
                 own.part = Part::Own { merge_after: now + REBUFFED };
                 return true;
             }
-            // A channel may have another call to offer by now.
-            Some(Refusal::NoCall | Refusal::CutOff) => {
+            // It may have merged into a third call, or a channel may have another to offer by now.
+            Some(Refusal::NoCall | Refusal::CutOff) if on_channel || leads_others => {
                 own.part = Part::Merging { into, until: now, leads_others: false };
                 return true;
             }
