@@ -52,3 +52,24 @@ fn an_expelled_member_who_opens_a_call_hears_nobody_who_was_not_asked() {
     let report = play(text, None);
     assert_eq!(report.exit_status(), 0, "{report}");
 }
+
+#[test]
+fn a_bar_that_is_glimpsed_in_a_brief_heal_is_kept() {
+    let text = "duration_s = 11
+        peers = 5
+        call = [{ name = 'ops', members = '0-4', channel = true }]
+        step = [
+          { at_s = 0, do = 'split', sides = ['0-3', '4'] },
+          { at_s = 0.1, do = 'expel', who = 3 },
+          { at_s = 1, do = 'split', sides = ['0-2', '3', '4'] },
+          { at_s = 1, do = 'open', who = 3 },
+          { at_s = 3, do = 'split', sides = ['0-2', '3,4'] },
+          { at_s = 6, do = 'split', sides = ['0-2,4', '3'] },
+          { at_s = 6.2, do = 'split', sides = ['0-2', '3,4'] },
+          { at_s = 7.5, do = 'leave', who = 4 },
+          { at_s = 8, do = 'join', who = 4 },
+          { at_s = 10, do = 'heal' },
+        ]";
+    let report = play(text, None);
+    assert_eq!(report.exit_status(), 0, "{report}");
+}
