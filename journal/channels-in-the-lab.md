@@ -65,6 +65,10 @@ With seat keys, chains and lasting bars, 1,321 other seeds had no fork. Four bro
 | A device with no record was taken to know a bar | The checker was wrong: it has only a stranger's word |
 | Twice, in a call with tickets, a bar from one relative did not hold in another | Open: only channels have lasting bars |
 
+Of 1,595 further seeds, none forked and one (11190) broke a bar: a closing of a stale relative seated
+somebody whom a signer knew to be barred. That is the open cause again. In three (10620, 11495, 11673) a
+member stalls with the thief and not without it, which has not been traced. Seeds change with the protocol.
+
 ## Stalls on channels
 
 With no tickets to hand over, 7 of 313 seeds stalled though a quorum was present. A wiped device ignored

@@ -151,6 +151,12 @@ impl<'a> Builder<'a> {
         self.now.healthy_ids.clear();
         let mut news = NEVER;
         for (last, mut members) in views {
+            // A call that the barred have opened for themselves is no place for anybody else.
+            let barred_at = |&who: &Who| self.chain.barred.get(&self.cast[who].device);
+            let is_barred = |who: &Who| barred_at(who).is_some_and(|barred| *barred <= at);
+            if last.view.charter.channel.is_some() && last.seats.keys().all(is_barred) {
+                continue;
+            }
             members.retain(|&who| self.now.peers[who].runs());
             for first in self.one_of_each_side(&members) {
                 let near = |who: &Who| *who == first || self.now.reach(first, *who);
