@@ -53,7 +53,7 @@ original that still decides, or lack an expulsion that was chosen.
 
 | Disks or lapse | Result |
 | --- | --- |
-| One or two members, up to two restarts each; three devices, one each. Any disks wiped, or one old | Neither |
+| One or two devices with two restarts each, or three with one. Eleven mixes of a change with wiped disks or one old one | Neither |
 | Both disks of two old | Both run. This is the case that no design can notice |
 | Signers vote on | Both run |
 | A signer hides its vote, or signs an entry that is out of date | The bar is lost |

@@ -141,7 +141,7 @@ fn a_slice_of_the_fault_search_finds_nothing() {
     };
     let findings = search.run(play, |_, _| {});
     assert!(findings.failures.is_empty(), "{findings}");
-    for path in ["adoption", "closing", "new group", "catch-up"] {
+    for path in ["adoption", "closing", "catch-up"] {
         assert!(findings.rare.contains_key(path), "no seed ran {path}:\n{findings}");
     }
 }

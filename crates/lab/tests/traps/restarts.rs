@@ -37,7 +37,21 @@ fn a_member_that_left_and_restarted_does_not_help_an_old_disk_to_decide_a_view_a
     call.advance(100).restart("1", "intact").restart("0", "old").take_traces();
     call.join("1", &ticket).advance(5_000);
     assert!(!call.take_traces().iter().any(|(_, trace)| matches!(trace, Trace::Chosen(_))));
-    assert!(call.are_apart("0", "1"));
+    assert_ne!(call.calls(0), [ticket.call()], "they may go on only as another call");
+}
+
+#[test]
+fn a_newcomer_founds_a_new_group_if_the_only_holder_of_the_key_restarts() {
+    let mut call = Incident::by_hand(2);
+    let ticket = call.start(0, false);
+    // The view gets through, and the Welcome does not.
+    call.drop_datagrams(|sender, _, bytes| sender == 0 && bytes.len() > 600);
+    let seats = |(peer, trace): &(_, Trace)| {
+        *peer == 1 && matches!(trace, Trace::Installed(view, _) if view.seats.len() == 2)
+    };
+    call.join("1", &ticket).within(200, |call| call.take_traces().iter().any(seats));
+    call.restart("0", "intact").drop_nothing().becomes_call_of("0,1", 2_000);
+    assert!(took_path(&mut call, "new group"));
 }
 
 #[test]
