@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use jiff::tz::TimeZone;
 
 use super::papers::title;
-use super::story::{Happening, Row, Story};
+use super::story::{Happening, Named, Row, Story};
 use crate::names::tag;
 
 const COLUMNS: [&str; 12] = [
@@ -26,7 +26,7 @@ const COLUMNS: [&str; 12] = [
 /// One line. With `votes`, it says who voted.
 pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
     let name = title(row.name.as_deref().unwrap_or_default(), row.mark, row.callsign.as_deref());
-    let members = row.members.join(", ");
+    let members = list(&row.members);
     let mut what = match row.event {
         Happening::Started => format!("{members} started the call"),
         Happening::Present => format!("In the call: {members}"),
@@ -53,7 +53,7 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
         what = format!("view {view}: {what}");
     }
     if !row.approved_by.is_empty() {
-        what += &format!(", on the word of {}", row.approved_by.join(", "));
+        what += &format!(", on the word of {}", list(&row.approved_by));
     }
     if votes && row.name.is_some() {
         what += &format!("; certified by {members}");
@@ -89,8 +89,8 @@ pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()
             row.name.clone().unwrap_or_default(),
             id(&row.device),
             row.seconds.map(|seconds| format!("{seconds:.1}")).unwrap_or_default(),
-            row.members.join(", "),
-            row.approved_by.join(", "),
+            list(&row.members),
+            list(&row.approved_by),
             id(&row.successor),
             row.mark.unwrap_or_default().to_owned(),
             row.callsign.clone().unwrap_or_default(),
@@ -103,6 +103,10 @@ pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()
         out.write_all("\u{feff}".as_bytes())?;
     }
     out.write_all(&bytes)
+}
+
+fn list(people: &[Named]) -> String {
+    Vec::from_iter(people.iter().map(|one| one.title.as_str())).join(", ")
 }
 
 fn time(row: &Row, zone: &TimeZone) -> String {

@@ -31,10 +31,20 @@ pub struct Row {
     pub callsign: Option<String>,
     pub seconds: Option<f64>,
     /// Who was there, or else whose votes chose the view.
-    pub members: Vec<String>,
+    pub members: Vec<Named>,
     /// Whose people said yes, where they were asked.
-    pub approved_by: Vec<String>,
+    pub approved_by: Vec<Named>,
     pub successor: Option<String>,
+}
+
+/// Somebody in a row's list. Scripts get the label that every other event uses.
+#[derive(Serialize)]
+#[serde(transparent)]
+pub struct Named {
+    label: String,
+    /// With the mark and callsign.
+    #[serde(skip)]
+    pub title: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -191,8 +201,12 @@ impl Story {
         &self,
         line: &Line,
         devices: impl IntoIterator<Item = &'a DeviceId>,
-    ) -> Vec<String> {
+    ) -> Vec<Named> {
         let people = devices.into_iter().map(|device| self.who(line, &device.to_string()));
-        people.map(|(name, it)| title(&name, it.mark, it.callsign.as_deref())).collect()
+        let named = |(label, it): (String, Standing)| Named {
+            title: title(&label, it.mark, it.callsign.as_deref()),
+            label,
+        };
+        people.map(named).collect()
     }
 }

@@ -70,6 +70,7 @@ fn the_log_tells_a_card_holder_from_a_guest_and_a_revocation_from_an_expulsion()
             assert!(text.contains(line), "no {line} in {text}");
         }
     }
+    assert_eq!(rows(&ann, &[])[0]["members"], json!(["Ann"]));
     assert!(ann.words(&["log", "--csv"]).contains(",revoked,D-3\n"));
 }
 

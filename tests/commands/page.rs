@@ -143,6 +143,20 @@ fn the_browser_is_given_a_private_file_and_never_the_key() {
 }
 
 #[test]
+fn the_page_of_a_running_peer_can_be_opened_again() {
+    let ann = Device::new("Ann");
+    let (with, noted) = with_browser(&ann, &[]);
+    let open = || {
+        let browser = with.get_envs().filter_map(|(name, value)| Some((name, value?)));
+        ann.command(&["page", "--open"]).envs(browser).output().unwrap()
+    };
+    assert!(!open().status.success());
+    let _up = ann.up(&[]);
+    assert!(open().stdout.is_empty());
+    assert_eq!(scene(&mut opened(&noted).1.watch(), |_| true)["me"], "Ann");
+}
+
+#[test]
 fn a_script_s_peer_opens_no_window() {
     let ann = Device::new("Ann");
     let (command, noted) = with_browser(&ann, &["call"]);
