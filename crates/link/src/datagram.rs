@@ -20,6 +20,8 @@ pub(crate) enum Kind {
     Answer = 0x23,
     /// Control that holds nothing but a pulse, and asks for no reply.
     Pulse = 0x24,
+    /// For the call's multicast group.
+    Group = 0x25,
 }
 
 /// The first bytes of the datagrams that a busy receiver may leave unread for about a frame.
@@ -28,7 +30,8 @@ pub const UNHURRIED: [u8; 2] = [Kind::Media as u8, Kind::Pulse as u8];
 impl Kind {
     pub fn of(datagram: &[u8]) -> Option<Self> {
         let first = *datagram.first().filter(|_| datagram.len() <= MAX_DATAGRAM)?;
-        let kinds = [Self::Media, Self::Control, Self::Knock, Self::Answer, Self::Pulse];
+        let kinds =
+            [Self::Media, Self::Control, Self::Knock, Self::Answer, Self::Pulse, Self::Group];
         kinds.into_iter().find(|&kind| kind as u8 == first)
     }
 }

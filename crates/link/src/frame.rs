@@ -44,6 +44,9 @@ pub(crate) enum Frame<'a> {
     SentTo(SocketAddr),
     /// Through a relay: an address at which the sender may be reached directly.
     TryAt(SocketAddr),
+    /// Has the receiver had the sender's multicast with this counter, or a later one?
+    HasMulticast(u64),
+    HadMulticast(bool),
 }
 
 /// What a challenge's sender thinks of the link.

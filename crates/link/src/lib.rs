@@ -6,6 +6,7 @@ pub mod cache;
 mod coding;
 mod datagram;
 mod frame;
+mod group;
 mod hail;
 mod identity;
 mod ids;
@@ -29,6 +30,7 @@ pub mod wire;
 
 pub use aead::Aead;
 pub use datagram::{UNHURRIED, is_link_local, is_media};
+pub use group::{Camp, Cargo, GroupKey, MAX_MULTICAST};
 pub use hail::{Hail, Hails};
 pub use identity::{Identity, Signature};
 pub use ids::{CallId, DeviceId, Digest, Incarnation};

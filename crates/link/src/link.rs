@@ -25,10 +25,11 @@ pub(crate) use self::receive::Arrival;
 use self::vitals::{RoundTrip, Vitals};
 use crate::coding::Body;
 use crate::frame::{Nonce, Prefix, Pulse, Stamp};
+use crate::group::Reception;
 use crate::seal::Seal;
 use crate::uplink::{Gauge, Uplink};
 use crate::window::Window;
-use crate::{Health, Incarnation, LinkEvent, Random, Role, Time, ms};
+use crate::{Health, Incarnation, LinkEvent, Random, Role, Time, Voice, ms};
 
 const PROBE_SPACING: Duration = ms(15);
 /// Media that stops for this long may mean that we have moved, or that the path has broken.
@@ -94,6 +95,9 @@ pub(crate) struct Link {
     pub peer: Incarnation,
     pub seal: Seal,
     pub paths: Paths,
+    pub reception: Reception,
+    pub present_since: Option<Time>,
+    pub voice: Voice,
     /// Whether it waits in the table's queue of signals, and of bulk.
     pub queued: [bool; 2],
     /// Whether we have passed on a long datagram to it for another.
@@ -139,6 +143,9 @@ impl Link {
             outbox: Outbox::new(seal.counter()),
             seal,
             paths: Paths::new(&mut common.random),
+            reception: Reception::default(),
+            present_since: Some(now),
+            voice: Voice::default(),
             queued: [false; 2],
             relayed_long: false,
             role: Role::Guest,
@@ -245,6 +252,8 @@ impl Link {
             direct: self.paths.relay().is_none(),
             address: self.paths.address(),
             hidden: self.vitals.flags & Pulse::HIDDEN != 0,
+            present_since: self.present_since,
+            voice: self.voice,
         }
     }
 

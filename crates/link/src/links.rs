@@ -3,11 +3,13 @@
 #[cfg(test)]
 mod fuzz;
 mod moving;
+mod multicast;
 mod receive;
 mod relay;
 mod spread;
 mod timers;
 mod transmit;
+mod voices;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -16,6 +18,8 @@ use std::time::Duration;
 
 use self::relay::Search;
 use self::spread::Spreading;
+pub use self::voices::Voice;
+use crate::group::Group;
 use crate::knocks::{Knock, Knocks};
 use crate::link::{Common, Link, Path};
 use crate::seal::{Seal, Secret};
@@ -50,6 +54,8 @@ pub struct Links {
     strays: Strays,
     search: Search,
     spreading: Spreading,
+    group: Option<Box<Group>>,
+    voice: Voice,
     /// Sealed and addressed: media, what we relay, knocks and answers.
     ready: VecDeque<Transmit>,
     /// The links that owe signals, and those that owe bulk. Their datagrams are composed as they
@@ -98,6 +104,10 @@ pub struct Health {
     pub address: Option<SocketAddr>,
     /// Whether the peer says that it is behind a NAT.
     pub hidden: bool,
+    /// Since when [`Links::set_present`] has said that it is in touch.
+    pub present_since: Option<Time>,
+    /// What [`Links::set_voice_of`] last said.
+    pub voice: Voice,
 }
 
 /// Something that arrived.
@@ -109,6 +119,10 @@ pub enum LinkEvent {
     Spread(Incarnation, Vec<u8>),
     /// A media payload, at most once.
     Media(Incarnation, Vec<u8>),
+    /// The same, by multicast.
+    Multicast(Incarnation, Vec<u8>),
+    /// [`Links::overheard`] has something to say.
+    Overheard,
     /// The peer's status: its first, or one that is newer than the last and differs from it.
     Status(Incarnation, Vec<u8>),
     /// Somebody who knows one of the gates asks for first contact.
@@ -145,6 +159,8 @@ impl Links {
             strays: Strays::default(),
             search: Search::default(),
             spreading: Spreading::default(),
+            group: None,
+            voice: Voice::default(),
             ready: VecDeque::new(),
             queues: Default::default(),
             buffer: Vec::new(),

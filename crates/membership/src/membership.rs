@@ -193,7 +193,8 @@ impl Membership {
     }
 
     fn new(now: Time, who: Who, mut random: Random, call: CallId) -> Self {
-        let links = Links::new(random.fork());
+        let mut links = Links::new(random.fork());
+        links.join_group(now, call, who.identity.clone());
         let me = (who.identity.device(), links.incarnation());
         Self {
             key: GroupKey::new(me, Keyring::new(&who.identity, me.1, random.fork())),
@@ -258,6 +259,11 @@ impl Membership {
         &mut self.links
     }
 
+    /// The call's multicast group.
+    pub fn group(&self) -> Option<SocketAddr> {
+        self.links.group_address()
+    }
+
     /// Takes any event of the links but media.
     pub fn handle_link(&mut self, now: Time, event: LinkEvent) {
         if self.ended {
@@ -277,7 +283,8 @@ impl Membership {
             LinkEvent::Answer { from, binding, payload } => {
                 self.handle_answer(now, from, binding, &payload)
             }
-            LinkEvent::Media(..) => return,
+            LinkEvent::Overheard => {}
+            LinkEvent::Media(..) | LinkEvent::Multicast(..) => return,
         }
         self.stirred = true;
     }
@@ -399,7 +406,7 @@ impl Membership {
             }
             Message::Poll(question, answer) => self.handle_poll(now, sender.0, &question, answer),
             Message::Borrow(public) => self.lend_key(now, view, sender, &public),
-            Message::Lent(number, sealed) => self.handle_lent(sender, number, &sealed),
+            Message::Lent(number, sealed) => self.handle_lent(now, sender, number, &sealed),
             Message::WantPage(first, last) => self.give_page(now, sender, first, last),
             Message::Page(last, page) => self.handle_page(now, sender, last, page),
             Message::WantTicket => self.give_ticket(now, view, sender),

@@ -53,6 +53,25 @@ pub enum KeyEvent {
     Keyed(Arc<View>, EpochSecret),
 }
 
+impl KeyEvent {
+    /// Tells `links` what this means for their multicast.
+    pub fn give_to(&self, now: muster_link::Time, links: &mut muster_link::Links) {
+        match self {
+            Self::Certified(view) => links.outdate_group_keys(now, view.number.0),
+            Self::Staged(view, secret) | Self::Keyed(view, secret) => {
+                let key = muster_link::GroupKey {
+                    view: view.number.0,
+                    hash: view.hash(),
+                    secret: &secret.0,
+                    seats: view.seats.iter().map(|seat| (seat.device, seat.incarnation)).collect(),
+                    certified: matches!(self, Self::Keyed(..)),
+                };
+                links.add_group_key(now, key);
+            }
+        }
+    }
+}
+
 /// News of one call, for a person or a script.
 #[derive(Clone, Debug)]
 pub enum Event {

@@ -66,6 +66,8 @@ pub struct Peer {
     ringing: Ringing,
     widths: Widths,
     slices: Slices,
+    /// What [`Action::Groups`] last said.
+    groups: Vec<SocketAddr>,
 }
 
 /// What a peer starts with.
@@ -154,6 +156,7 @@ impl Peer {
             overlap: Overlap::default(),
             widths: Widths::default(),
             slices: Slices::default(),
+            groups: Vec::new(),
         }
     }
 
@@ -383,6 +386,11 @@ impl Peer {
             {
                 break;
             }
+        }
+        let groups = self.calls.iter().filter_map(|call| call.membership.group());
+        if !groups.clone().eq(self.groups.iter().copied()) {
+            self.groups = groups.collect();
+            return Some(Action::Groups(self.groups.clone()));
         }
         let action = self.actions.pop_front()?;
         if let Action::Event(call, event) = &action {

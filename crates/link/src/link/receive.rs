@@ -24,7 +24,7 @@ pub(crate) struct Arrival {
 pub(crate) struct Effects {
     /// It has frames to relay or unwrap, and may be believed.
     pub relayed: bool,
-    /// It has shards to keep and pass on.
+    /// It has shards, or other frames that concern more than this link.
     pub shards: bool,
     /// It carried media.
     pub media: bool,
@@ -86,7 +86,9 @@ impl Link {
                     let message = self.inbox.handle_fragment(now, fragment);
                     common.events.extend(message.map(|bytes| LinkEvent::Message(self.peer, bytes)));
                 }
-                Frame::Shard(_) => effects.shards = true,
+                Frame::Shard(_) | Frame::HasMulticast(_) | Frame::HadMulticast(_) => {
+                    effects.shards = true
+                }
                 Frame::SentTo(address) => self.known_at = Some(address),
                 Frame::TryAt(address) => self.handle_address(address, common),
                 Frame::Ack { id, held } => {
@@ -98,6 +100,15 @@ impl Link {
             self.review_doubt(now, common);
         }
         effects
+    }
+
+    /// A fresh multicast of the peer's has come. From anywhere but its address it may be a copy, and
+    /// is only a hint.
+    pub fn hear_multicast(&mut self, now: Time, from: std::net::SocketAddr, common: &mut Common) {
+        match self.paths.address() == Some(from) {
+            true => self.vitals.hear(now),
+            false => _ = self.paths.set_hint(from, &mut common.random),
+        }
     }
 
     fn note_fresh(&mut self, arrival: Arrival, common: &mut Common) {

@@ -33,6 +33,7 @@ impl Links {
     pub(super) fn announce_move(&mut self, now: Time) {
         if self.moved_at.is_none_or(|at| now - at > MOVE_SPACING) {
             self.moved_at = Some(now);
+            self.group.iter_mut().for_each(|group| group.camping.leave(now));
             for peer in self.peers().collect::<Vec<_>>() {
                 self.probe(now, &peer);
             }

@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use super::Links;
 use crate::Time;
 use crate::datagram::Kind;
-use crate::frame::Frame;
 use crate::link::{Arrival, Path, STALL};
 use crate::seal::Sealed;
 
@@ -14,6 +13,7 @@ impl Links {
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) -> bool {
         let event = match Kind::of(datagram) {
             None => None,
+            Some(Kind::Group) => return self.handle_multicast(now, from, datagram),
             Some(Kind::Knock) => {
                 self.knocks.handle_knock(now, from, datagram, self.common.uplink.is_thin())
             }
@@ -56,10 +56,8 @@ impl Links {
                 self.note_relay(now, slot);
                 self.settle(now, slot);
             }
-            for frame in Frame::parse(if effects.shards { frames } else { &[] }) {
-                if let Frame::Shard(shard) = frame {
-                    self.handle_shard(now, slot, shard);
-                }
+            if effects.shards {
+                self.handle_frames(now, slot, frames);
             }
             if effects.relayed && matches!(path, Path::Direct(_)) {
                 self.handle_relayed(now, slot, frames);

@@ -13,6 +13,7 @@ const PASSING_SWEEP: Duration = ms(30);
 impl Links {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Time) {
+        self.tend_group(now);
         self.paced_until.take_if(|at| now >= *at);
         let stalled = self.stall_at.take_if(|at| now >= *at).is_some();
         if stalled || self.wake_at.is_some_and(|at| now >= at) {
@@ -22,7 +23,10 @@ impl Links {
 
     /// When the next timer is due.
     pub fn poll_timeout(&self) -> Option<Time> {
-        [self.wake_at, self.stall_at, self.paced_until].into_iter().flatten().min()
+        [self.wake_at, self.stall_at, self.paced_until, self.group_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub(super) fn wake_by(&mut self, timeout: Option<Time>) {

@@ -64,7 +64,13 @@ impl Membership {
     }
 
     /// Nothing proves the secret, so it is taken only from one whom the view trusts with the real one.
-    pub(super) fn handle_lent(&mut self, lender: Holder, number: ViewNumber, sealed: &[u8]) {
+    pub(super) fn handle_lent(
+        &mut self,
+        now: Time,
+        lender: Holder,
+        number: ViewNumber,
+        sealed: &[u8],
+    ) {
         let newest = self.view().filter(|view| view.number == number);
         let view = newest.or_else(|| Some(self.history.as_ref()?.get(number)?.0)).cloned();
         let seats_both =
@@ -75,7 +81,7 @@ impl Membership {
         {
             loan.has = number;
             self.trace(Trace::Rare("key borrowed"));
-            self.emit_key(KeyEvent::Keyed, view, secret);
+            self.emit_key(now, KeyEvent::Keyed, view, secret);
         }
     }
 }

@@ -102,7 +102,7 @@ impl Membership {
         if let Some(secret) =
             key.and_then(|(epoch, keying)| self.key.stage(now, &first, epoch, keying))
         {
-            self.emit_key(KeyEvent::Staged, first.clone(), secret);
+            self.emit_key(now, KeyEvent::Staged, first.clone(), secret);
         }
         self.rebase(now, first);
         self.settle(now, &Vec::new());

@@ -12,7 +12,7 @@ use crate::message::Addresses;
 use crate::record::{Held, Item, Record};
 use crate::round::Round;
 use crate::tuning::FORMER_SIDE_LIFE;
-use crate::{Ending, Event, KeyEvent, Output, Passage, Trace, View};
+use crate::{Ending, Event, KeyEvent, Passage, Trace, View};
 
 impl Membership {
     /// Installs the view after the newest.
@@ -67,9 +67,9 @@ impl Membership {
         }
         self.round = Round::after(now, &view, self.me);
         self.tickets.handle_view(&view);
-        self.outputs.push_back(Output::Key(KeyEvent::Certified(view.clone())));
+        self.tell_keys(now, KeyEvent::Certified(view.clone()));
         if let Some(secret) = self.key.handle_view(&view) {
-            self.emit_key(KeyEvent::Keyed, view.clone(), secret);
+            self.emit_key(now, KeyEvent::Keyed, view.clone(), secret);
         }
         if view.barred.contains(&self.me.0) {
             self.end(Ending::Expelled);

@@ -54,7 +54,7 @@ impl Membership {
         if let Some(epoch) = self.key.follow(next, &keying)
             && let Some(secret) = self.key.stage(now, next, epoch, keying)
         {
-            self.emit_key(KeyEvent::Staged, next.clone(), secret);
+            self.emit_key(now, KeyEvent::Staged, next.clone(), secret);
         }
     }
 
@@ -64,7 +64,7 @@ impl Membership {
             let lost = match self.key.advance(history) {
                 Progress::Keyed(view, secret) => {
                     self.key.wanted_since = None;
-                    self.emit_key(KeyEvent::Keyed, view, secret);
+                    self.emit_key(now, KeyEvent::Keyed, view, secret);
                     continue;
                 }
                 Progress::Done => {
@@ -117,6 +117,7 @@ impl Membership {
 
     pub(super) fn emit_key(
         &mut self,
+        now: Time,
         event: fn(Arc<View>, EpochSecret) -> KeyEvent,
         view: Arc<View>,
         secret: EpochSecret,
@@ -127,6 +128,12 @@ impl Membership {
             false => secret,
         };
         self.trace(Trace::Secret(view.clone(), secret.clone()));
-        self.outputs.push_back(Output::Key(event(view, secret)));
+        self.tell_keys(now, event(view, secret));
+    }
+
+    /// The links learn of a key at once, since our very next message may be multicast.
+    pub(super) fn tell_keys(&mut self, now: Time, event: KeyEvent) {
+        event.give_to(now, &mut self.links);
+        self.outputs.push_back(Output::Key(event));
     }
 }

@@ -167,7 +167,8 @@ impl Site {
         while let Some(mut event) = call.membership.links().poll_event() {
             let anybody = self.anybody(call.membership.links());
             let forged = match &mut event {
-                LinkEvent::Media(from, packet) => {
+                LinkEvent::Overheard => None,
+                LinkEvent::Media(from, packet) | LinkEvent::Multicast(from, packet) => {
                     for packet in self.hostile(packet).iter().chain([&*packet]) {
                         call.media.handle_packet(now, call.membership.links(), *from, packet);
                     }

@@ -88,7 +88,7 @@ impl Membership {
         // A draft takes only changes that fit, but a first view may be the last that can be numbered.
         let next = Arc::new(step.apply(view)?);
         if let Some(secret) = self.key.stage(now, &next, epoch, Arc::new(keying)) {
-            self.emit_key(KeyEvent::Staged, next.clone(), secret);
+            self.emit_key(now, KeyEvent::Staged, next.clone(), secret);
         }
         self.propose(now, view, right, step, next.clone());
         Some(next)

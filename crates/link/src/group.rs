@@ -1,0 +1,218 @@
+//! The call's multicast group: one datagram for all who are in earshot.
+//!
+//! It has no pair's seal. It is sealed under the newest view's key, and signed by its sender's
+//! device, because every holder of that key could seal it. In the clear there are only two bytes
+//! that tell calls apart, as the group's address does, and the sender's [`Camp`].
+
+mod camp;
+mod trial;
+
+use std::collections::VecDeque;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+pub use self::camp::Camp;
+pub(crate) use self::camp::Camping;
+pub(crate) use self::trial::{Reception, Trial};
+use crate::datagram::{Kind, MAX_DATAGRAM};
+use crate::seal::{COUNTER_LIMIT, nonce};
+use crate::{Aead, CallId, DeviceId, Digest, Identity, Incarnation, Random, Signature};
+use crate::{Time, ms, wire};
+
+/// The kind, the call's tag, the camp and the nonce.
+const HEADER: usize = 1 + 2 + 2 + 8;
+/// The longest payload of [`crate::Links::multicast`]. Beside it go a seat, a counter, the cargo's
+/// kind and length, a signature and the seal.
+pub const MAX_MULTICAST: usize = MAX_DATAGRAM - HEADER - (1 + 6 + 1 + 2 + 64) - Aead::TAG;
+/// Groups have this port, which is next to a peer's usual one.
+const PORT: u16 = 7461;
+/// A key is kept this long after a newer one, for what is under way.
+const KEEP_OUTDATED: Duration = ms(1_000);
+const MAX_KEYS: usize = 12;
+/// A datagram whose key we lack is kept this long, among so many.
+const KEEP_EARLY: Duration = ms(400);
+const MAX_EARLY: usize = 256;
+
+/// What a multicast holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cargo {
+    /// It comes as [`crate::LinkEvent::Multicast`].
+    Media,
+    /// A link's frames. With none, it only shows who is in earshot.
+    Frames,
+}
+
+/// A view's secret, and who may speak under it.
+pub struct GroupKey<'a> {
+    /// The view's number.
+    pub view: u32,
+    /// The view's hash.
+    pub hash: Digest,
+    /// What its epoch exports.
+    pub secret: &'a [u8; 32],
+    /// Its seats, in order.
+    pub seats: Vec<(DeviceId, Incarnation)>,
+    /// Only a certified view's key is sent under.
+    pub certified: bool,
+}
+
+pub(crate) struct Group {
+    pub address: SocketAddr,
+    pub camping: Camping,
+    pub trial: Trial,
+    /// When we last multicast media.
+    pub media_at: Option<Time>,
+    tag: [u8; 2],
+    identity: Identity,
+    keys: Vec<Key>,
+    /// The newest certified view.
+    newest: u32,
+    /// Counts what we send.
+    counter: u64,
+    /// Added to that for a nonce. All members seal under one key, and a seat in the clear would
+    /// tell an eavesdropper who is senior.
+    nonce_base: u64,
+    /// Oldest first.
+    early: VecDeque<(Time, SocketAddr, Vec<u8>)>,
+    /// The source of the latest of those, until it is asked for.
+    pub overheard: Option<(Time, SocketAddr)>,
+}
+
+struct Key {
+    view: u32,
+    hash: Digest,
+    aead: Aead,
+    seats: Vec<(DeviceId, Incarnation)>,
+    /// Ours, once the view is certified.
+    seat: Option<u8>,
+    outdated_at: Option<Time>,
+}
+
+/// What is sealed, less the signature.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Body<'a> {
+    seat: u8,
+    pub counter: u64,
+    pub cargo: Cargo,
+    #[serde(with = "serde_bytes")]
+    pub payload: &'a [u8],
+}
+
+impl Group {
+    pub fn new(now: Time, call: CallId, identity: Identity, random: &mut Random) -> Self {
+        let [a, b, c, d, e, ..] = Digest::of("muster group", &call).0;
+        Self {
+            address: (Ipv4Addr::new(239, 192 | a & 3, b, c), PORT).into(),
+            camping: Camping::new(now, random.fork()),
+            trial: Trial::default(),
+            media_at: None,
+            tag: [d, e],
+            identity,
+            keys: Vec::new(),
+            newest: 0,
+            counter: 0,
+            nonce_base: u64::from_le_bytes(random.bytes()),
+            early: VecDeque::new(),
+            overheard: None,
+        }
+    }
+
+    /// Nothing more is sent under a key older than that of `view`.
+    pub fn certify(&mut self, now: Time, view: u32) {
+        self.newest = self.newest.max(view);
+        for key in self.keys.iter_mut().filter(|key| key.view < view) {
+            key.outdated_at.get_or_insert(now);
+        }
+        self.expire(now);
+    }
+
+    /// Takes a key, and gives back the datagrams that came too early to be opened.
+    pub fn add_key(
+        &mut self,
+        now: Time,
+        me: Incarnation,
+        GroupKey { view, hash, secret, seats, certified }: GroupKey,
+    ) -> VecDeque<(Time, SocketAddr, Vec<u8>)> {
+        let mut bytes = Zeroizing::new([0; 32]);
+        let extracted = Salt::new(HKDF_SHA256, &hash.0).extract(secret);
+        let expanded = extracted.expand(&[b"muster group"], HKDF_SHA256);
+        expanded.and_then(|okm| okm.fill(&mut *bytes)).expect("one hash block");
+        let aead = Aead::new(bytes.first_chunk().expect("16 bytes"));
+        let seat = seats.iter().position(|seat| certified && seat.1 == me).map(|at| at as u8);
+        self.keys.retain(|key| key.view != view || (!certified && key.hash != hash));
+        self.keys.truncate(MAX_KEYS - 1);
+        self.keys.insert(0, Key { view, hash, aead, seats, seat, outdated_at: None });
+        self.certify(now, if certified { view.max(self.newest) } else { self.newest });
+        std::mem::take(&mut self.early)
+    }
+
+    /// Our seat in the newest view, if we have its key, and how many seats that has.
+    pub fn seat(&self) -> Option<(u8, usize)> {
+        self.current().and_then(|key| Some((key.seat?, key.seats.len())))
+    }
+
+    fn current(&self) -> Option<&Key> {
+        self.keys.iter().find(|key| key.view == self.newest && key.seat.is_some())
+    }
+
+    pub fn seal(&mut self, now: Time, cargo: Cargo, payload: &[u8]) -> Option<Vec<u8>> {
+        let (key, counter) = (self.current()?, self.counter + 1);
+        let nonce_bytes = self.nonce_base.wrapping_add(counter).to_be_bytes();
+        let camp = self.camping.camp().0;
+        let mut datagram = [&[Kind::Group as u8], &self.tag[..], &camp, &nonce_bytes].concat();
+        let body = Body { seat: key.seat?, counter, cargo, payload };
+        let signature = self.identity.sign("muster multicast", &(key.hash, camp, &body));
+        let plain = [&signature.0[..], &wire::encode(&body)].concat();
+        key.aead.seal(&nonce(nonce_bytes), &plain, &mut datagram);
+        self.counter = counter;
+        self.camping.handle_sent(now);
+        self.trial.handle_sent(now, counter);
+        Some(datagram)
+    }
+
+    /// The camp that `datagram` claims, if it seems to be for this call.
+    pub fn recognise(&self, datagram: &[u8]) -> Option<Camp> {
+        let header = datagram.first_chunk::<HEADER>().filter(|header| header[1..3] == self.tag)?;
+        Some(Camp([header[3], header[4]]))
+    }
+
+    /// The sender and body of a datagram that was recognised, if one of our keys opens it. That
+    /// costs little. The signature is checked only if the sender and counter are `wanted`.
+    pub fn open<'a>(
+        &self,
+        datagram: &[u8],
+        plain: &'a mut Vec<u8>,
+        wanted: impl Fn(&Incarnation, u64) -> bool,
+    ) -> Option<Option<(Incarnation, Body<'a>)>> {
+        let (header, sealed) = datagram.split_first_chunk::<HEADER>()?;
+        plain.resize(sealed.len().checked_sub(Aead::TAG)?, 0);
+        let nonce = nonce(*header.last_chunk()?);
+        let key = self.keys.iter().find(|key| key.aead.open(&nonce, header, sealed, plain))?;
+        let proven = plain.split_first_chunk().and_then(|(signature, body)| {
+            let body: Body = wire::decode(body)?;
+            let (device, sender) = *key.seats.get(usize::from(body.seat))?;
+            let signed = (key.hash, [header[3], header[4]], &body);
+            (body.counter < COUNTER_LIMIT
+                && wanted(&sender, body.counter)
+                && device.signed("muster multicast", &signed, &Signature(*signature)))
+            .then_some((sender, body))
+        });
+        Some(proven)
+    }
+
+    /// Keeps a datagram that no key opens, in case its key is about to come.
+    pub fn keep(&mut self, at: Time, from: SocketAddr, datagram: Vec<u8>) {
+        self.expire(at);
+        self.early.drain(..self.early.len().saturating_sub(MAX_EARLY - 1));
+        self.early.push_back((at, from, datagram));
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.keys.retain(|key| key.outdated_at.is_none_or(|at| now - at < KEEP_OUTDATED));
+        while self.early.pop_front_if(|(at, ..)| now - *at > KEEP_EARLY).is_some() {}
+    }
+}

@@ -1,0 +1,86 @@
+//! Finding out who shares a radio, at a cost that does not grow with the call.
+//!
+//! Every multicast bears its sender's label. A peer that hears nobody has a label of its own, and
+//! takes the first that it hears; where two camps meet, the lower label wins. So equal labels mean
+//! that multicast has lately passed between their holders, though most of those never sent any.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Random, Time, ms};
+
+/// In a camp that has been quiet this long, somebody sends a beacon: whoever sent last, or else the
+/// others, some time within as long again.
+const QUIET: Duration = ms(900);
+/// A peer that has heard nothing for this long has left its camp.
+const LOST: Duration = ms(2_600);
+/// One who is alone sends beacons at growing gaps, from the first of these up to the second. The
+/// most senior member stops at the third, so that multicast is soon found when it begins to work.
+const ALONE: [Duration; 3] = [ms(150), ms(16_000), ms(2_000)];
+
+/// Labels those who hear each other's multicast.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Camp(pub [u8; 2]);
+
+pub(crate) struct Camping {
+    camp: Camp,
+    /// When we last heard our label, or sent it knowing that others hold it. `None` while alone.
+    company_at: Option<Time>,
+    /// Whether some member says that it has our label.
+    pub has_mates: bool,
+    pub heard_at: Option<Time>,
+    pub beacon_at: Time,
+    gap: Duration,
+    random: Random,
+}
+
+impl Camping {
+    pub fn new(now: Time, mut random: Random) -> Self {
+        let (camp, gap) = (Camp(random.bytes()), ALONE[0]);
+        let (company_at, has_mates, heard_at) = Default::default();
+        Self { camp, company_at, has_mates, heard_at, beacon_at: now + gap, gap, random }
+    }
+
+    pub fn camp(&self) -> Camp {
+        self.camp
+    }
+
+    /// Takes the label of a multicast. A newcomer must believe one that it cannot open, or its first
+    /// words would go to every member separately. One who has company needs `proof`.
+    pub fn handle_heard(&mut self, now: Time, camp: Camp, proof: bool) {
+        if self.company_at.is_none() || camp == self.camp || (proof && camp < self.camp) {
+            (self.camp, self.company_at, self.heard_at) = (camp, Some(now), Some(now));
+            let spread = self.random.below(QUIET.as_millis() as usize) as u64;
+            self.beacon_at = now + QUIET + ms(100 + spread);
+        }
+    }
+
+    pub fn handle_sent(&mut self, now: Time) {
+        if self.has_mates {
+            self.company_at = Some(now);
+        }
+        self.beacon_at = self.beacon_at.max(now + self.company_at.map_or(self.gap, |_| QUIET));
+    }
+
+    /// Whether a beacon is due.
+    pub fn poll_beacon(&mut self, now: Time, senior: bool) -> bool {
+        if self.company_at.is_some_and(|at| now - at > LOST) {
+            self.leave(now);
+        }
+        let due = now >= self.beacon_at;
+        if due {
+            self.gap = (2 * self.gap).min(ALONE[if senior { 2 } else { 1 }]);
+            self.beacon_at = now + self.company_at.map_or(self.gap, |_| QUIET);
+        }
+        due
+    }
+
+    /// Starts afresh, as after a move. A label that was carried along would join two camps in name.
+    pub fn leave(&mut self, now: Time) {
+        *self = Self::new(now, self.random.fork());
+        // A whole camp may have lost its multicast together.
+        self.gap = ALONE[2];
+        self.beacon_at = now + ms(self.random.below(ALONE[2].as_millis() as usize) as u64);
+    }
+}

@@ -1,0 +1,207 @@
+//! Multicast, and who is in earshot of it.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::Links;
+use crate::frame::Frame;
+use crate::group::{Cargo, Group, GroupKey, MAX_MULTICAST};
+use crate::table::Slot;
+use crate::{CallId, Camp, Identity, Incarnation, LinkEvent, Time, Transmit, ms, wire};
+
+/// In a smaller call multicast saves nothing.
+const MIN_SEATS: usize = 3;
+/// Others' multicast that is this fresh shows that the radio carries it.
+const JUST_NOW: Duration = ms(60);
+/// After such a pause, media begins anew.
+const PAUSE: Duration = ms(300);
+
+impl Links {
+    /// Takes part in the multicast group of `call`, whose datagrams `identity` signs.
+    pub fn join_group(&mut self, now: Time, call: CallId, identity: Identity) {
+        let group = Group::new(now, call, identity, &mut self.common.random);
+        self.group = Some(Box::new(group));
+    }
+
+    /// Where the group's datagrams go.
+    pub fn group_address(&self) -> Option<SocketAddr> {
+        Some(self.group.as_ref()?.address)
+    }
+
+    /// Says that this view is certified. Nothing more is multicast until its key is given.
+    pub fn outdate_group_keys(&mut self, now: Time, view: u32) {
+        self.group.iter_mut().for_each(|group| group.certify(now, view));
+    }
+
+    /// Takes the key of a proposed or certified view.
+    pub fn add_group_key(&mut self, now: Time, key: GroupKey) {
+        let me = self.incarnation();
+        let Some(group) = &mut self.group else { return };
+        for (at, from, datagram) in group.add_key(now, me, key) {
+            self.open_multicast(at, from, &datagram);
+        }
+    }
+
+    /// Our camp, which every member must be told.
+    pub fn camp(&self) -> Option<Camp> {
+        Some(self.group.as_ref()?.camping.camp())
+    }
+
+    /// The camp that `peer` was last said to be in.
+    pub fn camp_of(&self, peer: &Incarnation) -> Option<Camp> {
+        self.table[self.table.find(peer)?].reception.camp
+    }
+
+    /// Takes what `peer`, or a roster, says of its camp.
+    pub fn set_camp(&mut self, peer: &Incarnation, camp: Option<Camp>) {
+        if let Some(slot) = self.table.find(peer) {
+            self.table[slot].reception.camp = camp;
+        }
+    }
+
+    /// Whether what we multicast now is believed to reach `peer` promptly, if it has our view's key.
+    pub fn in_earshot(&self, now: Time, peer: &Incarnation) -> bool {
+        self.group.as_ref().is_some_and(|group| group.trial.works() && group.seat().is_some())
+            && self.table.find(peer).is_some_and(|slot| {
+                self.is_camp_mate(slot) && now >= self.table[slot].reception.deaf_until
+            })
+    }
+
+    /// Sends one datagram to the group, if we have the newest view's key.
+    pub fn multicast(&mut self, now: Time, cargo: Cargo, payload: &[u8]) {
+        let Some(group) = self.group.as_mut().filter(|_| payload.len() <= MAX_MULTICAST) else {
+            return;
+        };
+        let Some(bytes) = group.seal(now, cargo, payload) else { return };
+        if !payload.is_empty() {
+            let media = cargo == Cargo::Media;
+            let begins = media && group.media_at.replace(now).is_none_or(|at| now - at > PAUSE);
+            let others_heard = group.camping.heard_at.is_some_and(|at| now - at < JUST_NOW);
+            group.trial.handle_use(now, begins, others_heard);
+        }
+        let to = group.address;
+        self.send_plain(now, Transmit { to, bytes });
+    }
+
+    /// `peer` has missed something that we multicast.
+    pub fn doubt_multicast(&mut self, now: Time, peer: &Incarnation) {
+        let Some(slot) = self.table.find(peer).filter(|_| self.in_earshot(now, peer)) else {
+            return;
+        };
+        self.table[slot].reception.complained = true;
+        self.group.iter_mut().for_each(|group| group.trial.doubt(now));
+    }
+
+    /// Where a multicast of this call has just come from that we cannot open: we are behind, or a
+    /// cut has healed. Anybody can forge that. Each is given once.
+    pub fn overheard(&mut self, now: Time) -> Option<SocketAddr> {
+        let (at, from) = self.group.as_mut()?.overheard.take()?;
+        (now - at < PAUSE).then_some(from)
+    }
+
+    /// Returns whether the datagram was this call's.
+    pub(super) fn handle_multicast(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        datagram: &[u8],
+    ) -> bool {
+        let Some(group) = &mut self.group else { return false };
+        let Some(camp) = group.recognise(datagram) else { return false };
+        group.camping.handle_heard(now, camp, false);
+        let opened = self.open_multicast(now, from, datagram);
+        if let Some(group) = self.group.as_mut().filter(|_| !opened) {
+            let news = group.overheard.replace((now, from)).is_none_or(|it| now - it.0 >= PAUSE);
+            self.common.events.extend(news.then_some(LinkEvent::Overheard));
+        }
+        opened
+    }
+
+    /// False if no key opens it yet.
+    fn open_multicast(&mut self, at: Time, from: SocketAddr, datagram: &[u8]) -> bool {
+        let Some(group) = &mut self.group else { return false };
+        let (table, mut plain) = (&self.table, Vec::new());
+        let is_fresh = |sender: &Incarnation, counter| {
+            table.find(sender).is_some_and(|slot| !table[slot].reception.heard.has_seen(counter))
+        };
+        let Some(proven) = group.open(datagram, &mut plain, is_fresh) else {
+            group.keep(at, from, datagram.to_vec());
+            return false;
+        };
+        let Some((sender, body)) = proven else { return true };
+        let (slot, camp) = (table.find(&sender).expect("it is fresh"), group.recognise(datagram));
+        camp.inspect(|camp| group.camping.handle_heard(at, *camp, true));
+        let link = &mut self.table[slot];
+        link.reception.heard.insert(body.counter);
+        link.reception.camp = camp;
+        link.hear_multicast(at, from, &mut self.common);
+        match body.cargo {
+            Cargo::Media => {
+                self.common.events.push_back(LinkEvent::Multicast(sender, body.payload.to_vec()))
+            }
+            Cargo::Frames => self.handle_frames(at, slot, body.payload),
+        }
+        true
+    }
+
+    /// Takes the frames that concern more than one link.
+    pub(super) fn handle_frames(&mut self, now: Time, slot: Slot, frames: &[u8]) {
+        for frame in Frame::parse(frames) {
+            match (frame, &mut self.group) {
+                (Frame::Shard(shard), _) => self.handle_shard(now, slot, shard),
+                (Frame::HasMulticast(counter), _) => {
+                    let has = self.table[slot].reception.heard.next() > counter;
+                    self.send_frame(now, slot, Frame::HadMulticast(has));
+                }
+                (Frame::HadMulticast(yes), Some(group)) => {
+                    group.trial.handle_answer(now, &mut self.table[slot].reception, yes)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Sends the beacons and the questions that are due.
+    pub(super) fn tend_group(&mut self, now: Time) {
+        if self.group_timeout().is_none_or(|at| now < at) {
+            return;
+        }
+        let usable = |&slot: &Slot| self.table.get(slot).is_some() && self.is_camp_mate(slot);
+        let mut mates: Vec<_> = (0..self.table.bound()).filter(usable).collect();
+        let Some(group) = &mut self.group else { return };
+        group.expire(now);
+        group.camping.has_mates = !mates.is_empty();
+        let senior = group.seat().is_some_and(|(seat, _)| seat == 0);
+        let retry = group.trial.poll_beacon(now) && !mates.is_empty();
+        let (beacon, question) =
+            (group.camping.poll_beacon(now, senior), group.trial.poll_question(now));
+        if beacon || retry {
+            self.multicast(now, Cargo::Frames, &[]);
+        }
+        let Some((count, counter)) = question else { return };
+        mates.retain(|&slot| self.table[slot].present_since.is_some());
+        self.common.random.shuffle(&mut mates);
+        mates.sort_by_key(|&slot| !self.table[slot].reception.complained);
+        for slot in mates.into_iter().take(count) {
+            self.table[slot].reception.complained = false;
+            self.send_frame(now, slot, Frame::HasMulticast(counter));
+        }
+    }
+
+    pub(super) fn group_timeout(&self) -> Option<Time> {
+        let group = self.group.as_ref()?;
+        group.seat().filter(|(_, seats)| *seats >= MIN_SEATS)?;
+        group.trial.timeout().into_iter().chain([group.camping.beacon_at]).min()
+    }
+
+    fn is_camp_mate(&self, slot: Slot) -> bool {
+        let link = &self.table[slot];
+        link.is_member() && link.reception.camp == self.camp() && link.paths.relay().is_none()
+    }
+
+    fn send_frame(&mut self, now: Time, slot: Slot, frame: Frame) {
+        let composed = self.table[slot].compose_shard(now, &wire::encode(&frame), &mut self.common);
+        let transmit = composed.and_then(|(path, bytes)| self.address(now, slot, path, bytes));
+        self.ready.extend(transmit);
+    }
+}
