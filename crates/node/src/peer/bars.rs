@@ -1,4 +1,4 @@
-//! One list of bars for each channel: what any of its calls votes, the later ones and the disk are told.
+//! One list of bars for each channel or family of calls: what any of its calls votes, the later ones and the disk are told.
 
 use std::sync::Arc;
 
@@ -64,7 +64,7 @@ impl Peer {
     }
 
     pub(super) fn keep_bars(&mut self, call: CallId, devices: &[DeviceId], lifted: bool) {
-        let gate = self.position(call).and_then(|at| self.calls[at].membership.channel_gate());
+        let gate = self.position(call).map(|at| self.calls[at].membership.family());
         let (Some(gate), me) = (gate, self.who.identity.device()) else { return };
         let newest = &devices[devices.len().saturating_sub(MAX_BARS)..];
         let bars =

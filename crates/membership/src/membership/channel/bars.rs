@@ -1,4 +1,4 @@
-//! A channel's bars, which outlive the calls that voted them.
+//! The bars of a channel, or of a call and its successors. They outlive the call that voted them.
 //!
 //! A call that this device opens starts with them. In one that it enters they are only its opinion:
 //! it asks the people, and says nothing aloud while one of the barred has a seat.
@@ -12,7 +12,7 @@ use super::Membership;
 use crate::View;
 use crate::tuning::MOVE_AGAIN;
 
-/// Whom each channel has barred, oldest first, by the channel's gate.
+/// Whom each channel has barred, oldest first, by its gate or its oldest call.
 pub type ChannelBars = Arc<BTreeMap<CallId, Vec<DeviceId>>>;
 
 #[derive(Default)]
@@ -28,11 +28,10 @@ impl Membership {
         (self.barring.all, self.stirred) = (bars.clone(), true);
     }
 
-    /// What names the channel that this is a call of, or stands in for. A guest knows it too.
-    pub fn channel_gate(&self) -> Option<CallId> {
-        let charter = self.view().map(|view| &view.charter).filter(|it| it.channel.is_some());
-        let root = charter.and_then(|charter| Some(charter.ancestors.last()?.0));
-        root.or(self.post.as_ref().map(|post| post.gate))
+    /// What names this call and all its relatives: the oldest of them, or their channel's gate.
+    pub fn family(&self) -> CallId {
+        let root = self.view().and_then(|view| Some(view.charter.ancestors.last()?.0));
+        root.or(self.post.as_ref().map(|post| post.gate)).unwrap_or(self.call)
     }
 
     /// The members whom the channel has barred, and this call has not.
@@ -42,7 +41,7 @@ impl Membership {
     }
 
     pub(in crate::membership) fn lasting_bars(&self) -> &[DeviceId] {
-        self.channel_gate().and_then(|gate| self.barring.all.get(&gate)).map_or(&[], Vec::as_slice)
+        self.barring.all.get(&self.family()).map_or(&[], Vec::as_slice)
     }
 
     /// Asks once about each of the barred, and again for as long as one has a seat.
