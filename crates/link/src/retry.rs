@@ -16,7 +16,13 @@ pub struct Retry {
 
 impl Retry {
     /// Whether a try is due. If so, it is counted as made: see [`Self::tried`].
-    pub fn poll(&mut self, now: Time, first: Duration, most: Duration, random: &mut Random) -> bool {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        first: Duration,
+        most: Duration,
+        random: &mut Random,
+    ) -> bool {
         let due = now >= self.due_at;
         if due {
             self.tried(now, first, most, random);
@@ -56,7 +62,8 @@ mod tests {
     fn waits_grow_to_their_limit_and_differ_between_peers() {
         let tries = |seed| {
             let (mut retry, mut random) = (Retry::default(), Random::from_seed([seed; 32]));
-            let due = |at: &u64| retry.poll(Time::default() + ms(*at), ms(100), ms(800), &mut random);
+            let due =
+                |at: &u64| retry.poll(Time::default() + ms(*at), ms(100), ms(800), &mut random);
             (0..10_000).filter(due).collect::<Vec<_>>()
         };
         let waits: Vec<_> = tries(1).windows(2).map(|pair| pair[1] - pair[0]).collect();
