@@ -1,8 +1,9 @@
 //! What many seats of one view say on one topic, with all their signatures.
 //!
-//! In a large view the signatures are one BLS sum. Each counts with a weight that the view's hash
-//! decides (Boneh, Drijvers and Neven, 2018), so no key can be chosen to cancel the others. Proofs
-//! of possession would not do: a laggard checks sums in views whose admissions it never saw.
+//! In a large view the signatures are one BLS sum. Each counts with a weight that hashes all the
+//! keys that say the same (Boneh, Drijvers and Neven, 2018), so no key can be chosen to cancel the
+//! others. Proofs of possession would not do: a laggard checks sums in views whose admissions it
+//! never saw.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -103,8 +104,10 @@ impl<T: Ord + Serialize> Joint<T> {
     }
 }
 
+/// Were they fixed by the view alone, whoever made it up could see them first, and then search for
+/// the set of its own seats whose weights cancel an honest one's.
 fn weights(view: &View, seats: Seats) -> Vec<u8> {
-    let weight = |seat| Digest::of("muster weight", &(view.hash(), seat)).0;
+    let weight = |seat| Digest::of("muster weight", &(view.hash(), seats, seat)).0;
     each(seats).flat_map(|seat| weight(seat).into_iter().take(WEIGHT_BITS / 8)).collect()
 }
 
@@ -183,11 +186,12 @@ impl<T: Clone + Ord + Serialize> Pool<T> {
             *groups.entry(self.entries[&seat].says.clone()).or_default() |= 1 << seat;
         }
         let share = |seat| self.entries[&seat].share;
+        let signers = groups.values().flat_map(|seats| each(*seats));
         let proof = if is_summed(view) && seats != 0 {
-            let points: Vec<_> = each(seats).map(|it| share(it).point()).collect::<Option<_>>()?;
-            Proof::Sum(points.mult(&weights(view, seats), WEIGHT_BITS).to_signature().compress())
+            let points: Vec<_> = signers.map(|it| share(it).point()).collect::<Option<_>>()?;
+            let weights: Vec<_> = groups.values().flat_map(|seats| weights(view, *seats)).collect();
+            Proof::Sum(points.mult(&weights, WEIGHT_BITS).to_signature().compress())
         } else {
-            let signers = groups.values().flat_map(|seats| each(*seats));
             Proof::Each(signers.map(|seat| share(seat).single()).collect::<Option<_>>()?)
         };
         Some(Joint { groups: groups.into_iter().collect(), proof })

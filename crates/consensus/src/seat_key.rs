@@ -92,7 +92,8 @@ impl SingleKey {
 impl SeatKey {
     /// The BLS half. Whether it is in the right subgroup is checked on the sum.
     pub(crate) fn point(&self) -> Option<PublicKey> {
-        *self.point.get_or_init(|| PublicKey::uncompress(&self.summable).ok())
+        let is_finite = |point: &PublicKey| *point != PublicKey::default();
+        *self.point.get_or_init(|| PublicKey::uncompress(&self.summable).ok().filter(is_finite))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use blst::min_pk::{AggregateSignature, Signature};
 use muster_consensus::*;
 use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Random, wire};
 
@@ -98,6 +99,44 @@ fn no_changed_bit_leaves_a_certificate_good() {
             assert!(changed.is_none_or(|it| !it.certifies(&view, chosen.view())), "bit {bit}");
         }
     }
+}
+
+/// If a seat weighed the same in every set, to cancel it would be a subset sum of 128 numbers.
+#[test]
+fn a_seat_weighs_differently_in_each_set_of_signers() {
+    let (view, mut voters) = call(9);
+    let (step, zero) = (step(&view, Vec::new()), Ballot::zero(0));
+    let proposal = voters[0].propose(zero, Warrant::Leader, step.clone()).unwrap();
+    let warranted = proposal.check(&view).unwrap();
+    let votes: Vec<_> = voters.iter_mut().map(|it| it.vote(&warranted).unwrap()).collect();
+    let sum = |[one, other]: [usize; 2]| {
+        let mut tally = Tally::new(view.clone(), zero, step.clone()).unwrap();
+        let chosen = [0, 1, 2, one, other].into_iter().find_map(|seat| tally.add(votes[seat]));
+        let bytes = wire::encode(&chosen.unwrap().certified().certificate);
+        // After the sum there is only the lack of a tie-breaker.
+        Signature::uncompress(&bytes[bytes.len() - 97..][..96]).unwrap()
+    };
+    let total = |sets: [[usize; 2]; 2]| {
+        AggregateSignature::aggregate(&sets.map(sum).each_ref(), true).unwrap().to_signature()
+    };
+    assert_ne!(total([[3, 4], [5, 6]]), total([[3, 5], [4, 6]]));
+}
+
+#[test]
+fn promises_that_report_different_votes_make_one_sum() {
+    let (view, mut voters) = call(9);
+    let (step, zero) = (step(&view, Vec::new()), Ballot::zero(0));
+    let proposal = voters[0].propose(zero, Warrant::Leader, step.clone()).unwrap();
+    let warranted = proposal.check(&view).unwrap();
+    assert!([0, 3].iter().all(|seat| voters[*seat].vote(&warranted).is_some()));
+    let ballot = Ballot { round: 1, ..Ballot::zero(1) };
+    let mut canvass = Canvass::new(view.clone(), ballot);
+    for voter in &mut voters[..5] {
+        assert!(canvass.add(voter.promise(ballot).unwrap(), Some(step.clone())));
+    }
+    let (promises, reported) = canvass.conclude(&[]).unwrap();
+    let proposal = voters[1].propose(ballot, Warrant::Promises(promises), reported.unwrap());
+    assert!(proposal.unwrap().check(&view).is_some());
 }
 
 #[test]

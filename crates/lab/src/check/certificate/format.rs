@@ -64,7 +64,8 @@ fn seat_key(view: &View, seat: usize) -> ([u8; 32], Vec<u8>) {
 
 fn is_sum(view: &View, seats: &[usize], topic: &[u8], sum: &[u8]) -> Option<bool> {
     let keys = seats.iter().map(|seat| PublicKey::uncompress(&seat_key(view, *seat).1).ok());
-    let weight = |seat: &usize| hash("muster weight", &(view.hash(), *seat as u8))[..16].to_vec();
+    let all: u128 = seats.iter().map(|seat| 1 << seat).sum();
+    let weight = |at: &usize| hash("muster weight", &(view.hash(), all, *at as u8))[..16].to_vec();
     let weights: Vec<_> = seats.iter().flat_map(weight).collect();
     let key = keys.collect::<Option<Vec<_>>>()?.mult(&weights, 128).to_public_key();
     let verdict = Signature::uncompress(sum).ok()?.verify(true, topic, SUITE, &[], &key, true);
