@@ -36,6 +36,7 @@ and weights.**
 - **Weights, not proofs of possession.** The first plan was proofs, checked at admission. But a laggard that
   jumps checks sums in a view whose admissions it never saw. A forger could list the laggard's real fellows
   beside a key chosen to cancel theirs. The proofs would have to travel in every view, and cost a pairing each.
+  The first weights left out the set of signers, which [a review](second-review.md#holes) found too weak.
 - **Short keys.** With weights they check faster, and a joiner fetches 2.9 KB less at 60. A vote is 48 bytes
   longer, but no more packets.
 - **Ed25519 beside it.** BLS alone would cost a call of four over ten times the CPU, to save no packet.
