@@ -45,7 +45,7 @@ impl Session {
                 self.calls.remove(&id);
                 return;
             }
-            Event::Committed(_) | Event::Held(_) => return,
+            Event::Committed(_) | Event::Held(_) | Event::Urgent(_) => return,
             Event::Moved { successor } => return self.move_on(cx, id, successor),
             _ if entry.stage == Stage::Over => return,
             Event::View(view) => {

@@ -34,8 +34,6 @@ use crate::{Health, Incarnation, LinkEvent, Random, Role, Time, Voice, ms};
 const PROBE_SPACING: Duration = ms(15);
 /// Media that stops for this long may mean that we have moved, or that the path has broken.
 pub(crate) const STALL: Duration = ms(70);
-/// Fewer media packets in a row are a report or a repair, and nothing is expected after them.
-const STREAM: u8 = 3;
 /// A heartbeat may ride on another datagram this long before its tick.
 const RIDE_AHEAD: Duration = ms(65);
 /// The longest that a member is expected to leave between heartbeats, if ours are no slower.
@@ -129,10 +127,6 @@ pub(crate) struct Link {
     pub next_relay: usize,
     heartbeat_at: Option<Time>,
     media_sent_at: Option<Time>,
-    /// Cleared when the stream is found to have stalled.
-    media_heard_at: Option<Time>,
-    /// How many media packets have come with no stall between them.
-    media_run: u8,
 }
 
 impl Link {
@@ -167,8 +161,6 @@ impl Link {
             next_relay: usize::from(peer.0[0]),
             heartbeat_at: None,
             media_sent_at: None,
-            media_heard_at: None,
-            media_run: 0,
         }
     }
 
@@ -323,37 +315,30 @@ impl Link {
             common.suspect(self.paths.route());
         }
         let waiting = self.outbox.handle_timeout(now, conditions);
-        let stalled = self.media_heard_at.take_if(|at| now - *at >= STALL).is_some()
-            && self.media_run >= STREAM;
         let retry = self.doubt.as_mut().is_some_and(|doubt| doubt.poll_retry(now));
-        if waiting || stalled || retry || self.is_overdue(now, conditions.timeout) {
+        if waiting || retry || self.is_overdue(now, conditions.timeout) {
             self.probe(now, common);
         }
         if self.heartbeat_at.is_some_and(|at| now >= at) {
             self.beat(now);
         }
-        let (member, round_trip) = (self.is_member(), self.round_trip(common));
+        let member = self.is_member();
         let Some(doubt) = self.doubt.as_mut().filter(|_| member) else { return 0 };
-        if stalled {
-            doubt.handle_stall(now, round_trip);
-        }
         doubt.poll_search(now, self.seen_at)
     }
 
-    /// Stalls and overdue members have no timer here: the table looks for them as it passes.
+    /// Overdue members have no timer here: the table looks for them as it passes.
     pub fn timeout(&self, common: &Common) -> Option<Time> {
         let doubt = self.doubt.as_ref().and_then(|doubt| doubt.timeout(self.is_member()));
         let outbox = self.outbox.timeout(self.conditions(common));
         [self.heartbeat_at, doubt, self.inbox.timeout(), outbox].into_iter().flatten().min()
     }
 
-    pub fn expect_no_media(&mut self) {
-        self.media_run = 0;
-    }
-
-    fn hear_media(&mut self, now: Time) {
-        let flowing = self.media_heard_at.replace(now).is_some_and(|at| now - at < STALL);
-        self.media_run = if flowing { self.media_run.saturating_add(1) } else { 1 };
+    /// Media has stopped, and a complaint has not helped.
+    pub fn handle_stall(&mut self, now: Time, common: &Common) {
+        self.probe(now, common);
+        let round_trip = self.round_trip(common);
+        self.doubt.iter_mut().for_each(|doubt| doubt.handle_stall(now, round_trip));
     }
 
     fn is_overdue(&self, now: Time, timeout: Duration) -> bool {
@@ -368,7 +353,7 @@ impl Link {
     }
 
     fn is_talking(&self, now: Time) -> bool {
-        self.media_sent_at.is_some_and(|at| now - at < STALL)
+        self.media_sent_at.is_some_and(|at| now - at < 2 * STALL)
     }
 
     /// Owes the heartbeat that is due, or nearly so.

@@ -64,9 +64,6 @@ pub struct Links {
     /// Reused for the frames of each datagram that is opened.
     buffer: Vec<u8>,
     wake_at: Option<Time>,
-    swept_at: Time,
-    /// When all media will have stalled, unless more comes.
-    stall_at: Option<Time>,
     paced_until: Option<Time>,
     moved_at: Option<Time>,
     gauge_turn: usize,
@@ -165,8 +162,6 @@ impl Links {
             queues: Default::default(),
             buffer: Vec::new(),
             wake_at: None,
-            swept_at: Time::default(),
-            stall_at: None,
             paced_until: None,
             moved_at: None,
             gauge_turn: 0,
@@ -241,11 +236,17 @@ impl Links {
         }
     }
 
-    /// The peer's media now comes another way, so that its stopping here says nothing of the link.
-    pub fn expect_no_media(&mut self, peer: &Incarnation) {
+    /// The peer's media has stopped without a word, so the path may have broken.
+    pub fn handle_stall(&mut self, now: Time, peer: &Incarnation) {
         if let Some(slot) = self.table.find(peer) {
-            self.table[slot].expect_no_media();
+            self.table[slot].handle_stall(now, &self.common);
+            self.settle(now, slot);
         }
+    }
+
+    /// The standing queue on our paths that is not our own doing. None is detected yet.
+    pub fn crowding(&self, _now: Time) -> Duration {
+        Duration::ZERO
     }
 
     /// The uplink's capacity in bits a second, once it has been seen to be a limit.

@@ -45,10 +45,6 @@ impl SenderKey {
         self.aead.open(&nonce, text.header, text.sealed, &mut payload).then_some(payload)
     }
 
-    pub fn warm(&self) {
-        self.aead.warm();
-    }
-
     fn nonce(&self, counter: u64) -> [u8; 12] {
         let counter = u128::from(counter).to_be_bytes();
         std::array::from_fn(|at| self.salt[at] ^ counter[4 + at])

@@ -15,10 +15,8 @@ use crate::seats::Seats;
 
 /// How long a member that is back goes on with its companions.
 const KEEP: Duration = ms(10_000);
-/// One who is on our side is never this silent, and was heard this long before we were parted.
+/// One who is on our side was in touch this long before we were parted, and has been ever since.
 const SAME_SIDE: Duration = ms(1_000);
-/// Word that it hears us takes a heartbeat longer.
-const HEARS_US: Duration = ms(1_500);
 /// What the majority decided without us is known this soon after we reach it again.
 const CATCHING_UP: Duration = ms(3_000);
 /// The most partings that are remembered.
@@ -35,6 +33,8 @@ pub struct Companions {
     cut_off: bool,
     /// When that last changed.
     changed_at: Option<Time>,
+    /// When we last lost or changed our seat among others who had been hearing us.
+    heard_at: Option<Time>,
 }
 
 /// Whom one view parted from us.
@@ -43,6 +43,8 @@ struct Parting {
     peers: BTreeMap<Incarnation, DeviceId>,
     /// The last view that seated them with us.
     shared: Arc<View>,
+    /// Those of them who were on our side then.
+    beside: Vec<Incarnation>,
     /// When we learned of it.
     at: Time,
     /// `None` while we have no seat.
@@ -74,12 +76,16 @@ impl Companions {
         // A member of the majority has no more to say to those whom it drops.
         let of_minority = self.cut_off || self.changed_at.is_some_and(|at| now - at < CATCHING_UP);
         if last.seat_of(me).is_some() && (!kept || of_minority) {
-            let with_us = |seat: &&Arc<Seat>| {
-                seat.device != me.0 && (!kept || is_on_our_side(now, now, links, &seat.incarnation))
-            };
-            let peers = last.seats.iter().filter(with_us).map(|it| (it.incarnation, it.device));
-            let (peers, ends_at) = (peers.collect(), Some(now + KEEP));
-            self.partings.push(Parting { peers, shared: last, at: now, ends_at });
+            let others = last.seats.iter().filter(|seat| seat.device != me.0);
+            let beside = others.clone().map(|seat| seat.incarnation);
+            let beside: Vec<_> = beside.filter(|peer| is_on_our_side(now, links, peer)).collect();
+            let peers = others.filter(|seat| !kept || beside.contains(&seat.incarnation));
+            let peers = peers.map(|seat| (seat.incarnation, seat.device)).collect();
+            if !kept && !beside.is_empty() {
+                self.heard_at = Some(now);
+            }
+            let ends_at = Some(now + KEEP);
+            self.partings.push(Parting { peers, shared: last, beside, at: now, ends_at });
         }
         for parting in &mut self.partings {
             parting.peers.retain(|peer, device| match next.seat_of((*device, *peer)) {
@@ -109,33 +115,41 @@ impl Companions {
         self.partings.iter().find_map(|parting| parting.peers.get(peer).copied())
     }
 
-    /// The companions who get our frames, each with a view that seats us both. While we are out, that
-    /// is all who are out too. Otherwise their link must have worked all along, and once we are back
-    /// with a quorum they must also be among those who may be `listening`.
+    /// Whether anybody may have been hearing us until our present seat was given.
+    pub fn had_any(&self, now: Time) -> bool {
+        self.heard_at.is_some_and(|at| now - at < KEEP)
+    }
+
+    /// Every companion.
+    pub fn all(&self) -> impl Iterator<Item = (Incarnation, DeviceId)> {
+        self.partings.iter().flat_map(|it| it.peers.iter().map(|(peer, device)| (*peer, *device)))
+    }
+
+    /// The last view that seated us with `peer`, if that is a companion.
+    pub fn shared_with(&self, peer: &Incarnation) -> Option<&Arc<View>> {
+        self.partings.iter().rfind(|it| it.peers.contains_key(peer)).map(|it| &it.shared)
+    }
+
+    /// The companions who may be listening, each with a view that seats us both: those on our side,
+    /// and while we are out, all who are out too.
     pub fn audiences(
         &self,
-        now: Time,
         links: &Links,
         is_member: impl Fn(&Incarnation) -> bool,
-        listening: impl Fn(&Incarnation) -> bool,
-    ) -> impl Iterator<Item = (&Arc<View>, Seats)> {
-        self.partings.iter().map(move |Parting { peers, shared, at, ends_at }| {
-            let out = ends_at.is_none();
-            let gets = |peer: &Incarnation| {
-                (out && !is_member(peer))
-                    || (is_on_our_side(now, *at, links, peer)
-                        && (out || self.cut_off || listening(peer)))
+    ) -> Vec<(Arc<View>, Seats)> {
+        let audience = |Parting { peers, shared, at, ends_at, beside }: &Parting| {
+            let gets = |peer: &Incarnation| match is_member(peer) {
+                true => is_on_our_side(*at, links, peer),
+                false => ends_at.is_none() || self.cut_off || beside.contains(peer),
             };
             let gets = |it: &Seat| peers.contains_key(&it.incarnation) && gets(&it.incarnation);
-            (shared, Seats::matching(shared, gets))
-        })
+            (shared.clone(), Seats::matching(shared, gets))
+        };
+        self.partings.iter().map(audience).collect()
     }
 }
 
-fn is_on_our_side(now: Time, parted_at: Time, links: &Links, peer: &Incarnation) -> bool {
-    links.health(peer).is_some_and(|link| {
-        link.unbroken_since + SAME_SIDE <= parted_at
-            && link.heard_at.is_some_and(|at| now - at < SAME_SIDE)
-            && link.in_touch_at.is_some_and(|at| now - at < HEARS_US)
-    })
+fn is_on_our_side(parted_at: Time, links: &Links, peer: &Incarnation) -> bool {
+    let since = links.health(peer).and_then(|link| link.present_since);
+    since.is_some_and(|since| since + SAME_SIDE <= parted_at)
 }

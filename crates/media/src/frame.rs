@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use muster_keys::EpochSecret;
-use muster_link::cache::warm;
 use muster_link::{Digest, Window};
 use muster_membership::{SeatIndex, View, ViewNumber};
 use serde::{Deserialize, Serialize};
@@ -18,6 +17,7 @@ use crate::cipher::{self, Ciphertext, SenderKey};
 pub const MAX_FRAME: usize = 1_000;
 /// The time from one frame to the next.
 pub(crate) const PERIOD: Duration = Duration::from_millis(20);
+pub(crate) const PER_SECOND: usize = 50;
 
 /// 20 ms of one speaker's sound.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,17 +82,6 @@ impl FrameKey {
         open(key.get_or_insert_with(|| SenderKey::derive(&*self.base, text.key_id)), sframe)
     }
 
-    /// Starts to fetch the speakers' keys, and their seats in `view`.
-    pub(crate) fn warm(&self, view: &View) {
-        warm(self.speakers.as_slice());
-        warm(&*view.seats);
-        for (key, seat) in self.speakers.iter().zip(&*view.seats) {
-            let Some(key) = key else { continue };
-            key.warm();
-            warm(seat.as_ref());
-        }
-    }
-
     /// Frees the speakers' keys, which can be derived again.
     pub(crate) fn shrink(&mut self) {
         self.speakers = Vec::new();
@@ -111,6 +100,10 @@ impl Sealer {
         }
         self.spent.insert(frame.sequence.into());
         Some(self.seal_unchecked(frame.sequence, &frame.payload))
+    }
+
+    pub(crate) fn is_unused(&self) -> bool {
+        self.spent.next() == 0
     }
 
     /// Seals under any counter, spent or not.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_keys::{EpochSecret, Holder};
-use muster_link::cache::{FlatMap, warm};
+use muster_link::cache::FlatMap;
 use muster_link::{DeviceId, Incarnation, Links, Time, ms};
-use muster_membership::{Seat, View, ViewNumber};
+use muster_membership::{View, ViewNumber};
 
 use crate::companions::Companions;
 use crate::frame::{Frame, FrameKey, KeyId};
@@ -28,6 +28,9 @@ pub struct Keychain {
     members: FlatMap<Incarnation, DeviceId>,
     /// The newest certified view whose key we were ever given. It only rises.
     adopted: ViewNumber,
+    adopted_at: Option<Time>,
+    /// The view that gave our seat in `certified`, or 0.
+    seated_since: ViewNumber,
     /// In order of view number. Only staged keys can share one.
     keys: Vec<Key>,
 }
@@ -41,8 +44,9 @@ struct Key {
 
 impl Keychain {
     pub fn new(me: Holder) -> Self {
-        let (companions, certified, members, adopted, keys) = Default::default();
-        Self { me, companions, certified, members, adopted, keys }
+        let (companions, certified, members, adopted, adopted_at, seated_since, keys) =
+            Default::default();
+        Self { me, companions, certified, members, adopted, adopted_at, seated_since, keys }
     }
 
     /// Takes the key of a proposed view.
@@ -71,6 +75,7 @@ impl Keychain {
             }
         }
         self.members = view.seats.iter().map(|seat| (seat.incarnation, seat.device)).collect();
+        self.seated_since = view.seat_of(self.me).map(|seat| seat.since).unwrap_or_default();
         if let Some(last) = self.certified.replace(view.clone()) {
             self.companions.handle_view(now, links, self.me, (last, &view));
         }
@@ -80,7 +85,7 @@ impl Keychain {
     /// Takes the key of a certified view.
     pub fn adopt(&mut self, now: Time, view: Arc<View>, secret: &EpochSecret) {
         if view.number > self.adopted {
-            self.adopted = view.number;
+            (self.adopted, self.adopted_at) = (view.number, Some(now));
             self.keys.retain(|key| key.view.number != view.number);
             let outdated_at = (view.number < self.certified_number()).then_some(now);
             self.insert(view, secret, outdated_at);
@@ -90,15 +95,6 @@ impl Keychain {
     fn insert(&mut self, view: Arc<View>, secret: &EpochSecret, outdated_at: Option<Time>) {
         let at = self.keys.partition_point(|other| other.view.number <= view.number);
         self.keys.insert(at, Key { frames: FrameKey::new(&view, secret), view, outdated_at });
-    }
-
-    /// Starts to fetch what frames under the newest key will need.
-    pub fn warm(&self) {
-        warm(self.members.as_slice());
-        let Some(key) = self.keys.last() else { return };
-        warm(key);
-        warm(&*key.view);
-        key.frames.warm(&key.view);
     }
 
     /// Erases the keys whose time is up.
@@ -128,6 +124,14 @@ impl Keychain {
         self.adopted
     }
 
+    pub fn adopted_at(&self) -> Option<Time> {
+        self.adopted_at
+    }
+
+    pub fn seated_since(&self) -> ViewNumber {
+        self.seated_since
+    }
+
     /// How many are in the newest certified view.
     pub fn members(&self) -> usize {
         self.members.len()
@@ -145,23 +149,15 @@ impl Keychain {
         views.take_while(|view| view.number > self.certified_number())
     }
 
-    /// Whether a view is staged but not certified.
-    pub fn has_proposal(&self) -> bool {
-        self.proposals().next().is_some()
+    /// Whether a proposal expels or releases `device`. That holds its own word or a majority's, so
+    /// it gets no frames from then on, win or lose.
+    pub fn is_leaving(&self, device: &DeviceId) -> bool {
+        self.proposals().any(|next| next.seat(device).is_none() && !next.dropped(device))
     }
 
-    /// Whether the newest proposal that we know of, if any, keeps this member.
-    pub fn stays(&self, member: &Seat) -> bool {
-        self.proposals().next().is_none_or(|view| view.seat(&member.device).is_some())
-    }
-
-    /// Those of `view` who may get our frames as members. A proposal to expel or release somebody
-    /// holds their own word or a majority's, so they get none from then on, win or lose.
+    /// Those of `view` who may get our frames as members.
     pub fn audience(&self, view: &View) -> Seats {
-        let goes = |who: &DeviceId| {
-            self.proposals().any(|next| next.seat(who).is_none() && !next.dropped(who))
-        };
-        Seats::matching(view, |seat| seat.incarnation != self.me.1 && !goes(&seat.device))
+        Seats::matching(view, |it| it.incarnation != self.me.1 && !self.is_leaving(&it.device))
     }
 
     /// Whether another's frame of `view` may be passed to `peer`, who has a seat in that view.

@@ -114,6 +114,11 @@ impl Lane {
         }
     }
 
+    /// Whether nothing has been sealed under it.
+    pub fn is_unused(&self) -> bool {
+        matches!(&self.state, State::Open(sealer) if sealer.is_unused())
+    }
+
     fn is_open(&self) -> bool {
         self.erase_at().is_none()
     }

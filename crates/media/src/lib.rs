@@ -2,9 +2,11 @@
 
 mod cipher;
 mod companions;
-mod flood;
+mod early;
+mod floor;
 mod frame;
 mod handing;
+mod history;
 mod keychain;
 mod lanes;
 mod listeners;
@@ -14,7 +16,6 @@ mod packet;
 mod routes;
 mod seats;
 mod speaking;
-mod spoken;
 mod stream;
 
 pub use frame::{Frame, FrameKey, MAX_FRAME, Sealer};

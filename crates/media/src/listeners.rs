@@ -2,41 +2,38 @@
 
 use std::time::Duration;
 
-use muster_link::cache::{FlatMap, warm};
+use muster_link::cache::FlatMap;
 use muster_link::{Incarnation, Time, ms};
 
-/// Scores of lost frames fade by this much with every frame, and so settle at 33 times the loss.
-const FADE: f32 = 0.97;
-/// A score that one short outage reaches, and a steady loss of 10%, but not the usual 2%.
-const TOO_MANY: f32 = 3.0;
-/// A listener with this score loses frames on any route, so its forwarder is not to blame.
-const HOPELESS: f32 = 12.0;
-/// How long a listener that lost too much is served directly: longer than the dead stay unnoticed.
-const DETOUR: Duration = ms(1_000);
-/// How long a forwarder that lost too much is not used. It doubles with each offence.
-const SHUN: Duration = ms(5_000);
-const MAX_DOUBLINGS: u32 = 5;
+/// A forwarder's word may take this much longer than a round trip.
+const PASSING: Duration = ms(120);
+/// One that gives none is tried again after this long.
+const SHUN: Duration = ms(2_500);
+/// How long a listener that cannot follow counts as such. It says so again sooner.
+const POOR_FOR: Duration = ms(2_500);
+/// How often a doubtful listener that answers is asked again, and how long its answer holds.
+const HELLO_EVERY: Duration = ms(300);
+const ANSWER_HOLDS: Duration = ms(1_000);
+/// One that does not answer is asked at doubling gaps, between these.
+const HELLO_GAPS: [Duration; 2] = [ms(80), ms(2_560)];
 
-/// Every listener that has reported.
+/// Every listener of whom anything is known.
 #[derive(Default)]
 pub struct Listeners(FlatMap<Incarnation, Listener>);
 
-/// One listener. The default is one that has never reported.
+/// One listener.
 #[derive(Clone, Copy, Default)]
 pub struct Listener {
-    /// When it last said that our frames arrive.
-    pub hearing_at: Option<Time>,
+    /// When it last reported.
+    pub reported_at: Option<Time>,
+    /// When it last said that it cannot follow us.
+    pub poor_at: Option<Time>,
     /// When it was last handed our keys.
     pub handed_at: Option<Time>,
-    /// It is served directly until then.
-    pub detour_until: Time,
-    /// When it last failed as a forwarder.
-    pub failed_at: Option<Time>,
-    failures: u32,
-    /// Forwarded frames that it lately missed.
-    missed: f32,
-    /// Frames that it lately failed to pass on, for each listener that it serves.
-    dropped: f32,
+    /// When it was asked to forward, if it has not said since that it does.
+    pub unconfirmed_at: Option<Time>,
+    /// If we doubt that it listens: since when, and when it is next asked.
+    pub doubt: Option<(Time, Time)>,
 }
 
 impl Listeners {
@@ -48,47 +45,15 @@ impl Listeners {
         self.0.entry(peer).or_default()
     }
 
-    /// Notes a frame that was lost between us and `listener`, one of the forwarder's `served`.
-    pub fn blame(
-        &mut self,
-        now: Time,
-        listener: Incarnation,
-        forwarder: Incarnation,
-        served: usize,
-    ) {
-        let listener = self.entry(listener);
-        listener.missed += 1.0;
-        if listener.missed > TOO_MANY {
-            listener.detour_until = now + DETOUR;
-        }
-        if listener.missed > HOPELESS {
-            return;
-        }
-        let forwarder = self.entry(forwarder);
-        forwarder.dropped += 1.0 / served as f32;
-        if forwarder.dropped > TOO_MANY {
-            let repeats = u32::from(!forwarder.is_shunned(now) && forwarder.failed_at.is_some());
-            forwarder.failures = MAX_DOUBLINGS.min(forwarder.failures + repeats);
-            (forwarder.failed_at, forwarder.dropped) = (Some(now), 0.0);
-        }
+    pub fn trust(&mut self, peer: &Incarnation) {
+        self.0.get_mut(peer).into_iter().for_each(|listener| listener.doubt = None);
     }
 
-    pub fn warm(&self) {
-        warm(self.0.as_slice());
-    }
-
-    /// Called for every frame.
-    pub fn fade(&mut self) {
-        // Scores are cut off before they become subnormal, which is slow on some processors.
-        let fade = |score: f32| if score > 0.01 { score * FADE } else { 0.0 };
+    /// A new talk begins, and all who are in doubt must be asked at once.
+    pub fn begin(&mut self, now: Time) {
         for (_, listener) in self.0.iter_mut() {
-            (listener.missed, listener.dropped) = (fade(listener.missed), fade(listener.dropped));
+            listener.doubt = listener.doubt.map(|(since, _)| (since, now));
         }
-    }
-
-    /// How many have said since `start` that our frames arrive.
-    pub fn hearing_since(&self, start: Time) -> usize {
-        self.0.values().filter(|listener| listener.hearing_at >= Some(start)).count()
     }
 
     pub fn retain(&mut self, wanted: impl Fn(&Incarnation) -> bool) {
@@ -97,7 +62,33 @@ impl Listeners {
 }
 
 impl Listener {
-    pub fn is_shunned(&self, now: Time) -> bool {
-        self.failed_at.is_some_and(|at| now - at < SHUN * (1 << self.failures))
+    pub fn has_failed(&self, now: Time, round_trip: Duration) -> bool {
+        self.unconfirmed_at.is_some_and(|at| (round_trip + PASSING..SHUN).contains(&(now - at)))
+    }
+
+    /// Notes that it is asked to forward.
+    pub fn ask_to_pass(&mut self, now: Time) {
+        self.unconfirmed_at = self.unconfirmed_at.filter(|at| now - *at < SHUN).or(Some(now));
+    }
+
+    pub fn is_poor(&self, now: Time) -> bool {
+        self.poor_at.is_some_and(|at| now - at < POOR_FOR)
+    }
+
+    pub fn has_answered(&self, now: Time) -> bool {
+        self.reported_at.is_some_and(|at| now - at < ANSWER_HOLDS)
+    }
+
+    /// Doubts it, in a talk that began at `began`. Gives whether to ask it now, and whether it gets
+    /// frames. One who was being served has `grace` to answer, and so notices nothing.
+    pub fn poll_doubt(&mut self, now: Time, began: Time, grace: Duration) -> (bool, bool) {
+        let answered = self.has_answered(now);
+        let (since, ask_at) = self.doubt.get_or_insert((now, now));
+        let ask = now >= *ask_at;
+        if ask {
+            let gap = (now - began.max(*since)).clamp(HELLO_GAPS[0], HELLO_GAPS[1]);
+            *ask_at = now + if answered { HELLO_EVERY } else { gap };
+        }
+        (ask, answered || (*since > began && now - *since < grace))
     }
 }

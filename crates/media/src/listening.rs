@@ -1,41 +1,44 @@
-//! The receiving half: play each frame once, pass it on if asked to, and tell speakers what is lost.
+//! The receiving half: play each frame once, pass bundles on if asked to, and complain.
+//!
+//! A listener that hears well says nothing. It speaks up when a bundle is overdue, when frames are
+//! missing, or when a member is said to talk and nothing comes.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use muster_link::cache::{FlatMap, warm};
-use muster_link::{DeviceId, Digest, Incarnation, Time, ms};
-use muster_membership::{View, ViewNumber};
+use muster_link::cache::FlatMap;
+use muster_link::{Cargo, DeviceId, Digest, Incarnation, Signature, Time, ms, wire};
+use muster_membership::View;
 
-use crate::frame::{Header, KeyId, PERIOD};
-use crate::handing::SMALL_CALL;
+use crate::early::Early;
+use crate::frame::{Frame, Header, KeyId, PERIOD};
 use crate::keychain::Keychain;
-use crate::media::{Context, MediaEvent};
-use crate::packet::{HOLD, Item};
+use crate::media::{Arrival, Context, MediaEvent};
+use crate::packet::{Bundle, Item, Onward, Report, SIGNED_FOR};
+use crate::routes::WORTH_MULTICAST;
 use crate::seats::Seats;
-use crate::stream::{Feedback, Stream};
+use crate::stream::Stream;
 
-/// The most frames that wait for their view: a third of a second with 60 talking.
-const MAX_EARLY: usize = 1_024;
-/// How long a frame waits for its view.
-const KEEP_EARLY: Duration = ms(2_000);
-/// A frame that waited longer is not passed on: its listeners have asked the speaker by now.
+/// A bundle that waited longer is not passed on: its listeners have asked the speaker by now.
 const FORWARD_WITHIN: Duration = ms(60);
-/// A missing key usually comes within this time, and then no speaker need hand it over.
-const CATCH_UP: Duration = ms(90);
-/// Whoever is more views behind than this has been away, and may need longer.
-const NEAR: u32 = 3;
-/// How often a speaker is told, and our owner too, that we are behind.
-const REPEAT_BEHIND: Duration = ms(50);
-/// With this many others talking, bundles save more than half of the packets.
+/// When a multicast stalls, only the members in so many seats after its speaker's complain at once.
+/// The others wait this long, and up to half as long again.
+const SENTINELS: usize = 4;
+const LEAVE_TO_SENTINELS: Duration = ms(170);
+/// Each bundle earns this share of a complaint, and so many may be saved up. When the channel is
+/// full, everybody misses everything, and must not make it fuller.
+const COMPLAINT_SHARE: f32 = 0.15;
+const MAX_COMPLAINTS: f32 = 24.0;
+/// How often the roster is searched for talkers whom we do not hear, and how often a speaker is told
+/// that we cannot follow.
+const ROLL_CALL: Duration = ms(700);
+/// A roster may go on saying for this long that somebody talks who has stopped.
+const STALE_WORD: Duration = ms(2_500);
+/// With this many others talking, a wake for every packet costs too much even while the call changes.
 const CROWD: usize = 12;
 /// With this many talking, a listener's patience saves half of its wakes.
 const SEVERAL: usize = 4;
-/// How long after its last frame a forwarder expects another that must be passed on at once.
-const HURRY_FOR: Duration = ms(200);
-/// Routine reports go to each speaker this often, and to all together no more often than that.
-const REPORT_EACH: Duration = ms(500);
-const REPORT_ANY: Duration = ms(40);
+/// How long after passing a bundle on a forwarder expects another.
+const HURRY_FOR: Duration = ms(500);
 
 /// What we hear.
 #[derive(Default)]
@@ -43,96 +46,40 @@ pub struct Listening {
     /// Nobody listens here, though frames are still passed on.
     pub on_hook: bool,
     streams: FlatMap<Incarnation, Stream>,
+    early: Early,
     /// How many streams were talking at the last [`Self::survey`].
     talkers: usize,
-    crowded: bool,
     surveyed_at: Time,
     /// No stream's stall is due before this.
     stall_due: Option<Time>,
-    /// When a frame was last passed on at once.
     forwarded_at: Option<Time>,
-    /// Frames that came before their key or certificate, oldest first.
-    early: VecDeque<(Arrival, Vec<u8>)>,
-    /// When we last asked each speaker for its keys.
-    asked: BTreeMap<Incarnation, Time>,
-    /// When [`MediaEvent::Behind`] was last given out.
-    behind_at: Option<Time>,
-    /// The newest view whose staged key was used, and when it first was.
-    uncertified: Option<(ViewNumber, Time)>,
+    /// The complaints that we have made, less those earned.
+    complaints: f32,
+    /// When the roster is next searched, and who was unheard in it last time.
+    roll_call: (Time, Vec<Incarnation>),
 }
 
-/// How a frame reached us.
-#[derive(Clone, Copy)]
-struct Arrival {
-    at: Time,
-    from: Incarnation,
-    header: Header,
-    /// Whom we are asked to pass it to.
-    onward: Seats,
-}
-
-/// What a frame still needs.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Wait {
-    Key,
-    Certificate,
+/// A bundle's frames that open, and whose they are.
+struct Opened {
+    speaker: Incarnation,
+    id: KeyId,
+    frames: Vec<Frame>,
 }
 
 impl Listening {
-    pub fn handle_frame(
-        &mut self,
-        cx: &mut Context,
-        from: Incarnation,
-        sframe: &[u8],
-        onward: Seats,
-    ) {
-        let Some(header) = Header::read(sframe) else { return };
-        if cx.now - self.surveyed_at > PERIOD / 2 {
+    /// Takes a packet that holds a bundle.
+    pub fn handle_bundle(&mut self, cx: &mut Context, arrival: Arrival, packet: &[u8]) {
+        if cx.now - self.surveyed_at > PERIOD {
             self.survey(cx.now);
         }
-        let arrival = Arrival { at: cx.now, from, header, onward };
-        let Some(wait) = self.play(cx, &arrival, sframe) else { return };
-        if self.early.len() == MAX_EARLY {
-            self.early.pop_front();
+        let Some((id, lacks_key)) = self.play(cx, &arrival, packet) else { return };
+        self.early.keep(arrival, id, packet.to_vec());
+        if id.view > cx.keys.adopted() || id.view > cx.keys.certified_number() {
+            self.early.report_behind(cx, arrival.from, id.view);
         }
-        self.early.push_back((arrival, sframe.to_vec()));
-        if header.key.view > cx.keys.adopted() {
-            self.report_behind(cx, from, header.key.view);
-        }
-        if wait == Wait::Key {
-            self.ask_for_key(cx, from, header.key);
-        }
-    }
-
-    /// Asks whoever may have sealed a frame that came `from` some member, unless the key is about to
-    /// come anyway.
-    fn ask_for_key(&mut self, cx: &mut Context, from: Incarnation, id: KeyId) {
-        let waiting = self.early.iter().map(|(arrival, _)| arrival);
-        let first =
-            waiting.filter(|it| it.header.key.view > cx.keys.adopted() || it.header.key == id);
-        let (since, view) = first.map(|it| (it.at, it.header.key.view)).min().unwrap_or_default();
-        let expected = id.draw == 0
-            && (1..=NEAR).contains(&id.view.0.saturating_sub(cx.keys.adopted().0))
-            && cx.now - since < CATCH_UP
-            && cx.keys.members() > SMALL_CALL
-            && !cx.handing.is_in_use();
-        // A newcomer's Welcome is on its way.
-        if expected || self.on_hook || cx.keys.adopted() == ViewNumber::default() {
-            return;
-        }
-        // Without its view a forwarded frame could be anybody's.
-        let speakers = match cx.keys.view(id.view).and_then(|it| it.seats.get(usize::from(id.seat)))
-        {
-            Some(seat) => vec![seat.incarnation],
-            None => self.talkers(cx.now).map(|(peer, _)| peer).chain([from]).collect(),
-        };
-        for speaker in speakers {
-            let due = self.asked.get(&speaker).is_none_or(|at| cx.now - *at >= REPEAT_BEHIND);
-            if due && cx.keys.with(id.view, &speaker).is_some() {
-                self.asked.insert(speaker, cx.now);
-                let public = cx.handing.public(cx.now);
-                cx.send(speaker, Item::Lacks(view.min(id.view), &public));
-            }
+        if lacks_key && !self.on_hook {
+            let suspects = self.talkers(cx.now).map(|(peer, _)| *peer).chain([arrival.from]);
+            self.early.ask_for_key(cx, id, suspects.collect());
         }
     }
 
@@ -144,7 +91,7 @@ impl Listening {
         (id, view): (KeyId, Digest),
         sealed: &[u8],
     ) {
-        if self.asked.contains_key(&speaker)
+        if self.early.has_asked(&speaker)
             && let Some(secret) = cx.handing.take(cx.now, speaker, (id, view), sealed)
         {
             cx.events.extend(cx.probe.trace.then_some(MediaEvent::Secret(id.view, view, secret)));
@@ -152,130 +99,197 @@ impl Listening {
         }
     }
 
-    /// Tries the waiting frames again, after news of views or keys.
+    /// Tries the waiting packets again, after news of views or keys.
     pub fn handle_keys(&mut self, cx: &mut Context) {
-        for (arrival, sframe) in std::mem::take(&mut self.early) {
-            if self.play(cx, &arrival, &sframe).is_some() {
-                self.early.push_back((arrival, sframe));
+        for (arrival, _, packet) in self.early.take() {
+            let arrival = Arrival { retried: true, ..arrival };
+            if let Some((id, _)) = self.play(cx, &arrival, &packet) {
+                self.early.keep(arrival, id, packet);
             }
         }
     }
 
-    fn play(&mut self, cx: &mut Context, arrival: &Arrival, sframe: &[u8]) -> Option<Wait> {
-        let id = arrival.header.key;
-        let opened = cx.keys.open(id, sframe).or_else(|| cx.handing.open(cx.now, id, sframe));
-        let Some((speaker, frame)) = opened else { return Some(Wait::Key) };
-        // Every holder of a key can seal in anyone's name, so only the link proves the sender.
-        let direct = speaker == arrival.from;
-        let vouched = direct || cx.keys.is_member(&arrival.from);
-        let Some(device) = cx.keys.with(id.view, &speaker).filter(|_| vouched) else {
-            return (id.view > cx.keys.certified_number()).then_some(Wait::Certificate);
+    /// Plays what can be played. Gives the key of a frame that must wait, and whether that key is
+    /// what it lacks, and not just its view's certificate.
+    fn play(&mut self, cx: &mut Context, came: &Arrival, packet: &[u8]) -> Option<(KeyId, bool)> {
+        let item = wire::decode(packet)?;
+        let (Item::Own(bundle) | Item::Repair(bundle) | Item::Signed(bundle, ..)) = &item else {
+            return None;
         };
-        let asked = direct && !arrival.onward.is_empty();
-        if asked
-            && cx.now - arrival.at < FORWARD_WITHIN
-            && !cx.is_overloaded()
-            && let Some(view) = cx.keys.view(id.view).cloned()
-        {
-            self.forward(cx, &view, arrival.onward, sframe);
+        let newest = Header::read(bundle.frames.last()?)?;
+        if let Item::Signed(_, signature, onward) = item {
+            self.forward(cx, came, newest.key, (bundle, signature), onward);
         }
-        self.check_lag(cx, speaker, id.view);
+        let (opened, lacking) = open(cx, bundle, newest.key);
+        let waits = lacking.map(|id| (id, true));
+        let Some(Opened { speaker, id, frames }) = opened else {
+            // Whoever sends its own frames is talking, though we cannot hear it yet.
+            let stream = self.streams.get_mut(&came.from).filter(|_| matches!(item, Item::Own(_)));
+            if let Some(stream) = stream {
+                stream.follow(came.at, newest.sequence, bundle.talk, Duration::ZERO);
+            }
+            return waits;
+        };
+        let Some(device) = cx.keys.with(id.view, &speaker) else {
+            return waits.or((id.view > cx.keys.certified_number()).then_some((id, false)));
+        };
+        let proven = match &item {
+            Item::Signed(_, signature, _) => device.signed(SIGNED_FOR, bundle, signature),
+            _ => speaker == came.from,
+        };
+        if !proven {
+            return None;
+        }
+        self.early.check_lag(cx, speaker, id.view);
+        self.complaints = (self.complaints - COMPLAINT_SHARE).max(0.0);
 
-        let report_every = self.report_every();
         let stream = self.streams.entry(speaker).or_insert_with(|| Stream::new(device));
-        if !direct && !stream.is_forwarded() {
-            cx.links.expect_no_media(&speaker);
-        }
-        let feedback = stream.play(cx.now, arrival.at, frame.sequence, direct, report_every)?;
-        cx.events.push_back(MediaEvent::Play(device, frame));
-        self.stall_due = self.stall_due.into_iter().chain(stream.stall_due()).min();
-        if feedback != Feedback::Nothing && !self.on_hook && !cx.is_overloaded() {
-            let report = Item::Report(stream.report(cx.now, false));
-            if feedback == Feedback::Routine && cx.talking {
-                cx.hold(speaker, report);
-            } else {
-                cx.send(speaker, report);
+        let (talk, was_urgent) = (bundle.talk, stream.is_talking(came.at) && stream.talk.urgent);
+        let mut hole = false;
+        if matches!(item, Item::Repair(_)) {
+            stream.follow_repair(cx.now, talk);
+        } else {
+            let asked = stream.has_stalled();
+            let patience = if came.multicast && talk.repeats { patience(cx, id) } else { ms(0) };
+            if stream.follow(came.at, newest.sequence, talk, patience) {
+                stream.multicast_by = came.multicast.then_some(came.from);
+                let lasted = talk
+                    .lasted
+                    .saturating_sub(newest.sequence - frames[0].sequence.min(newest.sequence));
+                hole = !(asked || talk.repeats || came.retried)
+                    && stream.has_hole_before(frames[0].sequence, lasted);
+                cx.events
+                    .extend((talk.urgent && !was_urgent).then_some(MediaEvent::Urgent(device)));
             }
         }
-        None
+        let fresh = frames.into_iter().filter(|frame| stream.play(frame.sequence));
+        cx.events.extend(fresh.map(|frame| MediaEvent::Play(device, frame)));
+        self.stall_due = self.stall_due.into_iter().chain(stream.stall_due()).min();
+        if hole || (stream.is_poor() && cx.now - stream.reported_at > ROLL_CALL) {
+            let report = stream.report(cx.now, false);
+            self.complain(cx, &speaker, report);
+        }
+        waits
     }
 
-    fn forward(&mut self, cx: &mut Context, view: &View, onward: Seats, sframe: &[u8]) {
-        let bundles = self.crowded || (self.talkers > 1 && cx.backlog() > PERIOD / 2);
-        for (_, seat) in onward.of(view) {
-            if !cx.keys.may_forward(view.number, &seat.incarnation) {
+    /// Passes on a bundle whose view we have. It proves itself, so we need not be able to open it.
+    fn forward(
+        &mut self,
+        cx: &mut Context,
+        came: &Arrival,
+        id: KeyId,
+        (bundle, signature): (&Bundle, Signature),
+        onward: Onward,
+    ) {
+        let is_speaker = |view: &&std::sync::Arc<View>| {
+            view.seats.get(usize::from(id.seat)).is_some_and(|seat| seat.incarnation == came.from)
+        };
+        let late = cx.now - came.at > FORWARD_WITHIN || cx.is_overloaded();
+        let asked =
+            !onward.seats.is_empty() && !late && cx.keys.with(id.view, &came.from).is_some();
+        let Some(view) = cx.keys.view(id.view).filter(is_speaker).filter(|_| asked) else { return };
+        let peers = onward.seats.of(view).map(|(_, seat)| seat.incarnation);
+        let (near, mut far): (Vec<_>, Vec<_>) = (peers
+            .filter(|it| cx.keys.may_forward(id.view, it)))
+        .partition(|peer| onward.may_multicast && cx.links.in_earshot(cx.now, peer));
+        let packet = wire::encode(&Item::Signed(bundle.clone(), signature, Onward::default()));
+        match near.len() >= WORTH_MULTICAST {
+            true => cx.links.multicast(cx.now, Cargo::Media, &packet),
+            false => far.extend(near),
+        }
+        far.iter().for_each(|peer| cx.links.send_media(cx.now, peer, &packet));
+        cx.send(&came.from, &Item::Passed);
+        self.forwarded_at = Some(cx.now);
+    }
+
+    /// Answers a speaker who doubts that we listen.
+    pub fn handle_hello(&mut self, cx: &mut Context, speaker: Incarnation) {
+        if !self.on_hook && cx.keys.with(Default::default(), &speaker).is_some() {
+            let (now, stream) = (cx.now, self.streams.get_mut(&speaker));
+            let report = stream.map(|stream| stream.report(now, !stream.is_talking(now)));
+            cx.send(&speaker, &Item::Report(report.unwrap_or(NOTHING)));
+        }
+    }
+
+    fn complain(&mut self, cx: &mut Context, to: &Incarnation, report: Report) {
+        if !self.on_hook && self.complaints < MAX_COMPLAINTS && !cx.is_overloaded() {
+            self.complaints += 1.0;
+            cx.send(to, &Item::Report(report));
+        }
+    }
+
+    /// Reports the streams that have stalled, and the talkers whom we do not hear at all.
+    pub fn watch(&mut self, cx: &mut Context) {
+        if cx.now >= self.roll_call.0 {
+            self.call_roll(cx);
+        }
+        if self.stall_due.is_none_or(|due| cx.now < due) {
+            return;
+        }
+        let now = cx.now;
+        let stalled = self.streams.iter_mut().filter_map(|(speaker, stream)| {
+            let before = stream.poll_stall(now)?;
+            Some((*speaker, stream.multicast_by, before, stream.report(now, true)))
+        });
+        for (speaker, envoy, before, report) in stalled.collect::<Vec<_>>() {
+            let link = cx
+                .links
+                .health(&speaker)
+                .filter(|_| cx.keys.with(Default::default(), &speaker).is_some());
+            if link.is_none_or(|link| link.present_since.is_none() && before > 0) {
                 continue;
             }
-            if bundles {
-                cx.hold(seat.incarnation, Item::Frame(sframe));
-            } else {
-                self.forwarded_at = Some(cx.now);
-                cx.send(seat.incarnation, Item::Frame(sframe));
+            self.complain(cx, &speaker, report);
+            envoy.filter(|envoy| *envoy != speaker).inspect(|it| self.complain(cx, it, report));
+            // The path itself may have broken.
+            if before == 1 && envoy.is_none() && !self.on_hook {
+                cx.links.handle_stall(now, &speaker);
             }
         }
+        self.survey(now);
     }
 
-    /// A frame that plays can still show that we are behind: its key is only staged.
-    fn check_lag(&mut self, cx: &mut Context, speaker: Incarnation, view: ViewNumber) {
-        if view > cx.keys.certified_number() {
-            self.uncertified.take_if(|(staged, _)| *staged <= cx.keys.certified_number());
-            // The certificate is usually just behind the first frame.
-            if cx.now - self.uncertified.get_or_insert((view, cx.now)).1 >= REPEAT_BEHIND {
-                self.report_behind(cx, speaker, view);
-            }
+    fn call_roll(&mut self, cx: &mut Context) {
+        let heard =
+            |peer| self.streams.get(peer).is_some_and(|it| cx.now - it.heard_at < STALE_WORD);
+        let talks = |peer| {
+            cx.links.health(peer).is_some_and(|it| it.voice.talking && it.present_since.is_some())
+        };
+        let seats = cx.keys.seated_in().into_iter().flat_map(|view| &view.seats);
+        let unheard = seats.map(|seat| &seat.incarnation).filter(|it| talks(*it) && !heard(*it));
+        let unheard = unheard.copied().collect();
+        let (_, before) = std::mem::replace(&mut self.roll_call, (cx.now + ROLL_CALL, unheard));
+        for speaker in before.iter().filter(|it| self.roll_call.1.contains(it) && !self.on_hook) {
+            cx.send(speaker, &Item::Report(Report { poor: true, ..NOTHING }));
+            cx.links.handle_stall(cx.now, speaker);
         }
-    }
-
-    fn report_behind(&mut self, cx: &mut Context, peer: Incarnation, view: ViewNumber) {
-        if self.behind_at.is_none_or(|at| cx.now - at >= REPEAT_BEHIND) {
-            self.behind_at = Some(cx.now);
-            cx.events.push_back(MediaEvent::Behind(peer, view));
-        }
-    }
-
-    /// Reports the streams that have stalled.
-    pub fn watch(&mut self, cx: &mut Context) {
-        if self.stall_due.is_some_and(|due| due <= cx.now) {
-            for (&speaker, stream) in self.streams.iter_mut() {
-                if stream.stall_due().is_some_and(|due| due <= cx.now) {
-                    let report = stream.report(cx.now, true);
-                    if !self.on_hook && !cx.is_overloaded() {
-                        cx.send(speaker, Item::Report(report));
-                    }
-                }
-            }
-            self.survey(cx.now);
-        }
+        self.complaints = (self.complaints - 2.0).max(0.0);
     }
 
     /// Counts the talkers, and moves the timer on, so that it fires only for a real stall.
     fn survey(&mut self, now: Time) {
-        (self.surveyed_at, self.talkers, self.stall_due) = (now, 0, None);
-        for stream in self.streams.values() {
-            self.stall_due = self.stall_due.into_iter().chain(stream.stall_due()).min();
-            self.talkers += usize::from(stream.is_talking(now));
-        }
-        self.crowded = self.talkers >= if self.crowded { CROWD * 2 / 3 } else { CROWD };
+        self.stall_due = self.streams.values().filter_map(Stream::stall_due).min();
+        (self.surveyed_at, self.talkers) = (now, self.talkers(now).count());
     }
 
-    pub fn warm(&self) {
-        warm(self.streams.as_slice());
-    }
-
-    /// When [`Self::watch`] must next be called.
+    /// When [`Self::watch`] must next be called. The roster is searched in passing.
     pub fn poll_timeout(&self) -> Option<Time> {
         self.stall_due
     }
 
     /// Who is being heard.
-    pub fn talkers(&self, now: Time) -> impl Iterator<Item = (Incarnation, DeviceId)> {
-        let talking = self.streams.iter().filter(move |(_, stream)| stream.is_talking(now));
-        talking.map(|(&speaker, stream)| (speaker, stream.device))
+    pub fn talkers(&self, now: Time) -> impl Iterator<Item = (&Incarnation, &Stream)> {
+        self.streams.iter().filter(move |(_, stream)| stream.is_talking(now))
     }
 
-    /// Whether so many talk that frames should travel in bundles.
+    /// The same, by device.
+    pub fn speakers(&self, now: Time) -> Vec<DeviceId> {
+        self.talkers(now).map(|(_, stream)| stream.device).collect()
+    }
+
+    /// Whether so many talk that even a hurried listener should read several packets at a time.
     pub fn is_crowded(&self) -> bool {
-        self.crowded
+        self.talkers >= CROWD
     }
 
     /// How many talked at the last survey, unless that is long past.
@@ -290,21 +304,51 @@ impl Listening {
         let awaited = self.forwarded_at.is_some_and(|at| now - at < HURRY_FOR);
         (self.count(now) > 0).then_some(match (talking, heard) {
             _ if awaited => Duration::ZERO,
-            (true, 2..) => HOLD,
+            (true, 2..) => PERIOD + ms(2),
             (false, SEVERAL..) => PERIOD / 2,
             _ => Duration::ZERO,
         })
     }
 
-    /// How often each speaker gets a routine report.
-    pub fn report_every(&self) -> Duration {
-        REPORT_EACH.max(REPORT_ANY * self.talkers as u32)
-    }
-
-    /// Forgets stale frames, and speakers none of whose frames could be opened again.
+    /// Forgets stale packets, and speakers none of whose frames could be opened again.
     pub fn expire(&mut self, now: Time, keys: &Keychain) {
-        self.early.retain(|(arrival, _)| now - arrival.at < KEEP_EARLY);
-        self.asked.retain(|_, at| now - *at < KEEP_EARLY);
+        self.early.expire(now);
         self.streams.retain(|peer, _| keys.knows(peer));
+    }
+}
+
+/// The report of a listener that has had no frame.
+const NOTHING: Report = Report { newest: 0, missing: 0, stalled: true, poor: false };
+
+/// Opens the frames of `bundle` that have one speaker, and gives the newest key that is lacking.
+/// A bundle may reach back to before our seat, and those frames are not for us.
+fn open(cx: &mut Context, bundle: &Bundle, newest: KeyId) -> (Option<Opened>, Option<KeyId>) {
+    let (mut opened, mut lacking) = (None::<Opened>, None);
+    for sframe in &bundle.frames {
+        let Some(Header { key: id, .. }) = Header::read(sframe) else { continue };
+        match cx.keys.open(id, sframe).or_else(|| cx.handing.open(cx.now, id, sframe)) {
+            Some((speaker, frame)) => {
+                let all = opened.get_or_insert(Opened { speaker, id, frames: Vec::new() });
+                if all.speaker == speaker {
+                    all.id = id;
+                    all.frames.push(frame);
+                }
+            }
+            None if id.view < cx.keys.seated_since() && id != newest => {}
+            None => lacking = Some(id),
+        }
+    }
+    (opened, lacking)
+}
+
+/// How long we leave it to others to complain of a multicast from the seat that `id` names.
+fn patience(cx: &Context, id: KeyId) -> Duration {
+    let place = cx.keys.view(id.view).and_then(|view| {
+        let me = usize::from(Seats::index_of(view, &cx.keys.me.1)?);
+        Some((me + view.seats.len() - usize::from(id.seat)) % view.seats.len())
+    });
+    match place.unwrap_or(0) {
+        ..=SENTINELS => Duration::ZERO,
+        place => LEAVE_TO_SENTINELS + LEAVE_TO_SENTINELS * place as u32 / 128,
     }
 }

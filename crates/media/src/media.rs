@@ -3,21 +3,25 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use muster_keys::{EpochSecret, Holder};
-use muster_link::{DeviceId, Digest, Incarnation, Links, Random, Time, ms};
+use muster_keys::EpochSecret;
+use muster_link::{DeviceId, Digest, Identity, Incarnation, Links, Random, Time, Voice, ms, wire};
 use muster_membership::{KeyEvent, Probe, SeatIndex, ViewNumber};
 
-use crate::frame::Frame;
+use crate::floor::{Claim, Floor};
+use crate::frame::{Frame, PERIOD};
 use crate::handing::Handing;
 use crate::keychain::Keychain;
 use crate::lanes::Lanes;
 use crate::listening::Listening;
-use crate::packet::{HOLD, Item, Outbox};
+use crate::packet::Item;
+use crate::routes::Load;
 use crate::seats::Seats;
 use crate::speaking::Speaking;
 
 /// With a longer backlog a frame would come too late, and would only delay the next.
-const OVERLOADED: Duration = ms(135);
+const OVERLOADED: Duration = ms(120);
+/// With a longer standing queue, a channel is crowded.
+const CROWDED: Duration = ms(60);
 
 /// The audio of one incarnation in one call.
 ///
@@ -27,6 +31,10 @@ pub struct Media {
     shared: Shared,
     speaking: Speaking,
     listening: Listening,
+    floor: Floor,
+    /// The length of the last frame that we were given, and when that was.
+    offered: (usize, Time),
+    deaf: bool,
 }
 
 /// What media tells its owner.
@@ -34,6 +42,10 @@ pub struct Media {
 pub enum MediaEvent {
     /// A frame from this speaker, decrypted, for the first time.
     Play(DeviceId, Frame),
+    /// This speaker has begun an urgent press.
+    Urgent(DeviceId),
+    /// Whether our frames are held back, because the network cannot carry every talker.
+    Held(bool),
     /// This peer uses a view that we lack.
     Behind(Incarnation, ViewNumber),
     /// Only with [`Probe::trace`].
@@ -60,19 +72,31 @@ pub struct Sealed {
 pub struct Hearing {
     /// Those whose frames are being played here.
     pub speakers: Vec<DeviceId>,
-    /// How many listeners report that they play ours. `None` while we send none.
+    /// How many members can follow us. `None` while we send nothing.
     pub heard_by: Option<usize>,
+    /// Those in touch who cannot: nobody listens there, or too few of our frames arrive.
+    pub not_following: Vec<DeviceId>,
+}
+
+/// How a packet reached us.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub at: Time,
+    pub from: Incarnation,
+    pub multicast: bool,
+    /// It has waited for a key or a view.
+    pub retried: bool,
 }
 
 /// What both halves use.
 struct Shared {
     probe: Probe,
+    identity: Identity,
     keys: Keychain,
     lanes: Lanes,
     handing: Handing,
-    /// Their next expiry, which is asked for far more often than it changes.
+    /// The next expiry of a key or lane, which is asked for far more often than it changes.
     expiry: Option<Time>,
-    outbox: Outbox,
     events: VecDeque<MediaEvent>,
 }
 
@@ -80,23 +104,27 @@ struct Shared {
 pub(crate) struct Context<'a> {
     pub now: Time,
     pub probe: Probe,
-    /// Whether our own next frame is expected within a period.
-    pub talking: bool,
+    pub identity: &'a Identity,
     pub links: &'a mut Links,
     pub keys: &'a mut Keychain,
     pub lanes: &'a mut Lanes,
     pub handing: &'a mut Handing,
     pub events: &'a mut VecDeque<MediaEvent>,
-    pub outbox: &'a mut Outbox,
 }
 
 impl Media {
-    /// Media for the seat of `me`.
-    pub fn new(me: Holder, probe: Probe, mut random: Random) -> Self {
-        let (keys, lanes) = (Keychain::new(me), Lanes::new(random.fork()));
-        let (handing, (outbox, events)) = (Handing::new(random), Default::default());
-        let shared = Shared { probe, keys, lanes, handing, expiry: None, outbox, events };
-        Self { shared, speaking: Speaking::default(), listening: Listening::default() }
+    /// Media for the seat of a device and its `incarnation`.
+    pub fn new(
+        identity: Identity,
+        incarnation: Incarnation,
+        probe: Probe,
+        mut random: Random,
+    ) -> Self {
+        let keys = Keychain::new((identity.device(), incarnation));
+        let (lanes, handing) = (Lanes::new(random.fork()), Handing::new(random));
+        let (expiry, events, speaking, listening, floor, offered, deaf) = Default::default();
+        let shared = Shared { probe, identity, keys, lanes, handing, expiry, events };
+        Self { shared, speaking, listening, floor, offered, deaf }
     }
 
     /// Takes news of views and keys.
@@ -112,7 +140,7 @@ impl Media {
         match event {
             KeyEvent::Staged(view, secret) => keys.stage(view, &secret),
             KeyEvent::Keyed(view, secret) => {
-                self.speaking.handle_key(now, keys.adopted());
+                self.speaking.handle_key(keys.adopted(), &view);
                 keys.adopt(now, view.clone(), &secret);
                 if view.number == keys.certified_number() {
                     lanes.open(now, view, &keys.me.1, secret);
@@ -121,48 +149,107 @@ impl Media {
             KeyEvent::Certified(_) => {}
         }
         self.expire(now);
-        self.step(now, links, |cx, speaking, listening| {
-            listening.handle_keys(cx);
-            speaking.flush(cx, listening);
-        });
+        let load = self.load(now, links);
+        let cx = &mut self.shared.context(now, links);
+        self.listening.handle_keys(cx);
+        self.speaking.seal_waiting(cx, load);
     }
 
-    /// Takes a [`muster_link::LinkEvent::Media`].
+    /// Takes a [`muster_link::LinkEvent::Media`], or one that came by `multicast`.
     pub fn handle_packet(
         &mut self,
         now: Time,
         links: &mut Links,
-        from: Incarnation,
+        (from, multicast): (Incarnation, bool),
         packet: &[u8],
     ) {
-        self.step(now, links, |cx, speaking, listening| {
-            for item in Item::all(packet) {
-                match item {
-                    Item::Frame(sframe) => {
-                        listening.handle_frame(cx, from, sframe, Seats::default())
-                    }
-                    Item::Forward(sframe, onward) => {
-                        listening.handle_frame(cx, from, sframe, onward)
-                    }
-                    Item::Lacks(view, public) => speaking.handle_lacks(cx, from, view, public),
-                    Item::Key(id, view, sealed) => {
-                        listening.handle_key(cx, from, (id, view), sealed)
-                    }
-                    Item::Report(report) => speaking.handle_report(cx, from, report),
-                }
+        self.expire_if_due(now);
+        let (speaking, listening) = (&mut self.speaking, &mut self.listening);
+        let cx = &mut self.shared.context(now, links);
+        match wire::decode(packet) {
+            Some(Item::Own(_) | Item::Signed(..) | Item::Repair(_)) => {
+                let arrival = Arrival { at: now, from, multicast, retried: false };
+                listening.handle_bundle(cx, arrival, packet)
             }
-        });
+            // Anything that draws an answer must be meant for us.
+            _ if multicast => {}
+            Some(Item::Report(report)) => speaking.handle_report(cx, from, report),
+            Some(Item::Hello) => listening.handle_hello(cx, from),
+            Some(Item::Passed) if cx.keys.is_member(&from) => {
+                speaking.listeners.entry(from).unconfirmed_at = None
+            }
+            Some(Item::Lacks(view, public)) => speaking.handle_lacks(cx, from, view, public),
+            Some(Item::Key(id, view, sealed)) => listening.handle_key(cx, from, (id, view), sealed),
+            Some(Item::Passed) | None => {}
+        }
     }
 
-    /// Sends a frame to all who may hear it. With no seat and no companions, it is dropped.
+    /// Sends a frame to all who may hear it, unless we are held back.
     pub fn speak(&mut self, now: Time, links: &mut Links, frame: &Frame) {
-        self.step(now, links, |cx, speaking, listening| {
-            speaking.speak(cx, listening, frame);
-            cx.outbox.flush(now, cx.links);
-        });
+        self.expire_if_due(now);
+        self.offered = (frame.payload.len(), now);
+        let load = self.load(now, links);
+        let news = self.review_floor(now, load);
+        self.shared.events.extend(news.map(MediaEvent::Held));
+        let cx = &mut self.shared.context(now, links);
+        match self.floor.is_held() {
+            true => self.speaking.poll_stop(cx, load, true),
+            false => self.speaking.speak(cx, load, frame),
+        }
+        self.publish(now, links);
     }
 
-    /// Says whether anybody listens here. One who has hung up asks for no key.
+    /// Whether there is room for us, by what the talkers' uplinks and the channel carry.
+    fn review_floor(&mut self, now: Time, load: Load) -> Option<bool> {
+        let view = self.shared.keys.seated_in()?;
+        let limit = self.floor.limit(now, load.crowded, load.talkers);
+        let mut room = limit;
+        if load.capped_talkers * 4 > load.talkers * 3 {
+            let talkers = self.listening.talkers(now);
+            let caps = talkers.map(|(_, it)| u32::from(it.talk.uplink) * 8_000).chain(load.uplink);
+            let mut caps: Vec<_> = caps.filter(|cap| *cap > 0).collect();
+            caps.sort_unstable();
+            room = room.min(load.room(caps[caps.len() * 2 / 3], view.seats.len() - 1));
+        }
+        if load.talkers <= room && !self.floor.is_held() {
+            return None;
+        }
+        let claim = |peer: &Incarnation, urgent, began| {
+            Some(Claim { urgent, began, seat: Seats::index_of(view, peer)? })
+        };
+        let others = self.listening.talkers(now);
+        let others = others.filter_map(|(peer, it)| claim(peer, it.talk.urgent, it.began));
+        let began = self.speaking.began(now).unwrap_or(now);
+        let me = claim(&self.shared.keys.me.1, self.speaking.urgent, began)?;
+        self.floor.review(now, me, &others.collect::<Vec<_>>(), room)
+    }
+
+    fn load(&self, now: Time, links: &Links) -> Load {
+        let (uplink, mut talkers) = (links.uplink(), 1);
+        let mut capped_talkers = usize::from(uplink.is_some());
+        for (_, stream) in self.listening.talkers(now) {
+            talkers += 1;
+            capped_talkers += usize::from(stream.talk.uplink > 0);
+        }
+        let crowded = links.crowding(now) > CROWDED;
+        Load { payload: self.offered.0, talkers, capped_talkers, uplink, crowded }
+    }
+
+    fn publish(&self, now: Time, links: &mut Links) {
+        links.set_voice(Voice { talking: self.speaking.began(now).is_some(), deaf: self.deaf });
+    }
+
+    /// Says whether our frames from now on are an urgent press, which displaces ordinary talk.
+    pub fn set_urgent(&mut self, urgent: bool) {
+        self.speaking.urgent = urgent;
+    }
+
+    /// Says whether anybody can hear what is played here. Speakers count only those who can.
+    pub fn set_listening(&mut self, listening: bool) {
+        self.deaf = !listening;
+    }
+
+    /// Says whether the person is in the call. One who has hung up asks for nothing.
     pub fn set_off_hook(&mut self, off_hook: bool) {
         self.listening.on_hook = !off_hook;
     }
@@ -176,32 +263,63 @@ impl Media {
 
     /// Sends no more of our own frames to these devices, which hear us in another call.
     pub fn exclude(&mut self, devices: &[DeviceId]) {
-        self.speaking.exclude(devices);
+        self.speaking.excluded = devices.to_vec();
     }
 
-    /// Whom we hear, and how many hear us.
-    pub fn hearing(&self, now: Time) -> Hearing {
-        Hearing {
-            speakers: self.listening.talkers(now).map(|(_, device)| device).collect(),
-            heard_by: self.speaking.heard_by(now, &self.listening),
-        }
-    }
-
-    /// Runs the timers that are due, and sends what has been gathered for forwarding.
-    pub fn handle_timeout(&mut self, now: Time, links: &mut Links) {
-        self.step(now, links, |cx, _, listening| {
-            listening.watch(cx);
-            cx.handing.expire(now);
-            if cx.outbox.due().is_some_and(|due| due <= now) {
-                cx.outbox.flush(now, cx.links);
+    /// Whom we hear, and who hears us. A member in touch that cannot follow says so within about a
+    /// second and a half.
+    pub fn hearing(&self, now: Time, links: &Links) -> Hearing {
+        let mut hearing = Hearing { speakers: self.listening.speakers(now), ..Hearing::default() };
+        let keys = &self.shared.keys;
+        let view = keys.seated_in().into_iter();
+        let members = view.flat_map(|view| keys.audience(view).of(view));
+        let members = members.map(|(_, seat)| (seat.incarnation, seat.device));
+        let mut heard_by = 0;
+        for (peer, device) in members.chain(keys.companions.all()) {
+            let (Some(link), listener) = (links.health(&peer), self.speaking.listeners.get(&peer))
+            else {
+                continue;
+            };
+            let present = link.present_since.is_some() && listener.doubt.is_none();
+            if !(present || listener.has_answered(now)) || self.speaking.excluded.contains(&device)
+            {
+                continue;
             }
-        });
+            match link.voice.deaf || listener.is_poor(now) {
+                true => hearing.not_following.push(device),
+                false => heard_by += 1,
+            }
+        }
+        hearing.heard_by = self.speaking.began(now).map(|_| heard_by);
+        hearing.not_following.retain(|_| hearing.heard_by.is_some());
+        hearing
+    }
+
+    /// Runs the timers that are due.
+    pub fn handle_timeout(&mut self, now: Time, links: &mut Links) {
+        self.expire_if_due(now);
+        if self.speaking.poll_timeout().is_some_and(|at| now >= at) {
+            let load = self.load(now, links);
+            self.speaking.poll_stop(&mut self.shared.context(now, links), load, false);
+        }
+        if self.release_at().is_some_and(|at| now >= at) {
+            self.shared.events.extend(self.floor.change(now, false).map(MediaEvent::Held));
+        }
+        self.shared.handing.expire(now);
+        self.listening.watch(&mut self.shared.context(now, links));
+        self.publish(now, links);
+    }
+
+    /// When a person who was held, and has let go of the button, is told that they are no more.
+    fn release_at(&self) -> Option<Time> {
+        Some(self.floor.release_at()?.max(self.offered.1 + 10 * PERIOD))
     }
 
     /// When the next timer is due.
     pub fn poll_timeout(&self) -> Option<Time> {
-        let Shared { expiry, handing, outbox, .. } = &self.shared;
-        [*expiry, handing.next_expiry(), outbox.due(), self.listening.poll_timeout()]
+        let Shared { expiry, handing, .. } = &self.shared;
+        let (speaking, listening) = (self.speaking.poll_timeout(), self.listening.poll_timeout());
+        [*expiry, handing.next_expiry(), speaking, listening, self.release_at()]
             .into_iter()
             .flatten()
             .min()
@@ -210,7 +328,8 @@ impl Media {
     /// How long packets and timers may wait for the next wake. `None` while nobody is heard.
     /// `heard` is the sum of [`Self::talkers`] over all the device's calls.
     pub fn patience(&self, now: Time, heard: usize) -> Option<Duration> {
-        self.listening.patience(now, self.is_talking(now), heard)
+        let talking = self.speaking.silence(now).is_some_and(|silence| silence <= PERIOD + ms(2));
+        self.listening.patience(now, talking, heard)
     }
 
     /// About how many others talk.
@@ -223,78 +342,42 @@ impl Media {
         self.listening.is_crowded()
     }
 
-    /// Starts to fetch what a period's frames will need: see [`muster_link::cache`].
-    pub fn warm(&self, now: Time, links: &Links) {
-        self.listening.warm();
-        self.speaking.warm();
-        self.shared.outbox.warm();
-        self.shared.keys.warm();
-        links.warm(now);
-    }
-
     /// The next event.
     pub fn poll_event(&mut self) -> Option<MediaEvent> {
         self.shared.events.pop_front()
     }
 
-    /// Handles one input: with no key that is past its time, and leaving nothing urgent unsent.
-    fn step(
-        &mut self,
-        now: Time,
-        links: &mut Links,
-        work: impl FnOnce(&mut Context, &mut Speaking, &mut Listening),
-    ) {
+    /// No input is handled with a key that is past its time.
+    fn expire_if_due(&mut self, now: Time) {
         if self.shared.expiry.is_some_and(|at| at <= now) {
             self.expire(now);
         }
-        let talking = self.is_talking(now);
-        let Shared { probe, keys, lanes, handing, outbox, events, .. } = &mut self.shared;
-        let mut cx =
-            Context { now, probe: *probe, talking, links, keys, lanes, handing, events, outbox };
-        work(&mut cx, &mut self.speaking, &mut self.listening);
-        outbox.flush_urgent(now, links);
-    }
-
-    /// Whether our own next frame is due within a period, or only just overdue.
-    fn is_talking(&self, now: Time) -> bool {
-        self.speaking.silence(now).is_some_and(|silence| silence <= HOLD)
     }
 
     fn expire(&mut self, now: Time) {
-        let Shared { keys, lanes, expiry, outbox, .. } = &mut self.shared;
+        let Shared { keys, lanes, expiry, .. } = &mut self.shared;
         keys.expire(now);
         lanes.expire(now);
         *expiry = keys.next_expiry().into_iter().chain(lanes.next_expiry()).min();
-        outbox.retain(|peer| keys.is_member(peer));
         self.speaking.expire(keys);
         self.listening.expire(now, keys);
     }
 }
 
+impl Shared {
+    fn context<'a>(&'a mut self, now: Time, links: &'a mut Links) -> Context<'a> {
+        let Self { probe, identity, keys, lanes, handing, events, .. } = self;
+        Context { now, probe: *probe, identity, links, keys, lanes, handing, events }
+    }
+}
+
 impl Context<'_> {
-    /// How long what is sent now must wait for a capped uplink.
-    pub fn backlog(&self) -> Duration {
-        self.outbox.backlog(self.now).max(self.links.backlog(self.now))
-    }
-
-    /// Whether media is so far beyond its share that frames and reports are better dropped here.
-    /// Other traffic doesn't count: speech must not fall silent for it.
+    /// Whether our uplink is so far behind that frames and reports are better dropped here.
     pub fn is_overloaded(&self) -> bool {
-        self.outbox.backlog(self.now) > OVERLOADED
+        self.links.backlog(self.now) > OVERLOADED
     }
 
-    /// Sends `item` once this input has been handled.
-    pub fn send(&mut self, to: Incarnation, item: Item) {
-        self.outbox.send(self.now, self.links, to, item);
-    }
-
-    /// Sends what may not wait now, so that the next item for the same peer gets its own packet.
-    pub fn end_packets(&mut self) {
-        self.outbox.flush_urgent(self.now, self.links);
-    }
-
-    /// Sends `item` with our next frame, or within a period.
-    pub fn hold(&mut self, to: Incarnation, item: Item) {
-        self.outbox.hold(self.now, self.links, to, item);
+    pub fn send(&mut self, to: &Incarnation, item: &Item) {
+        self.links.send_media(self.now, to, &wire::encode(item));
     }
 }

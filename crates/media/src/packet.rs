@@ -1,148 +1,90 @@
-//! What media sends over a link: a packet is a run of items.
+//! What media sends: one item to a packet.
 
-use std::time::Duration;
-
-use muster_link::cache::{FlatMap, warm};
-use muster_link::{Digest, Incarnation, Links, MAX_MEDIA, Time, ms};
+use muster_link::{Digest, Signature};
 use muster_membership::ViewNumber;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::KeyId;
 use crate::seats::Seats;
 
-/// The longest that an item waits for company: one frame, and time for our own to come first.
-pub const HOLD: Duration = ms(22);
-/// The share of a capped uplink that media may take, in percent. Views and votes need the rest.
-const SHARE: u64 = 75;
-/// The bytes that IP, UDP and the link add to a packet.
-pub const PACKET_OVERHEAD: usize = 56;
+/// What a [`Signature`] on a bundle is for.
+pub const SIGNED_FOR: &str = "muster bundle";
+/// The most bytes of frames in a bundle, unless it has only one. The rest of a packet is for a
+/// signature and a set of seats.
+pub const MAX_BUNDLE: usize = 1_000;
 
-/// One part of a packet.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// One packet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Item<'a> {
-    /// An encrypted frame.
-    Frame(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// The sender's own frames.
+    Own(#[serde(borrow)] Bundle<'a>),
+    /// Frames that may be passed on, so their speaker has signed them. Every holder of a view's key
+    /// could seal a frame in anybody's name.
+    Signed(#[serde(borrow)] Bundle<'a>, Signature, Onward),
+    /// The sender's own frames, sent again.
+    Repair(#[serde(borrow)] Bundle<'a>),
+    /// What the listener lacks of the recipient's frames.
+    Report(Report),
+    /// The sender talks, and doubts that the recipient listens. A report says that it does.
+    Hello,
+    /// The sender has passed on what it was asked to.
+    Passed,
     /// The listener lacks the recipient's keys from this view on, and this is an HPKE key for them.
     Lacks(ViewNumber, #[serde(with = "serde_bytes")] &'a [u8]),
     /// One of the sender's keys: its id, its view's hash, and its secret, sealed for the recipient.
     Key(KeyId, Digest, #[serde(with = "serde_bytes")] &'a [u8]),
-    /// The sender's own frame, to play and to pass on to these seats of the frame's view.
-    Forward(#[serde(with = "serde_bytes")] &'a [u8], Seats),
-    /// How the listener hears the recipient.
-    Report(Report),
+}
+
+/// Encrypted frames of one speaker, oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bundle<'a> {
+    #[serde(borrow)]
+    pub frames: Vec<&'a serde_bytes::Bytes>,
+    pub talk: Talk,
+}
+
+/// What a speaker says of its talk.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Talk {
+    /// The next bundle comes within this many frames. 0: the speaker has stopped.
+    pub next: u8,
+    /// The next bundle repeats this one's new frames.
+    pub repeats: bool,
+    pub urgent: bool,
+    /// For how long it has talked, in frames.
+    pub lasted: u32,
+    /// Its uplink in units of 8 kbit/s, or 0 if that is no limit.
+    pub uplink: u16,
+}
+
+/// To whom the recipient is to pass a bundle.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Onward {
+    /// Seats of the view that its newest frame names.
+    pub seats: Seats,
+    /// Whether all who have that view's key may hear it.
+    pub may_multicast: bool,
 }
 
 /// What a listener has played of one speaker.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
-    /// The highest sequence number.
+    /// The highest sequence number, or 0.
     pub newest: u32,
     /// Bit `i` is set if frame `newest - i` has not come.
     pub missing: u16,
-    /// Nothing has come for a while: the speaker has stopped, or the route has.
+    /// Later frames are overdue.
     pub stalled: bool,
-    /// Direct frames come later and later.
-    pub slowing: bool,
-}
-
-impl<'a> Item<'a> {
-    /// The items of `packet`, up to the first that makes no sense.
-    pub fn all(mut packet: &'a [u8]) -> impl Iterator<Item = Self> {
-        std::iter::from_fn(move || {
-            let (item, rest) = postcard::take_from_bytes(packet).ok()?;
-            packet = rest;
-            Some(item)
-        })
-    }
+    /// Too few frames come for anybody to follow.
+    pub poor: bool,
 }
 
 impl Report {
-    /// Whether a later frame has come, but not this one.
-    pub fn skipped(&self, sequence: u32) -> bool {
-        let age = self.newest.checked_sub(sequence);
-        age.and_then(|age| self.missing.checked_shr(age)).is_some_and(|bits| bits & 1 == 1)
-    }
-}
-
-/// Gathers items, so that those for one peer share a packet.
-#[derive(Default)]
-pub struct Outbox {
-    /// An empty packet is a buffer kept for next time.
-    packets: FlatMap<Incarnation, Vec<u8>>,
-    /// Whose packets may not wait.
-    urgent: Vec<Incarnation>,
-    /// When the others must leave.
-    due: Option<Time>,
-    /// When our share of a capped uplink will have carried all that was added.
-    idle_at: Time,
-}
-
-impl Outbox {
-    /// Adds an item that leaves with the next [`Self::flush_urgent`].
-    pub fn send(&mut self, now: Time, links: &mut Links, to: Incarnation, item: Item) {
-        self.push(now, links, to, item);
-        self.urgent.push(to);
-    }
-
-    /// Adds an item that may wait for [`HOLD`].
-    pub fn hold(&mut self, now: Time, links: &mut Links, to: Incarnation, item: Item) {
-        self.push(now, links, to, item);
-        self.due.get_or_insert(now + HOLD);
-    }
-
-    fn push(&mut self, now: Time, links: &mut Links, to: Incarnation, item: Item) {
-        let packet = self.packets.entry(to).or_default();
-        let before = packet.len();
-        postcard::to_io(&item, &mut *packet).expect("a vector takes any item");
-        if let Some(capacity) = links.uplink() {
-            let bytes = packet.len() - before + if before == 0 { PACKET_OVERHEAD } else { 0 };
-            let micros = bytes as u64 * 800_000_000 / (u64::from(capacity) * SHARE).max(1);
-            self.idle_at = self.idle_at.max(now) + Duration::from_micros(micros);
+    /// Whether it asks for this frame.
+    pub fn lacks(&self, sequence: u32) -> bool {
+        match self.newest.checked_sub(sequence) {
+            Some(age) => self.missing.checked_shr(age).is_some_and(|bits| bits & 1 == 1),
+            None => self.stalled,
         }
-        if packet.len() > MAX_MEDIA {
-            links.send_media(now, &to, &packet[..before]);
-            packet.drain(..before);
-        }
-    }
-
-    pub fn flush_urgent(&mut self, now: Time, links: &mut Links) {
-        for to in self.urgent.drain(..) {
-            if let Some(packet) = self.packets.get_mut(&to) {
-                transmit(now, links, &to, packet);
-            }
-        }
-    }
-
-    /// Sends everything, in the order of the recipients' incarnations.
-    pub fn flush(&mut self, now: Time, links: &mut Links) {
-        self.packets.iter_mut().for_each(|(to, packet)| transmit(now, links, to, packet));
-        self.urgent.clear();
-        self.due = None;
-    }
-
-    pub fn warm(&self) {
-        warm(self.packets.as_slice());
-    }
-
-    /// How far media is ahead of its share of a capped uplink.
-    pub fn backlog(&self, now: Time) -> Duration {
-        self.idle_at - now
-    }
-
-    /// When [`Self::flush`] must be called.
-    pub fn due(&self) -> Option<Time> {
-        self.due
-    }
-
-    /// Frees the empty buffers, and discards what waits for anybody who is not `wanted`.
-    pub fn retain(&mut self, wanted: impl Fn(&Incarnation) -> bool) {
-        self.packets.retain(|to, packet| !packet.is_empty() && wanted(to));
-    }
-}
-
-fn transmit(now: Time, links: &mut Links, to: &Incarnation, packet: &mut Vec<u8>) {
-    if !packet.is_empty() {
-        links.send_media(now, to, packet);
-        packet.clear();
     }
 }

@@ -1,259 +1,205 @@
-//! How one frame reaches its listeners.
+//! How a speaker's frames reach its listeners, and how many go in a packet.
 //!
-//! Seats are dealt into about √n columns, and one member of each passes the frame to the rest. The
-//! speaker names them in every frame, so routes need no agreement and can change at any moment.
-//!
-//! - In the *grid*, a speaker uses its own row, as its row-mates do, so their frames share packets.
-//! - In a *tree*, each speaker takes a row of its own, so that no uplink carries two speakers.
+//! On a radio a packet costs more than its bytes, so the aim is few packets. Those in earshot share
+//! one multicast. Each other camp gets one copy, which a member there says again. Everybody else
+//! gets a packet of their own, from us or, if our uplink is too thin for that, from a forwarder.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-use muster_link::{Health, Incarnation, Links, Time, ms};
-use muster_membership::{Seat, SeatIndex, View};
+use muster_link::{Camp, Incarnation, Links, Time};
+use muster_membership::{SeatIndex, View};
 
-use crate::frame::PERIOD;
-use crate::keychain::Keychain;
-use crate::listeners::{Listener, Listeners};
+use crate::frame::PER_SECOND;
+use crate::listeners::Listeners;
+use crate::packet::MAX_BUNDLE;
 use crate::seats::Seats;
 
-/// A link this silent has missed a heartbeat, and may be dead.
-const SILENT: Duration = ms(700);
-/// How long the first report may take, beyond two round trips.
-const FIRST_REPORT: Duration = ms(60);
-/// A forwarder's round trip may exceed one and a half times its column's best by this much.
-const SLOW: Duration = ms(30);
-/// A link that loses more is not used for forwarding.
-const LOSSY: f32 = 0.15;
+/// A multicast goes at the radio's slowest rate, and takes about as long as this many unicasts.
+pub const WORTH_MULTICAST: usize = 3;
+/// With this many listeners, repeating every bundle costs less air than mending their losses.
+const WORTH_REPEATING: usize = 6;
+/// The most frames in a packet. The first of them waits 60 ms for the last.
+pub const MAX_FRAMES: usize = 4;
+/// A call's packets a second, if all talkers do as we do, beyond which a bundle grows by a frame.
+/// Wi-Fi carries about 4,000 in all.
+const PACKETS: [usize; MAX_FRAMES - 1] = [1_200, 3_200, 8_000];
+/// The share of a capped uplink that routes are planned for, in percent. Repairs and votes come on top.
+const PLANNED_SHARE: usize = 66;
+/// The bytes that IP, UDP, the link and a bundle add to its frames; that a signature and a set of
+/// seats add; and that SFrame adds to a frame.
+const PACKET_BYTES: usize = 62;
+const SIGNED_BYTES: usize = 70;
+const FRAME_BYTES: usize = 23;
+/// So many members of another camp take turns to say our frames again.
+const ENVOYS: usize = 3;
 
-/// One member in this many is senior enough to take over, and to be named in tickets.
-const SENIORS: usize = 15;
-
-/// The way to each listener of one frame.
-#[derive(Clone, Default)]
+/// The way to each listener of one bundle.
+#[derive(Default)]
 pub struct Routes {
-    /// Those who get the frame from us and keep it.
+    /// Those in earshot.
+    pub multicast: Seats,
+    /// Those who get it from us, and keep it.
     pub direct: Seats,
-    /// Each forwarder, and those to whom it passes the frame.
-    pub forwarded: Vec<(SeatIndex, Seats)>,
-}
-
-/// Which row a speaker's forwarders come from.
-pub enum Shape {
-    Grid,
-    /// The others who talk.
-    Tree(Vec<Incarnation>),
+    /// Each envoy to another camp, and those for whom it says the bundle again.
+    pub envoys: Vec<(SeatIndex, Seats)>,
+    /// Each forwarder of a tree, and those to whom it passes the bundle.
+    pub forwarders: Vec<(SeatIndex, Seats)>,
+    /// How many frames the next bundle should hold.
+    pub frames: usize,
 }
 
 /// All that the choice of routes depends on.
 pub struct Planner<'a> {
     pub now: Time,
     pub links: &'a Links,
-    pub keys: &'a Keychain,
     pub listeners: &'a Listeners,
     pub view: &'a View,
-    pub shape: Shape,
-    /// How many packets the uplink carries for each frame.
-    pub allowance: usize,
-    /// Whether the uplink has no packet to spare just now.
-    pub strained: bool,
-    /// When we began to talk.
-    pub spurt_at: Time,
-    /// A listener that has not reported since then is not known to hear us.
-    pub reports_since: Time,
+    /// Whether the frames are under the view's own key, and for all who have it.
+    pub may_multicast: bool,
+    pub load: Load,
+    /// Counts our bundles, so that forwarders take turns.
+    pub turn: usize,
 }
 
-/// A listener in a column.
-struct Candidate<'a> {
-    index: SeatIndex,
-    seat: &'a Seat,
-    link: Option<Health>,
-    listener: Listener,
-}
-
-/// Why a member would make a poor forwarder. The first field matters most.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Flaws {
-    /// It may be dead, or about to be removed.
-    absent: bool,
-    /// It is not known to hear us. Nor is anybody else in a column whose forwarder is dead.
-    unheard: bool,
-    /// When it failed us, if lately.
-    failed_at: Option<Time>,
-    poor_link: bool,
-    /// It leads, may soon, or talks, so its uplink has other work.
-    busy: bool,
+/// What the call asks of our uplink.
+#[derive(Clone, Copy)]
+pub struct Load {
+    /// The length of a frame.
+    pub payload: usize,
+    /// Ourselves included.
+    pub talkers: usize,
+    /// Those of them whose uplinks are capped, and who may therefore ask us to forward.
+    pub capped_talkers: usize,
+    /// In bits a second.
+    pub uplink: Option<u32>,
+    /// The channel has a standing queue.
+    pub crowded: bool,
 }
 
 impl Routes {
-    pub fn mesh(direct: Seats) -> Self {
-        Self { direct, forwarded: Vec::new() }
+    /// Whether a bundle that reaches `listeners` by multicast should repeat the one before it.
+    pub fn repeats(listeners: Seats) -> bool {
+        listeners.len() >= WORTH_REPEATING
+    }
+}
+
+impl Load {
+    /// The bits a second of one stream, with `frames` to a packet.
+    fn stream(&self, frames: usize, signed: bool) -> usize {
+        let bytes = PACKET_BYTES + usize::from(signed) * SIGNED_BYTES;
+        (bytes + frames * (self.payload + FRAME_BYTES)) * 8 * PER_SECOND / frames
     }
 
-    /// Who passes the frame to `seat`, and to how many in all.
-    pub fn forwarder_of(&self, seat: SeatIndex) -> Option<(SeatIndex, usize)> {
-        let route = self.forwarded.iter().find(|(_, onward)| onward.contains(seat));
-        route.map(|&(forwarder, onward)| (forwarder, onward.len()))
+    fn max_frames(&self) -> usize {
+        (MAX_BUNDLE / (self.payload + FRAME_BYTES)).clamp(1, MAX_FRAMES)
+    }
+
+    /// How many talkers fit, if all their listeners have uplinks of this many bits a second.
+    pub fn room(&self, uplink: u32, listeners: usize) -> usize {
+        let (uplink, frames) = (uplink as usize, self.max_frames());
+        match listeners * self.stream(frames, false) <= uplink {
+            true => usize::MAX,
+            false => (uplink * 48 / 100 / self.stream(frames.min(3), true)).max(1),
+        }
+    }
+
+    /// The frames to a packet, and how many forwarders to use if a mesh of `listeners` does not fit
+    /// beside `streams` others. Waiting for a frame costs less time than a second hop does.
+    fn shape(&self, listeners: usize, streams: usize, least: usize) -> (usize, Option<usize>) {
+        let most = self.max_frames();
+        let Some(uplink) = self.uplink else { return (least.min(most), None) };
+        let budget = uplink as usize * PLANNED_SHARE / 100;
+        let budget = budget.saturating_sub(streams * self.stream(2, true));
+        let fits = |frames: &usize| listeners * self.stream(*frames, false) <= budget;
+        if let Some(frames) = (least.min(most)..=most).find(fits) {
+            return (frames, None);
+        }
+        let frames = (2 + usize::from(self.capped_talkers > 2)).min(most);
+        let affordable = budget / self.stream(frames, true);
+        let width = affordable.saturating_sub(self.capped_talkers - 1).max(affordable / 3);
+        let width = width.clamp(1, listeners.isqrt().max(1));
+        let tree = (width + self.capped_talkers - 1) * self.stream(frames, true);
+        match tree < listeners * self.stream(most, false) && listeners > 2 {
+            true => (frames, Some(width)),
+            false => (most, None),
+        }
     }
 }
 
 impl Planner<'_> {
     pub fn plan(&self, audience: Seats) -> Routes {
-        let me = self.links.incarnation();
-        let my_seat = self.view.seats.iter().position(|seat| seat.incarnation == me).unwrap_or(0);
-        let width = match self.shape {
-            Shape::Grid => self.view.seats.len().isqrt(),
-            Shape::Tree(_) => audience.len().isqrt(),
-        };
-        let width = width.min(self.allowance).max(1);
-        let roomy = self.allowance >= audience.len();
-        let mut spare = match (roomy, self.strained) {
-            (true, _) => usize::MAX,
-            (false, false) => self.allowance.saturating_sub(width),
-            (false, true) => 0,
-        };
         let mut routes = Routes::default();
-        let mut column = Vec::new();
-        // Columns take turns at the spare packets, or the dead of the first could use them all.
-        for place in (0..width).map(|place| (place + self.turn()) % width) {
-            let seats = audience.of(self.view).filter(|(at, _)| usize::from(*at) % width == place);
-            if matches!(self.shape, Shape::Grid) && place == my_seat % width && roomy {
-                seats.for_each(|(index, _)| routes.direct.insert(index));
-                continue;
-            }
-            column.clear();
-            column.extend(seats.map(|(index, seat)| self.candidate(index, seat)));
-            let first = self.first_choice(&column, my_seat / width * width, my_seat);
-            column.rotate_left(first);
-            match self.forwarder(&column) {
-                Some((forwarder, flaws)) if !roomy || flaws <= Flaws::TOLERABLE => {
-                    self.route_column(&mut routes, &column, forwarder, &mut spare);
+        let mut camps: BTreeMap<Camp, Seats> = BTreeMap::new();
+        let (own, mut mates) = (self.links.camp(), 0);
+        for (index, seat) in audience.of(self.view) {
+            let camp = self.links.camp_of(&seat.incarnation);
+            mates += usize::from(camp.is_some() && camp == own);
+            match camp.filter(|_| self.may_multicast) {
+                Some(_) if camp == own && self.links.in_earshot(self.now, &seat.incarnation) => {
+                    routes.multicast.insert(index)
                 }
-                _ => column.iter().for_each(|other| routes.direct.insert(other.index)),
+                Some(other) if camp != own => camps.entry(other).or_default().insert(index),
+                _ => routes.direct.insert(index),
             }
         }
+        if routes.multicast.len() < WORTH_MULTICAST {
+            routes.direct = routes.direct.union(std::mem::take(&mut routes.multicast));
+        }
+        for camp in camps.into_values() {
+            let envoys = if camp.len() > WORTH_MULTICAST { self.able(camp) } else { Vec::new() };
+            match envoys.get(self.turn % envoys.len().clamp(1, ENVOYS)) {
+                Some(&envoy) => routes.envoys.push((envoy, camp.without(envoy))),
+                None => routes.direct = routes.direct.union(camp),
+            }
+        }
+
+        let multicasts = usize::from(!routes.multicast.is_empty()) + routes.envoys.len();
+        let packets = routes.direct.len() + multicasts * WORTH_MULTICAST + routes.envoys.len();
+        let packets = packets * self.load.talkers * PER_SECOND;
+        let least = 1 + PACKETS.iter().filter(|most| packets > **most).count();
+        // Whoever hears multicast shares the air, and with other calls too.
+        let shared = mates > 1 || multicasts > 0;
+        let least = if shared { least.max(2) + usize::from(least > 1) } else { least };
+        let least = if self.load.crowded { MAX_FRAMES } else { least };
+        let (frames, width) = self.load.shape(routes.direct.len(), multicasts, least);
+        routes.frames = frames;
+        width.inspect(|width| self.plant(&mut routes, *width));
         routes
     }
 
-    fn candidate<'a>(&self, index: SeatIndex, seat: &'a Seat) -> Candidate<'a> {
-        let peer = &seat.incarnation;
-        Candidate { index, seat, link: self.links.health(peer), listener: self.listeners.get(peer) }
+    /// Leaves the direct listeners to `width` of them. Others serve each bundle, so that no uplink
+    /// carries a whole stream many times over, and a dead forwarder costs nobody a run of frames.
+    fn plant(&self, routes: &mut Routes, width: usize) {
+        let able = self.able(routes.direct);
+        // Talkers start at different places, so that they seldom ask the same member at once.
+        let me = Seats::index_of(self.view, &self.links.incarnation()).unwrap_or(0);
+        let first = (self.turn + usize::from(me)) * width;
+        let crew = able.iter().cycle().skip(first % able.len().max(1)).take(width.min(able.len()));
+        routes.forwarders = crew.map(|&seat| (seat, Seats::default())).collect();
+        let crew = Seats::from_iter(routes.forwarders.iter().map(|(seat, _)| *seat));
+        if crew.is_empty() {
+            return;
+        }
+        let rest = std::mem::take(&mut routes.direct).iter().filter(|it| !crew.contains(*it));
+        for (place, seat) in rest.enumerate() {
+            routes.forwarders[(place + self.turn) % crew.len()].1.insert(seat);
+        }
     }
 
-    /// Where in `column` the search for a forwarder starts. Our row starts at seat `row`.
-    fn first_choice(&self, column: &[Candidate], row: usize, me: usize) -> usize {
-        let Shape::Tree(talkers) = &self.shape else {
-            return column.partition_point(|other| usize::from(other.index) < row);
+    /// Those of `seats` who would make the best forwarders, unless that leaves too few.
+    fn able(&self, seats: Seats) -> Vec<SeatIndex> {
+        let flaws = |peer: &Incarnation, leads: bool| {
+            let link = self.links.health(peer)?;
+            link.present_since?;
+            let failed = self.listeners.get(peer).has_failed(self.now, link.round_trip);
+            Some((failed || !link.direct, leads || link.voice.talking || link.loss > 0.15))
         };
-        // All talkers rank themselves alike, and so choose different members without a word.
-        let rank = talkers.iter().filter(|&&talker| talker < self.links.incarnation()).count();
-        let idle = (0..column.len()).filter(|&at| !self.is_busy(column[at].seat));
-        // Those who begin together have one rank, and are told apart by their seats.
-        let share = idle.clone().count().div_ceil(talkers.len() + 1).max(1);
-        let turn = rank * idle.clone().count() / (talkers.len() + 1) + me % (share - share / 4);
-        // An uplink like ours cannot serve such a column with every frame, so its members take turns.
-        let shift = if column.len() > self.allowance + 1 { self.turn() } else { 0 };
-        let turn = (turn + shift) % idle.clone().count().max(1);
-        idle.clone().nth(turn).unwrap_or(0)
+        let judged = seats.of(self.view).filter_map(|(index, seat)| {
+            Some((index, flaws(&seat.incarnation, seat.device == self.view.leader)?))
+        });
+        let sound: Vec<_> = judged.filter(|(_, (failed, _))| !failed).collect();
+        let idle = sound.iter().filter(|(_, (_, busy))| !busy).count();
+        let able = sound.iter().filter(|(_, (_, busy))| !busy || idle * 2 < sound.len());
+        able.map(|(index, _)| *index).collect()
     }
-
-    fn is_busy(&self, seat: &Seat) -> bool {
-        matches!(&self.shape, Shape::Tree(talkers)
-            if seat.device == self.view.leader
-                || self.view.seats.iter().take(self.view.seats.len() / SENIORS).any(|senior| senior.device == seat.device)
-                || talkers.contains(&seat.incarnation))
-    }
-
-    /// The first of the least flawed.
-    fn forwarder(&self, column: &[Candidate]) -> Option<(SeatIndex, Flaws)> {
-        let alive = column.iter().filter(|other| self.is_alive(other));
-        let fastest = alive.filter_map(|other| Some(other.link?.round_trip)).min();
-        // What took the last forwarder may have taken others: trust those who have spoken since.
-        let failed_at = column.iter().filter_map(|other| other.listener.failed_at).max();
-        let shaken_at = failed_at.filter(|&at| self.now - at < SILENT);
-        let mut best: Option<(SeatIndex, Flaws)> = None;
-        for candidate in column {
-            let flaws = self.flaws(candidate, fastest.unwrap_or_default(), shaken_at);
-            if best.is_none_or(|(_, least)| flaws < least) {
-                best = Some((candidate.index, flaws));
-            }
-            if flaws == Flaws::default() {
-                break;
-            }
-        }
-        let Some((_, least)) = best.filter(|(_, flaws)| flaws.unheard) else { return best };
-        // One who has had no frame cannot complain, so each is tried in turn until one reports.
-        let untried = column.iter().filter(|other| self.is_alive(other) && self.is_overdue(other));
-        let next = untried.clone().nth(self.turn() % untried.count().max(1));
-        next.map(|other| (other.index, least)).or(best)
-    }
-
-    /// Counts the frames of this talk.
-    fn turn(&self) -> usize {
-        ((self.now - self.spurt_at).as_micros() / PERIOD.as_micros()) as usize
-    }
-
-    fn flaws(&self, candidate: &Candidate, fastest: Duration, shaken_at: Option<Time>) -> Flaws {
-        let Candidate { seat, link, listener, .. } = candidate;
-        let poor = |link: Health| {
-            !link.direct || link.loss > LOSSY || link.round_trip > fastest * 3 / 2 + SLOW
-        };
-        Flaws {
-            absent: !self.is_alive(candidate)
-                || link.and_then(|link| link.heard_at) < shaken_at
-                || !self.keys.stays(seat),
-            unheard: self.is_overdue(candidate),
-            failed_at: listener.failed_at.filter(|_| listener.is_shunned(self.now)),
-            poor_link: link.is_none_or(poor),
-            busy: self.is_busy(seat),
-        }
-    }
-
-    /// Leaves to `forwarder` all but those who need a direct route, as far as `spare` allows.
-    fn route_column(
-        &self,
-        routes: &mut Routes,
-        column: &[Candidate],
-        forwarder: SeatIndex,
-        spare: &mut usize,
-    ) {
-        let roomy = *spare > self.view.seats.len();
-        let mut onward = Seats::default();
-        for other in column.iter().filter(|other| other.index != forwarder) {
-            let unheard = if roomy { !self.hears(other) } else { self.is_overdue(other) };
-            let new = other.link.is_some_and(|link| self.now - link.opened_at < SILENT);
-            let needs_direct = self.now < other.listener.detour_until
-                || (unheard && (new || self.is_alive(other)));
-            if needs_direct && *spare > 0 {
-                *spare -= 1;
-                routes.direct.insert(other.index);
-            } else {
-                onward.insert(other.index);
-            }
-        }
-        if onward.is_empty() {
-            routes.direct.insert(forwarder);
-        } else {
-            routes.forwarded.push((forwarder, onward));
-        }
-    }
-
-    fn is_alive(&self, candidate: &Candidate) -> bool {
-        candidate.link.and_then(|link| link.heard_at).is_some_and(|at| self.now - at < SILENT)
-    }
-
-    fn hears(&self, candidate: &Candidate) -> bool {
-        candidate.listener.hearing_at >= Some(self.reports_since)
-    }
-
-    /// Whether it should have reported by now, and has not.
-    fn is_overdue(&self, candidate: &Candidate) -> bool {
-        let round_trip = candidate.link.map(|link| link.round_trip).unwrap_or_default();
-        !self.hears(candidate) && self.now - self.spurt_at > round_trip * 2 + FIRST_REPORT
-    }
-}
-
-impl Flaws {
-    /// Anything worse is used only where the uplink leaves no choice.
-    const TOLERABLE: Self =
-        Self { absent: false, unheard: false, failed_at: None, poor_link: false, busy: true };
 }

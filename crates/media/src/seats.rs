@@ -36,6 +36,10 @@ impl Seats {
         Self(self.0 | other.0)
     }
 
+    pub fn without(self, seat: SeatIndex) -> Self {
+        Self(self.0 & !bit(seat))
+    }
+
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }

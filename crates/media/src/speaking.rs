@@ -1,90 +1,70 @@
-//! The sending half: choose each frame's keys and routes, and mend what listeners report.
+//! The sending half: gather frames into bundles, send each on its routes, and mend what is lost.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_link::{DeviceId, Incarnation, Time, ms};
+use muster_link::{Cargo, DeviceId, Incarnation, Time, ms, wire};
 use muster_membership::{View, ViewNumber};
+use serde_bytes::Bytes;
 
-use crate::flood::Witnesses;
 use crate::frame::{Frame, PERIOD};
 use crate::handing::{KEYS_OF_ONE, SMALL_CALL};
+use crate::history::{History, Spoken};
 use crate::keychain::Keychain;
 use crate::listeners::Listeners;
-use crate::listening::Listening;
 use crate::media::Context;
-use crate::packet::{HOLD, Item, PACKET_OVERHEAD, Report};
-use crate::routes::{Planner, Routes, Shape};
+use crate::packet::{Bundle, Item, Onward, Report, SIGNED_FOR, Talk};
+use crate::routes::{Load, Planner, Routes};
 use crate::seats::Seats;
-use crate::spoken::Spoken;
 
 /// A frame is worth sending again for this long, plus half a round trip.
 const RESEND_WITHIN: Duration = ms(150);
-/// How long a grid is used before it is planned again.
-const GRID_LIFE: Duration = ms(110);
-/// The most frames that are remembered.
-const MAX_HISTORY: usize = 24;
+/// With no frame for this long, the talk has paused, and listeners are told.
+const STOP: Duration = ms(45);
+/// After a pause this long, a new talk begins.
+const PAUSE: Duration = ms(300);
 /// The key of a certified view usually comes within this time. Frames wait for it, because a drawn
 /// key has to be handed to every listener.
 const AWAIT_KEY: Duration = ms(50);
-/// How long a new seat counts as new: three frames.
-const JUST_MET: Duration = ms(60);
-/// After a pause this long, listeners have stopped watching for our frames.
-const PAUSE: Duration = ms(300);
-/// After a longer pause, the uplink is tried again.
-const TRUST_LASTS: Duration = ms(2_000);
-/// What an uplink is assumed to carry meanwhile, and for how long at most: time to find a cap.
-const UNTRIED: u32 = 700_000;
-const TRIAL: Duration = ms(200);
-/// The bytes that SFrame and a route add to a frame.
-const FRAME_OVERHEAD: usize = 28;
-/// The share of a capped uplink that routes are planned for, in percent. Repairs come on top.
-const PLANNED_SHARE: u32 = 62;
-/// So few listeners are never worth a forwarder, and on a thin uplink are all that can be spared.
-const SPARE: usize = 2;
-/// With a longer backlog, nothing is sent that the frame can do without.
-const STRAINED: Duration = ms(30);
+/// Each listener of each bundle earns this share of a repair, and so many may be saved up for each.
+const REPAIR_SHARE: f32 = 0.15;
+const MAX_REPAIRS: f32 = 3.0;
 /// With a longer backlog, nothing is sent again.
-const NO_REPAIRS: Duration = ms(90);
-/// With a longer backlog a frame would come too late, and silence drains the queue soonest.
-const TOO_LATE: Duration = ms(300);
+const NO_REPAIRS: Duration = ms(70);
+/// So many frames go at once, and more than once, to a listener who has just come to share a view
+/// with us. Somebody in a large call loses nearly every packet, and a newcomer waits for them all.
+const GREETINGS: u8 = 2;
 
 /// What we say.
 #[derive(Default)]
 pub struct Speaking {
+    pub urgent: bool,
+    /// Those who hear us in another call.
+    pub excluded: Vec<DeviceId>,
+    pub listeners: Listeners,
     /// Frames that wait for the newest view's key, and when each was spoken.
     waiting: Vec<(Time, Frame)>,
-    /// The view whose key we had before the latest few, and when the last of those came.
-    met: (ViewNumber, Time),
-    excluded: Vec<DeviceId>,
-    /// Oldest first.
-    history: VecDeque<Spoken>,
-    /// When we began to talk after the last pause.
-    spurt_at: Time,
-    /// Whether the uplink has yet to show that it carries a mesh of this talk.
-    on_trial: bool,
-    listeners: Listeners,
-    witnesses: Witnesses,
-    /// Whether the uplink had no room for a mesh of the last frame.
-    thin: bool,
-    /// The last grid that was planned, until a frame is lost.
-    grid: Option<Grid>,
-}
-
-/// Routes that serve the next few frames too. Planning looks at every link, which costs a crowded
-/// call more than sealing does.
-struct Grid {
-    at: Time,
-    /// The view, the audience and the allowance.
-    basis: (ViewNumber, Seats, usize),
-    routes: Routes,
+    history: History,
+    /// When this talk began, and its first frame.
+    began: (Time, u32),
+    /// How many frames at the history's end have not left, and how many went in the bundle before.
+    unsent: usize,
+    sent_last: usize,
+    /// How many frames the next bundle was promised within. 0 once listeners know that we stopped.
+    promised: usize,
+    /// When to say that we have stopped, and how often.
+    stop: Option<(Time, u8)>,
+    /// Those seated after this view are greeted with so many more frames.
+    greeting: (ViewNumber, u8),
+    turn: usize,
+    /// The repairs that we have sent, less those earned.
+    repairs: f32,
 }
 
 impl Speaking {
-    pub fn speak(&mut self, cx: &mut Context, listening: &Listening, frame: &Frame) {
+    pub fn speak(&mut self, cx: &mut Context, load: Load, frame: &Frame) {
         self.waiting.push((cx.now, frame.clone()));
-        self.flush(cx, listening);
+        self.seal_waiting(cx, load);
     }
 
     /// Takes a new certified view. What was said before a seat was given is not for that seat.
@@ -94,198 +74,247 @@ impl Speaking {
         }
     }
 
-    /// Notes that a key newer than that of view `before` has come.
-    pub fn handle_key(&mut self, now: Time, before: ViewNumber) {
-        self.met = (if now - self.met.1 < JUST_MET { self.met.0 } else { before }, now);
+    /// Notes that the key of `view` has come, after that of view `before`.
+    pub fn handle_key(&mut self, before: ViewNumber, view: &View) {
+        if view.seats.iter().any(|seat| seat.since > before) {
+            self.greeting = (if self.greeting.1 > 0 { self.greeting.0 } else { before }, GREETINGS);
+        }
     }
 
-    /// Sends the frames that wait, unless the key may yet come.
-    pub fn flush(&mut self, cx: &mut Context, listening: &Listening) {
+    /// Seals the frames that wait, unless the key may yet come, and sends a bundle if one is due.
+    pub fn seal_waiting(&mut self, cx: &mut Context, load: Load) {
         let Some(&(since, _)) = self.waiting.first() else { return };
-        let keyless = cx.keys.seated_in().is_some_and(|view| cx.lanes.of(view.number).is_none());
-        if keyless && cx.now - since < AWAIT_KEY && cx.keys.members() > SMALL_CALL {
-            return;
+        let seated_in = cx.keys.seated_in().cloned();
+        if seated_in.as_ref().is_some_and(|view| cx.lanes.of(view.number).is_none()) {
+            // Nobody misses a member that has only just got its seat, unless it was being heard.
+            let awaited =
+                cx.keys.adopted() >= cx.keys.seated_since() || cx.keys.companions.had_any(cx.now);
+            if cx.now - since < AWAIT_KEY && (cx.keys.members() > SMALL_CALL || !awaited) {
+                return;
+            } else if !awaited {
+                return self.waiting.retain(|(at, _)| *at > since);
+            }
         }
-        // Nobody misses a newcomer that has never had a key.
-        if keyless && cx.keys.adopted() == ViewNumber::default() {
-            return self.waiting.retain(|(at, _)| *at > since);
-        }
+        let members = seated_in.map(|view| (self.members(cx, &view), view));
+        let key = members.filter(|(seats, _)| !seats.is_empty());
+        let key = key.and_then(|(seats, view)| Some((cx.lanes.draw(&view, &cx.keys.me.1)?, seats)));
         for (_, frame) in std::mem::take(&mut self.waiting) {
-            self.send(cx, listening, &frame);
+            if self.silence(cx.now).is_none_or(|silence| silence > PAUSE) {
+                self.begin(cx, frame.sequence);
+            }
+            self.history.push(cx, frame, key);
+            self.unsent += 1;
+        }
+        self.stop = Some((cx.now + STOP, 2));
+        if self.unsent >= self.promised || self.greeting.1 > 0 {
+            self.send(cx, load, false);
         }
     }
 
-    fn send(&mut self, cx: &mut Context, listening: &Listening, frame: &Frame) {
-        let audiences = self.audiences(cx, listening);
-        let Some(audience) = audiences.iter().map(|(_, seats)| seats.len()).max() else {
-            return;
-        };
-        let silence = self.silence(cx.now).unwrap_or(Duration::MAX);
-        if silence > PAUSE {
-            (self.spurt_at, self.on_trial) = (cx.now, silence > TRUST_LASTS);
+    fn begin(&mut self, cx: &Context, sequence: u32) {
+        (self.began, self.sent_last, self.promised) = ((cx.now, sequence), 0, 0);
+        self.listeners.begin(cx.now);
+        if cx.keys.adopted_at().is_none_or(|at| cx.now - at > PAUSE) {
+            self.greeting.1 = 0;
         }
-        if cx.is_overloaded() || cx.backlog() > TOO_LATE {
-            return;
-        }
-        self.listeners.fade();
-        // A newcomer is not on the air until everybody has had a frame, and has lost nothing yet.
-        let is_new = |(view, seats): &(Arc<View>, Seats)| self.just_met(cx, view, *seats) == *seats;
-        let eager = cx.now - self.spurt_at < PERIOD * 3 / 2 || audiences.iter().any(is_new);
-        let allowance = self.allowance(cx, frame, audience, eager);
-        self.thin = allowance < audience;
+    }
 
-        let mut spoken = Spoken::new(cx.now, cx.backlog(), frame.clone());
-        for (view, seats) in audiences {
+    /// Tells the listeners that we have stopped, if it is time, or at once if we are `held`.
+    pub fn poll_stop(&mut self, cx: &mut Context, load: Load, held: bool) {
+        if let Some((_, times)) = self.stop.take_if(|(at, _)| held || cx.now >= *at) {
+            let multicast = self.send(cx, load, true);
+            self.stop = (multicast && times > 1 && !held).then_some((cx.now + PERIOD, times - 1));
+        }
+    }
+
+    /// Sends the unsent frames. Returns whether some listeners get them by multicast.
+    fn send(&mut self, cx: &mut Context, load: Load, stops: bool) -> bool {
+        // Those who get unicast have been told, and can ask if they were not.
+        let again = stops && self.promised == 0;
+        let count = self.unsent.max(1);
+        let mut routes = Routes::default();
+        let view = cx.keys.seated_in().cloned();
+        if let Some(view) = &view {
+            routes = self.plan(cx, view, load);
+        }
+        let companions = if again { Vec::new() } else { self.companions(cx) };
+        let others = companions.iter().map(|(_, seats)| seats.len()).sum::<usize>();
+        self.promised = if stops { 0 } else { routes.frames.max(1 + others / 8).min(4) };
+        let talk = self.talk(cx);
+        if again {
+            (routes.direct, routes.forwarders) = Default::default();
+        }
+        if let Some(view) = view.filter(|_| !cx.is_overloaded()) {
+            self.send_to_members(cx, &view, &routes, talk, count);
+        }
+        for (view, seats) in companions {
             let Some(key) = cx.lanes.draw(&view, &cx.keys.me.1) else { continue };
-            // Companions cannot forward for each other.
-            let routes = match view.number == cx.keys.certified_number() {
-                true => self.routes(cx, listening, &view, seats, allowance),
-                false => Routes::mesh(seats),
-            };
-            spoken.send(cx, key, seats, routes);
-            // Somebody in a large call loses nearly every frame, and a newcomer waits for them all.
-            let fresh = self.just_met(cx, &view, seats);
-            if !fresh.is_empty() && allowance / 2 >= seats.len() {
-                cx.end_packets();
-                spoken.send(cx, key, fresh, Routes::mesh(fresh));
-            }
+            let first = self.history.len().saturating_sub(count);
+            let frames = self.history.for_companions(cx, (key, seats), |at, _| at >= first);
+            send_to(cx, &view, seats, &wire::encode(&Item::Own(Bundle { frames, talk })));
         }
-        if self.history.len() == MAX_HISTORY {
-            self.history.pop_front();
+        if self.unsent > 0 {
+            self.sent_last = std::mem::take(&mut self.unsent);
         }
-        self.history.push_back(spoken);
+        (self.turn, self.greeting.1) = (self.turn + 1, self.greeting.1.saturating_sub(1));
+        self.repairs = (self.repairs - REPAIR_SHARE * cx.keys.members() as f32).max(0.0);
+        !(routes.multicast.is_empty() && routes.envoys.is_empty())
     }
 
-    /// How many packets the uplink carries for each such frame. Only the links estimate its capacity.
-    ///
-    /// A mesh has to be earned. The first two frames go straight to everybody, which tests the
-    /// uplink. The next few assume a thin one, until the links have seen those leave promptly.
-    fn allowance(&mut self, cx: &Context, frame: &Frame, audience: usize, eager: bool) -> usize {
-        let bytes = frame.payload.len() + FRAME_OVERHEAD + PACKET_OVERHEAD;
-        let packets = |cap: u32| cap as usize / (bytes * 8_000 / PERIOD.as_millis() as usize);
-        self.on_trial &= cx.now - self.spurt_at < TRIAL
-            && packets(cx.links.proven_uplink(self.spurt_at).max(UNTRIED)) * 2 < audience;
-        let assumed = (self.on_trial && !eager).then_some(UNTRIED);
-        cx.links.uplink().or(assumed).map_or(usize::MAX, |cap| packets(cap / 100 * PLANNED_SHARE))
-    }
-
-    /// Who gets a frame spoken now, with a view that seats them and us.
-    fn audiences(&self, cx: &Context, listening: &Listening) -> Vec<(Arc<View>, Seats)> {
-        let since = self.reports_since(cx.now, listening);
-        let begins = self.silence(cx.now).is_none_or(|silence| silence > PAUSE)
-            || cx.now - self.spurt_at < PAUSE;
-        let listens =
-            |peer: &Incarnation| begins || self.listeners.get(peer).hearing_at >= Some(since);
-        let is_member = |peer: &Incarnation| cx.keys.is_member(peer);
-        let members = cx.keys.seated_in().map(|view| (view, cx.keys.audience(view)));
-        let companions = cx.keys.companions.audiences(cx.now, cx.links, is_member, listens);
-        let audiences = members.into_iter().chain(companions).map(|(view, seats)| {
-            (view.clone(), seats.filter(view, |seat| !self.excluded.contains(&seat.device)))
-        });
-        audiences.filter(|(_, seats)| !seats.is_empty()).collect()
-    }
-
-    /// Those of `seats` of `view` who have only just come to share a view with us.
-    fn just_met(&self, cx: &Context, view: &View, seats: Seats) -> Seats {
-        let (before, at) = self.met;
-        let mine = view.seat_of(cx.keys.me).map(|seat| seat.since).unwrap_or_default();
-        seats.filter(view, |seat| cx.now - at < JUST_MET && seat.since.max(mine) > before)
-    }
-
-    /// The mesh has the least delay and loss, so it is used unless it costs too much.
-    fn routes(
+    fn send_to_members(
         &mut self,
-        cx: &Context,
-        listening: &Listening,
+        cx: &mut Context,
         view: &View,
-        seats: Seats,
-        allowance: usize,
-    ) -> Routes {
-        let crowded = listening.is_crowded() && seats.len() * 2 > view.seats.len();
-        let needless = seats.len() <= SPARE || (seats.len() <= allowance && !crowded);
-        if needless {
-            return Routes::mesh(seats);
-        }
-        let basis = (view.number, seats, allowance);
-        let steady = crowded && allowance >= seats.len() && !cx.keys.has_proposal();
-        self.grid.take_if(|grid| !steady || grid.basis != basis || cx.now - grid.at >= GRID_LIFE);
-        if let Some(grid) = &self.grid {
-            return grid.routes.clone();
-        }
-        let talkers = || listening.talkers(cx.now).map(|(talker, _)| talker).collect();
-        let planner = Planner {
-            now: cx.now,
-            links: cx.links,
-            keys: cx.keys,
-            listeners: &self.listeners,
-            view,
-            shape: if crowded { Shape::Grid } else { Shape::Tree(talkers()) },
-            allowance,
-            strained: cx.backlog().max(cx.links.congestion()) > STRAINED,
-            spurt_at: self.spurt_at,
-            reports_since: self.reports_since(cx.now, listening),
+        routes: &Routes,
+        talk: Talk,
+        count: usize,
+    ) {
+        let bundle = |repeats: bool| {
+            let count = if repeats { self.unsent + self.sent_last } else { count };
+            Bundle { frames: self.history.latest(count.max(1)), talk: Talk { repeats, ..talk } }
         };
-        let routes = planner.plan(seats);
-        self.grid = steady.then(|| Grid { at: cx.now, basis, routes: routes.clone() });
-        routes
+        if self.history.last().is_none_or(|last| last.for_members.is_none()) {
+            return;
+        }
+        let (before, greets) = (self.greeting.0, self.greeting.1 > 0);
+        let new_here = greets && cx.keys.seated_since() > before;
+        if !routes.multicast.is_empty() {
+            let packet = wire::encode(&Item::Own(bundle(Routes::repeats(routes.multicast))));
+            let copies = if new_here && self.greeting.1 == GREETINGS { 3 } else { 1 };
+            (0..copies).for_each(|_| cx.links.multicast(cx.now, Cargo::Media, &packet));
+        }
+        let envoys = routes.envoys.iter().map(|&(seat, seats)| (seat, seats, true));
+        let forwarders = routes.forwarders.iter().map(|&(seat, seats)| (seat, seats, false));
+        let mut signed = [None, None];
+        for (seat, seats, may_multicast) in envoys.chain(forwarders) {
+            let repeats = may_multicast && Routes::repeats(seats);
+            let (bundle, signature) = signed[usize::from(repeats)].get_or_insert_with(|| {
+                let bundle = bundle(repeats);
+                let signature = cx.identity.sign(SIGNED_FOR, &bundle);
+                (bundle, signature)
+            });
+            let peer = view.seats[usize::from(seat)].incarnation;
+            let onward = Onward { seats, may_multicast };
+            cx.send(&peer, &Item::Signed(bundle.clone(), *signature, onward));
+            if !seats.is_empty() {
+                self.listeners.entry(peer).ask_to_pass(cx.now);
+            }
+        }
+        let greeted = match (greets, new_here) {
+            (false, _) => Seats::default(),
+            (true, true) if cx.links.uplink().is_none() && self.greeting.1 == GREETINGS => {
+                routes.direct
+            }
+            (true, true) => Seats::default(),
+            (true, false) => cx
+                .keys
+                .audience(view)
+                .filter(view, |seat| seat.since > before && !self.excluded.contains(&seat.device)),
+        };
+        // A crowd of newcomers is no reason to flood a thin uplink.
+        let greeted = Some(greeted).filter(|it| new_here || it.len() <= 4).unwrap_or_default();
+        if !routes.direct.union(greeted).is_empty() {
+            let packet = wire::encode(&Item::Own(bundle(false)));
+            [routes.direct, greeted].into_iter().for_each(|to| send_to(cx, view, to, &packet));
+        }
     }
 
-    /// Sends again what `peer` has lost, and learns which routes to avoid.
+    fn talk(&self, cx: &Context) -> Talk {
+        let newest = self.history.last().map_or(0, |last| last.frame.sequence);
+        Talk {
+            next: self.promised as u8,
+            repeats: false,
+            urgent: self.urgent,
+            lasted: newest.saturating_sub(self.began.1),
+            uplink: cx.links.uplink().map_or(0, |bits| (bits / 8_000).clamp(1, 60_000) as u16),
+        }
+    }
+
+    fn members(&self, cx: &Context, view: &View) -> Seats {
+        let audience = cx.keys.audience(view);
+        match self.excluded.is_empty() {
+            true => audience,
+            false => audience.filter(view, |seat| !self.excluded.contains(&seat.device)),
+        }
+    }
+
+    /// The routes to the members. A packet for one who is out of touch costs a radio four times as
+    /// much, so it is sent only if that member answers.
+    fn plan(&mut self, cx: &mut Context, view: &View, load: Load) -> Routes {
+        let own_key = cx.lanes.of(view.number).is_some_and(|key| key.draw == 0);
+        let may_multicast = own_key && self.excluded.is_empty();
+        let mut audience = Seats::default();
+        for (index, seat) in self.members(cx, view).of(view) {
+            let peer = &seat.incarnation;
+            let present = cx.links.health(peer).is_some_and(|link| link.present_since.is_some());
+            let free = || may_multicast && cx.links.in_earshot(cx.now, peer);
+            if present || free() {
+                self.listeners.trust(peer);
+                audience.insert(index);
+            } else if self.serves_doubtful(cx, *peer) {
+                audience.insert(index);
+            }
+        }
+        let (now, links, listeners, turn) = (cx.now, &*cx.links, &self.listeners, self.turn);
+        Planner { now, links, listeners, view, may_multicast, load, turn }.plan(audience)
+    }
+
+    /// The companions who get the next bundle, with a view that seats them and us.
+    fn companions(&mut self, cx: &mut Context) -> Vec<(Arc<View>, Seats)> {
+        let mut all = cx.keys.companions.audiences(cx.links, |peer| cx.keys.is_member(peer));
+        for (view, seats) in &mut all {
+            let wanted = seats.of(view).filter(|(_, seat)| {
+                !self.excluded.contains(&seat.device) && self.serves_doubtful(cx, seat.incarnation)
+            });
+            *seats = wanted.map(|(index, _)| index).collect();
+        }
+        all.retain(|(_, seats)| !seats.is_empty());
+        all
+    }
+
+    fn serves_doubtful(&mut self, cx: &mut Context, peer: Incarnation) -> bool {
+        let Some(link) = cx.links.health(&peer) else { return false };
+        let grace = link.round_trip + 2 * PERIOD;
+        let (ask, serve) = self.listeners.entry(peer).poll_doubt(cx.now, self.began.0, grace);
+        if ask && !cx.is_overloaded() {
+            cx.send(&peer, &Item::Hello);
+        }
+        serve
+    }
+
+    /// Sends again what `peer` lacks.
     pub fn handle_report(&mut self, cx: &mut Context, peer: Incarnation, report: Report) {
-        let (now, Some(last)) = (cx.now, self.history.back()) else { return };
-        let Some(link) = cx.links.health(&peer).filter(|_| cx.keys.knows(&peer)) else { return };
-        // Only a forgery is newer than our last frame. A direct frame undoes its harm.
-        let misled = report.newest > last.frame.sequence;
-        if misled || !report.stalled {
-            self.listeners.entry(peer).hearing_at = (!misled).then_some(now);
+        let Some(device) = cx.keys.with(ViewNumber::default(), &peer) else { return };
+        let Some(link) = cx.links.health(&peer) else { return };
+        let listener = self.listeners.entry(peer);
+        listener.reported_at = Some(cx.now);
+        listener.poor_at = report.poor.then_some(cx.now);
+        if report.stalled && (self.promised > 0 || self.history.last().is_none()) {
+            cx.links.doubt_multicast(cx.now, &peer);
         }
-        // A listener cannot tell a broken route from our silence, or from frames still under way.
-        let overdue =
-            |spoken: &Spoken| now - spoken.at > spoken.queued + link.round_trip * 3 / 2 + HOLD;
-        let next = self.history.iter().find(|spoken| spoken.frame.sequence > report.newest);
-        let broken = report.stalled && next.is_some_and(overdue);
-        // Frames that we spoke late, or queued knowingly, are no sign of a flood.
-        let held_up = |spoken: &&Spoken| {
-            spoken.frame.sequence == report.newest && now - spoken.at > link.round_trip + STRAINED
+        let spent = self.repairs >= MAX_REPAIRS * cx.keys.members() as f32;
+        if spent || cx.links.backlog(cx.now) > NO_REPAIRS || self.excluded.contains(&device) {
+            return;
+        }
+        let (now, sent, talk) = (cx.now, self.history.len() - self.unsent, self.talk(cx));
+        // The last frame also tells a listener that we have stopped.
+        let tells = |at: usize| talk.next == 0 && report.stalled && at + 1 == sent;
+        let wanted = |at: usize, spoken: &Spoken| {
+            let useful = now - spoken.at < RESEND_WITHIN + link.round_trip / 2;
+            tells(at) || (at < sent && useful && report.lacks(spoken.frame.sequence))
         };
-        if report.slowing
-            && !self.thin
-            && let Some(spoken) = self.history.iter().find(held_up)
-            && self.witnesses.add_slowed(now, peer, spoken.packets)
-        {
-            cx.links.handle_flood(now);
-        }
-        if let Some(meshed) = next.filter(|next| broken && next.is_meshed()) {
-            self.listeners.entry(peer).hearing_at = None;
-            // Those who have dropped us play nothing of ours, whatever they get.
-            let seated = cx.keys.is_member(&cx.links.incarnation());
-            if seated && self.witnesses.add_starved(now, peer, meshed.packets) {
-                cx.links.handle_flood(now);
+        let frames: Vec<&Bytes> = match cx.keys.companions.shared_with(&peer).cloned() {
+            Some(view) => {
+                let seats = Seats::from_iter(Seats::index_of(&view, &peer));
+                let Some(key) = cx.lanes.draw(&view, &cx.keys.me.1) else { return };
+                self.history.for_companions(cx, (key, seats), wanted)
             }
-        }
-        for spoken in &mut self.history {
-            let (age, sequence) = (now - spoken.at, spoken.frame.sequence);
-            let left_promptly = spoken.queued < NO_REPAIRS;
-            let cut_off = broken && sequence > report.newest;
-            if !cut_off && !report.skipped(sequence) {
-                continue;
-            }
-            let Some((version, seat)) = spoken.sent_to(&peer) else { continue };
-            if version.lost.contains(seat) {
-                continue;
-            }
-            version.lost.insert(seat);
-            self.grid = None;
-            if left_promptly && let Some((forwarder, served)) = version.routes.forwarder_of(seat) {
-                let forwarder = version.view.seats[usize::from(forwarder)].incarnation;
-                self.listeners.blame(now, peer, forwarder, served);
-            }
-            if age < RESEND_WITHIN + link.round_trip / 2
-                && cx.keys.with(version.view.number, &peer).is_some()
-                && cx.backlog() < NO_REPAIRS
-            {
-                version.resend(cx, peer);
-            }
+            None if cx.keys.is_leaving(&device) => return,
+            None => self.history.for_members(wanted),
+        };
+        if !frames.is_empty() {
+            self.repairs += 1.0;
+            cx.send(&peer, &Item::Repair(Bundle { frames, talk }));
         }
     }
 
@@ -306,37 +335,29 @@ impl Speaking {
         let keys =
             lanes.filter_map(|it| Some((it.id, it.view.hash(), cx.handing.seal(it, public)?)));
         for (id, hash, sealed) in keys.collect::<Vec<_>>().into_iter().rev() {
-            cx.send(peer, Item::Key(id, hash, &sealed));
+            cx.send(&peer, &Item::Key(id, hash, &sealed));
         }
-    }
-
-    pub fn exclude(&mut self, devices: &[DeviceId]) {
-        self.excluded = devices.to_vec();
-    }
-
-    pub fn warm(&self) {
-        self.listeners.warm();
-        self.history.front().into_iter().chain(self.history.back()).for_each(Spoken::warm);
     }
 
     /// How long ago our last frame was.
     pub fn silence(&self, now: Time) -> Option<Duration> {
-        self.history.back().map(|last| now - last.at)
+        self.history.last().map(|last| now - last.at)
     }
 
-    /// How many listeners say that they hear us, while we talk.
-    pub fn heard_by(&self, now: Time, listening: &Listening) -> Option<usize> {
-        let talking = self.silence(now)? < PAUSE;
-        talking.then(|| self.listeners.hearing_since(self.reports_since(now, listening)))
+    /// When the present talk began, if there is one.
+    pub fn began(&self, now: Time) -> Option<Time> {
+        (self.silence(now)? <= PAUSE).then_some(self.began.0)
     }
 
-    /// A report counts until the next two are overdue, or we pause.
-    fn reports_since(&self, now: Time, listening: &Listening) -> Time {
-        let life = listening.report_every() * 5 / 2;
-        self.spurt_at + (now - self.spurt_at).saturating_sub(life)
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.stop.map(|(at, _)| at)
     }
 
     pub fn expire(&mut self, keys: &Keychain) {
         self.listeners.retain(|peer| keys.knows(peer));
     }
+}
+
+fn send_to(cx: &mut Context, view: &View, seats: Seats, packet: &[u8]) {
+    seats.of(view).for_each(|(_, seat)| cx.links.send_media(cx.now, &seat.incarnation, packet));
 }

@@ -1,157 +1,145 @@
-//! One speaker as a listener hears it: what has been played, and when to tell the speaker.
+//! One speaker as a listener hears it: what has been played, and when the next bundle is overdue.
 
 use std::time::Duration;
 
-use muster_link::{DeviceId, Time, Window, ms};
+use muster_link::{DeviceId, Incarnation, Time, Window, ms};
 
-use crate::flood::Lag;
 use crate::frame::PERIOD;
-use crate::packet::Report;
+use crate::packet::{Report, Talk};
 
-/// A silence that bundling and jitter don't explain. It is reported, with doubling pauses.
-const STALL: Duration = ms(60);
-const FIRST_REPEAT: Duration = ms(40);
+/// A bundle is overdue this long after the latest that its like have come.
+const MARGIN: Duration = ms(4);
+/// Bundles are at first expected to be up to this late, and never later than the second.
+const JITTER: [Duration; 2] = [ms(25), ms(120)];
+/// A stall is reported so many times, at doubling gaps from this one.
 const STALL_REPORTS: u32 = 4;
-/// A speaker that has been silent this long is no longer talking.
-const QUIET: Duration = ms(200);
-/// How long a forwarded frame is awaited after a later one has come directly.
-const OVERTAKE: Duration = ms(30);
-/// How far a forwarded frame may be ahead of the speaker's own clock.
-const MAX_LEAD: u32 = 50;
+const FIRST_REPEAT: Duration = ms(70);
+/// A speaker that has been silent this long, without saying so, is no longer talking.
+const QUIET: Duration = ms(500);
+/// The share of frames that has lately come fades by this much with each. Below the second, nobody
+/// can follow.
+const FADE: f32 = 0.98;
+const POOR: f32 = 0.8;
 
 /// The frames of one speaker.
 pub struct Stream {
     pub device: DeviceId,
+    /// What it last said of its talk, and when that began.
+    pub talk: Talk,
+    pub began: Time,
+    /// Whose multicast last brought its frames, if anybody's did.
+    pub multicast_by: Option<Incarnation>,
+    pub heard_at: Time,
+    pub reported_at: Time,
     played: Window,
-    played_at: Option<Time>,
-    /// The newest frame that came from the speaker itself, and when.
-    anchor: Option<(u32, Time)>,
-    forwarded: bool,
-    /// A missing frame, and when to give up waiting for it.
-    hole: Option<(u32, Time)>,
-    lag: Lag,
-    reported_at: Time,
-    /// How often the present silence has been reported.
-    stalls: u32,
-}
-
-/// What a played frame calls for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Feedback {
-    Nothing,
-    /// A report, when convenient.
-    Routine,
-    /// A report now: the speaker waits to hear that we hear it, or frames are late or missing.
-    Urgent,
+    /// The newest frame that has come in a bundle, and the soonest that it could have.
+    beat: (u32, Time),
+    /// How much later than the soonest bundles have lately come.
+    jitter: Duration,
+    /// When to report a stall, and how often this one has been.
+    stall: Option<(Time, u32)>,
+    quality: f32,
 }
 
 impl Stream {
     pub fn new(device: DeviceId) -> Self {
-        let (played_at, anchor, forwarded, hole, lag, reported_at) = Default::default();
+        let (talk, began, multicast_by, heard_at, reported_at, beat, stall) = Default::default();
+        let (played, jitter, quality) = (Window::new(0), JITTER[0], 1.0);
         Self {
             device,
-            played: Window::new(0),
-            played_at,
-            anchor,
-            forwarded,
-            hole,
-            lag,
+            talk,
+            began,
+            multicast_by,
+            heard_at,
             reported_at,
-            stalls: 0,
+            played,
+            beat,
+            jitter,
+            stall,
+            quality,
         }
     }
 
-    /// Takes a frame that `came_at` some time, or returns `None` if it must not be played.
-    pub fn play(
-        &mut self,
-        now: Time,
-        came_at: Time,
-        sequence: u32,
-        direct: bool,
-        report_every: Duration,
-    ) -> Option<Feedback> {
-        let previous = self.anchor;
-        if !self.believes(came_at, sequence, direct) {
-            // It may be the anchor that is wrong, and complaints bring a direct frame.
-            self.stalls = self.stalls.min(STALL_REPORTS - 1);
-            return None;
+    /// Takes a frame, and returns whether it is to be played.
+    pub fn play(&mut self, sequence: u32) -> bool {
+        let fresh = !self.played.has_seen(sequence.into());
+        if fresh {
+            self.played.insert(sequence.into());
+            self.quality = (self.quality + (1.0 - FADE)).min(1.0);
         }
-        if self.played.has_seen(sequence.into()) {
-            return None;
-        }
-        let skipped = sequence.saturating_sub(self.newest()).saturating_sub(1);
-        let resumes = !self.is_talking(now);
-        self.played.insert(sequence.into());
-        // The lone losses of a mesh are not worth mending.
-        if !resumes && (skipped > 1 || (skipped == 1 && (self.forwarded || !direct))) {
-            self.hole = Some((sequence - 1, if direct { now + OVERTAKE } else { now }));
-        }
-        if sequence == self.newest() {
-            self.forwarded = !direct;
-        }
-        (self.played_at, self.stalls) = (Some(now), 0);
-        let was_slowing = self.lag.is_growing();
-        self.lag = match previous {
-            Some((before, at)) if direct && !resumes && sequence > before => {
-                self.lag.after(sequence - before, came_at - at)
-            }
-            _ => Lag::default(),
-        };
-        let news = resumes || (self.lag.is_growing() && !was_slowing);
-        let hole = self.hole.take_if(|(_, due)| *due <= now);
-        Some(if news || hole.is_some_and(|(missing, _)| !self.played.has_seen(missing.into())) {
-            Feedback::Urgent
-        } else if now - self.reported_at >= report_every {
-            Feedback::Routine
-        } else {
-            Feedback::Nothing
-        })
+        fresh
     }
 
-    /// A forwarder that has been removed without our knowledge could forge a frame far in the
-    /// future, and so mute the speaker. Sequence numbers count time, which bounds the honest ones.
-    fn believes(&mut self, now: Time, sequence: u32, direct: bool) -> bool {
-        if !direct {
-            return self.anchor.is_none_or(|(anchor, at)| {
-                let elapsed = (now - at).as_millis() / PERIOD.as_millis();
-                u128::from(sequence.saturating_sub(anchor)) <= elapsed + u128::from(MAX_LEAD)
-            });
+    /// Takes the word of a bundle that `came_at` some time with frames up to `newest`, before those
+    /// are played. `patience` is how long we leave it to others to complain. Returns whether it is
+    /// the newest bundle.
+    pub fn follow(&mut self, came_at: Time, newest: u32, talk: Talk, patience: Duration) -> bool {
+        let (last, soonest) = self.beat;
+        if newest < last || (newest == last && talk.next > 0) {
+            return false;
         }
-        if self.anchor.is_none() && u64::from(sequence) + Window::REACH < self.played.next() {
-            self.played = Window::new(0);
+        let goes_on = self.is_talking(came_at);
+        let frames = if goes_on { (newest - last).min(100) } else { 0 };
+        self.quality *= FADE.powi(frames as i32);
+        // The soonest drifts later, so that a slower path or clock is followed.
+        let expected = soonest + PERIOD * frames + self.jitter / 64;
+        let soonest = if goes_on { expected.min(came_at) } else { came_at };
+        if talk.next > 0 {
+            self.jitter = (self.jitter * 63 / 64).max(came_at - soonest).min(JITTER[1]);
         }
-        self.anchor = self.anchor.max(Some((sequence, now)));
+        let next = PERIOD * u32::from(talk.next) * (1 + u32::from(talk.repeats));
+        let overdue_at = (soonest + self.jitter).max(came_at) + next + MARGIN + patience;
+        self.stall = (talk.next > 0).then_some((overdue_at, 0));
+        let lasted = (PERIOD * talk.lasted).as_micros() as u64;
+        self.began = Time::from_micros(soonest.as_micros().saturating_sub(lasted));
+        (self.beat, self.talk, self.heard_at) = ((newest, soonest), talk, came_at);
         true
     }
 
-    /// Whether the newest frame came through a forwarder.
-    pub fn is_forwarded(&self) -> bool {
-        self.forwarded
+    /// Takes frames that were sent again. They stand for the bundle that was overdue.
+    pub fn follow_repair(&mut self, now: Time, talk: Talk) {
+        self.heard_at = now;
+        self.talk.next = self.talk.next.min(talk.next);
+        let next = PERIOD * u32::from(talk.next) + self.jitter + MARGIN;
+        let stall = self.stall.filter(|_| talk.next > 0);
+        self.stall = stall.map(|(at, reports)| (at.max(now + next), reports.min(1)));
     }
 
     pub fn is_talking(&self, now: Time) -> bool {
-        self.played_at.is_some_and(|at| now - at < QUIET)
+        self.talk.next > 0 && now - self.heard_at < QUIET
     }
 
-    /// When the present silence is next to be reported.
+    /// Whether the frame before `sequence` is missing from this talk, and has not been asked for.
+    pub fn has_hole_before(&self, sequence: u32, lasted: u32) -> bool {
+        lasted > 0 && !self.played.has_seen(sequence.saturating_sub(1).into())
+    }
+
+    /// Whether the present stall has been reported.
+    pub fn has_stalled(&self) -> bool {
+        self.stall.is_some_and(|(_, reports)| reports > 0)
+    }
+
     pub fn stall_due(&self) -> Option<Time> {
-        let played_at = self.played_at.filter(|_| self.stalls < STALL_REPORTS)?;
-        Some(match self.stalls {
-            0 => played_at + STALL,
-            stalls => self.reported_at + FIRST_REPEAT * (1 << (stalls - 1)),
-        })
+        self.stall.map(|(at, _)| at)
+    }
+
+    /// How often this stall has been reported before, if a report is due.
+    pub fn poll_stall(&mut self, now: Time) -> Option<u32> {
+        let (_, reports) = self.stall.take_if(|(at, _)| now >= *at)?;
+        let again = (now + FIRST_REPEAT * (1 << reports), reports + 1);
+        self.stall = Some(again).filter(|(_, reports)| *reports < STALL_REPORTS);
+        Some(reports)
+    }
+
+    pub fn is_poor(&self) -> bool {
+        self.quality < POOR
     }
 
     pub fn report(&mut self, now: Time, stalled: bool) -> Report {
         self.reported_at = now;
-        self.stalls += u32::from(stalled);
-        let newest = self.newest();
+        let newest = self.played.next().saturating_sub(1) as u32;
         let lacks = |age: &u32| !self.played.has_seen(newest.saturating_sub(*age).into());
         let missing = (1..u16::BITS).filter(lacks).map(|age| 1 << age).sum();
-        Report { newest, missing, stalled, slowing: self.lag.is_growing() }
-    }
-
-    fn newest(&self) -> u32 {
-        self.played.next().saturating_sub(1) as u32
+        Report { newest, missing, stalled, poor: self.is_poor() }
     }
 }

@@ -108,6 +108,8 @@ pub enum Event {
     Writable(bool),
     /// Whether this person's speech is held back, since the network cannot carry every talker.
     Held(bool),
+    /// This member has begun an urgent press.
+    Urgent(DeviceId),
     /// Two different lists have certificates for one view number, so somebody runs altered code or
     /// has copied a seat key. It is told once. The call goes on, but its microphone should close.
     Forked {
@@ -328,6 +330,7 @@ pub enum Sabotage {
     #[cfg(feature = "sabotage")]
     KeepOldKey,
     /// A sender reuses frame counters.
+    #[cfg(feature = "sabotage")]
     ReuseCounter,
     /// A write counts as saved as soon as it is issued.
     #[cfg(feature = "sabotage")]
@@ -343,9 +346,10 @@ pub struct Probe {
     pub sabotage: Option<Sabotage>,
 }
 
+#[cfg(feature = "sabotage")]
 impl Probe {
     /// Whether `defence` is switched off.
     pub fn breaks(&self, defence: Sabotage) -> bool {
-        cfg!(feature = "sabotage") && self.sabotage == Some(defence)
+        self.sabotage == Some(defence)
     }
 }

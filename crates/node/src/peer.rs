@@ -269,7 +269,7 @@ impl Peer {
             .iter()
             .filter(|call| call.is_shown())
             .map(|call| CallStatus {
-                heard_by: call.media.hearing(now).heard_by,
+                heard_by: call.media.hearing(now, call.membership.links_now()).heard_by,
                 ..call.membership.status(now)
             })
             .collect()

@@ -78,7 +78,6 @@ impl Link {
                 Frame::Forward { .. } | Frame::Forwarded(_) => effects.relayed = trusted,
                 _ if !fresh => {}
                 Frame::Media(payload) => {
-                    self.hear_media(now);
                     effects.media = true;
                     common.events.push_back(LinkEvent::Media(self.peer, payload.to_vec()));
                 }

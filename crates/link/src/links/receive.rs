@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use super::Links;
 use crate::Time;
 use crate::datagram::Kind;
-use crate::link::{Arrival, Path, STALL};
+use crate::link::{Arrival, Path};
 use crate::seal::Sealed;
 
 impl Links {
@@ -19,9 +19,7 @@ impl Links {
             }
             Some(Kind::Answer) => self.knocks.handle_answer(now, datagram).map(Some),
             Some(Kind::Media | Kind::Control | Kind::Pulse) => {
-                let taken = self.handle_sealed(now, Path::Direct(from), datagram);
-                self.sweep_in_passing(now);
-                return taken;
+                return self.handle_sealed(now, Path::Direct(from), datagram);
             }
         };
         event.map(|event| self.common.events.extend(event)).is_some()
@@ -49,8 +47,8 @@ impl Links {
             let frames = &buffer[..length];
             let effects = self.table[slot].receive(arrival, frames, &mut self.common);
             if effects.media {
-                self.stall_at = Some(now + STALL);
                 self.table.note_media(now, slot);
+                self.sweep_in_passing(now);
             }
             if effects.control {
                 self.note_relay(now, slot);

@@ -1,46 +1,39 @@
 //! One timer for the whole table.
 //!
 //! `wake_at` is never later than any link's timeout. Events only pull it forward; a sweep over all
-//! links sets it afresh. While media flows, sweeps happen in passing and cost no wake-up.
-
-use std::time::Duration;
+//! links sets it afresh.
 
 use super::Links;
 use crate::{Time, ms};
-
-const PASSING_SWEEP: Duration = ms(30);
 
 impl Links {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Time) {
         self.tend_group(now);
         self.paced_until.take_if(|at| now >= *at);
-        let stalled = self.stall_at.take_if(|at| now >= *at).is_some();
-        if stalled || self.wake_at.is_some_and(|at| now >= at) {
+        if self.wake_at.is_some_and(|at| now >= at) {
             self.sweep(now);
         }
     }
 
     /// When the next timer is due.
     pub fn poll_timeout(&self) -> Option<Time> {
-        [self.wake_at, self.stall_at, self.paced_until, self.group_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        [self.wake_at, self.paced_until, self.group_timeout()].into_iter().flatten().min()
     }
 
     pub(super) fn wake_by(&mut self, timeout: Option<Time>) {
         self.wake_at = self.wake_at.into_iter().chain(timeout).min();
     }
 
+    /// While media flows, a sweep that is about to be due costs no wake-up of its own.
     pub(super) fn sweep_in_passing(&mut self, now: Time) {
-        if self.stall_at.is_some() && now >= self.swept_at + PASSING_SWEEP {
+        if self.wake_at.is_some_and(|at| at - now < ms(30)) {
             self.sweep(now);
         }
     }
 
     fn sweep(&mut self, now: Time) {
-        (self.swept_at, self.wake_at) = (now, None);
+        self.wake_at = None;
         self.table.warm_all();
         self.strays.expire(now);
         self.knocks.expire(now);

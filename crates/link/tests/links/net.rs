@@ -212,9 +212,21 @@ impl Net {
         let mut frame = [0; 100];
         frame[..8].copy_from_slice(&self.now.as_micros().to_le_bytes());
         for (from, to) in self.streams.clone() {
+            self.watch(from, to);
             let to = self.id(to);
             self.peers[from].links.send_media(self.now, &to, &frame);
             self.drain(from);
+        }
+    }
+
+    /// Tells the listener's links of a stream that has just stalled, as media would.
+    fn watch(&mut self, speaker: usize, listener: usize) {
+        let (id, peer) = (self.id(speaker), &mut self.peers[listener]);
+        let mut recent = peer.events.iter().rev().take_while(|(at, _)| self.now - *at < ms(80));
+        let last = recent.find(|it| matches!(it.1, LinkEvent::Media(from, _) if from == id));
+        if last.is_some_and(|(at, _)| self.now - *at >= ms(60)) {
+            peer.links.handle_stall(self.now, &id);
+            self.drain(listener);
         }
     }
 

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use muster_keys::EpochSecret;
-use muster_link::{CallId, DeviceId, Digest, LinkEvent, Links, Random, Role, Time, ms};
+use muster_link::{CallId, DeviceId, Digest, Identity, LinkEvent, Links, Random, Role, Time, ms};
 use muster_media::{Frame, Media, MediaEvent, Sealed};
 use muster_membership::{Absentee, Charter, Content, KeyEvent, Probe, Seat, View, ViewNumber};
 
@@ -18,6 +18,8 @@ pub struct Call {
     pub now: Time,
     /// The newest view that was made, whether anybody has been told or not.
     pub view: Keyed,
+    /// When each peer could last reach each other.
+    reached_at: BTreeMap<(usize, usize), Time>,
     random: Random,
 }
 
@@ -28,6 +30,9 @@ pub struct Peer {
     pub talking: bool,
     pub sealed: Vec<(Time, Sealed)>,
     pub behind: usize,
+    pub held: bool,
+    /// Whose urgent presses it has been told of.
+    pub urgent: Vec<usize>,
     /// The secrets that it has drawn or been handed.
     pub secrets: Vec<[u8; 32]>,
     /// When each frame of each speaker was played.
@@ -47,7 +52,16 @@ pub enum Change {
 }
 
 pub fn device(peer: usize) -> DeviceId {
-    DeviceId([peer as u8; 32])
+    identity(peer).device()
+}
+
+pub fn identity(peer: usize) -> Identity {
+    Identity::from_seed(&[peer as u8; 32])
+}
+
+fn peer_of(device: &DeviceId) -> usize {
+    static ALL: LazyLock<Vec<DeviceId>> = LazyLock::new(|| (0..64).map(self::device).collect());
+    ALL.iter().position(|other| other == device).unwrap()
 }
 
 pub fn frame(speaker: usize, sequence: u32) -> Frame {
@@ -76,7 +90,14 @@ impl Call {
             }
         }
         let view = Keyed(Arc::new(View::unchecked(nothing())), EpochSecret(random.bytes().into()));
-        let mut call = Self { peers, network, now: Time::default(), view, random };
+        let mut call = Self {
+            peers,
+            network,
+            now: Time::default(),
+            view,
+            reached_at: BTreeMap::new(),
+            random,
+        };
         call.commit((0..members).map(Change::Join));
         call.peers[..members].iter_mut().for_each(|peer| peer.media.set_quorate(call.now, true));
         call.run(1_000);
@@ -131,7 +152,7 @@ impl Call {
     /// Makes the next view, and its members install it.
     pub fn commit(&mut self, changes: impl IntoIterator<Item = Change>) -> Keyed {
         let view = self.decide(changes);
-        self.install(view.0.seats.iter().map(|seat| seat.device.0[0].into()), &view);
+        self.install(view.0.seats.iter().map(|seat| peer_of(&seat.device)), &view);
         view
     }
 
@@ -160,7 +181,7 @@ impl Call {
     pub fn deliver(&mut self, from: usize, to: usize, packet: &[u8]) {
         let from = self.peers[from].links.incarnation();
         let peer = &mut self.peers[to];
-        peer.media.handle_packet(self.now, &mut peer.links, from, packet);
+        peer.media.handle_packet(self.now, &mut peer.links, (from, false), packet);
     }
 
     /// Lets time pass. Returns the sequence numbers that every talker spoke meanwhile.
@@ -178,6 +199,9 @@ impl Call {
                 }
             }
             let millis = self.millis();
+            if millis.is_multiple_of(100) {
+                self.tell_presence();
+            }
             for (at, peer) in self.peers.iter_mut().enumerate().filter(|(_, peer)| peer.running) {
                 let due = peer.talking && millis % 20 == phase(at);
                 peer.wake(self.now, due.then(|| frame(at, millis / 20)));
@@ -231,6 +255,24 @@ impl Call {
         sealed.rfind(|(_, sealed)| sealed.view == view).map(|(at, _)| *at)
     }
 
+    /// Does for the links what membership would.
+    fn tell_presence(&mut self) {
+        let all: Vec<_> =
+            self.peers.iter().map(|it| (it.links.incarnation(), it.links.voice())).collect();
+        let sides: Vec<_> = self.network.ports.iter().map(|port| port.side).collect();
+        for (at, side) in sides.iter().enumerate() {
+            for (other, (peer, voice)) in all.iter().enumerate() {
+                let reached_at = self.reached_at.entry((at, other)).or_default();
+                if self.peers[other].running && sides[other] == *side {
+                    *reached_at = self.now;
+                }
+                let links = &mut self.peers[at].links;
+                links.set_present(self.now, peer, self.now - *reached_at < ms(700));
+                links.set_voice_of(peer, *voice);
+            }
+        }
+    }
+
     fn millis(&self) -> u32 {
         (self.now.as_micros() / 1_000) as u32
     }
@@ -241,15 +283,26 @@ impl Peer {
         let links = Links::new(random);
         let random = Random::from_seed([at as u8; 32]);
         let probe = Probe { trace: true, sabotage: None };
-        let media = Media::new((device(at), links.incarnation()), probe, random);
-        let (sealed, secrets, played) = Default::default();
-        Self { links, media, running: true, talking: false, sealed, behind: 0, secrets, played }
+        let media = Media::new(identity(at), links.incarnation(), probe, random);
+        let (sealed, held, urgent, secrets, played) = Default::default();
+        Self {
+            links,
+            media,
+            running: true,
+            talking: false,
+            sealed,
+            behind: 0,
+            held,
+            urgent,
+            secrets,
+            played,
+        }
     }
 
     fn wake(&mut self, now: Time, spoken: Option<Frame>) {
         while let Some(event) = self.links.poll_event() {
             if let LinkEvent::Media(from, packet) = event {
-                self.media.handle_packet(now, &mut self.links, from, &packet);
+                self.media.handle_packet(now, &mut self.links, (from, false), &packet);
             }
         }
         if let Some(frame) = spoken {
@@ -265,23 +318,28 @@ impl Peer {
         while let Some(event) = self.media.poll_event() {
             match event {
                 MediaEvent::Play(speaker, played) => {
-                    let speaker = speaker.0[0].into();
+                    let speaker = peer_of(&speaker);
                     assert_eq!(played, frame(speaker, played.sequence), "not what was said");
                     let before = self.played.insert((speaker, played.sequence), now);
                     assert_eq!(before, None, "played twice");
                 }
+                MediaEvent::Held(held) => self.held = held,
+                MediaEvent::Urgent(speaker) => self.urgent.push(peer_of(&speaker)),
                 MediaEvent::Behind(..) => self.behind += 1,
                 MediaEvent::Secret(.., secret) => self.secrets.push(*secret.0),
                 MediaEvent::Sealed(new) => {
-                    let same = |(_, old): &(_, Sealed)| {
-                        (old.view, old.sequence) == (new.view, new.sequence)
-                    };
+                    let same = |(_, old): &(_, Sealed)| header(old) == header(&new);
                     assert!(!self.sealed.iter().rev().take(200).any(same), "a counter repeats");
                     self.sealed.push((now, new));
                 }
             }
         }
     }
+}
+
+/// The key id and counter.
+fn header(sealed: &Sealed) -> (ViewNumber, &[u8]) {
+    (sealed.view, &sealed.sframe[..sealed.sframe.len().saturating_sub(16 + 80)])
 }
 
 /// Speakers are not in step.

@@ -249,7 +249,8 @@ fn a_speaker_learns_how_many_really_hear_it() {
     let mut call = Call::silent(5, 5);
     call.talk([0]);
     call.run(200);
-    let hearing = |call: &Call, at: usize| call.peers[at].media.hearing(call.now);
+    let hearing =
+        |call: &Call, at: usize| call.peers[at].media.hearing(call.now, &call.peers[at].links);
     assert_eq!((hearing(&call, 0).heard_by, hearing(&call, 1).heard_by), (Some(4), None));
     assert_eq!(hearing(&call, 1).speakers, [device(0)]);
 

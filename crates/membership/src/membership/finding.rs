@@ -21,6 +21,11 @@ impl Membership {
         self.stirred = true;
     }
 
+    /// The call's links, to look at.
+    pub fn links_now(&self) -> &muster_link::Links {
+        &self.links
+    }
+
     /// How each other member is reached, most senior first.
     pub fn routes(&self) -> impl Iterator<Item = Route> + '_ {
         self.presence.seats().iter().filter_map(|seat| self.route(seat))

@@ -37,9 +37,18 @@ impl Peer {
     }
 
     /// The members who are known to be unable to follow the call.
-    pub fn not_following(&self, _now: Time, call: CallId) -> Vec<DeviceId> {
-        let deaf = self.position(call).is_some_and(|at| !self.calls[at].listening);
-        Vec::from_iter(deaf.then(|| self.who.identity.device()))
+    pub fn not_following(&self, now: Time, call: CallId) -> Vec<DeviceId> {
+        let Some(call) = self.position(call).map(|at| &self.calls[at]) else { return Vec::new() };
+        let mut deaf = call.media.hearing(now, call.membership.links_now()).not_following;
+        deaf.extend((!call.listening).then(|| self.who.identity.device()));
+        deaf
+    }
+
+    /// Says whether what is spoken from now on is an urgent press. That displaces ordinary talk
+    /// where not all fit, and every listener gets [`crate::Event::Urgent`].
+    pub fn set_urgent(&mut self, call: CallId, urgent: bool) {
+        let speaking = self.calls.iter_mut().filter(|held| held.heard_as() == Some(call));
+        speaking.for_each(|held| held.media.set_urgent(urgent));
     }
 }
 

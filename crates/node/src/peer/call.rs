@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_link::{CallId, DeviceId, LinkEvent, Random, Time, ms};
+use muster_link::{CallId, DeviceId, Incarnation, LinkEvent, Random, Time, ms};
 use muster_media::{Frame, Media, MediaEvent};
 use muster_membership::{Ending, Event, Membership, Output, Passage, Trace, Who};
 
@@ -49,11 +49,8 @@ pub(super) struct Call {
 
 impl Call {
     pub fn new(mut membership: Membership, who: &Who, random: Random) -> Self {
-        let media = Media::new(
-            (who.identity.device(), membership.links().incarnation()),
-            who.probe,
-            random,
-        );
+        let incarnation = membership.links().incarnation();
+        let media = Media::new(who.identity.clone(), incarnation, who.probe, random);
         Self {
             membership,
             media,
@@ -134,7 +131,7 @@ impl Call {
     }
 
     pub fn warm(&mut self, now: Time) {
-        self.media.warm(now, self.membership.links());
+        self.membership.links().warm(now);
     }
 
     /// Lets the three layers work until all are idle. Datagrams come last, so that a trace always
@@ -165,6 +162,8 @@ impl Call {
     /// Hands what has arrived to its layer. Nobody takes any initiative, or judges a silence.
     pub fn take_in(&mut self, now: Time, actions: &mut VecDeque<Action>) {
         self.membership.set_merging(matches!(self.part, Part::Merging { .. }));
+        self.media.set_off_hook(self.membership.is_off_hook());
+        self.media.set_listening(self.listening);
         self.media.set_quorate(now, self.membership.is_quorate());
         self.pass_events(now, actions);
     }
@@ -173,10 +172,8 @@ impl Call {
         while !self.over {
             if let Some(event) = self.membership.links().poll_event() {
                 match event {
-                    LinkEvent::Media(from, packet) => {
-                        self.media.set_off_hook(self.membership.is_off_hook());
-                        self.media.handle_packet(now, self.membership.links(), from, &packet)
-                    }
+                    LinkEvent::Media(from, packet) => self.hear(now, (from, false), &packet),
+                    LinkEvent::Multicast(from, packet) => self.hear(now, (from, true), &packet),
                     event @ LinkEvent::Status(..) => self.membership.handle_link(now, event),
                     event => {
                         self.changing_until = now + CHANGE;
@@ -191,6 +188,10 @@ impl Call {
         }
     }
 
+    fn hear(&mut self, now: Time, from: (Incarnation, bool), packet: &[u8]) {
+        self.media.handle_packet(now, self.membership.links(), from, packet)
+    }
+
     fn handle_media(&mut self, event: MediaEvent, actions: &mut VecDeque<Action>) {
         match event {
             MediaEvent::Play(speaker, frame) => {
@@ -198,6 +199,13 @@ impl Call {
                     .played_as(&speaker)
                     .filter(|_| self.membership.is_off_hook() && !self.shut_out.contains(&speaker));
                 actions.extend(call.map(|call| Action::Play(call, speaker, frame)));
+            }
+            MediaEvent::Held(held) => {
+                actions.extend(self.heard_as().map(|call| Action::Event(call, Event::Held(held))))
+            }
+            MediaEvent::Urgent(speaker) => {
+                let call = self.played_as(&speaker).filter(|_| self.membership.is_off_hook());
+                actions.extend(call.map(|call| Action::Event(call, Event::Urgent(speaker))));
             }
             MediaEvent::Behind(peer, view) => self.membership.handle_sign(peer, view),
             MediaEvent::Secret(view, hash, secret) => actions

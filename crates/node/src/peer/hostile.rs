@@ -170,7 +170,12 @@ impl Site {
                 LinkEvent::Overheard => None,
                 LinkEvent::Media(from, packet) | LinkEvent::Multicast(from, packet) => {
                     for packet in self.hostile(packet).iter().chain([&*packet]) {
-                        call.media.handle_packet(now, call.membership.links(), *from, packet);
+                        call.media.handle_packet(
+                            now,
+                            call.membership.links(),
+                            (*from, false),
+                            packet,
+                        );
                     }
                     // Most of what a peer takes in is audio, so it sets the pace for other lies too.
                     self.hostile(&[]).map(|message| LinkEvent::Message(*from, message))

@@ -1,0 +1,101 @@
+//! Packets that came before their key or their view, and asking for what they need.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use muster_link::{Incarnation, Time, ms};
+use muster_membership::ViewNumber;
+
+use crate::frame::KeyId;
+use crate::handing::SMALL_CALL;
+use crate::media::{Arrival, Context, MediaEvent};
+use crate::packet::Item;
+
+/// The most packets that wait: a second's worth with 60 talking.
+const MAX_EARLY: usize = 1_024;
+/// How long a packet waits.
+const KEEP: Duration = ms(2_000);
+/// A missing key usually comes within this time, and then no speaker need hand it over.
+const CATCH_UP: Duration = ms(60);
+/// Whoever is more views behind than this has been away, and may need longer.
+const NEAR: u32 = 3;
+/// How often a speaker is asked, and our owner told, that we are behind.
+const REPEAT: Duration = ms(50);
+
+#[derive(Default)]
+pub struct Early {
+    /// Oldest first, each with the key of its newest frame that did not play.
+    packets: VecDeque<(Arrival, KeyId, Vec<u8>)>,
+    /// When we last asked each speaker for its keys.
+    asked: BTreeMap<Incarnation, Time>,
+    /// When [`MediaEvent::Behind`] was last given out.
+    behind_at: Option<Time>,
+    /// The newest view whose staged key was used, and when it first was.
+    uncertified: Option<(ViewNumber, Time)>,
+}
+
+impl Early {
+    pub fn keep(&mut self, arrival: Arrival, id: KeyId, packet: Vec<u8>) {
+        self.packets.drain(..self.packets.len().saturating_sub(MAX_EARLY - 1));
+        self.packets.push_back((arrival, id, packet));
+    }
+
+    pub fn take(&mut self) -> VecDeque<(Arrival, KeyId, Vec<u8>)> {
+        std::mem::take(&mut self.packets)
+    }
+
+    /// Asks whoever may have sealed a frame under `id`, unless the key is about to come anyway.
+    /// Without its view, that is any of the `suspects`.
+    pub fn ask_for_key(&mut self, cx: &mut Context, id: KeyId, suspects: Vec<Incarnation>) {
+        let adopted = cx.keys.adopted();
+        let waiting = self.packets.iter().filter(|(_, key, _)| key.view > adopted || *key == id);
+        let (since, view) = waiting.map(|it| (it.0.at, it.1.view)).min().unwrap_or_default();
+        let expected = id.draw == 0
+            && (1..=NEAR).contains(&id.view.0.saturating_sub(adopted.0))
+            && cx.now - since < CATCH_UP
+            && cx.keys.members() > SMALL_CALL
+            && !cx.handing.is_in_use();
+        // A newcomer's Welcome is on its way.
+        if expected || adopted == ViewNumber::default() {
+            return;
+        }
+        let seat = cx.keys.view(id.view).and_then(|view| view.seats.get(usize::from(id.seat)));
+        for speaker in seat.map_or(suspects, |seat| vec![seat.incarnation]) {
+            // The longer that it has not helped, the more seldom.
+            let gap = REPEAT.max((cx.now - since) / 4);
+            let due = self.asked.get(&speaker).is_none_or(|at| cx.now - *at >= gap);
+            if due && cx.keys.with(id.view, &speaker).is_some() {
+                self.asked.insert(speaker, cx.now);
+                let public = cx.handing.public(cx.now);
+                cx.send(&speaker, &Item::Lacks(view.min(id.view), &public));
+            }
+        }
+    }
+
+    pub fn has_asked(&self, speaker: &Incarnation) -> bool {
+        self.asked.contains_key(speaker)
+    }
+
+    /// A frame that plays can still show that we are behind: its key is only staged, or was handed.
+    pub fn check_lag(&mut self, cx: &mut Context, speaker: Incarnation, view: ViewNumber) {
+        if view > cx.keys.certified_number() {
+            self.uncertified.take_if(|(staged, _)| *staged <= cx.keys.certified_number());
+            // The certificate is usually just behind the first frame.
+            if cx.now - self.uncertified.get_or_insert((view, cx.now)).1 >= REPEAT / 2 {
+                self.report_behind(cx, speaker, view);
+            }
+        }
+    }
+
+    pub fn report_behind(&mut self, cx: &mut Context, peer: Incarnation, view: ViewNumber) {
+        if self.behind_at.is_none_or(|at| cx.now - at >= REPEAT) {
+            self.behind_at = Some(cx.now);
+            cx.events.push_back(MediaEvent::Behind(peer, view));
+        }
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.packets.retain(|(arrival, ..)| now - arrival.at < KEEP);
+        self.asked.retain(|_, at| now - *at < KEEP);
+    }
+}

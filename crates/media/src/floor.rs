@@ -1,0 +1,99 @@
+//! Holding speakers back when they do not all fit, as a radio's busy tone does.
+//!
+//! Nobody grants the floor. Every talker hears when the others began, so all work out about the same
+//! order: urgent presses first, then the earliest. Whoever is beyond the room in it falls silent.
+
+use std::time::Duration;
+
+use muster_link::{Time, ms};
+use muster_membership::SeatIndex;
+
+/// A hold or a release lasts this long at least, so that a person can make sense of it.
+const STEADY: Duration = ms(1_050);
+/// Talks that begin closer together cannot be told apart from afar, and go by seat.
+const TOGETHER: Duration = ms(250);
+/// When there is room again, the held try in order of seat, this far apart.
+const TURN: Duration = ms(90);
+/// A crowded channel sheds a third of its talkers each time that it has stayed so for this long,
+/// and takes a quarter more back each time that it has been clear for the second.
+const REVIEW: [Duration; 2] = [ms(200), ms(600)];
+
+/// One talker's place in the order.
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub urgent: bool,
+    pub began: Time,
+    pub seat: SeatIndex,
+}
+
+#[derive(Default)]
+pub struct Floor {
+    held: bool,
+    changed_at: Option<Time>,
+    /// Since when there has been room for one who is held.
+    free_since: Option<Time>,
+    /// How many talkers a crowded channel is thought to carry.
+    limit: Option<usize>,
+    /// Whether it is crowded, and since when, or since the limit last changed.
+    crowded: (bool, Time),
+}
+
+impl Claim {
+    fn goes_before(&self, other: &Self) -> bool {
+        match (self.urgent, other.urgent) {
+            (mine, theirs) if mine != theirs => mine,
+            _ if (self.began - other.began).max(other.began - self.began) < TOGETHER => {
+                self.seat < other.seat
+            }
+            _ => self.began < other.began,
+        }
+    }
+}
+
+impl Floor {
+    pub fn is_held(&self) -> bool {
+        self.held
+    }
+
+    /// Follows the state of a channel that `talkers` share, and gives how many it may carry.
+    pub fn limit(&mut self, now: Time, crowded: bool, talkers: usize) -> usize {
+        if self.crowded.0 != crowded {
+            self.crowded = (crowded, now);
+        }
+        let reviews = (now - self.crowded.1).div_duration_f32(REVIEW[usize::from(!crowded)]);
+        if reviews >= 1.0 {
+            self.crowded.1 = now;
+            self.limit = match crowded {
+                true => Some((talkers.min(self.limit.unwrap_or(talkers)) * 2 / 3).max(2)),
+                false => self.limit.map(|it| it + it.div_ceil(4)).filter(|it| *it < 2 * talkers),
+            };
+        }
+        self.limit.unwrap_or(usize::MAX)
+    }
+
+    /// Decides whether we may talk beside `others`, and says if that is news.
+    pub fn review(&mut self, now: Time, me: Claim, others: &[Claim], room: usize) -> Option<bool> {
+        let ahead = match self.held {
+            true => others.iter().filter(|other| other.urgent || !me.urgent).count(),
+            false => others.iter().filter(|other| other.goes_before(&me)).count(),
+        };
+        let free = room.saturating_sub(ahead);
+        self.free_since = (free > 0).then(|| self.free_since.unwrap_or(now));
+        let turn = if me.urgent { 0 } else { usize::from(me.seat) / free.max(1) };
+        let our_turn = self.free_since.is_some_and(|since| now - since >= TURN * turn as u32);
+        self.change(now, if self.held { !our_turn } else { free == 0 })
+    }
+
+    /// When a person who has stopped talking can be told that they are held no more.
+    pub fn release_at(&self) -> Option<Time> {
+        self.changed_at.filter(|_| self.held).map(|at| at + STEADY)
+    }
+
+    pub fn change(&mut self, now: Time, held: bool) -> Option<bool> {
+        let due = held != self.held && self.changed_at.is_none_or(|at| now - at >= STEADY);
+        due.then(|| {
+            (self.held, self.changed_at) = (held, Some(now));
+            held
+        })
+    }
+}

@@ -1,0 +1,112 @@
+//! The frames that we have lately spoken, kept to be bundled, repeated and sent again.
+//!
+//! A frame is sealed for the members once, when it is spoken. Whatever happens to it later, no seat
+//! that was given after that moment can read it.
+
+use std::collections::VecDeque;
+
+use muster_link::Time;
+use serde_bytes::Bytes;
+
+use crate::frame::{Frame, KeyId};
+use crate::media::{Context, MediaEvent, Sealed};
+use crate::packet::MAX_BUNDLE;
+use crate::seats::Seats;
+
+/// The most frames that are remembered.
+const MAX_HISTORY: usize = 24;
+
+/// Oldest first.
+#[derive(Default)]
+pub struct History(VecDeque<Spoken>);
+
+pub struct Spoken {
+    pub at: Time,
+    pub frame: Frame,
+    /// As sealed for the members.
+    pub for_members: Option<Vec<u8>>,
+    /// As sealed for companions, under each of their keys.
+    for_companions: Vec<(KeyId, Vec<u8>)>,
+}
+
+impl History {
+    /// Adds a frame, sealed for the members under `key` if we have a seat.
+    pub fn push(&mut self, cx: &mut Context, frame: Frame, key: Option<(KeyId, Seats)>) {
+        let for_members = key.and_then(|(key, seats)| seal(cx, &frame, key, seats));
+        self.0.drain(..self.0.len().saturating_sub(MAX_HISTORY - 1));
+        self.0.push_back(Spoken { at: cx.now, frame, for_members, for_companions: Vec::new() });
+    }
+
+    pub fn last(&self) -> Option<&Spoken> {
+        self.0.back()
+    }
+
+    /// The members' form of the last `count` frames.
+    pub fn latest(&self, count: usize) -> Vec<&Bytes> {
+        self.for_members(|at, _| at + count >= self.0.len())
+    }
+
+    /// The members' form of the frames that pass `wanted`, which is given each one's place.
+    pub fn for_members(&self, wanted: impl Fn(usize, &Spoken) -> bool) -> Vec<&Bytes> {
+        let wanted = self.0.iter().enumerate().filter(|(at, spoken)| wanted(*at, spoken));
+        newest_that_fit(wanted.filter_map(|(_, spoken)| spoken.for_members.as_deref()))
+    }
+
+    /// The same for companions in `seats`, sealed under `key` if they are the first to need it.
+    pub fn for_companions(
+        &mut self,
+        cx: &mut Context,
+        (key, seats): (KeyId, Seats),
+        wanted: impl Fn(usize, &Spoken) -> bool,
+    ) -> Vec<&Bytes> {
+        if let Some(lane) = cx.lanes.get_mut(key) {
+            lane.listeners = lane.listeners.union(seats);
+        }
+        let mut frames = Vec::new();
+        for (_, spoken) in self.0.iter_mut().enumerate().filter(|(at, it)| wanted(*at, it)) {
+            let versions = &mut spoken.for_companions;
+            if versions.iter().all(|(known, _)| *known != key) {
+                versions.extend(seal(cx, &spoken.frame, key, seats).map(|sframe| (key, sframe)));
+            }
+            frames.extend(versions.iter().find(|it| it.0 == key).map(|it| it.1.as_slice()));
+        }
+        newest_that_fit(frames.into_iter())
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+}
+
+fn newest_that_fit<'a>(frames: impl DoubleEndedIterator<Item = &'a [u8]>) -> Vec<&'a Bytes> {
+    let (mut fitting, mut bytes) = (Vec::new(), 0);
+    for frame in frames.rev() {
+        bytes += frame.len() + 2;
+        if bytes > MAX_BUNDLE && !fitting.is_empty() {
+            break;
+        }
+        fitting.push(Bytes::new(frame));
+    }
+    fitting.reverse();
+    fitting
+}
+
+fn seal(cx: &mut Context, frame: &Frame, key: KeyId, seats: Seats) -> Option<Vec<u8>> {
+    let lane = cx.lanes.get_mut(key)?;
+    let (fresh, sequence) = (lane.is_unused(), frame.sequence);
+    let sealer = lane.sealer()?;
+    let sframe = sealer.seal(frame)?;
+    #[cfg(feature = "sabotage")]
+    let sframe = match cx.probe.breaks(muster_membership::Sabotage::ReuseCounter) {
+        true => sealer.seal_unchecked(sequence & !1, &frame.payload),
+        false => sframe,
+    };
+    lane.listeners = lane.listeners.union(seats);
+    if cx.probe.trace {
+        let drawn = MediaEvent::Secret(key.view, lane.view.hash(), lane.secret.clone());
+        cx.events.extend((key.draw > 0 && fresh).then_some(drawn));
+        let (to, sframe) = (seats.iter().collect(), sframe.clone());
+        cx.events.push_back(MediaEvent::Sealed(Sealed { view: key.view, sequence, to, sframe }));
+    }
+    Some(sframe)
+}
