@@ -11,10 +11,6 @@ const MAX_FRAGMENT: usize = 1_100;
 const PARITY: usize = 6;
 /// Messages of more fragments have no parity: decoding is cubic, and nobody is waiting for audio.
 const MAX_CODED: usize = 32;
-/// Shards are short, so that a member soon has one to pass on. They also leave room for names.
-const SHARD: usize = 560;
-const MAX_SHARD: usize = 880;
-const MAX_SHARDS: usize = 48;
 /// The chance of needing a resend that parity aims for. All 59 listeners must get a proposal, so
 /// this makes about one view in a hundred wait.
 const ACCEPTED_RISK: f32 = 2e-4;
@@ -38,13 +34,6 @@ impl Shape {
         let count = length.div_ceil(MAX_FRAGMENT).max(1);
         let total = if count <= MAX_CODED { count + PARITY } else { count };
         Self { length, count, size: length.div_ceil(count), total }
-    }
-
-    /// The cut for spreading, unless the message is too long for that.
-    pub fn of_spread(length: usize) -> Option<Self> {
-        let count = length.div_ceil(SHARD).clamp(1, MAX_SHARDS);
-        let shape = Self { length, count, size: length.div_ceil(count), total: 2 * count + 3 };
-        (shape.size <= MAX_SHARD).then_some(shape)
     }
 
     /// Whether `bytes` could be the fragment at `index`.
@@ -181,7 +170,8 @@ mod tests {
         for _ in 0..40 {
             let mut message = vec![0; MAX_FRAGMENT + 1 + random.below(40_000)];
             random.fill(&mut message);
-            for shape in [Shape::of(message.len()), Shape::of_spread(message.len()).unwrap()] {
+            let usual = Shape::of(message.len());
+            for shape in [usual, Shape { total: 2 * usual.count + 3, ..usual }] {
                 let (body, mut pieces) = (Body::new(&message, shape), Pieces::new(shape));
                 let mut indexes = std::iter::repeat_with(|| random.below(shape.total));
                 indexes.find(|&index| pieces.add(index, body.fragment(index)));

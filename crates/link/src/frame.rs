@@ -47,6 +47,13 @@ pub(crate) enum Frame<'a> {
     /// Has the receiver had the sender's multicast with this counter, or a later one?
     HasMulticast(u64),
     HadMulticast(bool),
+    /// A whole message, which is not acknowledged.
+    Post(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// The sender has too few shards: those whose bits are set.
+    WantShards {
+        cut: Cut,
+        held: u128,
+    },
 }
 
 /// What a challenge's sender thinks of the link.
@@ -121,14 +128,26 @@ pub(crate) struct Fragment<'a> {
     pub bytes: &'a [u8],
 }
 
-/// One piece of a message that members spread, or of its parity.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Shard<'a> {
+/// A broadcast, and how it is cut into shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cut {
     /// A hash of the whole message.
     pub id: [u8; 8],
+    /// Differs in a repeat.
+    pub round: u8,
     /// Of the whole message.
     pub length: u32,
+    /// Any so many shards make it.
+    pub count: u8,
+}
+
+/// One piece of a broadcast, or of its parity.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Shard<'a> {
+    pub cut: Cut,
     pub index: u8,
+    /// How many may come after it.
+    pub left: u8,
     /// The names of those to whom the receiver should pass it on.
     #[serde(with = "serde_bytes")]
     pub share: &'a [u8],
@@ -139,7 +158,7 @@ pub(crate) struct Shard<'a> {
 impl Shard<'_> {
     /// Two bytes of `peer`. They differ by shard, so a namesake gets too few to be of use.
     pub fn name_of<'a>(&self, peer: &'a Incarnation) -> &'a [u8] {
-        &peer.0[usize::from(self.id[0].wrapping_add(self.index) % 16) * 2..][..2]
+        &peer.0[usize::from(self.cut.id[0].wrapping_add(self.index) % 16) * 2..][..2]
     }
 }
 

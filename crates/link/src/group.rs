@@ -19,6 +19,7 @@ pub use self::camp::Camp;
 pub(crate) use self::camp::Camping;
 pub(crate) use self::trial::{Reception, Trial};
 use crate::datagram::{Kind, MAX_DATAGRAM};
+use crate::loss::Loss;
 use crate::seal::{COUNTER_LIMIT, nonce};
 use crate::{Aead, CallId, DeviceId, Digest, Identity, Incarnation, Random, Signature};
 use crate::{Time, ms, wire};
@@ -64,6 +65,8 @@ pub(crate) struct Group {
     pub address: SocketAddr,
     pub camping: Camping,
     pub trial: Trial,
+    /// Of the others' multicast, which ours is taken to share.
+    pub loss: Loss,
     /// When we last multicast media.
     pub media_at: Option<Time>,
     tag: [u8; 2],
@@ -109,6 +112,7 @@ impl Group {
             address: (Ipv4Addr::new(239, 192 | a & 3, b, c), PORT).into(),
             camping: Camping::new(now, random.fork()),
             trial: Trial::default(),
+            loss: Loss::default(),
             media_at: None,
             tag: [d, e],
             identity,
@@ -153,6 +157,11 @@ impl Group {
     /// Our seat in the newest view, if we have its key, and how many seats that has.
     pub fn seat(&self) -> Option<(u8, usize)> {
         self.current().and_then(|key| Some((key.seat?, key.seats.len())))
+    }
+
+    /// Whether the view whose key we seal under seats `peer`.
+    pub fn seats(&self, peer: &Incarnation) -> bool {
+        self.current().is_some_and(|key| key.seats.iter().any(|seat| seat.1 == *peer))
     }
 
     fn current(&self) -> Option<&Key> {

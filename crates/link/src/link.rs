@@ -273,11 +273,6 @@ impl Link {
         self.outbox.push(now, body, self.conditions(common), silent);
     }
 
-    /// Gives up sending `body`, and returns whether the peer still lacked it.
-    pub fn withdraw(&mut self, body: &Arc<Body>) -> bool {
-        self.outbox.withdraw(body)
-    }
-
     pub fn probe(&mut self, now: Time, common: &Common) {
         let uplink = &common.uplink;
         let spacing = match self.doubt {

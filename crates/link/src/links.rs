@@ -17,6 +17,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use self::relay::Search;
+pub use self::spread::MAX_POST;
 use self::spread::Spreading;
 pub use self::voices::Voice;
 use crate::group::Group;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use muster_consensus::{Canvass, Tally, Warrant};
-use muster_link::{DeviceId, Incarnation, Time};
+use muster_link::{DeviceId, Incarnation, Retry, Time};
 
 use crate::message::Proposed;
 use crate::{Ballot, SeatIndex};
@@ -28,6 +28,7 @@ pub(crate) struct Effort {
     pub ballot: Ballot,
     pub began_at: Time,
     pub sent_at: Time,
+    pub retry: Retry,
     pub outbid_at: Option<Time>,
     /// Those who have promised a higher ballot.
     pub refusers: BTreeSet<DeviceId>,
@@ -68,7 +69,7 @@ impl Campaign {
 
 impl Effort {
     pub fn new(now: Time, ballot: Ballot) -> Self {
-        let (outbid_at, refusers, asked_ourselves) = Default::default();
-        Self { ballot, began_at: now, sent_at: now, outbid_at, refusers, asked_ourselves }
+        let (retry, outbid_at, refusers, asked_ourselves) = Default::default();
+        Self { ballot, began_at: now, sent_at: now, retry, outbid_at, refusers, asked_ourselves }
     }
 }

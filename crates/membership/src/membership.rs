@@ -68,7 +68,7 @@ use crate::presence::Presence;
 use crate::record::{Notes, Record, Restored};
 use crate::round::Round;
 use crate::ticket_book::TicketBook;
-use crate::tuning::{BUSY_TICK, MANY_ANSWERS, REPEAT_EVERY};
+use crate::tuning::{BUSY_TICK, REPEAT_EVERY};
 use crate::{
     Ending, Event, Name, Neighbours, Output, Phase, Probe, Refusal, Ticket, Trace, View, ViewNumber,
 };
@@ -459,10 +459,7 @@ impl Membership {
         if to == self.me.1 {
             self.inbox.push_back((to, message));
             self.stirred = true;
-        } else if message.is_one_of_many()
-            && self.presence.is_thin()
-            && self.presence.seats().len() >= MANY_ANSWERS
-        {
+        } else if message.is_one_of_many() && self.has_spare_voters() {
             self.links.post(now, &to, &wire::encode(&message));
         } else {
             self.links.send(now, &to, &wire::encode(&message));

@@ -81,14 +81,13 @@ impl Message {
     /// Whether it may be taken from whoever passes it on: it is signed, or is checked against a
     /// view, or only asks a question.
     pub fn proves_its_origin(&self) -> bool {
-        self.is_one_of_many()
-            || matches!(
-                self,
-                Self::Paxos(_, Paxos::Propose(_) | Paxos::Certified(..))
-                    | Self::Keys(..)
-                    | Self::Query(..)
-                    | Self::Close(Close::Roll(_) | Close::Done(..))
-            )
+        matches!(
+            self,
+            Self::Paxos(_, Paxos::Propose(_) | Paxos::Certified(..))
+                | Self::Keys(..)
+                | Self::Query(..)
+                | Self::Close(Close::Roll(_) | Close::Done(..))
+        )
     }
 
     /// Whether it is a short signed answer that all members give, and a majority of which will do.

@@ -100,10 +100,6 @@ impl Outbox {
         }
     }
 
-    pub fn withdraw(&mut self, body: &Arc<Body>) -> bool {
-        self.messages.extract_if(.., |message| Arc::ptr_eq(&message.body, body)).count() > 0
-    }
-
     /// Whether a fragment of a bulk message is due, or else of a small one.
     pub fn has_due(&self, bulk: bool) -> bool {
         self.messages.iter().any(|message| message.is_due(bulk))

@@ -85,9 +85,11 @@ impl Link {
                     let message = self.inbox.handle_fragment(now, fragment);
                     common.events.extend(message.map(|bytes| LinkEvent::Message(self.peer, bytes)));
                 }
-                Frame::Shard(_) | Frame::HasMulticast(_) | Frame::HadMulticast(_) => {
-                    effects.shards = true
-                }
+                Frame::Shard(_)
+                | Frame::Post(_)
+                | Frame::WantShards { .. }
+                | Frame::HasMulticast(_)
+                | Frame::HadMulticast(_) => effects.shards = true,
                 Frame::SentTo(address) => self.known_at = Some(address),
                 Frame::TryAt(address) => self.handle_address(address, common),
                 Frame::Ack { id, held } => {

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use super::Links;
 use crate::coding::Shape;
 use crate::datagram::{Kind, MAX_FRAMES};
-use crate::frame::{Fragment, Frame, Pulse, Report, Shard, Stamp, Worry};
+use crate::frame::{Cut, Fragment, Frame, Pulse, Report, Shard, Stamp, Worry};
 use crate::{CallId, LinkEvent, MAX_MESSAGE, Random, Role, Time, ms};
 
 const GATE: CallId = CallId([7; 16]);
@@ -163,11 +163,17 @@ impl Trio {
             11 => Frame::SentTo((self.random.bytes::<16>(), c).into()),
             12 => Frame::TryAt((self.random.bytes::<4>(), c).into()),
             7 | 8 => {
-                let length = self.number(1_500) as u32;
-                let bytes = &noise[..Shape::of_spread(length as usize).map_or(0, |cut| cut.size)];
-                let (id, index) = ([id as u8; 8], self.random.below(12) as u8);
+                let (length, count) = (self.number(1_500) as u32, self.random.below(4) as u8);
+                let size = length.div_ceil(count.max(1).into()).min(1_200);
+                let (cut, index) =
+                    (Cut { id: [id as u8; 8], round: 0, length, count }, c as u8 % 12);
                 let share = if c % 2 == 0 { &peer.0[..] } else { short };
-                Frame::Shard(Shard { id, length, index, share, bytes })
+                let bytes = &noise[..noise.len().min(size as usize)];
+                match self.random.below(6) {
+                    0 => Frame::WantShards { cut, held: id.into() },
+                    1 => Frame::Post(short),
+                    left => Frame::Shard(Shard { cut, index, left: left as u8, share, bytes }),
+                }
             }
             _ => {
                 let usual = [3_000, MAX_MESSAGE as u64][self.random.below(2)];

@@ -92,6 +92,14 @@ impl Links {
         self.group.iter_mut().for_each(|group| group.trial.doubt(now));
     }
 
+    /// `peer` lacks our key, so what is sent to it now goes by unicast.
+    pub fn spare_multicast(&mut self, now: Time, peer: &Incarnation) {
+        if let Some(slot) = self.table.find(peer) {
+            let deaf_until = &mut self.table[slot].reception.deaf_until;
+            *deaf_until = (now + JUST_NOW).max(*deaf_until);
+        }
+    }
+
     /// Where a multicast of this call has just come from that we cannot open: we are behind, or a
     /// cut has healed. Anybody can forge that. Each is given once.
     pub fn overheard(&mut self, now: Time) -> Option<SocketAddr> {
@@ -132,6 +140,7 @@ impl Links {
         let (slot, camp) = (table.find(&sender).expect("it is fresh"), group.recognise(datagram));
         camp.inspect(|camp| group.camping.handle_heard(at, *camp, true));
         let link = &mut self.table[slot];
+        group.loss.count((body.counter + 1).saturating_sub(link.reception.heard.next()));
         link.reception.heard.insert(body.counter);
         link.reception.camp = camp;
         link.hear_multicast(at, from, &mut self.common);
@@ -149,6 +158,11 @@ impl Links {
         for frame in Frame::parse(frames) {
             match (frame, &mut self.group) {
                 (Frame::Shard(shard), _) => self.handle_shard(now, slot, shard),
+                (Frame::WantShards { cut, held }, _) => self.serve_shards(now, slot, cut, held),
+                (Frame::Post(message), _) => {
+                    let event = LinkEvent::Message(self.table[slot].peer, message.to_vec());
+                    self.common.events.push_back(event);
+                }
                 (Frame::HasMulticast(counter), _) => {
                     let has = self.table[slot].reception.heard.next() > counter;
                     self.send_frame(now, slot, Frame::HadMulticast(has));
@@ -199,8 +213,13 @@ impl Links {
         link.is_member() && link.reception.camp == self.camp() && link.paths.relay().is_none()
     }
 
-    fn send_frame(&mut self, now: Time, slot: Slot, frame: Frame) {
-        let composed = self.table[slot].compose_shard(now, &wire::encode(&frame), &mut self.common);
+    /// Sends one frame at once, in a datagram that is not acknowledged.
+    pub(super) fn send_frame(&mut self, now: Time, slot: Slot, frame: Frame) {
+        self.send_encoded(now, slot, &wire::encode(&frame));
+    }
+
+    pub(super) fn send_encoded(&mut self, now: Time, slot: Slot, frame: &[u8]) {
+        let composed = self.table[slot].compose_shard(now, frame, &mut self.common);
         let transmit = composed.and_then(|(path, bytes)| self.address(now, slot, path, bytes));
         self.ready.extend(transmit);
     }

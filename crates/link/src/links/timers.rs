@@ -10,6 +10,7 @@ impl Links {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Time) {
         self.tend_group(now);
+        self.ask_for_shards(now);
         self.paced_until.take_if(|at| now >= *at);
         if self.wake_at.is_some_and(|at| now >= at) {
             self.sweep(now);
@@ -18,7 +19,10 @@ impl Links {
 
     /// When the next timer is due.
     pub fn poll_timeout(&self) -> Option<Time> {
-        [self.wake_at, self.paced_until, self.group_timeout()].into_iter().flatten().min()
+        [self.wake_at, self.paced_until, self.group_timeout(), self.spreading.timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub(super) fn wake_by(&mut self, timeout: Option<Time>) {
@@ -37,7 +41,6 @@ impl Links {
         self.table.warm_all();
         self.strays.expire(now);
         self.knocks.expire(now);
-        self.spreading.expire(now);
         self.survey_whereabouts(now);
         // Each link in turn goes first, and so now and then finds the uplink's queue empty.
         let first = self.common.random.below(self.table.bound() + 1);

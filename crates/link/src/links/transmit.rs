@@ -20,6 +20,7 @@ const GAUGES: usize = 4;
 impl Links {
     /// The next datagram that may leave at `now`.
     pub fn poll_transmit(&mut self, now: Time) -> Option<Transmit> {
+        self.spread(now);
         let transmit = self.ready.pop_front().or_else(|| {
             let transmit = self.next_control(now)?;
             self.common.uplink.sent_control(now, transmit.bytes.len());
@@ -66,7 +67,6 @@ impl Links {
     }
 
     fn next_control(&mut self, now: Time) -> Option<Transmit> {
-        self.respread(now);
         let bulk_waits = !self.queues[BULK].is_empty() || self.spreading.is_waiting();
         if !self.queues[SIGNALS].is_empty() {
             self.wait_for_room(now, Class::Signal)?;

@@ -24,17 +24,24 @@ fn every_length_arrives_whole_and_once() {
 }
 
 #[test]
-fn a_broadcast_under_loss_rarely_needs_a_round_trip() {
+fn a_broadcast_under_loss_costs_about_one_copy_each_and_is_mended_in_a_round_trip() {
     let mut net = Net::call(20, FIELD, 1);
-    let mut late = 0;
+    let (mut late, mut bytes) = (0, 0);
     for round in 0..100 {
         net.forget();
         net.send(0, 1..20, &message(8_000, round));
-        net.run(ms(36));
-        late += (1..20).filter(|&peer| net.messages(peer).count() == 0).count();
+        net.run(ms(36 + 35 + 70));
+        late += (1..20).filter(|&peer| net.messages(peer).count() != 1).count();
         net.run(ms(200));
+        bytes += net
+            .sent
+            .iter()
+            .filter(|it| it.bytes.len() > 500)
+            .map(|it| it.bytes.len())
+            .sum::<usize>();
     }
-    assert!(late <= 2, "{late} of 1,900; with no parity it would be about 150");
+    assert!(late <= 2, "{late} of 1,900");
+    assert!(bytes < 1_900 * 8_000 * 12 / 10, "{bytes} bytes");
 }
 
 #[test]

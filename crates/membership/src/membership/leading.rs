@@ -1,5 +1,6 @@
 //! The proposer's side of the vote: when to start a ballot, give one up, or step down.
 
+mod asking;
 mod canvassing;
 mod choking;
 mod composing;
@@ -12,14 +13,13 @@ mod tie_breaking;
 use std::sync::Arc;
 
 use muster_consensus::{Handover, Warrant};
-use muster_link::{DeviceId, Time, ms, wire};
+use muster_link::{DeviceId, Time};
 
 use super::Membership;
 use super::election::Election;
 use crate::campaign::{Campaign, Effort};
 use crate::message::{Flag, Message, Paxos};
 use crate::presence::Reach;
-use crate::tuning::{CONGESTED, REPEAT_EVERY};
 use crate::{Ballot, SeatIndex, Trace, View};
 
 /// Up to this round, a ballot that cannot win is given up at once.
@@ -127,51 +127,6 @@ impl Membership {
             && !election.contested
             && !self.needs_slow_disks();
         outbid || needless
-    }
-
-    /// Asks again those who have not answered: they may have been behind, or unable to write.
-    fn repeat(&mut self, now: Time, view: &View) {
-        let trip = self.presence.round_trip();
-        let (effort, every, paxos, answered): (_, _, _, u128) = match &mut self.round.campaign {
-            Campaign::Preparing(effort, canvass) => {
-                let paxos = Paxos::Prepare(effort.ballot);
-                (effort, REPEAT_EVERY, paxos, canvass.answered())
-            }
-            Campaign::Proposing(effort, proposed, tally) => {
-                // A proposal that was spread has had no acknowledgement, and no resend.
-                let every = if self.presence.is_thin() { REPEAT_EVERY } else { ms(1_000) };
-                (effort, every, Paxos::Propose(proposed.clone()), tally.answered())
-            }
-            _ => return,
-        };
-        // A second copy behind the first would only hold up the certificate.
-        if self.links.congestion() > CONGESTED / 4 {
-            effort.sent_at = now;
-        }
-        // The links give up on what an outage has held for long.
-        let waited = now - effort.sent_at;
-        let healed = self.presence.is_quorate() && self.presence.quorate_for(now) < waited;
-        if waited < every + 2 * trip && !healed {
-            return;
-        }
-        effort.sent_at = now;
-        let message = Message::Paxos(view.number, paxos);
-        let missing = self
-            .presence
-            .seats()
-            .iter()
-            .zip(0..u128::BITS)
-            .filter(|(seat, index)| seat.in_touch && answered >> index & 1 == 0);
-        let missing: Vec<_> = missing.map(|(seat, _)| seat.voice).collect();
-        if self.presence.is_thin() && message.proves_its_origin() {
-            self.links.broadcast(now, &missing, &wire::encode(&message));
-            // No link leads to ourselves.
-            if missing.contains(&self.me.1) {
-                self.send(now, self.me.1, message);
-            }
-        } else {
-            missing.into_iter().for_each(|voice| self.send(now, voice, message.clone()));
-        }
     }
 
     pub(super) fn handle_busy(&mut self, now: Time, refuser: DeviceId, promised: Ballot) {

@@ -25,7 +25,7 @@ impl Membership {
         (self.round.highest, self.round.ours) = (ballot.round, Some(ballot));
         self.trace(Trace::Rare("first phase"));
         self.show_vote(now, view, self.me.1);
-        self.send_to_members(now, &Message::Paxos(view.number, Paxos::Prepare(ballot)));
+        self.ask(now, 0, &Message::Paxos(view.number, Paxos::Prepare(ballot)));
         let canvass = Canvass::new(view.clone(), ballot);
         self.round.campaign = Campaign::Preparing(Effort::new(now, ballot), canvass);
         self.conclude_canvass(now, view);

@@ -75,8 +75,9 @@ impl Membership {
     fn announce(&mut self, now: Time, view: &View, chosen: Chosen) {
         let (next, certified) = (chosen.view(), chosen.certified());
         self.trace(Trace::Chosen(next.clone()));
-        self.broadcast_to_others(
+        self.ask(
             now,
+            0,
             &Message::Paxos(
                 view.number,
                 Paxos::Certified(next.hash(), certified.certificate.clone()),
@@ -105,17 +106,5 @@ impl Membership {
         followers.iter().for_each(|follower| self.links.send(now, follower, &chain));
         self.install(now, chosen);
         self.settle(now, &Vec::new());
-    }
-
-    /// Sends every member, this one too, something that may be taken from whoever passes it on.
-    pub(in crate::membership) fn broadcast(&mut self, now: Time, message: Message) {
-        self.broadcast_to_others(now, &message);
-        self.send(now, self.me.1, message);
-    }
-
-    fn broadcast_to_others(&mut self, now: Time, message: &Message) {
-        let others =
-            self.presence.seats().iter().map(|seat| seat.voice).filter(|voice| *voice != self.me.1);
-        self.links.broadcast(now, &others.collect::<Vec<_>>(), &wire::encode(message));
     }
 }

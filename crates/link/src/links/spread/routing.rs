@@ -1,0 +1,250 @@
+//! Chooses the ways of a broadcast, and its parity.
+//!
+//! | Receivers | Way |
+//! | --- | --- |
+//! | in earshot | Multicast |
+//! | in another camp | Each shard goes to one of them, who multicasts it |
+//! | too many for our uplink | Each shard goes down a tree of its own, so every uplink carries about one copy |
+//! | a handful in all | A reliable message |
+//! | the rest | Shards, straight to each |
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::carrying::FEW;
+use super::{CARRIED_SHARD, MAX_SHARD, MIN_LISTENERS, id_of};
+use crate::coding::Shape;
+use crate::frame::Cut;
+use crate::table::Slot;
+use crate::{Incarnation, Links, Time, ms};
+
+/// What the sender can finish by itself within this long goes down no tree. Among many, where
+/// parity does make up for a dead carrier, a third of it is enough.
+const TREES_ABOVE: Duration = ms(150);
+const MIN_CARRIERS: usize = 3;
+/// The share of shards that dead and slow carriers are assumed to cost.
+const CARRIER_LOSS: f32 = 0.03;
+/// Loss is taken to be at least this by unicast, and by multicast, which no radio retries.
+const LEAST_LOSS: [f32; 2] = [0.01, 0.05];
+/// One who is short of shards asks for them, which costs about as much as four more would.
+const WORTH_A_SPARE: f32 = 0.25;
+/// One who gets none cannot ask. That may happen to somebody in this share of broadcasts.
+const UNNOTICED: f32 = 0.02;
+/// A broadcast whose way proves wrong within this long is routed again.
+const RECENT: Duration = ms(600);
+/// So many are remembered, to know a repeat.
+const REMEMBERED: usize = 8;
+
+pub(super) struct Broadcast {
+    id: [u8; 8],
+    /// Tells it from its repeats, which must be delivered again.
+    round: u8,
+    repeats: u32,
+    to: Vec<Incarnation>,
+    message: Arc<[u8]>,
+    at: Time,
+    /// `None` until it is routed.
+    relies_on: Option<Reliance>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Reliance {
+    multicast: bool,
+    /// The bytes that went straight to their receivers while no cap was known, and how many those were.
+    wide_uplink: Option<(usize, usize)>,
+}
+
+impl Links {
+    pub(super) fn add_broadcast(&mut self, now: Time, to: Vec<Incarnation>, message: &[u8]) {
+        let (id, spreading) = (id_of(message), &mut self.spreading);
+        let earlier = spreading.broadcasts.iter().rfind(|it| it.id == id);
+        if earlier.is_some_and(|it| spreading.waiting.holds((id, it.round))) {
+            return;
+        }
+        let (round, repeats) = match earlier {
+            Some(earlier) => (earlier.round.wrapping_add(1), earlier.repeats + 1),
+            None => (self.common.random.bytes::<1>()[0], 0),
+        };
+        let message = message.into();
+        let broadcast = Broadcast { id, round, repeats, to, message, at: now, relies_on: None };
+        spreading.broadcasts.push_back(broadcast);
+    }
+
+    /// Routes the new broadcasts, and again those that a cap or a failure of multicast has caught.
+    pub(super) fn route_broadcasts(&mut self, now: Time) {
+        let mut broadcasts = std::mem::take(&mut self.spreading.broadcasts);
+        for broadcast in &mut broadcasts {
+            let has_failed = |Reliance { multicast, wide_uplink }| {
+                now - broadcast.at < RECENT
+                    && (multicast && self.group.as_ref().is_some_and(|it| !it.trial.works())
+                        || wide_uplink.is_some_and(|(bytes, to)| self.needs_trees(bytes, to)))
+            };
+            if broadcast.relies_on.is_none_or(has_failed) {
+                self.spreading.waiting.withdraw((broadcast.id, broadcast.round));
+                broadcast.relies_on = Some(self.route(now, broadcast));
+            }
+        }
+        broadcasts.drain(..broadcasts.len().saturating_sub(REMEMBERED));
+        self.spreading.broadcasts = broadcasts;
+    }
+
+    fn route(&mut self, now: Time, broadcast: &Broadcast) -> Reliance {
+        let Broadcast { id, round, repeats, ref message, .. } = *broadcast;
+        let cut = |size, names| Cut::new(id, round, message.len(), size, names);
+        let (mut rest, mut reliance) = (self.slots(&broadcast.to), Reliance::default());
+        let few = rest.len() <= FEW;
+        let Some(plain) = cut(MAX_SHARD, 0).filter(|_| cut(MAX_SHARD, rest.len()).is_some()) else {
+            self.send_reliably(now, &rest, message);
+            return reliance;
+        };
+        self.spreading.gathering.keep(now, plain, None, message.clone());
+        let listeners = match few && repeats > 0 {
+            true => Vec::new(),
+            false => self.take_listeners(now, &mut rest),
+        };
+        if let Some(group) = self.group.as_mut().filter(|_| !listeners.is_empty()) {
+            if repeats > 0 {
+                group.trial.handle_use(now, true, false);
+            }
+            reliance.multicast = true;
+            self.multicast_shards(now, plain, message, listeners.len());
+        }
+        // The radio tries four times over to reach the dead.
+        rest.retain(|&slot| few || self.table[slot].present_since.is_some());
+        for camp in self.other_camps(&rest) {
+            let cut = cut(MAX_SHARD, camp.len()).expect("it fits with all the names");
+            if self.hand_out(now, cut, message, &camp, 1) {
+                rest.retain(|slot| !camp.contains(slot));
+            }
+        }
+        let bytes = (message.len() + 100) * rest.len() * if plain.count == 1 { 2 } else { 1 };
+        let short = cut(CARRIED_SHARD, rest.len()).filter(|_| self.needs_trees(bytes, rest.len()));
+        if short.is_some_and(|cut| {
+            self.hand_out(now, cut, message, &rest, 1 + (rest.len() - 1).isqrt())
+        }) {
+            return reliance;
+        }
+        // Only a reliable message finds out why it fails, as on a narrow path.
+        if few || repeats > 1 {
+            self.send_reliably(now, &rest, message);
+        } else {
+            reliance.wide_uplink = self.uplink().is_none().then_some((bytes, rest.len()));
+            self.unicast_shards(now, plain, message, &rest);
+        }
+        reliance
+    }
+
+    /// Whether it would take us too long to send `bytes` to `receivers` by ourselves.
+    fn needs_trees(&self, bytes: usize, receivers: usize) -> bool {
+        let limit = if receivers > 2 * FEW { TREES_ABOVE / 3 } else { TREES_ABOVE };
+        self.uplink().is_some_and(|bits| 8.0 * bytes as f32 > bits as f32 * limit.as_secs_f32())
+    }
+
+    /// Those of `slots` who share a camp that is not ours, camp by camp.
+    fn other_camps(&self, slots: &[Slot]) -> Vec<Vec<Slot>> {
+        let mut camps = BTreeMap::<_, Vec<_>>::new();
+        for &slot in slots {
+            if let Some(camp) =
+                self.table[slot].reception.camp.filter(|it| Some(*it) != self.camp())
+            {
+                camps.entry(camp).or_default().push(slot);
+            }
+        }
+        camps.into_values().filter(|camp| camp.len() > MIN_LISTENERS).collect()
+    }
+
+    fn multicast_shards(&mut self, now: Time, cut: Cut, message: &[u8], listeners: usize) {
+        let Some(body) = cut.body(message) else { return };
+        let loss = self.group.as_ref().map_or(0.0, |group| group.loss.share()).max(LEAST_LOSS[1]);
+        let shards = enough(body.shape, loss, listeners, listeners);
+        for index in 0..shards {
+            self.queue_multicast(now, cut.shard(&body, index, shards - 1 - index));
+        }
+    }
+
+    /// Everybody has the message itself before anybody has a spare.
+    fn unicast_shards(&mut self, now: Time, cut: Cut, message: &[u8], to: &[Slot]) {
+        let Some(body) = cut.body(message) else { return };
+        let (count, usual) = (body.shape.count, self.usual_loss(to));
+        for spares in [false, true] {
+            for &slot in to {
+                // One link's short history is believed only where it stands out.
+                let loss = usual.max(self.table[slot].health(&self.common).loss - 0.05);
+                let shards = enough(body.shape, loss, to.len(), 1);
+                for index in if spares { count..shards } else { 0..count } {
+                    self.queue_shard(now, slot, cut.shard(&body, index, shards - 1 - index), &[]);
+                }
+            }
+        }
+    }
+
+    /// Gives each shard to a `crew` of carriers, who bring it to the rest of `to`. Carriers take
+    /// turns, so that none has two shards to pass on at once, and a dead one costs only its own.
+    /// False if there are too few.
+    fn hand_out(&mut self, now: Time, cut: Cut, message: &[u8], to: &[Slot], crew: usize) -> bool {
+        let carriers = self.carriers(now, to);
+        let Some(body) = cut.body(message).filter(|_| carriers.len() >= MIN_CARRIERS) else {
+            return false;
+        };
+        let onward = if crew == 1 { LEAST_LOSS[1] } else { self.usual_loss(to) };
+        let loss = 2.0 * self.usual_loss(to) + onward + CARRIER_LOSS;
+        let shards = enough(body.shape, loss, to.len(), to.len());
+        let mut turns = carriers.iter().copied().cycle();
+        for index in 0..shards {
+            let crew: Vec<_> = turns.by_ref().take(crew.min(carriers.len())).collect();
+            let rest = to.iter().filter(|slot| !crew.contains(slot));
+            let share: Vec<_> = crew[1..].iter().chain(rest).copied().collect();
+            // They come in any order.
+            self.queue_shard(now, crew[0], cut.shard(&body, index, shards), &share);
+        }
+        true
+    }
+
+    /// Those of `slots` who may be relied on, in a random order. The busy are spared if they can be.
+    fn carriers(&mut self, now: Time, slots: &[Slot]) -> Vec<Slot> {
+        let mut carriers = slots.to_vec();
+        carriers.retain(|&slot| self.table[slot].can_carry(now));
+        self.common.random.shuffle(&mut carriers);
+        carriers.sort_by_key(|&slot| self.table[slot].is_busy());
+        let idle = carriers.partition_point(|&slot| !self.table[slot].is_busy());
+        carriers.truncate(idle.max(carriers.len().div_ceil(2)).max(MIN_CARRIERS));
+        carriers
+    }
+
+    fn usual_loss(&self, slots: &[Slot]) -> f32 {
+        let losses = slots.iter().map(|&slot| self.table[slot].health(&self.common).loss);
+        (losses.sum::<f32>() / slots.len().max(1) as f32).max(LEAST_LOSS[0])
+    }
+}
+
+/// How many shards to send each of `receivers`, if `sharing` of them get every one that is sent.
+fn enough(shape: Shape, loss: f32, receivers: usize, sharing: usize) -> usize {
+    let (loss, count) = (loss.min(0.5), shape.count);
+    // `exactly` is the chance that the last shard to be sent is the one that completes the message.
+    let mut exactly = (1.0 - loss).powi(count as i32);
+    let (mut sent, mut whole) = (count, exactly);
+    while sent < shape.total
+        && ((1.0 - whole) * sharing as f32 > WORTH_A_SPARE
+            || loss.powi(sent as i32) * receivers as f32 > UNNOTICED)
+    {
+        exactly *= loss * sent as f32 / (sent + 1 - count) as f32;
+        (sent, whole) = (sent + 1, whole + exactly);
+    }
+    sent
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_multicast_has_parity_and_a_clean_unicast_only_a_copy_of_a_lone_shard() {
+        let shape = |count| Cut::new([0; 8], 0, count * MAX_SHARD, MAX_SHARD, 0)?.shape();
+        let sent =
+            |loss, sharing| [1, 2, 5].map(|it| enough(shape(it).unwrap(), loss, 55, sharing));
+        assert_eq!(sent(0.06, 55), [3, 4, 8]);
+        assert_eq!(sent(0.01, 1), [2, 2, 5]);
+        assert_eq!(sent(0.2, 1), [5, 5, 7]);
+    }
+}

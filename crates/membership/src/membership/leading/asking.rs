@@ -1,0 +1,100 @@
+//! Putting a ballot to the members, and again to those who have not answered.
+//!
+//! Nothing here is acknowledged: the answer stands for that. The links choose the way.
+
+use std::time::Duration;
+
+use muster_consensus::Seats;
+use muster_link::{Time, ms, wire};
+
+use crate::campaign::Campaign;
+use crate::membership::Membership;
+use crate::message::{Flag, Message, Paxos};
+use crate::{Standing, View};
+
+/// The wait for answers beyond two round trips, at first and in the end.
+const REPEAT_AFTER: [Duration; 2] = [ms(120), ms(1_500)];
+/// So few get each of their copies acknowledged.
+const FEW: usize = 8;
+/// The share of members whose answers may be lost, or who may have just died, beyond the loss seen.
+const MARGIN: f32 = 0.2;
+
+impl Membership {
+    /// Sends every member, this one too, something that may be taken from whoever passes it on.
+    pub(in crate::membership) fn broadcast(&mut self, now: Time, message: Message) {
+        self.ask(now, 0, &message);
+        self.send(now, self.me.1, message);
+    }
+
+    /// Sends `message` to all other members, but those who have `answered`.
+    pub(super) fn ask(&mut self, now: Time, answered: Seats, message: &Message) {
+        let Some(view) = self.view().cloned() else { return };
+        let mut to = Vec::new();
+        for (index, (reach, seat)) in self.presence.seats().iter().zip(&view.seats).enumerate() {
+            if answered >> index & 1 == 0 && reach.voice != self.me.1 {
+                to.push(reach.voice);
+                // An entrant's key is on its way, and it keeps what comes before that.
+                if reach.status.is(Flag::Keyless) && reach.status.view > seat.since {
+                    self.links.spare_multicast(now, &reach.voice);
+                }
+            }
+        }
+        let bytes = wire::encode(message);
+        if message.proves_its_origin() {
+            self.links.broadcast(now, &to, &bytes);
+        } else if to.len() <= FEW {
+            to.iter().for_each(|voice| self.links.send(now, voice, &bytes));
+        } else {
+            let copies = if self.has_spare_voters() { 1 } else { 2 };
+            (0..copies).for_each(|_| self.links.tell(now, &to, &bytes));
+        }
+    }
+
+    /// Whether a quorum would answer even if some of the packets were lost.
+    pub(in crate::membership) fn has_spare_voters(&self) -> bool {
+        let seats = self.presence.seats();
+        let voters = || seats.iter().filter(|it| it.in_touch && it.standing == Standing::Sure);
+        let expected: f32 = voters().map(|seat| 1.0 - MARGIN - seat.loss).sum();
+        let majority = seats.len() / 2 + 1;
+        voters().count() >= majority + 2 && expected >= majority as f32
+    }
+
+    /// Asks again those who have not answered: they may have been behind, or unable to write.
+    pub(super) fn repeat(&mut self, now: Time, view: &View) {
+        let [first, most] = REPEAT_AFTER.map(|wait| wait + 2 * self.presence.round_trip());
+        let first = if self.needs_slow_disks() { most } else { first };
+        let (effort, paxos, answered) = match &mut self.round.campaign {
+            Campaign::Preparing(effort, canvass) => {
+                let paxos = Paxos::Prepare(effort.ballot);
+                (effort, paxos, canvass.answered())
+            }
+            Campaign::Proposing(effort, proposed, tally) => {
+                (effort, Paxos::Propose(proposed.clone()), tally.answered())
+            }
+            _ => return,
+        };
+        if effort.retry.tries() == 0 {
+            effort.retry.tried(now, first, most, &mut self.random);
+        }
+        // What was sent during an outage is lost.
+        if self.presence.is_quorate() && self.presence.quorate_for(now) < now - effort.sent_at {
+            effort.retry.reset();
+        }
+        // A second copy behind the first would only hold up the certificate.
+        if self.links.congestion() > first / 8
+            || !effort.retry.poll(now, first, most, &mut self.random)
+        {
+            return;
+        }
+        effort.sent_at = now;
+        let seats = self.presence.seats().iter().zip(0..);
+        let absent =
+            seats.fold(0, |all: Seats, (seat, at)| all | Seats::from(!seat.in_touch) << at);
+        let message = Message::Paxos(view.number, paxos);
+        self.ask(now, answered | absent, &message);
+        // Our own disk may have been full.
+        if view.index(&self.me.0).is_some_and(|own| answered >> own & 1 == 0) {
+            self.send(now, self.me.1, message);
+        }
+    }
+}
