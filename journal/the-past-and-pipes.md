@@ -44,3 +44,18 @@ first release did, takes over an hour to shed 2 s. The rule is CoDel's: the leas
 second is delay, if the flow was steady. It serves both directions. On the way out, sound cannot be
 taken back from the pipe, so what is left for a stalled reader is capped at 700 ms, which leaves time
 to notice and shed it within 2 s.
+
+## Measured
+
+With real processes on loopback, one run each on a busy machine.
+
+| Case | Result |
+| --- | --- |
+| A gateway stopped for 2 s, and a later joiner | Records 0 ms from before, where it had 1.7 s |
+| A source's 2 s hiccup | Delay of 76 ms before, and 86 to 106 ms after |
+| A reader that stalls for 3 s, then reads in real time | 62 to 71 ms before, and 93 to 102 ms a second after |
+| A source 1% fast | Levels off at 103 to 123 ms |
+| A 6 s tone through `sox` after a pause | All 6,000 ms, with no hole |
+| A steady tone from a sound card made of files, through six joins | A hole of 10 to 20 ms at each. A real card has more in flight, and was not measured |
+
+The two blocks of slack are why the delay settles 20 to 30 ms above where it began.
