@@ -7,6 +7,7 @@ mod outbox;
 mod paths;
 mod punching;
 mod receive;
+mod upkeep;
 mod vitals;
 
 use std::collections::VecDeque;
@@ -34,10 +35,6 @@ use crate::{Health, Incarnation, LinkEvent, Random, Role, Time, Voice, ms};
 const PROBE_SPACING: Duration = ms(15);
 /// Media that stops for this long may mean that we have moved, or that the path has broken.
 pub(crate) const STALL: Duration = ms(70);
-/// A heartbeat may ride on another datagram this long before its tick.
-const RIDE_AHEAD: Duration = ms(65);
-/// The longest that a member is expected to leave between heartbeats, if ours are no slower.
-const SLOWEST_HEARTBEAT: Duration = ms(400);
 /// On a thin uplink, probes of a link that is in doubt wait for the reply, up to this long.
 const THIN_PROBE_SPACING: Duration = ms(150);
 /// The other probes leave time for this many bytes a link, so they take a fifth of the uplink at most.
@@ -46,6 +43,8 @@ const PROBE_ROOM: usize = 400;
 const POOR_LOSS: f32 = 0.15;
 /// On a poor network, a link that was in touch this lately is no worse than a relay would be.
 const POOR_PATIENCE: Duration = ms(1_200);
+/// With this few links, all may look for a dead member and it still costs little.
+const FEW: usize = 12;
 const MAX_ERRANDS: usize = 8;
 
 /// What all the links of a table have in common.
@@ -57,6 +56,8 @@ pub(crate) struct Common {
     pub stuck: Vec<Path>,
     pub uplink: Uplink,
     pub whereabouts: Whereabouts,
+    /// Since when some member has been behind a NAT.
+    pub nat_since: Option<Time>,
     /// Over all links: the first guess for a new one.
     round_trip: Option<RoundTrip>,
     /// Reused for the frames of each datagram that is composed.
@@ -74,6 +75,7 @@ impl Common {
             stuck: Vec::new(),
             uplink: Uplink::default(),
             whereabouts: Whereabouts::default(),
+            nat_since: None,
             round_trip: None,
             frames: Vec::new(),
             marks: false,
@@ -125,7 +127,13 @@ pub(crate) struct Link {
     seen_at: Option<Time>,
     /// Where the search for a relay goes on.
     pub next_relay: usize,
-    heartbeat_at: Option<Time>,
+    /// How many datagrams we have passed on to it since we last heard it, and when the latest.
+    pub passed_blindly: (u8, Time),
+    /// How often it beats, and when next.
+    beat: Option<Duration>,
+    beat_at: Option<Time>,
+    /// When the latest pulse went along the route.
+    pulsed_at: Time,
     media_sent_at: Option<Time>,
 }
 
@@ -159,7 +167,10 @@ impl Link {
             punching: None,
             seen_at: None,
             next_relay: usize::from(peer.0[0]),
-            heartbeat_at: None,
+            passed_blindly: (0, now),
+            beat: None,
+            beat_at: None,
+            pulsed_at: now,
             media_sent_at: None,
         }
     }
@@ -173,15 +184,14 @@ impl Link {
         self.role != Role::Guest
     }
 
-    /// Whether the peer is a member, knows it, and has missed neither a heartbeat nor a reply.
+    /// Whether the peer is a member, knows it, and has not missed a reply.
     pub fn can_carry(&self, now: Time) -> bool {
-        self.can_relay(now) && self.counts_us(now)
+        self.can_relay(now) && self.counts_us()
     }
 
-    /// Whether the peer has lately said that it takes us for a fellow member.
-    pub fn counts_us(&self, now: Time) -> bool {
-        self.vitals.flags & Pulse::MEMBER != 0
-            && self.vitals.heard_at.is_some_and(|at| now - at <= SLOWEST_HEARTBEAT + STALL)
+    /// Whether the peer takes us for a fellow member, unless it has said otherwise.
+    pub fn counts_us(&self) -> bool {
+        self.vitals.flags & Pulse::MEMBER != 0 || self.vitals.pulse_heard_at().is_none()
     }
 
     /// Whether media takes much of the peer's uplink.
@@ -197,6 +207,15 @@ impl Link {
     /// Asks for a reply, and thinks nothing of it if none comes.
     pub fn ask(&mut self) {
         self.pulse = Some(true);
+    }
+
+    /// The same, at every address that the peer may have.
+    pub fn ask_everywhere(&mut self, now: Time) {
+        self.ask();
+        let silent = self.vitals.heard_at.is_none_or(|at| now - at > STALL);
+        for path in self.paths.alternatives(silent).collect::<Vec<_>>() {
+            self.add_errand(path, None);
+        }
     }
 
     pub fn due_bytes(&self) -> usize {
@@ -216,15 +235,14 @@ impl Link {
         if role == Role::Guest {
             self.paths.forget_relays();
         }
-        if role != self.role {
-            self.role = role;
-            self.heartbeat_at = self.tick_after(now);
-        }
+        self.role = role;
     }
 
+    /// A member's link stays quiet until it is used. Anybody else is met because it will be.
     pub fn set_hint(&mut self, now: Time, hint: SocketAddr, common: &mut Common) {
         let silent = self.vitals.heard_at.is_none_or(|at| now - at > STALL);
-        if self.paths.set_hint(hint, &mut common.random) && silent {
+        let unused = self.is_member() && self.trusted.is_none() && self.doubt.is_none();
+        if self.paths.set_hint(hint, &mut common.random) && silent && !unused {
             self.add_errand(Path::Direct(hint), None);
             if self.trusted.is_none() {
                 self.doubt = None;
@@ -251,7 +269,16 @@ impl Link {
 
     /// Whether this is a member that we reach directly, as far as we know.
     pub fn can_relay(&self, now: Time) -> bool {
-        self.is_member() && self.can_gauge(now)
+        self.is_sought() && self.paths.relay().is_none() && !self.is_failing(now)
+    }
+
+    /// Whether this is a member whom somebody is in touch with. No relay is sought to any other.
+    fn is_sought(&self) -> bool {
+        self.is_member() && self.present_since.is_some()
+    }
+
+    pub fn heard_at(&self) -> Option<Time> {
+        self.vitals.heard_at
     }
 
     /// Whether its troubles are only those of every path. A relay would double its packets, and
@@ -283,8 +310,16 @@ impl Link {
         if self.asked_at.is_some_and(|at| now - at < spacing) {
             return;
         }
+        self.await_reply(now, common).renew(now);
+        self.ask_again(now);
+    }
+
+    fn await_reply(&mut self, now: Time, common: &Common) -> &mut Doubt {
         let (round_trip, proven) = (self.round_trip(common), self.trusted.is_some());
-        self.doubt.get_or_insert_with(|| Doubt::new(now, round_trip, proven));
+        self.doubt.get_or_insert_with(|| Doubt::new(now, round_trip, proven))
+    }
+
+    fn ask_again(&mut self, now: Time) {
         (self.asked_at, self.pulse) = (Some(now), Some(true));
         self.try_alternatives(now);
     }
@@ -302,8 +337,8 @@ impl Link {
         !self.errands.is_empty()
     }
 
-    /// Returns how many relays should be tried.
-    pub fn handle_timeout(&mut self, now: Time, common: &mut Common) -> usize {
+    /// Returns how many relays should be tried beside the likeliest, if any should.
+    pub fn handle_timeout(&mut self, now: Time, common: &mut Common) -> Option<usize> {
         let conditions = self.conditions(common);
         self.inbox.handle_timeout(now);
         if self.outbox.is_stuck(now, conditions) {
@@ -311,22 +346,26 @@ impl Link {
         }
         let waiting = self.outbox.handle_timeout(now, conditions);
         let retry = self.doubt.as_mut().is_some_and(|doubt| doubt.poll_retry(now));
-        if waiting || retry || self.is_overdue(now, conditions.timeout) {
-            self.probe(now, common);
+        let rested = |doubt: &Doubt| self.asked_at.is_none_or(|at| now - at >= doubt.gap(now));
+        if retry || (waiting && self.doubt.as_ref().is_none_or(rested)) {
+            self.await_reply(now, common);
+            self.ask_again(now);
         }
-        if self.heartbeat_at.is_some_and(|at| now >= at) {
-            self.beat(now);
+        self.keep_up(now, common);
+        let no_worse = self.doubt.is_some() && self.is_no_worse_than_others(now, common);
+        let sought = self.is_sought();
+        let doubt = self.doubt.as_mut().filter(|_| sought)?;
+        let count = doubt.poll_search(now, self.seen_at, common.uplink.links <= FEW)?;
+        if no_worse {
+            doubt.restart_search(now + STALL);
         }
-        let member = self.is_member();
-        let Some(doubt) = self.doubt.as_mut().filter(|_| member) else { return 0 };
-        doubt.poll_search(now, self.seen_at)
+        (!no_worse).then_some(count)
     }
 
-    /// Overdue members have no timer here: the table looks for them as it passes.
     pub fn timeout(&self, common: &Common) -> Option<Time> {
-        let doubt = self.doubt.as_ref().and_then(|doubt| doubt.timeout(self.is_member()));
+        let doubt = self.doubt.as_ref().and_then(|doubt| doubt.timeout(self.is_sought()));
         let outbox = self.outbox.timeout(self.conditions(common));
-        [self.heartbeat_at, doubt, self.inbox.timeout(), outbox].into_iter().flatten().min()
+        [self.upkeep_at(common), doubt, self.inbox.timeout(), outbox].into_iter().flatten().min()
     }
 
     /// Media has stopped, and a complaint has not helped.
@@ -336,38 +375,8 @@ impl Link {
         self.doubt.iter_mut().for_each(|doubt| doubt.handle_stall(now, round_trip));
     }
 
-    fn is_overdue(&self, now: Time, timeout: Duration) -> bool {
-        let Role::Member(period) = self.role else { return false };
-        let older = |at: Option<Time>, beats: u32| {
-            at.is_none_or(|at| now - at > period.max(SLOWEST_HEARTBEAT) * beats + timeout)
-        };
-        // Being in touch takes a heartbeat each way, unless our media stands in for ours.
-        let beats = if self.is_talking(now) { 1 } else { 2 };
-        self.doubt.is_none()
-            && (older(self.vitals.heard_at, 1) || older(self.vitals.in_touch_at, beats))
-    }
-
     fn is_talking(&self, now: Time) -> bool {
         self.media_sent_at.is_some_and(|at| now - at < 2 * STALL)
-    }
-
-    /// Owes the heartbeat that is due, or nearly so.
-    fn beat(&mut self, now: Time) {
-        self.heartbeat_at = self.heartbeat_at.and_then(|at| self.tick_after(at.max(now)));
-        self.pulse = Some(self.pulse == Some(true) || self.doubt.is_some());
-        self.try_alternatives(now);
-    }
-
-    fn is_heartbeat_near(&self, now: Time) -> bool {
-        let Role::Member(period) = self.role else { return false };
-        self.heartbeat_at.is_some_and(|at| at - now <= RIDE_AHEAD.min(period / 3))
-    }
-
-    /// Ticks are multiples of the period, so that all heartbeats leave in one wake-up.
-    fn tick_after(&self, time: Time) -> Option<Time> {
-        let Role::Member(period) = self.role else { return None };
-        let period = period.max(PROBE_SPACING).as_micros() as u64;
-        Some(Time::from_micros((time.as_micros() / period + 1) * period))
     }
 
     fn try_alternatives(&mut self, now: Time) {

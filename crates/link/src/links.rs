@@ -1,5 +1,6 @@
 //! All the links of one incarnation in one call.
 
+mod beats;
 #[cfg(test)]
 mod fuzz;
 mod moving;
@@ -75,8 +76,8 @@ pub struct Links {
 /// What a link is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// A fellow member. It gets a heartbeat this often, may serve as a relay, and is relayed for.
-    Member(Duration),
+    /// A fellow member. It may serve as a relay, and is relayed for.
+    Member,
     /// Anyone else. It gets only what is sent to it, and replies to its probes.
     Guest,
 }
@@ -121,7 +122,7 @@ pub enum LinkEvent {
     Multicast(Incarnation, Vec<u8>),
     /// [`Links::overheard`] has something to say.
     Overheard,
-    /// The peer's status: its first, or one that is newer than the last and differs from it.
+    /// The peer's status, from each pulse that is newer than the last.
     Status(Incarnation, Vec<u8>),
     /// Somebody who knows one of the gates asks for first contact.
     Knock(Knock),
@@ -232,7 +233,7 @@ impl Links {
             let transmit = sealed.and_then(|bytes| self.address(now, slot, path, bytes));
             self.ready.extend(transmit);
         }
-        if self.table[slot].has_errands() {
+        if self.table[slot].has_errands() || self.table[slot].heard_at().is_none() {
             self.settle(now, slot);
         }
     }

@@ -273,7 +273,11 @@ impl Membership {
         match event {
             LinkEvent::Status(from, status) => return self.handle_status(now, from, &status),
             LinkEvent::Message(from, message) => {
-                self.inbox.extend(wire::decode(&message).map(|message| (from, message)))
+                match wire::decode(&message) {
+                    // The survey that comes before all other messages needs it.
+                    Some(Message::Roster(roster)) => self.handle_roster(now, from, roster),
+                    message => self.inbox.extend(message.map(|message| (from, message))),
+                }
             }
             LinkEvent::Spread(from, message) => {
                 let message = wire::decode(&message).filter(Message::proves_its_origin);
@@ -296,6 +300,8 @@ impl Membership {
 
     /// Does what is due, and gives the next result.
     pub fn poll_output(&mut self, now: Time) -> Option<Output> {
+        self.stirred |=
+            (self.links.voice(), self.links.camp()) != (self.status.voice(), self.status.camp);
         while self.outputs.is_empty() && !self.ended && (self.stirred || now >= self.wake_at) {
             self.advance(now);
         }
@@ -311,8 +317,7 @@ impl Membership {
             self.handle_message(now, from, message);
         }
         self.follow_keys(now);
-        let next_probe = self.presence.probe_overdue(now, &mut self.links);
-        self.wake_by(next_probe);
+        self.keep_in_touch(now);
         if self.retired {
             return self.listen_on(now);
         }
@@ -421,8 +426,8 @@ impl Membership {
     /// A process that was stopped reads stale packets as if they were fresh, so it asks around.
     fn notice_sleep(&mut self, now: Time) {
         if now - self.wake_at > REPEAT_EVERY {
+            self.presence.handle_sleep(now, &mut self.links, now - self.wake_at);
             self.wake_at = now;
-            self.presence.handle_sleep();
             self.seeker.handle_sleep(now);
         }
     }
@@ -432,8 +437,13 @@ impl Membership {
         self.presence.doubted = self.voter.acceptor().doubted();
         if let Some(history) = &self.history {
             let addresses = &mut self.notes.addresses;
-            if self.presence.survey(now, &self.links, history.view(), (self.me, status), addresses)
-            {
+            if self.presence.survey(
+                now,
+                &mut self.links,
+                history.view(),
+                (self.me, status),
+                addresses,
+            ) {
                 self.save_notes();
             }
         }

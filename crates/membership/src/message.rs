@@ -8,13 +8,14 @@ use muster_consensus::{
     TieBreaker, Voucher,
 };
 use muster_keys::{Holder, Keying};
-use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Signature, wire};
+use muster_link::{CallId, Camp, DeviceId, Digest, Identity, Incarnation, Signature, Voice, wire};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::history::{Chain, Leg};
 use crate::membership::Close;
 use crate::papers::Papers;
+use crate::presence::Roster;
 use crate::ticket::{Print, TicketSecret};
 use crate::{Ballot, Certificate, Refusal, SeatIndex, Ticket, ViewNumber, Vote};
 
@@ -62,6 +63,7 @@ pub(crate) enum Message {
     /// secret. The voucher admits the receiver, and nobody else.
     Merge(Ticket, Option<Voucher>),
     Papers(Papers),
+    Roster(Roster),
     Close(Close),
 }
 
@@ -208,14 +210,15 @@ impl Answer {
     }
 }
 
-/// What every heartbeat says.
+/// What every pulse says of its sender.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Status {
     pub view: ViewNumber,
     /// The default, all clear, is a member with nothing wrong.
-    flags: u16,
+    flags: u32,
     /// The kbit/s of its uplink if that is thin, or else 0.
     pub thin_kbit: u16,
+    pub camp: Option<Camp>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -231,6 +234,19 @@ pub(crate) enum Flag {
     /// It would found the successor, and its roll is being signed.
     Closing,
     NoTicket,
+    /// It takes beats, and sends rosters.
+    Hub,
+    /// Its hub does not answer, or it has none.
+    Adrift,
+    /// It wants a roster from its hub.
+    Uninformed,
+    /// It knows that a majority has saved its view.
+    Settled,
+    /// It is behind a NAT.
+    Hidden,
+    /// See [`muster_link::Voice`].
+    Talking,
+    Deaf,
     /// It has gone on to a successor, and will not vote here again.
     Retired,
     /// It has started a first phase, and not given that ballot up.
@@ -245,19 +261,30 @@ pub(crate) enum Flag {
 
 impl Status {
     pub fn new(view: ViewNumber, flags: impl IntoIterator<Item = (Flag, bool)>) -> Self {
-        let mut status = Self { view, flags: 0, thin_kbit: 0 };
+        let mut status = Self { view, ..Self::default() };
         flags.into_iter().for_each(|(flag, set)| status.set(flag, set));
         status
     }
 
     pub fn set(&mut self, flag: Flag, set: bool) {
-        self.flags = self.flags & !(1 << flag as u8) | u16::from(set) << flag as u8;
+        self.flags = self.flags & !(1 << flag as u8) | u32::from(set) << flag as u8;
     }
 
     /// The flags that bear on who should lead.
     pub fn fitness(&self) -> [bool; 6] {
         use Flag::*;
         [Keyless, NoQuorum, Leaving, DiskTrouble, Retired, Choked].map(|flag| self.is(flag))
+    }
+
+    /// What must not wait for the next beat.
+    pub fn news(&self) -> impl PartialEq + use<> {
+        use Flag::*;
+        let flags = [Keyless, Leaving, DiskTrouble, Retired, Choked, Hub, Hidden, Talking, Deaf];
+        (flags.map(|flag| self.is(flag)), self.camp)
+    }
+
+    pub fn voice(&self) -> Voice {
+        Voice { talking: self.is(Flag::Talking), deaf: self.is(Flag::Deaf) }
     }
 
     pub fn is(&self, flag: Flag) -> bool {

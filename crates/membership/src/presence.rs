@@ -1,8 +1,17 @@
 //! Who is at the other end of each link, and whom this peer can reach.
 //!
-//! Reaching someone means that the link works both ways, so a member who is heard by all but hears
+//! Members beat to one of them, the hub, which is the leader unless that is lost. The hub returns a
+//! roster, so that all know who is in touch at a cost that does not grow with the call. What a peer
+//! hears itself counts too.
+//!
+//! Being in touch means that the link works both ways, so a member who is heard by all but hears
 //! nobody counts as silent. Silence is counted only while we reach a quorum: after an outage that
 //! hid everybody from everybody, all clocks start again.
+
+mod chasing;
+mod hub;
+mod roster;
+mod survey;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -10,19 +19,30 @@ use std::time::Duration;
 
 use muster_consensus::MAX_MEMBERS;
 use muster_keys::Holder;
-use muster_link::{DeviceId, Incarnation, Links, Role, Time, ms};
+use muster_link::{DeviceId, Health, Incarnation, Links, Role, Time};
 
+use self::chasing::Chase;
+use self::hub::Hub;
+pub(crate) use self::hub::Pace;
+pub(crate) use self::roster::Roster;
+use self::roster::{Publisher, Word};
 use crate::limits::{GUESTS_OF_ONE_DEVICE, MAX_GUESTS};
 use crate::message::{Flag, Status};
-use crate::tuning::{GUEST_LIFE, PROBE_EVERY, PROBE_FOR, heartbeat, lost_tries, slack};
+use crate::tuning::{DROP_AFTER, GUEST_LIFE, OVERDUE, PATIENCE, PROBE_EVERY, slack};
 use crate::{SeatIndex, Standing, View, ViewNumber, Voice, is_quorum};
 
 #[derive(Default)]
 pub(crate) struct Presence {
     /// One for each open link.
     contacts: BTreeMap<Incarnation, Contact>,
+    /// What the last roster said of each seated incarnation.
+    words: BTreeMap<Incarnation, Word>,
     /// The last survey: one for each seat of the newest view.
     seats: Vec<Reach>,
+    hub: Hub,
+    publisher: Publisher,
+    /// A roster of a view that we have yet to install, from whom and when.
+    early: Option<(Incarnation, Time, Roster)>,
     /// Whom our last vote expels. That vote must be finished, and without them.
     pub doubted: Vec<DeviceId>,
     quorate_since: Option<Time>,
@@ -38,7 +58,9 @@ pub(crate) struct Presence {
 pub(crate) struct Contact {
     /// Vouched for by a view, or by the device's signature.
     pub device: DeviceId,
+    /// What it has told us itself, and when.
     pub status: Status,
+    status_at: Option<Time>,
     /// The newest view that it has shown a sign of.
     pub view: ViewNumber,
     /// When it last knocked, answered or was introduced.
@@ -54,7 +76,7 @@ pub(crate) struct Contact {
     /// When it and we last came to be seated together. Nobody is expected to be heard before.
     seated_at: Option<Time>,
     used_at: Time,
-    probed_at: Option<Time>,
+    chase: Chase,
     role: Role,
 }
 
@@ -73,10 +95,15 @@ pub(crate) struct Reach {
     pub voice: Incarnation,
     pub standing: Standing,
     pub status: Status,
+    /// When we last heard it ourselves.
     pub heard_at: Option<Time>,
-    /// How long the link has not worked both ways.
+    /// How long neither our link to it nor the hub's has worked both ways.
     pub silence: Duration,
+    /// The same for our own link alone.
+    own_silence: Duration,
     pub in_touch: bool,
+    /// It is sent audio. That outlasts being in touch, and the loss of a hub.
+    present: bool,
     /// It is heard again after a break, and has yet to show whether it hears us.
     pub stirring: bool,
     pub loss: f32,
@@ -145,7 +172,8 @@ impl Presence {
             contact.device = seat.device;
             if fresh || contact.seated_at.is_none() || seat.since == view.number {
                 contact.seated_at = Some(now);
-                contact.role = Role::Member(heartbeat(view.seats.len(), false));
+                contact.role = Role::Member;
+                self.words.remove(&seat.incarnation);
                 links.open(
                     now,
                     seat.incarnation,
@@ -153,6 +181,9 @@ impl Presence {
                     addresses.get(&seat.device).copied(),
                 );
             }
+        }
+        if fresh {
+            self.hub.forget_leader();
         }
     }
 
@@ -166,8 +197,7 @@ impl Presence {
         me: Holder,
         former_side: impl Fn(Holder) -> bool,
     ) {
-        let pace =
-            Role::Member(heartbeat(view.seats.len(), view.leader == me.0 && !self.is_thin()));
+        self.words.retain(|peer, word| view.seat_of((word.device, *peer)).is_some());
         let (listed, patience) = (view.seat(&me.0).is_some(), self.patience());
         self.contacts.retain(|peer, contact| {
             let seat = view.seat(&contact.device);
@@ -181,11 +211,13 @@ impl Presence {
                 contact.used_at = contact.used_at.max(heard_at());
             }
             if !seated && contact.seated_at.take().is_some() {
-                contact.may_be_deaf = now - heard_at() < patience;
+                let steady = |link: Health| heard_at() - link.unbroken_since > OVERDUE;
+                contact.may_be_deaf =
+                    now - heard_at() < patience && links.health(peer).is_some_and(steady);
             }
-            let member =
-                companion || (listed && seat.is_some() && (seated || now - heard_at() < PROBE_FOR));
-            let role = if member { pace } else { Role::Guest };
+            let member = companion
+                || (listed && seat.is_some() && (seated || now - heard_at() < DROP_AFTER));
+            let role = if member { Role::Member } else { Role::Guest };
             let keep = now - contact.used_at < GUEST_LIFE;
             if !keep {
                 links.close(peer);
@@ -196,127 +228,23 @@ impl Presence {
         });
     }
 
-    /// Looks at every link, and notes the proven addresses of seats. True if one of those is new.
-    pub fn survey(
+    /// Notes what `peer` says of itself. Returns whether that calls for anything.
+    pub fn handle_status(
         &mut self,
         now: Time,
-        links: &Links,
-        view: &View,
-        (me, status): (Holder, Status),
-        addresses: &mut BTreeMap<DeviceId, SocketAddr>,
+        links: &mut Links,
+        peer: &Incarnation,
+        status: Status,
     ) -> bool {
-        let mut moved = false;
-        let beat = heartbeat(view.seats.len(), false);
-        let reach = |device, voice, status, heard_at, silence| Reach {
-            device,
-            voice,
-            standing: Standing::Sure,
-            status,
-            heard_at,
-            silence,
-            in_touch: false,
-            stirring: false,
-            loss: 0.0,
-        };
-        self.seats.clear();
-        self.seats.extend(view.seats.iter().map(|seat| match seat.device == me.0 {
-            true => reach(me.0, me.1, status, Some(now), Duration::ZERO),
-            false => reach(seat.device, seat.incarnation, Status::default(), None, Duration::MAX),
-        }));
-        let mut trips = Vec::with_capacity(self.contacts.len());
-        for (peer, contact) in &self.contacts {
-            let Some(health) = links.health(peer) else { continue };
-            trips.extend(health.heard_at.map(|_| health.round_trip));
-            let Some(seat) = self
-                .seats
-                .iter_mut()
-                .find(|seat| seat.device == contact.device && seat.device != me.0)
-            else {
-                continue;
-            };
-            if health.heard_at < seat.heard_at || (health.heard_at.is_none() && seat.voice != *peer)
-            {
-                continue;
-            }
-            // Word that we were heard is up to a heartbeat older than the packet that brings it.
-            let both_ways =
-                health.heard_at.min(health.in_touch_at.map(|at| at + beat + health.round_trip));
-            let silence = both_ways.max(contact.seated_at).map_or(Duration::MAX, |at| now - at);
-            *seat = Reach {
-                loss: health.loss,
-                stirring: health.heard_at.is_some()
-                    && now - health.unbroken_since < beat + 2 * health.round_trip,
-                ..reach(seat.device, *peer, contact.status, health.heard_at, silence)
-            };
-            if let Some(address) =
-                health.address.filter(|_| health.heard_at.is_some() && silence < beat)
-            {
-                moved |= addresses.insert(seat.device, address) != Some(address);
-            }
-        }
-        trips.sort_unstable();
-        self.round_trip = trips.get(trips.len() / 2).copied().unwrap_or(self.round_trip);
-        let leader = self.seats.iter().find(|seat| seat.device == view.leader);
-        self.thin_kbit = leader.map_or(0, |leader| leader.status.thin_kbit);
-        let same = self.leader.replace(view.leader) == Some(view.leader);
-        self.thin_since = self.is_thin().then(|| self.thin_since.filter(|_| same).unwrap_or(now));
-        let patience = self.patience();
-        for (reach, seat) in self.seats.iter_mut().zip(&view.seats) {
-            reach.in_touch = reach.silence < patience && !reach.status.is(Flag::Retired);
-            if reach.voice != seat.incarnation {
-                reach.standing = Standing::Restarted;
-            }
-        }
-        let quorate = view.seat(&me.0).is_some() && self.has_quorum(|_| true);
-        self.quorate_since = quorate.then(|| self.quorate_since.unwrap_or(now));
-        // Whoever was cut off with us is back with us, though its next heartbeat has yet to say so.
-        let just_back =
-            self.quorate_since.is_some_and(|since| now - since < beat + 2 * self.round_trip);
-        for seat in self.seats.iter_mut().filter(|seat| just_back || seat.device == me.0) {
-            seat.status.set(Flag::NoQuorum, !quorate);
-        }
-        moved
-    }
-
-    /// Probes the members whose heartbeat is overdue, and returns when to look again.
-    pub fn probe_overdue(&mut self, now: Time, links: &mut Links) -> Time {
-        let overdue = heartbeat(self.seats.len(), false) + PROBE_EVERY;
-        let regained = self.quorate_since.is_some_and(|since| now - since < PROBE_FOR);
-        let mut next = overdue;
-        for at in 0..self.seats.len() {
-            let Reach { voice, silence, .. } = self.seats[at];
-            if regained || silence < PROBE_FOR {
-                next = next.min(overdue.saturating_sub(silence));
-                if let Some(late) = self.doubted_for(now, silence).checked_sub(overdue) {
-                    self.probe(now, links, &voice, PROBE_EVERY.max(late / 3));
-                }
-            }
-        }
-        now + next.max(PROBE_EVERY)
-    }
-
-    /// Silence from before a quorum came back is no reason to probe less often now.
-    fn doubted_for(&self, now: Time, silence: Duration) -> Duration {
-        let overdue = heartbeat(self.seats.len(), false) + PROBE_EVERY;
-        self.quorate_since.map_or(silence, |since| silence.min(overdue + (now - since)))
-    }
-
-    /// Asks `peer` for a reply, at most once `every` so often. Queues lengthen the round trip, and
-    /// probes must not feed them, so the pace slows with it.
-    pub fn probe(&mut self, now: Time, links: &mut Links, peer: &Incarnation, every: Duration) {
-        let every = every.max(self.round_trip / 3);
-        let due = |contact: &&mut Contact| contact.probed_at.is_none_or(|at| now - at >= every);
-        if let Some(contact) = self.contacts.get_mut(peer).filter(due) {
-            contact.probed_at = Some(now);
-            links.probe(now, peer);
-        }
-    }
-
-    /// Probes the members that pass `wanted`.
-    pub fn probe_seats(&mut self, now: Time, links: &mut Links, wanted: impl Fn(&Reach) -> bool) {
-        let voices: Vec<_> =
-            self.seats.iter().filter(|seat| wanted(seat)).map(|seat| seat.voice).collect();
-        voices.iter().for_each(|voice| self.probe(now, links, voice, PROBE_EVERY));
+        let Some(contact) = self.contacts.get_mut(peer) else { return false };
+        let before = std::mem::replace(&mut contact.status, status);
+        let back = contact.status_at.replace(now).is_none_or(|at| now - at > OVERDUE);
+        contact.view = status.view;
+        survey::tell_links(links, peer, &status);
+        back || contact.chase.is_on()
+            || status.news() != before.news()
+            || status.is(Flag::Adrift)
+            || status.is(Flag::Uninformed)
     }
 
     /// Whether the members in touch that pass `counts` are a quorum.
@@ -338,9 +266,15 @@ impl Presence {
         now - self.quorate_since.unwrap_or(now)
     }
 
-    /// Forgets since when we have had a quorum, because this peer itself was not running.
-    pub fn handle_sleep(&mut self) {
+    /// This peer itself has not been running, so nothing has lasted since before.
+    pub fn handle_sleep(&mut self, now: Time, links: &mut Links, slept: Duration) {
         self.quorate_since = None;
+        for (peer, contact) in &mut self.contacts {
+            contact.chase = Chase::default();
+            if slept > PATIENCE {
+                links.set_present(now, peer, false);
+            }
+        }
     }
 
     /// For how long `seat` has been silent while a quorum was not.
@@ -349,21 +283,17 @@ impl Presence {
         seat.silence.min(now - since.unwrap_or(now))
     }
 
-    /// Whether `seat` has left two rounds of probes unanswered, and `rounds` while we had a quorum.
-    /// This leaves no time to find a relay, so it is worth something only if a majority agrees.
-    pub fn misses(&self, now: Time, seat: &Reach, rounds: u32) -> bool {
-        let round = PROBE_EVERY + self.round_trip() + lost_tries(seat.loss);
-        let overdue = heartbeat(self.seats.len(), false) + PROBE_EVERY;
-        seat.silence >= (overdue + 2 * round).min(self.patience())
-            && self.silent_for(now, seat) >= (rounds * round).min(self.patience())
-    }
-
-    /// The silence after which a member is out of touch: a heartbeat and several probes.
+    /// The silence after which a member is out of touch: two beats and several probes.
     pub fn patience(&self) -> Duration {
-        heartbeat(self.seats.len(), false) + ms(300) + 2 * self.round_trip
+        PATIENCE + 2 * self.round_trip
     }
 
-    /// The median over all links, and more if the leader's uplink is thin.
+    /// The silence of a member who has missed neither a beat nor a probe, at most.
+    pub fn lately(&self) -> Duration {
+        OVERDUE + PROBE_EVERY + self.round_trip()
+    }
+
+    /// The median over the hub's links, and more if the leader's uplink is thin.
     pub fn round_trip(&self) -> Duration {
         self.round_trip + self.slack()
     }
@@ -420,6 +350,11 @@ fn are_quorum(seats: &[Reach], doubted: &[DeviceId], counts: impl Fn(&Reach) -> 
 }
 
 impl Reach {
+    /// Whether our own link to it has just worked both ways.
+    pub fn is_near(&self) -> bool {
+        self.own_silence < PATIENCE
+    }
+
     /// Whether it is there, and says that it has the key.
     pub fn holds_key(&self) -> bool {
         self.in_touch && self.standing == Standing::Sure && !self.status.is(Flag::Keyless)
@@ -440,7 +375,8 @@ impl Contact {
             may_be_deaf: false,
             seated_at: None,
             used_at: now,
-            probed_at: None,
+            status_at: None,
+            chase: Chase::default(),
             role: Role::Guest,
         }
     }

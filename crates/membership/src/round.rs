@@ -24,8 +24,8 @@ pub(crate) struct Round {
     pub answered_at: Option<Time>,
     /// When we last told the leader that the vote is stuck.
     pub complained_at: Time,
-    /// A change waits until more members have been heard, or the silent dropped.
-    pub held_back: bool,
+    /// Since when a change has waited for more members to be heard, or the silent dropped.
+    pub held_since: Option<Time>,
     /// Since when we have been told of requests that we do not have.
     pub missed_since: Option<Time>,
     /// Long messages seem not to reach us, or ours nobody.
@@ -57,7 +57,7 @@ impl Round {
             contested_since: None,
             answered_at: None,
             complained_at: now,
-            held_back: false,
+            held_since: None,
             missed_since: None,
             choked: false,
             tie_breakers: BTreeMap::new(),

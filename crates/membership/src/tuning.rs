@@ -6,20 +6,36 @@ use muster_link::{THIN, ms};
 
 /// How often the timers run while anything is unsettled.
 pub const BUSY_TICK: Duration = ms(20);
-/// How many of the most senior members watch the leader closely, and for how long after each view.
-pub const WATCHERS: usize = 3;
+/// The time between a member's beats, and between the hub's rosters.
+pub const BEAT: Duration = ms(500);
+/// The silence after which a beat or a roster is overdue.
+pub const OVERDUE: Duration = ms(560);
+/// Those who do not watch the hub leave this long for a stand-in to come forward.
+pub const UNWATCHED: Duration = ms(850);
+/// The silence after which a member is out of touch, less two round trips.
+pub const PATIENCE: Duration = ms(1_150);
+/// How much longer a member who is out of touch is still sent audio.
+pub const AUDIO_GRACE: Duration = ms(400);
+/// The least time between rosters that bring news.
+pub const NEWS_EVERY: Duration = ms(120);
+/// How many of the most senior members watch the hub closely, and for how long after each view.
+pub const WATCHERS: usize = 2;
 /// See [`WATCHERS`].
 pub const BUSY_FOR: Duration = ms(1_000);
+/// How often the hub beats to them meanwhile.
+pub const BRISK: Duration = ms(40);
 /// The silence after which they probe it.
-pub const LULL: Duration = ms(50);
-/// How often a silent member is probed.
+pub const LULL: Duration = ms(55);
+/// The least and the most time between probes of a silent member.
 pub const PROBE_EVERY: Duration = ms(60);
-/// After this much silence, heartbeats and knocks take over from probes.
-pub const PROBE_FOR: Duration = ms(3_000);
+/// See [`PROBE_EVERY`].
+pub const PROBE_RARELY: Duration = ms(300);
+/// In a call this small, all members look for a silent one, and not only the hub.
+pub const FEW: usize = 8;
 /// The silence after which the leader asks whether to drop a member.
-pub const DROP_AFTER: Duration = ms(2_000);
+pub const DROP_AFTER: Duration = ms(2_200);
 /// Those who have been silent this long go in the same view.
-pub const DROP_TOGETHER: Duration = ms(1_400);
+pub const DROP_TOGETHER: Duration = ms(1_500);
 /// How long a link to a peer without a seat outlives its last use.
 pub const GUEST_LIFE: Duration = ms(5_000);
 /// How long a returner keeps its links to those who were dropped with it.
@@ -98,18 +114,6 @@ pub fn slack(thin_kbit: u16) -> Duration {
 pub fn request_every(uplink: Option<u32>) -> Duration {
     let kbit = uplink.filter(|bits| *bits < THIN).map_or(0, |bits| bits / 1_000);
     (REPEAT_EVERY + 3 * slack(kbit as u16)).min(WISH_LIFE * 3 / 5)
-}
-
-/// The time between heartbeats, which keeps a silent call within 20 kbit/s up to 8 members and
-/// 100 kbit/s at 60. The leader's are faster, because its death must be noticed soonest,
-/// but on a thin uplink it is not `brisk`.
-pub fn heartbeat(members: usize, brisk: bool) -> Duration {
-    let members = members as u64;
-    ms(match (members, brisk) {
-        (..=8, _) => (30 * members.saturating_sub(1)).max(100),
-        (_, true) => (members * 3 / 2).max(100),
-        (_, false) => (members * 6).clamp(210, 400),
-    })
 }
 
 /// The time between knocks of a peer that has been knocking for `so_far`.

@@ -48,12 +48,13 @@ impl Link {
         kind: Kind,
         common: &mut Common,
     ) -> Option<crate::Transmit> {
-        let to = self.paths.proven()?;
+        let to = self.paths.address()?;
         common.frames.clear();
         frame.append(&mut common.frames, MAX_DATAGRAM);
         let bytes = self.seal.seal(kind, &common.frames);
         common.uplink.sent(now, bytes.len());
-        (bytes.len() <= MAX_DATAGRAM).then_some(crate::Transmit { to, bytes })
+        let allowed = self.paths.spend(now, Path::Direct(to), bytes.len());
+        (allowed && bytes.len() <= MAX_DATAGRAM).then_some(crate::Transmit { to, bytes })
     }
 
     /// Whether anything small is owed.
@@ -75,7 +76,7 @@ impl Link {
         let (path, echo) = self.errands.pop().or(route.map(|path| (path, None)))?;
         let routed = route == Some(path);
         self.begin(now, path, echo, common);
-        let routine = common.frames.is_empty() && self.doubt.is_none();
+        let routine = common.frames.is_empty() && self.doubt.is_none() && self.pulse != Some(true);
         self.append_pulse(now, routed, MAX_FRAMES, common);
         let pulse_end = common.frames.len();
         if routed {
@@ -113,7 +114,11 @@ impl Link {
             self.pulse = Some(true);
         }
         self.begin(now, path, None, common);
-        if routed && (self.pulse.is_some() || self.is_heartbeat_near(now)) {
+        // The challenge that this carries is the link's first.
+        if self.trusted.is_none() {
+            self.await_reply(now, common);
+        }
+        if routed && (self.pulse.is_some() || self.is_beat_near(now)) {
             self.append_pulse(now, routed, MAX_FRAMES - length, common);
         }
     }
@@ -134,8 +139,8 @@ impl Link {
 
     /// Only a pulse along the route settles the one that is owed.
     fn append_pulse(&mut self, now: Time, routed: bool, limit: usize, common: &mut Common) {
-        if routed && self.is_heartbeat_near(now) {
-            self.beat(now);
+        if routed && self.is_beat_near(now) {
+            self.owe_beat(now, common);
         }
         let flags = (u8::from(routed && self.pulse == Some(true)) * Pulse::ASK)
             | (u8::from(self.is_member()) * Pulse::MEMBER)
@@ -145,6 +150,7 @@ impl Link {
         let pulse = self.vitals.pulse(now, flags, &common.status);
         if Frame::Pulse(pulse).append(&mut common.frames, limit) && routed {
             self.pulse = None;
+            self.handle_pulsed(now, common);
             common.marks = self.paths.direct().is_some();
             self.append_address(now, limit, common);
         }

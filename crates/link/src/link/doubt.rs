@@ -1,4 +1,7 @@
 //! The schedule of a link that owes us a reply: ask again a few times, then look for a relay.
+//!
+//! Every gap is longer than the last, and the schedule ends by itself. After that the link sends
+//! nothing unless its owner probes it again.
 
 use std::time::Duration;
 
@@ -10,11 +13,9 @@ const RETRY: Duration = ms(25);
 const GRACE: Duration = ms(40);
 /// A peer learns of a new link up to a view later than we do, so a new link gets this much more.
 const OPENING_GRACE: Duration = ms(150);
-/// A new link is challenged for this long. After that only heartbeats and probes do it.
-const OPENING: Duration = ms(3_000);
-const MAX_SEARCH_GAP: Duration = ms(1_000);
-/// A peer that we still hear is not dead, so there is more hope of a relay.
-const MAX_HOPEFUL_GAP: Duration = ms(100);
+/// For how long after a probe a new link is challenged, and a relay is sought.
+const PERSIST: Duration = ms(1_500);
+const MAX_GAP: Duration = ms(1_000);
 /// For this long a search tries several relays at a time.
 const WIDE_SEARCH: Duration = ms(200);
 /// From a stall until the speaker has a challenge through a relay, at most.
@@ -27,24 +28,28 @@ pub(crate) struct Doubt {
     retry_at: Time,
     search_from: Time,
     search_at: Time,
+    search_until: Time,
 }
 
 impl Doubt {
     pub fn new(now: Time, round_trip: RoundTrip, proven: bool) -> Self {
         let late_at = now + round_trip.timeout() + GRACE;
-        let (retry_at, failing_at, retry_until) = if proven {
-            (now + round_trip.mean + RETRY / 2, late_at, late_at)
-        } else {
-            (now + (round_trip.mean / 2).max(RETRY), late_at + OPENING_GRACE, now + OPENING)
-        };
+        let (failing_at, retry_until) =
+            if proven { (late_at, late_at) } else { (late_at + OPENING_GRACE, now + PERSIST) };
         Self {
             since: now,
             failing_at,
             retry_until,
-            retry_at,
+            retry_at: now + round_trip.mean + RETRY,
             search_from: failing_at,
             search_at: failing_at,
+            search_until: failing_at + PERSIST,
         }
+    }
+
+    /// Somebody still waits for the reply.
+    pub fn renew(&mut self, now: Time) {
+        self.search_until = self.search_until.max(now + PERSIST);
     }
 
     /// Media has stopped. On a slow path, waiting for the reply before trying a relay would leave
@@ -58,43 +63,52 @@ impl Doubt {
     /// Searches afresh, since what failed so far says little now.
     pub fn restart_search(&mut self, now: Time) {
         self.search_from = self.failing_at.max(now);
-        self.search_at = self.search_from;
+        (self.search_at, self.search_until) = (self.search_from, self.search_from + PERSIST);
     }
 
     pub fn is_failing(&self, now: Time) -> bool {
         now >= self.failing_at
     }
 
+    /// How long to leave between questions by now.
+    pub fn gap(&self, now: Time) -> Duration {
+        ((now - self.since) / 3).clamp(RETRY, MAX_GAP)
+    }
+
     /// Whether to ask again now.
     pub fn poll_retry(&mut self, now: Time) -> bool {
         let due = self.next_retry().is_some_and(|at| now >= at);
         if due {
-            self.retry_at = now + RETRY.max((now - self.since) / 4);
+            self.retry_at = now + self.gap(now);
         }
         due
     }
 
-    /// How many more relays to try now. Most silent peers are dead, so the gaps soon grow.
-    pub fn poll_search(&mut self, now: Time, seen_at: Option<Time>) -> usize {
-        if now < self.search_at {
-            return 0;
-        }
+    /// How many relays to try now beside the likeliest, if it is time. Most silent peers are dead,
+    /// and unless the members are `few`, many may be looking for this one.
+    pub fn poll_search(&mut self, now: Time, seen_at: Option<Time>, few: bool) -> Option<usize> {
+        self.next_search().filter(|at| now >= *at)?;
         if !self.is_failing(now) && seen_at > Some(self.since) {
             self.restart_search(now);
-            return 0;
+            return None;
         }
-        let heard = seen_at.is_some_and(|at| at > self.since && now - at < MAX_SEARCH_GAP);
-        let (searched, longest) =
-            (now - self.search_from, if heard { MAX_HOPEFUL_GAP } else { MAX_SEARCH_GAP });
-        self.search_at = now + (searched / 2).clamp(2 * RETRY, longest);
-        if searched < WIDE_SEARCH { 4 } else { 1 }
+        let heard = seen_at.is_some_and(|at| at > self.since && now - at < MAX_GAP);
+        let searched = now - self.search_from;
+        let (early, eager) = (searched < WIDE_SEARCH, heard || few);
+        let gap = if eager { (searched / 4).max(2 * RETRY) } else { searched.max(4 * RETRY) };
+        self.search_at = now + gap.min(MAX_GAP);
+        Some(if early && eager { 4 } else { usize::from(searched > RETRY) })
     }
 
     pub fn timeout(&self, searching: bool) -> Option<Time> {
-        self.next_retry().into_iter().chain(searching.then_some(self.search_at)).min()
+        self.next_retry().into_iter().chain(self.next_search().filter(|_| searching)).min()
     }
 
     fn next_retry(&self) -> Option<Time> {
         Some(self.retry_at).filter(|&at| at < self.retry_until)
+    }
+
+    fn next_search(&self) -> Option<Time> {
+        Some(self.search_at).filter(|&at| at < self.search_until)
     }
 }

@@ -16,6 +16,7 @@ const MAX_MAPPED: usize = 2;
 const MAX_OWN: usize = 3;
 /// A whole turn must take less than the 30 s for which a NAT commonly keeps a hole open.
 const MAX_GAP: Duration = ms(4_000);
+const MIN_GAP: Duration = ms(100);
 
 /// Where this peer is.
 #[derive(Default)]
@@ -29,6 +30,11 @@ pub(crate) struct Whereabouts {
 impl Whereabouts {
     pub fn mapped(&self) -> &[SocketAddr] {
         &self.mapped
+    }
+
+    /// With no addresses of our own to compare it with, any passes.
+    pub fn is_own(&self, address: SocketAddr) -> bool {
+        self.own.is_empty() || self.own.contains(&address)
     }
 
     /// Returns whether the peer has moved.
@@ -74,14 +80,23 @@ impl Link {
     }
 
     /// Without our own addresses to compare it with, the answer would tell us nothing.
+    pub(super) fn is_curious(&self, common: &Common) -> bool {
+        self.known_at.is_none() && !common.whereabouts.own.is_empty()
+    }
+
     pub(super) fn punching_flags(&self, common: &Common) -> u8 {
-        let Whereabouts { own, mapped, .. } = &common.whereabouts;
-        (u8::from(!mapped.is_empty()) * Pulse::HIDDEN)
-            | (u8::from(self.known_at.is_none() && !own.is_empty()) * Pulse::CURIOUS)
+        (u8::from(!common.whereabouts.mapped.is_empty()) * Pulse::HIDDEN)
+            | (u8::from(self.is_curious(common)) * Pulse::CURIOUS)
+    }
+
+    /// The time between the pulses of a relayed link. Most holes open at once or never, so it grows.
+    pub(super) fn punching_gap(&self, common: &Common) -> Duration {
+        let since = self.punching.as_ref().map_or(self.pulsed_at, |punching| punching.since);
+        ((self.pulsed_at - since.max(common.whereabouts.changed_at)) / 4).clamp(MIN_GAP, MAX_GAP)
     }
 
     /// Adds to a pulse along the route: the peer's address if it has asked, or one of ours if the
-    /// route is relayed. Most holes open at once or never, so the gaps between those grow.
+    /// route is relayed.
     pub(super) fn append_address(&mut self, now: Time, limit: usize, common: &mut Common) {
         if self.paths.relay().is_none() {
             self.punching = None;
@@ -94,7 +109,7 @@ impl Link {
         }
         let punching = self.punching.get_or_insert(Punching { since: now, named_at: now, turn: 0 });
         let tried_for = now - punching.since.max(common.whereabouts.changed_at);
-        if now - punching.named_at >= (tried_for / 4).min(MAX_GAP)
+        if now - punching.named_at >= (tried_for / 8).min(MAX_GAP)
             && let Some(address) = common.whereabouts.name(punching.turn)
             && Frame::TryAt(address).append(&mut common.frames, limit)
         {

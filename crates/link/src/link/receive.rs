@@ -5,10 +5,13 @@
 //! So a copy that outruns its original neither counts as life nor stops the original from counting.
 
 use super::vitals::RoundTrip;
-use super::{Common, Link, Path, SLOWEST_HEARTBEAT, STALL};
+use super::{Common, Link, Path, STALL};
 use crate::frame::{Frame, Nonce, Pulse, Worry};
 use crate::uplink::Gauge;
-use crate::{LinkEvent, MAX_STATUS, Time};
+use crate::{LinkEvent, MAX_STATUS, Time, ms};
+
+/// A run of datagrams that is lost in a silence this long was taken by an outage.
+const OUTAGE: std::time::Duration = ms(400);
 
 /// How a datagram came.
 #[derive(Clone, Copy)]
@@ -22,7 +25,7 @@ pub(crate) struct Arrival {
 /// What a datagram means for the rest of the table.
 #[derive(Default)]
 pub(crate) struct Effects {
-    /// It has frames to relay or unwrap, and may be believed.
+    /// It has frames to relay or unwrap.
     pub relayed: bool,
     /// It has shards, or other frames that concern more than this link.
     pub shards: bool,
@@ -75,7 +78,7 @@ impl Link {
                     self.handle_challenge(arrival, believed && lost, nonce);
                 }
                 Frame::Echo(_) => {}
-                Frame::Forward { .. } | Frame::Forwarded(_) => effects.relayed = trusted,
+                Frame::Forward { .. } | Frame::Forwarded(_) => effects.relayed = true,
                 _ if !fresh => {}
                 Frame::Media(payload) => {
                     effects.media = true;
@@ -116,12 +119,12 @@ impl Link {
         let Arrival { now, path, counter, length } = arrival;
         let advance = (counter + 1).saturating_sub(self.window.next());
         // What an outage took must not pass for the drops of a full uplink, long after it is over.
-        let outage = advance > 3 && self.seen_at.is_some_and(|at| now - at > SLOWEST_HEARTBEAT);
+        let outage = advance > 3 && self.seen_at.is_some_and(|at| now - at > OUTAGE);
         let advance = if self.trusted.is_some() && !outage { advance } else { advance.min(1) };
         self.vitals.inward_loss.count(advance);
         common.uplink.inward_loss.count(advance);
         self.window.insert(counter);
-        self.seen_at = Some(now);
+        (self.seen_at, self.passed_blindly.0) = (Some(now), 0);
         // A datagram older than one from the proven address is a straggler from before a move.
         let newest = self.trusted.as_ref().is_none_or(|trusted| counter >= trusted.end);
         if let Path::Direct(from) = path
@@ -184,8 +187,9 @@ impl Link {
         if pulse.status.len() > MAX_STATUS {
             return;
         }
-        let status = self.vitals.handle_pulse(arrival.now, arrival.counter, pulse);
-        common.events.extend(status.map(|status| LinkEvent::Status(self.peer, status)));
+        if self.vitals.handle_pulse(arrival.now, arrival.counter, pulse) {
+            common.events.push_back(LinkEvent::Status(self.peer, pulse.status.to_vec()));
+        }
         if pulse.flags & Pulse::ASK != 0 {
             self.pulse.get_or_insert(false);
         }
@@ -214,7 +218,9 @@ impl Link {
             self.outbox.resume(self.conditions(common));
         }
         let timeout = self.round_trip(common).timeout();
-        if self.doubt.is_some() && self.asked_at.is_none_or(|at| now - at > timeout) {
+        let gap = self.doubt.as_ref().map(|doubt| doubt.gap(now));
+        let gap = gap.map(|gap| gap.min((now - self.vitals.unbroken_since) / 3).max(timeout));
+        if gap.is_some_and(|gap| self.asked_at.is_none_or(|at| now - at > gap)) {
             self.probe(now, common);
         }
     }

@@ -28,7 +28,6 @@ pub(crate) struct Vitals {
     surprised_at: Option<Time>,
     /// The newest pulse's counter, stamp and arrival.
     newest: Option<(u64, Stamp, Time)>,
-    status: Option<Vec<u8>>,
     pub inward_loss: Loss,
     outward_loss: f32,
 }
@@ -43,7 +42,6 @@ impl Vitals {
             round_trip: None,
             surprised_at: None,
             newest: None,
-            status: None,
             inward_loss: Loss::default(),
             outward_loss: 0.0,
         }
@@ -80,15 +78,17 @@ impl Vitals {
         Pulse { flags, stamp: Stamp::of(now), report, status }
     }
 
-    /// Notes a pulse, and returns its status if that is news.
-    pub fn handle_pulse(&mut self, now: Time, counter: u64, pulse: &Pulse) -> Option<Vec<u8>> {
-        if self.newest.is_some_and(|(newest, ..)| counter <= newest) {
-            return None;
+    /// Notes a pulse, and returns whether it is the newest.
+    pub fn handle_pulse(&mut self, now: Time, counter: u64, pulse: &Pulse) -> bool {
+        let is_newest = self.newest.is_none_or(|(newest, ..)| counter > newest);
+        if is_newest {
+            (self.newest, self.flags) = (Some((counter, pulse.stamp, now)), pulse.flags);
         }
-        self.newest = Some((counter, pulse.stamp, now));
-        self.flags = pulse.flags;
-        let news = self.status.as_deref() != Some(pulse.status);
-        news.then(|| self.status.insert(pulse.status.to_vec()).clone())
+        is_newest
+    }
+
+    pub fn pulse_heard_at(&self) -> Option<Time> {
+        self.newest.map(|(.., at)| at)
     }
 
     /// Believes a report, and returns the round trip that it shows, if that is credible. `others`

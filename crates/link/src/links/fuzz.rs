@@ -80,7 +80,7 @@ impl Trio {
         for links in &mut peers {
             links.set_gates(&[GATE]);
             for (peer, id) in ids.into_iter().enumerate() {
-                links.open(now, id, Role::Member(ms(100)), Some(address(peer)));
+                links.open(now, id, Role::Member, Some(address(peer)));
             }
         }
         let mut trio = Self { now, peers, random, samples: Default::default() };

@@ -13,6 +13,8 @@ use crate::table::Slot;
 use crate::{Time, is_media, ms};
 
 const THIN_OPENING: std::time::Duration = ms(1_000);
+/// A relay passes on this many datagrams to a member whom it does not hear, and then one this often.
+const BLIND: (u8, std::time::Duration) = (6, ms(100));
 
 /// The search for relays, over all links.
 #[derive(Default)]
@@ -38,6 +40,13 @@ impl Links {
                     let target = self.table.with_prefix(&to).find(|&s| will_do(&self.table[s]));
                     if let (Some(target), Some(kind)) = (target, Kind::of(datagram)) {
                         let (link, frame) = (&mut self.table[target], Frame::Forwarded(datagram));
+                        let (count, at) = link.passed_blindly;
+                        if kind != Kind::Media && datagram.len() < NARROW / 4 {
+                            if count >= BLIND.0 && now - at < BLIND.1 {
+                                continue;
+                            }
+                            link.passed_blindly = (count.saturating_add(1), now);
+                        }
                         let passed = link.compose_relayed(now, frame, kind, &mut self.common);
                         // No ack comes to a relay, so it cannot wait to find itself stuck.
                         if let Some(long) = passed.as_ref().filter(|it| it.bytes.len() > NARROW)
@@ -56,25 +65,24 @@ impl Links {
         }
     }
 
-    /// Challenges the peer in `slot` through the favourite, and through the next `count` members.
+    /// Challenges the peer in `slot` through the favourite, or else whom we heard last, and through
+    /// the next `count` members.
     pub(super) fn search(&mut self, now: Time, slot: Slot, count: usize) {
         // On thin uplinks the other end of a new link is often opened much later.
         let health = self.table[slot].health(&self.common);
         let opening = health.heard_at.is_none() && now - health.opened_at < THIN_OPENING;
-        if self.common.uplink.is_congested(now)
-            || (opening && self.common.uplink.is_thin())
-            || self.table[slot].is_no_worse_than_others(now, &self.common)
-        {
+        if self.common.uplink.is_congested(now) || (opening && self.common.uplink.is_thin()) {
             return;
         }
         let usable = |&relay: &Slot| {
             relay != slot && self.table.get(relay).is_some_and(|link| link.can_relay(now))
         };
-        let favourite = self.search.favourite.filter(usable);
         let relays: Vec<_> = (0..self.table.bound()).filter(usable).collect();
+        let latest = relays.iter().copied().max_by_key(|&relay| self.table[relay].heard_at());
+        let favourite = self.search.favourite.filter(usable).or(latest);
         // When many links fail at once, each gets a little of what is left.
         let count = count.min(relays.len()).min(self.search.tries.level(now).div_ceil(24));
-        if count == 0 || !self.search.tries.take(now, count) {
+        if relays.is_empty() || !self.search.tries.take(now, count.max(1)) {
             return;
         }
         let link = &mut self.table[slot];
@@ -94,6 +102,7 @@ impl Links {
         for other in 0..self.table.bound() {
             if let Some(link) = self.table.get_mut(other)
                 && link.is_member()
+                && link.present_since.is_some()
                 && link.is_failing(now)
                 && !link.is_no_worse_than_others(now, &self.common)
                 && self.search.tries.take(now, 1)

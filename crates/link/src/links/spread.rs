@@ -129,7 +129,10 @@ impl Links {
 
     /// Whether `peer` has just said that it takes us for a fellow member.
     pub fn is_counted_by(&self, now: Time, peer: &Incarnation) -> bool {
-        self.table.find(peer).is_some_and(|slot| self.table[slot].counts_us(now))
+        let link = self.table.find(peer).map(|slot| &self.table[slot]);
+        link.is_some_and(|it| {
+            it.counts_us() && it.heard_at().is_some_and(|at| now - at < crate::ms(500))
+        })
     }
 
     /// Whether `peer` is a member that is reached directly, and has room on its uplink.

@@ -46,8 +46,7 @@ impl Links {
         let first = self.common.random.below(self.table.bound() + 1);
         for slot in (first..self.table.bound()).chain(0..first) {
             let Some(link) = self.table.get_mut(slot) else { continue };
-            let relays = link.handle_timeout(now, &mut self.common);
-            if relays > 0 {
+            if let Some(relays) = link.handle_timeout(now, &mut self.common) {
                 self.search(now, slot, relays);
             }
             self.settle(now, slot);

@@ -36,7 +36,13 @@ impl Links {
     pub fn set_present(&mut self, now: Time, peer: &Incarnation, present: bool) {
         if let Some(slot) = self.table.find(peer) {
             let since = &mut self.table[slot].present_since;
-            *since = present.then(|| since.unwrap_or(now));
+            let before = std::mem::replace(since, present.then(|| since.unwrap_or(now)));
+            if before.is_some() && !present {
+                self.table.forget_relay(slot);
+            }
+            if before.is_some() != present {
+                self.wake_by(Some(now));
+            }
         }
     }
 }

@@ -5,23 +5,42 @@ use muster_link::ms;
 use crate::net::{CALM, FIELD, Net};
 
 #[test]
-fn an_idle_call_stays_within_its_budget() {
-    for (members, kbit) in [(8, 20), (60, 100)] {
-        let mut net = Net::call(members, FIELD, 1);
-        net.run(ms(8_000));
-        assert!(net.kbit_sent_by(0, ms(8_000)) <= kbit, "{}", net.kbit_sent_by(0, ms(8_000)));
+fn links_that_are_not_used_send_nothing_and_set_no_timer() {
+    let mut net = Net::silent_call(60, FIELD, 1);
+    net.run(ms(60_000));
+    assert!(net.sent.is_empty() && net.peers.iter().all(|peer| peer.wakeups == 0));
+}
+
+#[test]
+fn a_first_word_needs_no_handshake_and_the_link_is_silent_again_after_it() {
+    let mut net = Net::silent_call(3, CALM, 1);
+    net.run(ms(60_000));
+    net.streams.push((0, 1));
+    net.run(ms(1_000));
+    net.streams.clear();
+    net.run(ms(1_000));
+    assert_eq!(net.frames(1).count(), 50);
+    net.forget();
+    net.run(ms(60_000));
+    assert!(net.sent.is_empty());
+}
+
+#[test]
+fn a_probe_of_the_dead_costs_a_few_datagrams_and_then_ends() {
+    let mut net = Net::call(60, CALM, 1);
+    for (a, b) in (0..60).flat_map(|a| (0..60).map(move |b| (a, b))) {
+        let (now, id) = (net.now, net.id(b));
+        net.peers[a].links.set_beat(now, &id, None);
+        net.cuts.insert((a, 1));
     }
+    net.probe(0, 1);
+    net.run(ms(60_000));
+    assert!(net.sent_by(0).count() <= 12, "{}", net.sent_by(0).count());
+    assert!(net.sent.iter().all(|packet| net.now - packet.at > ms(57_000)));
 }
 
 #[test]
-fn heartbeats_share_one_wake_up() {
-    let mut net = Net::call(8, CALM, 1);
-    net.run(ms(4_000));
-    assert_eq!(net.peers[0].wakeups, 10);
-}
-
-#[test]
-fn heartbeats_ride_on_media() {
+fn beats_ride_on_media() {
     let mut net = Net::call(2, CALM, 1);
     net.streams = vec![(0, 1), (1, 0)];
     net.run(ms(1_000));
@@ -33,12 +52,13 @@ fn heartbeats_ride_on_media() {
 
 #[test]
 fn looking_for_relays_to_the_dead_is_cheap() {
-    let mut net = Net::call(60, FIELD, 1);
+    let mut net = Net::silent_call(60, FIELD, 1);
     for (a, b) in (0..33).flat_map(|a| (33..60).map(move |b| (a, b))) {
         net.cut(a, b);
     }
+    (33..60).for_each(|dead| net.probe(0, dead));
     net.run(ms(5_000));
-    assert!(net.kbit_sent_by(0, ms(5_000)) <= 150, "{}", net.kbit_sent_by(0, ms(5_000)));
+    assert!(net.kbit_sent_by(0, ms(5_000)) <= 100, "{}", net.kbit_sent_by(0, ms(5_000)));
 }
 
 #[test]

@@ -66,6 +66,7 @@ fn a_silent_peer_is_probed_instead_of_flooded_and_served_as_soon_as_it_answers()
     net.run(ms(2_500));
     assert!(net.sent_by(0).map(|packet| packet.bytes.len()).sum::<usize>() < 20_000);
     net.cuts.clear();
+    net.probe(1, 0);
     net.run(ms(170));
     assert_eq!(net.messages(1).count(), 1);
 }

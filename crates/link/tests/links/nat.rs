@@ -18,7 +18,9 @@ impl Net {
             let (now, id, hint) = (net.now, net.id(to), (to == 0).then_some(address(0)));
             net.peers[from].links.set_addresses(now, &[address(from)]);
             net.peers[from].links.open(now, id, MEMBER, hint);
+            net.peers[from].links.set_nat_about(now, true);
         }
+        [1, 2].into_iter().for_each(|member| net.beat(member, 0));
         net.run(ms(4_000));
         net.forget();
         net.streams.push((1, 2));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use muster_link::{Health, Incarnation, LinkEvent, Links, Random, Role, Time, ms};
 
-pub const MEMBER: Role = Role::Member(ms(400));
+pub const MEMBER: Role = Role::Member;
 const FRAME: Duration = ms(20);
 const IP_OVERHEAD: usize = 28;
 
@@ -104,14 +104,23 @@ impl Net {
         }
     }
 
-    /// Members whose links have settled.
+    /// Members whose links have settled, and who all beat to each other.
     pub fn call(count: usize, weather: Weather, seed: u8) -> Self {
+        let mut net = Self::silent_call(count, weather, seed);
+        for (a, b) in (0..count).flat_map(|a| (0..count).map(move |b| (a, b))) {
+            net.beat(a, b);
+        }
+        net.run(ms(2_000) + 8 * weather.delay);
+        net.forget();
+        net
+    }
+
+    /// Members who have only opened their links.
+    pub fn silent_call(count: usize, weather: Weather, seed: u8) -> Self {
         let mut net = Self::new(count, weather, seed);
         for (a, b) in (0..count).flat_map(|a| (0..count).map(move |b| (a, b))) {
             net.open(a, b, MEMBER);
         }
-        net.run(ms(2_000) + 8 * weather.delay);
-        net.forget();
         net
     }
 
@@ -130,6 +139,16 @@ impl Net {
     pub fn open(&mut self, from: usize, to: usize, role: Role) {
         let (id, hint) = (self.id(to), self.peers[to].address);
         self.peers[from].links.open(self.now, id, role, Some(hint));
+    }
+
+    pub fn beat(&mut self, from: usize, to: usize) {
+        let id = self.id(to);
+        self.peers[from].links.set_beat(self.now, &id, Some(ms(400)));
+    }
+
+    pub fn probe(&mut self, from: usize, to: usize) {
+        let id = self.id(to);
+        self.peers[from].links.probe(self.now, &id);
     }
 
     pub fn health(&self, from: usize, to: usize) -> Health {

@@ -77,6 +77,7 @@ fn a_broken_link_is_relayed_whichever_way_it_broke_and_then_returns() {
     for cuts in [&[(0, 1), (1, 0)][..], &[(0, 1)], &[(1, 0)]] {
         let mut net = talking(3);
         net.cuts.extend(cuts);
+        net.probe(1, 0);
         net.run(ms(5_000));
         assert!(net.gap(1) <= ms(300), "{cuts:?}: {:?}", net.gap(1));
         for (a, b) in [(0, 1), (1, 0)] {
@@ -95,6 +96,7 @@ fn a_broken_link_is_relayed_whichever_way_it_broke_and_then_returns() {
 fn the_longest_payloads_fit_through_a_relay_and_media_shows_as_media() {
     let mut net = Net::call(3, CALM, 1);
     net.cut(0, 1);
+    net.probe(0, 1);
     net.run(ms(2_000));
     let peer = net.id(1);
     net.peers[0].links.send_media(net.now, &peer, &[0; MAX_MEDIA]);
@@ -112,6 +114,7 @@ fn a_link_that_never_worked_directly_is_relayed() {
         net.open(a, b, MEMBER);
         net.open(b, a, MEMBER);
     }
+    net.probe(0, 1);
     net.run(ms(600));
     assert!(net.health(0, 1).in_touch_at.is_some() && net.health(1, 0).in_touch_at.is_some());
 }
@@ -136,7 +139,9 @@ fn one_bridge_among_many_is_found_by_every_pair() {
     let mut net = Net::call(21, FIELD, 1);
     let pairs: Vec<_> = (0..10).flat_map(|a| (10..20).map(move |b| (a, b))).collect();
     pairs.iter().for_each(|&(a, b)| net.cut(a, b));
-    net.run(ms(1_900));
+    net.run(ms(500));
+    pairs.iter().for_each(|&(a, b)| net.probe(a, b));
+    net.run(ms(1_400));
     for (a, b) in pairs {
         assert!(net.now - net.health(a, b).in_touch_at.unwrap() < ms(1_300), "{a} and {b}");
     }
@@ -147,6 +152,8 @@ fn guests_are_not_relayed_for() {
     let mut net = Net::call(3, CALM, 1);
     net.open(2, 0, Role::Guest);
     net.cut(0, 1);
+    net.probe(0, 1);
+    net.probe(1, 0);
     net.run(ms(3_000));
     assert!(net.now - net.health(0, 1).in_touch_at.unwrap() >= ms(2_900));
     assert!(net.now - net.health(1, 0).heard_at.unwrap() >= ms(2_900));

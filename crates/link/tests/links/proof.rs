@@ -11,6 +11,7 @@ fn a_link_is_proven_in_one_round_trip_and_delivers_before_that() {
     net.open(0, 1, MEMBER);
     net.open(1, 0, MEMBER);
     net.send(0, [1], b"hello");
+    net.probe(1, 0);
     net.run(ms(26));
     assert_eq!(net.messages(1).count(), 1);
     assert_eq!(net.health(1, 0).heard_at, None);

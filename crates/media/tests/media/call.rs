@@ -85,7 +85,7 @@ impl Call {
         let incarnations: Vec<_> = peers.iter().map(|peer| peer.links.incarnation()).collect();
         for (at, peer) in peers.iter_mut().enumerate() {
             for (other, &incarnation) in incarnations.iter().enumerate().filter(|(o, _)| *o != at) {
-                let role = Role::Member(ms(300));
+                let role = Role::Member;
                 peer.links.open(Time::default(), incarnation, role, Some(address(other)));
             }
         }

@@ -43,7 +43,7 @@ impl Membership {
         let (first, rest) = (DROP_AFTER.max(patience + 2 * trip), DROP_TOGETHER.max(patience));
         let silent_for = |seat: &Reach| self.presence.silent_for(now, seat);
         let longest = self.presence.seats().iter().map(silent_for).max().unwrap_or_default();
-        let is_suspect = |seat: &&Reach| match self.round.held_back {
+        let is_suspect = |seat: &&Reach| match self.round.held_since.is_some() {
             true => self.presence.misses(now, seat, 2),
             false => longest >= first && silent_for(seat) >= rest,
         };
@@ -62,6 +62,8 @@ impl Membership {
     }
 
     pub(super) fn testify(&mut self, now: Time, view: &View, asker: Incarnation, query: &Query) {
+        let suspected = |seat: &Reach| query.suspects.contains(&seat.device);
+        self.presence.look_for(now, &mut self.links, suspected);
         // The asker may have had its quorum back for longer than we.
         let is_silent = |suspect: &DeviceId| {
             view.index(suspect)

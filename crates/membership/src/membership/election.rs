@@ -1,7 +1,7 @@
 //! Who should propose.
 //!
 //! Safety never depends on the answer, so a takeover is cheap and suspicion can be quick. Every
-//! member ranks the others by what their heartbeats say. The leader keeps its place while nobody is
+//! member ranks the others by what the roster says. The leader keeps its place while nobody is
 //! fitter, and among equals the senior goes first.
 
 use std::time::Duration;
@@ -11,9 +11,7 @@ use muster_link::{DeviceId, Time, ms};
 use super::Membership;
 use crate::message::{Flag, Message, Paxos};
 use crate::presence::Reach;
-use crate::tuning::{
-    BUSY_FOR, BUSY_TICK, LULL, PROBE_EVERY, REPEAT_EVERY, WATCHERS, heartbeat, lost_tries,
-};
+use crate::tuning::{LULL, PROBE_EVERY, REPEAT_EVERY};
 use crate::{Motion, SeatIndex, Standing, View};
 
 /// What slow disks may add to one phase of a ballot.
@@ -25,8 +23,10 @@ pub(super) struct Election {
     pub candidates: Vec<SeatIndex>,
     /// The view's leader cannot use round 0, or should not.
     pub contested: bool,
-    /// The leader has missed a heartbeat.
+    /// We have probed the leader in vain, or it has fallen silent in mid-vote.
     pub overdue: bool,
+    /// We have not just heard the leader, and so cannot gainsay those who miss it.
+    pub unheard: bool,
     /// The people have voted to expel the leader, which takes a first phase.
     pub expels_leader: bool,
     /// From when we may start a ballot of our own, if at all.
@@ -75,16 +75,29 @@ impl Membership {
         // The key may have come since the survey.
         self.presence.set_status(me, self.own_status(now));
         let trip = self.presence.round_trip();
-        let suspected =
-            me != leader && (self.is_silent(now, me, leader) | self.is_stuck(now, view, leader));
+        // One member alone may be at fault itself. A stand-in comes forward when two miss the leader.
+        let replaced = self.presence.hub().is_some_and(|hub| hub != view.leader);
+        let heard_at = self.presence.reach(leader).heard_at;
+        let unheard = heard_at.is_none_or(|at| now - at > LULL + PROBE_EVERY);
+        // An answer is awaited only from when it has left our disk.
+        if self.record.as_ref().is_some_and(|record| record.holds_answer(|_| true)) {
+            self.round.answered_at = Some(now);
+        }
+        let uncertified = self.round.answered_at.is_some_and(|at| now - at > trip + PROBE_EVERY);
+        let overdue =
+            me != leader && (replaced || self.presence.is_adrift() || (unheard && uncertified));
+        let suspected = me != leader && (replaced | self.is_stuck(now, view, leader));
         let expelled = self.being_expelled(view);
-        // Whoever has missed a heartbeat and its probes may have died with the leader.
-        let lately = heartbeat(view.seats.len(), false) + 2 * PROBE_EVERY + trip;
+        // Whoever has missed a beat and its probes may have died with the leader.
+        let hub = self.presence.hub();
         let present = |seat: &SeatIndex| {
             let reach = self.presence.reach(*seat);
-            let heard =
-                reach.heard_at.is_some_and(|at| now - at < lately) && reach.silence < lately;
-            reach.in_touch && if *seat == leader { !suspected } else { heard }
+            // While a stand-in gathers its members, it alone is known to be there.
+            let heard = !replaced
+                || *seat == me
+                || hub == Some(reach.device)
+                || self.presence.is_prompt(reach);
+            (reach.in_touch || *seat == me) && if *seat == leader { !suspected } else { heard }
         };
         let mut candidates: Vec<_> = (0..view.seats.len() as SeatIndex).filter(present).collect();
         candidates.sort_by_key(|seat| {
@@ -106,8 +119,7 @@ impl Membership {
             Some(since) => Some(since + wait),
             None => (me == leader && self.presence.is_quorate()).then_some(now),
         };
-        let overdue = self.leader_silence(now, leader) >= self.leader_overdue_after();
-        Election { candidates, contested, overdue, expels_leader, our_turn }
+        Election { candidates, contested, overdue, unheard, expels_leader, our_turn }
     }
 
     pub(super) fn being_expelled(&self, view: &View) -> Vec<DeviceId> {
@@ -117,53 +129,6 @@ impl Membership {
             .map(|question| question.subject)
             .chain(self.voter.acceptor().doubted())
             .collect()
-    }
-
-    /// Probes a leader that is late, and gives it a round trip and several tries.
-    ///
-    /// While views follow each other or one is awaited, the first few in line take any lull as late. The rest need no
-    /// probes of their own: they only have to have missed a heartbeat when they are asked.
-    fn is_silent(&mut self, now: Time, me: SeatIndex, leader: SeatIndex) -> bool {
-        let Reach { voice, loss, in_touch, .. } = *self.presence.reach(leader);
-        let seniors = self.presence.seats()[..usize::from(me)].iter().filter(|seat| seat.in_touch);
-        let watchful = !self.presence.is_thin()
-            && (now - self.round.began_at < BUSY_FOR || self.is_awaited())
-            && seniors.count() < WATCHERS;
-        let late = if watchful {
-            LULL.max(self.presence.round_trip() / 2).min(self.leader_overdue_after())
-        } else {
-            self.leader_overdue_after()
-        };
-        let silence = self.leader_silence(now, leader);
-        let tries = 3 * BUSY_TICK + lost_tries(loss);
-        // Replies go ahead of what a thin leader has queued.
-        let trip = self.presence.round_trip() - self.presence.slack() * 3 / 4;
-        let suspect_at = (late + trip + tries).max(self.leader_overdue_after());
-        let next = match suspect_at.checked_sub(silence).filter(|left| !left.is_zero()) {
-            _ if !in_touch => REPEAT_EVERY,
-            Some(left) => late.saturating_sub(silence).max(BUSY_TICK).min(left),
-            None => BUSY_TICK,
-        };
-        self.wake_by(now + next);
-        if in_touch && (late..suspect_at).contains(&silence) {
-            self.presence.probe(now, &mut self.links, &voice, BUSY_TICK);
-        }
-        !in_touch || silence >= suspect_at
-    }
-
-    /// Whether we know of a change that waits for the leader.
-    fn is_awaited(&self) -> bool {
-        !self.agenda.is_empty() || self.voter.acceptor().accepted().is_some()
-    }
-
-    fn leader_silence(&self, now: Time, leader: SeatIndex) -> Duration {
-        let Reach { silence, heard_at, .. } = *self.presence.reach(leader);
-        // A new leader has had no time to be deaf, but it may have been dead all along.
-        silence.min(now - self.round.began_at).max(heard_at.map_or(Duration::ZERO, |at| now - at))
-    }
-
-    fn leader_overdue_after(&self) -> Duration {
-        heartbeat(self.presence.seats().len(), !self.presence.is_thin()) + 2 * BUSY_TICK
     }
 
     /// A ballot that we answered may have been chosen, so it must not be left open. The leader is

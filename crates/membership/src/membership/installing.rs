@@ -117,7 +117,7 @@ impl Membership {
                 .presence
                 .seats()
                 .iter()
-                .any(|reach| reach.in_touch && reach.voice == seat.incarnation);
+                .any(|reach| reach.is_near() && reach.voice == seat.incarnation);
             if !heard && seat.device != self.me.0 {
                 changed |= self.notes.addresses.insert(seat.device, *address) != Some(*address);
             }

@@ -6,7 +6,7 @@ use muster_link::{Time, ms};
 use super::Membership;
 use crate::message::Flag;
 use crate::presence::Reach;
-use crate::tuning::{LEAVE_FOR, LINGER_FOR, PROBE_EVERY, UNSHOWN_AFTER, WISH_LIFE};
+use crate::tuning::{FEW, LEAVE_FOR, LINGER_FOR, PROBE_EVERY, UNSHOWN_AFTER, WISH_LIFE};
 use crate::{Ending, Refusal, View};
 
 /// What the person wants.
@@ -110,7 +110,7 @@ impl Membership {
                 return false;
             }
             let leader = *self.presence.reach(view.index(&view.leader).expect("listed"));
-            self.presence.probe(now, &mut self.links, &leader.voice, PROBE_EVERY);
+            self.presence.probe(now, &mut self.links, &leader.voice, *chance_at);
             let held_up = [Flag::NoQuorum, Flag::DiskTrouble].map(|it| leader.status.is(it));
             if !leader.in_touch || held_up.contains(&true) {
                 *chance_at = now;
@@ -130,14 +130,29 @@ impl Membership {
             return !self.round.campaign.is_under_way()
                 && (view.number.0 == 1 || waited > ms(150) + 2 * self.presence.round_trip());
         }
-        let has_it =
-            |seat: &Reach| seat.status.view == view.number && !seat.status.is(Flag::Unsaved);
-        let informed = self.presence.seats().iter().filter(|seat| has_it(seat)).count();
-        let moved_on = self.presence.seats().iter().any(|seat| seat.status.view > view.number);
-        self.presence.probe_seats(now, &mut self.links, |seat| !has_it(seat));
+        let seats = self.presence.seats();
+        let vouches =
+            |seat: &Reach| seat.status.view == view.number && seat.status.is(Flag::Settled);
+        let known = self.is_settled()
+            || seats.iter().any(|seat| vouches(seat) || seat.status.view > view.number);
+        // The leader hears from all, so the rest are asked only if they are few or it does not say.
+        let all = seats.len() <= FEW || waited > self.presence.patience();
+        let asked = |seat: &Reach| seat.device == view.leader || (all && !has_saved(seat, view));
+        self.presence.probe_seats(now, &mut self.links, self.round.began_at, asked);
         let was_voter = view
             .absentee(&self.me.0)
             .is_some_and(|gone| !gone.dropped && gone.since == view.number);
-        informed >= view.majority() || moved_on || !was_voter || waited > LINGER_FOR
+        known || !was_voter || waited > LINGER_FOR
     }
+
+    /// Whether a majority of the newest view is known to have saved it.
+    pub(super) fn is_settled(&self) -> bool {
+        let seats = self.presence.seats().iter();
+        self.view()
+            .is_some_and(|it| seats.filter(|seat| has_saved(seat, it)).count() >= it.majority())
+    }
+}
+
+fn has_saved(seat: &Reach, view: &View) -> bool {
+    seat.status.view == view.number && !seat.status.is(Flag::Unsaved)
 }

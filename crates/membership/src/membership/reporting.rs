@@ -5,9 +5,10 @@ use super::leaving::Intent;
 use super::regrouping::Offer;
 use crate::CallStatus;
 use crate::message::{Flag, Status};
-use crate::{Event, Phase, View};
+use crate::presence::{Pace, Roster};
+use crate::tuning::{BEAT, BUSY_FOR};
+use crate::{Event, Phase};
 use muster_link::{Incarnation, Time, wire};
-use std::sync::Arc;
 
 impl Membership {
     /// The call as this peer sees it.
@@ -67,16 +68,16 @@ impl Membership {
 
     pub(super) fn publish_status(&mut self, now: Time) {
         let status = self.own_status(now);
-        if status == self.status {
-            return;
+        if status != self.status {
+            self.links.set_status(&wire::encode(&status));
         }
-        self.links.set_status(&wire::encode(&status));
-        // Who can lead and vote must not wait for a heartbeat, where it can change the answer.
-        let follows =
-            |view: &Arc<View>| view.leader != self.me.0 && view.seat_of(self.me).is_some();
-        let matters = self.retired || !self.view().is_some_and(follows);
-        if matters && status.fitness() != self.status.fitness() {
-            self.presence.seats().iter().for_each(|seat| self.links.probe(now, &seat.voice));
+        let next = self
+            .view()
+            .cloned()
+            .map(|view| self.presence.publish(now, &mut self.links, &view, (self.me.0, status)));
+        self.wake_by(next.flatten().unwrap_or(now + BEAT));
+        if status.news() != self.status.news() {
+            self.presence.tell_hub(now, &mut self.links);
         }
         self.status = status;
     }
@@ -93,11 +94,19 @@ impl Membership {
             (Flag::Keeper, self.keeper.archive.gap().is_none()),
             (Flag::OldLeaf, self.has_old_leaf(now)),
             (Flag::Choked, self.round.choked),
+            (Flag::Hub, self.presence.is_hub()),
+            (Flag::Adrift, self.presence.is_adrift()),
+            (Flag::Uninformed, self.presence.is_uninformed()),
+            (Flag::Settled, self.is_settled()),
+            (Flag::Hidden, !self.links.mapped().is_empty()),
+            (Flag::Talking, self.links.voice().talking),
+            (Flag::Deaf, self.links.voice().deaf),
             (Flag::Closed, self.has_closed()),
             (Flag::Closing, self.is_closing()),
             (Flag::NoTicket, self.view().is_none_or(|view| self.tickets.open(view).is_none())),
         ];
         let mut status = Status::new(self.number(), flags);
+        status.camp = self.links.camp();
         // A leader's word slows the whole call, so a suspicion is not enough.
         let leads = self.view().is_some_and(|view| view.leader == self.me.0);
         let cap = if leads { self.links.measured_uplink() } else { self.links.uplink() };
@@ -109,7 +118,7 @@ impl Membership {
     pub(super) fn handle_status(&mut self, now: Time, from: Incarnation, status: &[u8]) {
         let number = self.number();
         let (Some(status), Some(contact)) =
-            (wire::decode::<Status>(status), self.presence.contact_mut(&from))
+            (wire::decode::<Status>(status), self.presence.contact(&from))
         else {
             return;
         };
@@ -121,13 +130,37 @@ impl Membership {
         } else if leads && seated && status.thin_kbit == 0 {
             self.links.trust_uplink();
         }
-        // In a busy call every heartbeat differs from the last, and nearly all say nothing new.
-        self.stirred |= status.view > number
-            || status.fitness() != contact.status.fitness()
-            || !self.intent.is_in();
-        self.stirred |= !self.presence.is_quorate();
-        if let Some(contact) = self.presence.contact_mut(&from) {
-            (contact.status, contact.view) = (status, status.view);
+        // In a busy call every beat differs from the last, and nearly all say nothing new.
+        self.stirred |= self.presence.handle_status(now, &mut self.links, &from, status)
+            || status.view > number
+            || !self.intent.is_in()
+            || !self.presence.is_quorate();
+    }
+
+    pub(super) fn handle_roster(&mut self, now: Time, from: Incarnation, roster: Roster) {
+        let Some(history) = &self.history else { return };
+        let newest = Some(history.view()).filter(|view| view.number == roster.view);
+        let view = newest.or_else(|| Some(history.get(roster.view)?.0));
+        self.presence.handle_roster(
+            now,
+            &mut self.links,
+            (from, now),
+            roster,
+            view.map(|it| &**it),
+        );
+    }
+
+    /// Beats, rosters and probes.
+    pub(super) fn keep_in_touch(&mut self, now: Time) {
+        let Some(view) = self.view().cloned() else { return self.wake_by(now + BEAT) };
+        let pace = Pace {
+            busy: now - self.round.began_at < BUSY_FOR || self.round.is_unsettled(),
+            awaited: !self.agenda.is_empty(),
+        };
+        let (next, changed) = self.presence.tend(now, &mut self.links, &view, self.me.0, pace);
+        if changed {
+            self.survey(now);
         }
+        self.wake_by(next);
     }
 }

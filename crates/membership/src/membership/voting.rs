@@ -94,7 +94,7 @@ impl Membership {
             || self.voter.acceptor().promised().is_some_and(|ballot| ballot.round > 0);
         let agrees = |(ballot, came_at): &mut (Ballot, Time)| {
             let from_leader = view.index(&view.leader) == Some(ballot.proposer);
-            let bears_out = election.overdue && now - *came_at < PROBE_EVERY;
+            let bears_out = election.unheard && now - *came_at < PROBE_EVERY;
             costs_nothing || from_leader || election.contested || bears_out
         };
         if let Some((ballot, _)) = self.round.prepare.take_if(agrees) {

@@ -13,7 +13,7 @@ use crate::agenda::Draft;
 use crate::campaign::Campaign;
 use crate::message::Flag;
 use crate::presence::Reach;
-use crate::tuning::{PROBE_EVERY, THIN_ENTRANTS, WISH_LIFE, heartbeat};
+use crate::tuning::{BEAT, PROBE_EVERY, THIN_ENTRANTS, WISH_LIFE};
 use crate::{KeyEvent, Trace, View};
 
 impl Membership {
@@ -51,9 +51,15 @@ impl Membership {
             seated.map(|seat| (seat.device, seat.incarnation)).chain([self.me]).collect();
         let Draft { changes, entrants, held_back, .. } = draft;
         let right = (*ballot, warrant.clone());
-        self.round.held_back = held_back;
-        if held_back {
-            self.presence.probe_seats(now, &mut self.links, |seat| seat.in_touch);
+        self.round.held_since = held_back.then(|| self.round.held_since.unwrap_or(now));
+        if let Some(since) = self.round.held_since {
+            self.presence.probe_seats(now, &mut self.links, since, |seat| {
+                seat.heard_at < Some(since) || now - since > BEAT
+            });
+        }
+        let applicants = self.agenda.applications().map(|it| it.request.claim.incarnation);
+        for peer in applicants.filter(|it| !self.may_enter(now, view, it)).collect::<Vec<_>>() {
+            self.presence.probe(now, &mut self.links, &peer, self.round.began_at);
         }
         if idle {
             return;
@@ -130,7 +136,7 @@ impl Membership {
         warrant: &Warrant,
         silence: Option<Silence>,
     ) -> Draft<'a> {
-        let lately = heartbeat(view.seats.len(), false) + PROBE_EVERY + self.presence.round_trip();
+        let lately = self.presence.lately();
         let lately = Time::from_micros(now.as_micros().saturating_sub(lately.as_micros() as u64));
         let mut draft = Draft::new(
             view,
@@ -142,19 +148,21 @@ impl Membership {
         if let Some(silence) = silence {
             draft.remove(Change::Drop(silence), now);
         }
-        // A request proves only that its sender is heard. That will do, unless it is known not to.
-        // A lone member is wary too: the next view will need the newcomer's vote.
-        let may_enter = |peer: &Incarnation| {
-            let in_touch_at = self.links.health(peer).and_then(|health| health.in_touch_at);
-            let wary = view.seats.len() == 1
-                || self.presence.contact(peer).is_some_and(|contact| contact.may_be_deaf);
-            !wary || in_touch_at >= Some(lately)
-        };
+        let may_enter = |peer: &Incarnation| self.may_enter(now, view, peer);
         let mut mandates = self.polls.mandates(view);
         mandates.retain(|mandate| warrant.may_expel(view, &mandate.question.subject));
         let max_entrants = if self.links.uplink().is_some() { THIN_ENTRANTS } else { usize::MAX };
         self.agenda.fill(&mut draft, mandates, max_entrants, may_enter);
         draft
+    }
+
+    /// A request proves only that its sender is heard. That will do, unless it is known not to.
+    /// A lone member is wary too: the next view will need the newcomer's vote.
+    fn may_enter(&self, now: Time, view: &View, peer: &Incarnation) -> bool {
+        let in_touch_at = self.links.health(peer).and_then(|health| health.in_touch_at);
+        let wary = view.seats.len() == 1
+            || self.presence.contact(peer).is_some_and(|contact| contact.may_be_deaf);
+        !wary || in_touch_at.is_some_and(|at| now - at <= self.presence.lately())
     }
 
     /// Ourselves, unless somebody who stays is fitter.

@@ -1,0 +1,88 @@
+//! All that a link sends unasked. Most links send nothing.
+//!
+//! It beats if its owner says so. And it keeps its path open where that would close by itself:
+//! through a NAT, which forgets, or a relay, which may have gone.
+
+use std::time::Duration;
+
+use super::{Common, Link};
+use crate::{Time, ms};
+
+/// A NAT commonly keeps a hole open for 30 s.
+const KEEP_ALIVE: Duration = ms(20_000);
+/// How often the direct path is tried while a relay carries our media.
+const IN_USE: Duration = ms(400);
+/// The time between the first probes of different links, when all are tried.
+const STAGGER: Duration = ms(15);
+/// A beat asks for a reply if the peer has sent no pulse for this long, since reports need one.
+const REFRESH: Duration = ms(10_000);
+
+impl Link {
+    /// Starts, changes or stops the beats. The first is owed at once.
+    pub fn set_beat(&mut self, now: Time, period: Option<Duration>) {
+        if std::mem::replace(&mut self.beat, period) != period {
+            self.beat_at = period.map(|_| now);
+        }
+    }
+
+    /// Owes a pulse that asks for nothing.
+    pub fn owe_pulse(&mut self) {
+        self.pulse.get_or_insert(false);
+    }
+
+    /// Any pulse along the route stands for a beat. The jitter parts members who began together.
+    pub(super) fn handle_pulsed(&mut self, now: Time, common: &mut Common) {
+        let mut jitter = |period: Duration| period * common.random.below(16) as u32 / 256;
+        (self.pulsed_at, self.beat_at) = (now, self.beat.map(|it| now + (it - jitter(it))));
+    }
+
+    /// Whether a beat should ride on a datagram that leaves now.
+    pub(super) fn is_beat_near(&self, now: Time) -> bool {
+        self.beat.zip(self.beat_at).is_some_and(|(period, at)| at - now <= period / 2)
+    }
+
+    pub(super) fn owe_beat(&mut self, now: Time, common: &Common) {
+        let stale = self.vitals.pulse_heard_at().is_none_or(|at| now - at > REFRESH);
+        let curious = self.is_curious(common) && self.paths.relay().is_none();
+        self.pulse = Some(self.pulse == Some(true) || stale || curious || self.doubt.is_some());
+        self.doubt.iter_mut().for_each(|doubt| doubt.renew(now));
+        self.try_alternatives(now);
+    }
+
+    pub(super) fn keep_up(&mut self, now: Time, common: &mut Common) {
+        let due = |at: Option<Time>| at.is_some_and(|at| now >= at);
+        let (beats, keeps) = (due(self.beat_at), due(self.keep_alive_at(common)));
+        if beats {
+            self.owe_beat(now, common);
+        }
+        if keeps {
+            self.probe(now, common);
+        }
+        if beats || keeps {
+            self.handle_pulsed(now, common);
+        }
+    }
+
+    pub(super) fn upkeep_at(&self, common: &Common) -> Option<Time> {
+        self.beat_at.into_iter().chain(self.keep_alive_at(common)).min()
+    }
+
+    fn keep_alive_at(&self, common: &Common) -> Option<Time> {
+        let present_since = self.present_since.filter(|_| self.is_member())?;
+        if self.paths.relay().is_some() {
+            let most = if self.media_sent_at > Some(self.pulsed_at) { IN_USE } else { KEEP_ALIVE };
+            return Some(self.pulsed_at + self.punching_gap(common).min(most));
+        }
+        // With a NAT about, no path is known to work until it has been tried.
+        let since = common.nat_since?.max(present_since);
+        match self.known_at {
+            Some(at) if common.whereabouts.is_own(at) => None,
+            None if self.vitals.in_touch_at < Some(since) && self.pulsed_at <= since => {
+                let turn = common.uplink.links as u32 * (self.seal.tag() % 256) / 256;
+                Some(since + STAGGER * (turn + 1))
+            }
+            None => Some(self.pulsed_at + (self.pulsed_at - since).clamp(ms(1_000), KEEP_ALIVE)),
+            Some(_) => Some(self.pulsed_at + KEEP_ALIVE),
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! What presence is made of: beats, and single questions.
+
+use std::time::Duration;
+
+use super::Links;
+use crate::link::Link;
+use crate::{Incarnation, Time};
+
+impl Links {
+    /// Sends `peer` our status at once, and then this often. Another datagram may carry it sooner.
+    pub fn set_beat(&mut self, now: Time, peer: &Incarnation, period: Option<Duration>) {
+        self.with_link(now, peer, |link| link.set_beat(now, period));
+    }
+
+    /// Sends `peer` our status once.
+    pub fn send_status(&mut self, now: Time, peer: &Incarnation) {
+        self.with_link(now, peer, Link::owe_pulse);
+    }
+
+    /// Like [`Self::probe`], but sends one datagram, and thinks nothing of it if no reply comes.
+    pub fn ask(&mut self, now: Time, peer: &Incarnation) {
+        self.with_link(now, peer, |link| link.ask_everywhere(now));
+    }
+
+    /// Says whether some member is behind a NAT. Every link is then tried ahead of need, and those
+    /// that pass one are kept open.
+    pub fn set_nat_about(&mut self, now: Time, about: bool) {
+        if about != self.common.nat_since.is_some() {
+            self.common.nat_since = about.then_some(now);
+            self.wake_by(Some(now));
+        }
+    }
+
+    fn with_link(&mut self, now: Time, peer: &Incarnation, act: impl FnOnce(&mut Link)) {
+        if let Some(slot) = self.table.find(peer) {
+            act(&mut self.table[slot]);
+            self.settle(now, slot);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Probing those who are late. Each gap is longer than the last, and longer the more are missing.
+
+use std::time::Duration;
+
+use muster_link::{DeviceId, Incarnation, Links, Time, ms};
+
+use super::{Presence, Reach};
+use crate::tuning::{BEAT, FEW, OVERDUE, PROBE_EVERY, PROBE_RARELY, lost_tries};
+
+/// The time between probes of different members who are late, and of those who are out of touch.
+const LATE_SPACING: Duration = ms(15);
+const LOST_SPACING: Duration = ms(100);
+
+/// Our probes of one peer.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Chase {
+    /// The first that is unanswered.
+    since: Option<Time>,
+    asked_at: Option<Time>,
+}
+
+impl Chase {
+    pub fn is_on(&self) -> bool {
+        self.since.is_some()
+    }
+
+    /// Ends it if the link has since worked both ways, or if we lost interest long ago.
+    pub fn review(&mut self, now: Time, in_touch_at: Option<Time>) {
+        let lapsed = self.asked_at.is_some_and(|at| now - at > 2 * BEAT);
+        self.since.take_if(|since| lapsed || in_touch_at > Some(*since));
+    }
+
+    pub fn end(&mut self) {
+        self.since = None;
+    }
+
+    pub fn unanswered(&self, now: Time) -> Duration {
+        now - self.since.unwrap_or(now)
+    }
+
+    /// Whether to ask now, if that is done once in a `gap`, and when next.
+    pub fn poll(&mut self, now: Time, gap: Duration) -> (bool, Time) {
+        let due = self.asked_at.is_none_or(|at| now - at >= gap);
+        if due {
+            self.since.get_or_insert(now);
+            self.asked_at = Some(now);
+        }
+        (due, self.asked_at.unwrap_or(now) + gap)
+    }
+}
+
+impl Presence {
+    /// The gap between probes for something that is this `late`. Queues lengthen the round trip, and
+    /// probes must not feed them, so the pace slows with that too.
+    pub(super) fn gap(&self, least: Duration, late: Duration) -> Duration {
+        (late / 2).clamp(least, PROBE_RARELY).max(self.round_trip / 3)
+    }
+
+    /// Asks `peer` for a reply unless that was done within `gap`. Returns when it next would be.
+    pub(super) fn ask(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        peer: &Incarnation,
+        gap: Duration,
+    ) -> Option<Time> {
+        let (due, next) = self.contacts.get_mut(peer)?.chase.poll(now, gap);
+        if due {
+            links.ask(now, peer);
+        }
+        Some(next)
+    }
+
+    /// Asks `peer` for a reply that has been wanted `since` then.
+    pub fn probe(&mut self, now: Time, links: &mut Links, peer: &Incarnation, since: Time) {
+        self.ask(now, links, peer, self.gap(PROBE_EVERY, now - since));
+    }
+
+    /// The same for the members that pass `wanted`.
+    pub fn probe_seats(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        since: Time,
+        wanted: impl Fn(&Reach) -> bool,
+    ) {
+        let voices: Vec<_> = self.seats.iter().filter(|it| wanted(it)).map(|it| it.voice).collect();
+        let least = LATE_SPACING * voices.len() as u32;
+        let gap = self.gap(PROBE_EVERY, now - since).max(least);
+        voices.iter().for_each(|voice| _ = self.ask(now, links, voice, gap));
+    }
+
+    /// Looks for suspects ourselves, if the call is so small that all can.
+    pub fn look_for(&mut self, now: Time, links: &mut Links, suspected: impl Fn(&Reach) -> bool) {
+        if self.seats.len() <= FEW {
+            self.probe_seats(now, links, now, suspected);
+        }
+    }
+
+    /// Probes the members whose beat is overdue, and returns when to look again. None is expected
+    /// before `from`. A missing `leader` is looked for most, since all would follow it again.
+    pub(super) fn chase_overdue(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        from: Time,
+        leader: DeviceId,
+    ) -> Time {
+        let overdue = OVERDUE + self.round_trip / 4;
+        let late: Vec<_> = self.seats.iter().filter(|it| it.silence >= overdue).copied().collect();
+        let soonest = self.seats.iter().filter_map(|it| overdue.checked_sub(it.silence)).min();
+        let mut next = now + soonest.unwrap_or(overdue).max(PROBE_EVERY);
+        if now < from {
+            return next.min(from);
+        }
+        for seat in &late {
+            // Silence from before a quorum came back is no reason to probe less often now.
+            let lateness = (seat.silence - overdue).min(now - from);
+            let lateness = self.quorate_since.map_or(lateness, |since| lateness.min(now - since));
+            let lost = lateness > self.patience() - OVERDUE;
+            let spacing = if lost { LOST_SPACING } else { LATE_SPACING };
+            let crowd = if seat.device == leader { 0 } else { late.len() as u32 };
+            let gap = self.gap(PROBE_EVERY, lateness).max(spacing * crowd);
+            next = self.ask(now, links, &seat.voice, gap).map_or(next, |at| at.min(next));
+        }
+        next
+    }
+
+    /// Whether `seat` has missed neither a beat nor a probe, as far as the hub has said.
+    pub fn is_prompt(&self, seat: &Reach) -> bool {
+        seat.silence < self.lately() + PROBE_EVERY
+    }
+
+    /// Whether `seat` is silent, and has been for `rounds` of probes while we had a quorum.
+    ///
+    /// In a small call two unanswered rounds will do. That leaves no time to find a relay, so it is
+    /// worth something only where a majority has probed for itself.
+    pub fn misses(&self, now: Time, seat: &Reach, rounds: u32) -> bool {
+        let round = PROBE_EVERY + self.round_trip() + lost_tries(seat.loss);
+        let unanswered = self.contacts.get(&seat.voice).map(|it| it.chase.unanswered(now));
+        let probed = self.seats.len() <= FEW
+            && unanswered.is_some_and(|it| it >= rounds.max(1) * round)
+            && seat.silence >= 2 * round;
+        (probed || seat.silence >= self.patience())
+            && self.silent_for(now, seat) >= (rounds * round).min(self.patience())
+    }
+}

@@ -1,0 +1,394 @@
+//! Who the hub is: following one, noticing that it is lost, and standing in for it.
+//!
+//! A member whose hub does not answer is *adrift*, and asks a few others. One who still has a hub
+//! is a way to it. One who is adrift too shows that the fault is not ours, and only then may we
+//! stand in, the senior first. So a member who is alone or deaf never calls on everybody.
+
+use std::time::Duration;
+
+use muster_keys::Holder;
+use muster_link::{DeviceId, Incarnation, Links, Time, ms};
+
+use super::{Presence, Reach};
+use crate::message::{Flag, Status};
+use crate::tuning::{
+    BEAT, BRISK, BUSY_TICK, FEW, LULL, OVERDUE, PROBE_EVERY, UNWATCHED, WATCHERS, lost_tries,
+};
+use crate::{Standing, View};
+
+/// How much depends on the hub just now.
+#[derive(Clone, Copy)]
+pub(crate) struct Pace {
+    /// Views follow each other.
+    pub busy: bool,
+    /// We know of a change that waits.
+    pub awaited: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Hub {
+    /// Our own device, while it is listed.
+    me: Option<DeviceId>,
+    /// The hub, who may be ourselves, and since when.
+    holder: Option<Holder>,
+    since: Time,
+    /// The leader's seat when we last looked.
+    leader: Option<Holder>,
+    /// When its last roster came, and its word of the round trip.
+    roster: Option<(Time, Duration)>,
+    /// When that says it last heard us.
+    heard_us_at: Option<Time>,
+    uninformed: bool,
+    adrift: Option<Drift>,
+    /// Who has just asked to be followed, and whether our hub gives way to it.
+    claimant: Option<(DeviceId, bool)>,
+    /// To whom we have just given way. Our members must be told.
+    heir: Option<DeviceId>,
+    /// Those to whom we beat briskly.
+    watchers: Vec<Incarnation>,
+}
+
+/// One stretch of being adrift.
+struct Drift {
+    since: Time,
+    /// How many others we have asked, and when we ask the next.
+    asked: usize,
+    ask_at: Time,
+}
+
+impl Hub {
+    pub fn me(&self) -> Option<DeviceId> {
+        self.me
+    }
+
+    pub fn since(&self) -> Time {
+        self.since
+    }
+
+    /// We have a new seat, and start again from the leader.
+    pub fn forget_leader(&mut self) {
+        self.leader = None;
+    }
+
+    pub fn handle_claim(&mut self, device: DeviceId, referred: bool) {
+        self.claimant = Some((device, referred));
+    }
+
+    pub fn handle_roster(&mut self, at: Time, heard_us_at: Option<Time>, trip: Duration) {
+        (self.roster, self.heard_us_at) = (Some((at, trip)), heard_us_at);
+    }
+
+    pub fn take_heir(&mut self) -> Option<DeviceId> {
+        self.heir.take()
+    }
+
+    pub fn said_trip(&self, now: Time) -> Option<Duration> {
+        self.roster.filter(|(at, _)| now - *at < 4 * BEAT).map(|(_, trip)| trip)
+    }
+
+    pub fn informed_within(&self, now: Time, span: Duration) -> bool {
+        self.roster.is_some_and(|(at, _)| now - at < span)
+    }
+
+    fn is_ours(&self) -> bool {
+        self.me.is_some() && self.holder.map(|holder| holder.0) == self.me
+    }
+
+    /// Whether we have only just stood in.
+    pub fn is_claiming(&self, now: Time, trip: Duration) -> bool {
+        self.is_ours() && self.holder != self.leader && now - self.since < BEAT / 2 + trip
+    }
+
+    /// Whether we have been the hub for so long that all who can have turned to us.
+    pub fn has_gathered(&self, now: Time, trip: Duration) -> bool {
+        self.is_ours() && now - self.since > BEAT + 3 * trip
+    }
+}
+
+impl Presence {
+    /// The hub's device, if we have one, however it answers.
+    pub fn hub(&self) -> Option<DeviceId> {
+        self.hub.holder.map(|holder| holder.0)
+    }
+
+    pub fn is_hub(&self) -> bool {
+        self.hub.is_ours()
+    }
+
+    pub fn is_adrift(&self) -> bool {
+        self.hub.adrift.is_some()
+    }
+
+    /// Whether a roster is overdue.
+    pub fn is_uninformed(&self) -> bool {
+        self.hub.uninformed
+    }
+
+    pub(super) fn is_following(&self, peer: &Incarnation) -> bool {
+        self.hub.holder.is_some_and(|holder| holder.1 == *peer)
+    }
+
+    /// Beats at once.
+    pub fn tell_hub(&self, now: Time, links: &mut Links) {
+        self.hub.holder.iter().for_each(|hub| links.send_status(now, &hub.1));
+    }
+
+    /// Finds the hub, and does our part as the hub or as one of its members. Returns when to come
+    /// back, and whether the hub has changed.
+    pub fn tend(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        view: &View,
+        me: DeviceId,
+        pace: Pace,
+    ) -> (Time, bool) {
+        let before = self.hub.holder;
+        self.hub.me = view.seat(&me).map(|_| me);
+        let Some(own) = self.seat_of(me).filter(|_| self.hub.me.is_some()) else {
+            self.follow(now, links, None);
+            self.hub.leader = None;
+            return (now + BEAT, false);
+        };
+        let leader = view.seat(&view.leader).map(|seat| (seat.device, seat.incarnation));
+        let lives = |hub: Holder| {
+            self.seat_of(hub.0).is_some_and(|seat| seat.voice == hub.1)
+                && self.contacts.contains_key(&hub.1) != (hub.0 == me)
+        };
+        let (hub_lives, leader_lives) = (before.is_some_and(lives), leader.is_some_and(lives));
+        if std::mem::replace(&mut self.hub.leader, leader) != leader && leader_lives {
+            self.follow(now, links, leader);
+        } else if !hub_lives {
+            self.follow(now, links, None);
+        }
+        if let Some(better) = self.better_hub(now, links, view) {
+            self.hub.heir = self.is_hub().then_some(better.0);
+            self.follow(now, links, Some(better));
+        }
+        let mut next = now + BEAT;
+        if !self.is_hub() {
+            next = self.watch_hub(now, links, &own, pace);
+            next = self.drift(now, links, view, &own).map_or(next, |at| at.min(next));
+        }
+        let brisk = self.is_hub() && pace.busy && !self.is_thin();
+        self.beat_briskly(now, links, if brisk { self.watchers() } else { Vec::new() });
+        if self.is_hub() || self.seats.len() <= FEW {
+            let from = self.hub.since + self.round_trip + PROBE_EVERY;
+            if self.is_hub() || !self.is_adrift() {
+                next = next.min(self.chase_overdue(now, links, from, view.leader));
+            }
+        }
+        (next, self.hub.holder != before)
+    }
+
+    fn follow(&mut self, now: Time, links: &mut Links, holder: Option<Holder>) {
+        let before = std::mem::replace(&mut self.hub.holder, holder);
+        if before.is_none() && holder.is_none() {
+            return;
+        }
+        (self.hub.since, self.hub.adrift, self.hub.heard_us_at) = (now, None, None);
+        self.hub.uninformed = false;
+        if before != holder {
+            self.beat_briskly(now, links, Vec::new());
+            before.iter().for_each(|hub| links.set_beat(now, &hub.1, None));
+        }
+        if let Some(hub) = holder {
+            links.set_beat(now, &hub.1, Some(BEAT));
+            self.contacts.entry(hub.1).and_modify(|contact| contact.chase.end());
+        }
+    }
+
+    /// Follows a new hub on its word, unless we have just heard a better one. It has a seconder, and
+    /// all of us probing the old one would only be a storm.
+    pub(super) fn weigh_claim(&mut self, now: Time, links: &mut Links, voice: Option<Incarnation>) {
+        let Some((device, referred)) = self.hub.claimant.take() else { return };
+        let Some(new) = self.seat_of(device).filter(|_| self.hub.me.is_some_and(|me| me != device))
+        else {
+            return;
+        };
+        let new = Reach { status: self.told(now, &new).unwrap_or(new.status), ..new };
+        let old = self.hub().and_then(|hub| self.seat_of(hub)).filter(|_| !self.is_adrift());
+        let stays = |old: Reach| {
+            let heard = old.heard_at.is_some_and(|at| now - at < LULL + PROBE_EVERY);
+            let rival = now - self.hub.since < BEAT && self.hub.holder != self.hub.leader;
+            old.device == device || ((heard || rival) && self.rank(&old) < self.rank(&new))
+        };
+        if referred || !old.is_some_and(stays) {
+            self.hub.heir = self.is_hub().then_some(device);
+            self.follow(now, links, Some((device, voice.unwrap_or(new.voice))));
+        }
+    }
+
+    /// Of two hubs, the one that all should follow comes first.
+    fn rank(&self, hub: &Reach) -> impl Ord + use<> {
+        let leads = self.hub.leader.is_some_and(|leader| leader.0 == hub.device);
+        let seniority = self.seats.iter().position(|seat| seat.device == hub.device);
+        (hub.status.is(Flag::NoQuorum), hub.standing != Standing::Sure, !leads, seniority)
+    }
+
+    /// What `seat` has told us itself within a beat.
+    fn told(&self, now: Time, seat: &Reach) -> Option<Status> {
+        let (at, status) = self.contacts.get(&seat.voice)?.told()?;
+        (now - at < OVERDUE + self.round_trip).then_some(status)
+    }
+
+    /// A hub that outranks ours, and that we have heard from. It must show that it hears us too.
+    fn better_hub(&mut self, now: Time, links: &mut Links, view: &View) -> Option<Holder> {
+        let ours = self.hub().and_then(|hub| self.seat_of(hub)).filter(|_| !self.is_adrift());
+        let claims = |seat: &&Reach| {
+            // One that is ahead of us may have dropped us.
+            let is_hub = |status: Status| status.is(Flag::Hub) && status.view <= view.number.next();
+            Some(seat.device) != self.hub()
+                && self.told(now, seat).is_some_and(is_hub)
+                && ours.is_none_or(|ours| self.rank(seat) < self.rank(&ours))
+        };
+        let best = *self.seats.iter().filter(claims).min_by_key(|seat| self.rank(seat))?;
+        let answered = links.health(&best.voice)?.in_touch_at;
+        if answered.is_some_and(|at| at > self.hub.since && now - at < BEAT / 2) {
+            return Some((best.device, best.voice));
+        }
+        self.ask(now, links, &best.voice, BEAT / 4);
+        None
+    }
+
+    /// The most senior members beside the hub, who would stand in for it.
+    fn watchers(&self) -> Vec<Incarnation> {
+        let able = |seat: &&Reach| {
+            seat.in_touch && seat.standing == Standing::Sure && Some(seat.device) != self.hub()
+        };
+        self.seats.iter().filter(able).take(WATCHERS).map(|seat| seat.voice).collect()
+    }
+
+    fn beat_briskly(&mut self, now: Time, links: &mut Links, watchers: Vec<Incarnation>) {
+        let before = std::mem::replace(&mut self.hub.watchers, watchers);
+        let gone = before.iter().filter(|peer| !self.hub.watchers.contains(peer));
+        gone.for_each(|peer| links.set_beat(now, peer, None));
+        self.hub.watchers.iter().for_each(|peer| links.set_beat(now, peer, Some(BRISK)));
+    }
+
+    /// Probes a hub that is late, and is adrift if it does not answer. Returns when to come back.
+    fn watch_hub(&mut self, now: Time, links: &mut Links, own: &Reach, pace: Pace) -> Time {
+        let Some(hub) = self.hub().and_then(|hub| self.seat_of(hub)) else {
+            self.hub.adrift.get_or_insert(Drift::new(now));
+            return now + BEAT;
+        };
+        let (since, trip) = (self.hub.since, self.round_trip);
+        let watcher = self.watchers().contains(&own.voice);
+        let prompted = self.seconders(now).next().is_some();
+        let eager = prompted || (!self.is_thin() && (pace.awaited || (watcher && pace.busy)));
+        // A new hub gets a round trip to send its first roster.
+        let informed_at = self.hub.heard_us_at.unwrap_or_default();
+        let expected = if watcher { OVERDUE } else { UNWATCHED } + trip / 4;
+        let roster_due = (informed_at + expected).max(since + trip + 2 * PROBE_EVERY);
+        let word_due = hub.heard_at.unwrap_or(since) + LULL.max(trip / 2);
+        let late_at = if eager { roster_due.min(word_due) } else { roster_due };
+        self.hub.uninformed = now >= roster_due;
+
+        // A member who still has the hub is a way to it.
+        let bridged = self.hub.adrift.as_ref().is_some_and(|drift| {
+            self.seats.iter().any(|seat| {
+                let told = self.contacts.get(&seat.voice).and_then(|contact| contact.told());
+                seat.device != hub.device
+                    && told.is_some_and(|(at, it)| at > drift.since && !it.is(Flag::Adrift))
+            })
+        });
+        let least = if watcher || prompted { BUSY_TICK } else { PROBE_EVERY };
+        let gap = self.gap(least, (now - late_at).saturating_sub(trip / 2));
+        // Replies go ahead of what a thin leader has queued.
+        let allowed = trip + self.slack() / 4 + 2 * least - BUSY_TICK + lost_tries(hub.loss);
+        let Some(contact) = self.contacts.get_mut(&hub.voice) else { return now + BEAT };
+        let abdicated = contact.told().is_some_and(|(at, status)| {
+            !status.is(Flag::Hub) && at > since + trip && status.view >= own.status.view
+        });
+        if now < late_at {
+            contact.chase.end();
+        }
+        let unanswered = contact.chase.unanswered(now);
+        if unanswered < allowed && !abdicated {
+            self.hub.adrift = None;
+        } else {
+            self.hub.adrift.get_or_insert(Drift::new(now));
+        }
+        if now < late_at {
+            return late_at;
+        }
+        let (due, next) = contact.chase.poll(now, gap);
+        match bridged {
+            true if due => links.probe(now, &hub.voice),
+            false if due => links.ask(now, &hub.voice),
+            _ => {}
+        }
+        allowed
+            .checked_sub(unanswered)
+            .filter(|it| !it.is_zero())
+            .map_or(next, |it| next.min(now + it))
+    }
+
+    /// The others who have just told us that they are adrift.
+    fn seconders(&self, now: Time) -> impl Iterator<Item = &Reach> {
+        self.seats.iter().filter(move |seat| {
+            let told = self.contacts.get(&seat.voice).and_then(|contact| contact.told());
+            // It may have missed an earlier hub.
+            told.is_some_and(|(at, status)| {
+                status.is(Flag::Adrift)
+                    && now - at < self.patience()
+                    && at > self.hub.since + self.round_trip
+            })
+        })
+    }
+
+    /// Looks for company while we are adrift, and stands in when it is our turn.
+    fn drift(&mut self, now: Time, links: &mut Links, view: &View, own: &Reach) -> Option<Time> {
+        let Drift { since, asked, ask_at } = *self.hub.adrift.as_ref()?;
+        let lost = self.hub();
+        let sure = |seat: &Reach| seat.standing == Standing::Sure;
+        let may_be_there =
+            |seat: &&Reach| Some(seat.device) != lost && (seat.present || !sure(own));
+        let mut line: Vec<_> = self.seats.iter().filter(may_be_there).copied().collect();
+        line.sort_by_key(|seat| (sure(own) && !sure(seat), seat.device != view.leader));
+        let rank = line.iter().position(|seat| seat.device == own.device).unwrap_or_default();
+        // Those far down the line are not needed unless many are gone, so their turns are closer.
+        let turn = since
+            + BUSY_TICK
+            + (PROBE_EVERY + self.round_trip * 3 / 2).mul_f32((rank as f32).sqrt());
+        let seconded = self.seconders(now).next().is_some();
+        let leads = self.hub.leader == Some((own.device, own.voice));
+        if leads || self.seats.len() == 1 || (seconded && now >= turn) {
+            self.follow(now, links, Some((own.device, own.voice)));
+            return None;
+        }
+        if now >= ask_at {
+            let others = self.seats.iter().filter(|seat| seat.device != own.device);
+            let others: Vec<_> = others
+                .filter(|seat| Some(seat.device) != lost && self.contacts.contains_key(&seat.voice))
+                .collect();
+            // First those who would stand in, then whom we hear, and then anybody.
+            let first = line.iter().filter(|seat| seat.device != own.device && asked == 0);
+            let first = first.take(if rank < WATCHERS { WATCHERS } else { 1 });
+            let heard = others.iter().copied().filter(|seat| seat.heard_at > Some(since));
+            let start = usize::from(own.voice.0[0]);
+            let any =
+                others.iter().copied().cycle().skip((start + asked * 37) % others.len().max(1));
+            let any = any.take(usize::from(!seconded && (asked > 0 || rank >= WATCHERS)));
+            let heard = heard.max_by_key(|seat| seat.heard_at);
+            for seat in first.chain(heard).chain(any) {
+                links.ask(now, &seat.voice);
+            }
+            let gap = ((now - since) / 4).clamp(ms(40), BEAT / 2).max(self.round_trip / 3);
+            let ask_at = now + if seconded { BEAT / 2 } else { gap };
+            self.hub.adrift = Some(Drift { since, asked: asked + 1, ask_at });
+        }
+        let ask_at = self.hub.adrift.as_ref()?.ask_at;
+        Some(if turn > now { turn.min(ask_at) } else { ask_at })
+    }
+
+    fn seat_of(&self, device: DeviceId) -> Option<Reach> {
+        self.seats.iter().find(|seat| seat.device == device).copied()
+    }
+}
+
+impl Drift {
+    fn new(now: Time) -> Self {
+        Self { since: now, asked: 0, ask_at: now }
+    }
+}

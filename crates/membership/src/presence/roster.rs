@@ -1,0 +1,238 @@
+//! The roster: what the hub knows of each seat, in one datagram.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use muster_link::{DeviceId, Incarnation, Links, Time, ms, wire};
+use serde::{Deserialize, Serialize};
+
+use super::survey::tell_links;
+use super::{Presence, Reach};
+use crate::message::{Flag, Message, Status};
+use crate::tuning::{BEAT, NEWS_EVERY, PROBE_EVERY};
+use crate::{SeatIndex, Standing, View, ViewNumber};
+
+/// Silence is given in these.
+const TICK: Duration = ms(32);
+/// With more different entries than this, a roster might not fit a datagram.
+const MAX_ENTRIES: usize = 36;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    /// The view whose seats it lists.
+    pub view: ViewNumber,
+    /// The sender, or else the better hub to which it gives way.
+    hub: SeatIndex,
+    /// That hub is new, and asks to be followed.
+    claims: bool,
+    /// The median over its links.
+    trip_ms: u16,
+    /// Most seats are alike, so each entry is given once.
+    entries: Vec<Entry>,
+    /// Which of them is each seat's.
+    #[serde(with = "serde_bytes")]
+    seats: Vec<u8>,
+    /// The seats that have missed a beat and a probe, and their silence.
+    late: Vec<(SeatIndex, u8)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Entry {
+    status: Status,
+    restarted: bool,
+    present: bool,
+}
+
+/// What a roster said of one seat.
+pub(super) struct Word {
+    pub device: DeviceId,
+    /// When the roster came.
+    pub at: Time,
+    /// When the seat was last in touch. One that was not late counts as just then.
+    pub touched_at: Option<Time>,
+    pub status: Status,
+    pub restarted: bool,
+    pub present: bool,
+}
+
+impl Word {
+    /// The latest moment at which the seated incarnation surely ran.
+    pub fn alive_at(&self) -> Option<Time> {
+        self.touched_at.filter(|_| !self.restarted).map(|at| earlier(at, 2 * BEAT))
+    }
+}
+
+/// The hub's side.
+#[derive(Default)]
+pub(super) struct Publisher {
+    sent_at: Option<Time>,
+    /// What the last roster said of each incarnation, and whether it was late.
+    said: BTreeMap<Incarnation, (Entry, bool)>,
+    /// When those who asked for a roster of their own were last sent one.
+    served_at: Time,
+    claimed_at: Option<Time>,
+}
+
+impl Presence {
+    /// Takes a roster that came `from` a peer `at` some time, with its view if we have that.
+    pub fn handle_roster(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        (from, at): (Incarnation, Time),
+        roster: Roster,
+        view: Option<&View>,
+    ) {
+        let Some(contact) = self.contacts.get_mut(&from) else { return };
+        contact.view = contact.view.max(roster.view);
+        let sender = contact.device;
+        let Some(view) = view else {
+            if self.is_following(&from) || roster.claims {
+                self.early = Some((from, at, roster));
+            }
+            return;
+        };
+        let entry = |seat: usize| roster.entries.get(usize::from(*roster.seats.get(seat)?));
+        let own = view.index(&sender).and_then(|seat| entry(seat.into()));
+        let (Some(own), Some(hub)) = (own, view.seats.get(usize::from(roster.hub))) else { return };
+        if contact.status_at <= Some(at) {
+            (contact.status, contact.status_at) = (own.status, Some(at));
+        }
+        if roster.claims && (hub.device == sender || self.is_following(&from)) {
+            self.hub.handle_claim(hub.device, hub.device != sender);
+            self.weigh_claim(now, links, (hub.device == sender).then_some(from));
+        }
+        if !self.is_following(&from) {
+            return;
+        }
+        let touched_at = |seat: usize| match roster.late.iter().find(|it| usize::from(it.0) == seat)
+        {
+            None => Some(at),
+            Some((_, u8::MAX)) => None,
+            Some((_, ticks)) => Some(earlier(at, TICK * u32::from(*ticks))),
+        };
+        let Some(me) = self.hub.me().and_then(|me| view.index(&me)).map(usize::from) else {
+            return;
+        };
+        // A hub that does not hear us is of no use to us, and knows less than the last.
+        self.hub.handle_roster(at, touched_at(me), ms(roster.trip_ms.into()));
+        for (index, seat) in view.seats.iter().enumerate().filter(|(index, _)| *index != me) {
+            let Some(Entry { status, restarted, present }) = entry(index).copied() else { return };
+            // Nobody is more in touch with us than the hub is.
+            let touched_at = touched_at(index).min(touched_at(me));
+            let contact = self.contacts.get(&seat.incarnation);
+            if contact.and_then(|it| it.status_at).is_none_or(|told| told + PROBE_EVERY < at)
+                || seat.device == sender
+            {
+                tell_links(links, &seat.incarnation, &status);
+            }
+            let word = Word { device: seat.device, at, touched_at, status, restarted, present };
+            self.words.insert(seat.incarnation, word);
+        }
+    }
+
+    /// Sends the rosters that are due, if we are a hub, and returns when to come back.
+    pub fn publish(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        view: &View,
+        (me, status): (DeviceId, Status),
+    ) -> Option<Time> {
+        let heir = self.hub.take_heir();
+        let seat = view.index(&heir.or(self.is_hub().then_some(me))?)?;
+        if self.seats.len() != view.seats.len() {
+            return None;
+        }
+        self.set_status(view.index(&me)?, status);
+        let claims = heir.is_some() || self.hub.is_claiming(now, self.round_trip);
+        let told: Vec<_> = self.seats.iter().map(|it| (it.voice, self.entry(it, me))).collect();
+        let Publisher { sent_at, said, served_at, claimed_at } = &self.publisher;
+        let gap = NEWS_EVERY.max(self.round_trip / 2 + 2 * self.slack());
+        let is_news = |(seat, (voice, (entry, late))): (&Reach, &(Incarnation, (Entry, bool)))| {
+            let Some((old, was_late)) = said.get(voice) else { return false };
+            let fitness = seat.device == me || seat.device == view.leader;
+            let begins = |flag| entry.status.is(flag) && !old.status.is(flag);
+            (*was_late && !late)
+                || (entry.present, entry.restarted) != (old.present, old.restarted)
+                || (fitness && entry.status.fitness() != old.status.fitness())
+                || entry.status.camp != old.status.camp
+                || begins(Flag::Talking)
+                || begins(Flag::Hidden)
+        };
+        let news = self.seats.iter().zip(&told).any(is_news);
+        let first = claims && *claimed_at < Some(self.hub.since()) || heir.is_some();
+        let due = sent_at.filter(|_| !first).map_or(now, |at| at + if news { gap } else { BEAT });
+        let asks = |seat: &&Reach| {
+            let told = self.contacts.get(&seat.voice).and_then(|contact| contact.told());
+            !said.contains_key(&seat.voice)
+                || told.is_some_and(|(at, status)| status.is(Flag::Uninformed) && at > *served_at)
+        };
+        let others = self.seats.iter().filter(|seat| seat.device != me);
+        let to: Vec<_> = match now >= due {
+            // Those who are out of touch get probes instead.
+            true => others
+                .filter(|seat| if first { seat.present } else { seat.silence < self.patience() })
+                .map(|seat| seat.voice)
+                .collect(),
+            false => others.filter(asks).map(|seat| seat.voice).collect(),
+        };
+        if !to.is_empty() {
+            let roster = self.draw_up(view, (seat, claims), &told);
+            links.tell(now, &to, &wire::encode(&Message::Roster(roster)));
+        }
+        let publisher = &mut self.publisher;
+        publisher.served_at = now;
+        if now < due {
+            told.into_iter()
+                .for_each(|(voice, entry)| _ = publisher.said.entry(voice).or_insert(entry));
+            return Some(due);
+        }
+        (publisher.sent_at, publisher.said) = (Some(now), told.into_iter().collect());
+        publisher.claimed_at = Some(now);
+        Some(now + BEAT)
+    }
+
+    /// What to say of `seat`, and whether it is late.
+    fn entry(&self, seat: &Reach, me: DeviceId) -> (Entry, bool) {
+        let mut status = seat.status;
+        let mates = self.seats.iter().filter(|other| other.status.camp == seat.status.camp);
+        // What differs from seat to seat, and nobody needs, would only make the roster long.
+        status.camp.take_if(|_| mates.take(2).count() < 2);
+        if seat.device != me {
+            status.thin_kbit = 0;
+            for flag in [Flag::Hub, Flag::Adrift, Flag::Uninformed, Flag::Settled] {
+                status.set(flag, false);
+            }
+        }
+        let restarted = seat.standing != Standing::Sure;
+        (Entry { status, restarted, present: seat.present }, !self.is_prompt(seat))
+    }
+
+    fn draw_up(
+        &self,
+        view: &View,
+        (hub, claims): (SeatIndex, bool),
+        told: &[(Incarnation, (Entry, bool))],
+    ) -> Roster {
+        let (mut entries, mut seats, mut late) = (Vec::<Entry>::new(), Vec::new(), Vec::new());
+        for ((_, (entry, is_late)), index) in told.iter().zip(0..) {
+            let mut entry = *entry;
+            if entries.len() >= MAX_ENTRIES && !entry.status.is(Flag::Hub) {
+                (entry.status.view, entry.status.camp) = Default::default();
+            }
+            seats.push(entries.iter().position(|it| *it == entry).unwrap_or_else(|| {
+                entries.push(entry);
+                entries.len() - 1
+            }) as u8);
+            let ticks = self.reach(index).silence.as_millis() / TICK.as_millis();
+            late.extend(is_late.then_some((index, ticks.try_into().unwrap_or(u8::MAX))));
+        }
+        let trip_ms = self.round_trip.as_millis().try_into().unwrap_or(u16::MAX);
+        Roster { view: view.number, hub, claims, trip_ms, entries, seats, late }
+    }
+}
+
+fn earlier(at: Time, by: Duration) -> Time {
+    Time::from_micros(at.as_micros().saturating_sub(by.as_micros() as u64))
+}

@@ -1,0 +1,189 @@
+//! Merging what our own links show with what the roster says.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use muster_keys::Holder;
+use muster_link::{DeviceId, Health, Incarnation, Links, Time};
+
+use super::{Contact, Presence, Reach};
+use crate::message::{Flag, Status};
+use crate::tuning::{AUDIO_GRACE, BEAT, OVERDUE};
+use crate::{Seat, Standing, View};
+
+impl Presence {
+    /// Looks at every link, and notes the proven addresses of seats. True if one of those is new.
+    pub fn survey(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        view: &View,
+        (me, status): (Holder, Status),
+        addresses: &mut BTreeMap<DeviceId, SocketAddr>,
+    ) -> bool {
+        if let Some((from, at, roster)) = self.early.take_if(|it| it.2.view <= view.number) {
+            let fitting = Some(view).filter(|view| view.number == roster.view);
+            self.handle_roster(now, links, (from, at), roster, fitting);
+        }
+        let mut moved = false;
+        let mut trips = Vec::new();
+        // Each device's incarnation that has most lately shown itself to be the living one.
+        let mut lives = BTreeMap::<DeviceId, (Option<Time>, Incarnation, Health)>::new();
+        for (peer, contact) in &mut self.contacts {
+            let Some(health) = links.health(peer) else { continue };
+            contact.chase.review(now, health.in_touch_at);
+            let fresh = |at: Time| now - at < 4 * BEAT;
+            trips.extend(health.in_touch_at.filter(|at| fresh(*at)).map(|_| health.round_trip));
+            let word = self.words.get(peer).and_then(|word| word.alive_at());
+            let shown_at = health.heard_at.max(contact.seated_at).max(word);
+            let life = lives.entry(contact.device).or_insert((shown_at, *peer, health));
+            if shown_at > life.0 {
+                *life = (shown_at, *peer, health);
+            }
+        }
+        trips.sort_unstable();
+        let median = trips.get(trips.len() / 2).copied();
+        self.round_trip = median.max(self.hub.said_trip(now)).unwrap_or(self.round_trip);
+
+        let before = std::mem::take(&mut self.seats);
+        for seat in &view.seats {
+            let life = lives.get(&seat.device).filter(|it| it.0.is_some());
+            let reach = match life {
+                _ if seat.device == me.0 => Reach::own(now, seat, me.1, status),
+                Some((_, voice, health)) => self.reach_of(now, seat, *voice, Some(health)),
+                None => self.reach_of(now, seat, seat.incarnation, None),
+            };
+            let address = life.and_then(|it| it.2.address).filter(|_| seat.device != me.0);
+            if let Some(address) = address.filter(|_| reach.own_silence < BEAT) {
+                moved |= addresses.insert(seat.device, address) != Some(address);
+            }
+            self.seats.push(reach);
+        }
+        self.note_thinness(now, view);
+        let listed = view.seat(&me.0).is_some();
+        let quorate = listed && self.has_quorum(|_| true);
+        self.quorate_since = quorate.then(|| self.quorate_since.unwrap_or(now));
+        // Those who share our hub share our quorum, whatever their last beat said.
+        let with_us =
+            |seat: &&mut Reach| seat.device == me.0 || (quorate && !seat.status.is(Flag::Hub));
+        for seat in self.seats.iter_mut().filter(with_us) {
+            seat.status.set(Flag::NoQuorum, !quorate);
+        }
+        if listed {
+            self.note_present(now, links, view, me.0, &before);
+        }
+        moved
+    }
+
+    fn reach_of(
+        &self,
+        now: Time,
+        seat: &Seat,
+        voice: Incarnation,
+        health: Option<&Health>,
+    ) -> Reach {
+        let contact = self.contacts.get(&voice);
+        let restarted = voice != seat.incarnation;
+        let word = self.words.get(&seat.incarnation).filter(|word| word.restarted || !restarted);
+        let heard_at = health.and_then(|health| health.heard_at);
+        // Word that we were heard is up to a beat older than the packet that brings it.
+        let ignored =
+            contact.is_some_and(|it| it.chase.unanswered(now) > BEAT / 2 + self.round_trip);
+        let lag = |health: &Health| if ignored { Duration::ZERO } else { BEAT + health.round_trip };
+        let both_ways =
+            health.and_then(|it| it.heard_at.min(it.in_touch_at.map(|at| at + lag(it))));
+        let touched_at = both_ways
+            .max(contact.and_then(|contact| contact.seated_at))
+            .max(word.and_then(|word| word.touched_at));
+        let age = |at: Option<Time>| at.map_or(Duration::MAX, |at| now - at);
+        let told = contact.and_then(Contact::told);
+        let said = word.map(|word| (word.at, word.status));
+        let status = said.into_iter().chain(told).max_by_key(|it| it.0).unwrap_or_default().1;
+        let restarted = restarted || word.is_some_and(|it| it.restarted && heard_at < Some(it.at));
+        Reach {
+            device: seat.device,
+            voice,
+            standing: if restarted { Standing::Restarted } else { Standing::Sure },
+            status,
+            heard_at,
+            silence: age(touched_at),
+            own_silence: age(both_ways),
+            in_touch: age(touched_at) < self.patience() && !status.is(Flag::Retired),
+            present: false,
+            stirring: health.is_some_and(|it| {
+                it.heard_at.is_some() && now - it.unbroken_since < OVERDUE + 2 * it.round_trip
+            }),
+            loss: health.map_or(0.0, |health| health.loss),
+        }
+    }
+
+    /// Tells the links who is to be sent audio. A hub's word holds until a hub takes it back, unless
+    /// we are all alone. So those who are cut off together talk on while they find a stand-in.
+    fn note_present(
+        &mut self,
+        now: Time,
+        links: &mut Links,
+        view: &View,
+        me: DeviceId,
+        before: &[Reach],
+    ) {
+        let limit = self.patience() + AUDIO_GRACE;
+        let company = self.seats.iter().any(|seat| seat.device != me && seat.own_silence < limit)
+            || self.hub.informed_within(now, limit);
+        let trusts_words = company && !self.hub.has_gathered(now, self.round_trip);
+        for (reach, seat) in self.seats.iter_mut().zip(&view.seats) {
+            let word = self.words.get(&seat.incarnation);
+            let was = || before.iter().any(|it| it.device == seat.device && it.present);
+            reach.present = match word {
+                Some(word) if trusts_words => word.present || reach.own_silence < limit,
+                None if trusts_words => reach.silence < limit || was(),
+                _ => reach.silence < limit,
+            };
+            let sure = reach.standing == Standing::Sure;
+            links.set_present(now, &seat.incarnation, reach.present && sure);
+            if reach.voice != seat.incarnation {
+                links.set_present(now, &reach.voice, reach.present);
+            }
+        }
+        links.set_nat_about(now, self.seats.iter().any(|seat| seat.status.is(Flag::Hidden)));
+    }
+
+    fn note_thinness(&mut self, now: Time, view: &View) {
+        let leader = self.seats.iter().find(|seat| seat.device == view.leader);
+        self.thin_kbit = leader.map_or(0, |leader| leader.status.thin_kbit);
+        let same = self.leader.replace(view.leader) == Some(view.leader);
+        self.thin_since = self.is_thin().then(|| self.thin_since.filter(|_| same).unwrap_or(now));
+    }
+}
+
+/// Passes on what the links keep for the group and for media.
+pub(super) fn tell_links(links: &mut Links, peer: &Incarnation, status: &Status) {
+    links.set_camp(peer, status.camp);
+    links.set_voice_of(peer, status.voice());
+}
+
+impl Contact {
+    /// When it last gave us its status itself, and that status.
+    pub(super) fn told(&self) -> Option<(Time, Status)> {
+        Some((self.status_at?, self.status))
+    }
+}
+
+impl Reach {
+    fn own(now: Time, seat: &Seat, voice: Incarnation, status: Status) -> Self {
+        Self {
+            device: seat.device,
+            voice,
+            standing: if voice == seat.incarnation { Standing::Sure } else { Standing::Restarted },
+            status,
+            heard_at: Some(now),
+            silence: Duration::ZERO,
+            own_silence: Duration::ZERO,
+            in_touch: !status.is(Flag::Retired),
+            present: true,
+            stirring: false,
+            loss: 0.0,
+        }
+    }
+}
