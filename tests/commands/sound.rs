@@ -186,6 +186,11 @@ fn a_missing_device_or_file_is_named_and_the_call_goes_on() {
         eventually(|| device.words(&["status"]).contains("  cannot hear").then_some(()));
         members.push(process);
     }
+    eventually(|| {
+        let status = ann.words(&["status"]);
+        let is_told = status.matches("  cannot hear").count() == 2;
+        (is_told && status.contains("Heard by 0 of 2.")).then_some(())
+    });
 }
 
 #[test]
