@@ -124,7 +124,8 @@ impl Membership {
             theirs < (Reverse(*parted_at), ancestors.len(), self.call)
         });
         let wins = self.gives_way_by_size(&view, answer).unwrap_or(wins);
-        let gives_way = wins && answer.quorate && self.intent.is_in();
+        let gives_way =
+            wins && answer.quorate && self.intent.is_in() && !self.doubts(&answer.device);
         if self.presence.is_quorate() {
             if gives_way {
                 self.merge(now, ticket);
@@ -205,7 +206,7 @@ impl Membership {
         ticket: Ticket,
         voucher: Option<Voucher>,
     ) {
-        if ticket.call() == self.call || view.seat_of(mover).is_none() {
+        if ticket.call() == self.call || view.seat_of(mover).is_none() || self.doubts(&mover.0) {
             return;
         }
         // It can take no further key here, so a takeover, which would make it deaf to us, waits
@@ -224,6 +225,11 @@ impl Membership {
         }
     }
 
+    /// Whether we have voted to expel `device`. It may be out already, and must not move us.
+    fn doubts(&self, device: &DeviceId) -> bool {
+        self.voter.acceptor().doubted().contains(device)
+    }
+
     fn merge(&mut self, now: Time, ticket: Ticket) {
         self.scout.merges_until = now + MERGE_LASTS;
         self.outputs.push_back(Output::Merge(ticket));
@@ -235,7 +241,7 @@ impl Membership {
         let seats = self.presence.seats();
         let with_us =
             seats.iter().filter(|it| it.in_touch || self.scout.movers.contains_key(&it.device));
-        2 * with_us.count() > seats.len()
+        2 * with_us.filter(|it| !self.doubts(&it.device)).count() > seats.len()
     }
 }
 

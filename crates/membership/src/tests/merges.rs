@@ -43,6 +43,22 @@ fn a_cut_off_member_follows_only_once_the_movers_make_a_majority_with_it() {
 }
 
 #[test]
+#[ignore = "an open fault: those who are in touch count as agreeing, and nobody asks them"]
+fn a_laggard_that_missed_an_expulsion_does_not_follow_the_expelled() {
+    let (mut room, other) = successor();
+    let merge = wire::encode(&Message::Merge(other.invite(&[address(3)]).unwrap(), None));
+    let (expelled, before) = (room.incarnation(3), room.newest().number);
+    room.move_to_expel(0, 3);
+    let laggard = room.peers.remove(&4).unwrap();
+    room.within(100, |room| room.newest().number > before);
+    room.peers.insert(4, laggard);
+    let now = room.now;
+    room.at(4).handle_link(now, LinkEvent::Message(expelled, merge));
+    let mut outputs = std::iter::from_fn(|| room.at(4).poll_output(now));
+    assert!(!outputs.any(|output| matches!(output, Output::Merge(_))));
+}
+
+#[test]
 fn a_merge_gives_each_member_its_own_voucher_and_nobody_the_secret() {
     let (mut room, winner) = successor();
     let (view, ticket): (_, Ticket) =

@@ -1,6 +1,7 @@
 //! Whole peers live through eventful days, while all that they take in from behind the links' seals
 //! is mangled, replayed in anybody's name, and joined by messages that no real member would send.
 
+mod lures;
 #[path = "../../../membership/src/tests/mangle.rs"]
 mod mangle;
 
@@ -105,7 +106,9 @@ impl Site {
                 // Every message that holds only a ticket, for any call: this one, too.
                 if let Ok(ticket) = peer.invite(now, status.call) {
                     let message = |kind| [vec![kind], wire::encode(&ticket)].concat();
-                    self.overheard.extend((0..24).map(message));
+                    // A `Merge` ends in a voucher, or the lack of one.
+                    let both = |kind| [message(kind), [message(kind), vec![0]].concat()];
+                    self.overheard.extend((0..24).flat_map(both));
                 }
             }
         }

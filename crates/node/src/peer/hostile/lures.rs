@@ -1,0 +1,84 @@
+//! Somebody who has just been expelled, and kept its links, says that the call has gone on elsewhere.
+
+use super::{PEERS, Site, TICK, address, name};
+use crate::CallId;
+
+const EXPELLED: usize = 2;
+/// Its second device, which has a call of its own.
+const STRANGER: usize = 3;
+
+impl Site {
+    /// A call of three that has come through a blackout, and so may have relatives.
+    fn successor() -> (Self, CallId) {
+        let mut site = Site::new(0);
+        let call = site.peers[0].start_call(site.now, name(0), false);
+        site.advance(TICK);
+        let ticket = site.peers[0].invite(site.now, call).unwrap();
+        (1..3).for_each(|peer| _ = site.peers[peer].join(site.now, &ticket));
+        site.advance(1_000);
+        (0..3).for_each(|peer| site.peers[peer] = site.boot(peer));
+        site.advance(5_000);
+        let successor = site.peers[0].status(site.now)[0].call;
+        assert_ne!(successor, call);
+        (site, successor)
+    }
+
+    /// Has `mover` tell its members to follow it to the only call of `host`.
+    fn lead(&mut self, mover: usize, host: usize) {
+        let winner = &self.peers[host].calls[0].membership;
+        let (view, ticket) = (winner.view().cloned(), winner.invite(&[address(host)]));
+        self.peers[mover].calls[0].membership.lead_to(self.now, &view.unwrap(), &ticket.unwrap());
+    }
+
+    fn agree_to_all(&mut self) {
+        for peer in &mut self.peers {
+            for status in peer.status(self.now) {
+                status
+                    .polls
+                    .iter()
+                    .for_each(|it| _ = peer.vote(self.now, status.call, it.id, true));
+            }
+        }
+    }
+}
+
+#[test]
+fn whoever_has_voted_to_expel_a_member_does_not_follow_it() {
+    let (mut site, call) = Site::successor();
+    site.peers[STRANGER].start_call(site.now, name(STRANGER), false);
+    let (subject, leader) = (site.peers[EXPELLED].who.identity.device(), 0);
+    site.peers[leader].expel(site.now, call, subject).unwrap();
+    let has_committed =
+        |site: &Site| site.peers[leader].calls[0].membership.view().unwrap().barred.len() == 1;
+    for _ in 0..200 {
+        if !has_committed(&site) {
+            site.agree_to_all();
+            site.advance(TICK);
+        }
+    }
+    // The certificate is lost, so peer 1 has only its vote.
+    assert!(has_committed(&site));
+    (site.sides[leader], site.tally.frames) = (1, [0; PEERS]);
+    site.lead(EXPELLED, STRANGER);
+    site.advance(500);
+    assert!(site.peers[1].calls[0].membership.view().unwrap().barred.is_empty());
+
+    site.sides[leader] = 0;
+    for _ in 0..50 {
+        site.agree_to_all();
+        site.advance(100);
+    }
+    let calls = [0, 1].map(|peer| site.peers[peer].status(site.now)[0].call);
+    assert_eq!((calls, site.tally.frames[STRANGER]), ([call; 2], 0));
+}
+
+#[test]
+fn word_to_merge_into_this_very_call_is_ignored() {
+    let (mut site, call) = Site::successor();
+    site.lead(0, 0);
+    site.advance(20_000);
+    for peer in &mut site.peers[..3] {
+        assert!(peer.calls.len() == 1 && peer.calls[0].id() == call && peer.calls[0].is_shown());
+        assert_eq!(peer.calls[0].membership.view().unwrap().seats.len(), 3);
+    }
+}
