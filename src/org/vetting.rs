@@ -1,10 +1,10 @@
 //! Who in a call is who they say, as this device's organisation has it.
 
-use muster_node::{CallId, CallStatus, DeviceId, Peer};
+use muster_node::{CallId, CallStatus, Peer};
 use serde::{Deserialize, Serialize};
 
 use super::news::{Disowned, Holder};
-use crate::names::{label, tag};
+use crate::names::{label_among, tag};
 
 /// Unlike a view, it is this peer's own: each checks against its own card.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -29,8 +29,10 @@ impl Vetting {
     }
 
     pub fn barred(peer: &Peer, status: &CallStatus) -> Vec<String> {
-        let name = |it: &DeviceId| status.view.as_ref().map_or(tag("", it), |view| label(view, it));
-        peer.barred_listeners(status.call).iter().map(name).collect()
+        // The saved view may not list them yet.
+        let names = || status.view.iter().flat_map(|view| &view.seats).map(|seat| &seat.name);
+        let barred = peer.barred_listeners(status.call);
+        barred.iter().map(|seat| label_among(names(), &seat.name, &seat.device)).collect()
     }
 
     /// One word on a member, to show where no name can reach. With a card, everybody gets one.

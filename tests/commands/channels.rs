@@ -130,6 +130,33 @@ fn a_crowd_that_waits_is_not_told_that_a_new_call_is_cut_off() {
     }
 }
 
+#[test]
+fn whoever_remembers_a_bar_is_told_that_the_microphone_is_closed_and_when_it_works_again() {
+    let site = Site::of(&["Ann", "Bob", "Eve", "Di"]);
+    let join = |person| site.start(person, &["join", "MED-1"]);
+    let [mut ann, mut bob, mut eve] = [0, 1, 2].map(join);
+    site.one_call(&[0, 1, 2]);
+    site.devices[0].ask(&["expel", "Eve"]);
+    bob.next("poll");
+    site.devices[1].ask(&["vote", "yes"]);
+    eve.fails(15, "barred");
+    for (device, process) in site.devices.iter().zip([&mut ann, &mut bob]) {
+        device.ask(&["leave"]);
+        assert_eq!(process.exit(), 0);
+    }
+
+    // Di knows of no bar.
+    let (mut di, _eve) = (join(3), join(2));
+    site.one_call(&[2, 3]);
+    let mut ann = join(0);
+    assert_eq!(ann.next("withheld")["barred"], serde_json::json!(["Eve"]));
+    di.next("poll");
+    assert!(!di.has_seen(|event| event["speakers"].to_string().contains("Ann")));
+    site.devices[3].ask(&["vote", "yes"]);
+    assert_eq!(ann.next("withheld")["barred"], serde_json::json!([]));
+    site.one_call(&[0, 3]);
+}
+
 fn seats(count: usize) -> impl Fn(&Value) -> bool {
     move |view| view["members"].as_array().unwrap().len() == count
 }

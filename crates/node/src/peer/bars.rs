@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use muster_link::{CallId, DeviceId};
-use muster_membership::{Event, Motion, Poll};
+use muster_membership::{Event, Motion, Poll, Seat};
 use serde::{Deserialize, Serialize};
 
 use super::{Action, Kept, Peer};
@@ -23,9 +23,11 @@ pub struct Bar {
 impl Peer {
     /// The members of a channel's call who were expelled from an earlier one. While there is any,
     /// [`Self::speak`] sends nothing there, and the people are asked to expel them again.
-    pub fn barred_listeners(&self, call: CallId) -> Vec<DeviceId> {
-        let held = self.position(call).map(|at| &self.calls[at]);
-        held.into_iter().flat_map(|call| call.membership.barred_listeners()).collect()
+    pub fn barred_listeners(&self, call: CallId) -> Vec<Arc<Seat>> {
+        let Some(held) = self.position(call).map(|at| &self.calls[at].membership) else {
+            return Vec::new();
+        };
+        held.barred_listeners().filter_map(|device| held.view()?.seat(&device).cloned()).collect()
     }
 
     /// Takes back what [`Action::Keep`] saved, in order, and before any record.
