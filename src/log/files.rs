@@ -228,6 +228,25 @@ mod tests {
         }
     }
 
+    /// A cut between two lines looks like a power loss, which takes the last lines too.
+    #[test]
+    fn a_cut_leaves_the_lines_before_it_and_a_line_that_it_tears_is_noticed() {
+        let home = tempfile::tempdir().unwrap();
+        let spoke = |ms| Line { entry: Entry::Spoke { device: "ab".into(), ms }, ..line(1) };
+        let lines = [1_234, 5_678].map(spoke);
+        lines.iter().for_each(|line| Tail::open(home.path()).unwrap().add(line).unwrap());
+        let (_, path) = numbered(&home.path().join(FOLDER)).unwrap().remove(0);
+        let whole = fs::read(&path).unwrap();
+        for length in header(VERSION).len()..whole.len() {
+            fs::write(&path, &whole[..length]).unwrap();
+            let read = Reading::of_home(home.path()).unwrap();
+            let kept = whole[..=length].iter().filter(|byte| **byte == b'\n').count() - 1;
+            assert_eq!(text(&read.lines), text(&&lines[..kept]));
+            let torn = !whole[length - 1..=length].contains(&b'\n');
+            assert_eq!(read.damaged.len(), usize::from(torn), "{length} bytes");
+        }
+    }
+
     #[test]
     fn a_line_that_a_crash_tore_is_dropped() {
         let home = tempfile::tempdir().unwrap();

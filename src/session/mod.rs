@@ -20,6 +20,8 @@ mod serving;
 mod standby;
 mod starting;
 mod talking;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -85,6 +85,21 @@ fn a_key_that_was_put_down_is_never_taken_up_again() {
 }
 
 #[test]
+fn a_key_that_was_erased_opens_nothing_though_it_is_given_again() {
+    let mut call = Call::silent(3, 3);
+    let first = call.view.clone();
+    call.commit([]);
+    call.run(4_000);
+    call.tell(0, KeyEvent::Keyed(first.0.clone(), first.1.clone()));
+    let unspoken = call.run(100);
+    for (key, played) in [(first, 0), (call.view.clone(), 1)] {
+        call.deliver(1, 0, &packet(&key, 1, &frame(1, unspoken.start)));
+        call.run(1);
+        assert_eq!(call.heard(1, 0, &unspoken), played);
+    }
+}
+
+#[test]
 fn a_key_that_is_given_twice_does_not_spend_a_counter_twice() {
     let mut call = Call::silent(2, 2);
     for said in [1, 2] {

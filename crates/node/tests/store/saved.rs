@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use muster_node::{
-    Action, Card, Config, Disk, Folder, Home, Peer, Random, Store, StoreError, Time,
+    Action, Card, Config, Disk, Folder, Home, Kept, Peer, Random, Store, StoreError, Time,
 };
 
 use crate::Memory;
@@ -99,6 +99,25 @@ fn damage_to_one_copy_of_the_notices_is_mended_and_to_both_is_refused() {
             assert_eq!((held, after), (1, 1));
             let both = notices(&card, &[(one, &bad), (other, &bad)]).map(|(held, _)| held);
             assert!(matches!(both, Ok(1) | Err(StoreError::Damaged("notices"))), "{both:?}");
+        }
+    }
+}
+
+#[test]
+fn damage_to_one_copy_of_the_bars_is_mended_and_to_both_is_refused() {
+    let (card, mut store) = (saved("Ann").0, Store::new(Memory::default()));
+    // A channel's gate, a device, and that its bar is not lifted.
+    let bar = muster_link::wire::decode(&[&[7; 16][..], &[8; 32], &[0]].concat()).unwrap();
+    store.keep(&[Kept::Bar(bar)]).unwrap();
+    let whole = store.disk().read("bars").unwrap();
+    for (one, other) in [("bars", "bars.copy"), ("bars.copy", "bars")] {
+        let holds_it = |(_, mut disk): (usize, Memory)| {
+            disk.read(one).unwrap().windows(32).any(|device| device == [8; 32])
+        };
+        for bad in damaged(&whole) {
+            assert!(holds_it(notices(&card, &[(one, &bad), (other, &whole)]).unwrap()));
+            let both = notices(&card, &[(one, &bad), (other, &bad)]).map(holds_it);
+            assert!(matches!(both, Ok(true) | Err(StoreError::Damaged("bars"))), "{both:?}");
         }
     }
 }
