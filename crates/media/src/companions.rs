@@ -125,11 +125,6 @@ impl Companions {
         self.partings.iter().flat_map(|it| it.peers.iter().map(|(peer, device)| (*peer, *device)))
     }
 
-    /// The last view that seated us with `peer`, if that is a companion.
-    pub fn shared_with(&self, peer: &Incarnation) -> Option<&Arc<View>> {
-        self.partings.iter().rfind(|it| it.peers.contains_key(peer)).map(|it| &it.shared)
-    }
-
     /// The companions who may be listening, each with a view that seats us both: those on our side,
     /// and while we are out, all who are out too.
     pub fn audiences(

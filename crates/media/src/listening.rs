@@ -150,13 +150,18 @@ impl Listening {
             stream.follow_repair(cx.now, talk);
         } else {
             let asked = stream.has_stalled();
-            let patience = if came.multicast && talk.repeats { patience(cx, id) } else { ms(0) };
+            // A tree's paths differ from bundle to bundle, and its speaker has no room for repairs.
+            let by_tree = matches!(item, Item::Signed(..)) && !came.multicast && !talk.repeats;
+            let patience = match talk.repeats {
+                true => patience(cx, id),
+                false => LEAVE_TO_SENTINELS * u32::from(by_tree),
+            };
             if stream.follow(came.at, newest.sequence, talk, patience) {
                 stream.multicast_by = came.multicast.then_some(came.from);
                 let lasted = talk
                     .lasted
                     .saturating_sub(newest.sequence - frames[0].sequence.min(newest.sequence));
-                hole = !(asked || talk.repeats || came.retried)
+                hole = !(asked || talk.repeats || by_tree || came.retried)
                     && stream.has_hole_before(frames[0].sequence, lasted);
                 cx.events
                     .extend((talk.urgent && !was_urgent).then_some(MediaEvent::Urgent(device)));

@@ -129,6 +129,11 @@ impl Media {
 
     /// Takes news of views and keys.
     pub fn handle_key(&mut self, now: Time, links: &mut Links, event: KeyEvent) {
+        // A companion who is about to become a member cannot read what was sealed for the members.
+        if self.shared.keys.companions.all().next().is_some() {
+            let load = self.load(now, links);
+            self.speaking.flush(&mut self.shared.context(now, links), load);
+        }
         let Shared { keys, lanes, .. } = &mut self.shared;
         let before = keys.certified_number();
         if let KeyEvent::Certified(view) | KeyEvent::Keyed(view, _) = &event
@@ -164,6 +169,7 @@ impl Media {
         packet: &[u8],
     ) {
         self.expire_if_due(now);
+        self.publish(now, links);
         let (speaking, listening) = (&mut self.speaking, &mut self.listening);
         let cx = &mut self.shared.context(now, links);
         match wire::decode(packet) {
@@ -236,7 +242,8 @@ impl Media {
     }
 
     fn publish(&self, now: Time, links: &mut Links) {
-        links.set_voice(Voice { talking: self.speaking.began(now).is_some(), deaf: self.deaf });
+        let deaf = self.deaf || self.listening.on_hook;
+        links.set_voice(Voice { talking: self.speaking.began(now).is_some(), deaf });
     }
 
     /// Says whether our frames from now on are an urgent press, which displaces ordinary talk.

@@ -34,6 +34,8 @@ const NO_REPAIRS: Duration = ms(70);
 /// So many frames go at once, and more than once, to a listener who has just come to share a view
 /// with us. Somebody in a large call loses nearly every packet, and a newcomer waits for them all.
 const GREETINGS: u8 = 2;
+/// More newcomers than this are greeted by the routes of everybody.
+const FEW: usize = 4;
 
 /// What we say.
 #[derive(Default)]
@@ -106,7 +108,36 @@ impl Speaking {
             self.unsent += 1;
         }
         self.stop = Some((cx.now + STOP, 2));
-        if self.unsent >= self.promised || self.greeting.1 > 0 {
+        let newcomers = self.newcomers(cx);
+        if self.unsent >= self.promised || newcomers.is_none() {
+            self.send(cx, load, false);
+        }
+        self.greet(cx, newcomers.unwrap_or_default());
+    }
+
+    /// Those who are still to be greeted, or `None` if they are too many to single out.
+    fn newcomers(&self, cx: &Context) -> Option<Seats> {
+        let (before, left) = self.greeting;
+        let Some(view) = cx.keys.seated_in().filter(|_| left > 0) else {
+            return Some(Seats::default());
+        };
+        let new = self.members(cx, view).filter(view, |seat| seat.since > before);
+        (cx.keys.seated_since() <= before && new.len() <= FEW).then_some(new)
+    }
+
+    /// Sends `newcomers` the newest frame, ahead of its bundle.
+    fn greet(&mut self, cx: &mut Context, newcomers: Seats) {
+        self.greeting.1 = self.greeting.1.saturating_sub(1);
+        if let Some(view) = cx.keys.seated_in().filter(|_| !newcomers.is_empty()).cloned() {
+            let packet =
+                Item::Repair(Bundle { frames: self.history.latest(1), talk: self.talk(cx) });
+            send_to(cx, &view, newcomers, &wire::encode(&packet));
+        }
+    }
+
+    /// Sends what is unsent while it still has the listeners that it was sealed for.
+    pub fn flush(&mut self, cx: &mut Context, load: Load) {
+        if self.unsent > 0 {
             self.send(cx, load, false);
         }
     }
@@ -156,7 +187,7 @@ impl Speaking {
         if self.unsent > 0 {
             self.sent_last = std::mem::take(&mut self.unsent);
         }
-        (self.turn, self.greeting.1) = (self.turn + 1, self.greeting.1.saturating_sub(1));
+        self.turn += 1;
         self.repairs = (self.repairs - REPAIR_SHARE * cx.keys.members() as f32).max(0.0);
         !(routes.multicast.is_empty() && routes.envoys.is_empty())
     }
@@ -176,11 +207,10 @@ impl Speaking {
         if self.history.last().is_none_or(|last| last.for_members.is_none()) {
             return;
         }
-        let (before, greets) = (self.greeting.0, self.greeting.1 > 0);
-        let new_here = greets && cx.keys.seated_since() > before;
+        let first_word = self.greeting.1 == GREETINGS && cx.keys.seated_since() > self.greeting.0;
         if !routes.multicast.is_empty() {
             let packet = wire::encode(&Item::Own(bundle(Routes::repeats(routes.multicast))));
-            let copies = if new_here && self.greeting.1 == GREETINGS { 3 } else { 1 };
+            let copies = if first_word { 3 } else { 1 };
             (0..copies).for_each(|_| cx.links.multicast(cx.now, Cargo::Media, &packet));
         }
         let envoys = routes.envoys.iter().map(|&(seat, seats)| (seat, seats, true));
@@ -200,22 +230,10 @@ impl Speaking {
                 self.listeners.entry(peer).ask_to_pass(cx.now);
             }
         }
-        let greeted = match (greets, new_here) {
-            (false, _) => Seats::default(),
-            (true, true) if cx.links.uplink().is_none() && self.greeting.1 == GREETINGS => {
-                routes.direct
-            }
-            (true, true) => Seats::default(),
-            (true, false) => cx
-                .keys
-                .audience(view)
-                .filter(view, |seat| seat.since > before && !self.excluded.contains(&seat.device)),
-        };
-        // A crowd of newcomers is no reason to flood a thin uplink.
-        let greeted = Some(greeted).filter(|it| new_here || it.len() <= 4).unwrap_or_default();
-        if !routes.direct.union(greeted).is_empty() {
+        if !routes.direct.is_empty() {
             let packet = wire::encode(&Item::Own(bundle(false)));
-            [routes.direct, greeted].into_iter().for_each(|to| send_to(cx, view, to, &packet));
+            let copies = if first_word && cx.links.uplink().is_none() { 2 } else { 1 };
+            (0..copies).for_each(|_| send_to(cx, view, routes.direct, &packet));
         }
     }
 
@@ -273,7 +291,7 @@ impl Speaking {
     }
 
     fn serves_doubtful(&mut self, cx: &mut Context, peer: Incarnation) -> bool {
-        let Some(link) = cx.links.health(&peer) else { return false };
+        let Some(link) = cx.links.health(&peer).filter(|it| !it.voice.deaf) else { return false };
         let grace = link.round_trip + 2 * PERIOD;
         let (ask, serve) = self.listeners.entry(peer).poll_doubt(cx.now, self.began.0, grace);
         if ask && !cx.is_overloaded() {
@@ -303,13 +321,17 @@ impl Speaking {
             let useful = now - spoken.at < RESEND_WITHIN + link.round_trip / 2;
             tells(at) || (at < sent && useful && report.lacks(spoken.frame.sequence))
         };
-        let frames: Vec<&Bytes> = match cx.keys.companions.shared_with(&peer).cloned() {
-            Some(view) => {
-                let seats = Seats::from_iter(Seats::index_of(&view, &peer));
+        let companions = cx.keys.companions.audiences(cx.links, |peer| cx.keys.is_member(peer));
+        let companion = companions.into_iter().find_map(|(view, seats)| {
+            let seat = Seats::index_of(&view, &peer).filter(|seat| seats.contains(*seat))?;
+            Some((view, Seats::from_iter([seat])))
+        });
+        let frames: Vec<&Bytes> = match companion {
+            Some((view, seats)) => {
                 let Some(key) = cx.lanes.draw(&view, &cx.keys.me.1) else { return };
                 self.history.for_companions(cx, (key, seats), wanted)
             }
-            None if cx.keys.is_leaving(&device) => return,
+            None if cx.keys.is_leaving(&device) || !cx.keys.is_member(&peer) => return,
             None => self.history.for_members(wanted),
         };
         if !frames.is_empty() {

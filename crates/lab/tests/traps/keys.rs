@@ -48,12 +48,16 @@ fn hundreds_of_frames_that_come_before_their_view_trip_no_limit() {
     let mut call = Incident::with_members(8);
     call.make("8", "join").becomes_call_of("0-8", 1_000);
     // Frames get through, but nothing as long as a proposal or a certificate.
-    call.drop_datagrams(|_, to, bytes| to == 7 && bytes.len() > 220);
+    let is_media = |bytes: &[u8]| bytes[0] == muster_node::UNHURRIED[0];
+    call.drop_datagrams(move |_, to, bytes| to == 7 && bytes.len() > 220 && !is_media(bytes));
     churn_views(&mut call, 0, 1);
     call.advance(2_500);
     assert!(call.view_number(7) < call.view_number(0) && call.hears(7, 0));
     // Now not even a handed key does.
-    call.drop_datagrams(|_, to, bytes| to == 7 && bytes.len() > 135);
+    let is_key = move |bytes: &[u8]| is_media(bytes) && (130..200).contains(&bytes.len());
+    call.drop_datagrams(move |_, to, it| {
+        to == 7 && (is_key(it) || it.len() > 220 && !is_media(it))
+    });
     churn_views(&mut call, 0, 1);
     call.advance(2_500);
     assert!(call.view_number(7) < call.view_number(0) && !call.hears(7, 0));

@@ -30,6 +30,8 @@ pub(in crate::sim) struct Witness {
 pub(super) struct Hearing {
     pub last: Time,
     pub longest_gap: Duration,
+    /// How many frames came together each of the last few times, newest first.
+    bundles: [u32; 4],
 }
 
 impl Witness {
@@ -49,7 +51,13 @@ impl Witness {
             Action::Play(_, speaker, _) => {
                 let hearing = self.heard.entry((peer, *speaker)).or_default();
                 let longest_gap = hearing.gap(now, self.listening_since);
-                *hearing = Hearing { last: now, longest_gap };
+                let mut bundles = hearing.bundles;
+                if now > hearing.last {
+                    bundles.rotate_right(1);
+                    bundles[0] = 0;
+                }
+                bundles[0] += 1;
+                *hearing = Hearing { last: now, longest_gap, bundles };
             }
             Action::Sealed(..) => _ = self.spoke.insert(peer, now),
             Action::Event(_, event) => self.events.push((peer, event.clone())),
@@ -80,8 +88,11 @@ impl Witness {
 }
 
 impl Hearing {
-    /// The longest time without a frame between `since` and `now`.
+    /// The longest time without a frame between `since` and `now`. Frames that come in bundles
+    /// last until the next bundle, so that wait is no gap.
     pub fn gap(&self, now: Time, since: Time) -> Duration {
-        self.longest_gap.max(now - self.last.max(since))
+        let usual = self.bundles.into_iter().max().unwrap_or(1).clamp(1, 4);
+        let covered = Duration::from_millis(20) * (usual - 1);
+        self.longest_gap.max((now - self.last.max(since)).saturating_sub(covered))
     }
 }
