@@ -26,13 +26,13 @@ def options(description: str | None) -> argparse.ArgumentParser:
     return parser
 
 
-def lab(muster: Path, scenario: str, seed: int) -> Json:
-    """Plays a scenario, given as text, with real processes. A broken promise is in the report."""
+def lab(muster: Path, scenario: str, seed: int, how: str = "run") -> Json:
+    """Plays a scenario, given as text, by `lab run` or `lab sim`. A broken promise is in the report."""
     with tempfile.TemporaryDirectory() as folder:
         file, out = Path(folder, "scenario.toml"), Path(folder, "out")
         file.write_text(scenario)
         run = subprocess.run(
-            [muster, "lab", "run", file, "--seed", str(seed), "--out", out],
+            [muster, "lab", how, file, "--seed", str(seed), "--out", out],
             capture_output=True,
             text=True,
             check=False,
