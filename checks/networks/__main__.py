@@ -19,6 +19,7 @@ from verdict import judge
 SHARING: list[Story] = [
     hazards.into_range,
     finding.mesh,
+    finding.introductions,
     radio.groups,
     hazards.many_interfaces,
     hazards.narrow_path,
@@ -42,7 +43,7 @@ SHARING: list[Story] = [
     finding.mixed,
     finding.silence,
 ]
-ALONE: list[Story] = [finding.crowd, hazards.dead_neighbours]
+ALONE: list[Story] = [hazards.out_of_crowds, finding.crowd, hazards.dead_neighbours]
 ON_REQUEST: list[Story] = [
     finding.idle_crowd,
     radio.airtime_ipv4,

@@ -154,6 +154,45 @@ def organisation(scene: Scene) -> None:
     scene.soon("joins", "the two talk", lambda: medic.hears([caller], caller.started_at))
 
 
+def introductions(scene: Scene) -> None:
+    """There is no multicast, and all know one address: that of somebody on no channel of theirs."""
+    world = World(scene)
+    *team, medic, base = people = gather(world, 5)
+    world.drop_multicast(*people)
+    enrol(scene, people, team)
+    base.start("up")
+    medic.start("up", "--via", "10.1.0.5")
+
+    def meet(text: str, *words: str) -> None:
+        for peer in team:
+            peer.start("join", "MED-1", *words)
+        if scene.soon("joins", text, lambda: all(len(peer.seated) == 3 for peer in team)):
+            scene.figure(f"{text}, ms", round((time.monotonic() - team[-1].started_at) * 1000))
+        scene.whole("joins", "they hear each other", team)
+
+    meet("three are introduced on a channel", "--via", "10.1.0.5")
+    before = sum(world.packets(base.name))
+    time.sleep(10)
+    packets = sum(world.packets(base.name)) - before
+    scene.figure("the introducer's packets in 10 s of their talk", packets)
+    scene.claim("privacy", "no audio passes the introducer", packets < 100, packets)
+
+    for n, peer in enumerate(team, 101):
+        peer.hang_up()
+        wait(lambda: not peer.running, 5)  # noqa: B023 - it is called at once
+        world.move(peer, "lan", f"10.1.0.{n}/24")
+    meet("the same next day, at new addresses and with nothing typed")
+
+    caller = team.pop()
+    caller.kill()
+    caller.start("ring", medic.name)
+    if scene.soon("joins", "a ring is introduced", lambda: medic.command("answer").status == 0):
+        took = time.monotonic() - caller.started_at
+        scene.figure("an introduced ring, until it is answered, ms", round(took * 1000))
+    scene.soon("joins", "the two talk", lambda: medic.hears([caller], caller.started_at))
+    scene.claim("privacy", "the introducer was in no call", not base.last("view"))
+
+
 def silence(scene: Scene) -> None:
     """A peer that is told not to, or that listens on loopback, sends no multicast."""
     world = World(scene)

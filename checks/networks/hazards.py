@@ -129,6 +129,30 @@ def into_range(scene: Scene) -> None:
     scene.soon("joins", "each team has a call", lambda: all(len(p.seated) == 2 for p in people))
     # By now the library's next query is a minute away. No host sees the switches being joined.
     time.sleep(max(0, people[0].started_at + 66 - time.monotonic()))
+    meet(scene, people)
+
+
+def out_of_crowds(scene: Scene) -> None:
+    """Two teams each walk out of a camp of 40, whose records they still hold, and into range."""
+    world = World(scene)
+    hosts = [world.host(f"host{n}", f"camp{n % 2}", f"10.1.0.{n}/24") for n in range(1, 81)]
+    people, crowds = hosts[:4], hosts[4:]
+    enrol(scene, people, on_channel=people)
+    for peer in crowds:
+        peer.audio = "none"
+        peer.start("up")
+    for peer in people:
+        peer.start("join", "MED-1")
+    scene.soon("joins", "each team has a call", lambda: all(len(p.seated) == 2 for p in people))
+    # Everybody has had one turn to announce itself. The library queries at 31 s, and then at 63.
+    time.sleep(max(0, people[-1].started_at + 25 - time.monotonic()))
+    gone = {peer.name for peer in crowds}
+    ip(None, [f"link set {port} nomaster" for port, name in world.ports.items() if name in gone])
+    time.sleep(max(0, people[-1].started_at + 33 - time.monotonic()))
+    meet(scene, people)
+
+
+def meet(scene: Scene, people: list[Peer]) -> None:
     cable = ["link add name left type veth peer name right"]
     ip(None, [*cable, "link set left master camp0 up", "link set right master camp1 up"])
     since = time.monotonic()

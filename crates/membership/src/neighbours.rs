@@ -16,6 +16,8 @@ pub struct Neighbours(Arc<Lists>);
 #[derive(Clone, Debug, Default)]
 struct Lists {
     typed: Vec<SocketAddr>,
+    introducers: Vec<SocketAddr>,
+    introduced: Vec<SocketAddr>,
     nearby: Vec<SocketAddr>,
     met: Vec<(DeviceId, SocketAddr)>,
     own: Vec<SocketAddr>,
@@ -26,13 +28,15 @@ struct Lists {
 impl Neighbours {
     /// The most addresses that a person can type. The oldest goes first.
     pub const MAX_TYPED: usize = 16;
+    /// The most introducers that are kept. The one that was found first goes first.
+    pub const MAX_INTRODUCERS: usize = 4;
     /// The most addresses that are taken from the LAN.
     pub const MAX_NEARBY: usize = 1_024;
     /// The most devices that are remembered. The one met longest ago goes first.
     pub const MAX_MET: usize = 256;
 
-    /// All addresses but our own, once each. First come the typed, then those on the LAN that were
-    /// met before, the rest of the LAN, and the rest of those met.
+    /// All addresses but our own, once each. First come the typed, then the introduced, those on the
+    /// LAN that were met before, the rest of the LAN, and the rest of those met.
     pub fn ranked(&self) -> &[SocketAddr] {
         &self.0.ranked
     }
@@ -40,6 +44,11 @@ impl Neighbours {
     /// What a person has typed, newest first.
     pub fn typed(&self) -> &[SocketAddr] {
         &self.0.typed
+    }
+
+    /// The typed addresses at which a card holder has answered, newest first. They outlive the run.
+    pub fn introducers(&self) -> &[SocketAddr] {
+        &self.0.introducers
     }
 
     /// What the LAN shows now.
@@ -64,6 +73,29 @@ impl Neighbours {
             lists.typed.insert(0, address);
             lists.typed.truncate(Self::MAX_TYPED);
         });
+    }
+
+    /// Keeps an introducer's address. Returns whether that is news.
+    pub fn add_introducer(&mut self, address: SocketAddr) -> bool {
+        let news = !self.0.introducers.contains(&address);
+        if news {
+            self.change(|lists| {
+                lists.introducers.insert(0, address);
+                lists.introducers.truncate(Self::MAX_INTRODUCERS);
+            });
+        }
+        news
+    }
+
+    /// Replaces what introducers have said. Returns whether that is news.
+    pub fn set_introduced(&mut self, mut introduced: Vec<SocketAddr>) -> bool {
+        introduced.sort();
+        introduced.dedup();
+        let news = introduced != self.0.introduced;
+        if news {
+            self.change(|lists| lists.introduced = introduced);
+        }
+        news
     }
 
     /// Replaces what the LAN shows.
@@ -99,7 +131,13 @@ impl Neighbours {
         let met = || lists.met.iter().map(|(_, address)| address);
         let nearby = BTreeSet::from_iter(&lists.nearby);
         let both = met().filter(|address| nearby.contains(address));
-        let all = lists.typed.iter().chain(both).chain(&lists.nearby).chain(met());
+        let all = lists
+            .typed
+            .iter()
+            .chain(&lists.introduced)
+            .chain(both)
+            .chain(&lists.nearby)
+            .chain(met());
         let mut seen = BTreeSet::from_iter(&lists.own);
         lists.ranked = all.filter(|address| seen.insert(address)).copied().collect();
     }

@@ -6,6 +6,7 @@ mod call;
 mod channels;
 #[cfg(test)]
 mod hostile;
+mod introducing;
 mod neighbours;
 mod notices;
 mod overlap;
@@ -26,6 +27,7 @@ use muster_membership::{
 pub use self::audience::Stale;
 pub use self::bars::Bar;
 use self::call::Call;
+use self::introducing::Introducing;
 use self::neighbours::Upkeep;
 use self::overlap::Overlap;
 use self::ringing::Ringing;
@@ -64,6 +66,8 @@ pub struct Peer {
     first_offer: usize,
     overlap: Overlap,
     ringing: Ringing,
+    /// Only with a card.
+    introducing: Option<Box<Introducing>>,
     widths: Widths,
     slices: Slices,
     /// What [`Action::Groups`] last said.
@@ -141,6 +145,7 @@ impl Peer {
         neighbours.set_own(&addresses);
         Self {
             ringing: Ringing::new(card.clone(), &mut random),
+            introducing: card.clone().map(|card| Box::new(Introducing::new(card, random.fork()))),
             who: Who { identity, card, name, kind, probe },
             random,
             addresses,
@@ -294,6 +299,7 @@ impl Peer {
         let mut calls = first.iter_mut().chain(later);
         if !calls.any(|call| call.membership.links().handle_datagram(now, from, datagram))
             && !self.ringing.handle_datagram(now, from, datagram)
+            && !self.handle_introduction(now, from, datagram)
         {
             self.wary_until = now + WARY_FOR;
             self.handle_other_version(now, from, datagram);
@@ -316,6 +322,7 @@ impl Peer {
     pub fn handle_timeout(&mut self, now: Time) {
         self.calls.iter_mut().for_each(|call| call.handle_timeout(now));
         self.ringing.handle_timeout(now);
+        self.introducing.iter_mut().for_each(|it| it.handle_timeout(now));
         self.keep_up_with_neighbours(now);
         self.test_stuck_paths(now);
     }
@@ -323,7 +330,8 @@ impl Peer {
     /// When the next timer is due.
     pub fn poll_timeout(&self) -> Option<Time> {
         let calls = self.calls.iter().map(Call::poll_timeout);
-        calls.chain(self.upkeep.hail_at).chain(self.ringing.poll_timeout()).min()
+        let introducing = self.introducing.as_ref().and_then(|it| it.poll_timeout());
+        calls.chain(self.upkeep.hail_at).chain(self.ringing.poll_timeout()).chain(introducing).min()
     }
 
     /// For how long a driver that wants to save wakes may put off the timers, and the datagrams
@@ -382,6 +390,7 @@ impl Peer {
             if !self.gather_notices()
                 & !self.follow_succession(now)
                 & !self.pursue_rings(now)
+                & !self.pursue_introductions(now)
                 & !self.remove_ended()
             {
                 break;

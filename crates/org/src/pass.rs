@@ -35,7 +35,8 @@ impl Pass {
             && self.is_signed(organisation, device)
     }
 
-    pub(crate) fn is_signed(&self, organisation: OrgId, device: &DeviceId) -> bool {
+    /// Whether `organisation` gave it to `device`, for whatever channels.
+    pub fn is_signed(&self, organisation: OrgId, device: &DeviceId) -> bool {
         organisation.signed(PURPOSE, &(device, &self.outline), &self.signature)
     }
 }

@@ -1,4 +1,5 @@
-//! The file in which a home remembers where devices were met: one id and address a line.
+//! The file in which a home remembers where devices were met: one id and address a line. An
+//! introducer has the word `via` for an id.
 
 use std::io;
 use std::net::SocketAddr;
@@ -12,19 +13,29 @@ use data_encoding::HEXLOWER;
 use crate::{DeviceId, Disk, Folder, Neighbours};
 
 const FILE: &str = "neighbours";
+const VIA: &str = "via ";
 /// News waits this long, so that its sync does not compete with those of the join that caused it.
 const GATHER: Duration = Duration::from_secs(1);
 
 /// Where the devices that `home` remembers were met, latest first. It takes no lock. The addresses
 /// are only hints, so a line that makes no sense is left out.
 pub fn remembered(home: &Path) -> Vec<(DeviceId, SocketAddr)> {
-    let bytes = std::fs::read(home.join(FILE)).unwrap_or_default();
     let entry = |line: &str| {
         let (device, address) = line.split_once(' ')?;
         let device = HEXLOWER.decode(device.as_bytes()).ok()?.try_into().ok()?;
         Some((DeviceId(device), address.parse().ok()?))
     };
-    String::from_utf8_lossy(&bytes).lines().filter_map(entry).take(Neighbours::MAX_MET).collect()
+    read(home).lines().filter_map(entry).take(Neighbours::MAX_MET).collect()
+}
+
+/// The introducers that `home` remembers, newest first.
+pub(super) fn introducers(home: &Path) -> Vec<SocketAddr> {
+    let entry = |line: &str| line.strip_prefix(VIA)?.parse().ok();
+    read(home).lines().filter_map(entry).take(Neighbours::MAX_INTRODUCERS).collect()
+}
+
+fn read(home: &Path) -> String {
+    String::from_utf8_lossy(&std::fs::read(home.join(FILE)).unwrap_or_default()).into_owned()
 }
 
 /// Starts a thread that saves what it is sent. When the sender is dropped, it saves the rest and ends.
@@ -33,6 +44,8 @@ pub(super) fn keep(home: &Path) -> io::Result<(Sender<Neighbours>, JoinHandle<()
     let thread = thread::Builder::new().name("muster-addresses".into()).spawn(move || {
         while let Some(neighbours) = gather(&news) {
             let lines = neighbours.met().iter().map(|(device, at)| format!("{device} {at}\n"));
+            let lines =
+                lines.chain(neighbours.introducers().iter().map(|at| format!("{VIA}{at}\n")));
             // A full disk must not keep anybody from talking.
             let _ = folder.replace(FILE, lines.collect::<String>().as_bytes());
         }

@@ -1,12 +1,12 @@
 //! Finding other peers on the LAN, by multicast DNS.
 //!
 //! An announcement says only that a peer listens at this address and port. Its names are random,
-//! and drawn again on each network.
+//! and drawn again on each network. It bears a random mark, since the library reports only changes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -30,6 +30,10 @@ const ANNOUNCE_EVERY: Duration = Duration::from_secs(18);
 /// until it sees a new one. Its records last for over five turns.
 const CROWD: usize = 12;
 const MAX_SKIPS: usize = 3;
+/// The crowd may have been left behind, so a turn is skipped only this soon after another's
+/// announcement. Any party is thus heard within this time and one turn.
+const JUST_HEARD: Duration = Duration::from_secs(4);
+const MARK: &str = "n";
 /// How long the goodbye may take to leave.
 const GOODBYE: Duration = Duration::from_millis(100);
 /// Twice the records of as many peers as are taken from the LAN, with all their addresses.
@@ -42,10 +46,16 @@ pub(super) struct Lan {
     daemon: ServiceDaemon,
     closed: Arc<AtomicBool>,
     /// What is announced, and when next.
-    service: Option<(ServiceInfo, Time)>,
+    service: Option<(Service, Time)>,
     company: Arc<Company>,
     /// The turns since the last announcement.
     skipped: usize,
+}
+
+struct Service {
+    name: String,
+    ips: Vec<IpAddr>,
+    port: u16,
 }
 
 /// How many peers the LAN shows.
@@ -54,6 +64,8 @@ struct Company {
     count: AtomicUsize,
     /// Whether one has appeared since the last turn. It may not know of us.
     grown: AtomicBool,
+    /// When one last announced itself, in microseconds.
+    heard_at: AtomicU64,
 }
 
 impl Lan {
@@ -78,12 +90,8 @@ impl Lan {
         lan.daemon.set_ip_check_interval(0).map_err(failed)?;
         if let Some(port) = port {
             let name = HEXLOWER.encode(&fresh_random().bytes::<8>());
-            let host = format!("{name}.local.");
-            let mut service =
-                ServiceInfo::new(SERVICE, &name, &host, &ips[..], port, None).map_err(failed)?;
-            // A random name has no rival, and asking whether it has takes most of a second.
-            service.set_requires_probe(false);
-            lan.daemon.register(service.clone()).map_err(failed)?;
+            let service = Service { name, ips, port };
+            service.announce(&lan.daemon).map_err(failed)?;
             lan.service = Some((service, next_announcement()));
         }
 
@@ -99,7 +107,7 @@ impl Lan {
                 for event in events.iter().take_while(|_| is_open()) {
                     let news = std::iter::once(event).chain(events.try_iter());
                     if news.fold(false, |changed, event| shown.handle(event) | changed) {
-                        found(shown.peers.values().flatten().copied().collect());
+                        found(shown.peers.values().flat_map(|(at, _)| at).copied().collect());
                         thread::sleep(GATHER);
                     }
                 }
@@ -115,12 +123,14 @@ impl Lan {
             *due = next_announcement();
             self.skipped += 1;
             let crowds = self.company.count.load(Ordering::Relaxed) / CROWD;
+            let heard_at = Time::from_micros(self.company.heard_at.load(Ordering::Relaxed));
             if self.company.grown.swap(false, Ordering::Relaxed)
                 || self.skipped > crowds.min(MAX_SKIPS)
+                || now() - heard_at > JUST_HEARD
             {
                 self.skipped = 0;
                 // A library that has stopped counts as swollen, and is begun again.
-                let _ = self.daemon.register(service.clone());
+                let _ = service.announce(&self.daemon);
             }
         }
         *due - now()
@@ -133,6 +143,19 @@ impl Lan {
     }
 }
 
+impl Service {
+    fn announce(&self, daemon: &ServiceDaemon) -> mdns_sd::Result<()> {
+        let Self { name, ips, port } = self;
+        let (host, mark) =
+            (format!("{name}.local."), HEXLOWER.encode(&fresh_random().bytes::<2>()));
+        let mut info =
+            ServiceInfo::new(SERVICE, name, &host, &ips[..], *port, &[(MARK, mark)][..])?;
+        // A random name has no rival, and asking whether it has takes most of a second.
+        info.set_requires_probe(false);
+        daemon.register(info)
+    }
+}
+
 impl Drop for Lan {
     fn drop(&mut self) {
         self.closed.store(true, Ordering::Relaxed);
@@ -140,10 +163,10 @@ impl Drop for Lan {
     }
 }
 
-/// The addresses of each peer that the LAN shows, under its announcement's name.
+/// The addresses and last mark of each peer that the LAN shows, under its announcement's name.
 struct Shown {
     interfaces: Vec<Interface>,
-    peers: BTreeMap<String, Vec<SocketAddr>>,
+    peers: BTreeMap<String, (Vec<SocketAddr>, Option<String>)>,
     company: Arc<Company>,
 }
 
@@ -155,7 +178,12 @@ impl Shown {
                 let room = self.peers.len() < Neighbours::MAX_NEARBY
                     || self.peers.contains_key(&service.fullname);
                 self.addresses_of(&service).filter(|_| room).is_some_and(|found| {
-                    self.peers.insert(service.fullname, found.clone()) != Some(found)
+                    let mark = service.get_property_val_str(MARK).map(str::to_owned);
+                    let old = self.peers.insert(service.fullname, (found.clone(), mark.clone()));
+                    if old.as_ref().is_none_or(|(_, old)| *old != mark) {
+                        self.company.heard_at.store(now().as_micros(), Ordering::Relaxed);
+                    }
+                    old.is_none_or(|(old, _)| old != found)
                 })
             }
             ServiceEvent::ServiceRemoved(_, name) => self.peers.remove(&name).is_some(),

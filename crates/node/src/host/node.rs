@@ -104,6 +104,10 @@ impl<A: App + Send> Node<A> {
             .into_iter()
             .rev()
             .for_each(|(device, at)| peer.remember(device, at));
+        address_book::introducers(home.path())
+            .into_iter()
+            .rev()
+            .for_each(|at| peer.restore_introducer(at));
         let mut store = Store::new(home.calls()?);
         let lost = store.restore(&mut peer, now())?;
         // A full disk must not keep anybody from talking.

@@ -24,8 +24,8 @@ pub(super) struct Upkeep {
     mismatches: Mismatches,
     other_versions: Vec<(SocketAddr, u8)>,
     remember_at: Time,
-    /// Whether [`Neighbours::met`] has changed since the host last took it.
-    unsaved: bool,
+    /// Whether what is saved of the neighbours has changed since the host last took it.
+    pub unsaved: bool,
     /// When typed addresses are next hailed, if there are any.
     pub hail_at: Option<Time>,
     rounds: u32,
@@ -38,8 +38,8 @@ impl Peer {
         &self.neighbours
     }
 
-    /// The neighbours, if [`Neighbours::met`] has changed. A host that saves those gives them back
-    /// to [`Self::remember`] at the next start.
+    /// The neighbours, if [`Neighbours::met`] or [`Neighbours::introducers`] has changed. A host that
+    /// saves those gives them back to [`Self::remember`] and [`Self::restore_introducer`].
     pub fn poll_met(&mut self) -> Option<Neighbours> {
         std::mem::take(&mut self.upkeep.unsaved).then(|| self.neighbours.clone())
     }
@@ -51,9 +51,12 @@ impl Peer {
     }
 
     /// Takes an address that a person typed. Calls knock there, and the peer hails it from time to
-    /// time, so that whoever is there can get through our NAT.
+    /// time, so that whoever is there can get through our NAT. A card holder there is asked for
+    /// introductions.
     pub fn add_typed(&mut self, address: SocketAddr) {
-        self.neighbours.add_typed(SocketAddr::new(address.ip().to_canonical(), address.port()));
+        let address = SocketAddr::new(address.ip().to_canonical(), address.port());
+        self.neighbours.add_typed(address);
+        self.introducing.iter_mut().for_each(|it| it.consult(address));
         (self.upkeep.hail_at, self.upkeep.rounds) = (Some(Time::default()), 0);
         self.share_neighbours();
     }
@@ -73,6 +76,7 @@ impl Peer {
         for call in &mut self.calls {
             call.membership.links().set_addresses(now, &addresses);
         }
+        self.introducing.iter_mut().for_each(|it| it.handle_move());
         self.neighbours.set_own(&addresses);
         self.addresses = addresses;
         self.share_neighbours();
@@ -142,7 +146,9 @@ impl Peer {
         if self.upkeep.hail_at.is_some_and(|at| now >= at) {
             let gap = if self.upkeep.rounds < EAGER_ROUNDS { ROUND } else { KEEP_OPEN };
             (self.upkeep.hail_at, self.upkeep.rounds) = (Some(now + gap), self.upkeep.rounds + 1);
-            let hails = self.neighbours.typed().iter().map(|to| Hail::default().send(*to));
+            let is_open = |to| self.introducing.as_ref().is_some_and(|it| it.is_in_touch_with(to));
+            let silent = self.neighbours.typed().iter().filter(|to| !is_open(**to));
+            let hails = silent.map(|to| Hail::default().send(*to));
             self.actions.extend(hails.map(Action::Send));
         }
     }
@@ -160,7 +166,7 @@ impl Peer {
         }
     }
 
-    fn share_neighbours(&mut self) {
+    pub(super) fn share_neighbours(&mut self) {
         self.calls.iter_mut().for_each(|call| call.membership.set_neighbours(&self.neighbours));
     }
 }

@@ -16,6 +16,7 @@ use muster_link::{CallId, Links, Name, Random, Time, ms};
 use muster_membership::{CallStatus, Membership, Ticket};
 use muster_org::Card;
 
+pub(super) use self::naming::handles;
 use self::phone::Phone;
 pub use self::ring::{Direction, Miss, Ring, RingError, RingId, RingState};
 use super::{Action, Peer};
@@ -45,6 +46,10 @@ impl Ringing {
 
     pub fn handle_timeout(&mut self, now: Time) {
         self.links().for_each(|links| links.handle_timeout(now));
+    }
+
+    pub fn ring(&self) -> Option<&Ring> {
+        self.phone.as_ref()?.ring()
     }
 
     pub fn links(&mut self) -> impl Iterator<Item = &mut Links> {
@@ -79,7 +84,7 @@ impl Peer {
 
     /// The ring that is under way. There is one at most.
     pub fn current_ring(&self) -> Option<&Ring> {
-        self.ringing.phone.as_ref()?.ring()
+        self.ringing.ring()
     }
 
     /// Whether `call` answers a ring. The peer hangs such a call up when nobody else is left in it.

@@ -48,8 +48,12 @@ pub fn name(text: &str) -> Name {
 }
 
 pub fn card(authority: &Authority, person: &str, callsign: &str) -> Card {
-    let person = Person { name: name(person), callsign: name(callsign), channels: Vec::new() };
-    authority.card(&person, 0)
+    card_for(authority, person, callsign, &[])
+}
+
+pub fn card_for(authority: &Authority, person: &str, callsign: &str, channels: &[&str]) -> Card {
+    let channels = channels.iter().map(|channel| channel.parse().unwrap()).collect();
+    authority.card(&Person { name: name(person), callsign: name(callsign), channels }, 0)
 }
 
 impl Lan {
@@ -76,8 +80,15 @@ impl Lan {
 
     /// A device that knows the addresses of those before it.
     pub fn add(&mut self, card: Card) -> usize {
+        let index = self.add_stranger(card);
+        self.devices[index].peer.set_nearby((0..index).map(address).collect());
+        index
+    }
+
+    /// A device that knows no address.
+    pub fn add_stranger(&mut self, card: Card) -> usize {
         let index = self.devices.len();
-        let mut peer = Peer::new(Config {
+        let peer = Peer::new(Config {
             identity: card.identity().clone(),
             name: card.credential().name.clone(),
             card: Some(card.clone()),
@@ -86,7 +97,6 @@ impl Lan {
             addresses: vec![address(index)],
             probe: Probe::default(),
         });
-        peer.set_nearby((0..index).map(address).collect());
         self.devices.push(Device {
             peer,
             card,

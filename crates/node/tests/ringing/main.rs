@@ -1,5 +1,6 @@
 //! Ringing, in simulated time.
 
+mod introductions;
 mod lan;
 mod narrow;
 

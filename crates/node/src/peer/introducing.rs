@@ -1,0 +1,230 @@
+//! Introductions: any card holder tells those who ask where the others of their channel are, or the
+//! person whom they ring. It passes on addresses and nothing else, and they are only hints.
+//!
+//! `docs/networks.md` tells the story.
+
+mod client;
+mod directory;
+mod session;
+
+use std::net::SocketAddr;
+
+use muster_link::{CallId, LinkEvent, Links, Name, Random, Time, wire};
+use muster_org::{Card, Channel, Notice, Notices};
+
+use self::client::Client;
+use self::directory::Directory;
+use self::session::{Envelope, Question, Tag};
+use super::{Action, Peer, RingState, ringing};
+
+/// How many of those who ask us are asked in turn. With that it does not matter which of two
+/// devices was given the other's address.
+const ASKED_BACK: usize = 2;
+
+/// Both parts that a card holder plays.
+pub(super) struct Introducing {
+    card: Card,
+    random: Random,
+    gate: CallId,
+    /// Only for its knocks.
+    links: Links,
+    directory: Directory,
+    clients: Vec<Client>,
+    /// Numbers the requests of all sessions, since a repeated answer brings the same key again.
+    requests: u32,
+    /// What [`Self::question`] was made from.
+    interest: (Vec<Channel>, Option<Name>),
+    question: Question,
+    /// Whether the people who were found may have changed.
+    stirred: bool,
+}
+
+impl Introducing {
+    pub fn new(card: Card, mut random: Random) -> Self {
+        let gate = CallId(session::prefix(card.secret().derive("muster introductions", &())));
+        let mut links = Links::new(random.fork());
+        links.set_gates(&[gate]);
+        let handles = ringing::handles(card.credential());
+        let names = handles.iter().map(|handle| name_tag(&card, handle)).collect();
+        let question = Question { names, ..Question::default() };
+        let (directory, clients, requests, interest, stirred) = Default::default();
+        Self {
+            card,
+            random,
+            gate,
+            links,
+            directory,
+            clients,
+            requests,
+            interest,
+            question,
+            stirred,
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.clients.iter().map(Client::due).chain(self.links.poll_timeout()).min()
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.links.handle_timeout(now);
+    }
+
+    /// Whether the device at `address` is answering, which keeps the way to it open.
+    pub fn is_in_touch_with(&self, address: SocketAddr) -> bool {
+        self.clients.iter().any(|client| client.address == address && client.is_answered())
+    }
+
+    /// Asks at `address` from now on, and at once.
+    pub fn consult(&mut self, address: SocketAddr) {
+        self.clients.retain(|client| client.address != address);
+        self.clients.push(Client::new(address, true));
+    }
+
+    /// Starts afresh with every introducer, since each knows us by an address.
+    pub fn handle_move(&mut self) {
+        self.clients.iter_mut().for_each(|it| *it = Client::new(it.address, it.is_chosen));
+    }
+
+    fn ask_back(&mut self, address: SocketAddr) {
+        let room = self.clients.iter().filter(|client| !client.is_chosen).count() < ASKED_BACK;
+        if room && self.clients.iter().all(|client| client.address != address) {
+            self.clients.push(Client::new(address, false));
+        }
+    }
+
+    fn set_interest(&mut self, now: Time, channels: Vec<Channel>, rung: Option<Name>) {
+        let tag = |channel| {
+            let secret = self.card.channel_secret(channel)?;
+            Some(session::prefix(secret.derive("muster introduction", channel)))
+        };
+        let mut tags: Vec<Tag> = channels.iter().filter_map(tag).collect();
+        tags.sort();
+        tags.dedup();
+        let sought = rung.as_ref().map(|name| name_tag(&self.card, &Name::plain(name.as_str())));
+        // Leaving can wait for the next turn.
+        if tags.iter().any(|tag| !self.question.channels.contains(tag))
+            || sought.is_some() && sought != self.question.sought
+        {
+            self.clients.iter_mut().for_each(|client| client.hurry(now));
+        }
+        (self.question.channels, self.question.sought) = (tags, sought);
+        (self.interest, self.stirred) = ((channels, rung), true);
+    }
+
+    fn handle_knocks(&mut self, now: Time) {
+        while let Some(event) = self.links.poll_event() {
+            match event {
+                LinkEvent::Knock(knock) => {
+                    let offer = wire::encode(self.directory.greet(&knock, &mut self.random));
+                    self.links.answer(now, knock, &offer);
+                }
+                LinkEvent::Answer { from, binding, payload } => {
+                    let client = self.clients.iter_mut().find(|client| client.address == from);
+                    client.and_then(|client| client.handle_offer(now, binding, &payload));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Whom the introducers have named, those whom we would name ourselves, and the introducers.
+    fn found(&self, now: Time, notices: &Notices) -> Vec<SocketAddr> {
+        let told = self.clients.iter().flat_map(|client| client.found.iter().copied());
+        let known = self.directory.find(now, &self.question, None, notices);
+        let answering = self.clients.iter().filter(|client| client.is_answered());
+        told.chain(known).chain(answering.map(|client| client.address)).collect()
+    }
+}
+
+impl Peer {
+    /// Takes back one of [`crate::Neighbours::introducers`], which the host has saved.
+    pub fn restore_introducer(&mut self, address: SocketAddr) {
+        self.neighbours.add_introducer(address);
+        self.introducing.iter_mut().for_each(|it| it.consult(address));
+    }
+
+    /// Returns whether the datagram is part of an introduction.
+    pub(super) fn handle_introduction(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        datagram: &mut [u8],
+    ) -> bool {
+        let Some(it) = self.introducing.as_deref_mut() else { return false };
+        let Some(envelope) = Envelope::parse(datagram) else {
+            return it.links.handle_datagram(now, from, datagram);
+        };
+        let (card, notices) = (&it.card, &self.notices);
+        let notice = if let Some(client) = it.clients.iter_mut().find(|it| it.awaits(&envelope)) {
+            let Some(notice) = client.handle_reply(now, &envelope, card, notices, &mut it.random)
+            else {
+                return false;
+            };
+            self.upkeep.unsaved |=
+                client.is_chosen && self.neighbours.add_introducer(client.address);
+            notice
+        } else {
+            let Some((reply, notice)) =
+                it.directory.serve(now, from, &envelope, card, notices, &mut it.random)
+            else {
+                return false;
+            };
+            self.actions.push_back(Action::Send(reply));
+            it.ask_back(from);
+            notice
+        };
+        it.stirred = true;
+        if let Some(notice) = notice.filter(|it: &Notice| !self.notices.revokes(&it.device)) {
+            self.take_notices([notice]);
+        }
+        true
+    }
+
+    /// Does what is due. True if that may have given a call more to do.
+    pub(super) fn pursue_introductions(&mut self, now: Time) -> bool {
+        let Some(it) = self.introducing.as_deref_mut() else { return false };
+        let channels = self.calls.iter().filter_map(|call| call.membership.channel());
+        let ring = self.ringing.ring().filter(|ring| ring.state == RingState::Looking);
+        let rung = ring.map(|ring| &ring.name);
+        if !channels.clone().eq(&it.interest.0) || rung != it.interest.1.as_ref() {
+            it.set_interest(now, channels.cloned().collect(), rung.cloned());
+        }
+        it.handle_knocks(now);
+
+        let (typed, kept) = (self.neighbours.typed(), self.neighbours.introducers());
+        let before = it.clients.len();
+        it.clients.retain(|client| match client.is_chosen {
+            _ if client.is_revoked(&self.notices) => false,
+            true => typed.contains(&client.address) || kept.contains(&client.address),
+            false => !client.is_lost(now),
+        });
+        it.stirred |= it.clients.len() < before;
+        for client in it.clients.iter_mut().filter(|client| client.due() <= now) {
+            it.requests += 1;
+            match client.ask(
+                now,
+                it.requests,
+                &it.question,
+                &it.card,
+                &self.notices,
+                &mut it.random,
+            ) {
+                Some(request) => self.actions.push_back(Action::Send(request)),
+                None => it.links.knock(now, it.gate, client.address, &[]),
+            }
+        }
+        self.actions.extend(std::iter::from_fn(|| it.links.poll_transmit(now)).map(Action::Send));
+
+        let news = std::mem::take(&mut it.stirred)
+            && self.neighbours.set_introduced(it.found(now, &self.notices));
+        if news {
+            self.share_neighbours();
+        }
+        news
+    }
+}
+
+fn name_tag(card: &Card, handle: &str) -> Tag {
+    session::prefix(card.secret().derive("muster introduction", &handle))
+}

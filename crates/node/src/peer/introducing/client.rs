@@ -1,0 +1,143 @@
+//! Staying listed with one introducer, and asking it.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use muster_link::{DeviceId, Digest, Random, Time, Transmit, ms, wire};
+use muster_org::{Card, Notice, Notices, Summary};
+
+use super::directory::{MAX_FOUND, SHORTEST_TURN};
+use super::session::{End, Envelope, Gossip, Question, Reply, Request, Session};
+
+/// The first wait for a reply. That after a knock grows to a third of the silence so far.
+const RETRY: Duration = ms(400);
+/// An address that is silent is tried this often, or once a turn if turns were longer.
+const PATIENCE: Duration = ms(20_000);
+/// After so many requests with no reply, the introducer has probably restarted.
+const TRIES: u32 = 4;
+
+pub struct Client {
+    pub address: SocketAddr,
+    /// A person named this address, so it is tried for as long as it is silent.
+    pub is_chosen: bool,
+    /// What it last said.
+    pub found: Vec<SocketAddr>,
+    line: Option<Line>,
+    due: Time,
+    waiting_since: Option<Time>,
+    turn: Duration,
+}
+
+struct Line {
+    session: Session,
+    /// Once it has proved that.
+    introducer: Option<DeviceId>,
+    theirs: Summary,
+    /// One past the last request's number, and the first number whose reply would be news.
+    next: u32,
+    open_from: u32,
+    unanswered: u32,
+}
+
+impl Client {
+    pub fn new(address: SocketAddr, is_chosen: bool) -> Self {
+        let (found, line, due, waiting_since) = Default::default();
+        Self { address, is_chosen, found, line, due, waiting_since, turn: SHORTEST_TURN }
+    }
+
+    pub fn due(&self) -> Time {
+        self.due
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.line.as_ref().is_some_and(|line| line.introducer.is_some())
+    }
+
+    pub fn is_revoked(&self, notices: &Notices) -> bool {
+        self.line.as_ref().and_then(|line| line.introducer).is_some_and(|it| notices.revokes(&it))
+    }
+
+    pub fn is_lost(&self, now: Time) -> bool {
+        self.waiting_since.is_some_and(|since| now - since > PATIENCE)
+    }
+
+    pub fn awaits(&self, envelope: &Envelope) -> bool {
+        self.line.as_ref().is_some_and(|line| line.session.id == envelope.id)
+    }
+
+    /// The question has changed, and somebody is waiting for the answer.
+    pub fn hurry(&mut self, now: Time) {
+        if let Some(line) = self.line.as_mut().filter(|line| line.introducer.is_some()) {
+            line.open_from = line.next;
+        }
+        (self.due, self.waiting_since) = (now, None);
+    }
+
+    /// The request that is due, or `None` if it takes a knock.
+    pub fn ask(
+        &mut self,
+        now: Time,
+        number: u32,
+        question: &Question,
+        card: &Card,
+        notices: &Notices,
+        random: &mut Random,
+    ) -> Option<Transmit> {
+        let silence = now - *self.waiting_since.get_or_insert(now);
+        self.due = now + (silence / 3).clamp(RETRY, PATIENCE.max(self.turn));
+        self.line.take_if(|line| line.unanswered == TRIES);
+        let line = self.line.as_mut()?;
+        let request = match line.introducer {
+            None => Request::Prove(line.session.prove(card)),
+            Some(_) => Request::Ask(question.clone(), Gossip::new(notices, line.theirs, random)),
+        };
+        let bytes = line.session.seal(number, &request);
+        (line.next, line.unanswered) = (number + 1, line.unanswered + 1);
+        self.due = now + RETRY * line.unanswered;
+        Some(Transmit { to: self.address, bytes })
+    }
+
+    /// Takes the answer to a knock.
+    pub fn handle_offer(&mut self, now: Time, binding: Digest, payload: &[u8]) -> Option<()> {
+        let offer = wire::decode(payload).filter(|_| self.line.is_none())?;
+        let session = Session::new(End::Client, &offer, binding);
+        let (introducer, theirs, next, open_from, unanswered) = Default::default();
+        self.line = Some(Line { session, introducer, theirs, next, open_from, unanswered });
+        self.due = now;
+        Some(())
+    }
+
+    /// `None` if it is no fresh reply of a proven introducer. Otherwise the notice that it bore.
+    pub fn handle_reply(
+        &mut self,
+        now: Time,
+        envelope: &Envelope,
+        card: &Card,
+        notices: &Notices,
+        random: &mut Random,
+    ) -> Option<Option<Notice>> {
+        let line =
+            self.line.as_mut().filter(|it| (it.open_from..it.next).contains(&envelope.number))?;
+        let (wait, notice) = match (line.session.open(envelope)?, line.introducer) {
+            (Reply::Prove(proof), None) => {
+                // One check for each request that we have sent.
+                line.open_from = line.next;
+                line.introducer = Some(line.session.check(&proof, card, notices)?);
+                (Duration::ZERO, None)
+            }
+            (Reply::Found { addresses, again_in_s, gossip }, Some(device))
+                if !notices.revokes(&device) =>
+            {
+                self.found = addresses.into_iter().take(MAX_FOUND).collect();
+                self.turn = Duration::from_secs(again_in_s.into()).max(SHORTEST_TURN);
+                line.theirs = gossip.held;
+                // Devices that were switched on together drift apart.
+                (self.turn * (500 + random.below(1_000) as u32) / 1_000, gossip.notice)
+            }
+            _ => return None,
+        };
+        (line.open_from, line.unanswered) = (line.next, 0);
+        (self.due, self.waiting_since) = (now + wait, None);
+        Some(notice)
+    }
+}

@@ -1,0 +1,182 @@
+//! The introducer's part: who has asked lately, from where, and under which tags.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use muster_link::{DeviceId, Digest, Knock, Random, Time, Transmit, ms};
+use muster_org::{Card, Notice, Notices};
+
+use super::session::{
+    End, Envelope, Gossip, Offer, Question, Reply, Request, Session, SessionId, Tag,
+};
+
+/// Clients are told to come back so seldom that all of them together ask this often a second.
+const PER_SECOND: u32 = 25;
+pub const SHORTEST_TURN: Duration = ms(10_000);
+/// A client is forgotten after so many turns.
+const TURNS: u32 = 3;
+const MAX_CLIENTS: usize = 16_384;
+/// Knockers who have yet to prove anything.
+const MAX_STRANGERS: usize = 1_024;
+const MAX_TAGS: usize = 32;
+/// The most addresses in a reply, of one channel, and for one name. Knocks are returned, so one
+/// member of a channel would do.
+pub const MAX_FOUND: usize = 16;
+const OF_A_CHANNEL: usize = 4;
+const OF_A_NAME: usize = 8;
+
+#[derive(Default)]
+pub struct Directory {
+    strangers: VecDeque<(SocketAddr, Digest, Offer)>,
+    clients: BTreeMap<SessionId, Entry>,
+    sessions: BTreeMap<DeviceId, SessionId>,
+    /// Under each tag, whoever has asked last comes first.
+    index: BTreeSet<(Tag, Reverse<Time>, SessionId)>,
+    sweep_at: Time,
+}
+
+struct Entry {
+    session: Session,
+    device: DeviceId,
+    /// Where its knock came from. Only somebody there can have the key.
+    address: SocketAddr,
+    /// The last request that was answered.
+    number: u32,
+    asked_at: Time,
+    until: Time,
+    tags: Vec<Tag>,
+}
+
+impl Directory {
+    /// The answer to a knock. A stranger gives way first of all to its own host, so that one host
+    /// cannot fill the table.
+    pub fn greet(&mut self, knock: &Knock, random: &mut Random) -> &Offer {
+        let same =
+            |(from, binding, _): &(_, _, _)| (*from, *binding) == (knock.from, knock.binding);
+        if let Some(at) = self.strangers.iter().position(same) {
+            return &self.strangers[at].2;
+        }
+        if self.strangers.len() == MAX_STRANGERS {
+            let own = self.strangers.iter().position(|(from, ..)| from.ip() == knock.from.ip());
+            self.strangers.remove(own.unwrap_or(0));
+        }
+        let offer = Offer { id: random.bytes(), key: random.bytes() };
+        self.strangers.push_back((knock.from, knock.binding, offer));
+        &self.strangers[self.strangers.len() - 1].2
+    }
+
+    /// The reply to a request, if it has earned one, and the notice that the request bore.
+    pub fn serve(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        envelope: &Envelope,
+        card: &Card,
+        notices: &Notices,
+        random: &mut Random,
+    ) -> Option<(Transmit, Option<Notice>)> {
+        self.sweep(now);
+        let (id, number) = (envelope.id, envelope.number);
+        match self.clients.get(&id) {
+            Some(it) if it.address == from && number > it.number => {}
+            Some(_) => return None,
+            None => self.admit(now, from, envelope, card, notices)?,
+        }
+        let entry = self.clients.get(&id).filter(|entry| !notices.revokes(&entry.device))?;
+        let (reply, notice) = match entry.session.open(envelope)? {
+            Request::Prove(_) => (Reply::Prove(entry.session.prove(card)), None),
+            Request::Ask(question, gossip) => {
+                let addresses = self.find(now, &question, Some(id), notices);
+                self.list(now, id, [question.channels, question.names].concat())?;
+                let (again_in_s, ours) =
+                    (self.turn().as_secs() as u16, Gossip::new(notices, gossip.held, random));
+                (Reply::Found { addresses, again_in_s, gossip: ours }, gossip.notice)
+            }
+        };
+        let entry = self.clients.get_mut(&id)?;
+        entry.number = number;
+        Some((Transmit { to: from, bytes: entry.session.seal(number, &reply) }, notice))
+    }
+
+    /// Those of the name that is sought, and then one of each channel in turn.
+    pub fn find(
+        &self,
+        now: Time,
+        question: &Question,
+        asker: Option<SessionId>,
+        notices: &Notices,
+    ) -> Vec<SocketAddr> {
+        let under = |tag: &Tag, most| {
+            let first = (*tag, Reverse(now), SessionId::default());
+            let ids = self.index.range(first..).take_while(|(other, ..)| other == tag);
+            let others =
+                ids.filter(|(.., id)| Some(*id) != asker).map(|(.., id)| &self.clients[id]);
+            let present = others.filter(|it| now < it.until && !notices.revokes(&it.device));
+            Vec::from_iter(present.take(most).map(|entry| entry.address))
+        };
+        let channels = question.channels.iter().take(MAX_TAGS).map(|tag| under(tag, OF_A_CHANNEL));
+        let channels: Vec<_> = channels.collect();
+        let by_turns =
+            (0..OF_A_CHANNEL).flat_map(|n| channels.iter().filter_map(move |it| it.get(n)));
+        let named = question.sought.iter().flat_map(|tag| under(tag, OF_A_NAME));
+        let mut seen = BTreeSet::new();
+        named.chain(by_turns.copied()).filter(|it| seen.insert(*it)).take(MAX_FOUND).collect()
+    }
+
+    /// Makes a client of a stranger who proves itself. Each knock earns one try.
+    fn admit(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        envelope: &Envelope,
+        card: &Card,
+        notices: &Notices,
+    ) -> Option<()> {
+        let at = self.strangers.iter().position(|it| (it.0, it.2.id) == (from, envelope.id))?;
+        let (_, binding, offer) = &self.strangers[at];
+        let session = Session::new(End::Introducer, offer, *binding);
+        let Request::Prove(proof) = session.open(envelope)? else { return None };
+        self.strangers.remove(at);
+        let device = session.check(&proof, card, notices)?;
+        self.sessions.get(&device).copied().and_then(|old| self.forget(old));
+        let (number, until, tags) = (envelope.number, now + self.turn() * TURNS, Vec::new());
+        let entry = Entry { session, device, address: from, number, asked_at: now, until, tags };
+        (self.clients.len() < MAX_CLIENTS).then(|| {
+            self.sessions.insert(device, envelope.id);
+            self.clients.insert(envelope.id, entry);
+        })
+    }
+
+    /// Replaces the tags that a client is listed under.
+    fn list(&mut self, now: Time, id: SessionId, mut tags: Vec<Tag>) -> Option<()> {
+        let until = now + self.turn() * TURNS;
+        let entry = self.clients.get_mut(&id)?;
+        entry
+            .tags
+            .iter()
+            .for_each(|tag| _ = self.index.remove(&(*tag, Reverse(entry.asked_at), id)));
+        tags.truncate(MAX_TAGS);
+        self.index.extend(tags.iter().map(|tag| (*tag, Reverse(now), id)));
+        (entry.tags, entry.asked_at, entry.until) = (tags, now, until);
+        Some(())
+    }
+
+    fn forget(&mut self, id: SessionId) -> Option<SessionId> {
+        self.list(Time::default(), id, Vec::new())?;
+        self.sessions.remove(&self.clients.remove(&id)?.device)
+    }
+
+    fn sweep(&mut self, now: Time) {
+        if now >= self.sweep_at {
+            self.sweep_at = now + SHORTEST_TURN;
+            let over = self.clients.iter().filter(|(_, entry)| now >= entry.until);
+            Vec::from_iter(over.map(|(id, _)| *id)).into_iter().for_each(|id| _ = self.forget(id));
+        }
+    }
+
+    fn turn(&self) -> Duration {
+        SHORTEST_TURN.max(Duration::from_secs(self.clients.len() as u64) / PER_SECOND)
+    }
+}

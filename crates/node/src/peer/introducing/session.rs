@@ -1,0 +1,190 @@
+//! What passes between a client and its introducer, and how it is sealed.
+//!
+//! The answer to a knock hands over a key, which only the knocker can read. Each end then signs
+//! that knock, so that somebody with the organisation's secret cannot sit between them. The client
+//! signs first, and says what it wants only once the introducer has.
+
+use std::net::SocketAddr;
+
+use muster_link::{Aead, DeviceId, Digest, Random, Signature, wire};
+use muster_org::{Card, Notice, Notices, Pass, Summary};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The first byte of these datagrams.
+const KIND: u8 = 0x2b;
+const PURPOSE: &str = "muster introduction";
+
+/// Stands for a channel or a name. Only those who have a channel's secret can work out its tag.
+pub type Tag = [u8; 8];
+pub type SessionId = [u8; 8];
+
+/// The answer to a knock.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Offer {
+    pub id: SessionId,
+    pub key: [u8; 16],
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    Prove(Proof),
+    Ask(Question, Gossip),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Prove(Proof),
+    Found { addresses: Vec<SocketAddr>, again_in_s: u16, gossip: Gossip },
+}
+
+/// Under what a device wants to be listed, and whom it wants to find.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Question {
+    pub channels: Vec<Tag>,
+    pub names: Vec<Tag>,
+    pub sought: Option<Tag>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+pub enum End {
+    Client,
+    Introducer,
+}
+
+/// Shows that one end of a session holds a card, and not whose.
+#[derive(Serialize, Deserialize)]
+pub struct Proof {
+    device: DeviceId,
+    pass: Pass,
+    signature: Signature,
+}
+
+/// An introducer may share no call with a lost device's team, so notices travel here too.
+#[derive(Serialize, Deserialize)]
+pub struct Gossip {
+    pub held: Summary,
+    pub notice: Option<Notice>,
+}
+
+/// One end of a session. A request bears a new number, and its reply the same.
+pub struct Session {
+    pub id: SessionId,
+    end: End,
+    key: Aead,
+    binding: Digest,
+}
+
+/// A datagram of some session, still sealed.
+pub struct Envelope<'a> {
+    pub id: SessionId,
+    pub number: u32,
+    header: &'a [u8],
+    sealed: &'a [u8],
+}
+
+impl Session {
+    pub fn new(end: End, offer: &Offer, binding: Digest) -> Self {
+        Self { id: offer.id, end, key: Aead::new(&offer.key), binding }
+    }
+
+    /// Each end may use a `number` once.
+    pub fn seal(&self, number: u32, message: &impl Serialize) -> Vec<u8> {
+        let mut datagram = [&[KIND], &self.id[..], &number.to_le_bytes()].concat();
+        self.key.seal(&nonce(self.end, number), &wire::encode(message), &mut datagram);
+        datagram
+    }
+
+    pub fn open<T: DeserializeOwned>(&self, envelope: &Envelope) -> Option<T> {
+        let mut plain = vec![0; envelope.sealed.len().checked_sub(Aead::TAG)?];
+        let nonce = nonce(self.other_end(), envelope.number);
+        let opened = self.key.open(&nonce, envelope.header, envelope.sealed, &mut plain);
+        opened.then(|| wire::decode(&plain))?
+    }
+
+    pub fn prove(&self, card: &Card) -> Proof {
+        let signature = card.identity().sign(PURPOSE, &(self.end, self.binding, self.id));
+        Proof { device: card.identity().device(), pass: card.credential().pass(), signature }
+    }
+
+    /// The device at the other end, if it is of our organisation and not revoked.
+    pub fn check(&self, proof: &Proof, card: &Card, notices: &Notices) -> Option<DeviceId> {
+        let Proof { device, pass, signature } = proof;
+        let proven = !notices.revokes(device)
+            && pass.is_signed(card.organisation(), device)
+            && device.signed(PURPOSE, &(self.other_end(), self.binding, self.id), signature);
+        proven.then_some(*device)
+    }
+
+    fn other_end(&self) -> End {
+        match self.end {
+            End::Client => End::Introducer,
+            End::Introducer => End::Client,
+        }
+    }
+}
+
+impl<'a> Envelope<'a> {
+    pub fn parse(datagram: &'a [u8]) -> Option<Self> {
+        let (id, rest) = datagram.strip_prefix(&[KIND])?.split_first_chunk()?;
+        let (number, sealed) = rest.split_first_chunk()?;
+        let header = &datagram[..datagram.len() - sealed.len()];
+        Some(Self { id: *id, number: u32::from_le_bytes(*number), header, sealed })
+    }
+}
+
+impl Gossip {
+    /// While the two ends differ, each message bears a notice: the newest, or any.
+    pub fn new(ours: &Notices, theirs: Summary, random: &mut Random) -> Self {
+        let held = ours.summary();
+        let notice = match random.below(2) {
+            _ if held == theirs => None,
+            0 => ours.newest(),
+            _ => ours.iter().nth(random.below(usize::from(held.count.max(1)))),
+        };
+        Self { held, notice: notice.cloned() }
+    }
+}
+
+pub fn prefix<const N: usize>(digest: Digest) -> [u8; N] {
+    *digest.0.first_chunk().expect("a digest is longer")
+}
+
+fn nonce(sender: End, number: u32) -> [u8; 12] {
+    let mut nonce = [sender as u8; 12];
+    nonce[..4].copy_from_slice(&number.to_le_bytes());
+    nonce
+}
+
+#[cfg(test)]
+mod tests {
+    use muster_org::{Authority, Person};
+
+    use super::*;
+
+    fn card(organisation: u8, callsign: &str) -> Card {
+        let name: muster_link::Name = callsign.parse().unwrap();
+        let person = Person { name: name.clone(), callsign: name.clone(), channels: Vec::new() };
+        Authority::new(name, &[organisation; 32]).card(&person, 0)
+    }
+
+    #[test]
+    fn a_proof_holds_for_one_card_one_knock_and_one_direction() {
+        let session = |end, knock| {
+            Session::new(end, &Offer { id: [0; 8], key: [0; 16] }, Digest([knock; 32]))
+        };
+        let (ana, ben, eve, foreign) =
+            (card(1, "Ana"), card(1, "Ben"), card(1, "Eve"), card(2, "Ana"));
+        let check = |proof| session(End::Introducer, 0).check(&proof, &ben, &Notices::default());
+        let honest = |card| session(End::Client, 0).prove(card);
+        assert_eq!(check(honest(&ana)), Some(ana.identity().device()));
+        assert_eq!(check(honest(&foreign)), None);
+        assert_eq!(check(Proof { signature: honest(&eve).signature, ..honest(&ana) }), None);
+        assert_eq!(
+            check(session(End::Client, 1).prove(&ana)),
+            None,
+            "passed on from another knock"
+        );
+        assert_eq!(check(session(End::Introducer, 0).prove(&ben)), None, "reflected");
+    }
+}
