@@ -54,6 +54,21 @@ pub(crate) enum Frame<'a> {
         cut: Cut,
         held: u128,
     },
+    /// Asks when this came, to measure the sender's uplink.
+    Mark(u16),
+    Marked(Marked),
+}
+
+/// The reply to a mark. Times are in microseconds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Marked {
+    pub id: u16,
+    /// On the sender's clock, wrapping.
+    #[serde(with = "postcard::fixint::le")]
+    pub came: u32,
+    pub held: u32,
+    /// The sender has lately sent enough for this to wait in its own queue.
+    pub loaded: bool,
 }
 
 /// What a challenge's sender thinks of the link.
@@ -84,8 +99,6 @@ impl Pulse<'_> {
     pub const MEMBER: u8 = 2;
     /// Media takes much of the sender's uplink.
     pub const BUSY: u8 = 4;
-    /// The pulse had to wait for the sender's uplink.
-    pub const QUEUED: u8 = 8;
     /// The sender is behind a NAT.
     pub const HIDDEN: u8 = 16;
     /// The sender wants to know where the receiver reaches it.
@@ -97,8 +110,6 @@ impl Pulse<'_> {
 pub(crate) struct Report {
     /// That of the newest pulse received.
     pub stamp: Stamp,
-    /// The low byte of its datagram's counter, which tells apart pulses with one stamp.
-    pub counter: u8,
     /// How long ago that pulse came.
     pub held_ms: u16,
     /// How long ago the last sign of life came, or `u16::MAX`.

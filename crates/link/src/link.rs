@@ -17,7 +17,6 @@ use std::time::Duration;
 
 use self::doubt::Doubt;
 use self::inbox::Inbox;
-pub(crate) use self::outbox::SMALL;
 use self::outbox::{Conditions, Outbox};
 pub(crate) use self::paths::Path;
 use self::paths::Paths;
@@ -28,7 +27,7 @@ use crate::coding::Body;
 use crate::frame::{Nonce, Prefix, Pulse, Stamp};
 use crate::group::Reception;
 use crate::seal::Seal;
-use crate::uplink::{Gauge, Uplink};
+use crate::uplink::Uplink;
 use crate::window::Window;
 use crate::{Health, Incarnation, LinkEvent, Random, Role, Time, Voice, ms};
 
@@ -62,8 +61,6 @@ pub(crate) struct Common {
     round_trip: Option<RoundTrip>,
     /// Reused for the frames of each datagram that is composed.
     frames: Vec<u8>,
-    /// Whether those hold a pulse whose report will tell of the uplink.
-    marks: bool,
 }
 
 impl Common {
@@ -78,7 +75,6 @@ impl Common {
             nat_since: None,
             round_trip: None,
             frames: Vec::new(),
-            marks: false,
         }
     }
 
@@ -108,7 +104,6 @@ pub(crate) struct Link {
     /// The counters that came by a trusted path start with the first echo's, and end before this.
     trusted: Option<std::ops::Range<u64>>,
     vitals: Vitals,
-    gauge: Gauge,
     inbox: Inbox,
     outbox: Outbox,
     doubt: Option<Doubt>,
@@ -155,7 +150,6 @@ impl Link {
             window: Window::new(floor),
             trusted: None,
             vitals: Vitals::new(),
-            gauge: Gauge::default(),
             inbox: Inbox::new(),
             doubt: None,
             pulse: None,
@@ -197,11 +191,6 @@ impl Link {
     /// Whether media takes much of the peer's uplink.
     pub fn is_busy(&self) -> bool {
         self.vitals.flags & Pulse::BUSY != 0
-    }
-
-    /// Whether a pulse on this link would tell of the uplink's queue.
-    pub fn can_gauge(&self, now: Time) -> bool {
-        self.paths.direct().is_some() && !self.is_failing(now)
     }
 
     /// Asks for a reply, and thinks nothing of it if none comes.
@@ -263,6 +252,7 @@ impl Link {
             address: self.paths.address(),
             hidden: self.vitals.flags & Pulse::HIDDEN != 0,
             present_since: self.present_since,
+            receiving_at: self.inbox.grew_at(),
             voice: self.voice,
         }
     }

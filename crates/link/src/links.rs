@@ -11,6 +11,7 @@ mod spread;
 mod timers;
 mod transmit;
 mod voices;
+mod witnesses;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -21,6 +22,7 @@ use self::relay::Search;
 pub use self::spread::MAX_POST;
 use self::spread::Spreading;
 pub use self::voices::Voice;
+use self::witnesses::Witnesses;
 use crate::group::Group;
 use crate::knocks::{Knock, Knocks};
 use crate::link::{Common, Link, Path};
@@ -60,6 +62,8 @@ pub struct Links {
     voice: Voice,
     /// Sealed and addressed: media, what we relay, knocks and answers.
     ready: VecDeque<Transmit>,
+    /// The burst that the controller has counted, with its marks.
+    leaving: VecDeque<Transmit>,
     /// The links that owe signals, and those that owe bulk. Their datagrams are composed as they
     /// leave, so that all that is owed by then shares them.
     queues: [VecDeque<Slot>; 2],
@@ -68,7 +72,9 @@ pub struct Links {
     wake_at: Option<Time>,
     paced_until: Option<Time>,
     moved_at: Option<Time>,
-    gauge_turn: usize,
+    witnesses: Witnesses,
+    /// Whether some of `ready` is media.
+    has_media: bool,
     /// The bytes of signals that have passed waiting bulk since it last had a turn.
     overtaken: usize,
 }
@@ -93,6 +99,8 @@ pub struct Health {
     pub unbroken_since: Time,
     /// The latest moment at which the link is known to have worked both ways, relayed or not.
     pub in_touch_at: Option<Time>,
+    /// When a fragment of a message that is still unfinished last came.
+    pub receiving_at: Option<Time>,
     /// Smoothed round trip. Before the first sample, that of the other links, or a default.
     pub round_trip: Duration,
     /// Recent share of packets lost, from 0 to 1.
@@ -166,7 +174,9 @@ impl Links {
             wake_at: None,
             paced_until: None,
             moved_at: None,
-            gauge_turn: 0,
+            witnesses: Witnesses::default(),
+            has_media: false,
+            leaving: VecDeque::new(),
             overtaken: 0,
         }
     }
@@ -231,6 +241,7 @@ impl Links {
         for path in paths.route().into_iter().chain(paths.trials(now)) {
             let sealed = self.table[slot].compose_media(now, path, payload, &mut self.common);
             let transmit = sealed.and_then(|bytes| self.address(now, slot, path, bytes));
+            transmit.iter().for_each(|transmit| self.sent_media(now, transmit.bytes.len()));
             self.ready.extend(transmit);
         }
         if self.table[slot].has_errands() || self.table[slot].heard_at().is_none() {
@@ -246,33 +257,6 @@ impl Links {
         }
     }
 
-    /// The standing queue on our paths that is not our own doing. None is detected yet.
-    pub fn crowding(&self, _now: Time) -> Duration {
-        Duration::ZERO
-    }
-
-    /// The uplink's capacity in bits a second, once it has been seen to be a limit.
-    pub fn uplink(&self) -> Option<u32> {
-        self.common.uplink.capacity()
-    }
-
-    /// Members' radios tend to be alike. Takes a cap that another has found for our own, unless we
-    /// know better. It is then tested and corrected like any other.
-    pub fn suspect_uplink(&mut self, now: Time, bits_a_second: u32) {
-        self.common.uplink.suspect(now, bits_a_second);
-    }
-
-    /// Most receivers say that our media comes later and later: the uplink has shrunk, whatever it
-    /// carried a moment ago. A low cap is assumed, and then tested and corrected like any other.
-    pub fn handle_flood(&mut self, now: Time) {
-        self.common.uplink.handle_flood(now);
-    }
-
-    /// How long a datagram sent now would wait in the uplink's queue. Zero with no cap seen.
-    pub fn backlog(&self, now: Time) -> Duration {
-        self.common.uplink.backlog(now)
-    }
-
     /// Sets the calls whose knocks pass.
     pub fn set_gates(&mut self, gates: &[CallId]) {
         gates.clone_into(&mut self.knocks.gates);
@@ -282,7 +266,7 @@ impl Links {
     pub fn knock(&mut self, now: Time, gate: CallId, to: SocketAddr, payload: &[u8]) {
         if payload.len() <= MAX_KNOCK {
             for transmit in self.knocks.knock(now, gate, to, payload) {
-                self.send_plain(now, transmit);
+                self.ready.push_back(transmit);
             }
         }
     }
@@ -294,7 +278,7 @@ impl Links {
             && !self.common.uplink.is_congested(now)
             && let Some(transmit) = self.knocks.answer(now, knock, payload)
         {
-            self.send_plain(now, transmit);
+            self.ready.push_back(transmit);
         }
     }
 
@@ -316,11 +300,6 @@ impl Links {
         };
         let mut paths = std::iter::from_fn(|| self.common.stuck.pop());
         self.knocks.stuck.take().or_else(|| paths.find_map(stuck))
-    }
-
-    fn send_plain(&mut self, now: Time, transmit: Transmit) {
-        self.common.uplink.sent(now, transmit.bytes.len());
-        self.ready.push_back(transmit);
     }
 
     fn create(&mut self, now: Time, peer: Incarnation) -> Option<Slot> {

@@ -1,178 +1,157 @@
-//! Our own uplink: what has been sent through it, and how fast bulk may follow.
+//! The device's one congestion controller: what its uplink carries, and what may leave when.
 //!
-//! Nobody tells us of a cap. With none seen, everything leaves at once. Pulses are marked with how
-//! much went before them, and their reports say how long they were queued, from which
-//! [`Capacity`] infers a cap. From then on, bulk waits here, where media can pass it, and not in
-//! the radio's queue, where media can't.
+//! Nobody tells us of a cap. With none seen, everything leaves at once. Now and then a few small
+//! *marks* go among the datagrams of a burst, and their receiver says when each came. The spacing of
+//! the marks gives the uplink's rate ([`rate`]). The wait of the first gives the queue that stood
+//! before the burst, which may be others' doing ([`queue`]). Under a cap, control waits here, where
+//! voice can pass it, and not in the radio's queue, where it can't.
 
-mod capacity;
-mod gauge;
 mod ledger;
-mod overflow;
+mod queue;
+mod rate;
+mod trains;
 
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use self::capacity::{Capacity, Sample};
-pub(crate) use self::gauge::Gauge;
-use self::ledger::{Departure, Ledger, Place};
-use crate::bucket::Bucket;
-use crate::datagram::IP_OVERHEAD;
+use self::ledger::{Ledger, Meter};
+use self::queue::Verdict;
+pub(crate) use self::trains::{Delays, MarkId, Sample};
+use self::trains::{Train, Trains};
 use crate::loss::Loss;
-use crate::seal::Tag;
-use crate::{THIN, Time, ms};
+use crate::timers::{
+    BULK_QUEUE, CROWDING_LASTS, FULL_QUEUE, LONE_MARKS, SIGNAL_QUEUE, TRAIN_QUEUE,
+};
+use crate::{Time, ms};
 
-/// Bulk leaves only while the uplink's queue is thought to be shorter than this.
-const TARGET_QUEUE: Duration = ms(10);
-/// The share of the capacity that pacing uses, in percent, because the estimate may be high.
-const USE: u64 = 92;
-/// Signals may make the queue this long. Their bursts are what keeps the estimate honest.
-const SIGNAL_QUEUE: Duration = ms(45);
-/// Control gets one part in this many of the capacity, however much media there is.
+/// The share of the cap that pacing uses, in percent, because the estimate may be high.
+const USE: u64 = 94;
+/// Control gets one part in this many of the cap, however much media there is.
 const CONTROL_PARTS: u32 = 5;
-/// Media that takes more than this share, in percent, makes the uplink busy.
-const BUSY_SHARE: u32 = 42;
-/// A radio is not thought to queue more than this, unless a datagram has waited longer.
-const MAX_BACKLOG: Duration = ms(250);
-/// With fewer bytes than this ahead of it, a datagram is not queued. With more than the second, a
-/// queue would be worth measuring. More than the third are not counted.
-const LIGHT: u64 = 600;
-const LOADED: u64 = 1_800;
-const MAX_AHEAD: u64 = 14_000;
-/// While a cap could go unseen, this many links are a crowd if half are guests who are being served.
-const CROWD: usize = 8;
-/// Under load, media asks for a report once in this many bytes.
-const GAUGE_SPACING: u64 = 700;
-/// Listeners complain of what was sent in about this long.
-const FLOOD_SPAN: Duration = ms(120);
-/// An uplink is unlikely to be slower than this, even if a cap has just appeared.
-const PESSIMISTIC: u64 = 360_000;
+/// A cap that nothing confirms is forgotten once it could have carried this many bytes. A low one,
+/// which is dear to find, so outlasts any silence of a talker.
+const LASTS_BYTES: usize = 32_000_000;
+/// Marks are earned by datagrams sent, one for so many, and more quickly while a queue is suspected.
+/// So they never add more than a fixed share to any load.
+const DATAGRAMS_A_MARK: [f32; 2] = [30.0, 6.0];
+/// They are also earned by the second, with no cap and with one, which may lift at any time.
+const MARKS_A_SECOND: [f32; 2] = [0.5, 6.0];
+const MAX_MARKS: f32 = 14.0;
+/// A train has a mark for so many datagrams of its burst, besides two.
+const DATAGRAMS_A_STOP: usize = 12;
+/// With no cap, the spacing of a shorter burst tells nothing, and with one, that of a quicker.
+const LEAST_BURST: usize = 900;
+const LEAST_SPREAD: Duration = ms(7);
+/// With no cap, less control than this is not worth a train.
+const LEAST_CONTROL: usize = 3_000;
 
+/// What one device knows of its uplink. Clones are the same controller: see [`crate::Links::share`].
+#[derive(Clone, Default)]
+pub struct Controller(Arc<Mutex<Device>>);
+
+/// One call's use of the controller.
 #[derive(Default)]
 pub(crate) struct Uplink {
-    /// How many links share it.
+    pub controller: Controller,
+    /// How many links the call has.
     pub links: usize,
-    /// Over all links.
+    /// Over all of them.
     pub inward_loss: Loss,
-    /// Over all links.
-    shortest_trip: Option<Duration>,
-    capacity: Capacity,
-    ledger: Ledger,
-    /// The latest departure that is known, and on which link.
-    newest: Option<(Tag, Departure)>,
-    /// When a cap was last found.
-    recounted_at: Time,
-    /// When the uplink will have sent all that it was given.
-    idle_at: Time,
-    /// When control will have used less than its guaranteed part.
-    control_at: Time,
-    /// When media will have used less than makes the uplink busy.
-    media_at: Time,
-    /// The bytes that may still have been in its queue, at worst, and when.
-    ahead: (u64, Time),
-    /// The guests who have just been sent a message, and when, while a cap could go unseen.
-    served: Vec<(Tag, Time)>,
-    /// The bytes sent since a report was last asked for.
-    ungauged: u64,
-    gauges: Bucket<16, 3>,
-    control_gauges: Bucket<16, 1>,
-}
-
-/// A datagram's place in all that was sent.
-#[derive(Clone, Copy)]
-pub(crate) struct Mark {
-    place: Place,
-    /// The bytes that were sent with it and before it.
-    burst: u64,
-    /// Whether it can't have been queued.
-    light: bool,
-    /// How long it would wait if the cap were right.
-    foreseen: Duration,
+    media: Meter,
 }
 
 /// What waits for the uplink.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Class {
     Signal,
     Bulk,
 }
 
+/// Datagrams that leave together.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Burst {
+    pub datagrams: usize,
+    /// With IP and UDP headers.
+    pub bytes: usize,
+    pub has_media: bool,
+    /// The backlog ahead of it.
+    pub behind: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Device {
+    /// In bits a second, and when it is forgotten.
+    cap: Option<(u32, Time)>,
+    ledger: Ledger,
+    media: Meter,
+    trains: Trains,
+    /// When the uplink will have sent all that it was given.
+    idle_at: Time,
+    /// When control will have used less than its guaranteed part.
+    control_at: Time,
+    /// When a crowded channel may have our next bulk.
+    bulk_at: Time,
+    /// Others' standing queue, and when it was seen.
+    crowding: (Duration, Time),
+    /// The marks that have been sent and not yet earned, as of the ledger's last entry.
+    owed: f32,
+    marked_at: Option<Time>,
+    /// Whether the latest train found a queue that the backlog does not explain.
+    alarmed: bool,
+}
+
 impl Uplink {
+    pub fn device(&self) -> MutexGuard<'_, Device> {
+        self.controller.0.lock().expect("nothing panics under the lock")
+    }
+
     /// In bits a second, once it has been seen to be a limit.
     pub fn capacity(&self) -> Option<u32> {
-        self.capacity.get()
+        self.device().cap()
     }
 
-    pub fn proven(&self, since: Time) -> u32 {
-        self.capacity.proven(since)
-    }
-
-    pub fn suspect(&mut self, now: Time, capacity: u32) {
-        self.capacity.suspect(now, capacity);
-    }
-
-    pub fn forget_hearsay(&mut self) {
-        self.capacity.forget_hearsay();
-    }
-
-    pub fn handle_flood(&mut self, now: Time) {
-        let sent = self.ledger.place(now).total - self.ledger.start_of(now, FLOOD_SPAN).total;
-        if self.capacity.handle_flood(now, ledger::bit_rate(sent, FLOOD_SPAN)) {
-            self.recount_backlog(now);
-        }
-    }
-
-    /// The same, unless it is only suspected.
-    pub fn measured(&self) -> Option<u32> {
-        self.capacity().filter(|_| self.capacity.is_measured())
+    /// What the media of the device's other calls leaves of that, but an even share at least.
+    pub fn share(&self) -> Option<u32> {
+        let device = self.device();
+        let (cap, now) = (device.cap()?, device.ledger.last_at());
+        let others = device.media.rate(now).saturating_sub(self.media.rate(now));
+        let calls = (Arc::strong_count(&self.controller.0) as u32 - 1).clamp(1, 4);
+        Some(cap.saturating_sub(others / 2 * 3).max(cap / calls))
     }
 
     pub fn is_thin(&self) -> bool {
-        self.capacity().is_some_and(|capacity| capacity < THIN)
-    }
-
-    /// Whether the queue is longer than pacing ever makes it.
-    pub fn is_congested(&self, now: Time) -> bool {
-        self.backlog(now) > SIGNAL_QUEUE + TARGET_QUEUE
+        self.capacity().is_some()
     }
 
     /// Whether media leaves little room for others' shards.
     pub fn is_busy(&self, now: Time) -> bool {
-        self.media_at - now > MAX_BACKLOG / 3
+        let device = self.device();
+        device.cap().is_some_and(|cap| device.media.rate(now) > cap / 5 * 2)
     }
 
-    /// At the pace that is kept. Zero with no cap.
+    /// Whether our queue is longer than pacing ever makes it, or others' is as long.
+    pub fn is_congested(&self, now: Time) -> bool {
+        let device = self.device();
+        device.backlog(now).max(device.crowding(now)) > SIGNAL_QUEUE + BULK_QUEUE
+    }
+
+    pub fn backlog(&self, now: Time) -> Duration {
+        self.device().backlog(now)
+    }
+
     pub fn time_to_send(&self, bytes: usize) -> Duration {
-        let micros = |capacity| bytes as u64 * 8_000_000 * 100 / USE / u64::from(capacity);
-        Duration::from_micros(self.capacity().map_or(0, micros))
+        self.device().time_to_send(bytes)
     }
 
-    pub fn sent_media(&mut self, now: Time, length: usize) {
-        let takes = self.time_to_send(length + 2 * IP_OVERHEAD) * 100 / BUSY_SHARE;
-        self.media_at = (self.media_at.max(now) + takes).min(now + MAX_BACKLOG);
+    pub fn sent_media(&mut self, now: Time, bytes: usize) {
+        self.media.add(now, bytes);
+        self.device().media.add(now, bytes);
     }
+}
 
-    /// Assumes a cap before a crowd's fetches could hide one for good.
-    pub fn serve_guest(&mut self, now: Time, to: Tag) {
-        self.served.retain(|&(guest, at)| guest != to && now - at < MAX_BACKLOG);
-        self.served.extend(self.capacity.is_blind().then_some((to, now)));
-        if self.served.len() > CROWD / 2 && self.links >= CROWD {
-            self.served.clear();
-            self.capacity.take_care(now);
-            self.recount_backlog(now);
-        }
-    }
-
-    pub fn sent_control(&mut self, now: Time, length: usize) {
-        self.control_at = now + self.time_to_send(length + IP_OVERHEAD) * CONTROL_PARTS;
-    }
-
-    pub fn sent(&mut self, now: Time, length: usize) {
-        let bytes = (length + IP_OVERHEAD) as u64;
-        self.ledger.add(now, bytes);
-        self.ungauged += bytes;
-        self.ahead = ((self.ahead(now) + bytes).min(MAX_AHEAD), now);
-        let full_at = self.idle_at.max(now + MAX_BACKLOG);
-        self.idle_at = full_at.min(self.idle_at.max(now) + self.time_to_send(bytes as usize));
+impl Device {
+    fn cap(&self) -> Option<u32> {
+        self.cap.map(|(cap, _)| cap)
     }
 
     /// How long what has been sent will keep a capped uplink busy.
@@ -180,95 +159,118 @@ impl Uplink {
         self.idle_at - now
     }
 
+    pub fn crowding(&self, now: Time) -> Duration {
+        if now - self.crowding.1 < CROWDING_LASTS { self.crowding.0 } else { Duration::ZERO }
+    }
+
+    /// Whether we have lately sent enough to have a queue of our own, seen or not.
+    pub fn is_loaded(&self, now: Time) -> bool {
+        self.ledger.rate(now) > queue::LEAST_CAP
+    }
+
+    /// At the pace that is kept. Zero with no cap.
+    fn time_to_send(&self, bytes: usize) -> Duration {
+        let micros = |cap| bytes as u64 * 8_000_000 * 100 / USE / u64::from(cap);
+        Duration::from_micros(self.cap().map_or(0, micros))
+    }
+
     /// When a datagram of this class may next leave, if not now.
     pub fn blocked_until(&self, now: Time, class: Class) -> Option<Time> {
-        let allowed = match class {
-            Class::Signal => SIGNAL_QUEUE,
-            Class::Bulk => TARGET_QUEUE,
+        let (allowed, turn) = match class {
+            Class::Signal => (SIGNAL_QUEUE, Duration::ZERO),
+            // Evenly paced datagrams would never show that the cap has lifted.
+            Class::Bulk if self.credit(now) >= 3.0 => (TRAIN_QUEUE, self.bulk_at - now),
+            Class::Bulk => (BULK_QUEUE, self.bulk_at - now),
         };
-        let wait = self.backlog(now).saturating_sub(allowed).min(self.control_at - now);
+        let wait = self.backlog(now).saturating_sub(allowed).min(self.control_at - now).max(turn);
         (!wait.is_zero()).then(|| now + wait)
     }
 
-    /// Whether the next media datagram should ask for a report. Heartbeats would find a cap too,
-    /// but only after most of a second of lost speech.
-    pub fn poll_gauge(&mut self, now: Time) -> bool {
-        let due =
-            self.ungauged >= GAUGE_SPACING && self.ahead(now) > LOADED && self.gauges.take(now, 1);
-        if due {
-            self.ungauged = 0;
-        }
-        due
+    pub fn sent(&mut self, now: Time, datagrams: usize, bytes: usize) {
+        let earned = datagrams as f32 / DATAGRAMS_A_MARK[usize::from(self.alarmed)];
+        self.owed = (MAX_MARKS - self.credit(now) - earned).max(0.0);
+        self.cap.take_if(|(_, until)| now >= *until);
+        self.ledger.add(now, bytes);
+        let full_at = self.idle_at.max(now + FULL_QUEUE);
+        self.idle_at = full_at.min(self.idle_at.max(now) + self.time_to_send(bytes));
     }
 
-    /// Whether a probe should follow the control traffic so far. A founder's queue can fill with
-    /// datagrams to strangers, whose reports show nothing because their links never saw it empty.
-    pub fn poll_control_gauge(&mut self, now: Time) -> bool {
-        let due = !self.capacity.is_measured()
-            && self.links > 2
-            && self.ungauged >= 3 * GAUGE_SPACING
-            && self.ahead(now) >= LOADED * 5 / 2
-            && self.control_gauges.take(now, 1);
-        if due {
-            self.ungauged = 0;
-        }
-        due
-    }
-
-    fn ahead(&self, now: Time) -> u64 {
-        let micros = (now - self.ahead.1).min(ledger::MEMORY).as_micros() as u64;
-        self.ahead.0.saturating_sub(micros * PESSIMISTIC / 8_000_000)
-    }
-
-    /// Marks the datagram that was just sent.
-    fn mark(&self, now: Time) -> Mark {
-        Mark {
-            place: self.ledger.place(now),
-            burst: self.ledger.burst(),
-            light: self.ahead(now) < LIGHT,
-            foreseen: self.backlog(now),
+    pub fn sent_control(&mut self, now: Time, class: Class, bytes: usize) {
+        self.sent(now, 1, bytes);
+        self.control_at = now + self.time_to_send(bytes) * CONTROL_PARTS;
+        if class == Class::Bulk {
+            self.bulk_at = now + self.crowding(now) / 8;
         }
     }
 
-    fn handle_sample(&mut self, now: Time, link: Tag, sample: Sample) {
-        let was_capped = self.capacity().is_some();
-        let departure = self.capacity.handle_sample(now, sample, &self.ledger);
-        let overflowed = self.capacity.watch_for_overflow(now, sample);
-        departure.into_iter().for_each(|departure| self.ledger.note(departure));
-        match (self.capacity(), departure) {
-            (None, _) => self.idle_at = now,
-            _ if !was_capped || overflowed => self.recount_backlog(now),
-            (_, Some(departure)) => self.correct_backlog(now, link, departure),
-            _ => {}
+    fn credit(&self, now: Time) -> f32 {
+        let pace = MARKS_A_SECOND[usize::from(self.cap.is_some())];
+        MAX_MARKS - (self.owed - (now - self.ledger.last_at()).as_secs_f32() * pace).max(0.0)
+    }
+
+    /// How many marks should go with `burst`, which has just been counted as sent.
+    pub fn marks_for(&self, now: Time, burst: Burst) -> usize {
+        let tells = match self.cap {
+            Some(_) => self.time_to_send(burst.bytes) >= LEAST_SPREAD,
+            None => burst.bytes >= if burst.has_media { LEAST_BURST } else { LEAST_CONTROL },
+        };
+        let (wanted, credit) = (2 + burst.datagrams / DATAGRAMS_A_STOP, self.credit(now) as usize);
+        let rested = self.marked_at.is_none_or(|at| now - at >= LONE_MARKS);
+        match (tells || (self.alarmed && burst.has_media), burst.has_media && rested) {
+            (true, _) if credit >= wanted.min(3) => wanted.min(credit),
+            (false, true) => credit.min(1),
+            _ => 0,
         }
     }
 
-    /// Runs what was lately sent through the cap that has just been found. The reports that showed
-    /// the cap are a round trip old, and the queue has grown since. Sending at the cap would keep
-    /// it full, and dropping.
-    fn recount_backlog(&mut self, now: Time) {
-        self.recounted_at = now;
-        let place = self.ledger.start_of(now, 2 * MAX_BACKLOG);
-        self.idle_at = self.idle_after(now, Departure { place, wait: Duration::ZERO });
+    /// Notes marks for one link, each after so many bytes of `burst`. Returns the first one's id.
+    pub fn add_train(&mut self, now: Time, burst: Burst, offsets: &[usize]) -> MarkId {
+        (self.owed, self.marked_at) = (self.owed + offsets.len() as f32, Some(now));
+        let total = self.ledger.total() - burst.bytes as u64;
+        self.trains.add(Train::new(now, total, burst.behind, offsets))
     }
 
-    /// Believes what two links agree on, so a wrong cap never builds a queue for long.
-    fn correct_backlog(&mut self, now: Time, link: Tag, departure: Departure) {
-        // Much of what followed a datagram from before the cap may have been dropped.
-        let flooded = departure.place.at < self.recounted_at && departure.wait < MAX_BACKLOG;
-        if flooded || self.newest.is_some_and(|(_, newest)| newest.place.at > departure.place.at) {
-            return;
-        }
-        let other = self.newest.replace((link, departure));
-        if let Some((_, other)) = other.filter(|(other, _)| *other != link || self.links <= 2) {
-            let [one, other] = [departure, other].map(|it| self.idle_after(now, it));
-            self.idle_at = self.idle_at.clamp(one.min(other), one.max(other));
-        }
+    /// When the mark was sent, if it is still awaited.
+    pub fn sent_at(&self, id: MarkId) -> Option<Time> {
+        self.trains.sent_at(id)
     }
 
-    fn idle_after(&self, now: Time, departure: Departure) -> Time {
-        let drained_at =
-            self.ledger.drained_at(departure, |bytes| self.time_to_send(bytes as usize));
-        drained_at.min(now + MAX_BACKLOG.max(departure.wait))
+    /// Returns whether the waits that are seen are not a queue's, and belong to the routes.
+    pub fn handle_sample(&mut self, now: Time, id: MarkId, sample: Sample) -> bool {
+        self.trains.handle_sample(id, sample);
+        if let Some(finding) = rate::judge(&self.trains, self.cap()) {
+            self.trains.fit_from = finding.since;
+            self.set_cap(now, finding.cap);
+        }
+        let verdict = queue::judge(&self.trains, self.cap());
+        if !std::mem::replace(&mut self.alarmed, verdict != Verdict::Clear) && self.alarmed {
+            self.owed = self.owed.min(MAX_MARKS / 2.0);
+        }
+        match verdict {
+            Verdict::Clear => self.crowding.0 = Duration::ZERO,
+            Verdict::Unsure => {}
+            Verdict::Detour => self.trains.queue_from = now,
+            Verdict::Standing { cap, crowding, since } => {
+                crowding.inspect(|wait| self.crowding = (*wait, now));
+                if cap.is_some() {
+                    self.set_cap(now, cap);
+                    (self.trains.fit_from, self.trains.queue_from) = (since, now);
+                    self.idle_at = self.idle_at.max(now + self.trains.latest_wait());
+                }
+            }
+        }
+        verdict == Verdict::Detour
+    }
+
+    pub fn set_cap(&mut self, now: Time, cap: Option<u32>) {
+        let before = self.cap().unwrap_or(u32::MAX);
+        self.cap = cap.map(|cap| (cap, now));
+        let lasts = self.time_to_send(LASTS_BYTES);
+        self.cap.iter_mut().for_each(|(_, until)| *until = now + lasts);
+        // What showed the cap is a round trip old, and the queue has changed since.
+        if cap.is_none_or(|cap| cap.abs_diff(before) > before / 6) {
+            let drained_at = self.ledger.drained_at(|bytes| self.time_to_send(bytes));
+            (self.idle_at, self.trains.queue_from) = (drained_at, now);
+        }
     }
 }

@@ -21,7 +21,6 @@ impl Link {
         if self.paths.room(now, path) < payload.len() {
             return None;
         }
-        common.uplink.sent_media(now, payload.len());
         self.begin_unreliable(now, path, payload.len() + 3, common);
         Frame::Media(payload).append(&mut common.frames, MAX_FRAMES);
         self.finish(now, path, Kind::Media, common)
@@ -40,6 +39,19 @@ impl Link {
         Some((path, self.finish(now, path, Kind::Control, common)?))
     }
 
+    /// Seals a mark, or the reply to one, with nothing else that would lengthen it.
+    pub fn compose_mark(
+        &mut self,
+        now: Time,
+        frame: Frame,
+        common: &mut Common,
+    ) -> Option<(Path, Vec<u8>)> {
+        let path = self.paths.route()?;
+        self.begin(now, path, None, common);
+        frame.append(&mut common.frames, MAX_FRAMES);
+        Some((path, self.finish(now, path, Kind::Pulse, common)?))
+    }
+
     /// Seals a frame that carries somebody else's datagram. That never takes a second relay.
     pub fn compose_relayed(
         &mut self,
@@ -52,7 +64,6 @@ impl Link {
         common.frames.clear();
         frame.append(&mut common.frames, MAX_DATAGRAM);
         let bytes = self.seal.seal(kind, &common.frames);
-        common.uplink.sent(now, bytes.len());
         let allowed = self.paths.spend(now, Path::Direct(to), bytes.len());
         (allowed && bytes.len() <= MAX_DATAGRAM).then_some(crate::Transmit { to, bytes })
     }
@@ -110,9 +121,6 @@ impl Link {
     /// Starts a datagram that will end with `length` bytes for which no ack comes.
     fn begin_unreliable(&mut self, now: Time, path: Path, length: usize, common: &mut Common) {
         let routed = self.paths.route() == Some(path);
-        if routed && self.paths.direct().is_some() && common.uplink.poll_gauge(now) {
-            self.pulse = Some(true);
-        }
         self.begin(now, path, None, common);
         // The challenge that this carries is the link's first.
         if self.trusted.is_none() {
@@ -145,13 +153,11 @@ impl Link {
         let flags = (u8::from(routed && self.pulse == Some(true)) * Pulse::ASK)
             | (u8::from(self.is_member()) * Pulse::MEMBER)
             | (u8::from(common.uplink.is_busy(now)) * Pulse::BUSY)
-            | (u8::from(!common.uplink.backlog(now).is_zero()) * Pulse::QUEUED)
             | self.punching_flags(common);
         let pulse = self.vitals.pulse(now, flags, &common.status);
         if Frame::Pulse(pulse).append(&mut common.frames, limit) && routed {
             self.pulse = None;
             self.handle_pulsed(now, common);
-            common.marks = self.paths.direct().is_some();
             self.append_address(now, limit, common);
         }
     }
@@ -163,15 +169,7 @@ impl Link {
         kind: Kind,
         common: &mut Common,
     ) -> Option<Vec<u8>> {
-        let (counter, marks) = (self.seal.counter(), std::mem::take(&mut common.marks));
         let datagram = self.seal.seal(kind, &common.frames);
-        let allowed = self.paths.spend(now, path, datagram.len());
-        if allowed && matches!(path, Path::Direct(_)) {
-            common.uplink.sent(now, datagram.len());
-            if marks {
-                self.gauge.mark(now, counter, &common.uplink);
-            }
-        }
-        allowed.then_some(datagram)
+        self.paths.spend(now, path, datagram.len()).then_some(datagram)
     }
 }

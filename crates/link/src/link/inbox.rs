@@ -61,6 +61,11 @@ impl Inbox {
         Some(message)
     }
 
+    /// When a fragment of an unfinished message last came.
+    pub fn grew_at(&self) -> Option<Time> {
+        self.partials.iter().map(|partial| partial.grew_at).max()
+    }
+
     pub fn has_acks(&self) -> bool {
         !self.acks.is_empty()
     }

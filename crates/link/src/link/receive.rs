@@ -7,7 +7,6 @@
 use super::vitals::RoundTrip;
 use super::{Common, Link, Path, STALL};
 use crate::frame::{Frame, Nonce, Pulse, Worry};
-use crate::uplink::Gauge;
 use crate::{LinkEvent, MAX_STATUS, Time, ms};
 
 /// A run of datagrams that is lost in a silence this long was taken by an outage.
@@ -91,6 +90,8 @@ impl Link {
                 Frame::Shard(_)
                 | Frame::Post(_)
                 | Frame::WantShards { .. }
+                | Frame::Mark(_)
+                | Frame::Marked(_)
                 | Frame::HasMulticast(_)
                 | Frame::HadMulticast(_) => effects.shards = true,
                 Frame::SentTo(address) => self.known_at = Some(address),
@@ -153,14 +154,10 @@ impl Link {
 
     fn handle_echo(&mut self, arrival: Arrival, nonce: Nonce, common: &mut Common) {
         let Arrival { now, path, counter, .. } = arrival;
-        let (before, unproven) = (self.paths.address(), self.trusted.is_none());
-        let failing = unproven || self.is_failing(now);
+        let failing = self.trusted.is_none() || self.is_failing(now);
         if self.paths.handle_echo(path, nonce, failing, &mut common.random) {
             self.trusted.get_or_insert(counter..counter);
             self.vitals.touch(now);
-            if !unproven && self.paths.address() != before {
-                self.gauge = Gauge::default();
-            }
             self.try_alternatives(now);
         }
     }
@@ -198,15 +195,6 @@ impl Link {
             if let Some(sample) = sample.filter(|_| self.is_member()) {
                 RoundTrip::update(&mut common.round_trip, sample);
             }
-            // Guests count here, because a call's founder may have nobody else. One that lies about
-            // its delays is belied by the prompt datagrams of the others.
-            self.gauge.handle_report(
-                arrival.now,
-                self.seal.tag(),
-                pulse,
-                &report,
-                &mut common.uplink,
-            );
         }
     }
 

@@ -68,9 +68,8 @@ impl Vitals {
         // Rounded up so as to claim no more than is so, but a reply made at once still says zero.
         let silence_ms = |at: Time| age_ms(at).saturating_add(u16::from(age_ms(at) > 0));
         let newest = self.newest.filter(|&(_, _, at)| now - at < MAX_HELD);
-        let report = newest.map(|(counter, stamp, at)| Report {
+        let report = newest.map(|(_, stamp, at)| Report {
             stamp,
-            counter: counter as u8,
             held_ms: age_ms(at),
             silence_ms: self.heard_at.map_or(u16::MAX, silence_ms),
             loss: (self.inward_loss.share() * 255.0).round() as u8,

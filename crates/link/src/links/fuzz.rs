@@ -140,12 +140,16 @@ impl Trio {
         let id = self.number(self.now.as_micros() / 200_000);
         let sample = self.samples[self.random.below(2)].clone();
         let peer = self.peers[self.random.below(3)].incarnation();
-        let frame = match self.random.below(13) {
+        let frame = match self.random.below(15) {
             0 => Frame::Media(short),
+            13 => Frame::Mark(c),
+            14 => {
+                let (came, held) = (self.number(0) as u32, self.number(0) as u32);
+                Frame::Marked(crate::frame::Marked { id: c % 32, came, held, loaded: d % 2 == 0 })
+            }
             1 => {
-                let [counter, loss] = self.random.bytes();
-                let report =
-                    Some(Report { stamp: Stamp(b), counter, held_ms: c, silence_ms: d, loss });
+                let [loss] = self.random.bytes();
+                let report = Some(Report { stamp: Stamp(b), held_ms: c, silence_ms: d, loss });
                 Frame::Pulse(Pulse { flags: c as u8, stamp: Stamp(a), report, status: short })
             }
             2 => Frame::Challenge {

@@ -80,7 +80,10 @@ impl Links {
             group.trial.handle_use(now, begins, others_heard);
         }
         let to = group.address;
-        self.send_plain(now, Transmit { to, bytes });
+        if cargo == Cargo::Media {
+            self.sent_media(now, bytes.len());
+        }
+        self.ready.push_back(Transmit { to, bytes });
     }
 
     /// `peer` has missed something that we multicast.
@@ -163,6 +166,8 @@ impl Links {
                     let event = LinkEvent::Message(self.table[slot].peer, message.to_vec());
                     self.common.events.push_back(event);
                 }
+                (Frame::Mark(id), _) => self.handle_mark(now, slot, id),
+                (Frame::Marked(reply), _) => self.handle_marked(now, slot, reply),
                 (Frame::HasMulticast(counter), _) => {
                     let has = self.table[slot].reception.heard.next() > counter;
                     self.send_frame(now, slot, Frame::HadMulticast(has));

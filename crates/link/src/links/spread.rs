@@ -17,7 +17,6 @@ use self::routing::Broadcast;
 use super::Links;
 use crate::coding::{Body, Shape};
 use crate::frame::{Cut, Frame, Shard};
-use crate::link::SMALL;
 use crate::table::Slot;
 use crate::{Cargo, Digest, Incarnation, MAX_MESSAGE, Time, wire};
 
@@ -179,9 +178,6 @@ impl Links {
         let body = Arc::new(Body::new(message, Shape::of(message.len())));
         for &slot in slots {
             let link = &mut self.table[slot];
-            if !link.is_member() && message.len() > SMALL / 2 {
-                self.common.uplink.serve_guest(now, link.seal.tag());
-            }
             link.send(now, &body, &self.common);
             self.settle(now, slot);
         }

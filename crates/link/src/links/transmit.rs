@@ -1,72 +1,103 @@
 //! The order in which datagrams leave: media and all else that is ready, then signals, then shards,
 //! then bulk.
 
+use std::time::Duration;
+
 use super::Links;
 use crate::datagram::{IP_OVERHEAD, Kind};
 use crate::frame::Frame;
 use crate::link::{Link, Path};
 use crate::table::Slot;
-use crate::uplink::Class;
-use crate::{Time, Transmit, is_media};
+use crate::uplink::{Burst, Class};
+use crate::{Controller, Time, Transmit};
 
 const SIGNALS: usize = 0;
 const BULK: usize = 1;
 /// Bulk gets a turn after this many bytes of signals. Members who wait for a view probe and ask,
 /// and the replies alone can fill a thin uplink.
 const MAX_OVERTAKEN: usize = 700;
-/// How many links take turns to measure the uplink.
-const GAUGES: usize = 4;
 
 impl Links {
     /// The next datagram that may leave at `now`.
     pub fn poll_transmit(&mut self, now: Time) -> Option<Transmit> {
         self.spread(now);
-        let transmit = self.ready.pop_front().or_else(|| {
-            let transmit = self.next_control(now)?;
-            self.common.uplink.sent_control(now, transmit.bytes.len());
-            Some(transmit)
-        })?;
-        if !is_media(&transmit.bytes) && self.common.uplink.poll_control_gauge(now) {
-            self.gauge(now);
+        if self.leaving.is_empty() {
+            self.release(now);
         }
-        Some(transmit)
+        self.leaving.pop_front()
     }
 
-    /// Like [`Self::uplink`], but not a cap that is only suspected.
-    pub fn measured_uplink(&self) -> Option<u32> {
-        self.common.uplink.measured()
+    /// From now on, takes turns on the uplink with all other links that have `controller`.
+    pub fn share(&mut self, controller: &Controller) {
+        self.common.uplink.controller = controller.clone();
     }
 
-    /// Takes back [`Self::suspect_uplink`], unless that has been borne out.
-    pub fn trust_uplink(&mut self) {
-        self.common.uplink.forget_hearsay();
+    /// The bits a second that these links can send, once the uplink has been seen to be a limit.
+    pub fn uplink(&self) -> Option<u32> {
+        self.common.uplink.share()
     }
 
-    /// The bits a second at which a burst sent since `since` is known to have left, or 0.
-    pub fn proven_uplink(&self, since: Time) -> u32 {
-        self.common.uplink.proven(since)
+    /// Assumes a cap, unless one is known. It is then tested and corrected like any other.
+    pub fn suspect_uplink(&mut self, now: Time, bits_a_second: u32) {
+        let cap = self.common.uplink.capacity().or(Some(bits_a_second));
+        self.common.uplink.device().set_cap(now, cap);
+    }
+
+    /// How long a datagram sent now would wait behind the device's own. Zero with no cap seen.
+    pub fn backlog(&self, now: Time) -> Duration {
+        self.common.uplink.backlog(now)
+    }
+
+    /// The standing queue on our paths that is not our own doing, as on a full radio channel.
+    pub fn crowding(&self, now: Time) -> Duration {
+        self.common.uplink.device().crowding(now)
+    }
+
+    pub(super) fn sent_media(&mut self, now: Time, length: usize) {
+        self.has_media = true;
+        self.common.uplink.sent_media(now, length + IP_OVERHEAD);
+    }
+
+    /// Makes one burst of all that may leave now.
+    fn release(&mut self, now: Time) {
+        let length = |transmit: &Transmit| transmit.bytes.len() + IP_OVERHEAD;
+        let mut burst = Burst::default();
+        self.reply_to_marks(now);
+        loop {
+            let control = if self.ready.is_empty() { self.next_control(now) } else { None };
+            if control.is_none() && self.ready.is_empty() {
+                break;
+            }
+            let mut device = self.common.uplink.device();
+            if self.leaving.is_empty() {
+                burst.behind = device.backlog(now);
+            }
+            if !self.ready.is_empty() {
+                device.sent(now, self.ready.len(), self.ready.iter().map(length).sum());
+                self.leaving.append(&mut self.ready);
+            }
+            if let Some((class, transmit)) = control {
+                device.sent_control(now, class, length(&transmit));
+                self.leaving.push_back(transmit);
+            }
+        }
+        if !self.leaving.is_empty() {
+            (burst.datagrams, burst.bytes) =
+                (self.leaving.len(), self.leaving.iter().map(length).sum());
+            self.mark(now, Burst { has_media: self.has_media, ..burst });
+            self.has_media = false;
+        }
     }
 
     /// How long our own messages that are due will keep a capped uplink busy. Others' shards don't
     /// count: every member has as many.
-    pub fn congestion(&self) -> std::time::Duration {
+    pub fn congestion(&self) -> Duration {
         let links = self.queues[BULK].iter().filter_map(|&slot| self.table.get(slot));
         let bytes = links.map(|link| link.due_bytes()).sum::<usize>();
         self.common.uplink.time_to_send(bytes + self.spreading.own_bytes())
     }
 
-    /// Asks for a report on one of the oldest links that work, in turn.
-    fn gauge(&mut self, now: Time) {
-        let usable = |&slot: &Slot| self.table.get(slot).is_some_and(|link| link.can_gauge(now));
-        let slots: Vec<_> = (0..self.table.bound()).filter(usable).take(GAUGES).collect();
-        self.gauge_turn += 1;
-        if let Some(&slot) = slots.get(self.gauge_turn % slots.len().max(1)) {
-            self.table[slot].ask();
-            self.settle(now, slot);
-        }
-    }
-
-    fn next_control(&mut self, now: Time) -> Option<Transmit> {
+    fn next_control(&mut self, now: Time) -> Option<(Class, Transmit)> {
         let bulk_waits = !self.queues[BULK].is_empty() || self.spreading.is_waiting();
         if !self.queues[SIGNALS].is_empty() {
             self.wait_for_room(now, Class::Signal)?;
@@ -79,7 +110,7 @@ impl Links {
                 if bulk_waits && self.uplink().is_some() {
                     self.overtaken += transmit.bytes.len() + IP_OVERHEAD;
                 }
-                return Some(transmit);
+                return Some((Class::Signal, transmit));
             }
         }
         if !bulk_waits {
@@ -89,14 +120,14 @@ impl Links {
         self.next_shard_or_bulk(now)
     }
 
-    fn next_shard_or_bulk(&mut self, now: Time) -> Option<Transmit> {
+    fn next_shard_or_bulk(&mut self, now: Time) -> Option<(Class, Transmit)> {
         self.overtaken = 0;
-        self.next_shard(now).or_else(|| self.next_bulk(now))
+        Some((Class::Bulk, self.next_shard(now).or_else(|| self.next_bulk(now))?))
     }
 
     /// `None` if the uplink has no room yet. A timer then runs until it has.
     fn wait_for_room(&mut self, now: Time, class: Class) -> Option<()> {
-        self.paced_until = self.common.uplink.blocked_until(now, class);
+        self.paced_until = self.common.uplink.device().blocked_until(now, class);
         self.paced_until.is_none().then_some(())
     }
 

@@ -46,7 +46,9 @@ fn beats_ride_on_media() {
     net.run(ms(1_000));
     net.forget();
     net.run(ms(4_000));
-    assert_eq!((net.sent_by(0).count(), net.peers[0].wakeups), (200, 0));
+    // The rest are the controller's marks, and replies to the other's.
+    assert!((200..=210).contains(&net.sent_by(0).count()), "{}", net.sent_by(0).count());
+    assert_eq!(net.peers[0].wakeups, 0);
     assert!(net.now - net.health(0, 1).in_touch_at.unwrap() < ms(450));
 }
 

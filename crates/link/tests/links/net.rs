@@ -234,8 +234,8 @@ impl Net {
             self.watch(from, to);
             let to = self.id(to);
             self.peers[from].links.send_media(self.now, &to, &frame);
-            self.drain(from);
         }
+        (0..self.peers.len()).for_each(|peer| self.drain(peer));
     }
 
     /// Tells the listener's links of a stream that has just stalled, as media would.

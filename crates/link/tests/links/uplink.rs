@@ -86,7 +86,8 @@ fn a_cap_that_is_lifted_is_forgotten() {
     let mut net = thin_call(1);
     assert!(net.peers[0].links.uplink().is_some());
     net.weather = FIELD;
-    net.run(ms(3_000));
+    net.streams = (1..13).map(|listener| (0, listener)).collect();
+    net.run(ms(1_500));
     assert_eq!(net.peers[0].links.uplink(), None);
 }
 

@@ -210,7 +210,6 @@ impl Membership {
         (heir.call, heir.wake_at, heir.post) = (first.call(), now, self.post.clone());
         heir.inherit(self);
         heir.notes.trail = trail;
-        self.links.uplink().inspect(|cap| heir.links.suspect_uplink(now, *cap));
         let epoch = founded.or_else(|| heir.key.keyring.join(&roll.keying, &roll.tree).ok());
         heir.begin(now, first, epoch.map(|epoch| (epoch, roll.keying.clone())));
         if !self.intent.wants_in() {

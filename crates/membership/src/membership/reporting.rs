@@ -107,29 +107,17 @@ impl Membership {
         ];
         let mut status = Status::new(self.number(), flags);
         status.camp = self.links.camp();
-        // A leader's word slows the whole call, so a suspicion is not enough.
-        let leads = self.view().is_some_and(|view| view.leader == self.me.0);
-        let cap = if leads { self.links.measured_uplink() } else { self.links.uplink() };
-        let thin = cap.filter(|bits| *bits < muster_link::THIN);
+        let thin = self.links.uplink().filter(|bits| *bits < muster_link::THIN);
         status.thin_kbit = thin.map_or(0, |bits| (bits / 1_000) as u16);
         status
     }
 
     pub(super) fn handle_status(&mut self, now: Time, from: Incarnation, status: &[u8]) {
         let number = self.number();
-        let (Some(status), Some(contact)) =
-            (wire::decode::<Status>(status), self.presence.contact(&from))
-        else {
+        let status = wire::decode::<Status>(status);
+        let Some(status) = status.filter(|_| self.presence.contact(&from).is_some()) else {
             return;
         };
-        let leads = self.history.as_ref().is_none_or(|all| all.view().leader == contact.device);
-        // A member's heartbeats measure its own uplink. A newcomer has only the leader's to go by.
-        let seated = self.history.as_ref().is_some_and(|all| all.view().seat_of(self.me).is_some());
-        if leads && !seated && status.thin_kbit > 0 {
-            self.links.suspect_uplink(now, u32::from(status.thin_kbit) * 1_000);
-        } else if leads && seated && status.thin_kbit == 0 {
-            self.links.trust_uplink();
-        }
         // In a busy call every beat differs from the last, and nearly all say nothing new.
         self.stirred |= self.presence.handle_status(now, &mut self.links, &from, status)
             || status.view > number

@@ -1,0 +1,158 @@
+//! The links that are sent the controller's marks, and the replies to others' marks.
+
+use super::Links;
+use crate::datagram::IP_OVERHEAD;
+use crate::frame::{Frame, Marked};
+use crate::link::{Link, Path};
+use crate::table::Slot;
+use crate::timers::{CLOCK_DRIFT, WITNESS_SILENCE};
+use crate::uplink::{Burst, Delays, MarkId, Sample};
+use crate::{Incarnation, Time, Transmit};
+
+/// They take turns, so that one link's own troubles are not taken for the uplink's.
+const WITNESSES: usize = 2;
+/// One that has left so many trains in a row unanswered is replaced.
+const UNANSWERED: u8 = 3;
+/// No mark but a head goes this near the start of a burst, in bytes.
+const LEAST_OFFSET: usize = 500;
+const MAX_REPLIES: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Witnesses {
+    /// The next to serve is first.
+    serving: Vec<Witness>,
+    /// The marks of others that have come, and when.
+    replies: Vec<(Incarnation, MarkId, Time)>,
+}
+
+struct Witness {
+    peer: Incarnation,
+    /// What its clock read beyond ours at its first mark.
+    offset: Option<u32>,
+    /// The least delays, and when they were seen.
+    least: Option<(Delays, Time)>,
+    /// How many trains it has not answered, and since when.
+    unanswered: Option<(u8, Time)>,
+}
+
+impl Links {
+    pub(super) fn handle_mark(&mut self, now: Time, slot: Slot, id: MarkId) {
+        if self.witnesses.replies.len() < MAX_REPLIES {
+            self.witnesses.replies.push((self.table[slot].peer, id, now));
+        }
+    }
+
+    /// Readies the replies that are owed. They are not paced, and say how long they were held.
+    pub(super) fn reply_to_marks(&mut self, now: Time) {
+        while let Some((peer, id, at)) = self.witnesses.replies.pop() {
+            let (came, held) = (clock(at), (now - at).as_micros() as u32);
+            let loaded = self.common.uplink.device().is_loaded(now);
+            let reply =
+                self.seal_alone(now, &peer, Frame::Marked(Marked { id, came, held, loaded }));
+            self.ready.extend(reply);
+        }
+    }
+
+    pub(super) fn handle_marked(&mut self, now: Time, slot: Slot, reply: Marked) {
+        let (serving, mut device) = (&mut self.witnesses.serving, self.common.uplink.device());
+        let witness = serving.iter_mut().find(|it| it.peer == self.table[slot].peer);
+        let (Some(witness), Some(sent_at)) = (witness, device.sent_at(reply.id)) else { return };
+        let sample = witness.sample(now, sent_at, reply);
+        if device.handle_sample(now, reply.id, sample) {
+            serving.iter_mut().for_each(|witness| witness.least = None);
+        }
+    }
+
+    /// Puts marks among the datagrams that are leaving, if any are due.
+    pub(super) fn mark(&mut self, now: Time, burst: Burst) {
+        let marks = self.common.uplink.device().marks_for(now, burst);
+        if marks == 0 {
+            return;
+        }
+        self.choose_witnesses(now);
+        let trains = self.witnesses.serving.len().min((marks / 2).max(1));
+        // Each is half as far in as the last, so some get through however little the queue holds.
+        let stops = (0..marks - trains).map(|halvings| burst.bytes >> halvings);
+        let stops = stops.take_while(|&offset| offset >= LEAST_OFFSET || offset == burst.bytes);
+        let ends = self.leaving.iter().scan(0, |end, transmit| {
+            *end += transmit.bytes.len() + IP_OVERHEAD;
+            Some(*end)
+        });
+        let ends: Vec<_> = [0].into_iter().chain(ends).collect();
+        let mut marks = Vec::new();
+        for train in 0..trains {
+            let mut offsets: Vec<_> =
+                stops.clone().skip(train).step_by(trains).chain([0]).collect();
+            offsets.reverse();
+            let places: Vec<_> =
+                offsets.iter().map(|it| ends.partition_point(|end| end < it)).collect();
+            let offsets: Vec<_> = places.iter().map(|&place| ends[place]).collect();
+            let first = self.common.uplink.device().add_train(now, burst, &offsets);
+            let witness = &mut self.witnesses.serving[train];
+            let (peer, (count, since)) = (witness.peer, witness.unanswered.unwrap_or((0, now)));
+            witness.unanswered = Some((count.saturating_add(1), since));
+            for (place, index) in places.into_iter().zip(0..) {
+                let mark = self.seal_alone(now, &peer, Frame::Mark(first.wrapping_add(index)));
+                marks.extend(mark.map(|mark| (place, mark)));
+            }
+        }
+        self.witnesses.serving.rotate_left(trains);
+        marks.sort_by_key(|(place, _)| *place);
+        for (place, mark) in marks.into_iter().rev() {
+            self.common.uplink.device().sent(now, 0, mark.bytes.len() + IP_OVERHEAD);
+            self.leaving.insert(place, mark);
+        }
+    }
+
+    /// Keeps those who answer, and fills the places of the rest: by members, if there are any.
+    fn choose_witnesses(&mut self, now: Time) {
+        let (serving, table) = (&mut self.witnesses.serving, &self.table);
+        let can_serve = |link: &Link| {
+            matches!(link.paths.route(), Some(Path::Direct(_)))
+                && link.present_since.is_some()
+                && !link.is_failing(now)
+        };
+        let patience = WITNESS_SILENCE + 2 * self.common.round_trip().mean;
+        serving.retain(|witness| {
+            let silent = |(count, since)| count >= UNANSWERED && now - since > patience;
+            table.find(&witness.peer).is_some_and(|slot| can_serve(&table[slot]))
+                && !witness.unanswered.is_some_and(silent)
+        });
+        while serving.len() < WITNESSES {
+            let links = (0..table.bound()).filter_map(|slot| table.get(slot));
+            let free =
+                |link: &&Link| can_serve(link) && serving.iter().all(|it| it.peer != link.peer);
+            let mut links: Vec<_> = links.filter(free).collect();
+            self.common.random.shuffle(&mut links);
+            let Some(link) = links.iter().min_by_key(|link| !link.is_member()) else { return };
+            serving.push(Witness { peer: link.peer, offset: None, least: None, unanswered: None });
+        }
+    }
+
+    fn seal_alone(&mut self, now: Time, peer: &Incarnation, frame: Frame) -> Option<Transmit> {
+        let slot = self.table.find(peer)?;
+        let (path, bytes) = self.table[slot].compose_mark(now, frame, &mut self.common)?;
+        self.address(now, slot, path, bytes)
+    }
+}
+
+impl Witness {
+    fn sample(&mut self, now: Time, sent_at: Time, reply: Marked) -> Sample {
+        let ahead = reply.came.wrapping_sub(clock(sent_at));
+        let out = ahead.wrapping_sub(*self.offset.get_or_insert(ahead)).cast_signed() as f32 / 1e3;
+        let trip = (now - sent_at).as_micros().saturating_sub(reply.held.into()) as f32 / 1e3;
+        let delays = Delays { out, back: trip - out };
+        let (least, at) = self.least.unwrap_or((delays, now));
+        let drift = (now - at).div_duration_f32(CLOCK_DRIFT);
+        let least =
+            Delays { out: out.min(least.out + drift), back: delays.back.min(least.back + drift) };
+        (self.least, self.unanswered) = (Some((least, now)), None);
+        let waits = Delays { out: out - least.out, back: delays.back - least.back };
+        Sample { delays, waits, loaded: reply.loaded }
+    }
+}
+
+/// Microseconds, wrapping.
+fn clock(time: Time) -> u32 {
+    time.as_micros() as u32
+}

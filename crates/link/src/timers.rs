@@ -1,0 +1,26 @@
+//! The crate's timers, in one table.
+
+use std::time::Duration;
+
+use crate::ms;
+
+// The controller.
+
+/// Under a cap, bulk leaves only while the uplink's queue is thought to be shorter than this.
+pub const BULK_QUEUE: Duration = ms(10);
+/// The same, when it is time to measure the uplink.
+pub const TRAIN_QUEUE: Duration = ms(30);
+/// The same, for votes and other small control.
+pub const SIGNAL_QUEUE: Duration = ms(45);
+/// A radio is not thought to queue more than this, unless a mark has waited longer.
+pub const FULL_QUEUE: Duration = ms(230);
+/// A talker whose bursts are too short to measure sends a lone mark at most this often.
+pub const LONE_MARKS: Duration = ms(800);
+/// Others' queue is taken to stand for this long after it was seen.
+pub const CROWDING_LASTS: Duration = ms(350);
+/// A wait that lasts this long with no growth and no loss is a longer route.
+pub const DETOUR: Duration = ms(1_200);
+/// Two clocks take longer than this to drift apart by a millisecond.
+pub const CLOCK_DRIFT: Duration = ms(4_000);
+/// A witness that is silent for this long, and two round trips, is replaced.
+pub const WITNESS_SILENCE: Duration = ms(400);

@@ -1,0 +1,85 @@
+//! The queue that stands before our bursts, and whose it is.
+//!
+//! Heads that come late may have met a queue, or only a longer route. A queue that is overfed either
+//! grows, or is full and drops. A route does neither. If the replies come late as well, the queue is
+//! the channel's. If they do not, it is our own uplink's.
+
+use std::time::Duration;
+
+use super::trains::{Delays, Sample, Train, Trains};
+use crate::Time;
+use crate::timers::DETOUR;
+
+/// No lower cap is guessed, in bits a second. Whoever sends less is not the cause of a queue.
+pub(super) const LEAST_CAP: u32 = 120_000;
+/// A full queue hides its rate. This is tried first, because too high a cap is the worse mistake.
+const MOST_GUESSED: u32 = 1_000_000;
+/// So many late heads in a row are needed, and no more are looked at than the second.
+const RUN: usize = 3;
+const LONGEST_RUN: usize = 8;
+/// So many marks must have been lost for a queue to count as full, and a third of them all.
+const LOST: usize = 4;
+/// With more jitter, in milliseconds, loss is the weather's. A full queue holds all alike.
+const STEADY: f32 = 15.0;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Verdict {
+    Clear,
+    /// The newest head was late.
+    Unsure,
+    /// Heads have long been late, with no sign of a queue.
+    Detour,
+    Standing {
+        /// A lower one to try, if the queue may be ours.
+        cap: Option<u32>,
+        /// Its length, if it may be others'.
+        crowding: Option<Duration>,
+        since: Time,
+    },
+}
+
+pub(super) fn judge(trains: &Trains, cap: Option<u32>) -> Verdict {
+    let recent = trains.since(trains.queue_from).skip_while(|train| train.head().is_none());
+    let run = recent.take_while(|train| train.head().is_none() || trains.is_late(train));
+    let heads: Vec<(&Train, Sample)> =
+        run.clone().filter_map(|train| Some((train, train.head()?))).collect();
+    let (Some(&(newest, last)), Some(&(oldest, _))) = (heads.first(), heads.last()) else {
+        return Verdict::Clear;
+    };
+    let (lasted, noise) = (newest.at - oldest.at, trains.noise());
+    let heads = &heads[..heads.len().min(LONGEST_RUN)];
+    let (oldest, first) = heads[heads.len() - 1];
+    let span = (newest.at - oldest.at).as_secs_f32() * 1e3;
+    if heads.len() < RUN || span == 0.0 {
+        return Verdict::Unsure;
+    }
+
+    let rise = last.waits.out - first.waits.out;
+    let between = first.waits.out + rise / 5.0..last.waits.out - rise / 5.0;
+    let grows = rise > 10.0 + 5.0 * noise
+        && heads.iter().any(|(_, head)| between.contains(&head.waits.out))
+        && heads.windows(2).all(|two| two[0].1.waits.out > two[1].1.waits.out - 4.0 * noise);
+    // Only a mark that a later head has passed can be missed.
+    let passed = run.filter(|train| (oldest.at..newest.at).contains(&train.at));
+    let marks = passed.flat_map(|train| &train.marks);
+    let lost = marks.clone().filter(|(_, sample)| sample.is_none()).count();
+    let full = noise < STEADY && lost >= LOST && 3 * lost >= marks.count();
+    // A reply that waited for its sender's uplink would be late in any case.
+    let ours = heads.iter().all(|(_, it)| it.loaded || it.waits.back < it.waits.out / 3.0);
+    let alike = |waits: Delays| (waits.back - waits.out).abs() < waits.out / 3.0;
+    let others = 3 * heads.iter().filter(|(_, it)| alike(it.waits)).count() > 2 * heads.len();
+    if !((grows || full) && (ours || others)) {
+        return if lasted > DETOUR { Verdict::Detour } else { Verdict::Unsure };
+    }
+    let passing = ((newest.total - oldest.total) as f32 * 8_000.0 / (span + rise.max(0.0))) as u32;
+    let lower = match lost > 1 {
+        true => (passing.min(cap.unwrap_or(u32::MAX)) / 5 * 3).min(MOST_GUESSED),
+        false => passing.min(cap.map_or(u32::MAX, |cap| cap / 10 * 9)),
+    };
+    let wait = last.waits.back.min(newest.excess().unwrap_or(0.0)).max(0.0);
+    Verdict::Standing {
+        cap: (ours && lower >= LEAST_CAP).then_some(lower),
+        crowding: others.then(|| Duration::from_secs_f32(wait / 1e3)),
+        since: oldest.at,
+    }
+}

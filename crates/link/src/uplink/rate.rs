@@ -1,0 +1,99 @@
+//! The uplink's rate, from how far apart the marks of a train arrive.
+//!
+//! Marks that left together come out of a queue spaced by the bytes between them. Jitter spaces them
+//! too, but not in proportion. A longer route, a pause and others' traffic delay them all alike, and
+//! no clock or resting delay need be known. So one line is fitted through the latest trains, and one
+//! test finds a cap, corrects it and drops it: is the slope too far from what we believe to be chance?
+
+use super::trains::{Train, Trains};
+use crate::Time;
+
+/// A higher rate, in bits a second, is no limit.
+const WIDE: f32 = 25e6;
+const SLOWEST: f32 = 32e3;
+/// A burst that leaves in fewer milliseconds shows no cap. A radio spreads every burst a little.
+const LEAST_SPREAD: f32 = 30.0;
+/// The standard errors by which a slope must differ to overturn what we believe, and more for few
+/// trains, which may be the first of rough weather.
+const SURE: f32 = 4.5;
+const HASTY: f32 = 15.0;
+/// A slope that is fewer standard errors from zero is none.
+const LIKELY: f32 = 2.5;
+/// What has been seen of jitter counts as this many marks.
+const PRIOR: f32 = 3.0;
+
+pub(super) struct Finding {
+    /// In bits a second.
+    pub cap: Option<u32>,
+    /// It holds for the trains from this one on.
+    pub since: Time,
+}
+
+/// Least squares of delay on bytes, with a slope in common and an intercept for each train.
+#[derive(Clone, Copy, Default)]
+struct Fit {
+    xx: f32,
+    xy: f32,
+    yy: f32,
+    freedom: f32,
+    /// The trains, with a late head counted as one more.
+    witnesses: f32,
+    longest: f32,
+    late: bool,
+    since: Time,
+}
+
+pub(super) fn judge(trains: &Trains, cap: Option<u32>) -> Option<Finding> {
+    let believed = cap.map_or(0.0, |cap| 8_000.0 / cap as f32);
+    let (mut fit, mut boldest) = (Fit::default(), None::<(f32, Fit)>);
+    for train in trains.since(trains.fit_from) {
+        if fit.add(train, trains.is_late(train)) {
+            let surprise = (fit.slope() - believed).abs() / fit.error(trains.noise());
+            let matters = cap.is_some() || fit.slope() * fit.longest >= LEAST_SPREAD || fit.late;
+            let sure = surprise > SURE + HASTY / fit.witnesses.powi(2);
+            if sure && matters && boldest.is_none_or(|(most, _)| surprise > most) {
+                boldest = Some((surprise, fit));
+            }
+        }
+    }
+    let clear = |fit: &Fit, by: f32| fit.slope() > by * fit.error(trains.noise());
+    let fit = boldest
+        .map(|(_, fit)| fit)
+        .or(Some(fit).filter(|it| cap.is_some() && clear(it, 2.0 * SURE)))?;
+    let rate = Some(8_000.0 / fit.slope()).filter(|rate| clear(&fit, LIKELY) && *rate < WIDE);
+    let found = rate.map(|rate| rate.max(SLOWEST) as u32);
+    found.or(cap).map(|_| Finding { cap: found, since: fit.since })
+}
+
+impl Fit {
+    /// Returns whether the train tells anything.
+    fn add(&mut self, train: &Train, late: bool) -> bool {
+        let points = train.marks.iter().filter_map(|(x, it)| Some((*x, it.as_ref()?.delays.out)));
+        let (count, sum_x, sum_y) =
+            points.clone().fold((0.0, 0.0, 0.0), |sum, (x, y)| (sum.0 + 1.0, sum.1 + x, sum.2 + y));
+        if count < 2.0 {
+            return false;
+        }
+        for (bytes, delay) in points {
+            let (x, y) = (bytes - sum_x / count, delay - sum_y / count);
+            (self.xx, self.xy, self.yy) = (self.xx + x * x, self.xy + x * y, self.yy + y * y);
+            self.longest = self.longest.max(bytes);
+        }
+        self.freedom += count - 1.0;
+        self.witnesses += 1.0 + f32::from(late);
+        (self.late, self.since) = (self.late || late, train.at);
+        self.xx > 0.0
+    }
+
+    /// In milliseconds a byte.
+    fn slope(&self) -> f32 {
+        self.xy / self.xx
+    }
+
+    /// The slope's standard error.
+    fn error(&self, noise: f32) -> f32 {
+        let unexplained = (self.yy - self.xy * self.slope()).max(0.0);
+        let variance = (unexplained + PRIOR * noise.powi(2)) / (self.freedom - 1.0 + PRIOR);
+        (variance.max(noise.powi(2)) / self.xx).sqrt()
+    }
+}

@@ -1,0 +1,137 @@
+//! The marks that were lately sent, and what became of them. Delays are in milliseconds.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::Time;
+
+const MAX_TRAINS: usize = 24;
+/// The jitter of one datagram, as a deviation: at first, and at least.
+const USUAL_NOISE: f32 = 4.0;
+const LEAST_NOISE: f32 = 2.5;
+
+pub(crate) type MarkId = u16;
+
+/// A mark's way to its receiver, and the reply's way back.
+#[derive(Clone, Copy)]
+pub(crate) struct Delays {
+    pub out: f32,
+    pub back: f32,
+}
+
+/// What a reply tells.
+#[derive(Clone, Copy)]
+pub(crate) struct Sample {
+    /// Each is off by a constant of the link's, since clocks differ.
+    pub delays: Delays,
+    /// The same, less the least that the link has had.
+    pub waits: Delays,
+    /// Whether the reply may have waited for its sender's own uplink.
+    pub loaded: bool,
+}
+
+/// The marks that went to one link among the datagrams of one burst. The first is its *head*.
+pub(super) struct Train {
+    pub at: Time,
+    /// The bytes that had ever been sent before it.
+    pub total: u64,
+    /// How long the head would wait if the cap were right.
+    foreseen: f32,
+    first_id: MarkId,
+    /// The bytes of the burst ahead of each mark, and its reply.
+    pub marks: Vec<(f32, Option<Sample>)>,
+}
+
+pub(super) struct Trains {
+    /// Oldest first.
+    all: VecDeque<Train>,
+    next_id: MarkId,
+    /// Of one datagram's delay.
+    variance: f32,
+    /// Earlier trains met another rate.
+    pub fit_from: Time,
+    /// The waits of earlier trains have been acted on.
+    pub queue_from: Time,
+}
+
+impl Train {
+    pub fn new(at: Time, total: u64, foreseen: Duration, offsets: &[usize]) -> Self {
+        let marks = offsets.iter().map(|&offset| (offset as f32, None)).collect();
+        Self { at, total, foreseen: foreseen.as_secs_f32() * 1e3, first_id: 0, marks }
+    }
+
+    pub fn head(&self) -> Option<Sample> {
+        self.marks[0].1
+    }
+
+    /// How much longer than foreseen the head waited.
+    pub fn excess(&self) -> Option<f32> {
+        Some(self.head()?.waits.out - self.foreseen)
+    }
+
+    fn place_of(&self, id: MarkId) -> Option<usize> {
+        let place = usize::from(id.wrapping_sub(self.first_id));
+        self.marks.get(place).filter(|(_, sample)| sample.is_none()).map(|_| place)
+    }
+}
+
+impl Trains {
+    pub fn add(&mut self, train: Train) -> MarkId {
+        let first_id = self.next_id;
+        self.next_id = first_id.wrapping_add(train.marks.len() as MarkId);
+        self.all.drain(..(self.all.len() + 1).saturating_sub(MAX_TRAINS));
+        self.all.push_back(Train { first_id, ..train });
+        first_id
+    }
+
+    pub fn sent_at(&self, id: MarkId) -> Option<Time> {
+        self.all.iter().rev().find_map(|train| train.place_of(id).map(|_| train.at))
+    }
+
+    pub fn handle_sample(&mut self, id: MarkId, sample: Sample) {
+        let found = self.all.iter_mut().rev().find_map(|it| Some((it.place_of(id)?, it)));
+        let Some((place, train)) = found else { return };
+        let other = train.marks.iter().enumerate().find_map(|(at, mark)| Some((at, mark.1?)));
+        train.marks[place].1 = Some(sample);
+        let Some((other_place, other)) = other else { return };
+        // No queue of ours explains a mark that overtakes another, or the spacing of the replies.
+        let later =
+            (sample.delays.out - other.delays.out) * if place > other_place { 1.0 } else { -1.0 };
+        let square = match sample.loaded || other.loaded {
+            true => later.min(0.0).powi(2),
+            false => (sample.delays.back - other.delays.back).powi(2) / 2.0,
+        };
+        // Quick to rise, so that a change of weather is seen here before it is misread.
+        let memory = if square > 9.0 * self.variance { 3.0 } else { 12.0 };
+        self.variance += (square.min(100.0 * self.variance) - self.variance) / memory;
+        self.variance = self.variance.max(LEAST_NOISE.powi(2));
+    }
+
+    /// The jitter of one datagram, as a deviation.
+    pub fn noise(&self) -> f32 {
+        self.variance.sqrt()
+    }
+
+    /// Whether the head of `train` waited longer than the backlog and jitter explain.
+    pub fn is_late(&self, train: &Train) -> bool {
+        train.excess().is_some_and(|excess| excess > 30.0 + 3.0 * self.noise())
+    }
+
+    /// Newest first.
+    pub fn since(&self, time: Time) -> impl Iterator<Item = &Train> + Clone {
+        self.all.iter().rev().take_while(move |train| train.at >= time)
+    }
+
+    /// That of the newest head that has been answered.
+    pub fn latest_wait(&self) -> Duration {
+        let wait = self.all.iter().rev().find_map(Train::head).map_or(0.0, |head| head.waits.out);
+        Duration::from_secs_f32(wait.clamp(0.0, 1_000.0) / 1e3)
+    }
+}
+
+impl Default for Trains {
+    fn default() -> Self {
+        let (all, next_id, fit_from, queue_from) = Default::default();
+        Self { all, next_id, variance: USUAL_NOISE.powi(2), fit_from, queue_from }
+    }
+}
