@@ -106,7 +106,7 @@ impl Air {
 
     /// When both stayed on different sides of a split, and a third member could relay between them.
     pub fn relayed_pair(&self, case: &Case, a: Who, b: Who) -> Spans {
-        let relayed = |epoch: &Epoch| epoch.bridged && epoch.splits(a, b);
+        let relayed = |epoch: &Epoch| epoch.bridges(a, b) && epoch.splits(a, b);
         let spans: Spans =
             self.splits.iter().flat_map(|split| case.world.when(split, relayed)).collect();
         spans.intersect(&self.stays[a]).intersect(&self.stays[b])
@@ -355,8 +355,7 @@ fn is_healed(case: &Case, before: &Epoch, epoch: &Epoch, who: Who) -> bool {
         let home = |who: Who| case.cast[who].home(epoch.span.start);
         home(who).zip(home(other)).is_some_and(|(mine, theirs)| mine != theirs)
     };
-    let parted = !before.bridged && before.peers[who].zone.is_some();
-    parted
+    before.peers[who].zone.is_some()
         && (0..case.cast.len())
             .filter(meets)
             .any(|other| !before.peers[who].connected || apart(other))

@@ -55,6 +55,8 @@ pub struct State {
     /// Its own link or disk is too poor to demand progress over.
     doubtful: bool,
     pub zone: Option<u16>,
+    /// Its call has a member in no zone, though a relative of that call may have none.
+    bridged_in: Option<CallId>,
     /// The scenario has it in the call, and has asked it to join this many times.
     pub wanted: bool,
     pub joins: u32,
@@ -134,7 +136,13 @@ impl Epoch {
 
     /// Whether a split keeps the two apart, with nobody to relay between them.
     pub fn parts(&self, a: Who, b: Who) -> bool {
-        !self.bridged && self.splits(a, b)
+        !self.bridges(a, b) && self.splits(a, b)
+    }
+
+    /// Whether some member could relay between the two, across any split.
+    pub fn bridges(&self, a: Who, b: Who) -> bool {
+        let call = self.peers[a].bridged_in;
+        self.bridged || (call.is_some() && call == self.peers[b].bridged_in)
     }
 
     /// Whether a split lets what `from` sends get to `to`, though nothing gets back.

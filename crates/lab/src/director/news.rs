@@ -78,7 +78,6 @@ impl Director {
                 (member.view, member.regrouping) = (0, false);
             }
             News::Refused(Refusal::Cancelled | Refusal::Apart) => self.ask_outside(call, peer),
-            News::Refused(Refusal::Unproven) => self.ask_again(call, peer),
             News::Refused(_) if self.has_lost_the_way(call, peer) => self.ask_again(call, peer),
             News::Refused(_) => self.refused(call, peer),
             News::Ended(ending) => {

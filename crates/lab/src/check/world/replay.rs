@@ -134,7 +134,7 @@ impl<'a> Builder<'a> {
         self.at = at;
         for state in &mut self.now.peers {
             (state.seated, state.connected, state.reachable, state.served) = Default::default();
-            (state.home, state.vote) = (None, None);
+            (state.home, state.vote, state.bridged_in) = (None, None, None);
         }
         let views: Vec<_> = self.last.values().map(|last| (*last, self.members(last))).collect();
         let bridged = views.iter().any(|(last, members)| self.has_bridge(last, members));
@@ -146,6 +146,11 @@ impl<'a> Builder<'a> {
                 && !self.has_bridge(last, members)
         };
         self.now.bridged = bridged && !views.iter().any(parted);
+        for (last, members) in &views {
+            if self.has_bridge(last, members) {
+                members.iter().for_each(|&who| self.now.peers[who].bridged_in = Some(last.call));
+            }
+        }
         self.now.open = views.iter().any(|(_, members)| !members.is_empty());
         self.now.healthy = false;
         self.now.healthy_ids.clear();
@@ -184,7 +189,8 @@ impl<'a> Builder<'a> {
     fn one_of_each_side(&self, members: &[Who]) -> Vec<Who> {
         let (mut firsts, linked): (Vec<Who>, Vec<Who>) =
             members.iter().partition(|&&who| self.now.peers[who].is_isolated());
-        let zone = |who: Who| self.now.peers[who].zone.filter(|_| !self.now.bridged);
+        let bridged = linked.iter().all(|&who| self.now.bridges(linked[0], who));
+        let zone = |who: Who| self.now.peers[who].zone.filter(|_| !bridged);
         let mut zones: BTreeMap<_, _> = linked.into_iter().map(|who| (zone(who), who)).collect();
         if zones.len() > 1 {
             zones.remove(&None);
@@ -298,8 +304,8 @@ impl<'a> Builder<'a> {
         count.is_quorum(members) || (count.can_close(members) && self.has_newcomers(at, view, near))
     }
 
-    /// Whether each list that a member of `view` remembers voting for could be closed as well. For
-    /// all that they can tell it was chosen, and went on without them.
+    /// Whether, in each list that a member of `view` remembers voting for, the blank and the missing
+    /// are no majority. If they are, it may have been chosen and have gone on without the rest.
     fn has_newcomers(&self, at: Micros, view: &Commit, near: &[Who]) -> bool {
         let restarts = |who: Who, since: Micros| {
             self.cast[who].part.restarts.iter().filter(move |(born, _)| (since..=at).contains(born))
@@ -311,12 +317,12 @@ impl<'a> Builder<'a> {
             |it: &&Addition| restarts(it.voter, it.at).all(|(_, disk)| *disk != DiskState::Empty);
         last.into_values().filter(kept).all(|Addition { at: voted, list, .. }| {
             let mut count = Count::default();
-            for &who in list.iter().filter(|who| near.binary_search(who).is_ok()) {
+            for &who in list {
                 let ended = self.ended.get(&(who, view.call)).is_some_and(|ended| ended > voted);
+                let missing = near.binary_search(&who).is_err() || !self.now.peers[who].wanted;
                 let standing = match view.seats.contains_key(&who) {
                     true => self.standing(view, who),
-                    false if !self.now.peers[who].wanted => None,
-                    false if ended || restarts(who, *voted).next().is_some() => {
+                    false if missing || ended || restarts(who, *voted).next().is_some() => {
                         Some(Standing::Blank)
                     }
                     false => Some(Standing::Sure),

@@ -36,6 +36,17 @@ fn nothing_closes_until_the_last_member_is_back() {
 }
 
 #[test]
+#[ignore = "an open fault: the closing waits for that newcomer's signature"]
+fn a_blackout_in_mid_join_closes_though_the_newcomer_never_comes_back() {
+    let mut call = Incident::with_members(3);
+    let votes = |(_, trace): &(_, Trace)| matches!(trace, Trace::VoteSaved(..));
+    call.advance(500).take_traces();
+    call.make("3", "join").within(2_000, |call| call.take_traces().iter().any(votes));
+    call.make("3", "kill").restart("0-2", "intact").advance(12_000);
+    call.finish();
+}
+
+#[test]
 fn those_who_never_restarted_talk_on_through_a_closing() {
     let mut call = Incident::with_members(5);
     call.listen().take_traces();
