@@ -68,6 +68,7 @@ pub struct Peer {
     ringing: Ringing,
     /// Only with a card.
     introducing: Option<Box<Introducing>>,
+    controller: muster_link::Controller,
     widths: Widths,
     slices: Slices,
     /// What [`Action::Groups`] last said.
@@ -159,6 +160,7 @@ impl Peer {
             wary_until: Time::default(),
             first_offer: 0,
             overlap: Overlap::default(),
+            controller: Default::default(),
             widths: Widths::default(),
             slices: Slices::default(),
             groups: Vec::new(),
@@ -417,6 +419,7 @@ impl Peer {
         membership.set_neighbours(&self.neighbours);
         membership.set_notices(&self.notices);
         membership.set_channel_bars(&self.bars);
+        membership.links().share(&self.controller);
         membership.links().set_addresses(Time::default(), &self.addresses);
         let call = membership.call();
         self.calls.push(Call::new(membership, &self.who, self.random.fork()));
