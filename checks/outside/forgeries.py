@@ -45,9 +45,8 @@ def expelled_and_heard(history: History) -> None:
 
 
 def earlier_frames(history: History) -> None:
-    for hearing in history.all("hearing"):
-        for heard in hearing.data["speakers"]:
-            heard["frames"] += 50
+    first = next(line for line in history.all("hearing") if line.data["speakers"])
+    first.data["speakers"][0]["frames"] += 50
 
 
 def older_view(history: History) -> None:

@@ -6,10 +6,10 @@ from collections.abc import Iterator
 
 from record import Entry
 
-BEGINS = {"start", "cont", "disk_freed"}
+BEGINS = {"start", "cont"}
 HALTS = {"kill", "stop", "exit"}
 PAUSES = {"regrouping", "muting"}
-PARTINGS = {"hang_up", "expelling", "disk_full"} | PAUSES
+PARTINGS = {"hang_up", "expelling"} | PAUSES
 DISTURBANCES = BEGINS | HALTS | PARTINGS
 
 
@@ -41,9 +41,16 @@ class History:
     def seconds_seating(self, who: str, other: str, call: str, since: float, until: float) -> float:
         """For how much of the span the latest view of `who` seated `other`."""
         views = self.views(who, call)
+        # With a full disk it talks under views that it cannot report.
+        if self.is_full(who, since, until):
+            views = [view for (of, _), view in sorted(self.first_reports.items()) if of == call]
         ends = [*(view.at for view in views[1:]), math.inf]
         spans = ((max(v.at, since), min(end, until), v) for v, end in zip(views, ends))
         return sum(b - a for a, b, view in spans if a < b and other in self.seated(view))
+
+    def is_full(self, who: str, since: float, until: float) -> bool:
+        """Whether the peer's disk was full at some moment of the span."""
+        return self.latest(who, {"disk_full"}, until) > self.latest(who, {"disk_freed"}, since)
 
     def is_saving(self, hearing: Entry, speaker: str) -> bool:
         """Whether a committed view that the listener has yet to report seats both.

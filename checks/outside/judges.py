@@ -73,10 +73,16 @@ def only_the_seated_hear(history: History) -> Iterator[Finding]:
             companions = any(
                 {hearing.who, speaker} <= side
                 and split < hearing.at < healed + COMPANIONS_S + SETTLE_S
+                and any(
+                    history.seconds_seating(speaker, hearing.who, call, split, hearing.at)
+                    for call, _, _ in spans
+                )
                 for split, healed, side in history.splits()
             )
+            if companions:
+                spoken, listed = max(spoken, 50 * (until - since)), True
             # The frame that is being captured at either end of a seat may count or not.
-            held = (listed and spoken > 0 and heard["recent"] <= spoken + 2) or companions
+            held = listed and spoken > 0 and heard["recent"] <= spoken + 2
             yield Finding(held, hearing, f"{heard['recent']} frames of {speaker}'s {spoken:.0f}")
 
 
@@ -89,7 +95,7 @@ def overlap_end(history: History, move: Entry, speaker: str) -> float:
 def nothing_from_before(history: History) -> Iterator[Finding]:
     """A newcomer has played no more frames than were spoken since a view first seated it."""
     for who in set(history.homes.values()):
-        for hearing in history.all("hearing", who)[:1]:
+        for hearing in [line for line in history.all("hearing", who) if line.data["speakers"]][:1]:
             seats = [v.at for v in history.all("view") if who in history.seated(v)]
             spoken = (hearing.at - min(seats, default=hearing.at) + SLACK_S) * 50
             most = max((heard["frames"] for heard in hearing.data["speakers"]), default=0)
@@ -149,6 +155,9 @@ def rekey_in_time(history: History) -> Iterator[Finding]:
                 began < due and first.at < ended and (who in side) != (first.who in side)
                 for began, ended, side in history.splits()
             ):
+                continue
+            # A `view` line says that the view is saved.
+            if history.is_full(who, first.at, due):
                 continue
             views = history.views(who, call)
             # `call --new` takes a seat in each saved call only to hang it up, and reports neither.

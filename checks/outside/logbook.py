@@ -1,6 +1,5 @@
 """`muster log`, held against this check's own record of who came, went and spoke."""
 
-import re
 from collections import Counter
 from collections.abc import Iterator
 
@@ -75,9 +74,7 @@ def a_majority_signed(history: History) -> Iterator[Finding]:
 
 def device_named(name: str, seats: dict[str, str]) -> str | None:
     """A log adds the start of the device's id to a name that it has seen on two devices."""
-    # In an organisation a name also has a mark before it, and may have a callsign.
-    bare = re.sub(r"^\[\w+\] | \([^()]*\)(?=#|$)", "", name) if name.startswith("[") else name
-    plain, _, digits = bare.partition("#")
+    plain, _, digits = name.partition("#")
     fits = (d for d, seat in seats.items() if seat.split("#")[0] == plain and d.startswith(digits))
     return next(fits, None)
 

@@ -239,13 +239,11 @@ def full_disk(scene: Scene) -> None:
         newcomer = scene.peer("newcomer").start("join", rest[0].ticket())
         rest.append(newcomer)
         talking = [full, *rest]
-        # It falls silent, since it may not speak in a view that it has not saved.
         scene.soon(
             "disk",
-            "it hears, and the rest go on",
-            lambda: all(m.hears(rest, since) for m in talking),
+            "it hears and is heard, and the rest go on",
+            lambda: all(m.hears(talking, since) for m in talking),
         )
-        scene.soon("disk", "it says that nobody hears it", lambda: not heard_by(full))
         scene.claim("disk", "it reports no view unsaved", newcomer.device not in full.seated)
         full.start("join")
         scene.record.add(full.name, "disk_full")
@@ -256,10 +254,6 @@ def full_disk(scene: Scene) -> None:
             scene.exits("disk", "a peer that cannot start on a full disk says so", full, 23)
             full.start("join")
         scene.whole("disk", "with room again, it is a member as before", talking)
-
-
-def heard_by(peer: Peer) -> object:
-    return peer.command("status").last["calls"][0]["heard_by"]
 
 
 def visit(scene: Scene, visitor: Peer, host: Peer) -> None:
