@@ -61,7 +61,7 @@ which uses these judges but was not written blind.
 
 | Where | Fault | Now |
 | --- | --- | --- |
-| `db3d86c` | **A revoked tablet went on hearing those who held its notice.** Two calls of a channel merged, and only the winner knew that a tablet in the other was lost. It was kept out, so it "stayed behind", and the movers went on talking to it in the old call for up to 15 s. Nobody was warned | Fixed in `5be21b5`, whose author also found that it is sent the winner's ticket. That is now cancelled, but [a quick thief can use it](../docs/threat-model.md#limits) |
+| `db3d86c` | **A revoked tablet went on hearing those who held its notice.** Two calls of a channel merged, and only the winner knew that a tablet in the other was lost. It was kept out, so it "stayed behind", and the movers went on talking to it in the old call for up to 15 s. Nobody was warned | Fixed in `5be21b5`, whose author also found that it is sent the winner's ticket. That is now cancelled, but [a quick thief can use it](../docs/threat-model.md) |
 | `db3d86c` | That tablet is never told why it is alone | **Open.** The threat model states it. The tablet is refused by the winner, but to hang up on that word alone would let any card holder end a cut-off peer's call. The refusal would have to carry the signed notice |
 | `db3d86c` | The log had no `ended` row after a hang-up in a frozen call | Fixed in `7275518` |
 | `dbd4a46` | If two views came together as a device entered another call of its channel, its log began at the second. Its own joining was missing, from the audit too | Fixed in `7275518` |
