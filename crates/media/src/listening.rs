@@ -1,7 +1,6 @@
-//! The receiving half: play each frame once, pass bundles on if asked to, and complain.
-//!
-//! A listener that hears well says nothing. It speaks up when a bundle is overdue, when frames are
-//! missing, or when a member is said to talk and nothing comes.
+//! The receiving half: play each frame once, and pass bundles on if asked to.
+
+mod complaining;
 
 use std::time::Duration;
 
@@ -9,30 +8,17 @@ use muster_link::cache::FlatMap;
 use muster_link::{Cargo, DeviceId, Digest, Incarnation, Signature, Time, ms, wire};
 use muster_membership::View;
 
+use self::complaining::{COMPLAINT_SHARE, LEAVE_TO_SENTINELS, ROLL_CALL, patience};
 use crate::early::Early;
 use crate::frame::{Frame, Header, KeyId, PERIOD};
 use crate::keychain::Keychain;
 use crate::media::{Arrival, Context, MediaEvent};
-use crate::packet::{Bundle, Item, Onward, Report, SIGNED_FOR};
+use crate::packet::{Bundle, Item, Onward, SIGNED_FOR};
 use crate::routes::WORTH_MULTICAST;
-use crate::seats::Seats;
 use crate::stream::Stream;
 
 /// A bundle that waited longer is not passed on: its listeners have asked the speaker by now.
 const FORWARD_WITHIN: Duration = ms(60);
-/// When a multicast stalls, only the members in so many seats after its speaker's complain at once.
-/// The others wait this long, and up to half as long again.
-const SENTINELS: usize = 4;
-const LEAVE_TO_SENTINELS: Duration = ms(170);
-/// Each bundle earns this share of a complaint, and so many may be saved up. When the channel is
-/// full, everybody misses everything, and must not make it fuller.
-const COMPLAINT_SHARE: f32 = 0.15;
-const MAX_COMPLAINTS: f32 = 24.0;
-/// How often the roster is searched for talkers whom we do not hear, and how often a speaker is told
-/// that we cannot follow.
-const ROLL_CALL: Duration = ms(700);
-/// A roster may go on saying for this long that somebody talks who has stopped.
-const STALE_WORD: Duration = ms(2_500);
 /// With this many others talking, a wake for every packet costs too much even while the call changes.
 const CROWD: usize = 12;
 /// With this many talking, a listener's patience saves half of its wakes.
@@ -207,70 +193,6 @@ impl Listening {
         self.forwarded_at = Some(cx.now);
     }
 
-    /// Answers a speaker who doubts that we listen.
-    pub fn handle_hello(&mut self, cx: &mut Context, speaker: Incarnation) {
-        if !self.on_hook && cx.keys.with(Default::default(), &speaker).is_some() {
-            let (now, stream) = (cx.now, self.streams.get_mut(&speaker));
-            let report = stream.map(|stream| stream.report(now, !stream.is_talking(now)));
-            cx.send(&speaker, &Item::Report(report.unwrap_or(NOTHING)));
-        }
-    }
-
-    fn complain(&mut self, cx: &mut Context, to: &Incarnation, report: Report) {
-        if !self.on_hook && self.complaints < MAX_COMPLAINTS && !cx.is_overloaded() {
-            self.complaints += 1.0;
-            cx.send(to, &Item::Report(report));
-        }
-    }
-
-    /// Reports the streams that have stalled, and the talkers whom we do not hear at all.
-    pub fn watch(&mut self, cx: &mut Context) {
-        if cx.now >= self.roll_call.0 {
-            self.call_roll(cx);
-        }
-        if self.stall_due.is_none_or(|due| cx.now < due) {
-            return;
-        }
-        let now = cx.now;
-        let stalled = self.streams.iter_mut().filter_map(|(speaker, stream)| {
-            let before = stream.poll_stall(now)?;
-            Some((*speaker, stream.multicast_by, before, stream.report(now, true)))
-        });
-        for (speaker, envoy, before, report) in stalled.collect::<Vec<_>>() {
-            let link = cx
-                .links
-                .health(&speaker)
-                .filter(|_| cx.keys.with(Default::default(), &speaker).is_some());
-            if link.is_none_or(|link| link.present_since.is_none() && before > 0) {
-                continue;
-            }
-            self.complain(cx, &speaker, report);
-            envoy.filter(|envoy| *envoy != speaker).inspect(|it| self.complain(cx, it, report));
-            // The path itself may have broken.
-            if before == 1 && envoy.is_none() && !self.on_hook {
-                cx.links.handle_stall(now, &speaker);
-            }
-        }
-        self.survey(now);
-    }
-
-    fn call_roll(&mut self, cx: &mut Context) {
-        let heard =
-            |peer| self.streams.get(peer).is_some_and(|it| cx.now - it.heard_at < STALE_WORD);
-        let talks = |peer| {
-            cx.links.health(peer).is_some_and(|it| it.voice.talking && it.present_since.is_some())
-        };
-        let seats = cx.keys.seated_in().into_iter().flat_map(|view| &view.seats);
-        let unheard = seats.map(|seat| &seat.incarnation).filter(|it| talks(*it) && !heard(*it));
-        let unheard = unheard.copied().collect();
-        let (_, before) = std::mem::replace(&mut self.roll_call, (cx.now + ROLL_CALL, unheard));
-        for speaker in before.iter().filter(|it| self.roll_call.1.contains(it) && !self.on_hook) {
-            cx.send(speaker, &Item::Report(Report { poor: true, ..NOTHING }));
-            cx.links.handle_stall(cx.now, speaker);
-        }
-        self.complaints = (self.complaints - 2.0).max(0.0);
-    }
-
     /// Counts the talkers, and moves the timer on, so that it fires only for a real stall.
     fn survey(&mut self, now: Time) {
         self.stall_due = self.streams.values().filter_map(Stream::stall_due).min();
@@ -322,9 +244,6 @@ impl Listening {
     }
 }
 
-/// The report of a listener that has had no frame.
-const NOTHING: Report = Report { newest: 0, missing: 0, stalled: true, poor: false };
-
 /// Opens the frames of `bundle` that have one speaker, and gives the newest key that is lacking.
 /// A bundle may reach back to before our seat, and those frames are not for us.
 fn open(cx: &mut Context, bundle: &Bundle, newest: KeyId) -> (Option<Opened>, Option<KeyId>) {
@@ -344,16 +263,4 @@ fn open(cx: &mut Context, bundle: &Bundle, newest: KeyId) -> (Option<Opened>, Op
         }
     }
     (opened, lacking)
-}
-
-/// How long we leave it to others to complain of a multicast from the seat that `id` names.
-fn patience(cx: &Context, id: KeyId) -> Duration {
-    let place = cx.keys.view(id.view).and_then(|view| {
-        let me = usize::from(Seats::index_of(view, &cx.keys.me.1)?);
-        Some((me + view.seats.len() - usize::from(id.seat)) % view.seats.len())
-    });
-    match place.unwrap_or(0) {
-        ..=SENTINELS => Duration::ZERO,
-        place => LEAVE_TO_SENTINELS + LEAVE_TO_SENTINELS * place as u32 / 128,
-    }
 }

@@ -1,24 +1,24 @@
-//! The sending half: gather frames into bundles, send each on its routes, and mend what is lost.
+//! The sending half: gather frames into bundles, and send each on its routes.
+
+mod mending;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use muster_link::{Cargo, DeviceId, Incarnation, Time, ms, wire};
 use muster_membership::{View, ViewNumber};
-use serde_bytes::Bytes;
 
+use self::mending::REPAIR_SHARE;
 use crate::frame::{Frame, PERIOD};
-use crate::handing::{KEYS_OF_ONE, SMALL_CALL};
-use crate::history::{History, Spoken};
+use crate::handing::SMALL_CALL;
+use crate::history::History;
 use crate::keychain::Keychain;
 use crate::listeners::Listeners;
 use crate::media::Context;
-use crate::packet::{Bundle, Item, Onward, Report, SIGNED_FOR, Talk};
+use crate::packet::{Bundle, Item, Onward, SIGNED_FOR, Talk};
 use crate::routes::{Load, Planner, Routes};
 use crate::seats::Seats;
 
-/// A frame is worth sending again for this long, plus half a round trip.
-const RESEND_WITHIN: Duration = ms(150);
 /// With no frame for this long, the talk has paused, and listeners are told.
 const STOP: Duration = ms(45);
 /// After a pause this long, a new talk begins.
@@ -26,11 +26,6 @@ const PAUSE: Duration = ms(300);
 /// The key of a certified view usually comes within this time. Frames wait for it, because a drawn
 /// key has to be handed to every listener.
 const AWAIT_KEY: Duration = ms(50);
-/// Each listener of each bundle earns this share of a repair, and so many may be saved up for each.
-const REPAIR_SHARE: f32 = 0.15;
-const MAX_REPAIRS: f32 = 3.0;
-/// With a longer backlog, nothing is sent again.
-const NO_REPAIRS: Duration = ms(70);
 /// So many frames go at once, and more than once, to a listener who has just come to share a view
 /// with us. Somebody in a large call loses nearly every packet, and a newcomer waits for them all.
 const GREETINGS: u8 = 2;
@@ -298,67 +293,6 @@ impl Speaking {
             cx.send(&peer, &Item::Hello);
         }
         serve
-    }
-
-    /// Sends again what `peer` lacks.
-    pub fn handle_report(&mut self, cx: &mut Context, peer: Incarnation, report: Report) {
-        let Some(device) = cx.keys.with(ViewNumber::default(), &peer) else { return };
-        let Some(link) = cx.links.health(&peer) else { return };
-        let listener = self.listeners.entry(peer);
-        listener.reported_at = Some(cx.now);
-        listener.poor_at = report.poor.then_some(cx.now);
-        if report.stalled && (self.promised > 0 || self.history.last().is_none()) {
-            cx.links.doubt_multicast(cx.now, &peer);
-        }
-        let spent = self.repairs >= MAX_REPAIRS * cx.keys.members() as f32;
-        if spent || cx.links.backlog(cx.now) > NO_REPAIRS || self.excluded.contains(&device) {
-            return;
-        }
-        let (now, sent, talk) = (cx.now, self.history.len() - self.unsent, self.talk(cx));
-        // The last frame also tells a listener that we have stopped.
-        let tells = |at: usize| talk.next == 0 && report.stalled && at + 1 == sent;
-        let wanted = |at: usize, spoken: &Spoken| {
-            let useful = now - spoken.at < RESEND_WITHIN + link.round_trip / 2;
-            tells(at) || (at < sent && useful && report.lacks(spoken.frame.sequence))
-        };
-        let companions = cx.keys.companions.audiences(cx.links, |peer| cx.keys.is_member(peer));
-        let companion = companions.into_iter().find_map(|(view, seats)| {
-            let seat = Seats::index_of(&view, &peer).filter(|seat| seats.contains(*seat))?;
-            Some((view, Seats::from_iter([seat])))
-        });
-        let frames: Vec<&Bytes> = match companion {
-            Some((view, seats)) => {
-                let Some(key) = cx.lanes.draw(&view, &cx.keys.me.1) else { return };
-                self.history.for_companions(cx, (key, seats), wanted)
-            }
-            None if cx.keys.is_leaving(&device) || !cx.keys.is_member(&peer) => return,
-            None => self.history.for_members(wanted),
-        };
-        if !frames.is_empty() {
-            self.repairs += 1.0;
-            cx.send(&peer, &Item::Repair(Bundle { frames, talk }));
-        }
-    }
-
-    /// Hands `peer` the keys, from `view` on, under which it has been spoken to.
-    pub fn handle_lacks(
-        &mut self,
-        cx: &mut Context,
-        peer: Incarnation,
-        view: ViewNumber,
-        public: &[u8],
-    ) {
-        let hurried = self.listeners.get(&peer).handed_at.is_some_and(|at| cx.now - at < PERIOD);
-        if hurried || cx.keys.with(ViewNumber::default(), &peer).is_none() {
-            return;
-        }
-        self.listeners.entry(peer).handed_at = Some(cx.now);
-        let lanes = cx.lanes.heard_by(peer, view).take(KEYS_OF_ONE);
-        let keys =
-            lanes.filter_map(|it| Some((it.id, it.view.hash(), cx.handing.seal(it, public)?)));
-        for (id, hash, sealed) in keys.collect::<Vec<_>>().into_iter().rev() {
-            cx.send(&peer, &Item::Key(id, hash, &sealed));
-        }
     }
 
     /// How long ago our last frame was.

@@ -14,7 +14,9 @@ const HEAD_START: Duration = ms(45);
 /// A question is about the multicasts of this long, so that one lost packet is rarely a no.
 const SPAN: Duration = ms(130);
 /// How often a peer that multicasts asks, while all is well.
-const ROUTINE: Duration = ms(1_500);
+const ROUTINE: Duration = ms(1_400);
+/// A peer that has multicast this lately will again, and tests it at the first sign of trouble.
+const IN_USE: Duration = ms(2_000);
 /// The time between beacons while multicast fails: after a yes, and at most.
 const RETRY: [Duration; 2] = [ms(70), ms(1_100)];
 /// One who says no gets unicast for this long.
@@ -32,6 +34,9 @@ pub(crate) struct Trial {
     /// When to ask next, and how many.
     due: Option<(Time, usize)>,
     asked_at: Option<Time>,
+    used_at: Option<Time>,
+    /// A question waits for a beacon to be about.
+    needs_beacon: bool,
     strikes: u8,
     /// While it fails: the yeses so far, when the next beacon is due, and the gap before it.
     failing: Option<(u8, Time, Duration)>,
@@ -60,14 +65,16 @@ impl Trial {
     /// Something that matters has just been multicast. If it is the first for a while, and nobody
     /// else has just been heard, several are asked at once.
     pub fn handle_use(&mut self, now: Time, begins: bool, others_heard: bool) {
+        self.used_at = Some(now);
         if !others_heard && (begins || self.asked_at.is_none_or(|at| now - at > ROUTINE)) {
             self.ask(now + HEAD_START, if begins { STRIKES.into() } else { 1 });
         }
     }
 
-    /// A listener has missed something.
+    /// Somebody's multicast has been missed, which may well be the fate of ours.
     pub fn doubt(&mut self, now: Time) {
-        if self.works() && self.asked_at.is_none_or(|at| now - at > SPAN) {
+        let in_use = self.used_at.is_some_and(|at| now - at < IN_USE);
+        if in_use && self.works() && self.asked_at.is_none_or(|at| now - at > SPAN) {
             self.ask(now, STRIKES.into());
         }
     }
@@ -80,19 +87,29 @@ impl Trial {
     pub fn poll_question(&mut self, now: Time) -> Option<(usize, u64)> {
         let (_, count) = self.due.take_if(|(at, _)| now >= *at)?;
         let fair = self.sent.iter().filter(|(at, _)| (HEAD_START..=SPAN).contains(&(now - *at)));
-        let &(_, counter) = fair.rev().take(2).last()?;
+        let Some(&(_, counter)) = fair.rev().take(2).last() else {
+            // Several are asked only when there is a doubt, which cannot wait for our next word.
+            self.needs_beacon = count > 1;
+            return None;
+        };
         self.asked_at = Some(now);
         Some((count, counter))
     }
 
-    /// Whether a beacon is due, to see if multicast works again.
-    pub fn poll_beacon(&mut self, now: Time) -> bool {
+    /// Whether a beacon is due, to see if multicast works.
+    pub fn poll_beacon(&mut self, now: Time, has_mates: bool) -> bool {
+        if std::mem::take(&mut self.needs_beacon) && has_mates {
+            self.ask(now + HEAD_START, STRIKES.into());
+            return true;
+        }
         let Some((_, at, gap)) = self.failing.as_mut().filter(|it| now >= it.1) else {
             return false;
         };
         (*at, *gap) = (now + 3 * *gap, (*gap * 3 / 2).min(RETRY[1] / 3));
-        self.ask(now + HEAD_START, 1);
-        true
+        if has_mates {
+            self.ask(now + HEAD_START, 1);
+        }
+        has_mates
     }
 
     pub fn handle_answer(&mut self, now: Time, listener: &mut Reception, yes: bool) {

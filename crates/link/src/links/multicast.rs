@@ -86,7 +86,7 @@ impl Links {
         self.ready.push_back(Transmit { to, bytes });
     }
 
-    /// `peer` has missed something that we multicast.
+    /// A multicast between us and `peer` has been missed.
     pub fn doubt_multicast(&mut self, now: Time, peer: &Incarnation) {
         let Some(slot) = self.table.find(peer).filter(|_| self.in_earshot(now, peer)) else {
             return;
@@ -168,8 +168,9 @@ impl Links {
                 }
                 (Frame::Mark(id), _) => self.handle_mark(now, slot, id),
                 (Frame::Marked(reply), _) => self.handle_marked(now, slot, reply),
-                (Frame::HasMulticast(counter), _) => {
+                (Frame::HasMulticast(counter), group) => {
                     let has = self.table[slot].reception.heard.next() > counter;
+                    group.iter_mut().filter(|_| !has).for_each(|group| group.trial.doubt(now));
                     self.send_frame(now, slot, Frame::HadMulticast(has));
                 }
                 (Frame::HadMulticast(yes), Some(group)) => {
@@ -191,9 +192,9 @@ impl Links {
         group.expire(now);
         group.camping.has_mates = !mates.is_empty();
         let senior = group.seat().is_some_and(|(seat, _)| seat == 0);
-        let retry = group.trial.poll_beacon(now) && !mates.is_empty();
-        let (beacon, question) =
-            (group.camping.poll_beacon(now, senior), group.trial.poll_question(now));
+        let question = group.trial.poll_question(now);
+        let retry = group.trial.poll_beacon(now, !mates.is_empty());
+        let beacon = group.camping.poll_beacon(now, senior);
         if beacon || retry {
             self.multicast(now, Cargo::Frames, &[]);
         }

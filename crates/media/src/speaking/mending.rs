@@ -1,0 +1,86 @@
+//! Answering listeners who lack frames or keys.
+
+use std::time::Duration;
+
+use muster_link::{Incarnation, ms};
+use muster_membership::ViewNumber;
+use serde_bytes::Bytes;
+
+use super::Speaking;
+use crate::frame::PERIOD;
+use crate::handing::KEYS_OF_ONE;
+use crate::history::Spoken;
+use crate::media::Context;
+use crate::packet::{Bundle, Item, Report};
+use crate::seats::Seats;
+
+/// A frame is worth sending again for this long, plus half a round trip.
+const RESEND_WITHIN: Duration = ms(150);
+/// Each listener of each bundle earns this share of a repair, and so many may be saved up for each.
+pub(super) const REPAIR_SHARE: f32 = 0.15;
+const MAX_REPAIRS: f32 = 3.0;
+/// With a longer backlog, nothing is sent again.
+const NO_REPAIRS: Duration = ms(70);
+
+impl Speaking {
+    /// Sends again what `peer` lacks.
+    pub fn handle_report(&mut self, cx: &mut Context, peer: Incarnation, report: Report) {
+        let Some(device) = cx.keys.with(ViewNumber::default(), &peer) else { return };
+        let Some(link) = cx.links.health(&peer) else { return };
+        let listener = self.listeners.entry(peer);
+        listener.reported_at = Some(cx.now);
+        listener.poor_at = report.poor.then_some(cx.now);
+        if report.stalled && (self.promised > 0 || self.history.last().is_none()) {
+            cx.links.doubt_multicast(cx.now, &peer);
+        }
+        let spent = self.repairs >= MAX_REPAIRS * cx.keys.members() as f32;
+        if spent || cx.links.backlog(cx.now) > NO_REPAIRS || self.excluded.contains(&device) {
+            return;
+        }
+        let (now, sent, talk) = (cx.now, self.history.len() - self.unsent, self.talk(cx));
+        // The last frame also tells a listener that we have stopped.
+        let tells = |at: usize| talk.next == 0 && report.stalled && at + 1 == sent;
+        let wanted = |at: usize, spoken: &Spoken| {
+            let useful = now - spoken.at < RESEND_WITHIN + link.round_trip / 2;
+            tells(at) || (at < sent && useful && report.lacks(spoken.frame.sequence))
+        };
+        let companions = cx.keys.companions.audiences(cx.links, |peer| cx.keys.is_member(peer));
+        let companion = companions.into_iter().find_map(|(view, seats)| {
+            let seat = Seats::index_of(&view, &peer).filter(|seat| seats.contains(*seat))?;
+            Some((view, Seats::from_iter([seat])))
+        });
+        let frames: Vec<&Bytes> = match companion {
+            Some((view, seats)) => {
+                let Some(key) = cx.lanes.draw(&view, &cx.keys.me.1) else { return };
+                self.history.for_companions(cx, (key, seats), wanted)
+            }
+            None if cx.keys.is_leaving(&device) || !cx.keys.is_member(&peer) => return,
+            None => self.history.for_members(wanted),
+        };
+        if !frames.is_empty() {
+            self.repairs += 1.0;
+            cx.send(&peer, &Item::Repair(Bundle { frames, talk }));
+        }
+    }
+
+    /// Hands `peer` the keys, from `view` on, under which it has been spoken to.
+    pub fn handle_lacks(
+        &mut self,
+        cx: &mut Context,
+        peer: Incarnation,
+        view: ViewNumber,
+        public: &[u8],
+    ) {
+        let hurried = self.listeners.get(&peer).handed_at.is_some_and(|at| cx.now - at < PERIOD);
+        if hurried || cx.keys.with(ViewNumber::default(), &peer).is_none() {
+            return;
+        }
+        self.listeners.entry(peer).handed_at = Some(cx.now);
+        let lanes = cx.lanes.heard_by(peer, view).take(KEYS_OF_ONE);
+        let keys =
+            lanes.filter_map(|it| Some((it.id, it.view.hash(), cx.handing.seal(it, public)?)));
+        for (id, hash, sealed) in keys.collect::<Vec<_>>().into_iter().rev() {
+            cx.send(&peer, &Item::Key(id, hash, &sealed));
+        }
+    }
+}
