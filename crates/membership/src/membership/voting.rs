@@ -80,7 +80,7 @@ impl Membership {
                 self.shelve_keying(now, number, &proposal)
             }
             Paxos::Propose(_) | Paxos::Prepare(_) | Paxos::Busy(_) => {
-                self.links.probe(now, &sender.1)
+                self.links.send_status(now, &sender.1)
             }
             _ => {}
         }
@@ -124,11 +124,11 @@ impl Membership {
         }
         self.vote(now, view, ballot, &warranted);
 
-        // By the time of the certificate, links to the newcomers are proven and the key is ready.
+        // By the time of the certificate the key is ready, and the newcomers would be heard. Their
+        // addresses are not tried, which would cost each member three packets.
         self.note_addresses(next, &proposed.addresses);
         for claim in step.requests().map(|request| &request.claim) {
-            let address = self.notes.addresses.get(&claim.device).copied();
-            self.presence.meet(now, &mut self.links, (claim.device, claim.incarnation), address);
+            self.presence.meet(now, &mut self.links, (claim.device, claim.incarnation), None);
         }
         self.shelve_keying(now, view.number, proposed);
         self.stage(now, next, step);

@@ -177,7 +177,8 @@ impl Links {
     pub(in crate::links) fn handle_shard(&mut self, now: Time, from: Slot, shard: Shard) {
         if shard.cut.shape().is_some_and(|shape| shape.fits(shard.index.into(), shard.bytes)) {
             self.carry(now, from, shard);
-            let (peer, pace) = (self.table[from].peer, PACE.max(self.common.round_trip().mean / 4));
+            let pace = PACE.max(self.common.round_trip().mean / 4) + self.crowding(now) / 4;
+            let peer = self.table[from].peer;
             let message = self.spreading.gathering.add(now, peer, &shard, pace);
             self.common.events.extend(message.map(|message| LinkEvent::Spread(peer, message)));
         }

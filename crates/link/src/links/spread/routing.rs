@@ -126,7 +126,7 @@ impl Links {
             return reliance;
         }
         // Only a reliable message finds out why it fails, as on a narrow path.
-        if few || repeats > 1 {
+        if few || (repeats > 1 && !reliance.multicast && self.crowding(now).is_zero()) {
             self.send_reliably(now, &rest, message);
         } else {
             reliance.wide_uplink = self.uplink().is_none().then_some((bytes, rest.len()));
