@@ -7,11 +7,11 @@ call runs in a network namespace of its own. docs/performance.md gives the metho
 
 import json
 import subprocess
+import tomllib
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-import tomllib
 from measure import ROOT, lab, named, options
 
 SMALLEST, LARGEST, TALKERS, PLAYED = 3, 128, 2, 97
@@ -25,7 +25,7 @@ SCENARIO = """
 duration_s = 30
 peers = {members}
 network = {{ delay_ms = 25, jitter_ms = 10, loss_percent = 1 }}
-media = {{ talk = "turns", talkers = {talkers}, spurt_s = 4.7 }}
+media = {{ talk = "turns", talkers = {talkers}, spurt_s = 4.7, arrivals = "listen" }}
 call = [{{ name = "ops", members = "0-{last}" }}]
 [[radio]]
 {radio}

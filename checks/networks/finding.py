@@ -175,7 +175,7 @@ def introductions(scene: Scene) -> None:
     time.sleep(10)
     packets = sum(world.packets(base.name)) - before
     scene.figure("the introducer's packets in 10 s of their talk", packets)
-    scene.claim("privacy", "no audio passes the introducer", packets < 100, packets)
+    scene.claim("privacy", "no audio passes the introducer", packets < 60, packets)
 
     for n, peer in enumerate(team, 101):
         peer.hang_up()

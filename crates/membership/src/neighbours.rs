@@ -18,11 +18,13 @@ struct Lists {
     typed: Vec<SocketAddr>,
     introducers: Vec<SocketAddr>,
     introduced: Vec<SocketAddr>,
+    elsewhere: Vec<SocketAddr>,
     nearby: Vec<SocketAddr>,
     met: Vec<(DeviceId, SocketAddr)>,
     own: Vec<SocketAddr>,
-    /// Always follows from the others.
+    /// These two always follow from the others.
     ranked: Vec<SocketAddr>,
+    for_channels: Vec<SocketAddr>,
 }
 
 impl Neighbours {
@@ -39,6 +41,12 @@ impl Neighbours {
     /// LAN that were met before, the rest of the LAN, and the rest of those met.
     pub fn ranked(&self) -> &[SocketAddr] {
         &self.0.ranked
+    }
+
+    /// The same, less the introducers who are on none of our channels. Every channel of an
+    /// organisation would knock there.
+    pub fn for_channels(&self) -> &[SocketAddr] {
+        &self.0.for_channels
     }
 
     /// What a person has typed, newest first.
@@ -87,13 +95,18 @@ impl Neighbours {
         news
     }
 
-    /// Replaces what introducers have said. Returns whether that is news.
-    pub fn set_introduced(&mut self, mut introduced: Vec<SocketAddr>) -> bool {
+    /// Replaces what introducers have said, and which of them are on none of our channels. Returns
+    /// whether that is news.
+    pub fn set_introduced(
+        &mut self,
+        mut introduced: Vec<SocketAddr>,
+        elsewhere: Vec<SocketAddr>,
+    ) -> bool {
         introduced.sort();
         introduced.dedup();
-        let news = introduced != self.0.introduced;
+        let news = introduced != self.0.introduced || elsewhere != self.0.elsewhere;
         if news {
-            self.change(|lists| lists.introduced = introduced);
+            self.change(|lists| (lists.introduced, lists.elsewhere) = (introduced, elsewhere));
         }
         news
     }
@@ -140,6 +153,8 @@ impl Neighbours {
             .chain(met());
         let mut seen = BTreeSet::from_iter(&lists.own);
         lists.ranked = all.filter(|address| seen.insert(address)).copied().collect();
+        lists.for_channels =
+            lists.ranked.iter().filter(|it| !lists.elsewhere.contains(it)).copied().collect();
     }
 }
 

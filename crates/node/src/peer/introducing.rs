@@ -135,6 +135,13 @@ impl Introducing {
         let answering = self.clients.iter().filter(|client| client.is_answered());
         told.chain(known).chain(answering.map(|client| client.address)).collect()
     }
+
+    /// One who has joined our channel since it last answered may have said so by asking us.
+    fn elsewhere(&self, now: Time, notices: &Notices) -> Vec<SocketAddr> {
+        let known = self.directory.find(now, &self.question, None, notices);
+        let others = self.clients.iter().filter(|client| client.is_elsewhere());
+        others.map(|client| client.address).filter(|address| !known.contains(address)).collect()
+    }
 }
 
 impl Peer {
@@ -165,9 +172,14 @@ impl Peer {
                 client.is_chosen && self.neighbours.add_introducer(client.address);
             notice
         } else {
-            let Some((reply, notice)) =
-                it.directory.serve(now, from, &envelope, card, notices, &mut it.random)
-            else {
+            let Some((reply, notice)) = it.directory.serve(
+                now,
+                from,
+                &envelope,
+                (card, &it.question),
+                notices,
+                &mut it.random,
+            ) else {
                 return false;
             };
             self.actions.push_back(Action::Send(reply));
@@ -201,7 +213,7 @@ impl Peer {
         });
         it.stirred |= it.clients.len() < before;
         for client in it.clients.iter_mut().filter(|client| client.due() <= now) {
-            it.requests += 1;
+            (it.requests, it.stirred) = (it.requests + 1, true);
             match client.ask(
                 now,
                 it.requests,
@@ -217,7 +229,9 @@ impl Peer {
         self.actions.extend(std::iter::from_fn(|| it.links.poll_transmit(now)).map(Action::Send));
 
         let news = std::mem::take(&mut it.stirred)
-            && self.neighbours.set_introduced(it.found(now, &self.notices));
+            && self
+                .neighbours
+                .set_introduced(it.found(now, &self.notices), it.elsewhere(now, &self.notices));
         if news {
             self.share_neighbours();
         }

@@ -69,6 +69,22 @@ fn two_teams_find_their_own_people_and_the_introducer_hears_nobody() {
 }
 
 #[test]
+fn channels_stop_knocking_at_the_introducer_and_still_find_it_when_it_joins_one() {
+    let mut lan = Lan::of(&[], 0);
+    lan.add_stranger(card_for(&lan.authority, "Base", "BASE", &["MED"]));
+    let [log, med] = ["LOG", "MED"].map(|it| [(); 3].map(|_| arrive(&mut lan, "Ana", &[it])));
+    lan.within(10_000, |lan| together(lan, &med) && together(lan, &log));
+    let since = lan.sent.len();
+    lan.advance(30_000);
+    let to_base = Vec::from_iter(lan.sent[since..].iter().filter(|(_, to, _)| *to == BASE));
+    assert!(to_base.len() < 40 && to_base.iter().all(|(.., bytes)| bytes[0] == 0x2b));
+
+    let channel = "MED".parse().unwrap();
+    lan.act(BASE, |peer, now| peer.join_channel(now, &channel, Opening::Never)).unwrap();
+    lan.within(2_000, |lan| together(lan, &[BASE, med[0], med[1], med[2]]));
+}
+
+#[test]
 fn a_ring_finds_a_name_and_knows_when_two_have_it() {
     for seed in 0..10 {
         let mut lan = camp(seed);

@@ -44,7 +44,7 @@ impl Membership {
             let waited = now - post.lookout.swept_at().unwrap_or(now);
             let field = Field {
                 likely: self.notes.addresses.values().copied().collect(),
-                others: self.neighbours.ranked(),
+                others: self.neighbours.for_channels(),
                 ours: here.filter_map(|seat| self.links.health(&seat.voice)?.address).collect(),
                 // A whole call sends 20 knocks a second at most, and one a second to each address.
                 pace: match members {

@@ -22,6 +22,7 @@ pub struct Client {
     pub is_chosen: bool,
     /// What it last said.
     pub found: Vec<SocketAddr>,
+    shares_channel: Option<bool>,
     line: Option<Line>,
     due: Time,
     waiting_since: Option<Time>,
@@ -41,8 +42,17 @@ struct Line {
 
 impl Client {
     pub fn new(address: SocketAddr, is_chosen: bool) -> Self {
-        let (found, line, due, waiting_since) = Default::default();
-        Self { address, is_chosen, found, line, due, waiting_since, turn: SHORTEST_TURN }
+        let (found, shares_channel, line, due, waiting_since) = Default::default();
+        Self {
+            address,
+            is_chosen,
+            found,
+            shares_channel,
+            line,
+            due,
+            waiting_since,
+            turn: SHORTEST_TURN,
+        }
     }
 
     pub fn due(&self) -> Time {
@@ -51,6 +61,11 @@ impl Client {
 
     pub fn is_answered(&self) -> bool {
         self.line.as_ref().is_some_and(|line| line.introducer.is_some())
+    }
+
+    /// Whether it is known to be on none of our channels.
+    pub fn is_elsewhere(&self) -> bool {
+        self.is_answered() && self.shares_channel == Some(false)
     }
 
     pub fn is_revoked(&self, notices: &Notices) -> bool {
@@ -125,12 +140,12 @@ impl Client {
                 line.introducer = Some(line.session.check(&proof, card, notices)?);
                 (Duration::ZERO, None)
             }
-            (Reply::Found { addresses, again_in_s, gossip }, Some(device))
+            (Reply::Found { addresses, shares_channel, again_in_s, gossip }, Some(device))
                 if !notices.revokes(&device) =>
             {
                 self.found = addresses.into_iter().take(MAX_FOUND).collect();
                 self.turn = Duration::from_secs(again_in_s.into()).max(SHORTEST_TURN);
-                line.theirs = gossip.held;
+                (line.theirs, self.shares_channel) = (gossip.held, Some(shares_channel));
                 // Devices that were switched on together drift apart.
                 (self.turn * (500 + random.below(1_000) as u32) / 1_000, gossip.notice)
             }

@@ -73,7 +73,7 @@ impl Directory {
         now: Time,
         from: SocketAddr,
         envelope: &Envelope,
-        card: &Card,
+        (card, own): (&Card, &Question),
         notices: &Notices,
         random: &mut Random,
     ) -> Option<(Transmit, Option<Notice>)> {
@@ -89,10 +89,14 @@ impl Directory {
             Request::Prove(_) => (Reply::Prove(entry.session.prove(card)), None),
             Request::Ask(question, gossip) => {
                 let addresses = self.find(now, &question, Some(id), notices);
+                let shares_channel = question.shares_channel(own);
                 self.list(now, id, [question.channels, question.names].concat())?;
                 let (again_in_s, ours) =
                     (self.turn().as_secs() as u16, Gossip::new(notices, gossip.held, random));
-                (Reply::Found { addresses, again_in_s, gossip: ours }, gossip.notice)
+                (
+                    Reply::Found { addresses, shares_channel, again_in_s, gossip: ours },
+                    gossip.notice,
+                )
             }
         };
         let entry = self.clients.get_mut(&id)?;

@@ -35,7 +35,7 @@ pub enum Request {
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
     Prove(Proof),
-    Found { addresses: Vec<SocketAddr>, again_in_s: u16, gossip: Gossip },
+    Found { addresses: Vec<SocketAddr>, shares_channel: bool, again_in_s: u16, gossip: Gossip },
 }
 
 /// Under what a device wants to be listed, and whom it wants to find.
@@ -44,6 +44,12 @@ pub struct Question {
     pub channels: Vec<Tag>,
     pub names: Vec<Tag>,
     pub sought: Option<Tag>,
+}
+
+impl Question {
+    pub fn shares_channel(&self, other: &Self) -> bool {
+        self.channels.iter().any(|tag| other.channels.contains(tag))
+    }
 }
 
 #[derive(Clone, Copy, Serialize)]
