@@ -110,7 +110,13 @@ pub enum PeerCommand {
         target: Target,
     },
     /// Open the microphone on a call, until Ctrl-C
-    Talk(Named),
+    Talk {
+        /// For somebody in danger: displace other talk and alert every listener, for 30 s at most
+        #[arg(long)]
+        urgent: bool,
+        #[command(flatten)]
+        named: Named,
+    },
     /// Hang up, or leave a channel and stay out
     Leave(Named),
     /// Carry on in a new call, when the majority is gone for good
@@ -230,7 +236,7 @@ impl PeerCommand {
             | Self::Call { start, .. }
             | Self::Join { start, .. } => &start.common,
             Self::Status(Named { target, .. })
-            | Self::Talk(Named { target, .. })
+            | Self::Talk { named: Named { target, .. }, .. }
             | Self::Leave(Named { target, .. })
             | Self::Regroup(Named { target, .. })
             | Self::Invite { named: Named { target, .. }, .. }

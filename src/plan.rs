@@ -69,7 +69,8 @@ impl PeerCommand {
                 let about = (!name.is_empty()).then(|| name.join(" "));
                 order(target, Order::Vote { yes: answer == Answer::Yes, about })
             }
-            Self::Talk(named) => order(named.into(), Order::Talk),
+            Self::Talk { urgent: false, named } => order(named.into(), Order::Talk),
+            Self::Talk { urgent: true, named } => order(named.into(), Order::Urgent),
             Self::Leave(named) => order(named.into(), Order::Leave),
             Self::Regroup(named) => order(named.into(), Order::Regroup),
         };

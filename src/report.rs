@@ -86,6 +86,19 @@ pub enum Report {
         open: bool,
         call: String,
     },
+    /// The channel is full, so what this peer says is held back; or it is no longer.
+    Held {
+        held: bool,
+        call: String,
+    },
+    /// A member, who may be this one, has begun an urgent press.
+    Urgent {
+        name: String,
+        device: String,
+        /// As the call's list shows that device.
+        subject: String,
+        call: String,
+    },
     /// The microphone or the speaker has failed, has ended or works again.
     Sound(SoundState),
     Ended {
@@ -257,6 +270,10 @@ pub struct CallState {
     pub playing: Vec<String>,
     /// While this peer talks, how many listeners report that they play it.
     pub heard_by: Option<usize>,
+    /// Whether what this peer says is held back, because the channel is full.
+    pub held: bool,
+    /// The devices that have lately begun an urgent press, and this one while its own lasts.
+    pub urgent: Vec<String>,
     /// The devices that are known to be unable to follow.
     pub not_following: Vec<String>,
     /// The current view's first.

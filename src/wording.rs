@@ -21,6 +21,7 @@ const UNVERIFIED: &str = "Whoever gave you the ticket has not vouched for this c
     microphone is closed. Check who is in it before you talk.";
 const TWIN: &str = "Another device is using this card or identity, and only the later one stays in \
     the call. If that device is not yours, have the card revoked.";
+const HELD: &str = "The channel is full, so nobody hears you. Wait for room.";
 const TURNED_AWAY: &str = "has a cancelled ticket. If they belong here, invite them again. `muster invite` gives a new one.";
 pub const UNWRITABLE: &str =
     "Cannot write to the home folder: is the disk full? This device takes no part in votes.";
@@ -100,6 +101,9 @@ impl Narrator {
             Report::Refused { why, call } => (call, format!("Waiting: {}.", why.message)),
             Report::Microphone { open: true, call } => (call, "The microphone is open.".into()),
             Report::Microphone { open: false, call } => (call, "Muted.".into()),
+            Report::Held { held: true, call } => (call, HELD.into()),
+            Report::Held { held: false, call } => (call, "You are no longer held back.".into()),
+            Report::Urgent { subject, call, .. } => (call, format!("URGENT press by {subject}.")),
             Report::Poll(poll) => (&poll.call, question(poll)),
             Report::RegroupOffered { call, .. } => (call, OFFER.into()),
             Report::Twin { call } => (call, TWIN.into()),

@@ -14,6 +14,7 @@ import { drawBanner, drawList, find, findButton, idOf, write } from "./draw.js";
 import { connect } from "./line.js";
 import { drawPeople } from "./people.js";
 import { Sound } from "./sound.js";
+import { wireUrgent } from "./urgent.js";
 
 /** @import { Ask, Banner, Call, Order, Scene, Send, Word } from "./scene.js" */
 
@@ -52,6 +53,7 @@ const line = /^\w+\.\w+$/.test(secret) ? connect("/scene", secret, handle, () =>
 /** @type {Send} */
 const send = (act) => line?.send(JSON.stringify(act));
 const drawButton = wireButton(send);
+const drawUrgent = wireUrgent(send);
 wireTickets(send);
 
 /** Unset while there is no peer. @type {Scene | undefined} */
@@ -102,7 +104,13 @@ function end(why) {
   scene = undefined;
   const ending = { ...why, detail: `${why.detail} ${NEW_PAGE}` };
   const nothing = { me: "", desk: null, ring: null, standby: null, calls: [], sound: false };
-  draw({ ...nothing, button: { ...why, state: "useless" }, notices: [], ending });
+  draw({
+    ...nothing,
+    button: { ...why, state: "useless", urgent: false },
+    alarm: null,
+    notices: [],
+    ending,
+  });
 }
 
 /** @param {string} text */
@@ -132,6 +140,8 @@ function draw(scene) {
   drawStatus(own, calls);
   drawDesk(desk, send);
   drawButton(button);
+  drawUrgent(button, own);
+  write(find(document, "#alarm"), scene.alarm ?? "");
   const texts = [...new Set([problem, ...notices])].filter(Boolean);
   drawList(find(document, "#notices"), "notice", texts, String, write);
   drawQuestions(calls);

@@ -44,6 +44,7 @@ function drawPerson(button, { id, name, cited, callsign, marks, me, speaking, aw
     write(element, mark);
   });
   button.classList.toggle("speaking", speaking);
+  button.classList.toggle("urgent", marks.includes("urgent"));
   button.classList.toggle("away", away);
   button.disabled = me;
   button.onclick = () =>

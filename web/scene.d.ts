@@ -3,6 +3,7 @@
 export interface Scene {
   me: string;
   button: TalkButton;
+  alarm: string | null;
   desk: Desk | null;
   ring: Ring | null;
   standby: Banner | null;
@@ -20,6 +21,7 @@ export interface Banner {
 
 export interface TalkButton extends Banner {
   state: "muted" | "pressed" | "open" | "unattended" | "missing" | "useless";
+  urgent: boolean;
 }
 
 export interface Desk {
@@ -66,6 +68,7 @@ export interface Person {
   marks: string[];
   me: boolean;
   speaking: boolean;
+  urgent: boolean;
   away: boolean;
 }
 
@@ -85,7 +88,12 @@ export interface Invitation {
 export type Word = { scene: Scene } | { invitation: Invitation } | { problem: string };
 
 export type Order =
-  "invite" | "leave" | "regroup" | { expel: string } | { vote: { yes: boolean; about: string } };
+  | "urgent"
+  | "invite"
+  | "leave"
+  | "regroup"
+  | { expel: string }
+  | { vote: { yes: boolean; about: string } };
 
 export type Act =
   | "press"

@@ -114,6 +114,11 @@ impl Log {
         self.talking.entry((call, speaker)).or_insert((now, now)).1 = now;
     }
 
+    pub fn handle_urgent(&self, call: CallId, speaker: DeviceId) {
+        let urgent = Entry::Urgent { device: speaker.to_string() };
+        self.note(Note(Timestamp::now(), call, News::Entry(urgent)));
+    }
+
     /// Writes the talk that has ended. Call it about once a second.
     pub fn review(&mut self, now: Time) {
         self.end_talk(|_, began, last| now - last > PAUSE || now - began > LONGEST_TALK);

@@ -40,6 +40,8 @@ enum Entry {
     Revoked { notice: muster_node::Notice },
     /// The line's time is when the talk began.
     Spoke { device: String, ms: u64 },
+    /// That device has begun an urgent press.
+    Urgent { device: String },
     /// This device reaches no majority.
     CutOff,
     /// It does again.
@@ -60,7 +62,9 @@ impl Line {
     /// Ids are printed, and the file may be anybody's.
     fn has_hex_ids(&self) -> bool {
         let other = match &self.entry {
-            Entry::Spoke { device: id, .. } | Entry::Moved { successor: id } => id,
+            Entry::Spoke { device: id, .. }
+            | Entry::Urgent { device: id }
+            | Entry::Moved { successor: id } => id,
             _ => "",
         };
         self.call.bytes().chain(other.bytes()).all(|digit| digit.is_ascii_hexdigit())

@@ -39,6 +39,7 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
         }
         Happening::Expelled => format!("{name} was expelled"),
         Happening::Spoke => format!("{name} spoke for {:.1} s", row.seconds.unwrap_or_default()),
+        Happening::Urgent => format!("{name} made an URGENT press"),
         Happening::CutOff => "This device was cut off from the majority".to_owned(),
         Happening::InTouch => "This device was back in touch".to_owned(),
         Happening::Moved => {

@@ -58,6 +58,7 @@ pub enum Happening {
     Dropped,
     Expelled,
     Spoke,
+    Urgent,
     CutOff,
     InTouch,
     Moved,
@@ -108,6 +109,9 @@ impl Story {
                 seconds: Some(*ms as f64 / 1e3),
                 ..self.about(line, Happening::Spoke, device.clone())
             },
+            Entry::Urgent { device } => {
+                Row { view: None, ..self.about(line, Happening::Urgent, device.clone()) }
+            }
             Entry::CutOff => self.row(line, Happening::CutOff),
             Entry::InTouch => self.row(line, Happening::InTouch),
             Entry::Moved { successor } => {

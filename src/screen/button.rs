@@ -10,6 +10,8 @@ use serde::Serialize;
 #[derive(Clone, PartialEq, Serialize)]
 pub struct Button {
     pub state: Switch,
+    /// Whether an urgent press is under way.
+    pub urgent: bool,
     #[serde(flatten)]
     pub banner: Banner,
 }
@@ -29,8 +31,14 @@ pub enum Switch {
 }
 
 impl Button {
-    /// `among` is the call that it talks on, if there are others.
-    pub fn new(microphone: Microphone, heard: Option<Heard>, among: Option<&CallState>) -> Self {
+    /// It names `call` only if there are `several`.
+    pub fn new(
+        microphone: Microphone,
+        heard: Option<Heard>,
+        call: &CallState,
+        urgent: bool,
+        several: bool,
+    ) -> Self {
         let (state, verb) = match microphone {
             Microphone::Muted => (Switch::Muted, "Hold to talk"),
             Microphone::Stuck => (Switch::Muted, "Let go, then hold to talk"),
@@ -38,7 +46,16 @@ impl Button {
             Microphone::Open => (Switch::Open, "Open microphone"),
             Microphone::Unattended => (Switch::Unattended, "Sending by itself"),
         };
+        let (urgent, held) =
+            (urgent && state != Switch::Muted, call.held && state != Switch::Muted);
+        let verb = match (held, urgent) {
+            (true, _) => "Busy",
+            (false, true) => "Urgent",
+            (false, false) => verb,
+        };
         let (mood, detail) = match (state, heard) {
+            _ if held && urgent => (Mood::Bad, "Not heard. Earlier urgent presses go first".into()),
+            _ if held => (Mood::Bad, "Not heard. Wait for room".into()),
             _ if microphone == Microphone::Stuck => (Mood::Doubtful, "Muted".into()),
             (Switch::Muted, None) => (Mood::Calm, "Muted".into()),
             (Switch::Muted, Some(Heard { by: 0, .. })) => {
@@ -51,10 +68,10 @@ impl Button {
             (_, Some(Heard { by: 0, .. })) => (Mood::Bad, "Nobody hears you".into()),
             (_, Some(Heard { by, of })) => (Mood::Good, format!("Heard by {by} of {of}")),
         };
-        let headline = among.map_or(verb.into(), |call| {
+        let headline = several.then_some(call).map_or(verb.into(), |call| {
             format!("{verb} {} {}", if call.rung { "to" } else { "on" }, title(call))
         });
-        Self { state, banner: Banner::new(mood, headline, detail) }
+        Self { state, urgent, banner: Banner::new(mood, headline, detail) }
     }
 
     pub fn without_sound() -> Self {
@@ -63,7 +80,7 @@ impl Button {
 
     pub fn without_microphone() -> Self {
         let banner = Banner::new(Mood::Doubtful, "No microphone", "Nobody can hear you");
-        Self { state: Switch::Missing, banner }
+        Self { state: Switch::Missing, urgent: false, banner }
     }
 
     pub fn without_call() -> Self {
@@ -71,7 +88,11 @@ impl Button {
     }
 
     fn useless(headline: &str, detail: &str) -> Self {
-        Self { state: Switch::Useless, banner: Banner::new(Mood::Calm, headline, detail) }
+        Self {
+            state: Switch::Useless,
+            urgent: false,
+            banner: Banner::new(Mood::Calm, headline, detail),
+        }
     }
 
     pub fn is_live(&self) -> bool {

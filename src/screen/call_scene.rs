@@ -52,6 +52,7 @@ pub struct Person {
     pub marks: Vec<&'static str>,
     pub me: bool,
     pub speaking: bool,
+    pub urgent: bool,
     pub away: bool,
 }
 
@@ -70,6 +71,7 @@ pub struct Ask {
 enum Voice {
     Unquestioned,
     Unheard,
+    Held,
     Missing,
 }
 
@@ -85,6 +87,7 @@ impl CallScene {
         let talking = Some(id) == chosen && button.is_live();
         let voice = match button.state {
             Switch::Missing => Voice::Missing,
+            _ if talking && state.held => Voice::Held,
             _ if talking && button.banner.mood == Mood::Bad => Voice::Unheard,
             _ => Voice::Unquestioned,
         };
@@ -148,6 +151,9 @@ fn standing(call: &CallState, voice: Voice) -> Banner {
         _ if count == 1 => (Mood::Doubtful, "Alone in the call".into(), ALONE.into()),
         _ if reached <= 1 => (Mood::Bad, "Out of touch".into(), ALONE.into()),
         _ if voice == Voice::Missing => (Mood::Doubtful, "Listening only".into(), company(call)),
+        _ if voice == Voice::Held => {
+            (Mood::Bad, "Channel full".into(), "Too many are talking.".into())
+        }
         _ if voice == Voice::Unheard => {
             (Mood::Bad, "Not heard".into(), "No listener reports your sound.".into())
         }
@@ -178,8 +184,12 @@ fn people(call: &CallState, me: &str, speaking: Option<&[String]>, talking: bool
         let (me, away) = (id == me, !call.in_touch.contains(name));
         // One device can share several calls with this one, and talks on only one of them.
         let here = call.playing.contains(id);
-        let speaking =
-            if me { talking } else { here && speaking.is_none_or(|all| all.contains(id)) };
+        let speaking = if me {
+            talking && !call.held
+        } else {
+            here && speaking.is_none_or(|all| all.contains(id))
+        };
+        let urgent = call.urgent.contains(id);
         let marks = [
             (me, "you"),
             (*kind == Kind::Recorder, "recorder"),
@@ -189,7 +199,8 @@ fn people(call: &CallState, me: &str, speaking: Option<&[String]>, talking: bool
             (!away && call.not_following.contains(id), "cannot hear"),
         ];
         let marks = marks.iter().filter(|mark| mark.0).map(|mark| mark.1);
-        let marks = call.vetting.mark(id).into_iter().chain(marks).collect();
+        let first = urgent.then_some("urgent").into_iter().chain(call.vetting.mark(id));
+        let marks = first.chain(marks).collect();
         let verified = call.vetting.verified.iter().find(|one| one.device == *id && !me);
         let callsign = verified.map(|one| one.callsign.clone());
         Person {
@@ -200,6 +211,7 @@ fn people(call: &CallState, me: &str, speaking: Option<&[String]>, talking: bool
             marks,
             me,
             speaking,
+            urgent,
             away,
         }
     };
@@ -211,6 +223,7 @@ fn people(call: &CallState, me: &str, speaking: Option<&[String]>, talking: bool
         marks: vec!["dropped"],
         me: false,
         speaking: false,
+        urgent: false,
         away: true,
     };
     let members = view.members.iter().zip(&view.devices).zip(&view.kinds).map(member);
@@ -254,6 +267,8 @@ mod tests {
             speakers: Vec::new(),
             playing: Vec::new(),
             heard_by: None,
+            held: false,
+            urgent: Vec::new(),
             not_following: Vec::new(),
             safety_codes: Vec::new(),
             polls: Vec::new(),
@@ -276,6 +291,7 @@ mod tests {
             (1, 1, Unquestioned),
             (1, 4, Unquestioned),
             (4, 4, Unheard),
+            (4, 4, Held),
             (4, 4, Missing),
         ];
         for phase in [Joining, Returning, Live, CutOff, Leaving] {

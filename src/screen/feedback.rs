@@ -34,6 +34,11 @@ impl Feedback {
         if std::mem::replace(&mut self.call, call) != call {
             self.last = None;
         }
+        if talking && state.is_some_and(|call| call.held) {
+            // The busy tone has said so, and listeners get their time to report once it is over.
+            (self.unheard_since, self.last) = (None, Some((now, Heard { by: 0, ..heard })));
+            return (self.last.map(|(_, heard)| heard), false);
+        }
         self.follow(now, talking.then_some(heard))
     }
 

@@ -136,12 +136,12 @@ impl Screens {
         if alarm {
             sound.sound(Tone::Unheard);
         }
-        let mut button = Button::new(microphone, heard, call.filter(|_| glance.calls.len() > 1));
-        if call.is_none() {
-            button = Button::without_call();
-        } else if !sound.has_microphone() {
-            button = Button::without_microphone();
-        }
+        let urgent = call.is_some_and(|call| call.urgent.contains(&glance.device));
+        let button = match call {
+            None => Button::without_call(),
+            Some(_) if !sound.has_microphone() => Button { urgent, ..Button::without_microphone() },
+            Some(call) => Button::new(microphone, heard, call, urgent, glance.calls.len() > 1),
+        };
         let speaking: Vec<_> = sound.speaking().iter().map(ToString::to_string).collect();
         // While nothing is needed, the page and the devices are let go, and neither is at fault.
         let faults = sound.faults().into_iter().filter(|_| sound.is_needed());

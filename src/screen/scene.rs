@@ -16,6 +16,8 @@ use crate::wording::{self, sentence, without_commands};
 pub struct Scene {
     pub me: String,
     pub button: Button,
+    /// Who else has lately made an urgent press, in any call.
+    pub alarm: Option<String>,
     /// Only with a card.
     pub desk: Option<Desk>,
     pub ring: Option<RingScene>,
@@ -70,6 +72,7 @@ impl Scene {
         Self {
             me: glance.name.clone(),
             button,
+            alarm: alarm(&calls),
             ring: glance.ring.as_ref().map(RingScene::new),
             standby: calls.is_empty().then(|| desk::standby(desk.as_ref())),
             desk,
@@ -90,6 +93,7 @@ impl Scene {
         Self {
             me: String::new(),
             button: Button::without_call(),
+            alarm: None,
             desk: None,
             ring: None,
             standby: None,
@@ -105,6 +109,15 @@ impl Banner {
     pub fn new(mood: Mood, headline: impl Into<String>, detail: impl Into<String>) -> Self {
         Self { mood, headline: headline.into(), detail: detail.into() }
     }
+}
+
+fn alarm(calls: &[CallScene]) -> Option<String> {
+    let names = Vec::from_iter(calls.iter().flat_map(|call| {
+        let place = if calls.len() > 1 { format!(" on {}", call.name) } else { String::new() };
+        let urgent = call.people.iter().filter(|person| person.urgent && !person.me);
+        urgent.map(move |person| format!("{}{place}", person.cited))
+    }));
+    (!names.is_empty()).then(|| format!("URGENT: {}", names.join(", ")))
 }
 
 /// It names people and calls as the lists do.

@@ -45,6 +45,10 @@ pub struct Call {
     pub ticket_round: u32,
     /// Whether sound that has no button, a file's or synthetic, is kept out of it.
     pub muted: bool,
+    /// Whether what this peer says is held back, because the channel is full.
+    pub held: bool,
+    /// When this peer's urgent press ends at the latest.
+    pub urgent_until: Option<Time>,
     /// The call that it has moved to, and that its last frames count towards.
     pub successor: Option<CallId>,
 }
@@ -81,6 +85,8 @@ impl Call {
             owes_ticket: false,
             ticket_round: 0,
             muted: false,
+            held: false,
+            urgent_until: None,
             successor: None,
         }
     }
@@ -175,6 +181,13 @@ impl Call {
             speakers: self.hearing.speakers(),
             playing: self.hearing.playing(cx.now),
             heard_by: status.heard_by,
+            held: self.held,
+            urgent: Vec::from_iter(
+                self.hearing
+                    .urgent(cx.now)
+                    .chain(self.urgent_until.map(|_| me))
+                    .map(|it| it.to_string()),
+            ),
             not_following: Vec::from_iter(
                 cx.peer.not_following(cx.now, status.call).iter().map(DeviceId::to_string),
             ),

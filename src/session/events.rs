@@ -45,7 +45,9 @@ impl Session {
                 self.calls.remove(&id);
                 return;
             }
-            Event::Committed(_) | Event::Held(_) | Event::Urgent(_) => return,
+            Event::Committed(_) => return,
+            Event::Held(held) => return self.handle_held(id, held),
+            Event::Urgent(speaker) => return self.handle_urgent(cx, id, speaker),
             Event::Moved { successor } => return self.move_on(cx, id, successor),
             _ if entry.stage == Stage::Over => return,
             Event::View(view) => {
@@ -97,7 +99,7 @@ impl Session {
             new.stage = old.stage;
             let _ = cx.peer.leave(cx.now, successor);
         }
-        (new.hearing, new.muted) = (old.hearing, old.muted);
+        (new.hearing, new.muted, new.urgent_until) = (old.hearing, old.muted, old.urgent_until);
         // To the person, finding a channel's call is no move.
         let found = old.channel.is_some() && old.view.is_none();
         new.came_from = (old.channel.is_some() && !found).then_some((id, cx.now));
@@ -107,6 +109,9 @@ impl Session {
         }
         self.sound.iter().for_each(|sound| sound.talk().follow(id, successor));
         self.audience.redirect(id, successor);
+        if old.held {
+            self.handle_held(successor, false);
+        }
     }
 
     pub(super) fn end(&mut self, id: CallId, how: Parting, refusal: Option<Refusal>) {

@@ -5,15 +5,22 @@ use std::time::Duration;
 
 use muster_node::{DeviceId, Time, View};
 
+use super::floor::URGENT_LIMIT;
 use crate::names::{label, tag};
 use crate::report::Speaker;
 
 /// How long after a frame its speaker counts as being played.
 const LATELY: Duration = Duration::from_millis(500);
+/// Urgent talk that resumes within this time is the same press.
+const SAME_PRESS: Duration = Duration::from_secs(1);
 
 /// The speakers of one call.
 #[derive(Default)]
-pub struct Hearing(BTreeMap<DeviceId, Count>);
+pub struct Hearing {
+    counts: BTreeMap<DeviceId, Count>,
+    /// When each one's latest urgent press began.
+    urgent: BTreeMap<DeviceId, Time>,
+}
 
 struct Count {
     /// Kept here, because a speaker may be out of the view by the time that it is reported.
@@ -32,7 +39,7 @@ struct Second {
 
 impl Hearing {
     pub fn play(&mut self, now: Time, speaker: DeviceId, view: Option<&View>) {
-        let count = self.0.entry(speaker).or_insert_with(|| Count {
+        let count = self.counts.entry(speaker).or_insert_with(|| Count {
             name: view.map_or_else(|| tag("", speaker), |view| label(view, &speaker)),
             frames: 0,
             last_frame: now,
@@ -45,9 +52,25 @@ impl Hearing {
         count.last_frame = now;
     }
 
+    /// Takes the start of urgent talk, before its frames. Returns whether it is a new press.
+    pub fn mark_urgent(&mut self, now: Time, speaker: DeviceId) -> bool {
+        self.urgent.retain(|_, since| now < *since + URGENT_LIMIT + SAME_PRESS);
+        let resumes = self.urgent.contains_key(&speaker)
+            && self.counts.get(&speaker).is_some_and(|count| now < count.last_frame + SAME_PRESS);
+        if !resumes {
+            self.urgent.insert(speaker, now);
+        }
+        !resumes
+    }
+
+    /// Those who have lately made an urgent press. A short one must not be gone when people look.
+    pub fn urgent(&self, now: Time) -> impl Iterator<Item = DeviceId> {
+        self.urgent.iter().filter(move |(_, since)| now < **since + URGENT_LIMIT).map(|it| *it.0)
+    }
+
     /// Starts the next second, and forgets those who are both gone and silent.
     pub fn turn(&mut self, view: &View) {
-        self.0.retain(|device, count| {
+        self.counts.retain(|device, count| {
             count.last_second = std::mem::take(&mut count.this_second);
             let seated = view.seat(device).is_some();
             if seated {
@@ -58,7 +81,7 @@ impl Hearing {
     }
 
     pub fn playing(&self, now: Time) -> Vec<String> {
-        let playing = self.0.iter().filter(|(_, count)| now < count.last_frame + LATELY);
+        let playing = self.counts.iter().filter(|(_, count)| now < count.last_frame + LATELY);
         playing.map(|(device, _)| device.to_string()).collect()
     }
 
@@ -70,7 +93,7 @@ impl Hearing {
             recent: count.last_second.frames,
             gap_ms: count.last_second.gap.as_millis() as u64,
         };
-        let mut speakers: Vec<_> = self.0.iter().map(speaker).collect();
+        let mut speakers: Vec<_> = self.counts.iter().map(speaker).collect();
         speakers.sort_by(|a, b| a.name.cmp(&b.name));
         speakers
     }

@@ -8,6 +8,7 @@ mod audience;
 mod call;
 mod channels;
 mod events;
+mod floor;
 mod glance;
 mod hearing;
 mod network;

@@ -72,12 +72,18 @@ impl Session {
                 cx.peer.vote(now, call, poll.id, yes)?;
                 Reply::Later(call, Until::Counted(poll.subject, now + PATIENCE))
             }
-            Order::Talk => {
+            Order::Talk | Order::Urgent => {
                 status.view.as_ref().ok_or(CommandError::NotSeated)?;
                 self.open_microphone(cx, call)?;
                 let report = Arc::new(Report::Microphone { open: true, call: call.to_string() });
                 sink.send(report.clone());
                 self.audience.announce(report);
+                if matches!(order, Order::Urgent) {
+                    self.press_urgent(cx, call);
+                }
+                if self.calls[&call].held {
+                    sink.send(Report::Held { held: true, call: call.to_string() });
+                }
                 Reply::Later(call, Until::Muted)
             }
             Order::Leave => {

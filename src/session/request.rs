@@ -48,8 +48,13 @@ pub enum Order {
     CancelTickets,
     Expel(String),
     ListPolls,
-    Vote { yes: bool, about: Option<String> },
+    Vote {
+        yes: bool,
+        about: Option<String>,
+    },
     Talk,
+    /// Talk, as an urgent press.
+    Urgent,
     Leave,
     Regroup,
 }
@@ -58,7 +63,7 @@ impl Request {
     /// What the client's going away comes to, if it has not had its last report.
     pub fn undoing(&self) -> Option<Self> {
         match self {
-            Self::Order { order: Order::Talk, .. } => Some(Self::Mute),
+            Self::Order { order: Order::Talk | Order::Urgent, .. } => Some(Self::Mute),
             Self::Dial(Dial::Ring(_)) => Some(Self::Dial(Dial::Cancel)),
             Self::HandOver(request, _) => request.undoing(),
             _ => None,

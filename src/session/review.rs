@@ -29,7 +29,7 @@ impl Session {
         }
         self.review_fallback(cx, &statuses);
         self.update_sound(&statuses);
-        self.review_talk();
+        self.review_talk(cx);
         if self.next_second <= cx.now {
             self.next_second = cx.now + SECOND;
             self.report_hearing();

@@ -46,20 +46,26 @@ impl Session {
     }
 
     /// Lets go of each `talk` whose microphone has been closed, for whatever reason.
-    pub(super) fn review_talk(&mut self) {
+    pub(super) fn review_talk(&mut self, cx: &Context) {
         for id in self.audience.awaited(Until::Muted) {
-            let live = self.calls.get(&id).is_some_and(|call| call.is_shown() && !call.muted)
-                && self.sound.as_ref().is_none_or(|sound| sound.talk().target() == Some(id));
-            if !live {
+            self.review_urgent(cx, id);
+            if !self.is_live(id) {
                 self.audience.tell(id, Report::Microphone { open: false, call: id.to_string() });
             }
         }
     }
 
+    pub(super) fn is_live(&self, id: CallId) -> bool {
+        self.calls.get(&id).is_some_and(|call| call.is_shown() && !call.muted)
+            && self.sound.as_ref().is_none_or(|sound| sound.talk().target() == Some(id))
+    }
+
     pub fn speak(&mut self, cx: &mut Context, id: CallId, frame: &Frame, began: Time) {
+        let urgent = self.review_urgent(cx, id);
+        cx.peer.set_urgent(id, urgent);
         if let Err(stale) = cx.peer.speak(cx.now, id, frame, began) {
             self.sound.iter().for_each(|sound| sound.cut(stale.mark));
-        } else if self.calls.get(&id).is_some_and(|call| call.view.is_some()) {
+        } else if self.calls.get(&id).is_some_and(|call| call.view.is_some() && !call.held) {
             self.log.handle_frame(cx.now, id, self.device);
         }
     }

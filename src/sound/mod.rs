@@ -114,9 +114,14 @@ impl Sound {
     /// Plays a tone, unless the sound goes to a file.
     pub fn sound(&self, tone: Tone) {
         if self.options.speaker.is_none() {
-            self.need.renew();
-            let _ = self.inbox.try_send(Heard::Tone(tone));
+            self.play_tone(tone);
         }
+    }
+
+    /// Plays a tone that is also for those who listen through a gateway, or to a recording.
+    pub fn play_tone(&self, tone: Tone) {
+        self.need.renew();
+        let _ = self.inbox.try_send(Heard::Tone(tone));
     }
 
     /// Queues a frame. If the output has stalled, it is dropped.

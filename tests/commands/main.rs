@@ -15,4 +15,5 @@ mod sound;
 mod support;
 mod tickets;
 mod up;
+mod urgent;
 mod versions;

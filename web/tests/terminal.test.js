@@ -70,7 +70,7 @@ test("holding Space talks, and letting go stops", async (t) => {
   const ana = new Peer(t, "Ana");
   const terminal = inTerminal(ana, "call");
   await terminal.shows(/Alone/);
-  await ana.admit("Ben", "--audio=synthetic");
+  const ben = await ana.admit("Ben", "--audio=synthetic");
   // The page is only the microphone here.
   await ana.page();
   await terminal.shows(/Hold to talk\. Muted/);
@@ -79,6 +79,14 @@ test("holding Space talks, and letting go stops", async (t) => {
   await terminal.shows(/Hold to talk\. Muted/);
   terminal.type("o");
   await terminal.shows(/Open microphone\. Heard by 1 of 1/);
+  terminal.type("u");
+  await terminal.shows(/Make an urgent press on Ana's call\?/);
+  terminal.type("y");
+  await terminal.shows(/Urgent\. Heard by 1 of 1[\s\S]*u: end the urgent press/);
+  terminal.type("u");
+  await terminal.shows(/Hold to talk\. Muted/);
+  const press = spawn(MUSTER, ["talk", "--urgent", `--home=${ben.home}`]);
+  await terminal.shows(/URGENT: Ben[\s\S]*urgent \| Ben/).finally(() => press.kill());
   terminal.type("h", "y");
   await terminal.shows(/status 0\s+restored/);
 });

@@ -42,8 +42,12 @@ impl Ears {
         }
     }
 
-    /// Plays `tone` after those already waiting, unless they would take a second.
+    /// Plays `tone` after those already waiting, unless they would take a second. An urgent press's
+    /// takes their place.
     pub fn sound(&mut self, tone: Tone) {
+        if tone == Tone::Urgent {
+            self.tones.clear();
+        }
         if self.tones.len() < RATE as usize {
             self.tones.extend(tone.samples());
         }

@@ -23,6 +23,10 @@ pub enum Tone {
     Ring,
     /// The device that this one rings is ringing: two low, level notes.
     RingBack,
+    /// The channel is full, and this device is held back: four quick, low pips.
+    Busy,
+    /// An urgent press: a short siren, which is over before it can mask much of what is said.
+    Urgent,
 }
 
 impl Tone {
@@ -36,6 +40,8 @@ impl Tone {
                 (&[1_100.0, 1_400.0, 1_100.0, 1_400.0, 1_100.0, 1_400.0, 1_100.0, 1_400.0], 90)
             }
             Self::RingBack => (&[440.0, 0.0, 440.0], 240),
+            Self::Busy => (&[480.0, 0.0, 480.0, 0.0, 480.0, 0.0, 480.0], 90),
+            Self::Urgent => (&[2_400.0, 1_800.0, 2_400.0, 1_800.0, 2_400.0, 1_800.0], 60),
         };
         let length = RATE * millis / 1_000;
         pitches.iter().flat_map(move |hertz| {

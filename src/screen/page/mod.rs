@@ -31,7 +31,7 @@ macro_rules! web_file {
 }
 
 /// Path, media type and text. None holds anything about this peer.
-const FILES: [(&str, &str, &str); 13] = [
+const FILES: [(&str, &str, &str); 14] = [
     web_file!("/", "index.html", "text/html"),
     web_file!("/icon.svg", "icon.svg", "image/svg+xml"),
     web_file!("/page.css", "page.css", "text/css"),
@@ -43,6 +43,7 @@ const FILES: [(&str, &str, &str); 13] = [
     web_file!("/page.js", "page.js", "text/javascript"),
     web_file!("/people.js", "people.js", "text/javascript"),
     web_file!("/sound.js", "sound.js", "text/javascript"),
+    web_file!("/urgent.js", "urgent.js", "text/javascript"),
     web_file!("/worker.js", "worker.js", "text/javascript"),
     web_file!("/worklet.js", "worklet.js", "text/javascript"),
 ];

@@ -15,6 +15,7 @@ use super::Page;
 use super::carrier::Carrier;
 use crate::screen::scene::Scene;
 use crate::screen::{Act, Invitation, REFRESH, Screens};
+use crate::session::Order;
 use crate::sound::Sound;
 use crate::wording::{sentence, without_commands};
 
@@ -76,7 +77,7 @@ fn converse(socket: &mut Socket, screens: &Screens, talking: &mut bool) -> Resul
         let Some(Message::Text(text)) = read(socket)? else { continue };
         let act = serde_json::from_str(&text).map_err(io::Error::from)?;
         match act {
-            Act::Press | Act::Open => *talking = true,
+            Act::Press | Act::Open | Act::Order(_, Order::Urgent) => *talking = true,
             Act::Release | Act::Mute => *talking = false,
             _ => {}
         }

@@ -12,7 +12,7 @@ use crate::screen::desk::{Desk, Tile};
 use crate::screen::scene::{Banner, Mood, Scene};
 
 const KEYS: [&str; 2] = [
-    "Hold Space: talk   o: open microphone, or mute   h: hang up",
+    "Hold Space: talk   o: open microphone, or mute   u: urgent   h: hang up",
     "i: invite   s: safety code   ↑↓ then x: expel   p: open the page",
 ];
 const DESK_KEYS: &str = "1 to 9: a channel   c: ring somebody";
@@ -57,6 +57,9 @@ pub fn frame(view: &View, (width, height): (u16, u16)) -> String {
 
 impl Rows {
     fn body(&mut self, view: &View, scene: &Scene, height: usize) {
+        if let Some(alarm) = &scene.alarm {
+            self.rows.push(fit(alarm, self.width).bold().white().on_dark_red().to_string());
+        }
         if let Some(ring) = &scene.ring {
             self.banner(&ring.banner);
             let answer = if ring.answerable { "a: answer   " } else { "" };
@@ -96,15 +99,18 @@ impl Rows {
     }
 
     fn foot(&mut self, view: &View, scene: &Scene) {
-        let several = if scene.calls.len() > 1 { "   Tab: next call" } else { "" };
+        let several = if scene.calls.len() > 1 { "  Tab: next call" } else { "" };
         if !view.message.is_empty() {
             self.text(&view.message, bold());
         }
         self.banner(&scene.button.banner);
+        if scene.button.urgent {
+            self.text("u: end the urgent press", bold());
+        }
         match &view.sheet {
             Sheet::None => {
                 if !scene.calls.is_empty() {
-                    self.text(&format!("{}{several}\n{}", KEYS[0], KEYS[1]), ContentStyle::new());
+                    self.text(&format!("{}\n{}{several}", KEYS[0], KEYS[1]), ContentStyle::new());
                 }
                 match (&scene.desk, scene.calls.is_empty()) {
                     (Some(_), false) => self.text(DESK_KEYS, ContentStyle::new()),

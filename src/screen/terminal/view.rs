@@ -180,6 +180,13 @@ impl View {
         let order = |order| Act::Order(call.id.clone(), order);
         match key {
             KeyCode::Char('o') => self.act(if self.is_open() { Act::Mute } else { Act::Open }),
+            KeyCode::Char('u') if self.scene.as_ref().is_some_and(|it| it.button.urgent) => {
+                self.act(Act::Mute)
+            }
+            KeyCode::Char('u') => {
+                let question = format!("Make an urgent press on {}?", call.name);
+                self.sheet = Sheet::Confirm(question, order(Order::Urgent));
+            }
             KeyCode::Tab => {
                 let calls = self.scene.iter().flat_map(|scene| &scene.calls);
                 let next = calls.cycle().skip_while(|other| other.id != call.id).nth(1);

@@ -1,0 +1,65 @@
+//! Being held back on a full channel, and the urgent press that gets through one.
+
+use std::time::Duration;
+
+use muster_node::{CallId, Context, DeviceId};
+use muster_voice::Tone;
+
+use super::Session;
+use crate::names::label;
+use crate::org::Vetting;
+use crate::report::Report;
+
+/// The longest that an urgent press lasts, and how long listeners see its speaker marked.
+pub const URGENT_LIMIT: Duration = Duration::from_secs(30);
+
+impl Session {
+    pub(super) fn handle_held(&mut self, id: CallId, held: bool) {
+        let Some(call) = self.calls.get_mut(&id).filter(|call| call.is_shown()) else { return };
+        call.held = held;
+        for sound in self.sound.iter().filter(|sound| sound.talk().target() == Some(id)) {
+            sound.sound(if held { Tone::Busy } else { Tone::OnAir });
+        }
+        self.audience.tell(id, Report::Held { held, call: id.to_string() });
+    }
+
+    /// Makes urgent what the open microphone sends. A second press does not prolong the first.
+    pub(super) fn press_urgent(&mut self, cx: &mut Context, id: CallId) {
+        let Some(call) = self.calls.get_mut(&id).filter(|it| it.urgent_until.is_none()) else {
+            return;
+        };
+        call.urgent_until = Some(cx.now + URGENT_LIMIT);
+        self.sound.iter().for_each(|sound| sound.sound(Tone::Urgent));
+        self.report_urgent(cx, id, self.device);
+    }
+
+    /// Ends a press whose microphone has closed or whose time is up, and says if one goes on.
+    pub(super) fn review_urgent(&mut self, cx: &Context, id: CallId) -> bool {
+        let Some(until) = self.calls.get(&id).and_then(|call| call.urgent_until) else {
+            return false;
+        };
+        if cx.now >= until {
+            self.mute(id);
+            self.sound.iter().for_each(|sound| sound.sound(Tone::Unheard));
+        }
+        let live = self.is_live(id);
+        self.calls.entry(id).and_modify(|call| call.urgent_until = live.then_some(until));
+        live
+    }
+
+    pub(super) fn handle_urgent(&mut self, cx: &mut Context, id: CallId, speaker: DeviceId) {
+        let call = self.calls.get_mut(&id).filter(|call| call.is_shown());
+        if call.is_some_and(|call| call.hearing.mark_urgent(cx.now, speaker)) {
+            self.sound.iter().for_each(|sound| sound.play_tone(Tone::Urgent));
+            self.report_urgent(cx, id, speaker);
+        }
+    }
+
+    fn report_urgent(&mut self, cx: &mut Context, id: CallId, speaker: DeviceId) {
+        let Some(view) = &self.calls[&id].view else { return };
+        let (name, device) = (label(view, &speaker), speaker.to_string());
+        let subject = Vetting::new(cx.peer, id).cite(&name, &device);
+        self.log.handle_urgent(id, speaker);
+        self.audience.tell(id, Report::Urgent { name, device, subject, call: id.to_string() });
+    }
+}

@@ -1,0 +1,47 @@
+//! The urgent press.
+
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::Signal;
+use serde_json::json;
+
+use crate::support::{Device, call_of, eventually};
+
+#[test]
+fn an_urgent_press_is_told_to_everybody_once_and_logged() {
+    let devices = ["Ann", "Bob", "Cy"].map(Device::new);
+    let mut peers = call_of(&devices);
+    let ann = devices[0].ask(&["status"])["device"].clone();
+    let mut press = devices[0].run(&["talk", "--urgent"]);
+    for (device, peer) in devices.iter().zip(&mut peers) {
+        let urgent = peer.next("urgent");
+        assert_eq!((&urgent["name"], &urgent["device"]), (&json!("Ann"), &ann));
+        assert_eq!(device.ask(&["status"])["calls"][0]["urgent"], json!([ann]));
+    }
+    press.signal(Signal::SIGINT);
+    peers[0].until("microphone", |event| event["open"] == false);
+    press.child.wait().unwrap();
+
+    // What is said next is ordinary talk.
+    peers[1].hears(&["Cy"]);
+    let _talk = devices[0].run(&["talk"]);
+    peers[1].hears(&["Ann", "Cy"]);
+    assert_eq!(devices[0].ask(&["status"])["calls"][0]["urgent"], json!([]));
+    for device in &devices {
+        let log = eventually(|| Some(device.words(&["log"])).filter(|log| log.contains("URGENT")));
+        assert_eq!(log.matches("Ann made an URGENT press").count(), 1, "{log}");
+    }
+}
+
+#[test]
+fn an_urgent_press_that_is_forgotten_ends_by_itself() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let [_ann, mut bob] = call_of(&devices);
+    let began = Instant::now();
+    let mut press = devices[0].run(&["talk", "--urgent"]);
+    bob.next("urgent");
+    press.until("microphone", |event| event["open"] == false);
+    assert!(began.elapsed() >= Duration::from_secs(30));
+    assert_eq!(press.exit(), 0);
+    assert_eq!(devices[0].ask(&["status"])["calls"][0]["urgent"], json!([]));
+}
