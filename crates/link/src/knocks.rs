@@ -25,7 +25,7 @@ const CROWD_MEMORY: Duration = ms(500);
 /// A long knock that is unanswered for this long may not fit its path. One repeat in so many is
 /// then sliced.
 const SLICE_AFTER: Duration = ms(400);
-const SLICE_EVERY: u32 = 4;
+const SLICE_EVERY: u32 = 2;
 const MAX_ATTEMPTS: usize = 256;
 const MAX_ANSWERS: usize = 64;
 

@@ -10,7 +10,7 @@ use muster_link::{DeviceId, Incarnation, Time};
 use crate::limits::MAX_WISHES;
 use crate::message::{Application, Wish};
 use crate::presence::{Reach, has_quorum};
-use crate::tuning::{REPEAT_EVERY, THIN_FOLLOWERS, WISH_LIFE, request_every};
+use crate::tuning::{REPEAT_EVERY, WISH_LIFE};
 use crate::{Motion, View};
 
 /// Checked wishes: the newest of each kind from each device.
@@ -84,21 +84,14 @@ impl Agenda {
         });
     }
 
-    /// The wishes that are due to be sent to `proposer`: those that we sponsor, or `all`.
-    pub fn pass_on(
-        &mut self,
-        now: Time,
-        proposer: Incarnation,
-        all: bool,
-        uplink: Option<u32>,
-    ) -> Vec<Wish> {
-        // On a thin uplink, a crowd's requests go a few at a time. Most have reached the leader anyway.
-        let every = request_every(uplink);
-        let mut seats = if every > REPEAT_EVERY { 0..THIN_FOLLOWERS } else { 0..usize::MAX };
+    /// The wishes that are due to be sent to `proposer`: those that we sponsor, or `all`. One goes
+    /// again only if its owner has repeated it, and less often the longer it waits.
+    pub fn pass_on(&mut self, now: Time, proposer: Incarnation, all: bool) -> Vec<Wish> {
         let due = self.0.values_mut().filter(|pending| {
+            let every = ((now - pending.came_at) / 2).clamp(REPEAT_EVERY, WISH_LIFE / 2);
+            let stale = |at| pending.renewed_at > at && now - at >= every;
             (all || pending.sponsored)
-                && (matches!(pending.wish, Wish::Notice(_)) || seats.next().is_some())
-                && pending.passed.is_none_or(|(to, at)| to != proposer || now - at >= every)
+                && pending.passed.is_none_or(|(to, at)| to != proposer || stale(at))
         });
         due.map(|pending| {
             pending.passed = Some((proposer, now));
@@ -121,6 +114,12 @@ impl Agenda {
             .iter()
             .filter(|((who, kind), it)| who != me && *kind == Kind::Seat && it.sponsored);
         ours.map(|((device, _), pending)| (pending.came_at, *device)).min()
+    }
+
+    /// Whether a twin of this holder asks for its seat. A leader must then make way, as a leaver does.
+    pub fn would_replace(&self, (device, incarnation): Holder) -> bool {
+        matches!(self.0.get(&(device, Kind::Seat)), Some(Pending { wish: Wish::Seat(it, _), .. })
+            if it.request.claim.incarnation != incarnation)
     }
 
     pub fn refuse(&mut self, application: &Application) {

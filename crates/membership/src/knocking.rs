@@ -1,63 +1,93 @@
 //! Where to knock next, and when.
 //!
-//! The first turn goes to all who are likely to lead. After that each turn is one knock, at one of
-//! those and at one of everybody else by turns, so a heal is noticed within a turn or two whatever
-//! the size of the call.
+//! The first turn goes to two doors: the leader's, where the vote starts, and that of a member who
+//! can serve the list meanwhile. After that each turn tries one more, and the turns back off, since
+//! on a radio a knock at the absent costs four. A sign that the call is there starts them afresh.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_link::{Incarnation, Time};
+use muster_link::{Random, Retry, Time, ms};
 
-use crate::tuning::{PROBE_EVERY, REPEAT_EVERY, knock_every};
+use crate::tuning::{REPEAT_EVERY, knock_every};
+
+/// The time between turns, at first and in the end.
+const TURNS: [Duration; 2] = [ms(90), ms(600)];
+/// The time between turns while a member looks after us.
+const SPONSORED: Duration = ms(400);
+/// How often a sign may start the turns afresh, at first and in the end. Anybody can forge one.
+const SIGNS: [Duration; 2] = [ms(300), ms(3_000)];
+/// So many turns follow a sign at the pace of a peer that is alone.
+const HOPEFUL_TURNS: u32 = 3;
+/// A side leaves this long between its knocks, at most.
+const SIDE_GAP: Duration = ms(50);
+/// No side is so large that its members wait longer than this between turns.
+const SLOWEST: Duration = ms(2_000);
 
 /// One stretch of knocking.
 pub(crate) struct Bout {
     began_at: Time,
-    next_at: Time,
-    turn: usize,
-    /// Peers that knock together start at different members.
-    offset: usize,
+    turns: Retry,
+    /// No turn comes before then, however due.
+    held_until: Time,
+    signs: Retry,
+    roused_at: Option<Time>,
     /// Who has answered, and when to knock there again.
     answered: BTreeMap<SocketAddr, Time>,
     answered_at: Option<Time>,
+    /// Where the last answer came from, until we knock there again.
+    host: Option<SocketAddr>,
     followed_at: Time,
+    tried: BTreeSet<SocketAddr>,
     /// Until when a member with a quorum is looking after us, so that others need not be asked.
-    pub sponsored_until: Time,
+    sponsored_until: Time,
+    /// No multicast would tell us of a heal, so only knocks can.
+    pub watches: bool,
+    /// Whether the next turn goes to everybody. That is for once in a bout.
+    sweep: Option<bool>,
+    random: Random,
 }
 
-/// The addresses to choose from.
+/// The addresses to choose from, and who else is choosing.
+#[derive(Default)]
 pub(crate) struct Doors {
     /// The leader, and those whom a ticket names.
     pub likely: Vec<SocketAddr>,
     pub others: Vec<SocketAddr>,
-    /// Once sponsored, keep to one of the others: on thin uplinks, the first few to answer could
-    /// not look after a whole crowd.
-    pub spare_the_rest: bool,
+    /// How many are cut off with us. Together they knock no more often than one would.
+    pub side: usize,
+    /// Which of the others to start with. It differs within a side, so that a crowd spreads out.
+    pub offset: usize,
 }
 
 impl Bout {
-    pub fn new(now: Time, me: Incarnation) -> Self {
-        let (turn, answered, answered_at, sponsored_until) = Default::default();
+    /// The first turn comes at some time within `wait`.
+    pub fn new(now: Time, wait: Duration, mut random: Random) -> Self {
         Self {
             began_at: now,
-            next_at: now,
-            turn,
-            offset: usize::from(me.0[0]),
-            answered,
-            answered_at,
+            turns: Retry::default(),
+            held_until: now + wait * random.below(64) as u32 / 64,
+            signs: Retry::default(),
+            roused_at: None,
+            answered: BTreeMap::new(),
+            answered_at: None,
+            host: None,
             followed_at: now,
-            sponsored_until,
+            tried: BTreeSet::new(),
+            sponsored_until: Time::default(),
+            watches: false,
+            sweep: None,
+            random,
         }
     }
 
     pub fn next_at(&self) -> Time {
-        self.next_at
+        self.turns.due_at().max(self.held_until)
     }
 
-    pub fn is_due(&self, now: Time) -> bool {
-        now >= self.next_at
+    pub fn age(&self, now: Time) -> Duration {
+        now - self.began_at
     }
 
     pub fn is_sponsored(&self, now: Time) -> bool {
@@ -71,6 +101,33 @@ impl Bout {
     /// For how long no member with a quorum has taken our request.
     pub fn unsponsored_for(&self, now: Time) -> Duration {
         now - self.sponsored_until.max(self.began_at)
+    }
+
+    /// Whether we have lately had a sign, which those beside us are likely to have had too.
+    pub fn was_roused(&self, now: Time) -> bool {
+        self.roused_at.is_some_and(|at| now - at < 2 * REPEAT_EVERY)
+    }
+
+    /// Takes a sign that the call is within reach.
+    pub fn rouse(&mut self, now: Time) {
+        let under_way = self.turns.tries() == 1 && now < self.turns.due_at() && !self.watches;
+        if !(self.is_sponsored(now) || under_way)
+            && self.signs.poll(now, SIGNS[0], SIGNS[1], &mut self.random)
+        {
+            (self.turns, self.held_until, self.roused_at) = (Retry::default(), now, Some(now));
+        }
+    }
+
+    /// Whether `door` has yet to be knocked at in this bout. It then counts as tried.
+    pub fn try_new(&mut self, door: SocketAddr) -> bool {
+        self.tried.insert(door)
+    }
+
+    /// Makes the next turn go to everybody, and at once.
+    pub fn sweep(&mut self, now: Time) {
+        if self.sweep.is_none() && !self.is_sponsored(now) {
+            (self.sweep, self.turns, self.held_until) = (Some(true), Retry::default(), now);
+        }
     }
 
     /// Whether it is time to try where a stray datagram came from. That is kept rare, because its
@@ -87,38 +144,57 @@ impl Bout {
     pub fn handle_answer(&mut self, now: Time, from: SocketAddr, rest: Duration) {
         self.answered_at = Some(now);
         self.answered.insert(from, now + rest);
+        if !self.is_sponsored(now) {
+            self.host = Some(from);
+        }
+    }
+
+    /// Notes whether the member at `from`, which has a quorum, looks after our request.
+    pub fn set_sponsor(&mut self, now: Time, from: Option<SocketAddr>, round_trip: Duration) {
+        self.sponsored_until = from.map_or(now, |_| now + 2 * SPONSORED + round_trip);
+        if from.is_some() {
+            (self.host, self.held_until) = (from, now + SPONSORED);
+        }
     }
 
     /// The addresses to knock at now.
     pub fn take_turn(&mut self, now: Time, doors: Doors, round_trip: Duration) -> Vec<SocketAddr> {
-        let Doors { mut likely, mut others, spare_the_rest } = doors;
-        let pick = |from: &[SocketAddr], turn: usize| from.get(turn % from.len().max(1)).copied();
-        let due =
-            |address: &SocketAddr| self.answered.get(address).is_none_or(|again| now >= *again);
-        let sole = pick(&others, self.offset).filter(|_| spare_the_rest);
-        let looks_after = |address: &SocketAddr| {
-            sole.map_or(self.answered.contains_key(address), |sole| sole == *address)
-        };
-        others.retain(|address| due(address) && (!self.is_sponsored(now) || looks_after(address)));
+        let Doors { mut likely, mut others, side, offset } = doors;
+        let due = |door: &SocketAddr| self.answered.get(door).is_none_or(|again| now >= *again);
+        let host = self.host.take_if(|host| due(host));
         likely.retain(due);
-
-        let (round, other) = (self.turn / 2, self.offset + self.turn / 2);
-        let targets = match self.turn {
-            0 => likely.iter().copied().chain(pick(&others, other)).collect(),
-            turn if turn % 2 == 1 => {
-                Vec::from_iter(pick(&likely, round).or(pick(&others, other + others.len() / 2)))
+        others.retain(due);
+        let turn = self.turns.tries() as usize;
+        let other = |at: usize| others.get((offset + at) % others.len().max(1)).copied();
+        let mut targets = match turn {
+            _ if self.sweep == Some(true) => [likely, others.clone()].concat(),
+            // A sponsor that gets us nowhere is given company.
+            1 | 2 if self.is_sponsored(now) && host.is_some() => Vec::new(),
+            0 => {
+                let doors = likely.iter().copied().chain(other(0));
+                doors.chain(other(others.len() / 2).filter(|_| side <= 2)).take(2).collect()
             }
-            _ => Vec::from_iter(pick(&others, other)),
+            // A ticket may name several addresses of which only one is in reach.
+            1 if self.answered.is_empty() && likely.len() > 1 => likely,
+            turn if turn % 2 == 1 && !likely.is_empty() => vec![likely[turn / 2 % likely.len()]],
+            turn => Vec::from_iter(
+                other(if likely.is_empty() { turn } else { turn / 2 })
+                    .or(likely.get(turn / 2 % likely.len().max(1)).copied()),
+            ),
         };
-        for target in &targets {
-            // One that has answered before gets time to answer again.
-            self.answered
-                .entry(*target)
-                .and_modify(|again| *again = now + PROBE_EVERY + round_trip);
-        }
-        self.turn += 1;
+        targets.extend(host.filter(|host| !targets.contains(host)));
+        self.tried.extend(&targets);
+        self.sweep = self.sweep.map(|_| false);
+
+        let hopeful = self.roused_at.is_some() && self.turns.tries() < HOPEFUL_TURNS;
+        let brisk = knock_every(self.age(now));
+        let [first, most] = if self.watches && !hopeful { [brisk; 2] } else { TURNS };
         // Queues lengthen the round trip, and knocks must not feed them.
-        self.next_at = now + knock_every(now - self.began_at).max(round_trip / 4);
+        let first = first.max(if self.watches { round_trip / 4 } else { round_trip });
+        self.turns.tried(now, first, most, &mut self.random);
+        if !hopeful && side > 1 {
+            self.held_until = now + (brisk.min(SIDE_GAP) * side as u32).min(SLOWEST);
+        }
         targets
     }
 }

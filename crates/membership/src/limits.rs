@@ -15,6 +15,8 @@ pub(crate) const MAX_POLLS: usize = 256;
 pub(crate) const MAX_EARLY: usize = 64;
 /// The most commits that a laggard follows. Further behind, a new seat is quicker.
 pub(crate) const MAX_COMMITS_BEHIND: u32 = 28;
+/// The most messages in a parcel: the views, their keyings, and a seating.
+pub(crate) const MAX_PARCEL: usize = MAX_COMMITS_BEHIND as usize + 4;
 /// The longest chain of views that is kept.
 pub(crate) const HISTORY_VIEWS: usize = 512;
 /// The most bytes of steps and certificates in that chain.

@@ -15,10 +15,10 @@ mod door;
 mod dropping;
 mod election;
 mod enrolment;
-mod escorting;
 mod finding;
 mod forging;
 mod founding;
+mod guiding;
 mod installing;
 mod keeping;
 mod keying;
@@ -273,10 +273,12 @@ impl Membership {
         match event {
             LinkEvent::Status(from, status) => return self.handle_status(now, from, &status),
             LinkEvent::Message(from, message) => {
-                match wire::decode(&message) {
-                    // The survey that comes before all other messages needs it.
-                    Some(Message::Roster(roster)) => self.handle_roster(now, from, roster),
-                    message => self.inbox.extend(message.map(|message| (from, message))),
+                for message in Message::unpack(&message) {
+                    match message {
+                        // The survey that comes before all other messages needs it.
+                        Message::Roster(roster) => self.handle_roster(now, from, roster),
+                        message => self.inbox.push_back((from, message)),
+                    }
                 }
             }
             LinkEvent::Spread(from, message) => {
@@ -367,7 +369,6 @@ impl Membership {
         let follows = matches!(
             message,
             Message::Paxos(_, Paxos::Propose(_) | Paxos::Certified(..))
-                | Message::Chain(..)
                 | Message::Legs(..)
                 | Message::Keys(..)
                 | Message::Fetch(_)
@@ -381,16 +382,15 @@ impl Membership {
         };
         match (message, self.view().cloned()) {
             (Message::Paxos(number, paxos), _) => self.handle_paxos(now, sender, number, paxos),
-            (Message::Chain(chain, addresses), _) => {
-                self.handle_chain(now, sender, chain, addresses)
-            }
             (Message::Keys(number, keying, tree), _) => {
                 self.handle_keys(now, &sender.0, number, keying, tree)
             }
             (Message::Legs(legs, addresses), _) => self.handle_legs(now, sender, legs, addresses),
             (Message::Fetch(fetch), Some(view)) => self.handle_fetch(now, &view, sender, fetch),
             (Message::Rival(chain), _) => self.handle_rival(now, sender, &chain),
-            (Message::Escort(escort), _) => self.handle_escort(now, sender, escort),
+            (Message::Seating(number, step, addresses), _) => {
+                self.handle_seating(now, sender, number, step, addresses)
+            }
             (Message::Close(close), Some(view)) => self.handle_close(now, &view, sender, close),
             (Message::Papers(papers), _) => self.handle_papers(now, sender, papers),
             (Message::TryAt(address), _) => self.handle_referral(now, from, address),

@@ -7,12 +7,13 @@ use muster_consensus::{
     Handover, Notice, OpenTickets, Promise, Proposal, Query, Question, Request, Step, Testimony,
     TieBreaker, Voucher,
 };
-use muster_keys::{Holder, Keying};
+use muster_keys::Keying;
 use muster_link::{CallId, Camp, DeviceId, Digest, Identity, Incarnation, Signature, Voice, wire};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::history::{Chain, Leg};
+use crate::limits::MAX_PARCEL;
 use crate::membership::Close;
 use crate::papers::Papers;
 use crate::presence::Roster;
@@ -37,12 +38,13 @@ pub(crate) enum Message {
     Fetch(Fetch),
     /// The receiver has named a view that is not the sender's. This is how the sender came to its own.
     Rival(Chain),
-    /// The sender is too busy to answer a fetch, or lacks the chain. The member here may do better.
+    /// The sender is too busy to answer a fetch, or lacks the chain, or is cut off with the
+    /// receiver. The member here may do better.
     TryAt(SocketAddr),
-    /// A view that seats the receiver is proposed. This member will send it the views up to that.
-    Escort(Holder),
-    /// Committed views. The addresses are of seats in the last.
-    Chain(Chain, Addresses),
+    /// This step, which is proposed in this view, would seat the receiver. With where the new seats are.
+    Seating(ViewNumber, Arc<Step>, Addresses),
+    /// Encoded messages, none of them a parcel, that are of use only together.
+    Parcel(Vec<ByteBuf>),
     /// The answer to a fetch, with the addresses of the last view. Empty if the sender has no chain.
     Legs(Vec<Leg>, Addresses),
     /// The sender is to be a keeper, and lacks the steps between these views.
@@ -79,7 +81,25 @@ pub(crate) struct Fetch {
     pub keyed: ViewNumber,
 }
 
+impl Fetch {
+    /// What one who has view `have`, and no key, would ask.
+    pub fn after(have: ViewNumber) -> Self {
+        Self { have, mark: None, whole: false, keyed: ViewNumber::default() }
+    }
+}
+
 impl Message {
+    /// The message that `bytes` encode, or those in it if it is a parcel.
+    pub fn unpack(bytes: &[u8]) -> impl Iterator<Item = Self> + use<> {
+        let (single, parts) = match wire::decode(bytes) {
+            Some(Self::Parcel(parts)) => (None, parts),
+            single => (single, Vec::new()),
+        };
+        single
+            .into_iter()
+            .chain(parts.into_iter().take(MAX_PARCEL).filter_map(|it| wire::decode(&it)))
+    }
+
     /// Whether it may be taken from whoever passes it on: it is signed, or is checked against a
     /// view, or only asks a question.
     pub fn proves_its_origin(&self) -> bool {
@@ -157,6 +177,10 @@ pub(crate) struct Answer {
     /// What a ticket that was issued now would say of the chain.
     pub print: Print,
     pub quorate: bool,
+    /// The knocker had better fetch from somebody else.
+    pub busy: bool,
+    /// Whom the answerer follows, if it has no quorum. That member must meet all who have restarted.
+    pub hub: Option<SeatIndex>,
     pub verdict: Verdict,
     /// Why a knocker that does not know the answerer may believe it.
     pub voucher: Option<Voucher>,

@@ -67,10 +67,6 @@ pub(crate) struct Contact {
     pub met_at: Time,
     /// Until when it may fetch views without being listed.
     pub admitted_until: Time,
-    /// Until when it is too busy to be asked for views, if another can be.
-    pub busy_until: Time,
-    /// If we escort it to its seat.
-    pub escort: Option<Escort>,
     /// We still heard it when it lost its seat, so its knocks are no sign that it hears us.
     pub may_be_deaf: bool,
     /// When it and we last came to be seated together. Nobody is expected to be heard before.
@@ -78,13 +74,6 @@ pub(crate) struct Contact {
     used_at: Time,
     chase: Chase,
     role: Role,
-}
-
-/// What we have sent a peer that waits for a seat.
-#[derive(Clone, Copy)]
-pub(crate) struct Escort {
-    pub view: ViewNumber,
-    pub until: Time,
 }
 
 /// How one seat is reached.
@@ -370,8 +359,6 @@ impl Contact {
             view,
             admitted_until,
             met_at: now,
-            busy_until: now,
-            escort: None,
             may_be_deaf: false,
             seated_at: None,
             used_at: now,

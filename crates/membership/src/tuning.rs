@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_link::{THIN, ms};
+use muster_link::ms;
 
 /// How often the timers run while anything is unsettled.
 pub const BUSY_TICK: Duration = ms(20);
@@ -82,14 +82,10 @@ pub const MOVE_AGAIN: Duration = ms(60_000);
 
 /// A thin uplink that has this much to send takes on no fetch that can wait.
 pub const CONGESTED: Duration = ms(200);
-/// How long after its fetch a member sends an entrant the views that lead to its seat.
-pub const ESCORT_FOR: Duration = ms(2_500);
 /// With fewer old members than this, even a thin leader sends entrants their keys itself.
 pub const MIN_WELCOMERS: usize = 4;
 /// In a call this large, a thin leader has no room to acknowledge votes.
 pub const MANY_ANSWERS: usize = 16;
-/// How long a newcomer on a thin uplink waits for its escort before it fetches again.
-pub const AWAIT_ESCORT: Duration = ms(4_000);
 /// The time in which every member finds a cap that they all have.
 pub const CAPS_KNOWN: Duration = ms(3_000);
 /// A thin leader with less [`slack`] stays: a handover would cost more, and an heir that seems wide
@@ -97,8 +93,6 @@ pub const CAPS_KNOWN: Duration = ms(3_000);
 pub const WORTH_RELIEF: Duration = ms(80);
 /// The most seats that a leader on a thin uplink gives in one view.
 pub const THIN_ENTRANTS: usize = 16;
-/// The most entrants to whom such a leader sends a view. The others fetch it from a member.
-pub const THIN_FOLLOWERS: usize = 3;
 
 /// How much longer a member is probed if its link loses this share of packets.
 pub fn lost_tries(loss: f32) -> Duration {
@@ -110,13 +104,8 @@ pub fn slack(thin_kbit: u16) -> Duration {
     ms(160_000u64.checked_div(thin_kbit.into()).unwrap_or(0).min(600))
 }
 
-/// How often requests and answered knocks are repeated, on an uplink of this many bits a second.
-pub fn request_every(uplink: Option<u32>) -> Duration {
-    let kbit = uplink.filter(|bits| *bits < THIN).map_or(0, |bits| bits / 1_000);
-    (REPEAT_EVERY + 3 * slack(kbit as u16)).min(WISH_LIFE * 3 / 5)
-}
-
-/// The time between knocks of a peer that has been knocking for `so_far`.
+/// The time between knocks of a side that has been cut off for `so_far`, if nothing else would tell
+/// it of a heal.
 pub fn knock_every(so_far: Duration) -> Duration {
     match so_far.as_secs() {
         ..15 => ms(20),

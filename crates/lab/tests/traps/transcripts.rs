@@ -28,6 +28,8 @@ fn transcript(steps: &[&str]) -> String {
                 Trace::Chosen(view) => format!("certify N+{}", view.number.0 - present),
                 Trace::Installed(view, _) if view.number.0 < present => continue,
                 Trace::Installed(view, _) => format!("install N+{}", view.number.0 - present),
+                // That goes on in the background, whenever the uplink is idle.
+                Trace::Rare("chain handed on") => continue,
                 Trace::Rare(path) => path.to_owned(),
                 _ => continue,
             };
@@ -63,7 +65,6 @@ fn the_leader_hangs_up() {
  1 [1] propose N+1
  1 [1] vote for N+1 in round 0
  2 [0, 2, 3, 4] vote for N+1 in round 0
- 3 [3] chain handed on
  3 [1] certify N+1
  3 [1] install N+1
  4 [0, 2, 3, 4] install N+1

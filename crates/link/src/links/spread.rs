@@ -84,39 +84,11 @@ impl Links {
         self.add_broadcast(now, to.to_vec(), message);
     }
 
-    /// Sends our part of a message that `senders` members all hold, and all send to each of `to`.
-    /// We are number `rank` among them. It comes as [`crate::LinkEvent::Spread`].
-    pub fn contribute(
-        &mut self,
-        now: Time,
-        to: &[Incarnation],
-        message: &[u8],
-        (rank, senders): (usize, usize),
-    ) {
-        let cut = Cut::new(id_of(message), 0, message.len(), CARRIED_SHARD, 0);
-        let Some((cut, body)) = cut.and_then(|cut| Some((cut, cut.body(message)?))) else { return };
-        self.spreading.gathering.keep(now, cut, None, message.into());
-        let shards = senders.max(body.shape.count * 3 / 2 + 1);
-        for slot in self.slots(to) {
-            for index in (rank..shards).step_by(senders) {
-                self.queue_shard(
-                    now,
-                    slot,
-                    cut.shard(&body, index % body.shape.total, shards),
-                    &[],
-                );
-            }
-        }
-    }
-
     /// Whether part of a broadcast has come, and the rest is still expected or has only just been
     /// asked for.
     pub fn is_gathering(&self) -> bool {
         self.spreading.gathering.is_hopeful()
     }
-
-    /// Does nothing: shards are taken from any link.
-    pub fn expect_contributions(&mut self, _now: Time) {}
 
     /// Whether media takes much of the uplink of `peer`, who may be ourselves.
     pub fn is_busy(&self, now: Time, peer: &Incarnation) -> bool {
@@ -124,14 +96,6 @@ impl Links {
             Some(slot) => self.table[slot].is_busy(),
             None => *peer == self.incarnation() && self.common.uplink.is_busy(now),
         }
-    }
-
-    /// Whether `peer` has just said that it takes us for a fellow member.
-    pub fn is_counted_by(&self, now: Time, peer: &Incarnation) -> bool {
-        let link = self.table.find(peer).map(|slot| &self.table[slot]);
-        link.is_some_and(|it| {
-            it.counts_us() && it.heard_at().is_some_and(|at| now - at < crate::ms(500))
-        })
     }
 
     /// Whether `peer` is a member that is reached directly, and has room on its uplink.

@@ -27,6 +27,14 @@ pub(crate) enum Leg {
 }
 
 impl Leg {
+    /// The view that its receiver must have, unless it brings one along.
+    pub fn needs(&self) -> Option<ViewNumber> {
+        match self {
+            Leg::Chain(chain) => chain.base.is_none().then_some(chain.after),
+            Leg::Jump(changes, _) => Some(changes.since),
+        }
+    }
+
     /// The view that it leads to.
     pub fn last(&self) -> ViewNumber {
         match self {

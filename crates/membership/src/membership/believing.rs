@@ -24,6 +24,10 @@ impl Membership {
         hints: Addresses,
     ) {
         let (have, last) = (self.number(), legs.last().map(Leg::last));
+        // A guide's second message may overtake its first.
+        if let Some(needs) = legs.first().and_then(Leg::needs).filter(|needs| *needs > have) {
+            return self.park(now, sender, needs, Message::Legs(legs, hints));
+        }
         for leg in legs {
             let chain = match leg {
                 Leg::Chain(chain) => chain,
@@ -41,23 +45,6 @@ impl Membership {
             self.handle_unproven(now, sender.1);
         }
         self.arrive(now, sender, have, last.unwrap_or_default(), hints);
-    }
-
-    /// Takes steps that come unasked.
-    pub(super) fn handle_chain(
-        &mut self,
-        now: Time,
-        sender: Holder,
-        chain: Chain,
-        hints: Addresses,
-    ) {
-        let (have, last) = (self.number(), chain.last());
-        if have < chain.after && chain.base.is_none() {
-            self.handle_sign(sender.1, last);
-            return self.park(now, sender, chain.after, Message::Chain(chain, hints));
-        }
-        self.follow(now, sender, chain);
-        self.arrive(now, sender, have, last, hints);
     }
 
     /// Makes `ticket`, which the person has given, a reason to believe a later view of a call that
@@ -131,12 +118,7 @@ impl Membership {
         self.handle_sign(sender.1, last);
         let Some(view) = self.view().cloned() else { return };
         if view.number > had {
-            // Nothing more is on its way, unless this answers our fetch and keyings follow.
-            let keys_follow = view.seat_of(self.me).is_some() && self.catch_up.has_asked(&sender.1);
-            if self.presence.is_thin() && !keys_follow {
-                self.catch_up.hurry();
-            }
-            self.await_escort(now);
+            self.catch_up.handle_served(now, sender.1);
             self.settle(now, &if view.number == last { hints } else { Vec::new() });
         } else if view.number == last && view.seat(&sender.0).is_some() {
             self.note_addresses(&view, &hints);

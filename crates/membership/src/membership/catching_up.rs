@@ -7,17 +7,16 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use muster_keys::Holder;
-use muster_link::{DeviceId, Incarnation, Time, wire};
+use muster_link::{DeviceId, Incarnation, Retry, Time, wire};
 
 use super::Membership;
 use super::alarm::mark;
+use super::guiding::Wards;
 use crate::ViewNumber;
 use crate::limits::MAX_EARLY;
 use crate::message::{Fetch, Flag, Message};
-use crate::presence::Contact;
-use crate::tuning::{
-    BUSY_TICK, CONGESTED, DROP_AFTER, KEYING_LIFE, REPEAT_EVERY, UNPROVEN_AFTER, request_every,
-};
+use crate::presence::{Contact, Reach};
+use crate::tuning::{BUSY_TICK, DROP_AFTER, KEYING_LIFE, REPEAT_EVERY, UNPROVEN_AFTER};
 
 /// A newcomer whose ticket is more than this many views old had better hear from its issuer.
 const FRESH_TICKET: u32 = 4;
@@ -33,8 +32,14 @@ pub(super) struct CatchUp {
     referred: bool,
     /// Whom we have asked in this turn round all the sources.
     asked: Vec<Incarnation>,
-    /// We fetch nothing until then, unless an escort or a seat comes.
-    pub rests_until: Time,
+    /// Who last took us forward, and when. If we wait for a seat, that is our guide.
+    served: Option<(Incarnation, Time)>,
+    /// Who has said that it is busy, and when.
+    busy: BTreeMap<Incarnation, Time>,
+    /// Paces the fetches that a multicast under an unknown key prompts.
+    overheard: Retry,
+    /// Those whom we guide.
+    pub wards: Wards,
     /// How often we have asked since we last got further.
     pub tries: u32,
     /// Since when the only chains on offer have been ones that we cannot verify.
@@ -56,7 +61,8 @@ impl CatchUp {
     /// Gives back the messages that waited for view `number` or an earlier one.
     pub fn handle_view(&mut self, number: ViewNumber) -> Vec<(Incarnation, Message)> {
         self.forget_unproven();
-        (self.behind_since, self.tries) = (None, 0);
+        (self.behind_since, self.fetched_at, self.tries) = (None, None, 0);
+        self.overheard.reset();
         let (ready, early) = self.early.drain(..).partition(|early| early.needs <= number);
         self.early = early;
         VecDeque::into_iter(ready).map(|early| (early.from, early.message)).collect()
@@ -73,13 +79,19 @@ impl CatchUp {
         self.unhelpful.get(peer).is_some_and(|until| now < *until)
     }
 
-    pub fn has_asked(&self, peer: &Incarnation) -> bool {
-        self.source == Some(*peer)
+    /// Notes that `source` has taken us forward.
+    pub fn handle_served(&mut self, now: Time, source: Incarnation) {
+        self.served = Some((source, now));
     }
 
-    /// Lets the next fetch go without waiting for more of the last one's answer.
-    pub fn hurry(&mut self) {
-        self.fetched_at = None;
+    /// Notes whether `peer` would rather that we asked somebody else.
+    pub fn set_busy(&mut self, now: Time, peer: Incarnation, busy: bool) {
+        self.busy.retain(|other, at| *other != peer && now - *at < DROP_AFTER);
+        self.busy.extend(busy.then_some((peer, now)));
+    }
+
+    fn is_busy(&self, now: Time, peer: &Incarnation) -> bool {
+        self.busy.get(peer).is_some_and(|at| now - *at < DROP_AFTER)
     }
 }
 
@@ -113,20 +125,21 @@ impl Membership {
 
     /// Asks for the views and keyings that we know we lack.
     pub(super) fn fetch(&mut self, now: Time) {
-        if now < self.catch_up.rests_until
-            && self.catch_up.early.is_empty()
-            && !self.seems_seated(now)
-        {
-            return self.wake_by(now + BUSY_TICK);
-        }
         let (have, trip) = (self.number(), self.presence.round_trip());
-        // A newcomer has no view to tell it whose uplink is thin, but has been told of the cap.
-        let trip = trip.max(request_every(self.links.uplink()).saturating_sub(REPEAT_EVERY) / 2);
+        if let Some(address) = self.links.overheard(now) {
+            self.handle_overheard(now, address);
+        }
         // One who has given up on the key goes on asking until its new seat comes, which takes a quorum.
         let lacks_key =
             self.key.wanted_since.is_some() && !(self.key.lost && self.presence.is_quorate());
+        // The hub's word of a member counts too, though those whom we hear ourselves go first.
+        let seats = self.presence.seats();
+        let said = |peer: &Incarnation| seats.iter().find(|it| it.in_touch && it.voice == *peer);
         let useful = (self.presence.contacts())
-            .filter(|(_, contact)| contact.view > have || (lacks_key && contact.view == have))
+            .filter(|(peer, contact)| {
+                let has_key = || contact.view == have || said(peer).is_some_and(Reach::holds_key);
+                contact.view > have || (lacks_key && has_key())
+            })
             .filter(|(peer, _)| !self.catch_up.is_unhelpful(now, peer));
         // Only the issuer's word spares a newcomer the views since its ticket.
         let ticket = self.anchor().filter(|_| self.view().is_none());
@@ -134,8 +147,8 @@ impl Membership {
             let stale = |issued: ViewNumber| view.0.saturating_sub(issued.0) > FRESH_TICKET;
             ticket.is_some_and(|ticket| !ticket.is_from(peer) && stale(ticket.issued))
         };
-        // A leader on a thin uplink has its hands full, and is asked last.
-        let spared = self.view().map(|view| view.leader).filter(|_| self.presence.is_thin());
+        // Where uplinks are a limit, the leader has its hands full.
+        let spared = self.view().map(|view| view.leader).filter(|_| self.links.uplink().is_some());
         // Only those who were there before the next keying that we need are sure to have it.
         let since = |device: &DeviceId| Some(self.view()?.seat(device)?.since);
         let needed = since(&self.me.0).map(|since| since.max(self.key.keyed().next()));
@@ -148,17 +161,12 @@ impl Membership {
                 let health = self.links.health(peer)?;
                 let age =
                     |at: Option<Time>| now - at.unwrap_or(health.opened_at).max(contact.met_at);
-                let spared = Some(contact.device) == spared
-                    || now < contact.busy_until
-                    || self.links.is_busy(now, peer);
+                let spared = Some(contact.device) == spared || self.catch_up.is_busy(now, peer);
                 let unheard = age(health.in_touch_at);
-                let deaf = unheard >= self.presence.patience();
+                let deaf = unheard >= self.presence.patience() && said(peer).is_none();
                 let rank = ((deaf, is_far(peer, contact.view), doubtful(contact)), spared, unheard);
-                (age(health.heard_at) < self.presence.patience()).then_some((
-                    rank,
-                    *peer,
-                    contact.view,
-                ))
+                (age(health.heard_at) < self.presence.patience() || said(peer).is_some())
+                    .then_some((rank, *peer, contact.view))
             })
             .collect();
         let Some(newest) = sources.iter().map(|(.., view)| *view).max() else {
@@ -174,24 +182,40 @@ impl Membership {
         if tries > 0 && tries.is_multiple_of(2) && sources.iter().any(|it| is_listed(&it.1)) {
             sources.retain(|it| is_listed(&it.1));
         }
-        let far = is_far(&sources[0].1, sources[0].2);
-        let own_since = since(&self.me.0).unwrap_or_default();
+        let ((_, far, _), spared, _) = sources[0].0;
+        let seated = self.view().is_some_and(|view| view.seat_of(self.me).is_some());
+        let guided = !seated
+            && self.seeker.is_sponsored(now)
+            && self.catch_up.served.is_some_and(|(guide, at)| {
+                now - at < DROP_AFTER
+                    && self.presence.contact(&guide).is_some_and(|it| it.view <= have.next())
+            });
+        let is_called = self.round.certificate.is_some() || !self.catch_up.early.is_empty();
+        let downloading_at = self.downloading_at();
         let CatchUp { behind_since, fetched_at, tries, referred, asked, .. } = &mut self.catch_up;
-        // The very next view is usually on its way already.
-        let expected = self.presence.is_quorate() && newest <= have.next();
-        let grace = match (expected, spared, sources[0].0) {
-            (false, ..) if far && !*referred => trip + 2 * BUSY_TICK,
-            (false, _, (_, true, _)) if *referred => trip,
-            (false, ..) => Duration::ZERO,
-            (true, Some(_), (_, false, _)) if self.key.keyed() < own_since => Duration::ZERO,
-            (true, None, _) => trip / 2 + BUSY_TICK,
-            (true, Some(_), (_, only_leader, _)) => trip * (1 + u32::from(only_leader)),
+        let grace = match () {
+            // Our guide sends all we need, unasked, while the members vote on our seat.
+            () if guided && is_called => trip,
+            () if guided => REPEAT_EVERY + trip,
+            // A key, or the very next view, is usually on its way already.
+            () if newest <= have || (self.presence.is_quorate() && newest == have.next()) => {
+                trip / 3
+            }
+            // A better source is about to answer.
+            () if (far || spared) && !seated && !(far && *referred) => trip + 2 * BUSY_TICK,
+            () if far => trip,
+            () => Duration::ZERO,
         };
-        // Keyings are large, so on a thin uplink the first answer is given longer.
-        let first = if lacks_key && spared.is_some() { 3 } else { 2 };
-        let wait = |tries: u32| (BUSY_TICK + trip) * (first + tries.min(10)) / 2;
+        let wait = (BUSY_TICK + trip) * (2 + (*tries).min(10)) / 2;
         let due = (*behind_since.get_or_insert(now) + grace)
-            .max(fetched_at.map_or(now, |at| at + wait(*tries)));
+            .max(fetched_at.map_or(now, |at| at + wait))
+            .max(downloading_at.map_or(now, |at| at + 2 * (BUSY_TICK + trip)));
+        // Shards that are missing are asked for by the links.
+        let due = if self.links.is_gathering() && now < due + 2 * trip {
+            due.max(now + BUSY_TICK / 2)
+        } else {
+            due
+        };
         if now < due {
             return self.wake_by(due);
         }
@@ -206,6 +230,38 @@ impl Membership {
         (self.catch_up.source, self.catch_up.referred) = (Some(source), false);
         self.wake_by(now + BUSY_TICK);
         self.send(now, source, Message::Fetch(self.next_fetch(&source)));
+    }
+
+    /// When a piece of an unfinished message last came from the member that we asked, or our guide.
+    /// The link mends that sooner than a second download would. But not for ever, or a source could
+    /// keep us from all others.
+    pub(super) fn downloading_at(&self) -> Option<Time> {
+        let CatchUp { source, fetched_at, served, .. } = self.catch_up;
+        let growing = |(peer, since): (Incarnation, Time)| {
+            Some(self.links.health(&peer)?.receiving_at?.min(since + 2 * DROP_AFTER))
+        };
+        source.zip(fetched_at).and_then(growing).max(served.and_then(growing))
+    }
+
+    /// A multicast of this call has come under a key that we lack: we are behind, or a cut has
+    /// healed. A seeker knocks. One who has a seat asks its sender, or else the leader, at once.
+    fn handle_overheard(&mut self, now: Time, address: SocketAddr) {
+        self.seeker.handle_rumour(now, address);
+        let Some(view) = self.view().filter(|view| view.seat_of(self.me).is_some()) else { return };
+        // A whole side would swamp one talker, and has the members at whom it knocks to ask.
+        let company = self.presence.seats().iter().filter(|seat| seat.in_touch).count();
+        let asks =
+            self.catch_up.behind_since.is_none() && (self.presence.is_quorate() || company <= 2);
+        let source =
+            view.seats.iter().find(|seat| self.address_of(&seat.incarnation) == Some(address));
+        let source = source.or(view.seat(&view.leader)).map(|seat| seat.incarnation);
+        let first = BUSY_TICK + 2 * self.presence.round_trip();
+        if let Some(source) = source.filter(|source| asks && *source != self.me.1)
+            && self.catch_up.overheard.poll(now, first, KEYING_LIFE, &mut self.random)
+        {
+            (self.catch_up.source, self.catch_up.fetched_at) = (Some(source), Some(now));
+            self.send(now, source, Message::Fetch(self.next_fetch(&source)));
+        }
     }
 
     /// What to ask `source` for. We skip to what a ticket vouches for, if that is ahead of us.
@@ -252,6 +308,11 @@ impl Membership {
     /// Gets in touch with the member at `address` unless we are, and soon asks somebody again.
     pub(super) fn handle_referral(&mut self, now: Time, from: Incarnation, address: SocketAddr) {
         if self.catch_up.source.take_if(|source| *source == from).is_none() {
+            // It is cut off with us, and has found the call.
+            let mut seats = self.presence.seats().iter();
+            if seats.any(|seat| seat.voice == from) {
+                self.seeker.handle_rumour(now, address);
+            }
             return;
         }
         if let Some(application) = self.seeker.application() {
@@ -260,8 +321,6 @@ impl Membership {
         self.catch_up.referred_to = Some(address);
         let CatchUp { tries, referred, fetched_at, behind_since, .. } = &mut self.catch_up;
         (*tries, *referred, *fetched_at, *behind_since) = (0, true, None, Some(now));
-        if let Some(contact) = self.presence.contact_mut(&from) {
-            contact.busy_until = now + 5 * CONGESTED;
-        }
+        self.catch_up.set_busy(now, from, true);
     }
 }

@@ -75,6 +75,12 @@ impl Membership {
             quorate: self.presence.is_quorate()
                 && !self.is_giving_way()
                 && !self.voter.acceptor().doubted().contains(&self.me.0),
+            busy: self.is_too_busy_to_serve(),
+            hub: self
+                .presence
+                .hub()
+                .filter(|_| !self.presence.is_quorate())
+                .and_then(|hub| self.view()?.index(&hub)),
             verdict,
             voucher: None,
             open_tickets: OpenTickets::default(),

@@ -48,9 +48,11 @@ impl Forger {
         let jump = Chain { after: number, base: Some(base), steps: steps.clone() };
         let mut lies = vec![
             Message::Paxos(view.number, proposal),
-            Message::Chain(Chain { after: view.number, base: None, steps }, vec![]),
-            Message::Legs(vec![Leg::Chain(jump.clone())], vec![]),
-            Message::Chain(jump, vec![]),
+            Message::Legs(
+                vec![Leg::Chain(Chain { after: view.number, base: None, steps })],
+                vec![],
+            ),
+            Message::Legs(vec![Leg::Chain(jump)], vec![]),
         ];
 
         // This works only if a restart gets the seat's key back, as it never must.
@@ -117,7 +119,7 @@ impl Forger {
     fn count(&mut self, vote: Vote) {
         let steps = self.tally.add(vote).map(|chosen| vec![chosen.certified().clone()]);
         let chain = steps.map(|steps| Chain { after: self.view.number, base: None, steps });
-        self.lies.extend(chain.map(|chain| Message::Chain(chain, vec![])));
+        self.lies.extend(chain.map(|chain| Message::Legs(vec![Leg::Chain(chain)], vec![])));
     }
 
     /// Asks everybody for a link and no seat, as one who knows of a newer view.

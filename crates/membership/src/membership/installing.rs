@@ -43,7 +43,7 @@ impl Membership {
         let old_seat = previous.as_ref().and_then(|previous| previous.seat_of(self.me));
         if seat != old_seat {
             (self.key.wanted_since, self.key.lost) = (None, false);
-            self.seeker.start_over();
+            self.seeker.handle_seat(now, seat.is_some());
             if old_seat.is_some() {
                 self.former_side = previous.clone().map(|previous| (previous, now));
             }
@@ -96,7 +96,7 @@ impl Membership {
         }
         self.arrange_links(now, &view);
         self.survey(now);
-        self.update_escorted(now, &view);
+        self.update_wards(now, &view);
         self.inbox.extend(self.catch_up.handle_view(view.number));
         self.stirred = true;
     }

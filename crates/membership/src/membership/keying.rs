@@ -1,7 +1,6 @@
 //! Getting each view's key: staging it early, following commits late, or giving up.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use muster_consensus::{Step, keying_digest};
 use muster_keys::{EpochSecret, Keying};
@@ -78,7 +77,7 @@ impl Membership {
                     }
                     let hopeless = self.key_is_late(now)
                         && !self.presence.seats().iter().any(Reach::holds_key);
-                    self.key.lost || hopeless || now - since > self.key_patience()
+                    self.key.lost || hopeless || self.key_is_lost(now, since)
                 }
                 Progress::Lost => {
                     self.key.wanted_since = None;
@@ -93,15 +92,11 @@ impl Membership {
         }
     }
 
-    /// How long to wait for a keying before asking for a new seat. Those who have the key may all
-    /// have come in after the commit that we lack. A needless seat costs one view, which is dear
-    /// only on thin uplinks.
-    fn key_patience(&self) -> Duration {
-        let (trip, seats) = (self.presence.round_trip(), self.presence.seats().len() as u32);
-        match self.presence.is_thin() || self.links.uplink().is_some() {
-            true => ms(1_000) + 4 * trip + self.presence.slack() * (seats / 7).min(8),
-            false => ms(150) + 3 * trip,
-        }
+    /// Whether to give up on a keying, and ask for a new seat. Those who have the key may all have
+    /// come in after the commit that we lack.
+    fn key_is_lost(&self, now: Time, wanted_since: Time) -> bool {
+        let since = wanted_since.max(self.downloading_at().unwrap_or_default());
+        now - since > ms(150) + 3 * self.presence.round_trip()
     }
 
     /// Whether a keying that we wait for has had time to arrive.

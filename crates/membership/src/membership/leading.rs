@@ -153,7 +153,7 @@ impl Membership {
         let voice = self.presence.reach(heir).voice;
         self.trace(Trace::Rare("handover"));
         self.round.campaign = Campaign::HandedOver(voice, now + self.ballot_patience());
-        for wish in self.agenda.pass_on(now, voice, true, self.links.uplink()) {
+        for wish in self.agenda.pass_on(now, voice, true) {
             self.send(now, voice, Message::Wish(wish));
         }
         self.send(now, voice, Message::Paxos(view.number, Paxos::Handover(handover)));
@@ -178,7 +178,7 @@ impl Membership {
         let quorate = |seat: &Reach| seat.voice == proposer && !seat.status.is(Flag::NoQuorum);
         let worthwhile = self.presence.is_quorate() || self.presence.seats().iter().any(quorate);
         if proposer != self.me.1 && worthwhile {
-            let due = self.agenda.pass_on(now, proposer, false, self.links.uplink());
+            let due = self.agenda.pass_on(now, proposer, false);
             if !due.is_empty() {
                 self.report_overdue(now, proposer);
             }

@@ -87,7 +87,7 @@ impl Membership {
             (Flag::Unsaved, self.saved.as_ref().is_none_or(|saved| saved.number < self.number())),
             (Flag::Keyless, !self.has_key() || self.key_is_late(now)),
             (Flag::NoQuorum, !self.presence.is_quorate()),
-            (Flag::Leaving, !self.intent.is_in()),
+            (Flag::Leaving, !self.intent.is_in() || self.agenda.would_replace(self.me)),
             (Flag::DiskTrouble, self.record.as_ref().is_some_and(|record| record.is_troubled(now))),
             (Flag::Retired, self.retired),
             (Flag::Campaigning, self.round.campaign.is_takeover()),

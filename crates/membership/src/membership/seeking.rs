@@ -4,6 +4,7 @@
 //! starts the vote. A cut-off member asks even before it knows that it was dropped. If it was not,
 //! the request changes nothing.
 
+mod answers;
 mod asking_around;
 
 use std::net::SocketAddr;
@@ -11,20 +12,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_consensus::{Claim, OpenTickets, Request, key_package_digest};
-use muster_link::{Digest, Time, wire};
+use muster_link::{DeviceId, Time, ms, wire};
 use serde_bytes::ByteBuf;
 
 use super::Membership;
 use super::leaving::Intent;
 use crate::knocking::{Bout, Doors};
 use crate::lookout::Lookout;
-use crate::message::{Answer, Application, Verdict};
+use crate::message::Application;
 use crate::presence::Reach;
-use crate::tuning::{REPEAT_EVERY, UNREACHABLE_AFTER, request_every};
-use crate::{Ending, Refusal, Ticket, View, ViewNumber};
+use crate::tuning::{REPEAT_EVERY, UNREACHABLE_AFTER};
+use crate::{Refusal, Ticket, View, ViewNumber};
 
 /// At how many of those who have left a peer knocks when it gets nowhere.
 const LATE_LEAVERS: usize = 2;
+/// For this long, one who still has its seat assumes that the whole call is knocking: the leader
+/// may just have died. Nobody is dropped so soon.
+const SIDE_UNKNOWN: Duration = ms(500);
 
 #[derive(Default)]
 pub(super) struct Seeker {
@@ -43,6 +47,8 @@ pub(super) struct Seeker {
     /// We slept, and knock until then although nothing seems wrong.
     doubt_until: Time,
     seeking_since: Option<Time>,
+    /// Where the call was last said, or overheard, to be.
+    rumour: Option<SocketAddr>,
     /// Our view when a member with a quorum first answered from a later one, and when that was.
     outrun: Option<(ViewNumber, Time)>,
     /// The last request for a seat that left, and when it last had a chance of being taken up.
@@ -65,6 +71,13 @@ impl Seeker {
     /// Knocks afresh, with no regard to who has answered so far.
     pub fn start_over(&mut self) {
         self.bout = None;
+    }
+
+    /// Notes that a view has given or taken our seat. Whoever looks after us had seen that already.
+    pub fn handle_seat(&mut self, now: Time, seated: bool) {
+        if seated || !self.is_sponsored(now) {
+            self.start_over();
+        }
     }
 
     /// Whether we have knocked for long enough to say that no member with a quorum answers.
@@ -92,6 +105,14 @@ impl Seeker {
     pub fn handle_heard(&mut self, now: Time, from: SocketAddr) {
         if let Some(bout) = &mut self.bout {
             bout.handle_answer(now, from, REPEAT_EVERY);
+        }
+    }
+
+    /// Takes a sign, which anybody could have forged, that the call is at `address`.
+    pub fn handle_rumour(&mut self, now: Time, address: SocketAddr) {
+        if let Some(bout) = &mut self.bout {
+            self.rumour = Some(address);
+            bout.rouse(now);
         }
     }
 
@@ -200,52 +221,29 @@ impl Membership {
     }
 
     fn knock(&mut self, now: Time, view: Option<&View>, seated: bool) {
-        let bout = self.seeker.bout.get_or_insert_with(|| Bout::new(now, self.me.1));
-        if bout.is_due(now) {
-            // A cut-off member has nothing to ask of those on its own side.
-            let cut_off = seated && !self.presence.is_quorate();
-            let beside_us = |device| {
-                cut_off
-                    && self
-                        .presence
-                        .seats()
-                        .iter()
-                        .any(|seat| seat.device == device && seat.in_touch)
-            };
-            let named = self.seeker.ticket.iter().flat_map(Ticket::addresses);
-            let mut doors = Doors {
-                likely: Vec::new(),
-                others: Vec::new(),
-                spare_the_rest: self.presence.is_thin(),
-            };
-            let belongs = |who| view.is_none_or(|it| it.seat(who).is_some() || it.dropped(who));
-            let known = self.notes.addresses.iter();
-            for (device, address) in known.filter(|(who, _)| belongs(*who) && !beside_us(**who)) {
-                let leads = view.is_some_and(|view| view.leader == *device);
-                if leads { &mut doors.likely } else { &mut doors.others }.push(*address);
-            }
-            let leader = doors.likely.first().copied();
-            doors.likely.extend(named.filter(|address| Some(*address) != leader));
-            doors.likely.extend(self.neighbours.typed());
-            let payload = wire::encode(&self.seeker.application);
+        let mut bout = self.seeker.bout.take().unwrap_or_else(|| self.begin_bout(now, seated));
+        if now >= bout.next_at() {
+            let doors = self.doors(view, seated, bout.age(now));
+            let mut turn = bout.take_turn(now, doors, self.presence.round_trip());
             // Members who have moved still send to us, which shows where they are. And one who left
             // lately may have joined again, and be the only member in reach.
-            let guesses = bout.may_follow_stray(now).then(|| {
+            if bout.may_follow_stray(now) {
                 let absent = view.iter().flat_map(|view| view.absent.iter().rev());
-                let left = absent.filter(|gone| !gone.dropped).take(LATE_LEAVERS);
-                let left = left.filter_map(|gone| self.notes.addresses.get(&gone.device).copied());
-                left.chain(self.scout.lead.take().or(self.links.stray_source(now)))
-                    .collect::<Vec<_>>()
-            });
-            let turn = bout.take_turn(now, doors, self.presence.round_trip());
-            for to in turn.into_iter().chain(guesses.unwrap_or_default()) {
-                self.links.knock(now, self.call, to, &payload);
+                let left: Vec<_> = absent.filter(|gone| !gone.dropped).take(LATE_LEAVERS).collect();
+                let left = left.get(self.random.below(2 * LATE_LEAVERS));
+                turn.extend(left.and_then(|gone| self.notes.addresses.get(&gone.device)));
+                let rumour = self.scout.lead.take().or(self.seeker.rumour.take());
+                let stray = rumour.or(self.links.stray_source(now));
+                turn.extend(stray.filter(|stray| !turn.contains(stray)));
             }
+            let payload = wire::encode(&self.seeker.application);
+            turn.into_iter().for_each(|to| self.links.knock(now, self.call, to, &payload));
             if self.intent.is_in() {
                 self.seeker.outstanding =
                     self.seeker.application.as_ref().map(|sent| (sent.request.clone(), now));
             }
         }
+        let bout = self.seeker.bout.insert(bout);
         let (next_at, unheard) = (bout.next_at(), bout.unanswered_for(now) > UNREACHABLE_AFTER);
         let in_vain = bout.unsponsored_for(now) > UNREACHABLE_AFTER
             && !self.presence.is_quorate()
@@ -261,131 +259,50 @@ impl Membership {
         }
     }
 
-    pub(super) fn handle_answer(
-        &mut self,
-        now: Time,
-        from: SocketAddr,
-        binding: Digest,
-        payload: &[u8],
-    ) {
-        let Some(answer) = Answer::open(binding, payload)
-            .filter(|answer| answer.device != self.me.0 && !self.revoked(&answer.device))
-        else {
-            return;
-        };
-        if let Some(notice) = answer.notice {
-            return self.handle_own_notice(notice);
-        }
-        if answer.bearer.is_some() && self.post.is_some() {
-            self.handle_bearer(now, from, &answer);
-            if answer.call != self.call || self.is_stand_in() {
-                return;
-            }
-        }
-        let view = self.view().cloned();
-        let familiar = view.as_ref().is_some_and(|view| {
-            view.seat(&answer.device).is_some() || view.dropped(&answer.device)
-        });
-        let issuer = self.seeker.ticket().is_some_and(|it| it.is_by(&answer.device));
-        let known = familiar || issuer || self.is_vouched_for(now, &answer);
-        if answer.call != self.call {
-            if known {
-                self.handle_relative(now, from, &answer);
-            }
-            return;
-        }
-        // To heed a false verdict costs time, which whoever sits on that path can take anyway.
-        let heeded = known
-            || self.catch_up.referred_to == Some(from)
-            || self.seeker.ticket().is_some_and(|ticket| ticket.leads_to(from));
-        if familiar && answer.quorate && answer.view <= self.number() {
-            self.catch_up.forget_unproven();
-        }
-        // Anybody may have news that we can verify.
-        let useful = match view {
-            Some(_) => heeded || answer.view > self.number(),
-            None => heeded && answer.verdict == Verdict::Proceed,
-        };
-        if useful
-            && !self.catch_up.is_unhelpful(now, &answer.incarnation)
-            && self.presence.meet(
-                now,
-                &mut self.links,
-                (answer.device, answer.incarnation),
-                Some(from),
-            )
-        {
-            self.handle_sign(answer.incarnation, answer.view);
-            self.links.probe(now, &answer.incarnation);
-            view.iter().for_each(|view| self.arrange_links(now, view));
-        }
-        if heeded {
-            self.handle_verdict(now, view.as_deref(), from, &answer);
-        }
+    fn begin_bout(&mut self, now: Time, seated: bool) -> Bout {
+        let (seats, cut_off) = (self.presence.seats(), seated && now >= self.seeker.doubt_until);
+        let wait = if cut_off { ms(10) * seats.len() as u32 } else { Duration::ZERO };
+        let mut bout = Bout::new(now, wait, self.random.fork());
+        let camp = self.links.camp();
+        let would_be_overheard =
+            |seat: &Reach| !seat.in_touch && self.links.camp_of(&seat.voice) == camp;
+        bout.watches = seated && (camp.is_none() || !seats.iter().any(would_be_overheard));
+        bout
     }
 
-    fn handle_verdict(
-        &mut self,
-        now: Time,
-        view: Option<&View>,
-        from: SocketAddr,
-        answer: &Answer,
-    ) {
-        let (number, has_twin) = (self.number(), self.has_twin(now));
-        if answer.quorate && answer.view > number {
-            self.seeker.outrun =
-                self.seeker.outrun.filter(|it| it.0 == number).or(Some((number, now)));
+    /// Where a peer that has knocked for `age` may knock next.
+    fn doors(&self, view: Option<&View>, seated: bool, age: Duration) -> Doors {
+        let seats = self.presence.seats();
+        let cut_off = seated && !self.presence.is_quorate();
+        let side: Vec<_> = seats.iter().filter(|seat| cut_off && seat.in_touch).collect();
+        let rank = side.iter().position(|seat| seat.device == self.me.0).filter(|_| side.len() > 2);
+        let mut doors = Doors {
+            side: if cut_off && age < SIDE_UNKNOWN { seats.len() / 2 } else { side.len() },
+            offset: rank.unwrap_or(self.me.1.0[0].into()),
+            ..Doors::default()
+        };
+        // There is nothing to ask of those on our own side, or of those who have come to us.
+        let leads = |device: &DeviceId| view.is_some_and(|view| view.leader == *device);
+        let beside_us = |device: &DeviceId| match seated {
+            false if leads(&self.me.0) => self.has_knocked(device),
+            _ => side.iter().any(|seat| seat.device == *device),
+        };
+        let belongs = |who| view.is_none_or(|it| it.seat(who).is_some() || it.dropped(who));
+        let known = self.notes.addresses.iter();
+        for (device, address) in known.filter(|(who, _)| belongs(*who) && !beside_us(who)) {
+            if leads(device) { &mut doors.likely } else { &mut doors.others }.push(*address);
         }
-        let unproven = self.is_unproven(now);
-        let Some(bout) = &mut self.seeker.bout else { return };
-        let (proceeds, again) =
-            (answer.verdict == Verdict::Proceed, request_every(self.links.uplink()));
-        let sponsored = bout.is_sponsored(now);
-        bout.handle_answer(now, from, if proceeds { again } else { again / 3 });
-        if proceeds && !sponsored && !unproven {
-            // Our fetches so far may have been turned away.
-            self.catch_up.tries = 0;
-        }
-        let outdated = |ours: &Application| ours.request.claim.basis < answer.view;
-        let asked_with = self.seeker.application.as_ref().and_then(|ours| ours.request.voucher);
-        let fits = self.seeker.ticket.as_ref().and(self.notes.vouchers.like(&answer.open_tickets));
-        match answer.verdict {
-            Verdict::Proceed | Verdict::Wait if unproven => {}
-            Verdict::Proceed | Verdict::Wait if answer.quorate => {
-                // A leaver passes on its own wish, and so must go on until it has met a quorum.
-                // Nor can the subject of our vote to expel lead, so the others must be found.
-                let can_lead = !self.voter.acceptor().doubted().contains(&answer.device);
-                let looked_after = proceeds && self.intent.is_in() && can_lead;
-                bout.sponsored_until = if looked_after { now + 2 * again } else { now };
-                self.refusal.take_if(|_| self.intent.is_in());
-            }
-            // We must see for ourselves whether it is our twin that has the seat.
-            Verdict::Stale if has_twin => {}
-            Verdict::Stale if self.seeker.application().is_some_and(outdated) => {
-                (self.seeker.basis, self.seeker.application) = (answer.view, None);
-            }
-            // We have a voucher that it would take, and may have sent that since.
-            Verdict::Refused(Refusal::Cancelled) if fits.is_some() => {
-                self.seeker.open_tickets = answer.open_tickets;
-                self.seeker.application.take_if(|_| fits != asked_with);
-            }
-            Verdict::Refused(refusal) if self.intent.is_in() && !sponsored => {
-                self.handle_refusal(view, refusal, answer.quorate)
-            }
-            _ => {}
-        }
+        let leader = doors.likely.first().copied();
+        let named = self.seeker.ticket.iter().flat_map(Ticket::addresses);
+        doors.likely.extend(named.filter(|address| Some(*address) != leader));
+        doors.likely.extend(self.neighbours.typed());
+        doors
     }
 
-    /// One member's word ends a newcomer's attempt. A member needs a certificate to be put out.
-    fn handle_refusal(&mut self, view: Option<&View>, refusal: Refusal, quorate: bool) {
-        let belongs =
-            view.is_some_and(|view| view.seat(&self.me.0).is_some() || view.dropped(&self.me.0));
-        let for_good = matches!(refusal, Refusal::Barred | Refusal::Revoked);
-        // A cut-off member may not know of the newest ticket.
-        let refusal = if quorate || for_good { refusal } else { Refusal::CutOff };
-        self.refuse(refusal);
-        if !belongs && (for_good || matches!(refusal, Refusal::Cancelled | Refusal::Denied)) {
-            self.end(Ending::Refused(refusal));
-        }
+    /// Whether a restarted `device` has met us and has no quorum to offer.
+    fn has_knocked(&self, device: &DeviceId) -> bool {
+        let seated = self.view().and_then(|view| Some(view.seat(device)?.incarnation));
+        let mut contacts = self.presence.contacts();
+        contacts.any(|(peer, contact)| contact.device == *device && Some(*peer) != seated)
     }
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use muster_keys::Holder;
-use muster_link::{DeviceId, Incarnation, Time};
+use muster_link::{DeviceId, Incarnation, MAX_MESSAGE, Time, wire};
+use serde_bytes::ByteBuf;
 
 use super::Membership;
 use crate::history::{Chain, Leg};
@@ -19,24 +20,36 @@ const FAR_VIEWS: u32 = 128;
 
 impl Membership {
     pub(super) fn handle_fetch(&mut self, now: Time, view: &View, asker: Holder, fetch: Fetch) {
-        let Fetch { have, mark, whole, keyed } = fetch;
-        mark.into_iter().for_each(|theirs| self.compare_views(now, asker, have, theirs));
-        let Some(history) = &self.history else { return };
+        if let Some(theirs) = fetch.mark {
+            self.compare_views(now, asker, fetch.have, theirs);
+        }
+        if self.links.congestion() > CONGESTED {
+            return self.refer(now, view, asker, false);
+        }
+        self.serve(now, view, asker, fetch);
+    }
+
+    /// Whether a download had better come from somebody else: we must spread every view, and have
+    /// little room to.
+    pub(super) fn is_too_busy_to_serve(&self) -> bool {
+        let leads = self.view().is_some_and(|view| view.leader == self.me.0);
+        (leads && self.links.uplink().is_some()) || self.links.congestion() > CONGESTED / 2
+    }
+
+    /// The newest view that `asker` may see.
+    fn horizon(&self, now: Time, view: &View, asker: Holder) -> Option<ViewNumber> {
         let admitted = !view.barred.contains(&asker.0)
             && self.presence.contact(&asker.1).is_some_and(|it| now < it.admitted_until);
-        let until = if admitted { Some(view.number) } else { history.departure(&asker.0) };
-        let may_see = until == Some(view.number);
-        // On a thin uplink, those with a seat go first, and those with no view yet.
-        let urgent = view.seat(&asker.0).is_some() || whole;
-        if self.links.congestion() > if urgent { CONGESTED } else { CONGESTED / 4 } {
-            return self.refer(now, view, asker.1, may_see, false);
-        }
-        let (needed, keys) = self.keys_for(view, asker, keyed);
-        let waits = admitted && view.seat_of(asker).is_none();
+        if admitted { Some(view.number) } else { self.history.as_ref()?.departure(&asker.0) }
+    }
+
+    pub(super) fn serve(&mut self, now: Time, view: &View, asker: Holder, fetch: Fetch) {
+        let Fetch { have, whole, keyed, .. } = fetch;
+        let Some(history) = &self.history else { return };
+        let until = self.horizon(now, view, asker);
+        let (needed, mut keys) = self.keys_for(view, asker, keyed);
         let legs = match until {
             Some(until) if have == ViewNumber::default() => {
-                // The least that lets a newcomer wait.
-                let needed = needed.filter(|_| !waits || self.links.uplink().is_none());
                 history.plan_whole(true, needed, until).map(|chain| vec![Leg::Chain(chain)])
             }
             Some(until) if have > until || (have == until && !whole) => None,
@@ -49,17 +62,42 @@ impl Membership {
             // The asker's view is beyond us. A few certificates may hold its majority all the same.
             let history = self.history.as_ref().filter(|history| have < history.first())?;
             let guess = history.plan_whole(false, needed, until?).filter(|_| !whole);
-            self.refer(now, view, asker.1, may_see, true);
+            self.refer(now, view, asker, true);
             Some(Vec::from_iter(guess.map(Leg::Chain)))
         });
-        if let Some(legs) = legs {
-            let arrives = legs.last().is_some_and(|leg| leg.last() == view.number);
-            let hints = if arrives { self.all_hints(view) } else { Vec::new() };
-            self.send(now, asker.1, Message::Legs(legs, hints));
+        let reached = legs.as_ref().map_or(Some(have), |legs| legs.last().map(Leg::last));
+        let arrives = reached == Some(view.number) && until == reached;
+        let is_recent = !whole && view.number.0.saturating_sub(have.0) < RECENT_VIEWS;
+        let is_seated = view.seat_of(asker).is_some();
+        let hints = |view| match arrives {
+            true if is_recent && (is_seated || fetch.mark.is_none()) => {
+                self.hints(view, |seat| seat.since > have)
+            }
+            true => self.all_hints(view),
+            false => Vec::new(),
+        };
+        let mut views = Vec::from_iter(legs.map(|legs| Message::Legs(legs, hints(view))));
+        if arrives && !is_seated {
+            let (seating, welcome) = self.guide(now, view, asker).unzip();
+            views.extend(seating);
+            keys.extend(welcome);
         }
-        keys.into_iter().for_each(|keys| self.send(now, asker.1, keys));
-        if waits && (!whole || self.is_proposed(asker)) {
-            self.escort(now, asker.1, view.number);
+        // A view is of use without its key, which can be borrowed.
+        self.send_parcel(now, asker.1, &views);
+        self.send_parcel(now, asker.1, &keys);
+    }
+
+    /// Sends messages as one where they fit, so that they share its parity and its ack.
+    fn send_parcel(&mut self, now: Time, to: Incarnation, messages: &[Message]) {
+        let mut parts: Vec<_> = messages.iter().map(|it| ByteBuf::from(wire::encode(it))).collect();
+        while !parts.is_empty() {
+            let mut bytes = 0;
+            let fit = parts.iter().take_while(|part| {
+                bytes += part.len();
+                bytes < MAX_MESSAGE / 2
+            });
+            let fit = fit.count().max(1);
+            self.send(now, to, Message::Parcel(parts.drain(..fit).collect()));
         }
     }
 
@@ -90,20 +128,18 @@ impl Membership {
         Some(legs).filter(|legs| !legs.is_empty())
     }
 
-    /// Tells `asker` of another member at random, if it `may_see` the list. For a `far` fetch that is
+    /// Tells `asker` of another member at random, if it may see the list. For a `far` fetch that is
     /// a keeper, unless we are one and have failed: then anybody may have what we lack.
-    fn refer(&mut self, now: Time, view: &View, asker: Incarnation, may_see: bool, far: bool) {
+    fn refer(&mut self, now: Time, view: &View, asker: Holder, far: bool) {
         let keeper_wanted = far && self.keeper.archive.gap().is_some();
         let able = self.presence.seats().iter().filter(|seat| {
-            let idle = seat.device != view.leader
-                && !seat.status.is(Flag::Keyless)
-                && !self.links.is_busy(now, &seat.voice);
+            let idle = seat.device != view.leader && seat.holds_key();
             seat.in_touch && if far { seat.status.is(Flag::Keeper) || !keeper_wanted } else { idle }
         });
         let addresses: Vec<_> = able.filter_map(|seat| self.address_of(&seat.voice)).collect();
-        if may_see && !addresses.is_empty() {
+        if self.horizon(now, view, asker) == Some(view.number) && !addresses.is_empty() {
             let address = addresses[self.random.below(addresses.len())];
-            self.send(now, asker, Message::TryAt(address));
+            self.send(now, asker.1, Message::TryAt(address));
         }
     }
 

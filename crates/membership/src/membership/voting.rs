@@ -118,10 +118,7 @@ impl Membership {
         let (ballot, step) = (proposed.proposal.ballot(), proposed.proposal.step());
         let next = warranted.next();
         self.round.highest = self.round.highest.max(ballot.round);
-        if !self.round.proposals.iter().any(|(known, _)| known.hash() == next.hash()) {
-            self.round.proposals.truncate(MAX_PROPOSALS - 1);
-            self.round.proposals.insert(0, (next.clone(), step.clone()));
-        }
+        self.note_proposal(next, step);
         self.vote(now, view, ballot, &warranted);
 
         // By the time of the certificate the key is ready, and the newcomers would be heard. Their
@@ -134,6 +131,14 @@ impl Membership {
         self.stage(now, next, step);
         self.welcome(now, next, step);
         self.try_certificate(now, view);
+    }
+
+    /// Remembers what a certificate may name.
+    pub(super) fn note_proposal(&mut self, next: &Arc<View>, step: &Arc<Step>) {
+        if !self.round.proposals.iter().any(|(known, _)| known.hash() == next.hash()) {
+            self.round.proposals.truncate(MAX_PROPOSALS - 1);
+            self.round.proposals.insert(0, (next.clone(), step.clone()));
+        }
     }
 
     fn vote(&mut self, now: Time, view: &View, ballot: Ballot, warranted: &Warranted) {
@@ -199,7 +204,7 @@ impl Membership {
         }
     }
 
-    fn try_certificate(&mut self, now: Time, view: &View) {
+    pub(super) fn try_certificate(&mut self, now: Time, view: &View) {
         let Some((hash, _)) = &self.round.certificate else { return };
         let Some((_, step)) =
             self.round.proposals.iter().find(|(next, _)| next.hash() == *hash).cloned()

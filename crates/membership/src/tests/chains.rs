@@ -14,14 +14,10 @@ use crate::message::Message;
 use crate::{Content, Refusal, View, ViewNumber};
 
 /// Each way to offer `base` without a vote, to a peer that has `known`.
-fn offers(known: &View, base: View) -> [Message; 3] {
+fn offers(known: &View, base: View) -> [Message; 2] {
     let jump = Leg::Jump(Box::new(Changes::between(known, &base)), Vec::new());
     let chain = Chain { after: base.number, base: Some(Arc::new(base)), steps: Vec::new() };
-    [
-        Message::Legs(vec![jump], Vec::new()),
-        Message::Legs(vec![Leg::Chain(chain.clone())], Vec::new()),
-        Message::Chain(chain, Vec::new()),
-    ]
+    [Message::Legs(vec![jump], Vec::new()), Message::Legs(vec![Leg::Chain(chain)], Vec::new())]
 }
 
 fn cancel_tickets(room: &mut Room, member: usize, views: usize) {
@@ -217,7 +213,10 @@ fn no_first_view_aborts_a_newcomer() {
         room.tell(
             issuer,
             2,
-            &Message::Chain(Chain { after: number, base, steps: Vec::new() }, Vec::new()),
+            &Message::Legs(
+                vec![Leg::Chain(Chain { after: number, base, steps: Vec::new() })],
+                Vec::new(),
+            ),
         );
         assert!(room.at(2).view().is_some_and(|view| view.number >= number), "it is believed");
         room.peers.retain(|peer, _| *peer == 2);

@@ -8,7 +8,7 @@ use muster_consensus::{Act, Canvass, Change, Notice, Step, Tally, Voter, Warrant
 use muster_link::{Digest, wire};
 
 use super::room::{Peer, Room, address, identity};
-use crate::history::Chain;
+use crate::history::{Chain, Leg};
 use crate::message::{Message, Paxos, Proposed};
 use crate::{Ballot, Content, Ticket, View, ViewNumber};
 
@@ -60,7 +60,7 @@ fn expel_unannounced(room: &mut Room, subject: usize, unaware: usize) -> Arc<Vie
     let view = room.newest();
     tap(room, move |to, message| match message {
         Message::Paxos(_, Paxos::Propose(_)) => to == unaware,
-        Message::Paxos(_, Paxos::Certified(..)) | Message::Chain(..) | Message::Legs(..) => true,
+        Message::Paxos(_, Paxos::Certified(..)) | Message::Legs(..) => true,
         _ => false,
     });
     let mut voters = room.peers.keys().copied();
@@ -229,7 +229,10 @@ fn a_member_that_let_a_newcomer_in_is_not_believed_once_it_is_expelled() {
     let view = room.newest();
     let number = ViewNumber(view.number.0 + 5);
     let base = Some(Arc::new(View::unchecked(Content { number, ..Content::clone(&view) })));
-    let chain = Message::Chain(Chain { after: number, base, steps: Vec::new() }, Vec::new());
+    let chain = Message::Legs(
+        vec![Leg::Chain(Chain { after: number, base, steps: Vec::new() })],
+        Vec::new(),
+    );
     let (expelled, knock) = room.application(3, view.number);
     for _ in 0..50 {
         room.knock(0, 4, &knock);

@@ -231,8 +231,8 @@ impl Room {
 
     fn handle_link(&mut self, peer: usize, event: LinkEvent) {
         let events = match (event, &mut self.meddler) {
-            (LinkEvent::Message(from, message), Some(meddler)) => meddler(peer, (from, message))
-                .into_iter()
+            (LinkEvent::Message(from, message), Some(meddler)) => Message::unpack(&message)
+                .flat_map(|message| meddler(peer, (from, wire::encode(&message))))
                 .map(|(from, message)| LinkEvent::Message(from, message))
                 .collect(),
             (LinkEvent::Knock(knock), _) if usize::from(knock.from.port()) < OUTSIDE => {

@@ -12,7 +12,7 @@ use crate::knocking::Bout;
 use crate::lookout::Field;
 use crate::tuning::{REPEAT_EVERY, knock_every};
 
-/// The least time between two of a seeker's knocks at one neighbour.
+/// The least time between two of a seeker's knocks at one neighbour, at first.
 const REST: Duration = ms(500);
 /// The time between any two knocks of a whole call that looks for relatives.
 const SCOUTING_GAP: Duration = ms(500);
@@ -26,7 +26,7 @@ impl Membership {
         let root = view.and_then(|view| view.charter.ancestors.last()).map(|(root, _)| *root);
         let (gate, pace) = match (self.seeker.bout.as_ref(), root) {
             (Some(bout), _) if bout.is_sponsored(now) => return,
-            (Some(bout), _) => (self.call, (seekers_gap(now, bout, company == 0), REST)),
+            (Some(bout), _) => (self.call, seekers_pace(now, bout, company)),
             // A channel has a lookout of its own.
             (None, Some(root)) if self.post.is_none() && self.intent.is_in() => {
                 (root, (SCOUTING_GAP * (company as u32 + 1), SCOUTING_REST))
@@ -60,7 +60,10 @@ impl Membership {
     }
 }
 
-fn seekers_gap(now: Time, bout: &Bout, alone: bool) -> Duration {
+/// The time between any two knocks, and between two at one neighbour.
+fn seekers_pace(now: Time, bout: &Bout, company: usize) -> (Duration, Duration) {
     let usual = knock_every(bout.unsponsored_for(now));
-    if alone && bout.unanswered_for(now) >= REPEAT_EVERY { usual / 2 } else { usual * 5 }
+    let is_lost = company == 0 && bout.unanswered_for(now) >= REPEAT_EVERY;
+    let gap = if is_lost { usual / 2 } else { usual * company.max(5) as u32 };
+    (gap, (bout.unsponsored_for(now) / 8).clamp(REST, SCOUTING_REST))
 }

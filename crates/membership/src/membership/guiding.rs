@@ -1,0 +1,113 @@
+//! Bringing an entrant in, so that all it needs is in hand when its certificate comes.
+//!
+//! The member from which it has fetched is its *guide*. When a proposal seats it, the guide sends it
+//! the views since, that step, its Welcome and the key tree, while the members vote. So an entrant
+//! downloads everything once, and costs the leader one small packet.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use muster_consensus::Step;
+use muster_keys::Holder;
+use muster_link::{Digest, Time};
+
+use super::Membership;
+use crate::limits::MAX_GUESTS;
+use crate::message::{Addresses, Fetch, Message, Paxos};
+use crate::tuning::GUEST_LIFE;
+use crate::{View, ViewNumber};
+
+/// Those who have fetched from us, and wait for a seat.
+#[derive(Default)]
+pub(super) struct Wards(BTreeMap<Holder, Ward>);
+
+#[derive(Default)]
+struct Ward {
+    /// The newest view that we have sent it.
+    view: ViewNumber,
+    /// The hash of the proposed view whose keys we have sent it.
+    welcomed: Option<Digest>,
+    until: Time,
+}
+
+impl Membership {
+    /// Becomes the guide of `entrant`, to which `view` is on its way. Gives the step and the keys of
+    /// a proposal that seats it, unless it has had them.
+    pub(super) fn guide(
+        &mut self,
+        now: Time,
+        view: &View,
+        entrant: Holder,
+    ) -> Option<(Message, Message)> {
+        let wards = &mut self.catch_up.wards.0;
+        wards.retain(|_, ward| now < ward.until);
+        if wards.len() >= MAX_GUESTS && !wards.contains_key(&entrant) {
+            return None;
+        }
+        let ward = wards.entry(entrant).or_default();
+        (ward.view, ward.until) = (view.number, now + GUEST_LIFE);
+        let (next, step) = self.round.proposals.first().filter(|(next, _)| {
+            next.seat_of(entrant).is_some() && Some(next.hash()) != ward.welcomed
+        })?;
+        let shelved = self.key.shelved(&step.keying).filter(|it| it.tree.is_some())?;
+        ward.welcomed = Some(next.hash());
+        let keys = Message::Keys(next.number, shelved.keying.clone(), shelved.tree.clone());
+        let addresses = self.hints(next, |seat| seat.since == next.number);
+        Some((Message::Seating(view.number, step.clone(), addresses), keys))
+    }
+
+    /// Lets the entrants of a proposed view fetch, and serves those whom we guide.
+    pub(super) fn welcome(&mut self, now: Time, next: &View, step: &Step) {
+        let Some(view) = self.view().cloned() else { return };
+        for claim in step.requests().map(|request| &request.claim) {
+            if let Some(contact) = self.presence.contact_mut(&claim.incarnation) {
+                contact.admitted_until = now + GUEST_LIFE;
+            }
+            let entrant = (claim.device, claim.incarnation);
+            let ward = self.catch_up.wards.0.get(&entrant);
+            if let Some(ward) = ward.filter(|ward| ward.welcomed != Some(next.hash())) {
+                self.serve(now, &view, entrant, Fetch::after(ward.view));
+            }
+        }
+    }
+
+    /// Tells those whom we guide that `view` seats them. The leader's word may have been lost.
+    pub(super) fn update_wards(&mut self, now: Time, view: &View) {
+        let wards = self.catch_up.wards.0.extract_if(.., |ward, _| view.seat_of(*ward).is_some());
+        for (entrant, ward) in wards.collect::<Vec<_>>() {
+            let steps = self.history.as_ref().and_then(|all| all.between(ward.view, view.number));
+            match steps.as_ref().map(|chain| chain.steps.as_slice()) {
+                Some([certified]) if ward.welcomed == Some(view.hash()) => {
+                    let paxos = Paxos::Certified(view.hash(), certified.certificate.clone());
+                    self.send(now, entrant.1, Message::Paxos(ward.view, paxos));
+                }
+                _ => {
+                    // The tree of a view that we were not shown in advance is made with its key.
+                    self.follow_keys(now);
+                    self.serve(now, view, entrant, Fetch::after(ward.view));
+                }
+            }
+        }
+    }
+
+    /// Keeps a step that would seat us, for its certificate. Nothing else is done on its word.
+    pub(super) fn handle_seating(
+        &mut self,
+        now: Time,
+        guide: Holder,
+        number: ViewNumber,
+        step: Arc<Step>,
+        addresses: Addresses,
+    ) {
+        let Some(view) = self.view().cloned().filter(|view| view.number >= number) else {
+            return self.park(now, guide, number, Message::Seating(number, step, addresses));
+        };
+        let waits = view.number == number && view.seat_of(self.me).is_none();
+        let next = (waits && self.may_know_better(&guide.0)).then(|| step.apply(&view)).flatten();
+        if let Some(next) = next.filter(|next| next.seat_of(self.me).is_some()) {
+            self.note_addresses(&next, &addresses);
+            self.note_proposal(&Arc::new(next), &step);
+            self.try_certificate(now, &view);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! What a seeker makes of the answers to its knocks.
+
+use std::net::SocketAddr;
+
+use muster_link::{Digest, Time, wire};
+
+use super::Membership;
+use crate::message::{Answer, Application, Flag, Message, Verdict};
+use crate::presence::Reach;
+use crate::tuning::{FEW, REPEAT_EVERY};
+use crate::{Ending, Refusal, View};
+
+impl Membership {
+    pub(in crate::membership) fn handle_answer(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        binding: Digest,
+        payload: &[u8],
+    ) {
+        let Some(answer) = Answer::open(binding, payload)
+            .filter(|answer| answer.device != self.me.0 && !self.revoked(&answer.device))
+        else {
+            return;
+        };
+        if let Some(notice) = answer.notice {
+            return self.handle_own_notice(notice);
+        }
+        if answer.bearer.is_some() && self.post.is_some() {
+            self.handle_bearer(now, from, &answer);
+            if answer.call != self.call || self.is_stand_in() {
+                return;
+            }
+        }
+        let view = self.view().cloned();
+        let familiar = view.as_ref().is_some_and(|view| {
+            view.seat(&answer.device).is_some() || view.dropped(&answer.device)
+        });
+        let issuer = self.seeker.ticket().is_some_and(|it| it.is_by(&answer.device));
+        let known = familiar || issuer || self.is_vouched_for(now, &answer);
+        if answer.call != self.call {
+            if known {
+                self.handle_relative(now, from, &answer);
+            }
+            return;
+        }
+        // To heed a false verdict costs time, which whoever sits on that path can take anyway.
+        let heeded = known
+            || self.catch_up.referred_to == Some(from)
+            || self.seeker.ticket().is_some_and(|ticket| ticket.leads_to(from));
+        if familiar && answer.quorate && answer.view <= self.number() {
+            self.catch_up.forget_unproven();
+        }
+        // Anybody may have news that we can verify.
+        let useful = match view {
+            Some(_) => heeded || answer.view > self.number(),
+            None => heeded && answer.verdict == Verdict::Proceed,
+        };
+        if useful
+            && !self.catch_up.is_unhelpful(now, &answer.incarnation)
+            && self.presence.meet(
+                now,
+                &mut self.links,
+                (answer.device, answer.incarnation),
+                Some(from),
+            )
+        {
+            self.handle_sign(answer.incarnation, answer.view);
+            self.catch_up.set_busy(now, answer.incarnation, answer.busy);
+            // Our fetch will do as well. Without one, the answerer must be shown that we hear it.
+            if answer.view <= self.number() {
+                self.links.probe(now, &answer.incarnation);
+            }
+            view.iter().for_each(|view| self.arrange_links(now, view));
+        }
+        if heeded {
+            self.handle_verdict(now, view.as_deref(), from, &answer);
+        }
+    }
+
+    fn handle_verdict(
+        &mut self,
+        now: Time,
+        view: Option<&View>,
+        from: SocketAddr,
+        answer: &Answer,
+    ) {
+        let (number, has_twin) = (self.number(), self.has_twin(now));
+        if answer.quorate && answer.view > number {
+            self.seeker.outrun =
+                self.seeker.outrun.filter(|it| it.0 == number).or(Some((number, now)));
+        }
+        let unproven = self.is_unproven(now);
+        let Some(bout) = &mut self.seeker.bout else { return };
+        let (proceeds, sponsored) = (answer.verdict == Verdict::Proceed, bout.is_sponsored(now));
+        let rests = match (proceeds, answer.quorate) {
+            (true, false) => 2 * REPEAT_EVERY,
+            (true, true) => REPEAT_EVERY,
+            (false, _) => REPEAT_EVERY / 3,
+        };
+        bout.handle_answer(now, from, rests);
+        if let Some(view) = view.filter(|it| !answer.quorate && it.seat_of(self.me).is_none()) {
+            // Many have restarted. In a large call all wait for one member, and knock seldom.
+            if view.leader == self.me.0 || view.seats.len() <= FEW + 1 {
+                bout.sweep(now);
+            }
+            let hub = answer.hub.filter(|_| answer.view == number).and_then(|hub| view.at(hub));
+            let hub = hub.and_then(|hub| self.notes.addresses.get(&hub.device));
+            if let Some(hub) = hub.filter(|hub| bout.try_new(**hub)) {
+                self.links.knock(now, self.call, *hub, &wire::encode(&self.seeker.application));
+            }
+        }
+        let is_news = answer.quorate && !sponsored && !bout.was_roused(now);
+        if proceeds && !sponsored && !unproven {
+            // Our fetches so far may have been turned away.
+            self.catch_up.tries = 0;
+        }
+        let outdated = |ours: &Application| ours.request.claim.basis < answer.view;
+        let asked_with = self.seeker.application.as_ref().and_then(|ours| ours.request.voucher);
+        let fits = self.seeker.ticket.as_ref().and(self.notes.vouchers.like(&answer.open_tickets));
+        match answer.verdict {
+            Verdict::Proceed | Verdict::Wait if unproven => {}
+            Verdict::Proceed | Verdict::Wait if answer.quorate => {
+                // A leaver passes on its own wish, and so must go on until it has met a quorum.
+                // Nor can the subject of our vote to expel lead, so the others must be found.
+                let can_lead = !self.voter.acceptor().doubted().contains(&answer.device);
+                let looked_after = proceeds && self.intent.is_in() && can_lead;
+                bout.set_sponsor(now, looked_after.then_some(from), self.presence.round_trip());
+                self.refusal.take_if(|_| self.intent.is_in());
+                if is_news && looked_after {
+                    self.tell_side(now, from);
+                }
+            }
+            // We must see for ourselves whether it is our twin that has the seat.
+            Verdict::Stale if has_twin => {}
+            Verdict::Stale if self.seeker.application().is_some_and(outdated) => {
+                (self.seeker.basis, self.seeker.application) = (answer.view, None);
+            }
+            // We have a voucher that it would take, and may have sent that since.
+            Verdict::Refused(Refusal::Cancelled) if fits.is_some() => {
+                self.seeker.open_tickets = answer.open_tickets;
+                self.seeker.application.take_if(|_| fits != asked_with);
+            }
+            Verdict::Refused(refusal) if self.intent.is_in() && !sponsored => {
+                self.handle_refusal(view, refusal, answer.quorate)
+            }
+            _ => {}
+        }
+    }
+
+    /// Tells those who are cut off with us where we have found the call.
+    fn tell_side(&mut self, now: Time, found_at: SocketAddr) {
+        let seated = self.view().is_some_and(|view| view.seat_of(self.me).is_some());
+        let stranded = |seat: &&Reach| seat.in_touch && seat.status.is(Flag::NoQuorum);
+        let side = self.presence.seats().iter().filter(stranded).map(|seat| seat.voice);
+        for voice in side.filter(|voice| seated && *voice != self.me.1).collect::<Vec<_>>() {
+            self.send(now, voice, Message::TryAt(found_at));
+        }
+    }
+
+    /// One member's word ends a newcomer's attempt. A member needs a certificate to be put out.
+    fn handle_refusal(&mut self, view: Option<&View>, refusal: Refusal, quorate: bool) {
+        let belongs =
+            view.is_some_and(|view| view.seat(&self.me.0).is_some() || view.dropped(&self.me.0));
+        let for_good = matches!(refusal, Refusal::Barred | Refusal::Revoked);
+        // A cut-off member may not know of the newest ticket.
+        let refusal = if quorate || for_good { refusal } else { Refusal::CutOff };
+        self.refuse(refusal);
+        if !belongs && (for_good || matches!(refusal, Refusal::Cancelled | Refusal::Denied)) {
+            self.end(Ending::Refused(refusal));
+        }
+    }
+}
