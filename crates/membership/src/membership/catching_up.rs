@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use muster_keys::Holder;
@@ -12,11 +13,11 @@ use muster_link::{DeviceId, Incarnation, Retry, Time, wire};
 use super::Membership;
 use super::alarm::mark;
 use super::guiding::Wards;
-use crate::ViewNumber;
 use crate::limits::MAX_EARLY;
 use crate::message::{Fetch, Flag, Message};
 use crate::presence::{Contact, Reach};
 use crate::tuning::{BUSY_TICK, DROP_AFTER, KEYING_LIFE, REPEAT_EVERY, UNPROVEN_AFTER};
+use crate::{Seat, ViewNumber};
 
 /// A newcomer whose ticket is more than this many views old had better hear from its issuer.
 const FRESH_TICKET: u32 = 4;
@@ -250,11 +251,15 @@ impl Membership {
         let Some(view) = self.view().filter(|view| view.seat_of(self.me).is_some()) else { return };
         // A whole side would swamp one talker, and has the members at whom it knocks to ask.
         let company = self.presence.seats().iter().filter(|seat| seat.in_touch).count();
-        let asks =
-            self.catch_up.behind_since.is_none() && (self.presence.is_quorate() || company <= 2);
-        let source =
-            view.seats.iter().find(|seat| self.address_of(&seat.incarnation) == Some(address));
-        let source = source.or(view.seat(&view.leader)).map(|seat| seat.incarnation);
+        let at_address = |seat: &&Arc<Seat>| self.address_of(&seat.incarnation) == Some(address);
+        let (sender, leader) = (view.seats.iter().find(at_address), view.seat(&view.leader));
+        // In a call that works, it is more likely the sender who is behind, and all have heard it.
+        let source = match self.presence.is_quorate() {
+            true => leader.filter(at_address),
+            false => sender.or(leader).filter(|_| company <= 2),
+        };
+        let (source, asks) =
+            (source.map(|it| it.incarnation), self.catch_up.behind_since.is_none());
         let first = BUSY_TICK + 2 * self.presence.round_trip();
         if let Some(source) = source.filter(|source| asks && *source != self.me.1)
             && self.catch_up.overheard.poll(now, first, KEYING_LIFE, &mut self.random)
