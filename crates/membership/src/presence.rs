@@ -173,6 +173,20 @@ impl Presence {
         }
         if fresh {
             self.hub.forget_leader();
+            self.presume_camp(links);
+        }
+    }
+
+    /// Our first words cannot wait for a roster, and would go to each member separately. So if one
+    /// whom we know shares our camp, all whom we do not know are taken to.
+    fn presume_camp(&self, links: &mut Links) {
+        let own = links.camp();
+        if self.contacts.keys().any(|peer| links.camp_of(peer) == own) {
+            for (peer, contact) in &self.contacts {
+                if contact.status_at.is_none() && links.camp_of(peer).is_none() {
+                    links.set_camp(peer, own);
+                }
+            }
         }
     }
 
