@@ -17,7 +17,11 @@ pub const FULL_QUEUE: Duration = ms(230);
 /// A talker whose bursts are too short to measure sends a lone mark at most this often.
 pub const LONE_MARKS: Duration = ms(800);
 /// Others' queue is taken to stand for this long after it was seen.
-pub const CROWDING_LASTS: Duration = ms(350);
+pub const CROWDING_LASTS: Duration = ms(900);
+/// Bursts with marks are this far apart at least.
+pub const TRAIN_SPACING: Duration = ms(18);
+/// A suspected queue earns extra marks at most this often.
+pub const ALARMS: Duration = ms(2_000);
 /// A wait that lasts this long with no growth and no loss is a longer route.
 pub const DETOUR: Duration = ms(1_200);
 /// Two clocks take longer than this to drift apart by a millisecond.

@@ -20,7 +20,8 @@ pub(crate) use self::trains::{Delays, MarkId, Sample};
 use self::trains::{Train, Trains};
 use crate::loss::Loss;
 use crate::timers::{
-    BULK_QUEUE, CROWDING_LASTS, FULL_QUEUE, LONE_MARKS, SIGNAL_QUEUE, TRAIN_QUEUE,
+    ALARMS, BULK_QUEUE, CROWDING_LASTS, FULL_QUEUE, LONE_MARKS, SIGNAL_QUEUE, TRAIN_QUEUE,
+    TRAIN_SPACING,
 };
 use crate::{Time, ms};
 
@@ -98,6 +99,8 @@ pub(crate) struct Device {
     marked_at: Option<Time>,
     /// Whether the latest train found a queue that the backlog does not explain.
     alarmed: bool,
+    /// An alarm is granted marks to settle it, but not before this.
+    granted_until: Time,
 }
 
 impl Uplink {
@@ -215,8 +218,9 @@ impl Device {
             None => burst.bytes >= if burst.has_media { LEAST_BURST } else { LEAST_CONTROL },
         };
         let (wanted, credit) = (2 + burst.datagrams / DATAGRAMS_A_STOP, self.credit(now) as usize);
-        let rested = self.marked_at.is_none_or(|at| now - at >= LONE_MARKS);
-        match (tells || (self.alarmed && burst.has_media), burst.has_media && rested) {
+        let rested = |gap| self.marked_at.is_none_or(|at| now - at >= gap);
+        let tells = (tells || (self.alarmed && burst.has_media)) && rested(TRAIN_SPACING);
+        match (tells, burst.has_media && rested(LONE_MARKS)) {
             (true, _) if credit >= wanted.min(3) => wanted.min(credit),
             (false, true) => credit.min(1),
             _ => 0,
@@ -235,20 +239,21 @@ impl Device {
         self.trains.sent_at(id)
     }
 
-    /// Returns whether the waits that are seen are not a queue's, and belong to the routes.
+    /// Returns whether no queue stands, so that a link that waits has only a longer route.
     pub fn handle_sample(&mut self, now: Time, id: MarkId, sample: Sample) -> bool {
-        self.trains.handle_sample(id, sample);
+        let is_head = self.trains.handle_sample(id, sample);
         if let Some(finding) = rate::judge(&self.trains, self.cap()) {
             self.trains.fit_from = finding.since;
             self.set_cap(now, finding.cap);
         }
         let verdict = queue::judge(&self.trains, self.cap());
-        if !std::mem::replace(&mut self.alarmed, verdict != Verdict::Clear) && self.alarmed {
-            self.owed = self.owed.min(MAX_MARKS / 2.0);
+        self.alarmed = verdict != Verdict::Clear;
+        if self.alarmed && now >= self.granted_until {
+            (self.owed, self.granted_until) = (self.owed.min(MAX_MARKS / 3.0), now + ALARMS);
         }
         match verdict {
             Verdict::Clear => self.crowding.0 = Duration::ZERO,
-            Verdict::Unsure => {}
+            Verdict::Unsure => self.crowding.0 = self.crowding.0.min(self.trains.latest_wait()),
             Verdict::Detour => self.trains.queue_from = now,
             Verdict::Standing { cap, crowding, since } => {
                 crowding.inspect(|wait| self.crowding = (*wait, now));
@@ -259,7 +264,7 @@ impl Device {
                 }
             }
         }
-        verdict == Verdict::Detour
+        verdict == Verdict::Detour || (is_head && sample.waits.out < queue::LATE && !self.alarmed)
     }
 
     pub fn set_cap(&mut self, now: Time, cap: Option<u32>) {

@@ -12,15 +12,22 @@ use crate::{Incarnation, Time, Transmit};
 /// They take turns, so that one link's own troubles are not taken for the uplink's.
 const WITNESSES: usize = 2;
 /// One that has left so many trains in a row unanswered is replaced.
-const UNANSWERED: u8 = 3;
+const UNANSWERED: u8 = 4;
 /// No mark but a head goes this near the start of a burst, in bytes.
 const LEAST_OFFSET: usize = 500;
+/// In milliseconds: the round trip that is expected of a first witness, and a wait that is no jitter.
+const USUAL_TRIP: f32 = 100.0;
+const LONG: f32 = 40.0;
 const MAX_REPLIES: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Witnesses {
     /// The next to serve is first.
     serving: Vec<Witness>,
+    /// The least round trip of the last witness that was seen at rest, in milliseconds.
+    usual_trip: Option<f32>,
+    /// The share of the latest long wait that was on the way out.
+    outward: Option<f32>,
     /// The marks of others that have come, and when.
     replies: Vec<(Incarnation, MarkId, Time)>,
 }
@@ -31,6 +38,10 @@ struct Witness {
     offset: Option<u32>,
     /// The least delays, and when they were seen.
     least: Option<(Delays, Time)>,
+    /// Whether those were seen with no queue about.
+    at_rest: bool,
+    /// How long its latest mark waited.
+    wait: f32,
     /// How many trains it has not answered, and since when.
     unanswered: Option<(u8, Time)>,
 }
@@ -54,12 +65,28 @@ impl Links {
     }
 
     pub(super) fn handle_marked(&mut self, now: Time, slot: Slot, reply: Marked) {
-        let (serving, mut device) = (&mut self.witnesses.serving, self.common.uplink.device());
-        let witness = serving.iter_mut().find(|it| it.peer == self.table[slot].peer);
+        let Witnesses { serving, usual_trip, outward, .. } = &mut self.witnesses;
+        let (peer, mut device) = (self.table[slot].peer, self.common.uplink.device());
+        let witness = serving.iter_mut().find(|it| it.peer == peer);
         let (Some(witness), Some(sent_at)) = (witness, device.sent_at(reply.id)) else { return };
-        let sample = witness.sample(now, sent_at, reply);
+        let (delays, least) = witness.measure(now, sent_at, reply);
+        let mut waits = Delays { out: delays.out - least.out, back: delays.back - least.back };
+        let hidden = least.out + least.back - usual_trip.unwrap_or(USUAL_TRIP);
+        if witness.at_rest {
+            *usual_trip = Some(least.out + least.back);
+            *outward = (waits.out > LONG).then(|| waits.out / (waits.out + waits.back));
+        } else if hidden > LONG {
+            // A link that is first used behind a queue would take that for the length of its route.
+            let out = hidden * outward.unwrap_or(0.5);
+            waits = Delays { out: waits.out + out, back: waits.back + hidden - out };
+        }
+        witness.wait = waits.out;
+        let sample = Sample { delays, waits, loaded: reply.loaded };
         if device.handle_sample(now, reply.id, sample) {
-            serving.iter_mut().for_each(|witness| witness.least = None);
+            for witness in serving {
+                witness.least.take_if(|_| std::mem::take(&mut witness.wait) > LONG);
+                witness.at_rest = true;
+            }
         }
     }
 
@@ -71,8 +98,9 @@ impl Links {
         }
         self.choose_witnesses(now);
         let trains = self.witnesses.serving.len().min((marks / 2).max(1));
-        // Each is half as far in as the last, so some get through however little the queue holds.
-        let stops = (0..marks - trains).map(|halvings| burst.bytes >> halvings);
+        // Each is far short of the last, so some get through however little the queue holds.
+        let stops = std::iter::successors(Some(burst.bytes), |bytes| Some(bytes * 2 / 5));
+        let stops = stops.take(marks - trains);
         let stops = stops.take_while(|&offset| offset >= LEAST_OFFSET || offset == burst.bytes);
         let ends = self.leaving.iter().scan(0, |end, transmit| {
             *end += transmit.bytes.len() + IP_OVERHEAD;
@@ -107,15 +135,13 @@ impl Links {
     /// Keeps those who answer, and fills the places of the rest: by members, if there are any.
     fn choose_witnesses(&mut self, now: Time) {
         let (serving, table) = (&mut self.witnesses.serving, &self.table);
-        let can_serve = |link: &Link| {
-            matches!(link.paths.route(), Some(Path::Direct(_)))
-                && link.present_since.is_some()
-                && !link.is_failing(now)
-        };
+        let can_serve = |link: &Link| matches!(link.paths.route(), Some(Path::Direct(_)));
         let patience = WITNESS_SILENCE + 2 * self.common.round_trip().mean;
         serving.retain(|witness| {
             let silent = |(count, since)| count >= UNANSWERED && now - since > patience;
-            table.find(&witness.peer).is_some_and(|slot| can_serve(&table[slot]))
+            table
+                .find(&witness.peer)
+                .is_some_and(|slot| can_serve(&table[slot]) && table[slot].present_since.is_some())
                 && !witness.unanswered.is_some_and(silent)
         });
         while serving.len() < WITNESSES {
@@ -124,8 +150,11 @@ impl Links {
                 |link: &&Link| can_serve(link) && serving.iter().all(|it| it.peer != link.peer);
             let mut links: Vec<_> = links.filter(free).collect();
             self.common.random.shuffle(&mut links);
-            let Some(link) = links.iter().min_by_key(|link| !link.is_member()) else { return };
-            serving.push(Witness { peer: link.peer, offset: None, least: None, unanswered: None });
+            links.retain(|link| link.present_since.is_some());
+            let flaws = |link: &&&Link| (link.is_failing(now), !link.is_member());
+            let Some(link) = links.iter().min_by_key(flaws) else { return };
+            let (offset, least, at_rest, wait, unanswered) = Default::default();
+            serving.push(Witness { peer: link.peer, offset, least, at_rest, wait, unanswered });
         }
     }
 
@@ -137,7 +166,8 @@ impl Links {
 }
 
 impl Witness {
-    fn sample(&mut self, now: Time, sent_at: Time, reply: Marked) -> Sample {
+    /// The delays of this mark, and the least.
+    fn measure(&mut self, now: Time, sent_at: Time, reply: Marked) -> (Delays, Delays) {
         let ahead = reply.came.wrapping_sub(clock(sent_at));
         let out = ahead.wrapping_sub(*self.offset.get_or_insert(ahead)).cast_signed() as f32 / 1e3;
         let trip = (now - sent_at).as_micros().saturating_sub(reply.held.into()) as f32 / 1e3;
@@ -147,8 +177,7 @@ impl Witness {
         let least =
             Delays { out: out.min(least.out + drift), back: delays.back.min(least.back + drift) };
         (self.least, self.unanswered) = (Some((least, now)), None);
-        let waits = Delays { out: out - least.out, back: delays.back - least.back };
-        Sample { delays, waits, loaded: reply.loaded }
+        (delays, least)
     }
 }
 

@@ -14,8 +14,9 @@ use crate::timers::DETOUR;
 pub(super) const LEAST_CAP: u32 = 120_000;
 /// A full queue hides its rate. This is tried first, because too high a cap is the worse mistake.
 const MOST_GUESSED: u32 = 1_000_000;
-/// So many late heads in a row are needed, and no more are looked at than the second.
-const RUN: usize = 3;
+/// A head is late if it waits this many milliseconds longer than the backlog and jitter explain.
+pub(super) const LATE: f32 = 30.0;
+/// No more late heads in a row are looked at.
 const LONGEST_RUN: usize = 8;
 /// So many marks must have been lost for a queue to count as full, and a third of them all.
 const LOST: usize = 4;
@@ -50,7 +51,7 @@ pub(super) fn judge(trains: &Trains, cap: Option<u32>) -> Verdict {
     let heads = &heads[..heads.len().min(LONGEST_RUN)];
     let (oldest, first) = heads[heads.len() - 1];
     let span = (newest.at - oldest.at).as_secs_f32() * 1e3;
-    if heads.len() < RUN || span == 0.0 {
+    if span == 0.0 {
         return Verdict::Unsure;
     }
 
@@ -63,7 +64,10 @@ pub(super) fn judge(trains: &Trains, cap: Option<u32>) -> Verdict {
     let passed = run.filter(|train| (oldest.at..newest.at).contains(&train.at));
     let marks = passed.flat_map(|train| &train.marks);
     let lost = marks.clone().filter(|(_, sample)| sample.is_none()).count();
-    let full = noise < STEADY && lost >= LOST && 3 * lost >= marks.count();
+    // Only a queue holds datagrams up for long, and one way, so less proves that one.
+    let one_way = heads.iter().all(|(_, it)| it.waits.out > 3.0 * LATE.max(it.waits.back));
+    let steady = noise < STEADY && rise > -2.0 * LATE;
+    let full = steady && ((one_way && lost > 0) || (lost >= LOST && 3 * lost >= marks.count()));
     // A reply that waited for its sender's uplink would be late in any case.
     let ours = heads.iter().all(|(_, it)| it.loaded || it.waits.back < it.waits.out / 3.0);
     let alike = |waits: Delays| (waits.back - waits.out).abs() < waits.out / 3.0;
@@ -72,7 +76,7 @@ pub(super) fn judge(trains: &Trains, cap: Option<u32>) -> Verdict {
         return if lasted > DETOUR { Verdict::Detour } else { Verdict::Unsure };
     }
     let passing = ((newest.total - oldest.total) as f32 * 8_000.0 / (span + rise.max(0.0))) as u32;
-    let lower = match lost > 1 {
+    let lower = match full {
         true => (passing.min(cap.unwrap_or(u32::MAX)) / 5 * 3).min(MOST_GUESSED),
         false => passing.min(cap.map_or(u32::MAX, |cap| cap / 10 * 9)),
     };

@@ -16,7 +16,7 @@ const LEAST_SPREAD: f32 = 30.0;
 /// The standard errors by which a slope must differ to overturn what we believe, and more for few
 /// trains, which may be the first of rough weather.
 const SURE: f32 = 4.5;
-const HASTY: f32 = 15.0;
+const HASTY: f32 = 12.0;
 /// A slope that is fewer standard errors from zero is none.
 const LIKELY: f32 = 2.5;
 /// What has been seen of jitter counts as this many marks.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::Time;
 
-const MAX_TRAINS: usize = 24;
+const MAX_TRAINS: usize = 40;
 /// The jitter of one datagram, as a deviation: at first, and at least.
 const USUAL_NOISE: f32 = 4.0;
 const LEAST_NOISE: f32 = 2.5;
@@ -69,7 +69,7 @@ impl Train {
         Some(self.head()?.waits.out - self.foreseen)
     }
 
-    fn place_of(&self, id: MarkId) -> Option<usize> {
+    pub fn place_of(&self, id: MarkId) -> Option<usize> {
         let place = usize::from(id.wrapping_sub(self.first_id));
         self.marks.get(place).filter(|(_, sample)| sample.is_none()).map(|_| place)
     }
@@ -88,12 +88,13 @@ impl Trains {
         self.all.iter().rev().find_map(|train| train.place_of(id).map(|_| train.at))
     }
 
-    pub fn handle_sample(&mut self, id: MarkId, sample: Sample) {
+    /// Returns whether it is a head's.
+    pub fn handle_sample(&mut self, id: MarkId, sample: Sample) -> bool {
         let found = self.all.iter_mut().rev().find_map(|it| Some((it.place_of(id)?, it)));
-        let Some((place, train)) = found else { return };
+        let Some((place, train)) = found else { return false };
         let other = train.marks.iter().enumerate().find_map(|(at, mark)| Some((at, mark.1?)));
         train.marks[place].1 = Some(sample);
-        let Some((other_place, other)) = other else { return };
+        let Some((other_place, other)) = other else { return place == 0 };
         // No queue of ours explains a mark that overtakes another, or the spacing of the replies.
         let later =
             (sample.delays.out - other.delays.out) * if place > other_place { 1.0 } else { -1.0 };
@@ -105,6 +106,7 @@ impl Trains {
         let memory = if square > 9.0 * self.variance { 3.0 } else { 12.0 };
         self.variance += (square.min(100.0 * self.variance) - self.variance) / memory;
         self.variance = self.variance.max(LEAST_NOISE.powi(2));
+        place == 0
     }
 
     /// The jitter of one datagram, as a deviation.
@@ -114,7 +116,7 @@ impl Trains {
 
     /// Whether the head of `train` waited longer than the backlog and jitter explain.
     pub fn is_late(&self, train: &Train) -> bool {
-        train.excess().is_some_and(|excess| excess > 30.0 + 3.0 * self.noise())
+        train.excess().is_some_and(|excess| excess > super::queue::LATE + 3.0 * self.noise())
     }
 
     /// Newest first.
