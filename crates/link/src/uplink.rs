@@ -99,6 +99,7 @@ pub(crate) struct Device {
     marked_at: Option<Time>,
     /// Whether the latest train found a queue that the backlog does not explain.
     alarmed: bool,
+    sampled_at: Time,
     /// An alarm is granted marks to settle it, but not before this.
     granted_until: Time,
 }
@@ -132,10 +133,11 @@ impl Uplink {
         device.cap().is_some_and(|cap| device.media.rate(now) > cap / 5 * 2)
     }
 
-    /// Whether our queue is longer than pacing ever makes it, or others' is as long.
+    /// Whether our queue is longer than pacing ever makes it, or there seems to be another. What
+    /// is lost then is no fault of its path, and sending more would not help.
     pub fn is_congested(&self, now: Time) -> bool {
         let device = self.device();
-        device.backlog(now).max(device.crowding(now)) > SIGNAL_QUEUE + BULK_QUEUE
+        device.backlog(now).max(device.unexplained(now)) > SIGNAL_QUEUE + BULK_QUEUE
     }
 
     pub fn backlog(&self, now: Time) -> Duration {
@@ -164,6 +166,12 @@ impl Device {
 
     pub fn crowding(&self, now: Time) -> Duration {
         if now - self.crowding.1 < CROWDING_LASTS { self.crowding.0 } else { Duration::ZERO }
+    }
+
+    /// The wait that the latest head could not explain, whatever its cause turns out to be.
+    pub fn unexplained(&self, now: Time) -> Duration {
+        let fresh = self.alarmed && now - self.sampled_at < CROWDING_LASTS;
+        if fresh { self.trains.latest_wait() } else { Duration::ZERO }
     }
 
     /// Whether we have lately sent enough to have a queue of our own, seen or not.
@@ -247,7 +255,7 @@ impl Device {
             self.set_cap(now, finding.cap);
         }
         let verdict = queue::judge(&self.trains, self.cap());
-        self.alarmed = verdict != Verdict::Clear;
+        (self.alarmed, self.sampled_at) = (verdict != Verdict::Clear, now);
         if self.alarmed && now >= self.granted_until {
             (self.owed, self.granted_until) = (self.owed.min(MAX_MARKS / 3.0), now + ALARMS);
         }

@@ -173,7 +173,10 @@ impl Links {
                     group.iter_mut().filter(|_| !has).for_each(|group| group.trial.doubt(now));
                     self.send_frame(now, slot, Frame::HadMulticast(has));
                 }
-                (Frame::HadMulticast(yes), Some(group)) => {
+                // A full queue drops unicast as well, and more of that would only fill it further.
+                (Frame::HadMulticast(yes), Some(group))
+                    if yes || !self.common.uplink.is_congested(now) =>
+                {
                     group.trial.handle_answer(now, &mut self.table[slot].reception, yes)
                 }
                 _ => {}

@@ -48,6 +48,11 @@ impl Links {
         self.common.uplink.backlog(now)
     }
 
+    /// Whether a long queue stands, or may, so that nothing should be sent again.
+    pub fn is_congested(&self, now: Time) -> bool {
+        self.common.uplink.is_congested(now)
+    }
+
     /// The standing queue on our paths that is not our own doing, as on a full radio channel.
     pub fn crowding(&self, now: Time) -> Duration {
         self.common.uplink.device().crowding(now)
@@ -80,6 +85,14 @@ impl Links {
                 device.sent_control(now, class, length(&transmit));
                 self.leaving.push_back(transmit);
             }
+        }
+        if self.has_media
+            && self.leaving.len() > 1
+            && !self.common.uplink.device().unexplained(now).is_zero()
+        {
+            // A full queue passes only the start of a burst, which must not always be the same few.
+            let first = self.common.random.below(self.leaving.len());
+            self.leaving.rotate_left(first);
         }
         if !self.leaving.is_empty() {
             (burst.datagrams, burst.bytes) =
