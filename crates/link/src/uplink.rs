@@ -34,9 +34,9 @@ const CONTROL_PARTS: u32 = 5;
 const LASTS_BYTES: usize = 32_000_000;
 /// Marks are earned by datagrams sent, one for so many, and more quickly while a queue is suspected.
 /// So they never add more than a fixed share to any load.
-const DATAGRAMS_A_MARK: [f32; 2] = [30.0, 6.0];
+const DATAGRAMS_A_MARK: [f32; 2] = [40.0, 16.0];
 /// They are also earned by the second, with no cap and with one, which may lift at any time.
-const MARKS_A_SECOND: [f32; 2] = [0.5, 6.0];
+const MARKS_A_SECOND: [f32; 2] = [0.3, 4.0];
 const MAX_MARKS: f32 = 14.0;
 /// A train has a mark for so many datagrams of its burst, besides two.
 const DATAGRAMS_A_STOP: usize = 12;

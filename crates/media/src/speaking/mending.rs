@@ -19,8 +19,6 @@ const RESEND_WITHIN: Duration = ms(150);
 /// Each listener of each bundle earns this share of a repair, and so many may be saved up for each.
 pub(super) const REPAIR_SHARE: f32 = 0.15;
 const MAX_REPAIRS: f32 = 3.0;
-/// With a longer backlog, nothing is sent again.
-const NO_REPAIRS: Duration = ms(70);
 
 impl Speaking {
     /// Sends again what `peer` lacks.
@@ -34,7 +32,7 @@ impl Speaking {
             cx.links.doubt_multicast(cx.now, &peer);
         }
         let spent = self.repairs >= MAX_REPAIRS * cx.keys.members() as f32;
-        if spent || cx.links.backlog(cx.now) > NO_REPAIRS || self.excluded.contains(&device) {
+        if spent || cx.links.is_congested(cx.now) || self.excluded.contains(&device) {
             return;
         }
         let (now, sent, talk) = (cx.now, self.history.len() - self.unsent, self.talk(cx));
