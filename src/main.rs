@@ -18,6 +18,7 @@ mod ring_news;
 mod screen;
 mod session;
 mod shell;
+mod side;
 mod sound;
 mod wording;
 

@@ -12,11 +12,11 @@ use crate::report::{
     Standing,
 };
 use crate::ring_news::{MissedRing, RingNews};
+use crate::side::SideState;
 
 /// A longer list of names is cut short.
 const MAX_NAMES: usize = 8;
-const OFFER: &str =
-    "Another member has regrouped. `muster regroup` follows them into the new call.";
+const OFFER: &str = "Another member has regrouped. Your next press, or `muster regroup`, follows them into the new call.";
 const UNVERIFIED: &str = "Whoever gave you the ticket has not vouched for this call, so your \
     microphone is closed. Check who is in it before you talk.";
 const TWIN: &str = "Another device is using this card or identity, and only the later one stays in \
@@ -106,6 +106,12 @@ impl Narrator {
             Report::Urgent { subject, call, .. } => (call, format!("URGENT press by {subject}.")),
             Report::Poll(poll) => (&poll.call, question(poll)),
             Report::RegroupOffered { call, .. } => (call, OFFER.into()),
+            Report::Beside { beside, call } if beside.is_empty() => {
+                (call, "The side call is over.".into())
+            }
+            Report::Beside { beside, call } => {
+                (call, Vec::from_iter(beside.iter().map(SideState::words)).join(" "))
+            }
             Report::Twin { call } => (call, TWIN.into()),
             Report::TurnedAway { name, call } => {
                 (call, format!("Somebody called {name} {TURNED_AWAY}"))
@@ -294,6 +300,7 @@ fn state(call: &CallState) -> String {
     lines.extend(call.warnings());
     lines.extend((!call.dropped.is_empty()).then(|| format!("Dropped: {}.", list(&call.dropped))));
     lines.extend(call.refusal.iter().map(|why| format!("Waiting: {}.", why.message)));
+    lines.extend(call.beside.iter().map(SideState::words));
     lines.extend(call.polls.iter().map(question));
     lines.extend(call.regroup_offer.iter().map(|_| OFFER.to_owned()));
     lines.extend((!call.writable).then(|| UNWRITABLE.to_owned()));
@@ -314,7 +321,7 @@ fn heard(speakers: &[Speaker]) -> Vec<String> {
     speakers.iter().filter(|speaker| speaker.recent > 0).map(|s| s.name.clone()).collect()
 }
 
-fn list(names: &[String]) -> String {
+pub fn list(names: &[String]) -> String {
     match names.len() {
         0 => "nobody".into(),
         1..=MAX_NAMES => names.join(", "),

@@ -53,6 +53,7 @@ export interface Call {
   people: Person[];
   questions: Ask[];
   regroup: string | null;
+  side: string | null;
   leaving: { verb: string; detail: string };
   folded: boolean;
   seated: boolean;

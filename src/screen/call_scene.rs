@@ -5,6 +5,7 @@ use super::scene::{Banner, Mood};
 use crate::names::sort;
 use crate::report::{CallState, Proposal, Question, SafetyCode, Standing};
 use crate::session::Glance;
+use crate::side::SideState;
 use crate::wording::{self, without_commands};
 use muster_node::{CallId, Kind};
 use serde::Serialize;
@@ -21,6 +22,8 @@ pub struct CallScene {
     pub questions: Vec<Ask>,
     /// What regrouping would do, if it is possible.
     pub regroup: Option<&'static str>,
+    /// Who is heard beside the call, and whether they hear this microphone.
+    pub side: Option<String>,
     pub leaving: Leaving,
     /// Whether its channel's tile says all that there is to say.
     pub folded: bool,
@@ -109,8 +112,13 @@ impl CallScene {
             people: people(state, &glance.device, speaking, talking),
             questions: state.polls.iter().map(|poll| ask(poll, &title(state))).collect(),
             regroup,
+            side: state.beside.iter().map(SideState::words).reduce(|all, one| all + " " + &one),
             leaving: Leaving { verb, detail },
-            folded: channel && aside && state.polls.is_empty() && regroup.is_none(),
+            folded: channel
+                && aside
+                && state.polls.is_empty()
+                && regroup.is_none()
+                && state.beside.is_empty(),
             wants_company: !channel
                 && !state.rung
                 && state.view.members.len() + state.dropped.len() == 1,
@@ -134,6 +142,14 @@ fn standing(call: &CallState, voice: Voice) -> Banner {
     let why =
         call.refusal.as_ref().map(|why| without_commands(&format!("Waiting: {}.", why.message)));
     let (mood, headline, detail) = match call.phase {
+        Standing::Joining | Standing::Returning if !call.beside.is_empty() => (
+            Mood::Doubtful,
+            "The call is cut off".into(),
+            format!("You are only beside it. {FROZEN}"),
+        ),
+        Standing::CutOff if !call.beside.is_empty() => {
+            (Mood::Doubtful, format!("Cut off: {reached} of {count}"), FROZEN.into())
+        }
         Standing::Joining => {
             (Mood::Doubtful, "Asking to join".into(), why.unwrap_or("Nobody hears you yet.".into()))
         }
@@ -245,7 +261,7 @@ fn ask(poll: &Question, call: &str) -> Ask {
 
 fn regroup(call: &CallState) -> Option<&'static str> {
     let afresh = "If the others are gone for good, regroup: those still here go on in a new call.";
-    let follow = "Another member has regrouped. Regroup to follow them into the new call.";
+    let follow = "Another member has regrouped. Press to talk, or regroup, to follow them.";
     let stranded = call.phase == Standing::CutOff
         || call.phase == Standing::Returning && call.refusal.is_some();
     call.regroup_offer.as_ref().map(|_| follow).or(stranded.then_some(afresh))
@@ -273,6 +289,7 @@ mod tests {
             safety_codes: Vec::new(),
             polls: Vec::new(),
             regroup_offer: None,
+            beside: Vec::new(),
             refusal: None,
             writable: true,
             rung: false,

@@ -17,7 +17,7 @@ use std::str::FromStr;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use muster_node::{Handle, Opening};
+use muster_node::{Handle, Opening, Time};
 use muster_voice::{Talk, Tone};
 use serde::{Deserialize, Serialize};
 
@@ -137,11 +137,12 @@ impl Screens {
             sound.sound(Tone::Unheard);
         }
         let urgent = call.is_some_and(|call| call.urgent.contains(&glance.device));
-        let button = match call {
+        let mut button = match call {
             None => Button::without_call(),
             Some(_) if !sound.has_microphone() => Button { urgent, ..Button::without_microphone() },
             Some(call) => Button::new(microphone, heard, call, urgent, glance.calls.len() > 1),
         };
+        call.inspect(|call| button.name_listeners(call, &glance.device));
         let speaking: Vec<_> = sound.speaking().iter().map(ToString::to_string).collect();
         // While nothing is needed, the page and the devices are let go, and neither is at fault.
         let faults = sound.faults().into_iter().filter(|_| sound.is_needed());
@@ -153,9 +154,9 @@ impl Screens {
     fn act(&self, act: Act) -> Result<Option<Invitation>, Failure> {
         let now = muster_node::now();
         match act {
-            Act::Press => self.talk(|talk| talk.press(now)),
+            Act::Press => self.go_live(now, Talk::press),
             Act::Release => self.talk(Talk::release),
-            Act::Open => self.talk(|talk| talk.open(now)),
+            Act::Open => self.go_live(now, Talk::open),
             Act::Mute => self.talk(Talk::mute),
             Act::Choose(call) => {
                 let calls = self.session.call(Session::glance)?.calls;
@@ -179,6 +180,17 @@ impl Screens {
             Act::Dial(dial) => return self.ask(Request::Dial(dial)),
         }
         Ok(None)
+    }
+
+    /// A repeat of the key, or a microphone that needs no button, changes nothing and is no press.
+    fn go_live(&self, now: Time, how: fn(&mut Talk, Time)) {
+        self.talk(|talk| {
+            let before = talk.microphone();
+            how(talk, now);
+            if let Some(call) = talk.target().filter(|_| talk.microphone() != before) {
+                self.session.post(move |_, cx| cx.peer.press(cx.now, call, now));
+            }
+        });
     }
 
     fn talk(&self, change: impl FnOnce(&mut Talk)) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_node::{
-    CallId, CallStatus, Channel, Context, DeviceId, Name, Phase, Poll, Refusal, Time, View,
+    Beside, CallId, CallStatus, Channel, Context, DeviceId, Name, Phase, Poll, Refusal, Time, View,
 };
 
 use super::hearing::Hearing;
@@ -12,6 +12,7 @@ use super::safety::Milestones;
 use crate::names::{self, label};
 use crate::org::Vetting;
 use crate::report::{CallState, Members, Parting, Question};
+use crate::side::SideState;
 
 /// How long a hang-up waits for the others to record it. With the exit, it is under 3 s.
 pub const HANG_UP: Duration = Duration::from_millis(2_700);
@@ -31,6 +32,8 @@ pub struct Call {
     pub came_from: Option<(CallId, Time)>,
     /// The last view that seated this peer.
     pub view: Option<Arc<View>>,
+    /// What is played beside it, while it is frozen.
+    pub beside: Vec<Beside>,
     pub hearing: Hearing,
     pub milestones: Milestones,
     /// The revoked devices that the person has been told can hear.
@@ -77,6 +80,7 @@ impl Call {
             doubted_since: None,
             came_from: None,
             view: None,
+            beside: Vec::new(),
             hearing: Hearing::default(),
             milestones: Milestones::default(),
             overheard_by: Vec::new(),
@@ -117,8 +121,23 @@ impl Call {
         })
     }
 
+    /// The lists of all who may be heard in it, its own first.
+    pub fn views(&self) -> impl Iterator<Item = &Arc<View>> {
+        self.view.iter().chain(self.beside.iter().map(|beside| &beside.view))
+    }
+
+    /// Takes what is now beside it. True if there is somebody new whom only a press would reach.
+    pub fn set_beside(&mut self, beside: Vec<Beside>) -> bool {
+        if self.stage == Stage::Spare && !beside.is_empty() {
+            self.stage = Stage::Wanted;
+        }
+        let old = std::mem::replace(&mut self.beside, beside);
+        let is_new = |new: &Beside| old.iter().all(|old| old.view.call() != new.view.call());
+        self.beside.iter().any(|it| !it.heard && is_new(it))
+    }
+
     pub fn title(&self) -> &str {
-        let name = self.view.as_ref().map(|view| &view.charter.name);
+        let name = self.views().next().map(|view| &view.charter.name);
         name.or(self.channel.as_ref().map(Channel::name)).map_or("", |name| name.as_str())
     }
 
@@ -198,6 +217,7 @@ impl Call {
                 .map(|poll| self.question(cx, status.call, poll, me))
                 .collect(),
             regroup_offer: status.regroup_offer.map(|call| call.to_string()),
+            beside: status.beside.iter().map(|it| SideState::new(it, view, me)).collect(),
             refusal: status.refusal.map(|refusal| self.explain(refusal)),
             writable: status.writable,
             rung: self.rung,

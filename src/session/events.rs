@@ -8,6 +8,7 @@ use super::call::{Call, Stage};
 use crate::failure::Failure;
 use crate::names::{self};
 use crate::report::{Parting, Report};
+use crate::side::SideState;
 
 impl Session {
     pub(super) fn handle_event(&mut self, cx: &mut Context, id: CallId, event: Event) {
@@ -22,9 +23,7 @@ impl Session {
             self.end(id, how, None);
         }
         if matches!(event, Event::Unverified) {
-            // From here on the microphone is the gate, and only the person opens it.
             self.mute(id);
-            cx.peer.confirm(id);
         }
         let entry = self.calls.get_mut(&id).expect("it was just entered");
         let report = match event {
@@ -70,6 +69,13 @@ impl Session {
             Event::Poll(poll) => Report::Poll(entry.question(cx, id, &poll, self.device)),
             Event::RegroupOffered { successor } => {
                 Report::RegroupOffered { successor: successor.to_string(), call }
+            }
+            Event::Beside(beside) => {
+                if entry.set_beside(beside) {
+                    self.sound.iter().for_each(|sound| sound.sound(Tone::Question));
+                }
+                let state = |it| SideState::new(it, entry.view.as_deref(), self.device);
+                Report::Beside { beside: entry.beside.iter().map(state).collect(), call }
             }
             Event::Unverified => Report::Unverified { call },
             Event::Twin => Report::Twin { call },

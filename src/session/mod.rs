@@ -66,6 +66,8 @@ pub struct Session {
     early: Vec<(CallId, Event)>,
     /// The call to start at this time, unless somebody answers in a saved one.
     fallback: Option<(Time, Option<Name>, bool)>,
+    /// The call that was started so, until it has company or a saved one is back.
+    stopgap: Option<CallId>,
     /// Whether it goes on with no call, as `up` does.
     stays_up: bool,
     standby: Standby,
@@ -118,6 +120,7 @@ impl Session {
             next_second: now + SECOND,
             early: Vec::new(),
             fallback: None,
+            stopgap: None,
             stays_up: false,
             standby,
             rings: Rings::default(),
@@ -170,7 +173,9 @@ impl App for Session {
                 let id = self.calls.get(&id).and_then(|call| call.successor).unwrap_or(id);
                 if let Some(call) = self.calls.get_mut(&id) {
                     self.log.handle_frame(cx.now, id, speaker);
-                    call.hearing.play(cx.now, speaker, call.view.as_deref());
+                    let view = call.views().find(|view| view.seat(&speaker).is_some());
+                    let view = view.or(call.view.as_ref()).cloned();
+                    call.hearing.play(cx.now, speaker, view.as_deref());
                     if let Some(sound) = self.sound.as_ref().filter(|_| call.is_shown()) {
                         sound.handle_frame(speaker, frame);
                     }

@@ -73,7 +73,9 @@ impl Session {
                 Reply::Later(call, Until::Counted(poll.subject, now + PATIENCE))
             }
             Order::Talk | Order::Urgent => {
-                status.view.as_ref().ok_or(CommandError::NotSeated)?;
+                if status.view.is_none() && status.beside.is_empty() {
+                    return Err(CommandError::NotSeated.into());
+                }
                 self.open_microphone(cx, call)?;
                 let report = Arc::new(Report::Microphone { open: true, call: call.to_string() });
                 sink.send(report.clone());

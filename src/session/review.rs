@@ -28,6 +28,7 @@ impl Session {
             self.review_call(cx, status);
         }
         self.review_fallback(cx, &statuses);
+        self.review_stopgap(cx);
         self.update_sound(&statuses);
         self.review_talk(cx);
         if self.next_second <= cx.now {
@@ -109,9 +110,13 @@ impl Session {
         let open = |status: &&CallStatus| self.calls.get(&status.call).is_some_and(Call::is_open);
         let saved: Vec<_> = statuses.iter().filter(open).collect();
         let answered = |status: &&CallStatus| {
-            status.view.is_some() || status.in_touch.len() > 1 || {
-                !matches!(status.refusal, None | Some(Refusal::Unreachable | Refusal::NoCall))
-            }
+            status.view.is_some()
+                || status.in_touch.len() > 1
+                || status.regroup_offer.is_some()
+                || !status.beside.is_empty()
+                || {
+                    !matches!(status.refusal, None | Some(Refusal::Unreachable | Refusal::NoCall))
+                }
         };
         if saved.iter().any(answered) {
             self.fallback = None;
@@ -122,13 +127,27 @@ impl Session {
             self.audience.announce(Report::NoAnswer { call: status.call.to_string() });
         }
         self.restage(Stage::Wanted, Stage::Spare);
-        self.start_call(cx, title, ask);
+        self.stopgap = Some(self.start_call(cx, title, ask));
+    }
+
+    /// Gives up a call that was started for want of an answer, if it is still empty when one comes.
+    fn review_stopgap(&mut self, cx: &mut Context) {
+        let has_company = |call: &Call| call.views().any(|view| view.seats.len() > 1);
+        let is_empty =
+            |id: &_| self.calls.get(id).is_some_and(|it| it.is_open() && !has_company(it));
+        self.stopgap = self.stopgap.filter(is_empty);
+        let mut calls = self.calls.iter();
+        let back = calls.find(|(_, it)| it.stage == Stage::Wanted && !it.rung && has_company(it));
+        if let Some((stopgap, back)) = self.stopgap.zip(back.map(|(id, _)| *id)) {
+            self.hang_up(cx, stopgap);
+            self.choose(cx, back);
+        }
     }
 
     fn report_hearing(&mut self) {
         for (id, call) in self.calls.iter_mut().filter(|(_, call)| call.is_shown()) {
-            let Some(view) = &call.view else { continue };
-            call.hearing.turn(view);
+            let Some(view) = call.views().next().cloned() else { continue };
+            call.hearing.turn(&view);
             let speakers = call.hearing.speakers();
             self.audience.announce(Report::Hearing { speakers, call: id.to_string() });
         }

@@ -61,9 +61,9 @@ impl Drop for Standby {
 }
 
 impl Session {
-    /// Waits on `channel`, muted, and never opens it.
+    /// Waits on `channel`, muted. With company it opens the call.
     pub fn stand_by(&mut self, cx: &mut Context, channel: &Channel) -> Result<(), Failure> {
-        let id = self.join_channel(cx, channel, Opening::Never)?;
+        let id = self.join_channel(cx, channel, Opening::WithCompany)?;
         self.calls.entry(id).and_modify(|call| call.muted = true);
         self.next_review = Some(cx.now);
         Ok(())
@@ -121,6 +121,6 @@ impl Session {
 impl Call {
     /// Whether it is a channel's, and this peer has not been on the air there since it asked.
     pub fn is_waiting(&self) -> bool {
-        self.channel.is_some() && self.view.is_none() && self.came_from.is_none()
+        self.channel.is_some() && self.views().next().is_none() && self.came_from.is_none()
     }
 }

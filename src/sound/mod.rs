@@ -162,8 +162,9 @@ impl Sound {
         talk.set_calls(&offered.map(|(status, _)| status.call).collect::<Vec<CallId>>());
         let company = calls.iter().any(|(status, _)| {
             Some(status.call) == talk.selected()
-                && matches!(status.phase, Phase::Live | Phase::CutOff)
-                && status.view.as_ref().is_some_and(|view| view.seats.len() > 1)
+                && (!status.beside.is_empty()
+                    || matches!(status.phase, Phase::Live | Phase::CutOff)
+                        && status.view.as_ref().is_some_and(|view| view.seats.len() > 1))
         });
         self.company.store(company, Ordering::Relaxed);
     }

@@ -82,6 +82,26 @@ fn a_device_that_only_listens_follows_by_itself_and_one_that_has_spoken_is_asked
 }
 
 #[test]
+fn relief_is_named_in_a_side_call_and_an_open_microphone_waits_for_its_person() {
+    let site = Site::of(&["Ann", "Bob", "Cy"]);
+    let (mut ann, bob) = (site.start(0, &["join", "MED-1"]), site.start(1, &["up"]));
+    ann.until("view", seats(2));
+    drop(bob);
+    ann.phase("cut_off");
+
+    let mut cy = site.start(2, &["up"]);
+    let told = ann.until("beside", |event| event["beside"][0]["outside"][0] == "Cy");
+    assert_eq!(told["beside"][0]["heard"], false);
+    cy.until("beside", |event| event["beside"][0]["members"][0] == "Ann");
+    let _cy_talks = site.devices[2].run(&["talk"]);
+    ann.hears(&["Cy"]);
+    assert_eq!(site.call(2)["speakers"], serde_json::json!([]));
+    assert!(site.devices[0].words(&["status"]).contains("They hear you from your next press"));
+    let _ann_talks = site.devices[0].run(&["talk"]);
+    cy.hears(&["Ann"]);
+}
+
+#[test]
 fn a_team_that_splits_regroups_and_grows_is_one_call_of_six_after_the_heal() {
     let site = Site::of(&["Ann", "Bob", "Cy", "Di", "Ed", "Flo"]);
     let join = |person| site.start(person, &["join", "MED-1"]);
@@ -122,8 +142,6 @@ fn a_team_that_splits_regroups_and_grows_is_one_call_of_six_after_the_heal() {
 fn a_crowd_that_waits_is_not_told_that_a_new_call_is_cut_off() {
     let site = Site::of(&["Ann", "Bob", "Cy", "Di", "Ed", "Flo"]);
     let mut team: Vec<_> = (0..6).map(|person| site.start(person, &["up"])).collect();
-    team.iter_mut().for_each(|one| drop(one.next("refused")));
-    site.devices[0].ask(&["join", "MED-1", "--open"]);
     for one in &mut team {
         one.until("view", seats(6));
         assert!(!one.has_seen(|event| event["reason"] == "cut_off"));

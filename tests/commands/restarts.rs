@@ -103,3 +103,37 @@ fn a_damaged_record_is_reported_and_a_ticket_gets_back_in() {
     assert!(cy.printed("record_lost"));
     cy.hears(&["Ann", "Bob"]);
 }
+
+#[test]
+fn a_founder_who_runs_call_again_after_the_others_regrouped_is_led_to_them() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let [ann, mut bob] = call_of(&devices);
+    drop(ann);
+    bob.phase("cut_off");
+    devices[1].ask(&["regroup"]);
+    let mut ann = devices[0].start(&["call"]);
+    ann.until("beside", |event| event["beside"][0]["members"][0] == "Bob");
+    for _ in 0..4 {
+        ann.hears(&["Bob"]);
+    }
+    assert!(!ann.printed("no_answer"));
+    let _talk = devices[0].run(&["talk"]);
+    ann.next("moved");
+    bob.hears(&["Ann"]);
+    assert_eq!(devices[0].ask(&["status"])["calls"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn a_call_that_was_started_for_want_of_an_answer_goes_when_the_others_are_back() {
+    let devices = ["Ann", "Bob", "Cy"].map(Device::new);
+    let [ann, bob, cy] = call_of(&devices);
+    let call = devices[1].ask(&["status"])["calls"][0]["call"].take();
+    drop(ann);
+    [&bob, &cy].iter().for_each(|other| other.signal(Signal::SIGSTOP));
+    let (mut ann, _) = devices[0].call(&[]);
+    [&bob, &cy].iter().for_each(|other| other.signal(Signal::SIGCONT));
+    assert_ne!(ann.next("ended")["call"], call);
+    ann.hears(&["Bob", "Cy"]);
+    let calls = devices[0].ask(&["status"])["calls"].take();
+    assert_eq!((calls.as_array().unwrap().len(), &calls[0]["call"]), (1, &call));
+}

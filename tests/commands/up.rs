@@ -51,7 +51,7 @@ fn up_goes_back_muted_and_talk_lasts_only_as_long_as_its_command() {
 }
 
 #[test]
-fn up_joins_each_live_channel_muted_and_stays_out_of_one_that_was_left() {
+fn up_opens_or_joins_each_channel_muted_and_stays_out_of_one_that_was_left() {
     let [ann, ben] = enrolled([("Ann", "A-1", "MED-1 LOG-1"), ("Ben", "B-2", "MED-1 LOG-1")]);
     let places = || -> Vec<_> {
         let status = ben.ask(&["status"]);
@@ -62,13 +62,13 @@ fn up_joins_each_live_channel_muted_and_stays_out_of_one_that_was_left() {
     };
     let becomes = |wanted: [&str; 2]| eventually(|| (places() == wanted).then_some(()));
     let (mut anns, address) = ann.up(&[]);
+    anns.next("refused");
+    assert_eq!(ann.ask(&["status"])["channels"][0]["place"], "waiting");
     let (mut bens, _) = ben.up(&["--via", &address]);
-    bens.next("refused");
-    becomes(["LOG-1 waiting", "MED-1 waiting"]);
+    becomes(["LOG-1 in", "MED-1 in"]);
 
-    ann.ask(&["join", "MED-1", "--open"]);
+    ann.ask(&["join", "MED-1"]);
     bens.hears(&["Ann"]);
-    becomes(["LOG-1 waiting", "MED-1 in"]);
     let calls = ben.ask(&["status"])["calls"].take();
     assert!(calls.as_array().unwrap().iter().all(|call| call["heard_by"].is_null()));
     let talk = ben.run(&["talk", "med-1"]);
@@ -83,7 +83,6 @@ fn up_joins_each_live_channel_muted_and_stays_out_of_one_that_was_left() {
     assert_eq!(bens.exit(), 0);
 
     let (mut bens, _) = ben.up(&["--via", &address]);
-    ann.ask(&["join", "LOG-1", "--open"]);
     becomes(["LOG-1 in", "MED-1 out"]);
     ben.ask(&["join", "MED-1"]);
     bens.signal(Signal::SIGTERM);

@@ -264,7 +264,7 @@ impl<S: Sink> Actor<S> {
             Event::RegroupOffered { .. }
                 if self.roles[at].hung_up || self.roles[at].part.channel => {}
             Event::RegroupOffered { .. } => self.regroup(now, peer, at, id),
-            Event::Unverified => peer.confirm(id),
+            Event::Unverified | Event::Forked { .. } => self.press(now, peer, at, id),
             Event::Moved { successor } => {
                 self.tell(at, News::Moved(*successor));
                 self.adopt(now, peer, at, *successor);
@@ -281,7 +281,7 @@ impl<S: Sink> Actor<S> {
             | Event::Twin
             | Event::Writable(_)
             | Event::Urgent(_)
-            | Event::Forked { .. } => {}
+            | Event::Beside(_) => {}
         }
     }
 

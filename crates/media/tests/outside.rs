@@ -120,6 +120,7 @@ impl Call {
                 name: name(),
                 ask: false,
                 rung: false,
+                side: false,
                 channel: None,
                 ancestors: Vec::new(),
             }

@@ -11,6 +11,7 @@ mod catching_up;
 mod channel;
 mod closing;
 mod commands;
+mod company;
 mod door;
 mod dropping;
 mod election;
@@ -48,6 +49,8 @@ use self::channel::Barring;
 pub use self::channel::{ChannelBars, Opening, Post};
 pub(crate) use self::closing::Close;
 use self::closing::Closings;
+use self::company::Company;
+pub use self::company::Side;
 use self::dropping::Inquiry;
 use self::enrolment::Enrolment;
 pub use self::forging::Forger;
@@ -114,6 +117,7 @@ pub struct Membership {
     /// What regrouping would follow.
     offer: Option<Offer>,
     scout: Scout,
+    company: Company,
     closings: Closings,
     /// Until when nobody who is turned away is reported.
     door_quiet_until: Time,
@@ -124,6 +128,10 @@ pub struct Membership {
     merging: bool,
     /// The person has gone on to a successor. Only audio still passes here.
     retired: bool,
+    /// This is a side call, and looks for no relatives.
+    side: bool,
+    /// The person only listens here, and is in a relative.
+    aside: bool,
 
     status: Status,
     phase: Option<Phase>,
@@ -231,6 +239,9 @@ impl Membership {
             barring: Barring::default(),
             merging: false,
             retired: false,
+            side: false,
+            aside: false,
+            company: Company::default(),
             status: Status::default(),
             phase: None,
             refusal: None,
@@ -285,9 +296,14 @@ impl Membership {
                 let message = wire::decode(&message).filter(Message::proves_its_origin);
                 self.inbox.extend(message.map(|message| (from, message)))
             }
+            LinkEvent::Knock(knock) if knock.gate == self.side_gate() => {
+                self.handle_greeting(now, knock)
+            }
             LinkEvent::Knock(knock) => self.handle_knock(now, knock),
             LinkEvent::Answer { from, binding, payload } => {
-                self.handle_answer(now, from, binding, &payload)
+                if !self.handle_reply(now, from, binding, &payload) {
+                    self.handle_answer(now, from, binding, &payload)
+                }
             }
             LinkEvent::Overheard => {}
             LinkEvent::Media(..) | LinkEvent::Multicast(..) => return,
@@ -328,6 +344,7 @@ impl Membership {
         self.pursue_leave(now);
         self.show_offer(now);
         self.look_out(now);
+        self.keep_company(now);
         if let Some(view) = self.view().cloned().filter(|_| !self.ended) {
             self.tidy(now, &view);
             self.tend_papers(now, &view);
@@ -415,7 +432,7 @@ impl Membership {
             Message::WantPage(first, last) => self.give_page(now, sender, first, last),
             Message::Page(last, page) => self.handle_page(now, sender, last, page),
             Message::WantTicket => self.give_ticket(now, view, sender),
-            Message::Regrouped(ticket) => self.handle_offer(now, ticket),
+            Message::Regrouped(ticket) => self.handle_offer(now, ticket, false),
             Message::Merge(ticket, voucher) if !view.charter.ancestors.is_empty() => {
                 self.handle_merge(now, view, sender, ticket, voucher)
             }

@@ -36,6 +36,8 @@ pub enum Output {
     MustRegroup,
     /// Everybody has closed the call, and this is our seat in its successor.
     Successor(Box<crate::Membership>),
+    /// This call is frozen, and the peer opens or enters this side call.
+    Side(Box<crate::Membership>),
     /// This call has met a relative that goes before it, and this leads there.
     Merge(Ticket),
 }
@@ -97,8 +99,10 @@ pub enum Event {
         successor: CallId,
     },
     /// Somebody other than its issuer has led an old ticket here. That may be an expelled member, so
-    /// the peer listens, and sends no audio until the person confirms the call.
+    /// the peer listens, and sends no audio until a fresh press.
     Unverified,
+    /// The calls beside this one have changed. Their people are played as this call's.
+    Beside(Vec<Beside>),
     /// A device that was once invited has asked with a ticket that is cancelled. It gave this name.
     TurnedAway(Name),
     /// Another device has this one's identity, and has taken its seat. This one takes the seat back
@@ -111,7 +115,7 @@ pub enum Event {
     /// This member has begun an urgent press.
     Urgent(DeviceId),
     /// Two different lists have certificates for one view number, so somebody runs altered code or
-    /// has copied a seat key. It is told once. The call goes on, but its microphone should close.
+    /// has copied a seat key. It is told once. The call goes on, and gets no audio until a fresh press.
     Forked {
         /// The number.
         view: ViewNumber,
@@ -120,6 +124,15 @@ pub enum Event {
     },
     /// The call is over for this peer, and its state is gone.
     Ended(Ending),
+}
+
+/// A side call, or a relative that is on offer, in which this peer has company.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Beside {
+    /// Who is in it.
+    pub view: Arc<View>,
+    /// Whether they hear this microphone already. If not, they will from the next fresh press.
+    pub heard: bool,
 }
 
 /// This peer's place in a call.
@@ -243,6 +256,8 @@ pub struct CallStatus {
     pub polls: Vec<Poll>,
     /// A successor that regrouping would follow.
     pub regroup_offer: Option<CallId>,
+    /// The calls that are played beside it. The peer fills it in.
+    pub beside: Vec<Beside>,
     /// Why a join or leave waits.
     pub refusal: Option<Refusal>,
     /// Whether the call's record can be written.
@@ -332,6 +347,12 @@ pub enum Sabotage {
     /// A sender reuses frame counters.
     #[cfg(feature = "sabotage")]
     ReuseCounter,
+    /// A side call gets the microphone without a press.
+    #[cfg(feature = "sabotage")]
+    SkipPress,
+    /// A side call is opened without the bars that its opener knows.
+    #[cfg(feature = "sabotage")]
+    ForgetBars,
     /// A write counts as saved as soon as it is issued.
     #[cfg(feature = "sabotage")]
     ReportSaveEarly,

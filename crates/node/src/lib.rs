@@ -20,8 +20,8 @@ pub use muster_link::{
 };
 pub use muster_media::{Frame, MAX_FRAME, Sealed};
 pub use muster_membership::{
-    Ballot, CallStatus, Certificate, ChainLink, CommandError, Ending, Event, Fate, Finding, Flaw,
-    Forger, Kind, Motion, Name, NameError, Neighbours, Opening, Pages, Passage, Phase, Poll,
+    Ballot, Beside, CallStatus, Certificate, ChainLink, CommandError, Ending, Event, Fate, Finding,
+    Flaw, Forger, Kind, Motion, Name, NameError, Neighbours, Opening, Pages, Passage, Phase, Poll,
     PollId, Probe, Refusal, Route, Sabotage, Seat, Standing, Ticket, TicketError, Trace, View,
     ViewNumber, Vote, Write,
 };

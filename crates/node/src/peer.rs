@@ -2,6 +2,7 @@
 
 mod audience;
 mod bars;
+mod beside;
 mod call;
 mod channels;
 #[cfg(test)]
@@ -26,6 +27,7 @@ use muster_membership::{
 
 pub use self::audience::Stale;
 pub use self::bars::Bar;
+use self::beside::Consent;
 use self::call::Call;
 use self::introducing::Introducing;
 use self::neighbours::Upkeep;
@@ -65,6 +67,8 @@ pub struct Peer {
     /// its turn with each.
     first_offer: usize,
     overlap: Overlap,
+    /// When the calls beside the person's own are next looked at.
+    review_at: Time,
     ringing: Ringing,
     /// Only with a card.
     introducing: Option<Box<Introducing>>,
@@ -161,6 +165,7 @@ impl Peer {
             first_offer: 0,
             overlap: Overlap::default(),
             controller: Default::default(),
+            review_at: Time::default(),
             widths: Widths::default(),
             slices: Slices::default(),
             groups: Vec::new(),
@@ -177,6 +182,10 @@ impl Peer {
         let restored =
             Membership::restore(now, self.who.clone(), self.random.fork(), call, entries)
                 .ok_or(DamagedRecord)?;
+        if restored.view().is_some_and(|view| view.charter.side) {
+            self.actions.push_back(Action::Forget(call));
+            return Ok(());
+        }
         self.add(restored);
         self.keep_one_relative();
         Ok(())
@@ -204,7 +213,7 @@ impl Peer {
         let call = self.join_through_relative(now, ticket).unwrap_or_else(|| {
             let at = self.enter(now, ticket);
             if !self.calls[at].is_shown() {
-                self.calls[at].part = Default::default();
+                self.calls[at].make_own(Consent::Given);
             }
             ticket.call()
         });
@@ -276,7 +285,8 @@ impl Peer {
             .iter()
             .filter(|call| call.is_shown())
             .map(|call| CallStatus {
-                heard_by: call.media.hearing(now, call.membership.links_now()).heard_by,
+                heard_by: self.heard_by(now, call.id()),
+                beside: call.beside.clone(),
                 ..call.membership.status(now)
             })
             .collect()
@@ -391,6 +401,7 @@ impl Peer {
             self.gather_bars();
             if !self.gather_notices()
                 & !self.follow_succession(now)
+                & !self.keep_beside(now)
                 & !self.pursue_rings(now)
                 & !self.pursue_introductions(now)
                 & !self.remove_ended()

@@ -13,7 +13,7 @@ const PRESS_EVERY: Duration = Duration::from_secs(1);
 impl<S: Sink> Actor<S> {
     /// Does what `muster up` does for one channel.
     pub(super) fn stand_by(&mut self, now: Time, peer: &mut Peer, at: usize) {
-        self.tune_in(now, peer, at, Opening::Never);
+        self.tune_in(now, peer, at, Opening::WithCompany);
     }
 
     /// Opens the channel's first call, before the scenario's clock starts.
@@ -40,12 +40,16 @@ impl<S: Sink> Actor<S> {
         }
     }
 
-    /// Presses on the call that the product offers, or else on the one that it has `chosen`.
-    fn press(&mut self, now: Time, peer: &mut Peer, at: usize, chosen: CallId) {
-        let calls = self.calls_on_channel(now, peer, at);
-        if calls.iter().any(|status| status.call == chosen && status.regroup_offer.is_some()) {
-            self.regroup(now, peer, at, chosen);
+    /// Presses on the call that the product has `chosen`, for all whom it shows as listening.
+    pub(super) fn press(&mut self, now: Time, peer: &mut Peer, at: usize, chosen: CallId) {
+        self.calls_on_channel(now, peer, at);
+        for status in peer.status(now).iter().filter(|status| status.call == chosen) {
+            for shown in status.beside.iter().map(|it| it.view.call()).chain(status.regroup_offer) {
+                self.learn_id(at, shown);
+                self.recorder.pressed(now, shown);
+            }
         }
+        peer.press(now, chosen, now);
         self.recorder.pressed(now, chosen);
     }
 

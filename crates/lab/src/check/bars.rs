@@ -111,6 +111,8 @@ fn known_bars(case: &Case, who: Who, life: usize) -> BTreeMap<DeviceId, Micros> 
         // A stranger has only somebody's word for a view, and must not take lasting bars from it.
         let seated = |view: &Commit| view.seats.get(&who).is_some_and(|it| it.life == noted.life);
         let view = view.filter(|it| records.contains(&(noted.life, noted.call)) || seated(it));
+        // What a side call bars is one member's word, and holds only there.
+        let view = view.filter(|it| !it.view.charter.side);
         for device in view.iter().flat_map(|commit| commit.view.barred.iter()) {
             known.entry(*device).or_insert(noted.at);
         }

@@ -1,9 +1,9 @@
 //! Who gets onto a channel, and what those who find nobody are told.
 
-use muster_node::Opening::{Alone, Never, WithCompany};
+use muster_node::Opening::{Alone, WithCompany};
 use muster_node::{Authority, CommandError, Ending, Event, Person, Phase, Refusal};
 
-use crate::{MED, bars, expel, follow, gather, open, refusal, site, site_with};
+use crate::{MED, bars, expel, gather, open, refusal, site, site_with};
 
 #[test]
 fn a_live_call_is_found_and_entered_by_the_vote() {
@@ -21,14 +21,6 @@ fn one_person_is_told_that_there_is_no_call_and_a_second_opens_it() {
     site.within(2_000, |site| refusal(site, 0) == Some(Refusal::NoCall));
     assert_eq!(site.advance(20_000).view_number(0), 0, "no timer opens it");
     site.join_channel("1", MED, WithCompany).becomes_call_of("0,1", 1_000);
-}
-
-#[test]
-fn peers_that_only_wait_open_nothing_and_come_when_somebody_does() {
-    let mut site = site(4, 1);
-    site.join_channel("0-2", MED, Never).advance(20_000);
-    assert!((0..3).all(|waiter| refusal(&mut site, waiter) == Some(Refusal::NoCall)));
-    site.join_channel("3", MED, WithCompany).becomes_call_of("0-3", 2_500);
 }
 
 #[test]
@@ -114,9 +106,9 @@ fn one_tablet_that_kept_its_power_does_not_hold_up_the_morning() {
     site.make("1,2", "power_loss").advance(5_000);
     site.join_channel("3", MED, WithCompany).advance(10_000);
     assert_eq!(refusal(&mut site, 3), Some(Refusal::CutOff));
-    site.join_channel("4,5", MED, WithCompany).becomes_call_of("3-5", 5_000);
-    follow(&mut site, 0);
-    site.becomes_call_of("0,3-5", 1_000);
+    site.join_channel("4,5", MED, WithCompany).talk_by_pressing("0,3-5", 3_000);
+    site.command(0, |peer, now, call| peer.regroup(now, call)).unwrap();
+    site.becomes_call_of("0,3-5", 3_000);
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod former;
 mod meetings;
 mod outcasts;
 mod scenarios;
+mod sides;
 mod sweep;
 
 use std::ops::Range;

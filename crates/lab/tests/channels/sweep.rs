@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use muster_lab::sim::Incident;
-use muster_node::Opening::{Alone, Never, WithCompany};
+use muster_node::Opening::{Alone, WithCompany};
 use muster_node::{CallId, Digest, Event, Phase, Random, Trace, View, ViewNumber};
 
 use crate::{MED, PROMISED_GAP, for_seeds, site_with};
@@ -20,7 +20,7 @@ const EPISODES: [(&str, usize); 14] = [
     ("join", 6),
     ("open", 2),
     ("open at once", 2),
-    ("wait", 1),
+    ("press", 1),
     ("leave", 2),
     ("regroup", 3),
     ("expel", 2),
@@ -100,7 +100,7 @@ impl Evening {
             "power_loss" => self.alive[person] = false,
             "move" => return self.relocate(person),
             "join" => _ = self.site.join_channel(who, MED, WithCompany),
-            "wait" => _ = self.site.join_channel(who, MED, Never),
+            "press" => _ = self.site.press(who),
             "open" | "open at once" => _ = self.site.join_channel(who, MED, Alone),
             _ => {}
         }

@@ -70,3 +70,20 @@ fn calls_stay_apart_if_the_winners_people_spare_somebody_whom_the_other_bars() {
     assert!(asked && call.is_call_of("0-2") && call.is_call_of("3,4"));
     assert!(call.are_apart("0-2", "3,4"));
 }
+
+/// Peer 2 has seen the bar, and then follows into a successor that was founded without it.
+#[test]
+fn a_bar_from_one_relative_holds_in_another_in_a_call_by_ticket() {
+    let mut call = call_by_hand(5);
+    call.split(&["0-2", "3,4"]).advance(3_000);
+    move_to_expel(&mut call, 0, 4);
+    call.vote("1", true).within(500, |call| bars(call, 2, 4));
+    regroup(&mut call, &[3, 4]);
+    call.becomes_call_of("3,4", 1_000).advance(500).make("0,1", "kill");
+    call.command(2, |peer, now, id| peer.leave(now, id)).unwrap();
+    let ticket = call.advance(1_000).heal().invite(3);
+    call.join("2", &ticket).within(3_000, |call| call.hears(2, 3));
+    for _ in 0..30 {
+        assert!(!call.press("2").advance(100).hears(4, 2));
+    }
+}

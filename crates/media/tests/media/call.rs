@@ -356,6 +356,7 @@ fn nothing() -> Content {
             name,
             ask: false,
             rung: false,
+            side: false,
             channel: None,
             ancestors: Vec::new(),
         }

@@ -9,7 +9,7 @@ mod bars;
 mod gate;
 mod watching;
 
-use muster_link::{CallId, Random, Time};
+use muster_link::{CallId, DeviceId, Random, Time};
 use muster_org::{Card, Channel, OrgId, Pass};
 use serde::{Deserialize, Serialize};
 
@@ -18,14 +18,13 @@ pub use self::bars::ChannelBars;
 use super::{Intent, Membership, Who};
 use crate::lookout::Lookout;
 use crate::tuning::REPEAT_EVERY;
-use crate::{CommandError, View};
+use crate::{Charter, CommandError, View, ViewNumber};
 
 /// When a peer that finds no call on a channel opens one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Opening {
-    /// It only waits for a call.
-    Never,
-    /// Once somebody else waits there too, and more are waiting than talk in any cut-off call.
+    /// Once somebody else waits there too, and nobody in reach is on the air. Beside a cut-off call,
+    /// or with a saved one, it is a side call.
     WithCompany,
     /// Whoever else is there.
     Alone,
@@ -61,8 +60,23 @@ impl Post {
         })
     }
 
-    fn would_open(&self) -> bool {
-        self.opening.is_some_and(|opening| opening != Opening::Never)
+    /// Whether `pass` lets `device` onto the channel.
+    pub(super) fn admits(&self, pass: &Pass, device: &DeviceId) -> bool {
+        pass.admits(self.organisation, device, &self.channel)
+    }
+
+    /// The charter of a call that is opened on the channel. One that is not the `first` there ranks
+    /// below one that is.
+    pub(super) fn charter(&self, first: bool) -> Charter {
+        Charter {
+            call: self.gate,
+            name: self.channel.name().clone(),
+            ask: false,
+            rung: false,
+            side: false,
+            channel: Some((self.organisation, self.channel.clone())),
+            ancestors: vec![(self.gate, ViewNumber(first.into()))],
+        }
     }
 }
 
@@ -76,8 +90,7 @@ impl Membership {
     ) -> Result<Self, CommandError> {
         let post = Post::new(who.card.as_ref(), channel)?;
         let mut stand_in = Self::new(now, who, random, post.gate);
-        stand_in.links.set_gates(&[post.gate]);
-        stand_in.post = Some(post);
+        stand_in.wait_at(post);
         Ok(stand_in)
     }
 
@@ -114,10 +127,21 @@ impl Membership {
         let Some(mut post) = post.filter(|_| self.post.is_none()) else { return };
         // This call gets time to answer, before word of another can lead us away.
         post.lookout.pause(now + 2 * REPEAT_EVERY);
+        self.wait_at(post);
+    }
+
+    fn wait_at(&mut self, post: Post) {
+        let gate = self.post.insert(post).gate;
         if self.view().is_none() {
-            self.links.set_gates(&[post.gate]);
+            self.links.set_gates(&[gate, self.side_gate()]);
         }
-        self.post = Some(post);
+    }
+
+    /// Whether we would open the channel's own call. To do so from a saved one is to regroup, which
+    /// only a person may ask for.
+    fn would_open(&self) -> bool {
+        let opening = self.post.as_ref().and_then(|post| post.opening);
+        opening.is_some_and(|opening| opening == Opening::Alone || self.record.is_none())
     }
 
     /// Takes up our post, if `view` is of a channel on our card.

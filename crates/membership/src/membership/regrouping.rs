@@ -24,6 +24,11 @@ pub(super) struct Offer {
     ticket: Ticket,
     heard_at: Time,
     shown: bool,
+    /// When the peer last set out to listen there.
+    tried_at: Option<Time>,
+    /// It is a channel's call of one, which a listener's seat would freeze when the two are parted.
+    /// Its member comes to a side call instead.
+    lone: bool,
 }
 
 impl Offer {
@@ -72,6 +77,21 @@ impl Membership {
     /// Whether a quorum was in touch when we last looked.
     pub fn has_quorum(&self) -> bool {
         self.presence.is_quorate()
+    }
+
+    /// The way to the successor that the person has been told of, when it is time to try to listen there.
+    pub fn poll_offer(&mut self) -> Option<Ticket> {
+        let offer = self.offer.as_mut().filter(|offer| offer.shown && !offer.lone)?;
+        let due = offer.tried_at.is_none_or(|at| offer.heard_at - at > GUEST_LIFE);
+        due.then(|| offer.tried_at = Some(offer.heard_at)).map(|()| offer.ticket.clone())
+    }
+
+    /// Says whether the person only listens here. A restart then goes on in their own call.
+    pub fn set_aside(&mut self, aside: bool) {
+        if std::mem::replace(&mut self.aside, aside) != aside {
+            self.notes.retired = aside;
+            self.save_notes();
+        }
     }
 
     /// Tells the person again of a successor that they could not get into, if it still answers.
@@ -138,13 +158,16 @@ impl Membership {
     }
 
     /// Keeps the first successor on offer, for as long as it goes on answering.
-    pub(super) fn handle_offer(&mut self, now: Time, ticket: Ticket) {
+    pub(super) fn handle_offer(&mut self, now: Time, ticket: Ticket, lone: bool) {
         match &mut self.offer {
             Some(offer) if offer.ticket.call() == ticket.call() => {
-                (offer.ticket, offer.heard_at) = (ticket, now)
+                (offer.ticket, offer.heard_at, offer.lone) = (ticket, now, lone)
             }
             Some(offer) if now - offer.heard_at < 3 * REPEAT_EVERY => {}
-            _ => self.offer = Some(Offer { ticket, heard_at: now, shown: false }),
+            _ => {
+                self.offer =
+                    Some(Offer { ticket, heard_at: now, shown: false, tried_at: None, lone })
+            }
         }
     }
 

@@ -58,6 +58,7 @@ impl Membership {
         // A channel has a lookout for this.
         if now < self.scout.due
             || self.post.is_some()
+            || self.side
             || !self.intent.is_in()
             || self.record.is_none()
         {
@@ -137,7 +138,7 @@ impl Membership {
             // Their word came while we were on another way, or they have moved again since.
             self.outputs.push_back(Output::Merge(ticket));
         } else if !self.track(now, from, answer) && can_seat_us {
-            self.handle_offer(now, ticket);
+            self.handle_offer(now, ticket, answer.bearer.as_ref().is_some_and(|it| it.seats == 1));
         }
     }
 
@@ -221,7 +222,7 @@ impl Membership {
         if self.has_merged() {
             self.merge(now, ticket);
         } else {
-            self.handle_offer(now, ticket);
+            self.handle_offer(now, ticket, false);
         }
     }
 

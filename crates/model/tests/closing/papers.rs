@@ -58,6 +58,7 @@ impl Papers {
             name: name(),
             ask: false,
             rung: false,
+            side: false,
             channel: None,
             ancestors: Vec::new(),
         };

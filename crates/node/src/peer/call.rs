@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use muster_link::{CallId, DeviceId, Incarnation, LinkEvent, Random, Time, ms};
 use muster_media::{Frame, Media, MediaEvent};
-use muster_membership::{Ending, Event, Membership, Output, Passage, Trace, Who};
+use muster_membership::{Beside, Ending, Event, Membership, Output, Passage, Trace, Who};
 
 use super::Action;
 use super::audience::{Audience, Stale};
+use super::beside::Consent;
 use super::succession::{Lead, Part};
 
 /// How long a call counts as changing: long enough for a newcomer's first frames to arrive.
@@ -31,8 +32,15 @@ pub(super) struct Call {
     pub drifts: bool,
     /// Once another call has taken this one's place: whom that bars, and the revoked.
     pub shut_out: Arc<Vec<DeviceId>>,
-    /// A stranger's word has led here, and the person has yet to confirm the call.
-    pub unverified: bool,
+    pub consent: Consent,
+    /// When the person was last offered a successor.
+    pub offered_at: Time,
+    /// A side call for the peer to take up.
+    pub side: Option<Box<Membership>>,
+    /// What the person was last told is beside this call.
+    pub beside: Vec<Beside>,
+    /// Whether any call may be beside this one.
+    pub has_beside: bool,
     /// Notices from its members, for the peer to collect.
     pub learnt: Vec<crate::Notice>,
     /// The bars of its newest view, if that came while its events were not shown.
@@ -60,7 +68,11 @@ impl Call {
             needs_ticket: None,
             drifts: false,
             shut_out: Arc::default(),
-            unverified: false,
+            consent: Consent::Given,
+            offered_at: Time::default(),
+            side: None,
+            beside: Vec::new(),
+            has_beside: false,
             learnt: Vec::new(),
             unshown_bars: None,
             untold: Vec::new(),
@@ -93,7 +105,10 @@ impl Call {
     ) -> Result<(), Stale> {
         self.work(now, actions);
         self.audience.admits(began)?;
-        if !self.over && self.membership.is_off_hook() && !(self.unverified || self.is_overheard())
+        if !self.over
+            && self.membership.is_off_hook()
+            && self.consent == Consent::Given
+            && !self.is_overheard()
         {
             self.membership.handle_speech();
             self.media.speak(now, self.membership.links(), frame);
@@ -144,7 +159,7 @@ impl Call {
     }
 
     fn work(&mut self, now: Time, actions: &mut VecDeque<Action>) {
-        self.audience.follow(now, self.heard_as());
+        self.audience.follow(now, self.heard_as().filter(|_| self.consent == Consent::Given));
         if !self.untold.is_empty() && self.is_shown() {
             let untold = std::mem::take(&mut self.untold).into_iter().map(Event::Committed);
             actions.extend(untold.map(|event| Action::Event(self.id(), event)));
@@ -229,16 +244,25 @@ impl Call {
             Output::Trace(trace) => actions.push_back(Action::Trace(self.id(), trace)),
             Output::Event(Event::Ended(ending)) => self.end(ending, actions),
             Output::Event(Event::Committed(passage)) if !self.is_shown() => {
-                self.unshown_bars = Some(passage.view.barred.clone());
-                self.untold.extend(matches!(self.part, Part::Trial(_)).then_some(passage));
+                if !passage.view.charter.side {
+                    self.unshown_bars = Some(passage.view.barred.clone());
+                    self.untold
+                        .extend((!matches!(self.part, Part::Retired { .. })).then_some(passage));
+                }
             }
             Output::Event(event) => {
+                match event {
+                    Event::Forked { .. } if self.is_shown() => self.consent = Consent::Awaited(now),
+                    Event::RegroupOffered { .. } => self.offered_at = now,
+                    _ => {}
+                }
                 actions.extend(self.is_shown().then(|| Action::Event(self.id(), event)))
             }
             Output::Redirect { ticket, verified } => {
                 self.lead = Some(Lead::Redirect(ticket, verified))
             }
             Output::Successor(successor) => self.successor = Some(successor),
+            Output::Side(side) => self.side = Some(side),
             Output::MustRegroup => self.lead = Some(Lead::Regroup),
             Output::Merge(ticket) => self.lead = Some(Lead::Merge(ticket)),
         }
@@ -252,9 +276,13 @@ impl Call {
     fn end(&mut self, ending: Ending, actions: &mut VecDeque<Action>) {
         self.over = true;
         actions.push_back(Action::Forget(self.id()));
-        if !matches!(self.part, Part::Trial(_)) {
+        if !matches!(self.part, Part::Trial(_) | Part::Beside(_)) {
             actions.push_back(Action::Event(self.id(), Event::Ended(ending)));
         }
+    }
+
+    pub fn is_changing(&self, now: Time) -> bool {
+        now < self.changing_until
     }
 
     pub fn is_over(&self) -> bool {

@@ -258,7 +258,7 @@ fn a_stale_ticket_that_a_stranger_leads_to_a_successor_sends_no_audio_until_it_i
             [1, 2].map(|listener| site.tally.frames[listener] > 0)
         };
         assert_eq!(hears(&mut site), [is_heard, true]);
-        site.peers[2].confirm(successor);
+        site.peers[2].press(site.now, successor, site.now);
         assert_eq!(hears(&mut site), [true, true]);
     }
 }

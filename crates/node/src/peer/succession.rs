@@ -13,6 +13,7 @@ use muster_membership::{
     ViewNumber,
 };
 
+use super::beside::{Consent, Stay};
 use super::call::Call;
 use super::{Action, Peer};
 
@@ -36,6 +37,8 @@ pub(super) enum Part {
     ///
     /// Members of our own call, whose view this is, are heard through it if they have moved first.
     Trial(Option<Arc<View>>),
+    /// A side call, or a relative on offer, beside the person's frozen call.
+    Beside(Stay),
     /// The person has moved on. If the peer tries to go back, this is its trial too.
     Retired { successor: CallId, since: Since },
 }
@@ -60,6 +63,12 @@ impl Default for Part {
 impl Call {
     pub fn is_shown(&self) -> bool {
         matches!(self.part, Part::Own { .. } | Part::Merging { .. })
+    }
+
+    /// Makes it the person's call.
+    pub fn make_own(&mut self, consent: Consent) {
+        (self.part, self.consent) = (Part::default(), consent);
+        self.membership.set_aside(false);
     }
 
     pub fn is_retired(&self) -> bool {
@@ -108,6 +117,7 @@ impl Call {
         match self.part {
             Part::Own { .. } | Part::Merging { .. } => Some(self.id()),
             Part::Trial(_) => None,
+            Part::Beside(stay) => Some(stay.own),
             Part::Retired { successor, .. } => Some(successor),
         }
     }
@@ -178,17 +188,13 @@ impl Peer {
         true
     }
 
-    /// Lets audio go to a call of [`Event::Unverified`]. Only a person's act should lead here.
-    pub fn confirm(&mut self, call: CallId) {
-        self.position(call).inspect(|at| self.calls[*at].unverified = false);
-    }
-
     /// Whether word from the network may lead from `call` to `to`. It could name this very call, or
     /// another that the person is in, which a move would take from them.
     fn may_lead(&self, call: CallId, to: CallId) -> bool {
         let root = |call| self.position(call).and_then(|at| self.calls[at].root());
         let roots = root(call).zip(root(to));
-        call != to && roots.is_none_or(|(ours, theirs)| ours == theirs)
+        let is_side = self.position(to).is_some_and(|at| self.calls[at].membership.is_side());
+        call != to && !is_side && roots.is_none_or(|(ours, theirs)| ours == theirs)
     }
 
     /// Goes after a call that was closed without us. True if there is one.
@@ -211,15 +217,21 @@ impl Peer {
         if !matches!(self.calls[trial].part, Part::Retired { .. }) {
             self.calls[trial].part = Part::Trial(self.calls[own].membership.view().cloned());
         }
-        // Now, so that it is in the first write: a restart may leave us only the new call.
-        self.inherit_from(trial, own);
+        self.calls[trial].membership.set_aside(false);
+        self.prepare_relative(now, trial, own);
         self.calls[own].drifts = false;
-        let post = self.calls[own].membership.post();
-        self.calls[trial].membership.take_over_post(now, post);
         if !self.calls[own].moves_to(ticket.call()) {
             self.calls[own].part =
                 Part::Merging { into: ticket.call(), until: now + PATIENCE, leads_others };
         }
+    }
+
+    /// Gives a relative that we are entering what our own call knows. It must be in the first
+    /// write: a restart may leave us only the new call.
+    pub(super) fn prepare_relative(&mut self, now: Time, at: usize, own: usize) {
+        self.inherit_from(at, own);
+        let post = self.calls[own].membership.post();
+        self.calls[at].membership.take_over_post(now, post);
     }
 
     /// Takes a ticket for a call that our own descends from or has tried to move to, and gives our own.
@@ -264,7 +276,7 @@ impl Peer {
     pub(super) fn inherit_from_relatives(&mut self, at: usize) {
         let Some(root) = self.calls[at].root() else { return };
         for other in (0..self.calls.len()).filter(|other| *other != at) {
-            if self.calls[other].root() == Some(root) {
+            if self.calls[other].root() == Some(root) && !self.calls[other].membership.is_side() {
                 self.inherit_from(at, other);
             }
         }
@@ -299,7 +311,7 @@ impl Peer {
         if self.overlap.is_idle(now) {
             return false;
         }
-        let root = self.position(call).and_then(|at| self.calls[at].root()).unwrap_or(call);
+        let root = self.position(call).map_or(call, |at| self.calls[at].membership.family());
         self.overlap.repeats(now, (root, speaker, frame.sequence))
     }
 
@@ -340,7 +352,7 @@ impl Peer {
                 return moves;
             }
             (Some(Lead::Redirect(ticket, verified)), Part::Own { .. }) => {
-                let unverified = self.calls[at].unverified || !verified;
+                let unverified = self.calls[at].consent != Consent::Given || !verified;
                 self.actions
                     .push_back(Action::Event(call, Event::Moved { successor: ticket.call() }));
                 if off_hook {
@@ -352,12 +364,12 @@ impl Peer {
                 }
                 let post = self.calls[at].membership.post();
                 let entered = self.enter(now, &ticket);
-                self.calls[entered].unverified = unverified;
                 self.actions
                     .extend(unverified.then_some(Action::Event(ticket.call(), Event::Unverified)));
                 self.calls[entered].membership.take_over_post(now, post);
                 // It may be a trial that we had given up.
-                self.calls[entered].part = Part::default();
+                let consent = if unverified { Consent::Awaited(now) } else { Consent::Given };
+                self.calls[entered].make_own(consent);
             }
             (Some(Lead::Merge(ticket)), Part::Own { merge_after }) if now >= *merge_after => {
                 self.try_out(now, call, &ticket, true);
@@ -384,7 +396,7 @@ impl Peer {
                 }
                 return abandoned;
             }
-            (_, Part::Own { .. }) => return false,
+            (_, Part::Own { .. } | Part::Beside(_)) => return false,
         }
         true
     }
@@ -464,7 +476,7 @@ impl Peer {
                 return false;
             }
         }
-        self.calls[trial].part = Part::default();
+        self.calls[trial].make_own(Consent::Given);
         self.calls[trial].shut_out = Arc::default();
         self.calls[trial].media.exclude(&[]);
         ticket.inspect(|ticket| self.calls[at].membership.lead_to(now, &view, ticket));
@@ -479,7 +491,7 @@ impl Peer {
         let at = self.position(call).expect("a call that the peer is in");
         let next = self.position(successor).expect("entered before the old call is left");
         self.inherit_from(next, at);
-        self.calls[next].unverified |= self.calls[at].unverified;
+        self.calls[next].consent = self.calls[at].consent;
         self.calls[at].membership.retire();
         let view = self.calls[next].membership.view().map(|view| view.number).unwrap_or_default();
         self.calls[at].part = Part::Retired { successor, since: (now, view) };

@@ -40,7 +40,7 @@ impl<D: Disk> Store<D> {
 fn estate(SavedCall { charter, number, members, barred, addresses, .. }: SavedCall) -> Estate {
     let muster_v1::Charter { call, name, ask, rung, channel, ancestors } = charter;
     let ancestors = ancestors.into_iter().map(|(call, at)| (call, ViewNumber(at))).collect();
-    let charter = Charter { call, name, ask, rung, channel, ancestors };
+    let charter = Charter { call, name, ask, rung, side: false, channel, ancestors };
     let legacy =
         Legacy { charter, number: ViewNumber(number), members, barred, tickets: Vec::new() };
     Estate { legacy, addresses }

@@ -80,7 +80,7 @@ fn channels_stop_knocking_at_the_introducer_and_still_find_it_when_it_joins_one(
     assert!(to_base.len() < 40 && to_base.iter().all(|(.., bytes)| bytes[0] == 0x2b));
 
     let channel = "MED".parse().unwrap();
-    lan.act(BASE, |peer, now| peer.join_channel(now, &channel, Opening::Never)).unwrap();
+    lan.act(BASE, |peer, now| peer.join_channel(now, &channel, Opening::WithCompany)).unwrap();
     lan.within(2_000, |lan| together(lan, &[BASE, med[0], med[1], med[2]]));
 }
 

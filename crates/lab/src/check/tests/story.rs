@@ -220,6 +220,7 @@ impl Story {
                 name: name.clone(),
                 ask: false,
                 rung: false,
+                side: false,
                 channel: None,
                 ancestors: vec![],
             }

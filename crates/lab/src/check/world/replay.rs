@@ -446,8 +446,13 @@ fn holds_successor(witness: &Witness, chain: &Chain, restored: &Noted) -> bool {
 }
 
 fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Chain) -> Vec<(Micros, Turn<'a>)> {
-    let mut turns: Vec<_> =
-        chain.commits.iter().map(|view| (view.at, Turn::Commit(view))).collect();
+    // A side call gives the call itself no quorum.
+    let mut turns: Vec<_> = chain
+        .commits
+        .iter()
+        .filter(|it| !it.view.charter.side)
+        .map(|view| (view.at, Turn::Commit(view)))
+        .collect();
     turns.extend(
         script.splits.iter().map(|(at, zones, one_way)| (*at, Turn::Split(zones, *one_way))),
     );

@@ -62,6 +62,30 @@ impl Incident {
         self
     }
 
+    /// Has these peers press the button afresh. Otherwise their microphones are simply open.
+    pub fn press(&mut self, peers: &str) -> &mut Self {
+        for person in parse(peers).iter() {
+            for call in self.calls(person) {
+                self.operate(person, |peer, now| peer.press(now, call, now));
+            }
+        }
+        self
+    }
+
+    /// Requires that these peers, who press once a second, all hear each other within `millis`.
+    #[track_caller]
+    pub fn talk_by_pressing(&mut self, peers: &str, millis: u64) -> &mut Self {
+        for tenth in 0..millis / 100 {
+            if tenth % 10 == 0 {
+                self.press(peers);
+            }
+            if self.advance(100).all_hear(peers) {
+                return self;
+            }
+        }
+        panic!("{peers} do not all hear each other after {millis} ms");
+    }
+
     /// The calls that `peer` is in, oldest first.
     pub fn calls(&mut self, peer: PeerIndex) -> Vec<CallId> {
         let now = self.sim.now;

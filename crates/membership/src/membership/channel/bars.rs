@@ -40,6 +40,13 @@ impl Membership {
         self.lasting_bars().iter().copied().filter(seated)
     }
 
+    /// Whether we know `device` to be barred or revoked.
+    pub(in crate::membership) fn shuts_out(&self, device: &DeviceId) -> bool {
+        self.view().is_some_and(|view| view.barred.contains(device))
+            || self.lasting_bars().contains(device)
+            || self.revoked(device)
+    }
+
     pub(in crate::membership) fn lasting_bars(&self) -> &[DeviceId] {
         self.barring.all.get(&self.family()).map_or(&[], Vec::as_slice)
     }

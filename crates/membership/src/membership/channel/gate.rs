@@ -18,9 +18,10 @@ impl Membership {
     ) -> Option<Bearer> {
         let in_touch = self.presence.seats().iter().filter(|seat| seat.in_touch).count().max(1);
         let seats = if self.is_on_air() && !self.is_giving_way() { in_touch as u8 } else { 0 };
+        let opens = self.would_open();
         let post = self.post.as_mut().filter(|post| post.gate == knock.gate)?;
         post.lookout.handle_knock(now, knock.from);
-        Some(Bearer { pass: post.pass.clone(), seats, opens: post.would_open() })
+        Some(Bearer { pass: post.pass.clone(), seats, opens })
     }
 
     /// Tells a knocker that we too are looking for the channel's call.
@@ -39,14 +40,11 @@ impl Membership {
         from: SocketAddr,
         answer: &Answer,
     ) {
-        let barred = self.view().is_some_and(|view| view.barred.contains(&answer.device))
-            || self.lasting_bars().contains(&answer.device);
+        let barred = self.shuts_out(&answer.device);
         let (Some(post), Some(bearer)) = (&mut self.post, &answer.bearer) else { return };
-        if barred || !bearer.pass.admits(post.organisation, &answer.device, &post.channel) {
+        if barred || !post.admits(&bearer.pass, &answer.device) {
             return;
         }
-        // Whoever opens no call has nothing better to try than one in which nobody is on the air.
-        let last_resort = self.refusal.is_some() && !post.would_open();
         let (on_air, in_a_call) = (usize::from(bearer.seats), answer.call != post.gate);
         if !(answer.call == self.call && self.presence.is_quorate()) {
             let sighting = Sighting { device: answer.device, at: now, on_air, opens: bearer.opens };
@@ -63,7 +61,7 @@ impl Membership {
             }
         } else if answer.quorate {
             self.handle_relative(now, from, answer);
-        } else if (on_air > 0 || last_resort) && self.is_stand_in() {
+        } else if on_air > 0 && self.is_stand_in() {
             // It cannot admit anybody now, but it may heal, or miss this very device's vote.
             let ticket = self.ticket_to(from, answer);
             self.outputs.push_back(Output::Redirect { ticket, verified: true });

@@ -8,7 +8,7 @@ use super::{Membership, Opening};
 use crate::lookout::Field;
 use crate::membership::leaving::Intent;
 use crate::message::Flag;
-use crate::{Charter, Output, Refusal, ViewNumber};
+use crate::{Output, Refusal};
 
 /// How long each of those who would open the call waits for the one before it.
 const TURN_TO_OPEN: Duration = ms(400);
@@ -31,8 +31,10 @@ impl Membership {
         if let Some(view) = self.view().filter(|_| live).cloned() {
             self.uphold_bars(now, &view);
         }
-        let leads = self.view().is_some_and(|view| view.leader == self.me.0);
-        let Some(post) = self.post.as_mut().filter(|_| self.intent.is_in()) else { return };
+        let greets = self.would_open() || self.view().is_some_and(|view| view.leader == self.me.0);
+        let Some(post) = self.post.as_mut().filter(|_| self.intent.is_in() && !self.side) else {
+            return;
+        };
         // To open a call from one that is cut off is to regroup, which only a person may ask for.
         let content = |opening: &mut _| *opening != Opening::Alone || self.presence.is_quorate();
         post.opening.take_if(|opening| members > 0 && content(opening));
@@ -51,7 +53,7 @@ impl Membership {
                     0 => ((waited / 20).clamp(ms(500), ms(5_000)), ms(1_000)),
                     _ => (ms(50) * members.max(4), ms(1_000) * members),
                 },
-                greets: leads || post.would_open(),
+                greets,
                 offset: usize::from(u16::from_le_bytes([self.me.1.0[0], self.me.1.0[1]])),
             };
             for to in post.lookout.take_turn(now, field) {
@@ -73,12 +75,8 @@ impl Membership {
         let Some(post) = self.post.as_ref().filter(|_| in_vain) else { return };
         let company = post.lookout.company(now);
         let on_air = company.iter().map(|seen| seen.on_air).max().unwrap_or(0);
-        let waiting = 1 + company.iter().filter(|seen| seen.on_air == 0).count();
-        let wanted = match post.opening {
-            Some(Opening::Alone) => true,
-            Some(Opening::WithCompany) => waiting > on_air.max(1),
-            Some(Opening::Never) | None => false,
-        };
+        let wanted = self.would_open()
+            && (post.opening == Some(Opening::Alone) || on_air == 0 && !company.is_empty());
         let ahead = company.iter().filter(|seen| seen.opens && seen.device < self.me.0).count();
         let turn = swept_at + TURN_TO_OPEN * ahead.min(MAX_TURNS) as u32;
         match wanted {
@@ -97,15 +95,7 @@ impl Membership {
         let first =
             self.is_stand_in() && post.lookout.company(now).iter().all(|seen| seen.on_air == 0);
         let barred = self.lasting_bars().to_vec();
-        let charter = Charter {
-            call: post.gate,
-            name: post.channel.name().clone(),
-            ask: false,
-            rung: false,
-            channel: Some((post.organisation, post.channel.clone())),
-            // One that is opened beside a cut-off call ranks below it, should that have a majority.
-            ancestors: vec![(post.gate, ViewNumber(first.into()))],
-        };
+        let charter = post.charter(first);
         let mut opened =
             Self::found_on(now, self.who.clone(), self.random.fork(), charter, None, &barred);
         post.lookout.start_sweep(now);
