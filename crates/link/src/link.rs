@@ -111,6 +111,10 @@ pub(crate) struct Link {
     pulse: Option<bool>,
     /// Datagrams owed along particular paths, each with the echo that it must carry.
     errands: Vec<(Path, Option<Nonce>)>,
+    /// Its address is unproven, and we have no use for it yet but to echo its challenges.
+    only_listens: bool,
+    /// The latest challenge that we have echoed.
+    echoed: Option<(Path, Nonce, Time)>,
     /// When the latest bulk fragment left.
     bulk_stamp: Option<Stamp>,
     asked_at: Option<Time>,
@@ -154,6 +158,8 @@ impl Link {
             doubt: None,
             pulse: None,
             errands: Vec::new(),
+            only_listens: false,
+            echoed: None,
             bulk_stamp: None,
             asked_at: None,
             tried_direct_at: now,

@@ -138,7 +138,8 @@ impl Link {
             Some(_) if echo.is_none() => Worry::Waiting,
             _ => Worry::None,
         };
-        let asks = echo.is_none() || worry == Worry::Failing || self.paths.is_in_question(path);
+        let in_question = self.paths.is_in_question(path) && !self.only_listens;
+        let asks = echo.is_none() || worry == Worry::Failing || in_question;
         let challenge = self.paths.challenge(path, worry).filter(|_| asks);
         for frame in [echo.map(Frame::Echo), challenge].iter().flatten() {
             frame.append(&mut common.frames, MAX_FRAMES);

@@ -12,6 +12,9 @@ use crate::{LinkEvent, MAX_STATUS, Time, ms};
 /// A run of datagrams that is lost in a silence this long was taken by an outage.
 const OUTAGE: std::time::Duration = ms(400);
 
+/// One challenge is echoed no more often than this.
+const ECHO_SPACING: std::time::Duration = crate::ms(55);
+
 /// How a datagram came.
 #[derive(Clone, Copy)]
 pub(crate) struct Arrival {
@@ -39,6 +42,8 @@ pub(crate) struct Effects {
 impl Link {
     pub fn receive(&mut self, arrival: Arrival, frames: &[u8], common: &mut Common) -> Effects {
         let Arrival { now, path, counter, .. } = arrival;
+        let has_pulse =
+            self.trusted.is_none() && Frame::parse(frames).any(|it| matches!(it, Frame::Pulse(_)));
         let mut frames = Frame::parse(frames).peekable();
         let fresh = !self.window.has_seen(counter);
         if let Some(&Frame::Echo(nonce)) = frames.peek() {
@@ -54,6 +59,12 @@ impl Link {
         }
         let mut effects =
             Effects { control: !trusted || self.doubt.is_some(), ..Effects::default() };
+        // Most pairs of a large call meet at one's first word, and the other has nothing to say.
+        self.only_listens = self.is_member()
+            && self.trusted.is_none()
+            && self.doubt.is_none()
+            && self.paths.address().map(Path::Direct) == Some(path)
+            && !has_pulse;
         if fresh {
             self.note_fresh(arrival, common);
         }
@@ -108,11 +119,14 @@ impl Link {
     }
 
     /// A fresh multicast of the peer's has come. From anywhere but its address it may be a copy, and
-    /// is only a hint.
+    /// is at most a hint, which must not pass for its address.
     pub fn hear_multicast(&mut self, now: Time, from: std::net::SocketAddr, common: &mut Common) {
         match self.paths.address() == Some(from) {
             true => self.vitals.hear(now),
-            false => _ = self.paths.set_hint(from, &mut common.random),
+            false if self.paths.proven().is_some() => {
+                _ = self.paths.set_hint(from, &mut common.random)
+            }
+            false => {}
         }
     }
 
@@ -133,7 +147,9 @@ impl Link {
             && newest
         {
             self.paths.saw(now, from, counter, length, &mut common.random);
-            self.add_errand(path, None);
+            if !self.only_listens {
+                self.add_errand(path, None);
+            }
         }
     }
 
@@ -171,7 +187,14 @@ impl Link {
             self.paths.offer(arrival.now, slot);
             self.try_alternatives(arrival.now);
         }
-        self.add_errand(arrival.path, Some(nonce));
+        // Every packet of a first word holds the challenge, until our echo gets back.
+        let repeated = self.echoed.is_some_and(|(path, last, at)| {
+            (path, last) == (arrival.path, nonce) && arrival.now - at < ECHO_SPACING
+        });
+        if lost || !repeated {
+            self.echoed = Some((arrival.path, nonce, arrival.now));
+            self.add_errand(arrival.path, Some(nonce));
+        }
     }
 
     fn handle_pulse(
