@@ -9,6 +9,7 @@ import json
 import subprocess
 import tomllib
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple
 
@@ -57,20 +58,20 @@ def rival(name: str, packet_ms: int, members: int) -> Trial:
 
 
 def muster(multicast: bool, members: int) -> Trial:
-    """The worst of the runs. The first that does not fit ends them."""
+    """The worst of the runs."""
     radio = CHANNEL | {"members": f"0-{members - 1}"} | ({} if multicast else {"multicast_kbit": 0})
     lines = "\n".join(f"{key} = {json.dumps(value)}" for key, value in radio.items())
     scenario = SCENARIO.format(members=members, last=members - 1, talkers=TALKERS, radio=lines)
-    trials = []
-    for seed in range(args.seed, args.seed + args.runs):
+
+    def play(seed: int) -> Trial:
         report = lab(args.muster, scenario, seed, how="sim")
         broken = sorted({violation["promise"] for violation in report["violations"]})
-        broken += report["failures"]
         figures = (report.get(figure) or 0 for figure in Trial._fields[:3])
-        trials.append(Trial._make([*figures, ", ".join(broken)]))
-        if not trials[-1].fits:
-            return trials[-1]
-    return min(trials, key=lambda trial: trial.played_percent)
+        return Trial._make([*figures, ", ".join(broken + report["failures"][:1])])
+
+    with ThreadPoolExecutor() as pool:
+        trials = pool.map(play, range(args.seed, args.seed + args.runs))
+        return min(trials, key=lambda trial: (trial.fits, trial.played_percent))
 
 
 def largest(name: str, play: Callable[[int], Trial]) -> None:

@@ -53,8 +53,11 @@ did, since the library goes through its whole cache for each packet. Both ways w
 | Every 18 to 23 s (`8b5df8c`) | 29 | 92 | 1.0% |
 | **A turn skipped for each 12 known, up to 3, until somebody new is seen** | 19 | 89 | 0.38% |
 
-Skipping has one weak case. Those who have just left a large camp still count it for two minutes. If two
-such parties, from different camps, meet in that time, they may take up to 90 s.
+Skipping had one weak case. Those who have just left a large camp still count it for two minutes, so two
+such parties could take 90 s to meet. A turn is now skipped only within 4 s of another's announcement, as
+in the Trickle algorithm: the evidence of a crowd is then never stale. The library reports only records
+that change, so each announcement bears a random mark. In `out_of_crowds`, two pairs who have each left
+a camp of 40 had not met after 30 s before this, and met in 5 s after it (one run each).
 
 ## Multicast groups
 

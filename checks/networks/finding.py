@@ -171,11 +171,11 @@ def introductions(scene: Scene) -> None:
         scene.whole("joins", "they hear each other", team)
 
     meet("three are introduced on a channel", "--via", "10.1.0.5")
-    before = sum(world.packets(base.name))
+    before = received(base)
     time.sleep(10)
-    packets = sum(world.packets(base.name)) - before
-    scene.figure("the introducer's packets in 10 s of their talk", packets)
-    scene.claim("privacy", "no audio passes the introducer", packets < 60, packets)
+    packets = received(base) - before
+    scene.figure("datagrams to the introducer in 10 s of their talk", packets)
+    scene.claim("privacy", "no audio passes the introducer", packets < 25, packets)
 
     for n, peer in enumerate(team, 101):
         peer.hang_up()
@@ -191,6 +191,13 @@ def introductions(scene: Scene) -> None:
         scene.figure("an introduced ring, until it is answered, ms", round(took * 1000))
     scene.soon("joins", "the two talk", lambda: medic.hears([caller], caller.started_at))
     scene.claim("privacy", "the introducer was in no call", not base.last("view"))
+
+
+def received(peer: Peer) -> int:
+    """The IPv4 datagrams that have passed its host's filter."""
+    assert peer.process
+    rows = Path(f"/proc/{peer.process.pid}/net/snmp").read_text().split("\nUdp: ")
+    return int(rows[2].split()[0])
 
 
 def silence(scene: Scene) -> None:
