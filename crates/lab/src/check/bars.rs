@@ -77,6 +77,11 @@ fn leak(
         return Some("whom it knew to be barred");
     }
 
+    // Only a closing gives a first view a step. All its seats signed, and were in one call before.
+    if together == 1 && chain.get(lane.call, 1).is_some_and(|first| first.view.step.0 != [0; 32]) {
+        return None;
+    }
+
     // It cannot know, so only its call's vote or its person's act may move its microphone.
     let notes_before = notes.clone().filter(|noted| noted.at <= lane.used.start);
     let mut presses = notes_before.filter(|noted| noted.note == Note::Pressed);
