@@ -177,3 +177,58 @@ or of disks and nonces. `scenarios/` is unchanged.
 | From outside: a tablet that a merge leaves behind need not be told (`c869ed9`) | **No.** The check was right, and the product falls short. The new claim that its tickets admit nobody is a gain | That the tablet stays cut off with no reason given. It is a stated limit, and still open. The first claim has been put back, and fails |
 | A record may be born 5 ms before its restart (`078a7f3`) | **Yes.** It only says which life a record is, and changes no limit | A life of under 5 ms whose successor left no record would be taken for that successor |
 | From outside: the forgery of early frames alters every line, not the first | **A coarser** proof that the judge can fail. No judge changed | A judge that is blind to a leak of one second |
+
+## A third review
+
+A third model, which wrote none of these, judged the changes since `09203b5`, and some older ones. It read
+most as diffs and the rest as their authors' notes and the present source. Where it tightened a rule it ran
+the result. `scenarios/` holds the required files byte for byte.
+
+### Made strict again
+
+| Change | What was wrong | Now | What that showed |
+| --- | --- | --- | --- |
+| A call was unhealthy while any newcomer of an unfinished vote was gone (`bbbdff9`) | The contract calls it healthy. Only if the missing and the blank are a majority of that list can it have gone on unseen | Only that case is excused (`0d0a771`) | **A fault of the product:** three who black out while a fourth joins stay frozen. It has an ignored trap. No seed below failed by it |
+| A member for which nobody has a chain was handed a ticket (`2b35386`) | The contract hands one only to a disk that lacks the call, and the sides must merge unaided | It gets none | **A fault of the product:** 5 of 2,672 seeds never merge, one of them after only 25 views. They are 600280, 602246, 602354, 603485 and 603743, at `983e8bf` |
+| One flag of bridges for all relatives (`fa5d2c3`) | A split in one excused a bridged split in another | Each call has its own. It still has no test of its own | Nothing |
+| From outside: a full disk was a disturbance, and its member had to be unheard | It demanded a fault that is mended | It must be heard, with no gap. Only its `view` lines are excused | Nothing |
+| From outside: any two on one side of a split could play any number of each other's frames | No bound, and no need to have shared a view | They must have shared one since the split, and the count is bounded | Nothing |
+| From outside: the forgery of early frames altered every line (`9f4be98`) | It hid that the judge was blind whenever the first line listed nobody | The judge takes the first line that lists anybody, and the forgery alters only that | Nothing |
+| From outside: marks were stripped from voters' names (`6e03f8d`) | The log's names are bare again, so it only hid a return of that fault | Taken back | Nothing |
+
+The check from outside was run with these rules on six of its stories, those with splits, a regroup,
+expulsions, a lost tablet and a full disk. Everything held.
+
+### Still looser
+
+| Change | Why it stays for now |
+| --- | --- |
+| The slice of the search excuses time and progress on channels, radios and tight caps (`26792e2`, `d07314a`) | The product failed them at `983e8bf`. `muster lab search` excuses nothing. Both branches should go |
+| A pair who moved within a second is outside `time` (`26792e2`) | Right with no multicast: nobody has an address. On a radio that carries it a design could do better, and the checker does not know who shares one |
+| A peer that is told to get a relative's ticket gets one (`dc0158e`) | Without it, somebody expelled there could return as a new device. Such merges are not unaided |
+| From outside: the old call counts for 3 to 15 s after a move | It cannot see whether the speaker knows of a bar. The lab checks that |
+| From outside: the tap looks for audio only among unicast | Multicast goes to everybody, so only the lab's tries at decryption cover it |
+| Two tests of trees kill fixed seats, where they killed a known forwarder (`34ba435`) | The bounds are the same, but nothing asserts that those seats forwarded |
+
+### As strict
+
+| Change | Why |
+| --- | --- |
+| Tests of old keys for laggards, the all-members quorum, blank marks, tombstones, trust and fingerprints were replaced | Those mechanisms are gone. Each replacement demands that no old key is used, no view is decided twice, or no false view is believed |
+| A blackout ends under a new id, in the traps, the commands and on real networks | The contract allows it, and each test demands the move |
+| A cut-off person takes the offer, where the microphone followed by itself (`076394f`); an unverified call is confirmed (`628f54d`) | The old behaviour was a leak, and the contract's people press on the call that is offered |
+| A channel's call of the barred alone is not healthy (`01e0a86`) | Otherwise progress would demand a leak |
+| A bar is known only from a call with a record or a seat (`ce443ac`), and not from a side call | A stranger's word must not make lasting bars |
+| Late drops are apart from false evictions (`1ad3d7c`) | It is the contract's rule |
+| Old seeds are played from files, and rare paths have named traps | The same schedules, or a directed test in place of luck |
+| Forgers hold a stolen seat key, and the model drives the real code | Stronger forgers than before |
+| A laggard hears before it borrows; a pipe writes silence before the recorder's seat | Same bounds. The old set-ups needed a fault |
+| Links send no heartbeats, so their tests probe, and count marks apart (`2294273`, `ef97f1b`) | Same limits, and new ones on idleness and bytes. A broadcast may take one round trip more, by design |
+| From outside: a mover's seat in the next call counts for 2 s (`3ffa895`), and the bytes of version 2 | Only while the speaker's view seats the listener |
+
+### Loosened by the reviewer
+
+One rule, which somebody else should judge. Seed 603667 broke `secrecy`, because a closing moved a microphone
+to a view that seats a barred member. But the speaker had signed that closing, had shared its last view
+with that member, and knew of no bar: both who knew had lost it with old disks. So the rule against unasked
+moves now passes over the seats that a closing gives. A speaker that knows of the bar is still caught.

@@ -1,0 +1,84 @@
+# A second try to fork a call, or to hear it without a seat
+
+A model that wrote none of the code read the vote, the closing, believing, merging, the multicast group,
+media's keys, leaf renewal and the gate on sound, at `8b221b4`, and the new media at `34ba435`. It is a model's
+review of about half an hour, and no audit. Side calls and introductions came later.
+
+## Holes
+
+**A sum's weights did not cover the set of signers.** Mended in `abdf8b9`. A seat's weight was a hash of the view
+and the seat. Whoever makes up a view lists an honest key K, and 127 of its own of the form xG ± K. It then sees
+every weight, and looks for a set of its seats whose weights cancel K's. That is a subset sum over 127 numbers of
+128 bits: about 2^37 steps by the best known method, times some retries. Each such certificate passes for one
+honest seat's vote, and a majority of those makes a laggard jump to the false view. The attack was reasoned,
+not run. The test shows what it needs: sums of different sets added up alike. Each weight now hashes the
+seats that say the same, as in the paper. The lab's own verifier had the same formula, so it could not notice.
+
+**An expelled member could move the whole call.** Half mended in `a6307eb`. In a call that may have relatives,
+one member's `Merge` moves whoever is in touch with a majority, since those in touch count as agreeing. A
+member that was just expelled sent one to a voter whose certificate was lost. That voter moved to a call of
+the sender's second device, and led the other member there. With whole peers, the stranger played 535
+frames. It had a seat, so promise 2 held by the letter, but nobody had voted or pressed anything.
+
+Nobody now follows a member whom they have voted to expel. That closes it in calls of three and four, where
+all must vote. **A laggard that never saw the proposal can still be lured,** and its test is ignored.
+
+| Option | Verdict |
+| --- | --- |
+| Give the move up when the mover's expulsion arrives | A move takes a few round trips, and a hostile network can hold the news back that long |
+| Followers judge the laggard's word | It is an honest member, and answers their knocks from the other call |
+| Ask a majority afresh before moving | Any majority holds a voter for the expulsion. One round trip, beside the join. Not built |
+
+**A leaf is not renewed while its member could not lead,** for its disk or its uplink. From reading. The manual says so.
+
+**The first `withheld` event named nobody.** A newcomer's saved view did not list the barred member yet. Mended.
+
+## What held
+
+- **No primitive is home-made.** Signatures, pairings, hashes and ciphers are libraries'. The project's own are three
+  published constructions on top: the weights, SFrame's schedule, and sign-then-seal for multicast.
+- **Keys and nonces.** A view's key gets one sealer, by a watermark, and a drawn key is random. Multicast nonces
+  are apart only by chance, which the threat model puts a figure on.
+- **Handed keys.** A key goes only to a seat that was spoken to under it, and plays only in its giver's name.
+- **Speaking for another.** A frame needs its speaker's link or signature.
+- **Tie-breakers and jumps.** A ballot names the tie-breaker's new key, and only seat keys endorse a jump.
+- **The release has no sabotage switch.** No crate has the feature in a normal build, the option is refused, and
+  the program holds none of the switches' names. The simulator's forger is in it, but only the simulator's `steal`
+  step makes one, and it signs with a fresh key by the ordinary rules.
+
+One limit was missing from the threat model. Whoever steals every disk of one past list can close it, and a
+dropped member follows. That looks just like a blackout.
+
+## Each fault, put back
+
+One line was changed at a time, in a copy, and the nearby tests were run. The search was not needed.
+Tests in **bold** are new: nothing nearby failed without them.
+
+| Fault | Put back as | A test that fails |
+| --- | --- | --- |
+| Old disks fork | All members are a quorum | `a_founder_with_a_disk_from_when_it_was_alone…` |
+| | A closing keeps the id | `a_call_returns_from_a_blackout…` |
+| A leaver's disk votes | The seat key follows from the device | `the_key_on_a_leavers_disk…` |
+| A view on trust | A cut-off peer jumps on any word | `an_expelled_member_cannot_give_a_cut_off_peer…` |
+| The expelled draws one in | A used microphone follows any call | `a_cut_off_member_is_never_heard…` |
+| A bar is forgotten | Not read, or not saved | `a_bar_outlives_its_call…` |
+| A joiner hears the past | No gate | `a_join_or_a_return_cuts_off_the_past…` |
+| | The encoder is kept | `nothing_captured_before_a_mark…` |
+| | Sound is dated when it is read | `a_newcomer_hears_nothing_that_waited…` |
+| An erased key comes back | To talk | `a_key_that_is_given_twice…` |
+| | To listen | **`a_key_that_was_erased_opens_nothing…`** |
+| Leaves never change | None is ever old | `every_member_renews_its_leaf…` |
+| Damage opens a door | A bad list is empty | `damage_to_one_copy_of_the_notices…` |
+| | Bad bars are passed over | **`damage_to_one_copy_of_the_bars…`** |
+| A merge and a lost tablet | The secret is sent | `a_merge_gives_each_member_its_own_voucher…` |
+| | It ignores its notice | `a_merge_leaves_a_revoked_device…` |
+| A message aborts a peer | A `Merge` into the same call | **`word_to_merge_into_this_very_call…`** |
+| | A view with no ticket | `a_view_that_breaks_a_rule…` |
+| A full disk is unheard | No speech after a failed write | `a_member_with_a_full_disk_is_heard…` |
+| The fork alarm | The microphone stays open | **`a_fork_is_reported_and_closes_the_microphone…`** |
+| `withheld` | Never printed | **`whoever_remembers_a_bar_is_told…`** |
+
+The test of hostile input had lost the `Merge`: that message gained a field, so its made-up copies no longer
+decoded. It finds the fault again. Two changes broke nothing, because a second defence covers each: opening a
+lane for an older view, and not telling a revoked device as its call moves. A log that is cut at its end now
+has a test too. A cut between two lines cannot be told from a power loss.
