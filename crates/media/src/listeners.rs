@@ -9,6 +9,8 @@ use muster_link::{Incarnation, Time, ms};
 const PASSING: Duration = ms(120);
 /// One that gives none is tried again after this long.
 const SHUN: Duration = ms(2_500);
+/// A listener repeats its word of one stall within this time.
+const SAME_STALL: Duration = ms(110);
 /// How long a listener that cannot follow counts as such. It says so again sooner.
 const POOR_FOR: Duration = ms(2_500);
 /// How often a doubtful listener that answers is asked again, and how long its answer holds.
@@ -26,6 +28,8 @@ pub struct Listeners(FlatMap<Incarnation, Listener>);
 pub struct Listener {
     /// When it last reported.
     pub reported_at: Option<Time>,
+    /// When it last said that a bundle is overdue.
+    stalled_at: Option<Time>,
     /// When it last said that it cannot follow us.
     pub poor_at: Option<Time>,
     /// When it was last handed our keys.
@@ -47,6 +51,16 @@ impl Listeners {
 
     pub fn trust(&mut self, peer: &Incarnation) {
         self.0.get_mut(peer).into_iter().for_each(|listener| listener.doubt = None);
+    }
+
+    /// Notes that `peer` misses a bundle. Returns whether that is more than one lost packet explains.
+    pub fn note_stall(&mut self, now: Time, peer: Incarnation) -> bool {
+        let since = |other: &Incarnation| if *other == peer { SAME_STALL } else { SAME_STALL / 3 };
+        let lately =
+            |(other, it): (_, &Listener)| it.stalled_at.is_some_and(|at| now - at < since(other));
+        let repeated = self.0.iter().any(lately);
+        self.entry(peer).stalled_at = Some(now);
+        repeated
     }
 
     /// A new talk begins, and all who are in doubt must be asked at once.

@@ -191,7 +191,7 @@ impl Link {
         let repeated = self.echoed.is_some_and(|(path, last, at)| {
             (path, last) == (arrival.path, nonce) && arrival.now - at < ECHO_SPACING
         });
-        if lost || !repeated {
+        if !(repeated && self.only_listens) {
             self.echoed = Some((arrival.path, nonce, arrival.now));
             self.add_errand(arrival.path, Some(nonce));
         }

@@ -28,7 +28,9 @@ impl Speaking {
         let listener = self.listeners.entry(peer);
         listener.reported_at = Some(cx.now);
         listener.poor_at = report.poor.then_some(cx.now);
-        if report.stalled && (self.promised > 0 || self.history.last().is_none()) {
+        // An envoy is told too, and has no talk of its own.
+        let flowing = self.promised > 0 || self.began(cx.now).is_none();
+        if report.stalled && flowing && (self.listeners.note_stall(cx.now, peer) || report.poor) {
             cx.links.doubt_multicast(cx.now, &peer);
         }
         let spent = self.repairs >= MAX_REPAIRS * cx.keys.members() as f32;
