@@ -32,9 +32,14 @@ impl Retry {
 
     /// Counts a try. The next is due after `first` at first, and after about `most` in the end.
     pub fn tried(&mut self, now: Time, first: Duration, most: Duration, random: &mut Random) {
-        let wait = first.mul_f32(1.5f32.powi(self.tries.min(24) as i32)).min(most.max(first));
+        let wait = Self::wait(first, self.tries).min(most.max(first));
         self.due_at = now + wait + wait * random.below(64) as u32 / 256;
         self.tries = self.tries.saturating_add(1);
+    }
+
+    /// The wait after so many earlier tries, with no limit or jitter.
+    pub fn wait(first: Duration, tries: u32) -> Duration {
+        first.mul_f32(1.5f32.powi(tries.min(24) as i32))
     }
 
     /// When the next try is due.

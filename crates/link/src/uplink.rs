@@ -123,8 +123,10 @@ impl Uplink {
         Some(cap.saturating_sub(others / 2 * 3).max(cap / calls))
     }
 
+    /// Whether packets are dear: there is a cap, or a queue has just been seen.
     pub fn is_thin(&self) -> bool {
-        self.capacity().is_some()
+        let device = self.device();
+        device.cap.is_some() || !device.unexplained(device.ledger.last_at()).is_zero()
     }
 
     /// Whether media leaves little room for others' shards.

@@ -25,6 +25,8 @@ pub const MAX_FRAMES: usize = 4;
 const PACKETS: [usize; MAX_FRAMES - 1] = [1_200, 3_200, 8_000];
 /// The share of a capped uplink that routes are planned for, in percent. Repairs and votes come on top.
 const PLANNED_SHARE: usize = 66;
+/// A tree may take this much more, since each forwarder fewer makes all the others later.
+const TREE_SHARE: usize = 6;
 /// The bytes that IP, UDP, the link and a bundle add to its frames; that a signature and a set of
 /// seats add; and that SFrame adds to a frame.
 const PACKET_BYTES: usize = 62;
@@ -115,10 +117,12 @@ impl Load {
             return (frames, None);
         }
         let frames = (2 + usize::from(self.capped_talkers > 2)).min(most);
-        let affordable = budget / self.stream(frames, true);
-        let width = affordable.saturating_sub(self.capped_talkers - 1).max(affordable / 3);
+        // Talkers forward for each other only when too few others are left to do it.
+        let duties = if 2 * self.talkers > listeners { self.capped_talkers - 1 } else { 0 };
+        let affordable = (budget + uplink as usize * TREE_SHARE / 100) / self.stream(frames, true);
+        let width = affordable.saturating_sub(duties).max(affordable / 3);
         let width = width.clamp(1, listeners.isqrt().max(1));
-        let tree = (width + self.capped_talkers - 1) * self.stream(frames, true);
+        let tree = (width + duties) * self.stream(frames, true);
         match tree < listeners * self.stream(most, false) && listeners > 2 {
             true => (frames, Some(width)),
             false => (most, None),
@@ -181,8 +185,10 @@ impl Planner<'_> {
             return;
         }
         let rest = std::mem::take(&mut routes.direct).iter().filter(|it| !crew.contains(*it));
-        for (place, seat) in rest.enumerate() {
-            routes.forwarders[(place + self.turn) % crew.len()].1.insert(seat);
+        // Whoever is sent the bundle sooner has time for one more.
+        let ranks = (1..).flat_map(|round| 0..crew.len().min(round));
+        for (seat, rank) in rest.zip(ranks) {
+            routes.forwarders[rank].1.insert(seat);
         }
     }
 

@@ -1,7 +1,7 @@
 //! The reliable messages on their way to one peer.
 //!
-//! A message goes out in rounds. The first has spare fragments and is nearly always enough. Another
-//! follows when the peer reports holes, or says nothing for a round trip.
+//! A message goes out in rounds, with the spare fragments that loss justifies. Another follows when
+//! the peer reports holes, or says nothing for a round trip, and then for longer and longer.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,14 +10,14 @@ use crate::coding::{Body, Indexes};
 use crate::frame::{Fragment, Frame};
 use crate::slices::NARROW;
 use crate::window::Window;
-use crate::{MAX_MESSAGE, Time, ms};
+use crate::{MAX_MESSAGE, Retry, Time, ms};
 
 /// A message is given up after this long without progress, or ten timeouts if that is longer.
 const LIFETIME: Duration = ms(3_000);
 /// Up to this length a message is not bulk: it goes first, and is not paced.
 pub(crate) const SMALL: usize = 400;
-/// When nothing is known of what was lost, a round sends at most this many fragments.
-const BLIND_ROUND: usize = 4;
+/// With less loss than this, a long fragment costs more to send twice than to send again.
+const LOSSY: f32 = 0.03;
 const MAX_MESSAGES: usize = 128;
 const MAX_BYTES: usize = 2 * MAX_MESSAGE;
 
@@ -28,7 +28,7 @@ pub(crate) struct Conditions {
     /// How long a reply may take.
     pub timeout: Duration,
     pub loss: f32,
-    /// Whether the uplink is too thin to spend on parity.
+    /// Whether the uplink is too thin, or the channel too full, to spend on parity.
     pub thin: bool,
     /// When the peer was last known to hear us.
     pub in_touch_at: Option<Time>,
@@ -197,17 +197,17 @@ impl Outgoing {
     fn begin_round(&mut self, link: Conditions) {
         let shape = self.body.shape;
         let needed = shape.count.saturating_sub(self.held.len()).max(1);
-        let spares = match link.thin {
-            false => shape.spares(needed, link.loss),
-            true => usize::from(shape.length <= SMALL || needed > 2),
-        };
+        let worth =
+            shape.length <= SMALL || needed > 1 + usize::from(link.thin) || link.loss > LOSSY;
+        let most = if link.thin { 1 } else { usize::MAX };
+        let spares = shape.spares(needed, link.loss).min(most) * usize::from(worth);
         self.schedule(0, needed + spares);
     }
 
-    /// Most likely the ack was lost, so a few fragments are enough to draw another.
+    /// Most likely the ack was lost, so one fragment is enough to draw another.
     fn begin_blind_round(&mut self, link: Conditions) {
         let shape = self.body.shape;
-        let fragments = if link.thin { 1 } else { BLIND_ROUND };
+        let fragments = 1 + usize::from(!link.thin && link.loss > LOSSY);
         self.schedule(self.blind_rounds * fragments % shape.count, fragments);
         self.retried = self.blind_rounds > 0;
         self.blind_rounds += 1;
@@ -228,7 +228,9 @@ impl Outgoing {
     }
 
     fn timeout(&self, link: Conditions) -> Time {
-        let resend_at = self.stalled_at.unwrap_or(self.sent_at) + link.timeout;
+        let wait = Retry::wait(link.timeout, self.blind_rounds.saturating_sub(1) as u32);
+        let resend_at =
+            self.stalled_at.unwrap_or(self.sent_at) + wait.min(link.timeout.max(LIFETIME / 4));
         if self.due.is_empty() { resend_at.min(self.expiry(link)) } else { self.expiry(link) }
     }
 }
