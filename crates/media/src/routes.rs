@@ -163,7 +163,13 @@ impl Planner<'_> {
         let least = 1 + PACKETS.iter().filter(|most| packets > **most).count();
         // Whoever hears multicast shares the air, and with other calls too.
         let shared = mates > 1 || multicasts > 0;
-        let least = if shared { least.max(2) + usize::from(least > 1) } else { least };
+        // A bundle that the next repeats waits twice, so it is kept shorter.
+        let repeated = Routes::repeats(routes.multicast) || !routes.envoys.is_empty();
+        let least = match (shared, least) {
+            (false, _) => least,
+            (true, 1) if repeated => 2,
+            (true, _) => (least + 1).max(3),
+        };
         let least = if self.load.crowded { MAX_FRAMES } else { least };
         let (frames, width) = self.load.shape(routes.direct.len(), multicasts, least);
         routes.frames = frames;
