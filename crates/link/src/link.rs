@@ -43,7 +43,7 @@ const POOR_LOSS: f32 = 0.15;
 /// On a poor network, a link that was in touch this lately is no worse than a relay would be.
 const POOR_PATIENCE: Duration = ms(1_200);
 /// With this few links, all may look for a dead member and it still costs little.
-const FEW: usize = 12;
+pub(crate) const FEW: usize = 12;
 const MAX_ERRANDS: usize = 8;
 
 /// What all the links of a table have in common.
@@ -311,7 +311,9 @@ impl Link {
     }
 
     fn await_reply(&mut self, now: Time, common: &Common) -> &mut Doubt {
-        let (round_trip, proven) = (self.round_trip(common), self.trusted.is_some());
+        // A reply that waits in the channel's queue is not lost.
+        let round_trip = self.round_trip(common).behind(common.uplink.device().crowding(now));
+        let proven = self.trusted.is_some();
         self.doubt.get_or_insert_with(|| Doubt::new(now, round_trip, proven))
     }
 

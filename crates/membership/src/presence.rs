@@ -28,7 +28,7 @@ pub(crate) use self::roster::Roster;
 use self::roster::{Publisher, Word};
 use crate::limits::{GUESTS_OF_ONE_DEVICE, MAX_GUESTS};
 use crate::message::{Flag, Status};
-use crate::tuning::{DROP_AFTER, GUEST_LIFE, OVERDUE, PATIENCE, PROBE_EVERY, slack};
+use crate::tuning::{BEAT, DROP_AFTER, GUEST_LIFE, OVERDUE, PATIENCE, PROBE_EVERY, beat, slack};
 use crate::{SeatIndex, Standing, View, ViewNumber, Voice, is_quorum};
 
 #[derive(Default)]
@@ -41,6 +41,8 @@ pub(crate) struct Presence {
     seats: Vec<Reach>,
     hub: Hub,
     publisher: Publisher,
+    /// Until when the probes of the late have used up their pace.
+    chased_until: Time,
     /// A roster of a view that we have yet to install, from whom and when.
     early: Option<(Incarnation, Time, Roster)>,
     /// Whom our last vote expels. That vote must be finished, and without them.
@@ -214,7 +216,7 @@ impl Presence {
                 contact.used_at = contact.used_at.max(heard_at());
             }
             if !seated && contact.seated_at.take().is_some() {
-                let steady = |link: Health| heard_at() - link.unbroken_since > OVERDUE;
+                let steady = |link: Health| heard_at() - link.unbroken_since > BEAT;
                 contact.may_be_deaf =
                     now - heard_at() < patience && links.health(peer).is_some_and(steady);
             }
@@ -239,9 +241,10 @@ impl Presence {
         peer: &Incarnation,
         status: Status,
     ) -> bool {
+        let overdue = self.overdue();
         let Some(contact) = self.contacts.get_mut(peer) else { return false };
         let before = std::mem::replace(&mut contact.status, status);
-        let back = contact.status_at.replace(now).is_none_or(|at| now - at > OVERDUE);
+        let back = contact.status_at.replace(now).is_none_or(|at| now - at > overdue);
         contact.view = status.view;
         survey::tell_links(links, peer, &status);
         back || contact.chase.is_on()
@@ -274,7 +277,7 @@ impl Presence {
         self.quorate_since = None;
         for (peer, contact) in &mut self.contacts {
             contact.chase = Chase::default();
-            if slept > PATIENCE {
+            if slept > BEAT + PATIENCE {
                 links.set_present(now, peer, false);
             }
         }
@@ -286,14 +289,23 @@ impl Presence {
         seat.silence.min(now - since.unwrap_or(now))
     }
 
-    /// The silence after which a member is out of touch: two beats and several probes.
+    fn beat(&self) -> Duration {
+        beat(self.seats.len())
+    }
+
+    /// The silence after which a beat or a roster is late.
+    fn overdue(&self) -> Duration {
+        self.beat() + OVERDUE
+    }
+
+    /// The silence after which a member is out of touch: a beat and several probes.
     pub fn patience(&self) -> Duration {
-        PATIENCE + 2 * self.round_trip
+        self.beat() + PATIENCE + 2 * self.round_trip
     }
 
     /// The silence of a member who has missed neither a beat nor a probe, at most.
     pub fn lately(&self) -> Duration {
-        OVERDUE + PROBE_EVERY + self.round_trip()
+        self.overdue() + PROBE_EVERY + self.round_trip()
     }
 
     /// The median over the hub's links, and more if the leader's uplink is thin.
@@ -355,7 +367,7 @@ fn are_quorum(seats: &[Reach], doubted: &[DeviceId], counts: impl Fn(&Reach) -> 
 impl Reach {
     /// Whether our own link to it has just worked both ways.
     pub fn is_near(&self) -> bool {
-        self.own_silence < PATIENCE
+        self.own_silence < BEAT + PATIENCE
     }
 
     /// Whether it is there, and says that it has the key.

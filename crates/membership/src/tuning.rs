@@ -6,14 +6,14 @@ use muster_link::ms;
 
 /// How often the timers run while anything is unsettled.
 pub const BUSY_TICK: Duration = ms(20);
-/// The time between a member's beats, and between the hub's rosters.
+/// The time between a member's beats, and between the hub's rosters: see [`beat`].
 pub const BEAT: Duration = ms(500);
-/// The silence after which a beat or a roster is overdue.
-pub const OVERDUE: Duration = ms(560);
-/// Those who do not watch the hub leave this long for a stand-in to come forward.
-pub const UNWATCHED: Duration = ms(850);
-/// The silence after which a member is out of touch, less two round trips.
-pub const PATIENCE: Duration = ms(1_150);
+/// How long after its time a beat or a roster is overdue.
+pub const OVERDUE: Duration = ms(60);
+/// Those who do not watch the hub leave this long instead, for a stand-in to come forward.
+pub const UNWATCHED: Duration = ms(350);
+/// A member is out of touch this long and two round trips after its beat was due.
+pub const PATIENCE: Duration = ms(650);
 /// How much longer a member who is out of touch is still sent audio.
 pub const AUDIO_GRACE: Duration = ms(400);
 /// The least time between rosters that bring news.
@@ -93,6 +93,11 @@ pub const CAPS_KNOWN: Duration = ms(3_000);
 pub const WORTH_RELIEF: Duration = ms(80);
 /// The most seats that a leader on a thin uplink gives in one view.
 pub const THIN_ENTRANTS: usize = 16;
+
+/// A large call beats more slowly, since it must also leave the air for larger views.
+pub fn beat(members: usize) -> Duration {
+    if members <= 40 { BEAT } else { BEAT * 3 / 2 }
+}
 
 /// How much longer a member is probed if its link loses this share of packets.
 pub fn lost_tries(loss: f32) -> Duration {

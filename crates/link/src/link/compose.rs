@@ -18,6 +18,10 @@ impl Link {
         common: &mut Common,
     ) -> Option<Vec<u8>> {
         self.media_sent_at = Some(now);
+        // Media carries the link's first challenges, so it needs no others.
+        if self.trusted.is_none() && self.doubt.is_none() {
+            self.await_reply(now, common).forgo_retries();
+        }
         if self.paths.room(now, path) < payload.len() {
             return None;
         }
@@ -122,10 +126,6 @@ impl Link {
     fn begin_unreliable(&mut self, now: Time, path: Path, length: usize, common: &mut Common) {
         let routed = self.paths.route() == Some(path);
         self.begin(now, path, None, common);
-        // The challenge that this carries is the link's first.
-        if self.trusted.is_none() {
-            self.await_reply(now, common);
-        }
         if routed && (self.pulse.is_some() || self.is_beat_near(now)) {
             self.append_pulse(now, routed, MAX_FRAMES - length, common);
         }

@@ -47,6 +47,10 @@ impl Doubt {
         }
     }
 
+    pub fn forgo_retries(&mut self) {
+        self.retry_until = self.since;
+    }
+
     /// Somebody still waits for the reply.
     pub fn renew(&mut self, now: Time) {
         self.search_until = self.search_until.max(now + PERSIST);

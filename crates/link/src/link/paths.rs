@@ -170,7 +170,14 @@ impl Paths {
     pub fn challenge(&self, path: Path, worry: Worry) -> Option<Frame<'static>> {
         let (nonce, moved) = match path {
             Path::Direct(address) if self.direct() == Some(address) => return None,
-            Path::Relay(slot) if self.relay == Some(slot) && !self.is_offered(slot) => return None,
+            // Through a relay that fails us, a challenge tells the peer to answer that way too.
+            Path::Relay(slot)
+                if self.relay == Some(slot)
+                    && !self.is_offered(slot)
+                    && worry != Worry::Failing =>
+            {
+                return None;
+            }
             Path::Direct(address) => {
                 (self.candidate(address)?.nonce, self.proven.is_some() && !self.trusts(path))
             }

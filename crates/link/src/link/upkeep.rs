@@ -56,7 +56,8 @@ impl Link {
             self.owe_beat(now, common);
         }
         if keeps {
-            self.probe(now, common);
+            self.await_reply(now, common).renew(now);
+            self.ask_again(now);
         }
         if beats || keeps {
             self.handle_pulsed(now, common);
@@ -70,8 +71,10 @@ impl Link {
     fn keep_alive_at(&self, common: &Common) -> Option<Time> {
         let present_since = self.present_since.filter(|_| self.is_member())?;
         if self.paths.relay().is_some() {
-            let most = if self.media_sent_at > Some(self.pulsed_at) { IN_USE } else { KEEP_ALIVE };
-            return Some(self.pulsed_at + self.punching_gap(common).min(most));
+            let asked_at = self.asked_at.unwrap_or(present_since);
+            let most = if self.media_sent_at > Some(asked_at) { IN_USE } else { KEEP_ALIVE };
+            let punching = common.nat_since.map(|_| self.punching_gap(common));
+            return Some(asked_at + punching.map_or(most, |gap| gap.min(most)));
         }
         // With a NAT about, no path is known to work until it has been tried.
         let since = common.nat_since?.max(present_since);

@@ -155,6 +155,11 @@ impl RoundTrip {
         *mean = (*mean * (memory - 1) + sample) / memory;
     }
 
+    /// With a `queue` each way.
+    pub fn behind(self, queue: Duration) -> Self {
+        Self { mean: self.mean + 2 * queue, ..self }
+    }
+
     /// Whether replies often come so late that they pass for lost.
     pub fn is_erratic(&self) -> bool {
         self.deviation > ERRATIC

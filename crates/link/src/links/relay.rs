@@ -7,12 +7,13 @@ use super::Links;
 use crate::bucket::Bucket;
 use crate::datagram::Kind;
 use crate::frame::Frame;
-use crate::link::{Link, Path};
+use crate::link::{FEW, Link, Path};
 use crate::slices::NARROW;
 use crate::table::Slot;
 use crate::{Time, is_media, ms};
 
 const THIN_OPENING: std::time::Duration = ms(1_000);
+const CROWDED: std::time::Duration = ms(60);
 /// A relay passes on this many datagrams to a member whom it does not hear, and then one this often.
 const BLIND: (u8, std::time::Duration) = (6, ms(100));
 
@@ -21,7 +22,8 @@ const BLIND: (u8, std::time::Duration) = (6, ms(100));
 pub(super) struct Search {
     /// The relay that was found last. Whoever bridges one broken link likely bridges the rest.
     favourite: Option<Slot>,
-    tries: Bucket<128, 80>,
+    /// In a large call, where everybody may be searching at once. One that succeeds is free.
+    tries: Bucket<48, 4>,
 }
 
 impl Links {
@@ -71,7 +73,9 @@ impl Links {
         // On thin uplinks the other end of a new link is often opened much later.
         let health = self.table[slot].health(&self.common);
         let opening = health.heard_at.is_none() && now - health.opened_at < THIN_OPENING;
-        if self.common.uplink.is_congested(now) || (opening && self.common.uplink.is_thin()) {
+        // On a full channel a relay is no way round anything.
+        let full = self.common.uplink.is_congested(now) || self.crowding(now) > CROWDED;
+        if full || (opening && self.common.uplink.is_thin()) {
             return;
         }
         let usable = |&relay: &Slot| {
@@ -81,8 +85,11 @@ impl Links {
         let latest = relays.iter().copied().max_by_key(|&relay| self.table[relay].heard_at());
         let favourite = self.search.favourite.filter(usable).or(latest);
         // When many links fail at once, each gets a little of what is left.
-        let count = count.min(relays.len()).min(self.search.tries.level(now).div_ceil(24));
-        if relays.is_empty() || !self.search.tries.take(now, count.max(1)) {
+        let least = usize::from(favourite != self.search.favourite);
+        let few = self.table.len() <= FEW;
+        let most = if few { count } else { self.search.tries.level(now) / 6 };
+        let count = count.min(relays.len()).min(most);
+        if relays.is_empty() || !(few || self.search.tries.take(now, count.max(least))) {
             return;
         }
         let link = &mut self.table[slot];
@@ -96,16 +103,18 @@ impl Links {
     /// If the link in `slot` has just found a new relay, every failing link tries it at once.
     pub(super) fn note_relay(&mut self, now: Time, slot: Slot) {
         let Some(relay) = self.table[slot].paths.new_relay.take() else { return };
+        self.search.tries.refund(now, 1);
         if self.search.favourite.replace(relay) == Some(relay) {
             return;
         }
+        let crowded = self.crowding(now) > CROWDED;
         for other in 0..self.table.bound() {
             if let Some(link) = self.table.get_mut(other)
                 && link.is_member()
                 && link.present_since.is_some()
                 && link.is_failing(now)
                 && !link.is_no_worse_than_others(now, &self.common)
-                && self.search.tries.take(now, 1)
+                && !crowded
             {
                 link.add_errand(Path::Relay(relay), None);
                 self.settle(now, other);

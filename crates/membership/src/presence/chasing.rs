@@ -5,11 +5,13 @@ use std::time::Duration;
 use muster_link::{DeviceId, Incarnation, Links, Time, ms};
 
 use super::{Presence, Reach};
-use crate::tuning::{BEAT, FEW, OVERDUE, PROBE_EVERY, PROBE_RARELY, lost_tries};
+use crate::tuning::{BEAT, FEW, PROBE_EVERY, PROBE_RARELY, lost_tries};
 
 /// The time between probes of different members who are late, and of those who are out of touch.
 const LATE_SPACING: Duration = ms(15);
-const LOST_SPACING: Duration = ms(100);
+const LOST_SPACING: Duration = ms(60);
+/// How far ahead of that pace they may be.
+const BURST: Duration = ms(150);
 
 /// Our probes of one peer.
 #[derive(Clone, Copy, Default)]
@@ -106,22 +108,34 @@ impl Presence {
         from: Time,
         leader: DeviceId,
     ) -> Time {
-        let overdue = OVERDUE + self.round_trip / 4;
-        let late: Vec<_> = self.seats.iter().filter(|it| it.silence >= overdue).copied().collect();
+        let overdue = self.overdue() + self.round_trip / 4;
+        let mut late: Vec<_> =
+            self.seats.iter().filter(|it| it.silence >= overdue).copied().collect();
         let soonest = self.seats.iter().filter_map(|it| overdue.checked_sub(it.silence)).min();
         let mut next = now + soonest.unwrap_or(overdue).max(PROBE_EVERY);
         if now < from {
             return next.min(from);
         }
+        let asked_at = |seat: &Reach| self.contacts.get(&seat.voice).map(|it| it.chase.asked_at);
+        late.retain(|seat| asked_at(seat).is_some());
+        late.sort_by_key(|seat| (seat.device != leader, asked_at(seat)));
+        let leads = self.hub.me() == Some(leader) || self.seats.len() <= FEW;
         for seat in &late {
             // Silence from before a quorum came back is no reason to probe less often now.
             let lateness = (seat.silence - overdue).min(now - from);
             let lateness = self.quorate_since.map_or(lateness, |since| lateness.min(now - since));
-            let lost = lateness > self.patience() - OVERDUE;
-            let spacing = if lost { LOST_SPACING } else { LATE_SPACING };
-            let crowd = if seat.device == leader { 0 } else { late.len() as u32 };
-            let gap = self.gap(PROBE_EVERY, lateness).max(spacing * crowd);
-            next = self.ask(now, links, &seat.voice, gap).map_or(next, |at| at.min(next));
+            if now + BURST < self.chased_until {
+                return next.min(now + (self.chased_until - now - BURST));
+            }
+            let gap = self.gap(PROBE_EVERY, lateness);
+            let due = self.ask(now, links, &seat.voice, gap).unwrap_or(next);
+            // Those who can reach a stand-in come to it by themselves.
+            let hopeful = leads && lateness < self.patience() - self.overdue();
+            if due == now + gap {
+                let spacing = if hopeful { LATE_SPACING } else { LOST_SPACING };
+                self.chased_until = self.chased_until.max(now) + spacing;
+            }
+            next = next.min(due);
         }
         next
     }

@@ -165,7 +165,8 @@ impl Presence {
             self.hub.heir = self.is_hub().then_some(better.0);
             self.follow(now, links, Some(better));
         }
-        let mut next = now + BEAT;
+        self.hub.holder.iter().for_each(|hub| links.set_beat(now, &hub.1, Some(self.beat())));
+        let mut next = now + self.beat();
         if !self.is_hub() {
             next = self.watch_hub(now, links, &own, pace);
             next = self.drift(now, links, view, &own).map_or(next, |at| at.min(next));
@@ -193,7 +194,6 @@ impl Presence {
             before.iter().for_each(|hub| links.set_beat(now, &hub.1, None));
         }
         if let Some(hub) = holder {
-            links.set_beat(now, &hub.1, Some(BEAT));
             self.contacts.entry(hub.1).and_modify(|contact| contact.chase.end());
         }
     }
@@ -229,7 +229,7 @@ impl Presence {
     /// What `seat` has told us itself within a beat.
     fn told(&self, now: Time, seat: &Reach) -> Option<Status> {
         let (at, status) = self.contacts.get(&seat.voice)?.told()?;
-        (now - at < OVERDUE + self.round_trip).then_some(status)
+        (now - at < self.overdue() + self.round_trip).then_some(status)
     }
 
     /// A hub that outranks ours, and that we have heard from. It must show that it hears us too.
@@ -247,7 +247,7 @@ impl Presence {
         if answered.is_some_and(|at| at > self.hub.since && now - at < BEAT / 2) {
             return Some((best.device, best.voice));
         }
-        self.ask(now, links, &best.voice, BEAT / 4);
+        self.ask(now, links, &best.voice, BEAT / 2);
         None
     }
 
@@ -278,7 +278,7 @@ impl Presence {
         let eager = prompted || (!self.is_thin() && (pace.awaited || (watcher && pace.busy)));
         // A new hub gets a round trip to send its first roster.
         let informed_at = self.hub.heard_us_at.unwrap_or_default();
-        let expected = if watcher { OVERDUE } else { UNWATCHED } + trip / 4;
+        let expected = self.beat() + if watcher { OVERDUE } else { UNWATCHED } + trip / 4;
         let roster_due = (informed_at + expected).max(since + trip + 2 * PROBE_EVERY);
         let word_due = hub.heard_at.unwrap_or(since) + LULL.max(trip / 2);
         let late_at = if eager { roster_due.min(word_due) } else { roster_due };
@@ -292,8 +292,16 @@ impl Presence {
                     && told.is_some_and(|(at, it)| at > drift.since && !it.is(Flag::Adrift))
             })
         });
-        let least = if watcher || prompted { BUSY_TICK } else { PROBE_EVERY };
-        let gap = self.gap(least, (now - late_at).saturating_sub(trip / 2));
+        let least = if watcher || prompted {
+            BUSY_TICK
+        } else if eager || self.seats.len() <= FEW {
+            PROBE_EVERY
+        } else {
+            2 * PROBE_EVERY
+        };
+        let lateness = (now - late_at).saturating_sub(trip / 2);
+        // A long wait for the hub costs nothing more than its beats would.
+        let gap = self.gap(least, lateness).max((lateness / 3).min(BEAT));
         // Replies go ahead of what a thin leader has queued.
         let allowed = trip + self.slack() / 4 + 2 * least - BUSY_TICK + lost_tries(hub.loss);
         let Some(contact) = self.contacts.get_mut(&hub.voice) else { return now + BEAT };
@@ -374,8 +382,8 @@ impl Presence {
             for seat in first.chain(heard).chain(any) {
                 links.ask(now, &seat.voice);
             }
-            let gap = ((now - since) / 4).clamp(ms(40), BEAT / 2).max(self.round_trip / 3);
-            let ask_at = now + if seconded { BEAT / 2 } else { gap };
+            let gap = ((now - since) / 3).clamp(ms(50), BEAT).max(self.round_trip / 3);
+            let ask_at = now + if seconded { BEAT } else { gap };
             self.hub.adrift = Some(Drift { since, asked: asked + 1, ask_at });
         }
         let ask_at = self.hub.adrift.as_ref()?.ask_at;

@@ -162,7 +162,8 @@ impl Presence {
         };
         let news = self.seats.iter().zip(&told).any(is_news);
         let first = claims && *claimed_at < Some(self.hub.since()) || heir.is_some();
-        let due = sent_at.filter(|_| !first).map_or(now, |at| at + if news { gap } else { BEAT });
+        let due =
+            sent_at.filter(|_| !first).map_or(now, |at| at + if news { gap } else { self.beat() });
         let asks = |seat: &&Reach| {
             let told = self.contacts.get(&seat.voice).and_then(|contact| contact.told());
             !said.contains_key(&seat.voice)
@@ -177,12 +178,18 @@ impl Presence {
                 .collect(),
             false => others.filter(asks).map(|seat| seat.voice).collect(),
         };
+        // Those who ask at about one time share an answer.
+        if now < due && !to.is_empty() && now - *served_at < gap / 3 {
+            return Some(due.min(*served_at + gap / 3));
+        }
         if !to.is_empty() {
             let roster = self.draw_up(view, (seat, claims), &told);
             links.tell(now, &to, &wire::encode(&Message::Roster(roster)));
         }
         let publisher = &mut self.publisher;
-        publisher.served_at = now;
+        if !to.is_empty() {
+            publisher.served_at = now;
+        }
         if now < due {
             told.into_iter()
                 .for_each(|(voice, entry)| _ = publisher.said.entry(voice).or_insert(entry));
@@ -190,7 +197,7 @@ impl Presence {
         }
         (publisher.sent_at, publisher.said) = (Some(now), told.into_iter().collect());
         publisher.claimed_at = Some(now);
-        Some(now + BEAT)
+        Some(now + self.beat())
     }
 
     /// What to say of `seat`, and whether it is late.

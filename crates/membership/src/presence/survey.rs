@@ -43,10 +43,11 @@ impl Presence {
             }
         }
         trips.sort_unstable();
-        let median = trips.get(trips.len() / 2).copied();
+        // A queue is seen sooner than the round trips that it lengthens.
+        let median = trips.get(trips.len() / 2).map(|trip| (*trip).max(2 * links.crowding(now)));
         self.round_trip = median.max(self.hub.said_trip(now)).unwrap_or(self.round_trip);
 
-        let before = std::mem::take(&mut self.seats);
+        let mut seats = Vec::with_capacity(view.seats.len());
         for seat in &view.seats {
             let life = lives.get(&seat.device).filter(|it| it.0.is_some());
             let reach = match life {
@@ -58,8 +59,9 @@ impl Presence {
             if let Some(address) = address.filter(|_| reach.own_silence < BEAT) {
                 moved |= addresses.insert(seat.device, address) != Some(address);
             }
-            self.seats.push(reach);
+            seats.push(reach);
         }
+        let before = std::mem::replace(&mut self.seats, seats);
         self.note_thinness(now, view);
         let listed = view.seat(&me.0).is_some();
         let quorate = listed && self.has_quorum(|_| true);
@@ -83,14 +85,14 @@ impl Presence {
         voice: Incarnation,
         health: Option<&Health>,
     ) -> Reach {
-        let contact = self.contacts.get(&voice);
+        let (contact, beat) = (self.contacts.get(&voice), self.beat());
         let restarted = voice != seat.incarnation;
         let word = self.words.get(&seat.incarnation).filter(|word| word.restarted || !restarted);
         let heard_at = health.and_then(|health| health.heard_at);
         // Word that we were heard is up to a beat older than the packet that brings it.
         let ignored =
             contact.is_some_and(|it| it.chase.unanswered(now) > BEAT / 2 + self.round_trip);
-        let lag = |health: &Health| if ignored { Duration::ZERO } else { BEAT + health.round_trip };
+        let lag = |health: &Health| if ignored { Duration::ZERO } else { beat + health.round_trip };
         let both_ways =
             health.and_then(|it| it.heard_at.min(it.in_touch_at.map(|at| at + lag(it))));
         let touched_at = both_ways
@@ -112,7 +114,8 @@ impl Presence {
             in_touch: age(touched_at) < self.patience() && !status.is(Flag::Retired),
             present: false,
             stirring: health.is_some_and(|it| {
-                it.heard_at.is_some() && now - it.unbroken_since < OVERDUE + 2 * it.round_trip
+                it.heard_at.is_some()
+                    && now - it.unbroken_since < beat + OVERDUE + 2 * it.round_trip
             }),
             loss: health.map_or(0.0, |health| health.loss),
         }
