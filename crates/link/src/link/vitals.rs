@@ -26,6 +26,8 @@ pub(crate) struct Vitals {
     pub round_trip: Option<RoundTrip>,
     /// When a report showed a round trip far above the estimate, if none since has settled that.
     surprised_at: Option<Time>,
+    /// The pulse of ours that gave the last sample.
+    sampled: Option<Stamp>,
     /// The newest pulse's counter, stamp and arrival.
     newest: Option<(u64, Stamp, Time)>,
     pub inward_loss: Loss,
@@ -41,6 +43,7 @@ impl Vitals {
             flags: 0,
             round_trip: None,
             surprised_at: None,
+            sampled: None,
             newest: None,
             inward_loss: Loss::default(),
             outward_loss: 0.0,
@@ -107,6 +110,10 @@ impl Vitals {
             self.touch(Time::from_micros(now.as_micros().saturating_sub(silence)));
         }
         self.outward_loss = f32::from(report.loss) / 255.0;
+        // Every beat reports the same pulse until there is a newer one.
+        if self.sampled.replace(report.stamp) == Some(report.stamp) {
+            return None;
+        }
         self.measure(now, ms(age.into()), sample, others)
     }
 

@@ -19,6 +19,7 @@ impl Net {
     fn gap(&self, listener: usize) -> Duration {
         let mut sent: Vec<_> = self.frames(listener).map(|(sent_at, _)| sent_at).collect();
         sent.sort();
+        sent.dedup();
         assert!(
             self.now - *sent.last().expect("a frame") < ms(70) + 2 * self.weather.delay,
             "the stream is still broken"

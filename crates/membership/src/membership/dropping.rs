@@ -40,7 +40,7 @@ impl Membership {
         }
         // A drop is quickly undone, so where the silent hold up a join or a leave they go sooner.
         let patience = self.presence.patience();
-        let (first, rest) = (DROP_AFTER.max(patience + 2 * trip), DROP_TOGETHER.max(patience));
+        let (first, rest) = (DROP_AFTER.max(patience + trip / 2), DROP_TOGETHER.max(patience));
         let silent_for = |seat: &Reach| self.presence.silent_for(now, seat);
         let longest = self.presence.seats().iter().map(silent_for).max().unwrap_or_default();
         let is_suspect = |seat: &&Reach| match self.round.held_since.is_some() {

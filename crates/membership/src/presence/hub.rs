@@ -171,7 +171,7 @@ impl Presence {
             next = self.watch_hub(now, links, &own, pace);
             next = self.drift(now, links, view, &own).map_or(next, |at| at.min(next));
         }
-        let brisk = self.is_hub() && pace.busy && !self.is_thin();
+        let brisk = self.is_hub() && pace.busy && self.can_be_brisk();
         self.beat_briskly(now, links, if brisk { self.watchers() } else { Vec::new() });
         if self.is_hub() || self.seats.len() <= FEW {
             let from = self.hub.since + self.round_trip + PROBE_EVERY;
@@ -259,6 +259,11 @@ impl Presence {
         self.seats.iter().filter(able).take(WATCHERS).map(|seat| seat.voice).collect()
     }
 
+    /// Whether the leader's uplink has room for that.
+    fn can_be_brisk(&self) -> bool {
+        self.slack() < 2 * BRISK
+    }
+
     fn beat_briskly(&mut self, now: Time, links: &mut Links, watchers: Vec<Incarnation>) {
         let before = std::mem::replace(&mut self.hub.watchers, watchers);
         let gone = before.iter().filter(|peer| !self.hub.watchers.contains(peer));
@@ -275,12 +280,12 @@ impl Presence {
         let (since, trip) = (self.hub.since, self.round_trip);
         let watcher = self.watchers().contains(&own.voice);
         let prompted = self.seconders(now).next().is_some();
-        let eager = prompted || (!self.is_thin() && (pace.awaited || (watcher && pace.busy)));
+        let eager = prompted || pace.awaited || (watcher && pace.busy && self.can_be_brisk());
         // A new hub gets a round trip to send its first roster.
         let informed_at = self.hub.heard_us_at.unwrap_or_default();
         let expected = self.beat() + if watcher { OVERDUE } else { UNWATCHED } + trip / 4;
         let roster_due = (informed_at + expected).max(since + trip + 2 * PROBE_EVERY);
-        let word_due = hub.heard_at.unwrap_or(since) + LULL.max(trip / 2);
+        let word_due = hub.heard_at.unwrap_or(since) + LULL.max(self.round_trip() / 2);
         let late_at = if eager { roster_due.min(word_due) } else { roster_due };
         self.hub.uninformed = now >= roster_due;
 

@@ -67,8 +67,9 @@ impl Presence {
         let quorate = listed && self.has_quorum(|_| true);
         self.quorate_since = quorate.then(|| self.quorate_since.unwrap_or(now));
         // Those who share our hub share our quorum, whatever their last beat said.
+        let anchored = quorate || (self.hub().is_some() && !self.is_adrift());
         let with_us =
-            |seat: &&mut Reach| seat.device == me.0 || (quorate && !seat.status.is(Flag::Hub));
+            |seat: &&mut Reach| seat.device == me.0 || (anchored && !seat.status.is(Flag::Hub));
         for seat in self.seats.iter_mut().filter(with_us) {
             seat.status.set(Flag::NoQuorum, !quorate);
         }
