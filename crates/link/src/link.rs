@@ -124,8 +124,6 @@ pub(crate) struct Link {
     punching: Option<Punching>,
     /// When the latest fresh datagram came, by any path.
     seen_at: Option<Time>,
-    /// Where the search for a relay goes on.
-    pub next_relay: usize,
     /// How many datagrams we have passed on to it since we last heard it, and when the latest.
     pub passed_blindly: (u8, Time),
     /// How often it beats, and when next.
@@ -166,7 +164,6 @@ impl Link {
             known_at: None,
             punching: None,
             seen_at: None,
-            next_relay: usize::from(peer.0[0]),
             passed_blindly: (0, now),
             beat: None,
             beat_at: None,

@@ -230,7 +230,10 @@ impl Link {
         }
         let timeout = self.round_trip(common).timeout();
         let gap = self.doubt.as_ref().map(|doubt| doubt.gap(now));
-        let gap = gap.map(|gap| gap.min((now - self.vitals.unbroken_since) / 3).max(timeout));
+        // A message that waits for the reply soon expires, so it cannot keep this up.
+        let waits = self.outbox.timeout(self.conditions(common)).is_some();
+        let most = if waits { STALL } else { (now - self.vitals.unbroken_since) / 3 };
+        let gap = gap.map(|gap| gap.min(most).max(timeout));
         if gap.is_some_and(|gap| self.asked_at.is_none_or(|at| now - at > gap)) {
             self.probe(now, common);
         }

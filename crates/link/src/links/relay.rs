@@ -22,6 +22,8 @@ const BLIND: (u8, std::time::Duration) = (6, ms(100));
 pub(super) struct Search {
     /// The relay that was found last. Whoever bridges one broken link likely bridges the rest.
     favourite: Option<Slot>,
+    /// Links that fail together try different members.
+    turn: usize,
     /// In a large call, where everybody may be searching at once. One that succeeds is free.
     tries: Bucket<48, 4>,
 }
@@ -92,9 +94,10 @@ impl Links {
         if relays.is_empty() || !(few || self.search.tries.take(now, count.max(least))) {
             return;
         }
+        let first = self.search.turn + usize::from(self.incarnation().0[0]);
+        let drawn = relays.iter().cycle().skip(first % relays.len()).take(count);
+        self.search.turn += count;
         let link = &mut self.table[slot];
-        let drawn = relays.iter().cycle().skip(link.next_relay % relays.len()).take(count);
-        link.next_relay += count;
         for &relay in favourite.iter().chain(drawn) {
             link.add_errand(Path::Relay(relay), None);
         }
