@@ -1,6 +1,7 @@
 //! The proposer's side of the vote: when to start a ballot, give one up, or step down.
 
 mod asking;
+mod batching;
 mod canvassing;
 mod choking;
 mod composing;

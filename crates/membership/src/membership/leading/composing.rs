@@ -13,7 +13,7 @@ use crate::agenda::Draft;
 use crate::campaign::Campaign;
 use crate::message::Flag;
 use crate::presence::Reach;
-use crate::tuning::{BEAT, PROBE_EVERY, THIN_ENTRANTS, WISH_LIFE};
+use crate::tuning::{BEAT, PROBE_EVERY};
 use crate::{KeyEvent, Trace, View};
 
 impl Membership {
@@ -25,9 +25,6 @@ impl Membership {
         let key_is_coming = founds && view.seat_of(self.me).is_some() && !self.key.lost;
         if key_is_coming || (view.seats.len() == 1 && !self.intent.is_in()) {
             return;
-        }
-        if self.presence.is_thin() && self.is_hasty(now, view) {
-            return self.wake_by(now + PROBE_EVERY);
         }
         let waited = now - if founds { *self.round.founding_since.get_or_insert(now) } else { now };
         let draft = self.draft(now, view, warrant, silence);
@@ -51,6 +48,7 @@ impl Membership {
             seated.map(|seat| (seat.device, seat.incarnation)).chain([self.me]).collect();
         let Draft { changes, entrants, held_back, .. } = draft;
         let right = (*ballot, warrant.clone());
+        let routine = matches!(warrant, Warrant::Leader) && !founds && !needs_ticket;
         self.round.held_since = held_back.then(|| self.round.held_since.unwrap_or(now));
         if let Some(since) = self.round.held_since {
             self.presence.probe_seats(now, &mut self.links, since, |seat| {
@@ -63,6 +61,10 @@ impl Membership {
         }
         if idle {
             return;
+        }
+        let due = self.batch_due(now, view, !entrants.is_empty());
+        if routine && now < due {
+            return self.wake_by(due);
         }
 
         let Some((epoch, keying)) = self.key.commit(view, &stay, &entrants) else {
@@ -121,14 +123,6 @@ impl Membership {
         others.all(|seat| !seat.in_touch || waited >= grace(seat))
     }
 
-    /// On a thin uplink, a proposal that too few can read yet would only delay their catching up.
-    fn is_hasty(&self, now: Time, view: &View) -> bool {
-        let seats = self.presence.seats().iter().zip(&view.seats);
-        let aware = seats.filter(|(reach, seat)| reach.in_touch && reach.status.view >= seat.since);
-        let too_few = aware.count() < view.majority() + view.seats.len() / 10;
-        too_few && now - self.round.began_at < WISH_LIFE
-    }
-
     fn draft<'a>(
         &'a self,
         now: Time,
@@ -151,7 +145,7 @@ impl Membership {
         let may_enter = |peer: &Incarnation| self.may_enter(now, view, peer);
         let mut mandates = self.polls.mandates(view);
         mandates.retain(|mandate| warrant.may_expel(view, &mandate.question.subject));
-        let max_entrants = if self.links.uplink().is_some() { THIN_ENTRANTS } else { usize::MAX };
+        let max_entrants = self.max_entrants();
         self.agenda.fill(&mut draft, mandates, max_entrants, may_enter);
         draft
     }

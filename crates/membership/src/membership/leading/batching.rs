@@ -1,0 +1,44 @@
+//! How soon one view follows another, and how much it takes.
+//!
+//! A view costs every member a packet, however little it changes. So where that is dear, changes
+//! wait for each other.
+
+use std::time::Duration;
+
+use muster_link::{Time, ms};
+
+use crate::View;
+use crate::membership::Membership;
+use crate::tuning::{PROBE_EVERY, THIN_ENTRANTS, WISH_LIFE};
+
+/// After a view, removals wait this long for each member beyond the first few, in case somebody
+/// asks for a seat. Those are what people wait for, and they then find no other view in their way.
+const REST_PER_MEMBER: Duration = ms(3);
+const FIRST_FEW: usize = 8;
+/// The most that a full channel adds.
+const LONGEST_REST: Duration = ms(300);
+
+impl Membership {
+    /// When the leader may propose a view of ordinary changes, which `seats` somebody or not.
+    pub(super) fn batch_due(&self, now: Time, view: &View, seats: bool) -> Time {
+        let members = if seats { 0 } else { view.seats.len().saturating_sub(FIRST_FEW) };
+        let rest =
+            REST_PER_MEMBER * members as u32 + LONGEST_REST.min(2 * self.links.crowding(now));
+        match self.links.uplink().is_some() && !self.enough_could_vote(view) {
+            true => (self.round.began_at + WISH_LIFE).min(now + PROBE_EVERY),
+            false => self.round.began_at + rest,
+        }
+    }
+
+    /// The most seats that one view gives. Each entrant has a download to make.
+    pub(super) fn max_entrants(&self) -> usize {
+        self.links.uplink().map_or(usize::MAX, |_| THIN_ENTRANTS)
+    }
+
+    /// A proposal that too few can read yet would only delay their downloads.
+    fn enough_could_vote(&self, view: &View) -> bool {
+        let seats = self.presence.seats().iter().zip(&view.seats);
+        let aware = seats.filter(|(reach, seat)| reach.in_touch && reach.status.view >= seat.since);
+        aware.count() >= view.majority() + view.seats.len() / 10
+    }
+}
