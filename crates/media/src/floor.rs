@@ -8,11 +8,13 @@ use std::time::Duration;
 use muster_link::{Time, ms};
 use muster_membership::SeatIndex;
 
-/// A hold or a release lasts this long at least, so that a person can make sense of it.
+/// A hold or a release lasts this long at least, so that a person can make sense of it. Only an
+/// urgent press cuts one short: the hold that it gets out of, and the release that it displaces.
 const STEADY: Duration = ms(1_050);
 /// Talks that begin closer together cannot be told apart from afar, and go by seat.
 const TOGETHER: Duration = ms(250);
-/// When there is room again, the held try in order of seat, this far apart.
+/// When there is room again, the held try in order of seat, this far apart. Urgent presses try in
+/// the order in which they were made.
 const TURN: Duration = ms(90);
 /// A crowded channel sheds a third of its talkers each time that it has stayed so for this long,
 /// and takes a quarter more back each time that it has been clear for the second.
@@ -73,14 +75,24 @@ impl Floor {
 
     /// Decides whether we may talk beside `others`, and says if that is news.
     pub fn review(&mut self, now: Time, me: Claim, others: &[Claim], room: usize) -> Option<bool> {
-        let ahead = match self.held {
-            true => others.iter().filter(|other| other.urgent || !me.urgent).count(),
-            false => others.iter().filter(|other| other.goes_before(&me)).count(),
-        };
-        let free = room.saturating_sub(ahead);
+        // Ordinary talk that has been held interrupts nobody.
+        let waits = self.held && !me.urgent;
+        let ahead = others.iter().filter(|other| waits || other.goes_before(&me));
+        let free = room.saturating_sub(ahead.clone().count());
+        let last_urgent = ahead.filter(|other| other.urgent).map(|other| other.began).max();
         self.free_since = (free > 0).then(|| self.free_since.unwrap_or(now));
-        let turn = if me.urgent { 0 } else { usize::from(me.seat) / free.max(1) };
-        let our_turn = self.free_since.is_some_and(|since| now - since >= TURN * turn as u32);
+        let just_pressed = me.urgent && self.changed_at.is_some_and(|at| at < me.began);
+        let turn = match last_urgent {
+            _ if !me.urgent => TURN * (usize::from(me.seat) / free.max(1)) as u32,
+            Some(last) if !just_pressed => ((me.began - last) / 3).min(STEADY),
+            _ => Duration::ZERO,
+        };
+        let our_turn = self.free_since.is_some_and(|since| now - since >= turn);
+        let hurried = match self.held {
+            true => just_pressed && our_turn,
+            false => free == 0 && last_urgent.is_some(),
+        };
+        self.changed_at.take_if(|_| hurried);
         self.change(now, if self.held { !our_turn } else { free == 0 })
     }
 

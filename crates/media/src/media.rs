@@ -16,7 +16,7 @@ use crate::listening::Listening;
 use crate::packet::Item;
 use crate::routes::Load;
 use crate::seats::Seats;
-use crate::speaking::Speaking;
+use crate::speaking::{PAUSE, Speaking};
 
 /// With a longer backlog a frame would come too late, and would only delay the next.
 const OVERLOADED: Duration = ms(120);
@@ -193,6 +193,9 @@ impl Media {
     /// Sends a frame to all who may hear it, unless we are held back.
     pub fn speak(&mut self, now: Time, links: &mut Links, frame: &Frame) {
         self.expire_if_due(now);
+        let pressed = self.speaking.pressed.filter(|_| now - self.offered.1 <= PAUSE);
+        self.speaking.pressed =
+            self.speaking.urgent.then(|| pressed.unwrap_or((now, frame.sequence)));
         self.offered = (frame.payload.len(), now);
         let load = self.load(now, links);
         let news = self.review_floor(now, load);
@@ -225,7 +228,8 @@ impl Media {
         };
         let others = self.listening.talkers(now);
         let others = others.filter_map(|(peer, it)| claim(peer, it.talk.urgent, it.began));
-        let began = self.speaking.began(now).unwrap_or(now);
+        let began =
+            self.speaking.pressed.map(|it| it.0).or(self.speaking.began(now)).unwrap_or(now);
         let me = claim(&self.shared.keys.me.1, self.speaking.urgent, began)?;
         self.floor.review(now, me, &others.collect::<Vec<_>>(), room)
     }

@@ -22,7 +22,7 @@ use crate::seats::Seats;
 /// With no frame for this long, the talk has paused, and listeners are told.
 const STOP: Duration = ms(45);
 /// After a pause this long, a new talk begins.
-const PAUSE: Duration = ms(300);
+pub const PAUSE: Duration = ms(300);
 /// The key of a certified view usually comes within this time. Frames wait for it, because a drawn
 /// key has to be handed to every listener.
 const AWAIT_KEY: Duration = ms(50);
@@ -36,6 +36,9 @@ const FEW: usize = 4;
 #[derive(Default)]
 pub struct Speaking {
     pub urgent: bool,
+    /// When the urgent press began, and its first frame. It ranks by that, whether it interrupts
+    /// the same person's ordinary talk or is itself held for a while.
+    pub pressed: Option<(Time, u32)>,
     /// Those who hear us in another call.
     pub excluded: Vec<DeviceId>,
     pub listeners: Listeners,
@@ -238,7 +241,7 @@ impl Speaking {
             next: self.promised as u8,
             repeats: false,
             urgent: self.urgent,
-            lasted: newest.saturating_sub(self.began.1),
+            lasted: newest.saturating_sub(self.pressed.unwrap_or(self.began).1),
             uplink: cx.links.uplink().map_or(0, |bits| (bits / 8_000).clamp(1, 60_000) as u16),
         }
     }

@@ -16,6 +16,7 @@ mod returning;
 mod splits;
 mod transcripts;
 mod twins;
+mod urgent;
 mod waits;
 
 use muster_lab::sim::Incident;
