@@ -29,6 +29,12 @@ use crate::{Time, ms};
 const USE: u64 = 94;
 /// Control gets one part in this many of the cap, however much media there is.
 const CONTROL_PARTS: u32 = 5;
+/// On a crowded channel we keep so many control datagrams in its queue, after a burst of the second.
+/// The longer the queue, the less everybody adds to it.
+const CROWDED_WINDOW: u32 = 3;
+const CROWDED_BURST: u32 = 16;
+/// Whoever sends more control than this, in bits a second, watches the queue as a talker does.
+const LOUD: u32 = 30_000;
 /// A cap that nothing confirms is forgotten once it could have carried this many bytes. A low one,
 /// which is dear to find, so outlasts any silence of a talker.
 const LASTS_BYTES: usize = 32_000_000;
@@ -90,8 +96,8 @@ pub(crate) struct Device {
     idle_at: Time,
     /// When control will have used less than its guaranteed part.
     control_at: Time,
-    /// When a crowded channel may have our next bulk.
-    bulk_at: Time,
+    /// When a crowded channel will have had time for all our control.
+    turn_at: Time,
     /// Others' standing queue, and when it was seen.
     crowding: (Duration, Time),
     /// The marks that have been sent and not yet earned, as of the ledger's last entry.
@@ -189,12 +195,14 @@ impl Device {
 
     /// When a datagram of this class may next leave, if not now.
     pub fn blocked_until(&self, now: Time, class: Class) -> Option<Time> {
-        let (allowed, turn) = match class {
-            Class::Signal => (SIGNAL_QUEUE, Duration::ZERO),
+        let (allowed, saved) = match class {
+            Class::Signal => (SIGNAL_QUEUE, CROWDED_BURST),
             // Evenly paced datagrams would never show that the cap has lifted.
-            Class::Bulk if self.credit(now) >= 3.0 => (TRAIN_QUEUE, self.bulk_at - now),
-            Class::Bulk => (BULK_QUEUE, self.bulk_at - now),
+            Class::Bulk if self.credit(now) >= 3.0 => (TRAIN_QUEUE, CROWDED_BURST / 2),
+            Class::Bulk => (BULK_QUEUE, CROWDED_BURST / 2),
         };
+        let queue = self.crowding(now);
+        let turn = (self.turn_at - now).saturating_sub(queue * saved / CROWDED_WINDOW).min(queue);
         let wait = self.backlog(now).saturating_sub(allowed).min(self.control_at - now).max(turn);
         (!wait.is_zero()).then(|| now + wait)
     }
@@ -208,12 +216,12 @@ impl Device {
         self.idle_at = full_at.min(self.idle_at.max(now) + self.time_to_send(bytes));
     }
 
-    pub fn sent_control(&mut self, now: Time, class: Class, bytes: usize) {
+    pub fn sent_control(&mut self, now: Time, bytes: usize) {
         self.sent(now, 1, bytes);
         self.control_at = now + self.time_to_send(bytes) * CONTROL_PARTS;
-        if class == Class::Bulk {
-            self.bulk_at = now + self.crowding(now) / 8;
-        }
+        let queue = self.crowding(now);
+        let latest = now + queue * (CROWDED_BURST + 1) / CROWDED_WINDOW;
+        self.turn_at = latest.min(self.turn_at.max(now) + queue / CROWDED_WINDOW);
     }
 
     fn credit(&self, now: Time) -> f32 {
@@ -228,9 +236,10 @@ impl Device {
             None => burst.bytes >= if burst.has_media { LEAST_BURST } else { LEAST_CONTROL },
         };
         let (wanted, credit) = (2 + burst.datagrams / DATAGRAMS_A_STOP, self.credit(now) as usize);
+        let loud = burst.has_media || self.ledger.rate(now) > LOUD + 32 * burst.bytes as u32;
         let rested = |gap| self.marked_at.is_none_or(|at| now - at >= gap);
-        let tells = (tells || (self.alarmed && burst.has_media)) && rested(TRAIN_SPACING);
-        match (tells, burst.has_media && rested(LONE_MARKS)) {
+        let tells = (tells || (self.alarmed && loud)) && rested(TRAIN_SPACING);
+        match (tells, loud && rested(LONE_MARKS)) {
             (true, _) if credit >= wanted.min(3) => wanted.min(credit),
             (false, true) => credit.min(1),
             _ => 0,

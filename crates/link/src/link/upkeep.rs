@@ -64,6 +64,10 @@ impl Link {
         }
     }
 
+    pub fn beats(&self) -> bool {
+        self.beat.is_some()
+    }
+
     pub(super) fn upkeep_at(&self, common: &Common) -> Option<Time> {
         self.beat_at.into_iter().chain(self.keep_alive_at(common)).min()
     }

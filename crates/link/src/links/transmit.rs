@@ -81,8 +81,8 @@ impl Links {
                 device.sent(now, self.ready.len(), self.ready.iter().map(length).sum());
                 self.leaving.append(&mut self.ready);
             }
-            if let Some((class, transmit)) = control {
-                device.sent_control(now, class, length(&transmit));
+            if let Some(transmit) = control {
+                device.sent_control(now, length(&transmit));
                 self.leaving.push_back(transmit);
             }
         }
@@ -110,7 +110,7 @@ impl Links {
         self.common.uplink.time_to_send(bytes + self.spreading.own_bytes())
     }
 
-    fn next_control(&mut self, now: Time) -> Option<(Class, Transmit)> {
+    fn next_control(&mut self, now: Time) -> Option<Transmit> {
         let bulk_waits = !self.queues[BULK].is_empty() || self.spreading.is_waiting();
         if !self.queues[SIGNALS].is_empty() {
             self.wait_for_room(now, Class::Signal)?;
@@ -123,7 +123,7 @@ impl Links {
                 if bulk_waits && self.uplink().is_some() {
                     self.overtaken += transmit.bytes.len() + IP_OVERHEAD;
                 }
-                return Some((Class::Signal, transmit));
+                return Some(transmit);
             }
         }
         if !bulk_waits {
@@ -133,9 +133,9 @@ impl Links {
         self.next_shard_or_bulk(now)
     }
 
-    fn next_shard_or_bulk(&mut self, now: Time) -> Option<(Class, Transmit)> {
+    fn next_shard_or_bulk(&mut self, now: Time) -> Option<Transmit> {
         self.overtaken = 0;
-        Some((Class::Bulk, self.next_shard(now).or_else(|| self.next_bulk(now))?))
+        self.next_shard(now).or_else(|| self.next_bulk(now))
     }
 
     /// `None` if the uplink has no room yet. A timer then runs until it has.
@@ -150,7 +150,11 @@ impl Links {
         for (queue, owed) in [(SIGNALS, link.has_signal(now)), (BULK, link.has_fragment(now, true))]
         {
             if owed && !std::mem::replace(&mut link.queued[queue], true) {
-                self.queues[queue].push_back(slot);
+                // The link that keeps our seat alive never waits for the others.
+                match queue == SIGNALS && link.beats() {
+                    true => self.queues[queue].push_front(slot),
+                    false => self.queues[queue].push_back(slot),
+                }
             }
         }
         let timeout = link.timeout(&self.common);

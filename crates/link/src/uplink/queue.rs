@@ -80,6 +80,8 @@ pub(super) fn judge(trains: &Trains, cap: Option<u32>) -> Verdict {
         true => (passing.min(cap.unwrap_or(u32::MAX)) / 5 * 3).min(MOST_GUESSED),
         false => passing.min(cap.map_or(u32::MAX, |cap| cap / 10 * 9)),
     };
+    // If it may as well be the channel's, one guess is enough: fewer talkers will show whose it is.
+    let ours = ours && (!others || cap.is_none_or(|cap| cap > 2 * MOST_GUESSED));
     let wait = last.waits.back.min(newest.excess().unwrap_or(0.0)).max(0.0);
     Verdict::Standing {
         cap: (ours && lower >= LEAST_CAP).then_some(lower),
