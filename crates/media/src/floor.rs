@@ -16,9 +16,8 @@ const TOGETHER: Duration = ms(250);
 /// When there is room again, the held try in order of seat, this far apart. Urgent presses try in
 /// the order in which they were made.
 const TURN: Duration = ms(90);
-/// A crowded channel sheds a third of its talkers each time that it has stayed so for this long,
-/// and takes a quarter more back each time that it has been clear for the second.
-const REVIEW: [Duration; 2] = [ms(200), ms(600)];
+/// With the floor empty, nobody waits for more turns than this.
+const IDLE_TURNS: u32 = 3;
 
 /// One talker's place in the order.
 #[derive(Clone, Copy)]
@@ -34,10 +33,6 @@ pub struct Floor {
     changed_at: Option<Time>,
     /// Since when there has been room for one who is held.
     free_since: Option<Time>,
-    /// How many talkers a crowded channel is thought to carry.
-    limit: Option<usize>,
-    /// Whether it is crowded, and since when, or since the limit last changed.
-    crowded: (bool, Time),
 }
 
 impl Claim {
@@ -57,22 +52,6 @@ impl Floor {
         self.held
     }
 
-    /// Follows the state of a channel that `talkers` share, and gives how many it may carry.
-    pub fn limit(&mut self, now: Time, crowded: bool, talkers: usize) -> usize {
-        if self.crowded.0 != crowded {
-            self.crowded = (crowded, now);
-        }
-        let reviews = (now - self.crowded.1).div_duration_f32(REVIEW[usize::from(!crowded)]);
-        if reviews >= 1.0 {
-            self.crowded.1 = now;
-            self.limit = match crowded {
-                true => Some((talkers.min(self.limit.unwrap_or(talkers)) * 2 / 3).max(2)),
-                false => self.limit.map(|it| it + it.div_ceil(4)).filter(|it| *it < 2 * talkers),
-            };
-        }
-        self.limit.unwrap_or(usize::MAX)
-    }
-
     /// Decides whether we may talk beside `others`, and says if that is news.
     pub fn review(&mut self, now: Time, me: Claim, others: &[Claim], room: usize) -> Option<bool> {
         // Ordinary talk that has been held interrupts nobody.
@@ -87,6 +66,7 @@ impl Floor {
             Some(last) if !just_pressed => ((me.began - last) / 3).min(STEADY),
             _ => Duration::ZERO,
         };
+        let turn = if others.is_empty() { turn.min(TURN * IDLE_TURNS) } else { turn };
         let our_turn = self.free_since.is_some_and(|since| now - since >= turn);
         let hurried = match self.held {
             true => just_pressed && our_turn,

@@ -9,6 +9,7 @@ mod handing;
 mod history;
 mod keychain;
 mod lanes;
+mod limit;
 mod listeners;
 mod listening;
 mod media;

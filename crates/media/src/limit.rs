@@ -59,7 +59,8 @@ mod tests {
     fn a_crowd_is_shed_within_two_seconds_and_the_limit_ends_with_the_need() {
         let mut limit = Limit::default();
         let mut run = |span: std::ops::Range<u64>, crowded, talkers| {
-            span.step_by(20).for_each(|at| limit.follow(Time::default() + ms(at), crowded, talkers));
+            span.step_by(20)
+                .for_each(|at| limit.follow(Time::default() + ms(at), crowded, talkers));
             limit.get()
         };
         assert_eq!(run(0..1_000, false, 60), None);

@@ -198,7 +198,7 @@ impl Media {
             self.speaking.urgent.then(|| pressed.unwrap_or((now, frame.sequence)));
         self.offered = (frame.payload.len(), now);
         let load = self.load(now, links);
-        let news = self.review_floor(now, load);
+        let news = self.review_floor(now, links, load);
         self.shared.events.extend(news.map(MediaEvent::Held));
         let cx = &mut self.shared.context(now, links);
         match self.floor.is_held() {
@@ -209,10 +209,17 @@ impl Media {
     }
 
     /// Whether there is room for us, by what the talkers' uplinks and the channel carry.
-    fn review_floor(&mut self, now: Time, load: Load) -> Option<bool> {
+    fn review_floor(&mut self, now: Time, links: &Links, load: Load) -> Option<bool> {
         let view = self.shared.keys.seated_in()?;
-        let limit = self.floor.limit(now, load.crowded, load.talkers);
-        let mut room = limit;
+        self.speaking.limit.follow(now, links.crowding(now) > CROWDED, load.talkers);
+        // Those who are held send nothing, and so know the channel only from those who are not.
+        let told = self.listening.talkers(now).map(|(_, it)| usize::from(it.talk.limit));
+        let mut limits: Vec<_> =
+            told.filter(|it| *it > 0).chain(self.speaking.limit.get()).collect();
+        limits.sort_unstable();
+        // One talker's own trouble silences nobody else.
+        let own = self.speaking.limit.get().unwrap_or(usize::MAX);
+        let mut room = limits.get(1.max(limits.len() / 4)).map_or(own, |limit| own.min(*limit));
         if load.capped_talkers * 4 > load.talkers * 3 {
             let talkers = self.listening.talkers(now);
             let caps = talkers.map(|(_, it)| u32::from(it.talk.uplink) * 8_000).chain(load.uplink);
@@ -236,12 +243,15 @@ impl Media {
 
     fn load(&self, now: Time, links: &Links) -> Load {
         let (uplink, mut talkers) = (links.uplink(), 1);
+        let mut limited = 0;
         let mut capped_talkers = usize::from(uplink.is_some());
         for (_, stream) in self.listening.talkers(now) {
             talkers += 1;
+            limited += usize::from(stream.talk.limit > 0);
             capped_talkers += usize::from(stream.talk.uplink > 0);
         }
-        let crowded = links.crowding(now) > CROWDED;
+        let crowded =
+            links.crowding(now) > CROWDED || self.speaking.limit.get().is_some() || limited > 1;
         Load { payload: self.offered.0, talkers, capped_talkers, uplink, crowded }
     }
 

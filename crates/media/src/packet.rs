@@ -55,6 +55,8 @@ pub struct Talk {
     pub lasted: u32,
     /// Its uplink in units of 8 kbit/s, or 0 if that is no limit.
     pub uplink: u16,
+    /// How many talkers it thinks that a crowded channel carries, or 0 for any number.
+    pub limit: u8,
 }
 
 /// To whom the recipient is to pass a bundle.

@@ -13,6 +13,7 @@ use crate::frame::{Frame, PERIOD};
 use crate::handing::SMALL_CALL;
 use crate::history::History;
 use crate::keychain::Keychain;
+use crate::limit::Limit;
 use crate::listeners::Listeners;
 use crate::media::Context;
 use crate::packet::{Bundle, Item, Onward, SIGNED_FOR, Talk};
@@ -42,6 +43,7 @@ pub struct Speaking {
     /// Those who hear us in another call.
     pub excluded: Vec<DeviceId>,
     pub listeners: Listeners,
+    pub limit: Limit,
     /// Frames that wait for the newest view's key, and when each was spoken.
     waiting: Vec<(Time, Frame)>,
     history: History,
@@ -242,6 +244,7 @@ impl Speaking {
             repeats: false,
             urgent: self.urgent,
             lasted: newest.saturating_sub(self.pressed.unwrap_or(self.began).1),
+            limit: self.limit.get().map_or(0, |talkers| talkers.min(255) as u8),
             uplink: cx.links.uplink().map_or(0, |bits| (bits / 8_000).clamp(1, 60_000) as u16),
         }
     }
