@@ -183,6 +183,16 @@ impl Group {
         Some(datagram)
     }
 
+    /// Seals under a key that is no view's, with no signature. It looks like any other multicast.
+    pub fn seal_under(&mut self, aead: &Aead, payload: &[u8]) -> Vec<u8> {
+        self.counter += 1;
+        let nonce_bytes = self.nonce_base.wrapping_add(self.counter).to_be_bytes();
+        let mut datagram =
+            [&[Kind::Group as u8], &self.tag[..], &self.camping.camp().0, &nonce_bytes].concat();
+        aead.seal(&nonce(nonce_bytes), payload, &mut datagram);
+        datagram
+    }
+
     /// The camp that `datagram` claims, if it seems to be for this call.
     pub fn recognise(&self, datagram: &[u8]) -> Option<Camp> {
         let header = datagram.first_chunk::<HEADER>().filter(|header| header[1..3] == self.tag)?;
@@ -224,4 +234,11 @@ impl Group {
         self.keys.retain(|key| key.outdated_at.is_none_or(|at| now - at < KEEP_OUTDATED));
         while self.early.pop_front_if(|(at, ..)| now - *at > KEEP_EARLY).is_some() {}
     }
+}
+
+/// The inverse of [`Group::seal_under`].
+pub(crate) fn open_under(aead: &Aead, datagram: &[u8]) -> Option<Vec<u8>> {
+    let (header, sealed) = datagram.split_first_chunk::<HEADER>()?;
+    let mut plain = vec![0; sealed.len().checked_sub(Aead::TAG)?];
+    aead.open(&nonce(*header.last_chunk()?), header, sealed, &mut plain).then_some(plain)
 }

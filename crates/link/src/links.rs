@@ -19,8 +19,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use self::relay::Search;
-pub use self::spread::MAX_POST;
 use self::spread::Spreading;
+pub use self::spread::{BRANCHES, MAX_POST};
 pub use self::voices::Voice;
 use self::witnesses::Witnesses;
 use crate::group::Group;

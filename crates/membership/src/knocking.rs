@@ -108,8 +108,11 @@ impl Bout {
         self.roused_at.is_some_and(|at| now - at < 2 * REPEAT_EVERY)
     }
 
-    /// Takes a sign that the call is within reach.
-    pub fn rouse(&mut self, now: Time) {
+    /// Takes a sign that the call is within reach, unless we know what it has to say.
+    pub fn rouse(&mut self, now: Time, from: SocketAddr) {
+        if self.answered.get(&from).is_some_and(|rests| now - *rests < SLOWEST) {
+            return;
+        }
         let under_way = self.turns.tries() == 1 && now < self.turns.due_at() && !self.watches;
         if !(self.is_sponsored(now) || under_way)
             && self.signs.poll(now, SIGNS[0], SIGNS[1], &mut self.random)

@@ -5,6 +5,7 @@
 //! few who are short of some ask for them.
 
 mod carrying;
+mod circle;
 mod gathering;
 mod routing;
 
@@ -12,6 +13,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use self::carrying::Waiting;
+pub use self::circle::BRANCHES;
+use self::circle::Circle;
 use self::gathering::Gathering;
 use self::routing::Broadcast;
 use super::Links;
@@ -39,6 +42,7 @@ pub(super) struct Spreading {
     broadcasts: VecDeque<Broadcast>,
     waiting: Waiting,
     gathering: Gathering,
+    circle: Option<Box<Circle>>,
 }
 
 impl Spreading {

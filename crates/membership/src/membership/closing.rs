@@ -3,6 +3,7 @@
 //! All goes through one member, the founder, in two round trips. Each signer sends along a key
 //! package, so the successor's first view seats them all. The rules are in `muster_consensus`.
 
+mod circle;
 mod gathering;
 mod trail;
 
@@ -11,23 +12,26 @@ use std::sync::Arc;
 
 use muster_consensus::{Closing, Deed, Entry, Memory, Place, Signer, Step, keying_digest};
 use muster_keys::{Epoch, Holder, Keying};
-use muster_link::{CallId, DeviceId, Digest, Signature, Time};
+use muster_link::{CallId, DeviceId, Digest, Retry, Signature, Time};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use self::circle::Above;
 use self::gathering::Gathering;
 use self::trail::Tracking;
 use super::Membership;
 use crate::message::{Addresses, Message};
 use crate::record::Trail;
-use crate::tuning::REPEAT_EVERY;
+use crate::tuning::{FEW, REPEAT_EVERY};
 use crate::{Ending, Output, Trace, View, ViewNumber};
 
 /// The messages of a closing, in the order in which they are sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Close {
     /// The sender would close this view.
-    Ask(ViewNumber),
+    Ask(ViewNumber, Option<circle::Place>),
+    /// The sender's place is below the receiver's.
+    Below,
     /// With the hash of the view.
     Offer(Digest, Arc<Offer>),
     Roll(Arc<Roll>),
@@ -69,8 +73,11 @@ pub(super) struct Closings {
     signed: BTreeMap<DeviceId, Signed>,
     /// What we tell a signer that has missed the end.
     done: Option<(Digest, Vec<Signature>)>,
+    /// Until when that is still on its way to all.
+    spreads_until: Time,
     gathering: Option<Gathering>,
     tracking: Option<Tracking>,
+    above: Option<Above>,
 }
 
 struct Signed {
@@ -79,7 +86,7 @@ struct Signed {
     hash: Digest,
     signature: Signature,
     /// When to send that again.
-    due: Time,
+    retry: Retry,
 }
 
 impl Membership {
@@ -90,17 +97,22 @@ impl Membership {
 
     pub(super) fn handle_close(&mut self, now: Time, view: &Arc<View>, from: Holder, close: Close) {
         match close {
+            Close::Signed(..) if self.retired && now < self.closings.spreads_until => {}
             Close::Signed(hash, _) if self.retired => {
                 if let Some((_, all)) = self.closings.done.clone().filter(|done| done.0 == hash) {
                     self.send(now, from.1, Message::Close(Close::Done(hash, all)));
                 }
             }
             _ if self.retired => {}
-            Close::Ask(number) if number > view.number => self.handle_sign(from.1, number),
+            Close::Ask(number, _) if number > view.number => self.handle_sign(from.1, number),
             // The reply shows it our view.
-            Close::Ask(number) if number < view.number => self.links.probe(now, &from.1),
-            Close::Ask(_) if view.seat(&from.0).is_some() => self.send_offer(now, view, from.0),
-            Close::Ask(_) => {}
+            Close::Ask(number, _) if number < view.number => self.links.probe(now, &from.1),
+            Close::Ask(_, place) if view.seat(&from.0).is_some() => {
+                self.send_offer(now, view, from.0);
+                place.into_iter().for_each(|place| self.take_place(now, from, place));
+            }
+            Close::Below if view.seat(&from.0).is_some() => self.links.add_below(from.1),
+            Close::Ask(..) | Close::Below => {}
             Close::Offer(hash, offer) if hash == view.hash() => self.take_offer(view, from, offer),
             Close::Offer(..) => {}
             Close::Roll(roll) => self.sign_roll(now, view, roll),
@@ -114,17 +126,21 @@ impl Membership {
     /// Does what is due as a signer and as a founder.
     pub(super) fn pursue_closing(&mut self, now: Time, view: &Arc<View>) {
         self.gather(now, view);
+        self.meet_above(now);
         self.closings.tracking.take_if(|_| self.presence.is_quorate());
         if !self.has_closed() {
             self.closings.signed.clear();
         }
-        let again = now + REPEAT_EVERY + 2 * self.presence.round_trip();
-        let due = self.closings.signed.values_mut().filter(|signed| now >= signed.due);
-        let due = due.map(|signed| {
-            signed.due = again;
-            (signed.roll.closing.founder, Close::Signed(signed.hash, signed.signature))
-        });
-        for (founder, signed) in due.collect::<Vec<_>>() {
+        let (again, mut due) = (REPEAT_EVERY + 2 * self.presence.round_trip(), Vec::new());
+        for signed in self.closings.signed.values_mut() {
+            if signed.retry.poll(now, again, 3 * REPEAT_EVERY, &mut self.random) {
+                due.push((
+                    signed.roll.closing.founder,
+                    Close::Signed(signed.hash, signed.signature),
+                ));
+            }
+        }
+        for (founder, signed) in due {
             self.send_close(now, &founder, signed);
         }
     }
@@ -170,7 +186,9 @@ impl Membership {
         };
         self.note_addresses(view, &roll.addresses);
         let (view, hash) = (view.clone(), closing.hash());
-        self.closings.signed.insert(founder, Signed { view, roll, hash, signature, due: now });
+        self.closings
+            .signed
+            .insert(founder, Signed { view, roll, hash, signature, retry: Retry::default() });
     }
 
     /// False unless this completes a closing that we have signed.
@@ -185,6 +203,9 @@ impl Membership {
         let founded = self.closings.gathering.take().and_then(|ours| ours.epoch_of(hash));
         self.closings.signed.clear();
         self.closings.done = Some((hash, deed.signatures));
+        if first.seats.len() > FEW + 1 {
+            self.closings.spreads_until = now + REPEAT_EVERY + self.presence.round_trip();
+        }
         self.trace(Trace::Rare("closing"));
         // Whoever has no seat, and wants one, goes on knocking and is led there.
         if first.seat(&self.me.0).is_some() {

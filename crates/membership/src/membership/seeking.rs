@@ -112,7 +112,7 @@ impl Seeker {
     pub fn handle_rumour(&mut self, now: Time, address: SocketAddr) {
         if let Some(bout) = &mut self.bout {
             self.rumour = Some(address);
-            bout.rouse(now);
+            bout.rouse(now, address);
         }
     }
 

@@ -50,7 +50,7 @@ impl Waiting {
         self.0.iter().map(VecDeque::len).sum::<usize>() >= MAX_WAITING
     }
 
-    fn push(&mut self, now: Time, queue: usize, to: Option<Incarnation>, shard: Shard) {
+    pub fn push(&mut self, now: Time, queue: usize, to: Option<Incarnation>, shard: Shard) {
         let (broadcast, frame) = (shard.cut.broadcast(), wire::encode(&Frame::Shard(shard)));
         self.0[queue].push_back(Queued { to, broadcast, at: now, frame });
     }
@@ -59,7 +59,8 @@ impl Waiting {
 impl Links {
     /// Brings a shard to those whom it names. Only members may put us to work.
     pub(super) fn carry(&mut self, now: Time, from: Slot, shard: Shard) {
-        if shard.share.is_empty()
+        self.carry_in_circle(now, from, shard);
+        if shard.share.len() < 2
             || !self.table[from].is_member()
             || self.spreading.waiting.is_full()
         {
@@ -110,6 +111,9 @@ impl Links {
             let queued = self.spreading.waiting.0.iter_mut().find_map(VecDeque::pop_front)?;
             match queued.to.map(|to| self.table.find(&to)) {
                 _ if now - queued.at > LIFETIME => {}
+                None if self.is_for_circle(queued.broadcast.0) => {
+                    self.multicast_in_circle(&queued.frame)
+                }
                 None => self.multicast(now, Cargo::Frames, &queued.frame),
                 Some(slot) => {
                     slot.into_iter().for_each(|it| self.send_encoded(now, it, &queued.frame))

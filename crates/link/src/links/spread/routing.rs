@@ -99,6 +99,9 @@ impl Links {
             return reliance;
         };
         self.spreading.gathering.keep(now, plain, None, message.clone());
+        if self.is_for_circle(id) && !few {
+            return self.route_in_circle(now, plain, broadcast, rest);
+        }
         let listeners = match few && repeats > 0 {
             true => Vec::new(),
             false => self.take_listeners(now, &mut rest),
@@ -133,6 +136,32 @@ impl Links {
             self.unicast_shards(now, plain, message, &rest);
         }
         reliance
+    }
+
+    fn route_in_circle(
+        &mut self,
+        now: Time,
+        cut: Cut,
+        broadcast: &Broadcast,
+        to: Vec<Slot>,
+    ) -> Reliance {
+        let Broadcast { repeats, ref message, .. } = *broadcast;
+        let listens = |slot: &Slot| self.table[*slot].reception.camp == self.camp() && repeats < 2;
+        let (listeners, rest): (Vec<_>, Vec<_>) = to.iter().copied().partition(listens);
+        let rest = if listeners.len() < MIN_LISTENERS {
+            to
+        } else {
+            self.multicast_shards(now, cut, message, listeners.len());
+            rest
+        };
+        let bytes = message.len() * rest.len();
+        let is_too_much = repeats == 0 && rest.len() > FEW && self.needs_trees(bytes, rest.len());
+        if is_too_much && self.cascade(now, cut, message, rest.len()) {
+            return Reliance::default();
+        }
+        self.unicast_shards(now, cut, message, &rest);
+        let wide_uplink = self.uplink().is_none().then_some((bytes, rest.len()));
+        Reliance { multicast: false, wide_uplink }
     }
 
     /// Whether it would take us too long to send `bytes` to `receivers` by ourselves.
@@ -219,7 +248,7 @@ impl Links {
 }
 
 /// How many shards to send each of `receivers`, if `sharing` of them get every one that is sent.
-fn enough(shape: Shape, loss: f32, receivers: usize, sharing: usize) -> usize {
+pub(super) fn enough(shape: Shape, loss: f32, receivers: usize, sharing: usize) -> usize {
     let (loss, count) = (loss.min(0.5), shape.count);
     // `exactly` is the chance that the last shard to be sent is the one that completes the message.
     let mut exactly = (1.0 - loss).powi(count as i32);

@@ -21,6 +21,8 @@ pub(super) struct Gathering {
     rests_until: Time,
     /// Whom we have asked, and when.
     asked: BTreeMap<DeviceId, (Incarnation, Time)>,
+    /// The signers, in the order of their places.
+    placed: Vec<DeviceId>,
     offers: BTreeMap<DeviceId, (Incarnation, Arc<Offer>)>,
     /// Stands for as long as the offers do.
     count: Option<Count>,
@@ -31,17 +33,19 @@ struct Count {
     hash: Digest,
     epoch: Epoch,
     signatures: BTreeMap<DeviceId, Signature>,
+    /// When the roll last left, or a signature came.
     sent_at: Time,
 }
 
 impl Gathering {
     fn new(now: Time, view: &View) -> Self {
-        let (asked, offers) = Default::default();
+        let (asked, placed, offers) = Default::default();
         Self {
             view: view.hash(),
             passed_over_at: now,
             rests_until: now,
             asked,
+            placed,
             offers,
             count: None,
         }
@@ -130,7 +134,8 @@ impl Membership {
             let Some(voice) = self.voice_of(device) else { continue };
             if ours.asked.get(device).is_none_or(|(to, at)| *to != voice || now - *at > again) {
                 ours.asked.insert(**device, (voice, now));
-                self.send(now, voice, Message::Close(Close::Ask(view.number)));
+                let place = self.place(now, view, &mut ours.placed, **device);
+                self.send(now, voice, Message::Close(Close::Ask(view.number, place)));
             }
         }
         if !missing.is_empty() {
@@ -228,6 +233,7 @@ impl Membership {
             return;
         }
         count.signatures.insert(signer, signature);
+        count.sent_at = now;
         let signers = || count.roll.closing.roll.iter().map(|entry| &entry.seat.device);
         if let Some(all) = signers().map(|it| count.signatures.get(it).copied()).collect() {
             let voices: Vec<_> = signers().map(|device| offers[device].0).collect();
@@ -237,7 +243,7 @@ impl Membership {
 
     fn tell_signers(&mut self, now: Time, voices: &[Incarnation], close: Close) {
         let message = Message::Close(close);
-        self.links.broadcast(now, voices, &wire::encode(&message));
+        self.links.broadcast_in_circle(now, voices, &wire::encode(&message));
         if voices.contains(&self.me.1) {
             self.send(now, self.me.1, message);
         }

@@ -1,0 +1,143 @@
+//! A broadcast to peers who share no group key, and have links to few but its sender.
+//!
+//! The sender *convenes* them: it draws a key for the occasion, which its owner hands to each. Those
+//! who show by their camp that they hear it get one multicast under that key. If its uplink is too
+//! thin for the rest, each shard runs down a tree that they have formed, as it arrives.
+
+use std::time::Duration;
+
+use zeroize::Zeroizing;
+
+use super::routing::enough;
+use crate::frame::{Cut, Frame, Shard};
+use crate::table::Slot;
+use crate::{Aead, Incarnation, Links, Time, Transmit, ms, wire};
+
+/// How many each peer passes shards on to.
+pub const BRANCHES: usize = 2;
+/// In the place of a shard's names: it is for all who are below its receiver.
+const ONWARD: &[u8] = &[0];
+/// The share of shards that are lost on the way to the furthest.
+const TREE_LOSS: f32 = 0.06;
+/// The least time between two multicasts that only show who hears them.
+const BEACON_GAP: Duration = ms(40);
+
+pub(super) struct Circle {
+    key: Zeroizing<[u8; 16]>,
+    aead: Aead,
+    /// `None` if we have convened it.
+    convener: Option<Incarnation>,
+    above: Option<Incarnation>,
+    below: Vec<Incarnation>,
+    /// Our own broadcasts to it.
+    ids: Vec<[u8; 8]>,
+    beacon_at: Time,
+}
+
+impl Circle {
+    fn new(key: [u8; 16], convener: Option<Incarnation>) -> Box<Self> {
+        let (above, below, ids, beacon_at) = Default::default();
+        let aead = Aead::new(&key);
+        Box::new(Self { key: Zeroizing::new(key), aead, convener, above, below, ids, beacon_at })
+    }
+}
+
+impl Links {
+    /// Convenes a circle unless we have, and gives its key for one more who is to join it.
+    pub fn convene(&mut self, now: Time) -> [u8; 16] {
+        let ours = self.spreading.circle.take().filter(|circle| circle.convener.is_none());
+        let ours = ours.unwrap_or_else(|| Circle::new(self.common.random.bytes(), None));
+        let circle = self.spreading.circle.insert(ours);
+        let (key, due) = (*circle.key, now >= circle.beacon_at);
+        if due {
+            circle.beacon_at = now + BEACON_GAP;
+            self.multicast_in_circle(&[]);
+        }
+        key
+    }
+
+    /// Takes the multicasts that `convener` seals under `key`, in the place of any other circle's.
+    pub fn join_circle(&mut self, convener: Incarnation, key: [u8; 16]) {
+        if self.spreading.circle.as_ref().is_none_or(|circle| *circle.key != key) {
+            self.spreading.circle = Some(Circle::new(key, Some(convener)));
+        }
+    }
+
+    /// Says from whom the circle's shards will come.
+    pub fn set_above(&mut self, peer: Incarnation) {
+        self.spreading.circle.iter_mut().for_each(|circle| circle.above = Some(peer));
+    }
+
+    /// Passes the circle's shards on to `peer`, among the last few who have asked for that.
+    pub fn add_below(&mut self, peer: Incarnation) {
+        if let Some(circle) = self.spreading.circle.as_mut().filter(|it| !it.below.contains(&peer))
+        {
+            circle.below.insert(0, peer);
+            circle.below.truncate(BRANCHES + 1);
+        }
+    }
+
+    /// Like [`Self::broadcast`], to those whom we have convened. All of them may get it.
+    pub fn broadcast_in_circle(&mut self, now: Time, to: &[Incarnation], message: &[u8]) {
+        if let Some(circle) = self.spreading.circle.as_mut().filter(|it| it.convener.is_none()) {
+            circle.ids.insert(0, super::id_of(message));
+            circle.ids.truncate(4);
+        }
+        self.broadcast(now, to, message);
+    }
+
+    pub(super) fn is_for_circle(&self, id: [u8; 8]) -> bool {
+        self.spreading.circle.as_ref().is_some_and(|circle| circle.ids.contains(&id))
+    }
+
+    /// Sends the shards down the tree. False if there is none.
+    pub(super) fn cascade(
+        &mut self,
+        now: Time,
+        cut: Cut,
+        message: &[u8],
+        receivers: usize,
+    ) -> bool {
+        let has_tree = self.spreading.circle.as_ref().is_some_and(|it| !it.below.is_empty());
+        let Some(body) = cut.body(message).filter(|_| has_tree) else { return false };
+        let shards = enough(body.shape, TREE_LOSS, receivers, receivers / 4);
+        (0..shards).for_each(|index| self.pass_down(now, cut.shard(&body, index, shards)));
+        true
+    }
+
+    /// Passes on a shard that is running down the tree.
+    pub(super) fn carry_in_circle(&mut self, now: Time, from: Slot, shard: Shard) {
+        let above = self.spreading.circle.as_ref().and_then(|circle| circle.above);
+        if shard.share == ONWARD && above == Some(self.table[from].peer) {
+            self.pass_down(now, shard);
+        }
+    }
+
+    fn pass_down(&mut self, now: Time, shard: Shard) {
+        let super::Spreading { circle, waiting, .. } = &mut self.spreading;
+        for peer in circle.iter().flat_map(|circle| &circle.below) {
+            if !waiting.is_full() {
+                waiting.push(now, 0, Some(*peer), Shard { share: ONWARD, ..shard });
+            }
+        }
+    }
+
+    pub(super) fn multicast_in_circle(&mut self, frame: &[u8]) {
+        if let (Some(circle), Some(group)) = (&self.spreading.circle, &mut self.group) {
+            let bytes = group.seal_under(&circle.aead, frame);
+            self.ready.push_back(Transmit { to: group.address, bytes });
+        }
+    }
+
+    /// Takes a multicast if it is our circle's. Any who has the key could have sealed it, so it may
+    /// hold only a shard, which is checked like any other.
+    pub(in crate::links) fn open_in_circle(&mut self, now: Time, datagram: &[u8]) -> bool {
+        let Some(circle) = &self.spreading.circle else { return false };
+        let Some(plain) = crate::group::open_under(&circle.aead, datagram) else { return false };
+        let slot = circle.convener.and_then(|convener| self.table.find(&convener));
+        if let Some((slot, Frame::Shard(shard))) = slot.zip(wire::decode(&plain)) {
+            self.handle_shard(now, slot, Shard { share: &[], ..shard });
+        }
+        true
+    }
+}
