@@ -4,7 +4,7 @@
 //! can serve the list meanwhile. After that each turn tries one more, and the turns back off, since
 //! on a radio a knock at the absent costs four. A sign that the call is there starts them afresh.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -39,7 +39,10 @@ pub(crate) struct Bout {
     /// Where the last answer came from, until we knock there again.
     host: Option<SocketAddr>,
     followed_at: Time,
-    tried: BTreeSet<SocketAddr>,
+    /// When we last knocked at each door.
+    tried: BTreeMap<SocketAddr, Time>,
+    /// The longest that an answer has lately taken.
+    pub round_trip: Duration,
     /// Until when a member with a quorum is looking after us, so that others need not be asked.
     sponsored_until: Time,
     /// No multicast would tell us of a heal, so only knocks can.
@@ -74,7 +77,8 @@ impl Bout {
             answered_at: None,
             host: None,
             followed_at: now,
-            tried: BTreeSet::new(),
+            tried: BTreeMap::new(),
+            round_trip: Duration::ZERO,
             sponsored_until: Time::default(),
             watches: false,
             sweep: None,
@@ -122,8 +126,8 @@ impl Bout {
     }
 
     /// Whether `door` has yet to be knocked at in this bout. It then counts as tried.
-    pub fn try_new(&mut self, door: SocketAddr) -> bool {
-        self.tried.insert(door)
+    pub fn try_new(&mut self, now: Time, door: SocketAddr) -> bool {
+        !self.tried.contains_key(&door) && self.tried.insert(door, now).is_none()
     }
 
     /// Makes the next turn go to everybody, and at once.
@@ -146,6 +150,8 @@ impl Bout {
     /// Notes an answer, after which `from` is left alone for `rest`.
     pub fn handle_answer(&mut self, now: Time, from: SocketAddr, rest: Duration) {
         self.answered_at = Some(now);
+        let took = self.tried.get(&from).map_or(Duration::ZERO, |at| now - *at);
+        self.round_trip = took.min(SLOWEST).max(self.round_trip * 3 / 4);
         self.answered.insert(from, now + rest);
         if !self.is_sponsored(now) {
             self.host = Some(from);
@@ -153,10 +159,10 @@ impl Bout {
     }
 
     /// Notes whether the member at `from`, which has a quorum, looks after our request.
-    pub fn set_sponsor(&mut self, now: Time, from: Option<SocketAddr>, round_trip: Duration) {
-        self.sponsored_until = from.map_or(now, |_| now + 2 * SPONSORED + round_trip);
+    pub fn set_sponsor(&mut self, now: Time, from: Option<SocketAddr>) {
+        self.sponsored_until = from.map_or(now, |_| now + 2 * (SPONSORED + self.round_trip));
         if from.is_some() {
-            (self.host, self.held_until) = (from, now + SPONSORED);
+            (self.host, self.held_until) = (from, now + SPONSORED + self.round_trip);
         }
     }
 
@@ -186,12 +192,13 @@ impl Bout {
             ),
         };
         targets.extend(host.filter(|host| !targets.contains(host)));
-        self.tried.extend(&targets);
+        self.tried.extend(targets.iter().map(|door| (*door, now)));
         self.sweep = self.sweep.map(|_| false);
 
         let hopeful = self.roused_at.is_some() && self.turns.tries() < HOPEFUL_TURNS;
         let brisk = knock_every(self.age(now));
         let [first, most] = if self.watches && !hopeful { [brisk; 2] } else { TURNS };
+        let round_trip = round_trip.max(self.round_trip);
         // Queues lengthen the round trip, and knocks must not feed them.
         let first = first.max(if self.watches { round_trip / 4 } else { round_trip });
         self.turns.tried(now, first, most, &mut self.random);

@@ -126,7 +126,7 @@ impl Membership {
 
     /// Asks for the views and keyings that we know we lack.
     pub(super) fn fetch(&mut self, now: Time) {
-        let (have, trip) = (self.number(), self.presence.round_trip());
+        let (have, trip) = (self.number(), self.fetch_trip(now));
         if let Some(address) = self.links.overheard(now) {
             self.handle_overheard(now, address);
         }
@@ -207,7 +207,8 @@ impl Membership {
             () if far => trip,
             () => Duration::ZERO,
         };
-        let wait = (BUSY_TICK + trip) * (2 + (*tries).min(10)) / 2;
+        // The link resends a fetch that is lost, so a retry is only for a source that fails us.
+        let wait = Retry::wait(2 * (BUSY_TICK + trip), tries.saturating_sub(1).min(3));
         let due = (*behind_since.get_or_insert(now) + grace)
             .max(fetched_at.map_or(now, |at| at + wait))
             .max(downloading_at.map_or(now, |at| at + 2 * (BUSY_TICK + trip)));
@@ -231,6 +232,14 @@ impl Membership {
         (self.catch_up.source, self.catch_up.referred) = (Some(source), false);
         self.wake_by(now + BUSY_TICK);
         self.send(now, source, Message::Fetch(self.next_fetch(&source)));
+    }
+
+    /// How long it takes to be answered now. Somebody without a seat has no hub to tell it.
+    pub(super) fn fetch_trip(&self, now: Time) -> Duration {
+        let source = self.catch_up.source.and_then(|source| self.links.health(&source));
+        let measured = source.filter(|it| it.in_touch_at.is_some()).map(|it| it.round_trip);
+        let known = self.presence.round_trip().max(self.seeker.round_trip());
+        known.max(measured.unwrap_or_default()) + self.links.crowding(now)
     }
 
     /// When a piece of an unfinished message last came from the member that we asked, or our guide.
@@ -260,7 +269,7 @@ impl Membership {
         };
         let (source, asks) =
             (source.map(|it| it.incarnation), self.catch_up.behind_since.is_none());
-        let first = BUSY_TICK + 2 * self.presence.round_trip();
+        let first = 2 * (BUSY_TICK + self.fetch_trip(now));
         if let Some(source) = source.filter(|source| asks && *source != self.me.1)
             && self.catch_up.overheard.poll(now, first, KEYING_LIFE, &mut self.random)
         {

@@ -96,7 +96,7 @@ impl Membership {
     /// come in after the commit that we lack.
     fn key_is_lost(&self, now: Time, wanted_since: Time) -> bool {
         let since = wanted_since.max(self.downloading_at().unwrap_or_default());
-        now - since > ms(150) + 3 * self.presence.round_trip()
+        now - since > ms(150) + 4 * self.fetch_trip(now)
     }
 
     /// Whether a keying that we wait for has had time to arrive.

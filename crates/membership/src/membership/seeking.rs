@@ -64,6 +64,11 @@ impl Seeker {
         self.ticket.as_ref()
     }
 
+    /// How long our knocks take to be answered, which is all that a newcomer knows of the network.
+    pub fn round_trip(&self) -> Duration {
+        self.bout.as_ref().map_or(Duration::ZERO, |bout| bout.round_trip)
+    }
+
     pub fn is_knocking(&self) -> bool {
         self.bout.is_some()
     }

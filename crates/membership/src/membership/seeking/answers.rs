@@ -106,7 +106,7 @@ impl Membership {
             }
             let hub = answer.hub.filter(|_| answer.view == number).and_then(|hub| view.at(hub));
             let hub = hub.and_then(|hub| self.notes.addresses.get(&hub.device));
-            if let Some(hub) = hub.filter(|hub| bout.try_new(**hub)) {
+            if let Some(hub) = hub.filter(|hub| bout.try_new(now, **hub)) {
                 self.links.knock(now, self.call, *hub, &wire::encode(&self.seeker.application));
             }
         }
@@ -125,7 +125,7 @@ impl Membership {
                 // Nor can the subject of our vote to expel lead, so the others must be found.
                 let can_lead = !self.voter.acceptor().doubted().contains(&answer.device);
                 let looked_after = proceeds && self.intent.is_in() && can_lead;
-                bout.set_sponsor(now, looked_after.then_some(from), self.presence.round_trip());
+                bout.set_sponsor(now, looked_after.then_some(from));
                 self.refusal.take_if(|_| self.intent.is_in());
                 if is_news && looked_after {
                     self.tell_side(now, from);
