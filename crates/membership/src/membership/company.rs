@@ -17,6 +17,7 @@ use super::Membership;
 use crate::message::Flag;
 use crate::presence::Reach;
 use crate::ticket::Print;
+use crate::tuning::FEW;
 use crate::{MAX_MEMBERS, Output, Ticket, View, ViewNumber};
 
 /// How long a sign of life or a reply counts.
@@ -32,6 +33,8 @@ const TURN: Duration = ms(300);
 const MAX_TURNS: usize = 4;
 /// How long a closing gets, once everybody that it needs is in touch.
 const CLOSING_TAKES: Duration = ms(3_000);
+/// How long the next to restart may take to come in touch, for each seat.
+const GATHERS_ONE: Duration = ms(25);
 /// How long a side call that has not worked out is let be.
 const SHUN: Duration = ms(3_000);
 
@@ -46,6 +49,8 @@ pub(super) struct Company {
     /// Since when somebody in reach has shared no call with us.
     apart_since: Option<Time>,
     greet_at: Time,
+    /// The most members who have been in touch since we restarted, and when that last grew.
+    gathered: (usize, Time),
 }
 
 /// A side call that the device holds, as the call beside which it runs sees it.
@@ -227,7 +232,8 @@ impl Membership {
         leads.retain(|_, lead| now - lead.seen_at < FRESH);
         met.retain(|_, met| now - met.at < FRESH);
         tried.retain(|_, at| now - *at < SHUN);
-        if !(self.seeks_company() && (self.only_answers() || self.is_stranded(now))) {
+        let is_stranded = !self.is_gathering_again(now) && self.is_stranded(now);
+        if !(self.seeks_company() && (self.only_answers() || is_stranded)) {
             self.company.apart_since = None;
             return;
         }
@@ -254,6 +260,24 @@ impl Membership {
             _ => return self.company.apart_since = None,
         };
         self.take_side(now, side);
+    }
+
+    /// Whether we have restarted, and so many others are coming back that the call may soon close.
+    /// Side calls would take the air that it needs.
+    fn is_gathering_again(&mut self, now: Time) -> bool {
+        let seats = self.presence.seats();
+        let (all, here) = (seats.len(), seats.iter().filter(|seat| seat.in_touch).count());
+        if here > self.company.gathered.0 {
+            self.company.gathered = (here, now);
+        }
+        let (most, grew_at) = self.company.gathered;
+        let closing = if most == all { CLOSING_TAKES } else { Duration::ZERO };
+        let until = grew_at + (GATHERS_ONE * all as u32) * (1 + u32::from(most == all)) + closing;
+        let waits = all > FEW && !self.has_voice() && self.company.sides.is_empty() && now < until;
+        if waits {
+            self.wake_by(until);
+        }
+        waits
     }
 
     fn take_side(&mut self, now: Time, mut side: Self) {
