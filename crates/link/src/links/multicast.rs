@@ -143,7 +143,9 @@ impl Links {
         let (slot, camp) = (table.find(&sender).expect("it is fresh"), group.recognise(datagram));
         camp.inspect(|camp| group.camping.handle_heard(at, *camp, true));
         let link = &mut self.table[slot];
-        group.loss.count((body.counter + 1).saturating_sub(link.reception.heard.next()));
+        // A longer gap is most likely of a time when one of us was away.
+        let advance = (body.counter + 1).saturating_sub(link.reception.heard.next());
+        group.loss.count(if advance > 4 || link.reception.heard.next() == 0 { 1 } else { advance });
         link.reception.heard.insert(body.counter);
         link.reception.camp = camp;
         link.hear_multicast(at, from, &mut self.common);

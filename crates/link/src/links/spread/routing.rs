@@ -27,8 +27,9 @@ const MIN_CARRIERS: usize = 3;
 const CARRIER_LOSS: f32 = 0.03;
 /// Loss is taken to be at least this by unicast, and by multicast, which no radio retries.
 const LEAST_LOSS: [f32; 2] = [0.01, 0.05];
-/// One who is short of shards asks for them, which costs about as much as four more would.
-const WORTH_A_SPARE: f32 = 0.25;
+/// One who is short of shards asks for them. That costs about as much as four more would by unicast,
+/// or one and a half that all share.
+const WORTH_A_SPARE: [f32; 2] = [0.25, 0.7];
 /// One who gets none cannot ask. That may happen to somebody in this share of broadcasts.
 const UNNOTICED: f32 = 0.02;
 /// A broadcast whose way proves wrong within this long is routed again.
@@ -254,7 +255,7 @@ pub(super) fn enough(shape: Shape, loss: f32, receivers: usize, sharing: usize) 
     let mut exactly = (1.0 - loss).powi(count as i32);
     let (mut sent, mut whole) = (count, exactly);
     while sent < shape.total
-        && ((1.0 - whole) * sharing as f32 > WORTH_A_SPARE
+        && ((1.0 - whole) * sharing as f32 > WORTH_A_SPARE[usize::from(sharing > 1)]
             || loss.powi(sent as i32) * receivers as f32 > UNNOTICED)
     {
         exactly *= loss * sent as f32 / (sent + 1 - count) as f32;
@@ -272,7 +273,7 @@ mod tests {
         let shape = |count| Cut::new([0; 8], 0, count * MAX_SHARD, MAX_SHARD, 0)?.shape();
         let sent =
             |loss, sharing| [1, 2, 5].map(|it| enough(shape(it).unwrap(), loss, 55, sharing));
-        assert_eq!(sent(0.06, 55), [3, 4, 8]);
+        assert_eq!(sent(0.06, 55), [3, 4, 7]);
         assert_eq!(sent(0.01, 1), [2, 2, 5]);
         assert_eq!(sent(0.2, 1), [5, 5, 7]);
     }
