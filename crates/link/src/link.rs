@@ -113,8 +113,8 @@ pub(crate) struct Link {
     errands: Vec<(Path, Option<Nonce>)>,
     /// Its address is unproven, and we have no use for it yet but to echo its challenges.
     only_listens: bool,
-    /// The latest challenge that we have echoed.
-    echoed: Option<(Path, Nonce, Time)>,
+    /// The latest challenge that we have echoed, since when, and how often.
+    echoed: Option<(Path, Nonce, Time, u8)>,
     /// When the latest bulk fragment left.
     bulk_stamp: Option<Stamp>,
     asked_at: Option<Time>,

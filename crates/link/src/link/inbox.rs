@@ -25,7 +25,8 @@ pub(crate) struct Inbox {
     partials: Vec<Partial>,
     /// Messages to say something about.
     acks: Vec<u64>,
-    last_acked: Option<(u64, Time)>,
+    /// Those that were acknowledged whole within [`ACK_SPACING`].
+    just_acked: Vec<(u64, Time)>,
 }
 
 struct Partial {
@@ -37,7 +38,12 @@ struct Partial {
 
 impl Inbox {
     pub fn new() -> Self {
-        Self { delivered: Window::new(0), partials: Vec::new(), acks: Vec::new(), last_acked: None }
+        Self {
+            delivered: Window::new(0),
+            partials: Vec::new(),
+            acks: Vec::new(),
+            just_acked: Vec::new(),
+        }
     }
 
     /// Returns the message that this fragment completes.
@@ -49,7 +55,7 @@ impl Inbox {
             return None;
         }
         if self.delivered.has_seen(id) {
-            if !self.last_acked.is_some_and(|(last, at)| last == id && now - at < ACK_SPACING) {
+            if !self.just_acked.iter().any(|(last, at)| *last == id && now - *at < ACK_SPACING) {
                 self.ack_whole(now, id);
             }
             return None;
@@ -131,7 +137,9 @@ impl Inbox {
     }
 
     fn ack_whole(&mut self, now: Time, id: u64) {
-        self.last_acked = Some((id, now));
+        self.just_acked.retain(|(_, at)| now - *at < ACK_SPACING);
+        self.just_acked.truncate(MAX_ACKS - 1);
+        self.just_acked.push((id, now));
         Self::ack(&mut self.acks, id);
     }
 

@@ -12,7 +12,7 @@ use crate::{LinkEvent, MAX_STATUS, Time, ms};
 /// A run of datagrams that is lost in a silence this long was taken by an outage.
 const OUTAGE: std::time::Duration = ms(400);
 
-/// One challenge is echoed no more often than this.
+/// One challenge is echoed twice at most within this long.
 const ECHO_SPACING: std::time::Duration = crate::ms(55);
 
 /// How a datagram came.
@@ -188,11 +188,13 @@ impl Link {
             self.try_alternatives(arrival.now);
         }
         // Every packet of a first word holds the challenge, until our echo gets back.
-        let repeated = self.echoed.is_some_and(|(path, last, at)| {
-            (path, last) == (arrival.path, nonce) && arrival.now - at < ECHO_SPACING
-        });
-        if !(repeated && self.only_listens) {
-            self.echoed = Some((arrival.path, nonce, arrival.now));
+        let same = |(path, last, at, _): &(Path, Nonce, Time, u8)| {
+            (*path, *last) == (arrival.path, nonce) && arrival.now - *at < ECHO_SPACING
+        };
+        let (.., at, echoes) =
+            self.echoed.filter(same).unwrap_or((arrival.path, nonce, arrival.now, 0));
+        if echoes < if self.only_listens { 1 } else { 2 } {
+            self.echoed = Some((arrival.path, nonce, at, echoes + 1));
             self.add_errand(arrival.path, Some(nonce));
         }
     }

@@ -71,7 +71,10 @@ impl Speaking {
         view: ViewNumber,
         public: &[u8],
     ) {
-        let hurried = self.listeners.get(&peer).handed_at.is_some_and(|at| cx.now - at < PERIOD);
+        // It goes on asking until our answer gets there.
+        let trip =
+            cx.links.health(&peer).map_or(PERIOD, |link| link.round_trip.clamp(PERIOD, 4 * PERIOD));
+        let hurried = self.listeners.get(&peer).handed_at.is_some_and(|at| cx.now - at < trip);
         if hurried || cx.keys.with(ViewNumber::default(), &peer).is_none() {
             return;
         }
