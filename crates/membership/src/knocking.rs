@@ -130,6 +130,12 @@ impl Bout {
         !self.tried.contains_key(&door) && self.tried.insert(door, now).is_none()
     }
 
+    /// Leaves it to the member who has just answered, and to whom all others will come, to say when
+    /// there is news. A `side` of so many knocks as one meanwhile.
+    pub fn settle(&mut self, now: Time, side: usize) {
+        self.held_until = now + (knock_every(Duration::ZERO) * side as u32).min(SLOWEST / 2);
+    }
+
     /// Makes the next turn go to everybody, and at once.
     pub fn sweep(&mut self, now: Time) {
         if self.sweep.is_none() && !self.is_sponsored(now) {

@@ -23,6 +23,17 @@ impl Links {
         self.group = Some(Box::new(group));
     }
 
+    /// Starts in the camp of `elder`, which are the links of the call that this one succeeds.
+    pub fn share_camp(&mut self, now: Time, elder: &Self) {
+        if let Some((ours, theirs)) = self.group.as_mut().zip(elder.group.as_ref())
+            && (theirs.camping.heard_at.is_some()
+                || (0..elder.table.bound())
+                    .any(|it| elder.table.get(it).is_some() && elder.is_camp_mate(it)))
+        {
+            ours.camping.handle_heard(now, theirs.camping.camp(), false);
+        }
+    }
+
     /// Where the group's datagrams go.
     pub fn group_address(&self) -> Option<SocketAddr> {
         Some(self.group.as_ref()?.address)

@@ -43,6 +43,8 @@ pub(super) struct Spreading {
     waiting: Waiting,
     gathering: Gathering,
     circle: Option<Box<Circle>>,
+    /// Who has asked for a circle's shards. That may come before we have joined it.
+    below: Vec<Incarnation>,
 }
 
 impl Spreading {

@@ -229,6 +229,8 @@ impl Membership {
     ) {
         let Some((mut heir, _)) = self.closings.heir.take() else { return };
         (heir.call, heir.wake_at, heir.post) = (first.call(), now, self.post.clone());
+        heir.links.join_group(now, first.call(), self.who.identity.clone());
+        heir.links.share_camp(now, &self.links);
         heir.inherit(self);
         heir.notes.trail = trail;
         let epoch = founded.or_else(|| heir.key.keyring.join(&roll.keying, &roll.tree).ok());

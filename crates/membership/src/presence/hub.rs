@@ -361,8 +361,9 @@ impl Presence {
         line.sort_by_key(|seat| (sure(own) && !sure(seat), seat.device != view.leader));
         let rank = line.iter().position(|seat| seat.device == own.device).unwrap_or_default();
         // Those far down the line are not needed unless many are gone, so their turns are closer.
+        // After a blackout all turn to the leader, and one who has restarted could not propose.
         let turn = since
-            + BUSY_TICK
+            + if sure(own) || self.seats.len() <= FEW { BUSY_TICK } else { 3 * BEAT }
             + (PROBE_EVERY + self.round_trip * 3 / 2).mul_f32((rank as f32).sqrt());
         let seconded = self.seconders(now).next().is_some();
         let leads = self.hub.leader == Some((own.device, own.voice));

@@ -18,7 +18,7 @@ pub const BRANCHES: usize = 2;
 /// In the place of a shard's names: it is for all who are below its receiver.
 const ONWARD: &[u8] = &[0];
 /// The share of shards that are lost on the way to the furthest.
-const TREE_LOSS: f32 = 0.06;
+const TREE_LOSS: f32 = 0.04;
 /// The least time between two multicasts that only show who hears them.
 const BEACON_GAP: Duration = ms(40);
 
@@ -28,7 +28,6 @@ pub(super) struct Circle {
     /// `None` if we have convened it.
     convener: Option<Incarnation>,
     above: Option<Incarnation>,
-    below: Vec<Incarnation>,
     /// Our own broadcasts to it.
     ids: Vec<[u8; 8]>,
     beacon_at: Time,
@@ -36,9 +35,9 @@ pub(super) struct Circle {
 
 impl Circle {
     fn new(key: [u8; 16], convener: Option<Incarnation>) -> Box<Self> {
-        let (above, below, ids, beacon_at) = Default::default();
+        let (above, ids, beacon_at) = Default::default();
         let aead = Aead::new(&key);
-        Box::new(Self { key: Zeroizing::new(key), aead, convener, above, below, ids, beacon_at })
+        Box::new(Self { key: Zeroizing::new(key), aead, convener, above, ids, beacon_at })
     }
 }
 
@@ -70,11 +69,10 @@ impl Links {
 
     /// Passes the circle's shards on to `peer`, among the last few who have asked for that.
     pub fn add_below(&mut self, peer: Incarnation) {
-        if let Some(circle) = self.spreading.circle.as_mut().filter(|it| !it.below.contains(&peer))
-        {
-            circle.below.insert(0, peer);
-            circle.below.truncate(BRANCHES + 1);
-        }
+        let below = &mut self.spreading.below;
+        below.retain(|other| *other != peer && self.table.find(other).is_some());
+        below.insert(0, peer);
+        below.truncate(BRANCHES + 1);
     }
 
     /// Like [`Self::broadcast`], to those whom we have convened. All of them may get it.
@@ -98,7 +96,7 @@ impl Links {
         message: &[u8],
         receivers: usize,
     ) -> bool {
-        let has_tree = self.spreading.circle.as_ref().is_some_and(|it| !it.below.is_empty());
+        let has_tree = !self.spreading.below.is_empty();
         let Some(body) = cut.body(message).filter(|_| has_tree) else { return false };
         let shards = enough(body.shape, TREE_LOSS, receivers, receivers / 4);
         (0..shards).for_each(|index| self.pass_down(now, cut.shard(&body, index, shards)));
@@ -114,8 +112,8 @@ impl Links {
     }
 
     fn pass_down(&mut self, now: Time, shard: Shard) {
-        let super::Spreading { circle, waiting, .. } = &mut self.spreading;
-        for peer in circle.iter().flat_map(|circle| &circle.below) {
+        let super::Spreading { below, waiting, .. } = &mut self.spreading;
+        for peer in below.iter() {
             if !waiting.is_full() {
                 waiting.push(now, 0, Some(*peer), Shard { share: ONWARD, ..shard });
             }

@@ -103,6 +103,8 @@ impl Membership {
             // Many have restarted. In a large call all wait for one member, and knock seldom.
             if view.leader == self.me.0 || view.seats.len() <= FEW + 1 {
                 bout.sweep(now);
+            } else if answer.device == view.leader && proceeds {
+                bout.settle(now, view.seats.len());
             }
             let hub = answer.hub.filter(|_| answer.view == number).and_then(|hub| view.at(hub));
             let hub = hub.and_then(|hub| self.notes.addresses.get(&hub.device));
