@@ -27,6 +27,9 @@ const GROW_PERCENT: usize = 5;
 const SHRINK_PERCENT: usize = 1;
 /// The longest that the fastest frame is made to wait.
 const MAX_WAIT: Samples = SECOND * 2 / 5;
+/// A talk's first frame comes alone, and says nothing of how long a bundle takes. It waits for the
+/// next for up to this long, which covers a bundle that is lost and repeated.
+const AWAIT_SECOND: Samples = 9 * PERIOD;
 /// The most frames held. Older ones give way.
 const MAX_FRAMES: usize = 30;
 /// A lag that is wrong by this much is put right even if that can be heard.
@@ -135,7 +138,9 @@ impl JitterBuffer {
             playing.concealed >= MAX_CONCEALED && first.is_none_or(|first| first > playing.next)
         });
         if self.playing.is_none() {
+            let paced = self.frames.len() > 1 || at - self.arrived_at >= AWAIT_SECOND;
             let due = first.filter(|first| at - first * PERIOD >= self.wanted_lag(GROW_PERCENT));
+            let due = due.filter(|_| paced);
             self.playing = due.map(|next| Playing {
                 decoder: Decoder::new(),
                 next,

@@ -21,8 +21,11 @@ pub struct Mouth {
     /// Less than a frame.
     pending: Vec<f32>,
     captured_at: Option<Time>,
-    /// No sound from before this time is sent.
-    mark: Time,
+    /// None of `pending` was captured before this time.
+    pending_from: Time,
+    /// The marks that the sound has yet to reach.
+    marks: Vec<Time>,
+    newest_mark: Time,
     spurt: Option<Spurt>,
 }
 
@@ -47,13 +50,12 @@ struct Spurt {
 }
 
 impl Mouth {
-    /// Forgets all sound from before `mark`, and sends silence for any that is still to come. The
-    /// peer gives a mark when it refuses a frame, because the call has gained a listener.
+    /// Starts a new encoder once the sound is no older than `mark`. The peer gives a mark when the
+    /// call has gained a listener, and until then sends the frames to the earlier ones alone.
     pub fn cut(&mut self, mark: Time) {
-        self.mark = self.mark.max(mark);
-        if let Some(spurt) = self.spurt.as_mut().filter(|spurt| spurt.began < self.mark) {
-            (spurt.encoder, spurt.began) = (Encoder::new(), self.mark);
-            self.pending.fill(0.0);
+        if mark > self.newest_mark {
+            self.newest_mark = mark;
+            self.marks.push(mark);
         }
     }
 
@@ -74,20 +76,23 @@ impl Mouth {
             self.pending.clear();
             self.spurt = None;
         }
-        let began = captured.min(now).max(self.mark);
+        let captured = captured.min(now);
         match (call, &mut self.spurt) {
-            (Some(call), Some(spurt)) if spurt.call == call => {
-                (spurt.began, spurt.tail) = (spurt.began.min(began), TAIL);
-            }
+            (Some(call), Some(spurt)) if spurt.call == call => spurt.tail = TAIL,
             (Some(call), _) => {
                 self.pending.fill(0.0);
-                self.spurt = Some(Spurt { call, encoder: Encoder::new(), began, tail: TAIL });
+                self.pending_from = captured;
+                let encoder = Encoder::new();
+                self.spurt = Some(Spurt { call, encoder, began: captured, tail: TAIL });
             }
             (None, _) => {}
         }
-        let live = call.is_some() && captured >= self.mark;
+        let live = call.is_some();
         let mut frames = Vec::new();
         for sample in samples {
+            if self.pending.is_empty() || captured < self.pending_from {
+                self.pending_from = captured;
+            }
             self.pending.push(if live && !sample.is_nan() { sample.clamp(-1.0, 1.0) } else { 0.0 });
             if self.pending.len() == FRAME {
                 frames.extend(self.encode(call.is_some()));
@@ -100,7 +105,13 @@ impl Mouth {
 
     fn encode(&mut self, talking: bool) -> Option<Spoken> {
         self.spurt.take_if(|spurt| spurt.tail == 0);
+        let from = self.pending_from;
+        let reached = self.marks.extract_if(.., |mark| *mark <= from).max();
         let spurt = self.spurt.as_mut()?;
+        if reached.is_some_and(|mark| spurt.began < mark) {
+            (spurt.encoder, spurt.began) = (Encoder::new(), from);
+        }
+        spurt.began = spurt.began.min(from);
         spurt.tail -= u8::from(!talking);
         let frame =
             Frame { sequence: self.sequence, payload: spurt.encoder.encode(&self.pending)? };

@@ -1,6 +1,6 @@
 use muster_link::DeviceId;
 use muster_media::Frame;
-use muster_voice::{BLOCK, Block, Ears, EchoCanceller, FRAME, Reception, Tone};
+use muster_voice::{BLOCK, Block, Ears, EchoCanceller, FRAME, Mouth, Reception, Tone};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -201,4 +201,40 @@ fn the_loudspeakers_echo_is_removed_and_the_person_is_not() {
     }
     assert!(level(&sent[300 * BLOCK..500 * BLOCK]) < 0.003, "30 dB below the echo");
     assert!(level(&sent[620 * BLOCK..]) > 0.7 * level(&vowel(2)));
+}
+
+/// When frame `n` arrives, if the first comes alone and the others `size` at a time.
+fn bundled(n: usize, size: usize) -> usize {
+    n.div_ceil(size) * size * 20
+}
+
+#[test]
+fn the_first_word_of_bundled_talk_is_whole_and_the_delay_stays_put() {
+    for size in 2..=4 {
+        let heard = hear(&encode(&vowel(5))[..241], |n| Some(bundled(n, size)));
+        assert_eq!(heard.reception, Reception { played: 241, ..Reception::default() }, "{size}");
+        assert!(heard.last_wait <= size * 20, "{size}: {}", heard.last_wait);
+    }
+}
+
+#[test]
+fn a_bundle_that_is_repeated_with_the_next_is_played_and_leaves_no_delay() {
+    for (size, lost) in (2..=4).flat_map(|size| [(size, 0), (size, 1), (size, 20)]) {
+        let wait = |n: usize| if n.div_ceil(size) == lost { size * 20 } else { 0 };
+        let heard = hear(&encode(&vowel(8))[..385], |n| Some(bundled(n, size) + wait(n)));
+        assert_eq!((heard.reception.played, holes(&heard.samples)), (385, 0), "{size} {lost}");
+        assert!(heard.last_wait <= size * 20 + 10, "{size} {lost}: {}", heard.last_wait);
+    }
+}
+
+#[test]
+fn a_new_encoder_for_a_newcomer_leaves_the_others_no_hole() {
+    let (mut mouth, mut frames) = (Mouth::default(), Vec::new());
+    for (n, block) in vowel(4).chunks(BLOCK).enumerate() {
+        // Seven joins a second, each of which finds 60 ms of sound on its way.
+        mouth.cut(at((n * 10 + 60) / 140 * 140));
+        frames.extend(mouth.capture(at(n * 10 + 60), at(n * 10), block, Some(OPS)));
+    }
+    let heard = hear(&Vec::from_iter(frames.into_iter().map(|it| it.frame)), steady);
+    assert_eq!((heard.reception.played, holes(&heard.samples)), (200, 0));
 }

@@ -64,7 +64,7 @@ fn nothing_captured_before_a_mark_shapes_a_frame_that_begins_after_it() {
         frames
     };
     assert_eq!(frames(1.0), frames(0.0));
-    assert!(frames(1.0).iter().map(|it| it.frame.sequence).eq(23..50));
+    assert!(frames(1.0).iter().map(|it| it.frame.sequence).eq(25..50));
 }
 
 fn in_both_calls() -> Talk {
