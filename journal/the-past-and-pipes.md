@@ -18,9 +18,31 @@ right. The fault was that nothing knew when sound had been captured.
 The gate is in the peer and not in media, because only the peer knows that a microphone has moved to
 a successor, whose seats are all new to it.
 
-Old sound could still go to the old listeners, under pair keys and from a second encoder. That was not
-built, so a join costs everybody the sound in flight: by the bounds in `docs/voice.md`, some tens of
-milliseconds from a card or a page, and up to two lumps from a source that writes in lumps.
+## Old sound still goes to the old listeners
+
+At first a refused frame was dropped, and older sound was sent as silence. We took that for 10 to 20 ms
+a join, from a sound card made of files. The true cost is the source's whole latency, and the lab cannot
+see it, because synthetic frames have none. With real Opus, 60 ms in flight and seven joins a second,
+141 of 400 blocks were silent.
+
+| Option | Verdict |
+| --- | --- |
+| Pair keys and a second encoder | Not built. Handing a key to 59 listeners at each join is too much for a radio |
+| Send nothing, and let listeners conceal | Not built. The words are still lost |
+| Seal late frames under the key of the view that they were captured in | Chosen. Listeners keep that key for 3 s anyway, so nothing more is sent. One encoder is enough, since late frames all come before the fresh ones. The same test has no silent block |
+
+We guessed that the new encoder would have to be primed with the frame before. It did not: 28 restarts
+left five weak stretches of 5 ms.
+
+The old key is given up at once when anybody goes, because a capture time is only a lower bound: the
+sound may be from after that. A join and a departure within a source's latency therefore still cost
+the rest of it, which for lumps of over 500 ms is more than the time promise allows.
+
+## The first word of bundled talk
+
+A talk's first frame leaves alone, and the jitter buffer took its transit for that of all. With bundles
+of three and four, one and two frames were made up just after it, and four were stretched. Waiting for
+the second frame makes both none, and costs unbundled talk nothing, since it waited one frame anyway.
 
 ## How old is a pipe's sound?
 

@@ -3,6 +3,9 @@
 //! Members get our frames under the key of the newest certified view, and under no older one. If we
 //! lack that key we draw one at random, and so we do for companions, who have no right to it. Every
 //! certificate closes all lanes, so a key is never in use for a list that it was not made for.
+//!
+//! There is one exception. Sound that was captured before a seat was given is not for that seat, but
+//! the others must not lose it. So while certificates only add seats, a view's own lane lingers.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +19,8 @@ use crate::seats::Seats;
 
 /// How long a closed lane's secret is kept, for listeners who have its frames and lack its key.
 const KEEP_CLOSED: Duration = ms(500);
+/// How long a lane lingers. Listeners keep its key for twice as long.
+const LINGER: Duration = ms(1_500);
 
 /// All our lanes, oldest first.
 pub struct Lanes {
@@ -39,6 +44,8 @@ pub struct Lane {
 
 enum State {
     Open(Box<Sealer>),
+    /// Since this time, only for sound that is older than the newer views' seats.
+    Lingering(Box<Sealer>, Time),
     Closed(Time),
 }
 
@@ -47,17 +54,31 @@ impl Lanes {
         Self { lanes: Vec::new(), opened: ViewNumber::default(), draws: 0, random }
     }
 
-    /// Seals nothing more under any key so far.
-    pub fn close(&mut self, now: Time) {
-        let open = self.lanes.iter_mut().filter(|lane| lane.is_open());
-        open.for_each(|lane| lane.state = State::Closed(now));
+    /// Seals no new sound under any key so far, and no old sound either unless `all_stay`.
+    pub fn close(&mut self, now: Time, all_stay: bool) {
+        for lane in &mut self.lanes {
+            lane.state = match std::mem::replace(&mut lane.state, State::Closed(now)) {
+                State::Open(sealer) if all_stay && lane.id.draw == 0 => {
+                    State::Lingering(sealer, now)
+                }
+                State::Open(_) => State::Closed(now),
+                State::Lingering(_, since) if !all_stay => State::Closed(since),
+                state => state,
+            };
+        }
+    }
+
+    /// The newest lingering lane that nobody seated after `view` can read.
+    pub fn lingering(&self, view: ViewNumber) -> Option<KeyId> {
+        let lingers = |lane: &&Lane| matches!(lane.state, State::Lingering(..));
+        self.lanes.iter().filter(lingers).map(|lane| lane.id).rfind(|id| id.view <= view)
     }
 
     /// Goes on under `secret`, which is that of the newest certified view.
     pub fn open(&mut self, now: Time, view: Arc<View>, me: &Incarnation, secret: EpochSecret) {
         if view.number > self.opened {
             self.opened = view.number;
-            self.close(now);
+            self.close(now, true);
             self.push(view, me, 0, secret);
         }
     }
@@ -109,7 +130,7 @@ impl Lane {
     /// `None` once it is closed.
     pub fn sealer(&mut self) -> Option<&mut Sealer> {
         match &mut self.state {
-            State::Open(sealer) => Some(sealer),
+            State::Open(sealer) | State::Lingering(sealer, _) => Some(sealer),
             State::Closed(_) => None,
         }
     }
@@ -126,6 +147,7 @@ impl Lane {
     fn erase_at(&self) -> Option<Time> {
         match self.state {
             State::Open(_) => None,
+            State::Lingering(_, at) => Some(at + LINGER),
             State::Closed(at) => Some(at + KEEP_CLOSED),
         }
     }

@@ -1,11 +1,12 @@
 //! The audio of one call: the state machine that its owner drives.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use muster_keys::EpochSecret;
 use muster_link::{DeviceId, Digest, Identity, Incarnation, Links, Random, Time, Voice, ms, wire};
-use muster_membership::{KeyEvent, Probe, SeatIndex, ViewNumber};
+use muster_membership::{KeyEvent, Probe, Seat, SeatIndex, ViewNumber};
 
 use crate::floor::{Claim, Floor};
 use crate::frame::{Frame, PERIOD};
@@ -135,11 +136,14 @@ impl Media {
             self.speaking.flush(&mut self.shared.context(now, links), load);
         }
         let Shared { keys, lanes, .. } = &mut self.shared;
-        let before = keys.certified_number();
+        let (before, last) = (keys.certified_number(), keys.seated_in().cloned());
         if let KeyEvent::Certified(view) | KeyEvent::Keyed(view, _) = &event
             && keys.certify(now, links, view.clone())
         {
-            lanes.close(now);
+            let stays = |old: &Arc<Seat>| {
+                view.seat_of((old.device, old.incarnation)).is_some_and(|it| it.since == old.since)
+            };
+            lanes.close(now, last.is_some_and(|last| last.seats.iter().all(stays)));
             self.speaking.handle_view(before, view);
         }
         match event {
@@ -192,6 +196,16 @@ impl Media {
 
     /// Sends a frame to all who may hear it, unless we are held back.
     pub fn speak(&mut self, now: Time, links: &mut Links, frame: &Frame) {
+        self.offer(now, links, frame, None);
+    }
+
+    /// The same, for a frame that nobody seated after `view` may hear. It is dropped if a member
+    /// has gone since, who could still read that view's frames.
+    pub fn speak_late(&mut self, now: Time, links: &mut Links, frame: &Frame, view: ViewNumber) {
+        self.offer(now, links, frame, Some(view));
+    }
+
+    fn offer(&mut self, now: Time, links: &mut Links, frame: &Frame, late: Option<ViewNumber>) {
         self.expire_if_due(now);
         let pressed = self.speaking.pressed.filter(|_| now - self.offered.1 <= PAUSE);
         self.speaking.pressed =
@@ -201,9 +215,10 @@ impl Media {
         let news = self.review_floor(now, links, load);
         self.shared.events.extend(news.map(MediaEvent::Held));
         let cx = &mut self.shared.context(now, links);
-        match self.floor.is_held() {
-            true => self.speaking.poll_stop(cx, load, true),
-            false => self.speaking.speak(cx, load, frame),
+        match late {
+            _ if self.floor.is_held() => self.speaking.poll_stop(cx, load, true),
+            Some(view) => self.speaking.speak_late(cx, load, frame, view),
+            None => self.speaking.speak(cx, load, frame),
         }
         self.publish(now, links);
     }

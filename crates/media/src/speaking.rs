@@ -9,7 +9,7 @@ use muster_link::{Cargo, DeviceId, Incarnation, Time, ms, wire};
 use muster_membership::{View, ViewNumber};
 
 use self::mending::REPAIR_SHARE;
-use crate::frame::{Frame, PERIOD};
+use crate::frame::{Frame, KeyId, PERIOD};
 use crate::handing::SMALL_CALL;
 use crate::history::History;
 use crate::keychain::Keychain;
@@ -58,6 +58,8 @@ pub struct Speaking {
     stop: Option<(Time, u8)>,
     /// Those seated after this view are greeted with so many more frames.
     greeting: (ViewNumber, u8),
+    /// The view of the last frame, if that was too old for the seats given since.
+    late: Option<ViewNumber>,
     turn: usize,
     /// The repairs that we have sent, less those earned.
     repairs: f32,
@@ -67,6 +69,15 @@ impl Speaking {
     pub fn speak(&mut self, cx: &mut Context, load: Load, frame: &Frame) {
         self.waiting.push((cx.now, frame.clone()));
         self.seal_waiting(cx, load);
+    }
+
+    /// Sends a frame to those alone who had their seats in `view`.
+    pub fn speak_late(&mut self, cx: &mut Context, load: Load, frame: &Frame, view: ViewNumber) {
+        let Some(key) = cx.lanes.lingering(view) else { return };
+        let Some(view) = cx.lanes.get_mut(key).map(|lane| lane.view.clone()) else { return };
+        self.late = Some(key.view);
+        let seats = self.members(cx, &view);
+        self.add(cx, load, [frame.clone()], (!seats.is_empty()).then_some((key, seats)));
     }
 
     /// Takes a new certified view. What was said before a seat was given is not for that seat.
@@ -97,10 +108,22 @@ impl Speaking {
                 return self.waiting.retain(|(at, _)| *at > since);
             }
         }
+        self.late = None;
         let members = seated_in.map(|view| (self.members(cx, &view), view));
         let key = members.filter(|(seats, _)| !seats.is_empty());
         let key = key.and_then(|(seats, view)| Some((cx.lanes.draw(&view, &cx.keys.me.1)?, seats)));
-        for (_, frame) in std::mem::take(&mut self.waiting) {
+        let frames = std::mem::take(&mut self.waiting).into_iter().map(|(_, frame)| frame);
+        self.add(cx, load, frames, key);
+    }
+
+    fn add(
+        &mut self,
+        cx: &mut Context,
+        load: Load,
+        frames: impl IntoIterator<Item = Frame>,
+        key: Option<(KeyId, Seats)>,
+    ) {
+        for frame in frames {
             if self.silence(cx.now).is_none_or(|silence| silence > PAUSE) {
                 self.begin(cx, frame.sequence);
             }
@@ -127,7 +150,7 @@ impl Speaking {
 
     /// Sends `newcomers` the newest frame, ahead of its bundle.
     fn greet(&mut self, cx: &mut Context, newcomers: Seats) {
-        self.greeting.1 = self.greeting.1.saturating_sub(1);
+        self.greeting.1 = self.greeting.1.saturating_sub(self.late.is_none().into());
         if let Some(view) = cx.keys.seated_in().filter(|_| !newcomers.is_empty()).cloned() {
             let packet =
                 Item::Repair(Bundle { frames: self.history.latest(1), talk: self.talk(cx) });
@@ -251,9 +274,11 @@ impl Speaking {
 
     fn members(&self, cx: &Context, view: &View) -> Seats {
         let audience = cx.keys.audience(view);
-        match self.excluded.is_empty() {
+        match self.excluded.is_empty() && self.late.is_none() {
             true => audience,
-            false => audience.filter(view, |seat| !self.excluded.contains(&seat.device)),
+            false => audience.filter(view, |seat| {
+                !self.excluded.contains(&seat.device) && self.late.is_none_or(|it| seat.since <= it)
+            }),
         }
     }
 

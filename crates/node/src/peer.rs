@@ -265,7 +265,7 @@ impl Peer {
     ///
     /// `began` is a time before which none of the sound that shaped the frame was captured. That
     /// counts every wait in a device, pipe or queue, and all that its encoder has ever been given.
-    /// A frame is refused if the call has gained a listener since then.
+    /// If the call has gained a listener since then, only the earlier ones can get the frame.
     pub fn speak(
         &mut self,
         now: Time,

@@ -6,6 +6,7 @@ mod clocks;
 mod doors;
 mod endurance;
 mod keys;
+mod late_sound;
 mod leaders;
 mod links;
 mod lost_tablets;

@@ -2,20 +2,21 @@
 //!
 //! A key keeps old frames from a new seat, but not old sound: that can wait in a pipe, a device or
 //! a queue, and an encoder carries it into every later frame. So a call notes when it last gained a
-//! listener, and takes no frame that sound from before then has shaped.
+//! listener, and a frame that sound from before then has shaped goes only to the earlier ones.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use muster_link::{CallId, DeviceId, Time};
-use muster_membership::{KeyEvent, Seat, View};
+use muster_membership::{KeyEvent, Seat, View, ViewNumber};
 
 use super::Peer;
 
-/// A frame that was not sent, because the call has gained a listener since its sound began.
+/// A frame that not everybody was sent, because the call has gained a listener since its sound began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the sound is older than a listener's seat")]
 pub struct Stale {
-    /// Start a new encoder, and give it no sound that was captured before this time.
+    /// Start a new encoder for the sound that is captured from this time on.
     pub mark: Time,
 }
 
@@ -27,7 +28,12 @@ pub(super) struct Audience {
     /// The call whose microphone it hears.
     hears: Option<CallId>,
     mark: Time,
+    /// When it lately gained listeners, and the last view before each time. Oldest first.
+    gains: VecDeque<(Time, ViewNumber)>,
 }
+
+/// So many gains are remembered. Sound from before them all is sent to nobody.
+const MAX_GAINS: usize = 32;
 
 impl Peer {
     /// Says whether anybody or anything here can hear the call. At first they can.
@@ -66,6 +72,11 @@ impl Audience {
         };
         if !view.seats.iter().all(is_known) {
             self.mark = now;
+            self.gains.push_back((now, known.map(|known| known.number).unwrap_or_default()));
+            if self.gains.len() > MAX_GAINS {
+                self.gains.pop_front();
+                self.gains[0].1 = ViewNumber::default();
+            }
         }
         self.view = Some(view.clone());
     }
@@ -73,8 +84,14 @@ impl Audience {
     /// Notes whose microphone it hears. To another call's, all its seats are new.
     pub fn follow(&mut self, now: Time, hears: Option<CallId>) {
         if std::mem::replace(&mut self.hears, hears) != hears {
-            self.mark = now;
+            (self.mark, self.gains) = (now, [(now, ViewNumber::default())].into());
         }
+    }
+
+    /// The last view all of whose seats are older than sound that [`Self::admits`] refuses. View 0
+    /// seats nobody.
+    pub fn view_at(&self, began: Time) -> ViewNumber {
+        self.gains.iter().find(|(at, _)| began < *at).map(|(_, view)| *view).unwrap_or_default()
     }
 
     pub fn admits(&self, began: Time) -> Result<(), Stale> {

@@ -104,16 +104,20 @@ impl Call {
         actions: &mut VecDeque<Action>,
     ) -> Result<(), Stale> {
         self.work(now, actions);
-        self.audience.admits(began)?;
+        let fresh = self.audience.admits(began);
         if !self.over
             && self.membership.is_off_hook()
             && self.consent == Consent::Given
             && !self.is_overheard()
         {
             self.membership.handle_speech();
-            self.media.speak(now, self.membership.links(), frame);
+            let links = self.membership.links();
+            match fresh {
+                Ok(()) => self.media.speak(now, links, frame),
+                Err(_) => self.media.speak_late(now, links, frame, self.audience.view_at(began)),
+            }
         }
-        Ok(())
+        fresh
     }
 
     /// Whether somebody whom the channel has barred would get our frames.
