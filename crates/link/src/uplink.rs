@@ -44,6 +44,9 @@ const DATAGRAMS_A_MARK: [f32; 2] = [40.0, 16.0];
 /// They are also earned by the second, with no cap and with one, which may lift at any time.
 const MARKS_A_SECOND: [f32; 2] = [0.3, 4.0];
 const MAX_MARKS: f32 = 14.0;
+/// Whoever shares the air with many talkers is one of as many who watch its queue. So a mark costs one
+/// more for each so many bits a second of multicast that are heard.
+const COMPANY: f32 = 1_000_000.0;
 /// A train has a mark for so many datagrams of its burst, besides two.
 const DATAGRAMS_A_STOP: usize = 12;
 /// With no cap, the spacing of a shorter burst tells nothing, and with one, that of a quicker.
@@ -91,6 +94,8 @@ pub(crate) struct Device {
     cap: Option<(u32, Time)>,
     ledger: Ledger,
     media: Meter,
+    /// Others' multicast.
+    heard: Meter,
     trains: Trains,
     /// When the uplink will have sent all that it was given.
     idle_at: Time,
@@ -216,6 +221,10 @@ impl Device {
         self.idle_at = full_at.min(self.idle_at.max(now) + self.time_to_send(bytes));
     }
 
+    pub fn heard_multicast(&mut self, now: Time, bytes: usize) {
+        self.heard.add(now, bytes);
+    }
+
     pub fn sent_control(&mut self, now: Time, bytes: usize) {
         self.sent(now, 1, bytes);
         self.control_at = now + self.time_to_send(bytes) * CONTROL_PARTS;
@@ -233,6 +242,7 @@ impl Device {
     pub fn marks_for(&self, now: Time, burst: Burst) -> usize {
         let tells = match self.cap {
             Some(_) => self.time_to_send(burst.bytes) >= LEAST_SPREAD,
+            None if burst.datagrams == 1 => false,
             None => burst.bytes >= if burst.has_media { LEAST_BURST } else { LEAST_CONTROL },
         };
         let (wanted, credit) = (2 + burst.datagrams / DATAGRAMS_A_STOP, self.credit(now) as usize);
@@ -248,7 +258,8 @@ impl Device {
 
     /// Notes marks for one link, each after so many bytes of `burst`. Returns the first one's id.
     pub fn add_train(&mut self, now: Time, burst: Burst, offsets: &[usize]) -> MarkId {
-        (self.owed, self.marked_at) = (self.owed + offsets.len() as f32, Some(now));
+        let price = 1.0 + self.heard.rate(now) as f32 / COMPANY;
+        (self.owed, self.marked_at) = (self.owed + price * offsets.len() as f32, Some(now));
         let total = self.ledger.total() - burst.bytes as u64;
         self.trains.add(Train::new(now, total, burst.behind, offsets))
     }

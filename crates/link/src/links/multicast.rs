@@ -131,6 +131,7 @@ impl Links {
         let Some(group) = &mut self.group else { return false };
         let Some(camp) = group.recognise(datagram) else { return false };
         group.camping.handle_heard(now, camp, false);
+        self.common.uplink.device().heard_multicast(now, datagram.len());
         let opened = self.open_in_circle(now, datagram) || self.open_multicast(now, from, datagram);
         if let Some(group) = self.group.as_mut().filter(|_| !opened) {
             let news = group.overheard.replace((now, from)).is_none_or(|it| now - it.0 >= PAUSE);
