@@ -2,17 +2,14 @@
 
 mod audience;
 mod bars;
-mod beside;
 mod call;
-mod channels;
 #[cfg(test)]
 mod hostile;
 mod introducing;
 mod neighbours;
 mod notices;
-mod overlap;
+mod reach;
 mod ringing;
-mod succession;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -27,11 +24,10 @@ use muster_membership::{
 
 pub use self::audience::Stale;
 pub use self::bars::Bar;
-use self::beside::Consent;
 use self::call::Call;
 use self::introducing::Introducing;
 use self::neighbours::Upkeep;
-use self::overlap::Overlap;
+use self::reach::{Consent, Overlap};
 use self::ringing::Ringing;
 pub use self::ringing::{Direction, Miss, Ring, RingError, RingId, RingState};
 
@@ -400,8 +396,7 @@ impl Peer {
             self.calls.iter_mut().for_each(|call| call.pump(now, &mut self.actions));
             self.gather_bars();
             if !self.gather_notices()
-                & !self.follow_succession(now)
-                & !self.keep_beside(now)
+                & !self.reach(now)
                 & !self.pursue_rings(now)
                 & !self.pursue_introductions(now)
                 & !self.remove_ended()

@@ -10,8 +10,7 @@ use muster_membership::{Beside, Ending, Event, Membership, Output, Passage, Trac
 
 use super::Action;
 use super::audience::{Audience, Stale};
-use super::beside::Consent;
-use super::succession::{Lead, Part};
+use super::reach::{Consent, Lead, Part};
 
 /// How long a call counts as changing: long enough for a newcomer's first frames to arrive.
 const CHANGE: Duration = ms(400);
@@ -22,21 +21,15 @@ pub(super) struct Call {
     pub membership: Membership,
     pub media: Media,
     pub part: Part,
-    /// Where membership has said that this call goes on.
-    pub lead: Option<Lead>,
-    /// Our seat in the successor of a closing, for the peer to take up.
-    pub successor: Option<Box<Membership>>,
+    /// What membership has found, for the peer to act on, last first.
+    pub leads: Vec<Lead>,
     /// The relative that has turned us away for want of an open ticket, until the person gives one.
     pub needs_ticket: Option<CallId>,
-    /// The move that is under way has neither a majority nor the person behind it.
-    pub drifts: bool,
     /// Once another call has taken this one's place: whom that bars, and the revoked.
     pub shut_out: Arc<Vec<DeviceId>>,
     pub consent: Consent,
     /// When the person was last offered a successor.
     pub offered_at: Time,
-    /// A side call for the peer to take up.
-    pub side: Option<Box<Membership>>,
     /// What the person was last told is beside this call.
     pub beside: Vec<Beside>,
     /// Whether any call may be beside this one.
@@ -63,14 +56,11 @@ impl Call {
             membership,
             media,
             part: Part::default(),
-            lead: None,
-            successor: None,
+            leads: Vec::new(),
             needs_ticket: None,
-            drifts: false,
             shut_out: Arc::default(),
             consent: Consent::Given,
             offered_at: Time::default(),
-            side: None,
             beside: Vec::new(),
             has_beside: false,
             learnt: Vec::new(),
@@ -263,12 +253,12 @@ impl Call {
                 actions.extend(self.is_shown().then(|| Action::Event(self.id(), event)))
             }
             Output::Redirect { ticket, verified } => {
-                self.lead = Some(Lead::Redirect(ticket, verified))
+                self.take_lead(Lead::Redirect(ticket, verified))
             }
-            Output::Successor(successor) => self.successor = Some(successor),
-            Output::Side(side) => self.side = Some(side),
-            Output::MustRegroup => self.lead = Some(Lead::Regroup),
-            Output::Merge(ticket) => self.lead = Some(Lead::Merge(ticket)),
+            Output::Successor(successor) => self.take_lead(Lead::Successor(successor)),
+            Output::Side(side) => self.take_lead(Lead::Side(side)),
+            Output::MustRegroup => self.take_lead(Lead::Regroup),
+            Output::Merge(ticket) => self.take_lead(Lead::Merge(ticket)),
         }
     }
 

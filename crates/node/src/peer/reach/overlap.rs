@@ -9,11 +9,11 @@ use muster_link::{CallId, DeviceId, Time, ms};
 const REMEMBER_FOR: Duration = ms(3_000);
 
 /// The original call, the speaker, and the frame's sequence number.
-pub(super) type FrameId = (CallId, DeviceId, u32);
+type FrameId = (CallId, DeviceId, u32);
 
 /// The frames lately played during a move.
 #[derive(Default)]
-pub(super) struct Overlap {
+pub(in crate::peer) struct Overlap {
     played: BTreeSet<FrameId>,
     /// The same, oldest first.
     by_age: VecDeque<(Time, FrameId)>,

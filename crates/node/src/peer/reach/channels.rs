@@ -3,8 +3,7 @@
 use muster_link::{CallId, Time};
 use muster_membership::{CommandError, Membership, Opening};
 
-use super::Peer;
-use crate::Channel;
+use crate::{Channel, Peer};
 
 impl Peer {
     /// Looks for the call of a channel on this device's card, and joins it. No ticket is needed.

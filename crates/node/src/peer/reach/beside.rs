@@ -7,11 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_link::{CallId, Time, ms};
-use muster_membership::{Beside, Event, Membership, Motion, Side};
+use muster_membership::{Beside, Event, Membership, Motion, Side, Ticket};
 
-use super::call::Call;
-use super::succession::Part;
-use super::{Action, Peer};
+use super::{Consent, Part};
+use crate::peer::{Action, Call, Peer};
 
 /// How long a call is kept beside one that has its quorum back, for those who come back later.
 const LINGER: Duration = ms(1_500);
@@ -22,7 +21,7 @@ const REVIEW_EVERY: Duration = ms(50);
 
 /// A call that is played as the person's own.
 #[derive(Clone, Copy)]
-pub(super) struct Stay {
+pub(in crate::peer) struct Stay {
     /// The person's own call, which may be replaced by another of its family.
     pub own: CallId,
     family: CallId,
@@ -30,17 +29,6 @@ pub(super) struct Stay {
     used_at: Time,
     /// When the person's own call last lacked a voice or a quorum.
     needed_at: Time,
-}
-
-/// Whether the person's microphone may be heard in a call.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Consent {
-    /// They asked for this call, or its own vote led here.
-    Given,
-    /// They have yet to be told of it.
-    Untold,
-    /// They were told at this time, and have not pressed since.
-    Awaited(Time),
 }
 
 impl Call {
@@ -85,16 +73,13 @@ impl Peer {
     }
 
     /// How many report that they play us, in `call` or in one beside it.
-    pub(super) fn heard_by(&self, now: Time, call: CallId) -> Option<usize> {
+    pub(in crate::peer) fn heard_by(&self, now: Time, call: CallId) -> Option<usize> {
         let calls = self.calls.iter().filter(|held| held.id() == call || held.is_beside(call));
         calls.filter_map(|it| it.media.hearing(now, it.membership.links_now()).heard_by).max()
     }
 
-    /// Takes up, reviews and ends the calls beside the person's own. True if one came or went.
-    pub(super) fn keep_beside(&mut self, now: Time) -> bool {
-        if self.take_up_side(now) || self.listen_to_offer(now) {
-            return true;
-        }
+    /// Looks at the calls beside the person's own. True if that has ended one.
+    pub(super) fn review_beside(&mut self, now: Time) -> bool {
         let concerned = || self.calls.iter().filter(|it| it.stay().is_some() || it.has_beside);
         if concerned().all(|call| now < self.review_at && !call.is_changing(now)) {
             return false;
@@ -117,38 +102,25 @@ impl Peer {
         ended
     }
 
-    fn take_up_side(&mut self, now: Time) -> bool {
-        let side = |(at, call): (usize, &mut Call)| Some((at, call.side.take()?));
-        let Some((own, side)) = self.calls.iter_mut().enumerate().find_map(side) else {
-            return false;
-        };
+    pub(super) fn take_up_side(&mut self, now: Time, own: usize, side: Membership) {
         self.calls[own].has_beside = true;
         // Its id is somebody's word, and could be that of another call that we hold.
         if self.calls[own].is_shown() && self.position(side.call()).is_none() {
-            self.add(*side);
+            self.add(side);
             self.set_beside(now, self.calls.len() - 1, own);
         }
-        true
     }
 
     /// Enters a relative that is on offer, so that its people are heard before any press.
-    fn listen_to_offer(&mut self, now: Time) -> bool {
-        let offer = |(at, call): (usize, &mut Call)| {
-            let ticket = call.membership.poll_offer()?;
-            (matches!(call.part, Part::Own { .. }) && !call.is_over()).then_some((at, ticket))
-        };
-        let Some((own, ticket)) = self.calls.iter_mut().enumerate().find_map(offer) else {
-            return false;
-        };
+    pub(super) fn listen_to(&mut self, now: Time, own: usize, ticket: &Ticket) {
         if self.position(ticket.call()).is_none() {
-            let joining = Membership::join(now, self.who.clone(), self.random.fork(), &ticket);
+            let joining = Membership::join(now, self.who.clone(), self.random.fork(), ticket);
             self.add(joining);
             let at = self.calls.len() - 1;
             self.calls[at].membership.set_aside(true);
             self.prepare_relative(now, at, own);
             self.set_beside(now, at, own);
         }
-        true
     }
 
     fn set_beside(&mut self, now: Time, at: usize, own: usize) {

@@ -1,0 +1,269 @@
+//! Which call a person is in: one state machine for channels, regroups, merges, closings and side calls.
+//!
+//! A peer may hold several calls of one family, and each has a [`Part`]. Exactly one is the person's.
+//! Membership only says what it has found, as a [`Lead`], and [`Peer::step`] decides what follows.
+//!
+//! | A call that is | becomes | when |
+//! | --- | --- | --- |
+//! | `Own` | `Merging`, with a `Trial` | its vote, its person or a proven closing leads elsewhere |
+//! | `Own` | `Retired` | the peer founds a successor, or has signed a closing |
+//! | `Own`, with no seat | closed | it is led to the call that it stood in for |
+//! | `Merging` | `Retired`, and the `Trial` `Own` | the trial is live, and has our bars |
+//! | `Merging` | `Own` | the trial fails |
+//! | `Beside` | `Trial` | it is on offer, and the person presses |
+//! | `Beside`, `Trial`, `Retired` | closed | nobody needs it |
+//!
+//! All of them are played as the person's call. Which get the microphone is a matter of [`Consent`].
+
+mod beside;
+mod channels;
+mod heirs;
+mod moving;
+mod overlap;
+mod retiring;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_link::{CallId, DeviceId, Time, ms};
+use muster_media::Frame;
+use muster_membership::{Membership, Ticket, View, ViewNumber};
+
+use self::beside::Stay;
+pub(super) use self::overlap::Overlap;
+use super::{Call, Peer};
+
+/// How long the peer tries to get into the new call while it keeps the old one.
+const PATIENCE: Duration = ms(15_000);
+
+/// What a call is to the person.
+pub(super) enum Part {
+    /// Their call. It starts no merge before this time.
+    Own { merge_after: Time },
+    /// Their call, while the peer tries to get into a relative.
+    Merging { into: CallId, until: Time, cause: Cause },
+    /// That relative. It is neither shown nor spoken in until it bars all whom our own call bars.
+    ///
+    /// Members of our own call, whose view this is, are heard through it if they have moved first.
+    Trial(Option<Arc<View>>),
+    /// A side call, or a relative on offer, beside their frozen call.
+    Beside(Stay),
+    /// They have moved on. If the peer tries to go back, this is its trial too.
+    Retired { successor: CallId, since: Since },
+}
+
+/// When a call was left, and the successor's view then.
+type Since = (Time, ViewNumber);
+
+/// Why a peer moves.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Cause {
+    /// Its call's majority does, and it leads the others there.
+    Vote,
+    /// Its person has asked, or would have returned there anyway.
+    Person,
+    /// Its person has yet to speak on the channel, so that any call will do. A word ends the move.
+    Drift,
+}
+
+/// Whether the person's microphone may be heard in a call.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Consent {
+    /// They asked for this call, or its own vote led here.
+    Given,
+    /// They have yet to be told of it.
+    Untold,
+    /// They were told at this time, and have not pressed since.
+    Awaited(Time),
+}
+
+/// What a call has found.
+pub(super) enum Lead {
+    /// Our seat in the successor of a closing that we have signed.
+    Successor(Box<Membership>),
+    /// A side call, to open or enter.
+    Side(Box<Membership>),
+    /// The proven successor of a closing that we have missed.
+    Trail(Ticket),
+    /// A relative that the person has been offered.
+    Offer(Ticket),
+    /// The channel's call is to be opened or followed.
+    Regroup,
+    /// Where a newcomer should ask instead, and whether that is verified.
+    Redirect(Ticket, bool),
+    /// A relative that goes before it.
+    Merge(Ticket),
+}
+
+impl Peer {
+    /// Takes each call a step further. True if that may have given one more to do.
+    pub(super) fn reach(&mut self, now: Time) -> bool {
+        for call in &mut self.calls {
+            let trail = call.membership.poll_trail().map(Lead::Trail);
+            let offer = call.membership.poll_offer().map(Lead::Offer);
+            trail.into_iter().chain(offer).for_each(|lead| call.take_lead(lead));
+        }
+        let moving = |call: &&Call| {
+            !call.is_over() && (!call.leads.is_empty() || !matches!(call.part, Part::Own { .. }))
+        };
+        let moving: Vec<_> = self.calls.iter().filter(moving).map(Call::id).collect();
+        // A peer may also be leaving one relative while it joins another.
+        let overlaps = |(at, call): (usize, &Call)| {
+            !matches!(call.part, Part::Own { .. })
+                || call.membership.has_closed()
+                || self.calls[..at].iter().any(|it| it.root().is_some() && it.root() == call.root())
+        };
+        if self.calls.iter().enumerate().any(overlaps) {
+            self.overlap.watch(now);
+        }
+        let stirred =
+            moving.into_iter().fold(false, |stirred, call| self.step(now, call) | stirred);
+        self.review_beside(now) | stirred
+    }
+
+    fn step(&mut self, now: Time, call: CallId) -> bool {
+        let Some(at) = self.position(call) else { return false };
+        let (lead, off_hook) =
+            (self.calls[at].leads.pop(), self.calls[at].membership.is_off_hook());
+        let lead = lead.filter(|lead| match lead {
+            Lead::Successor(_) => true,
+            Lead::Redirect(ticket, _) => self.may_lead(call, ticket.call()),
+            Lead::Merge(ticket) | Lead::Trail(ticket) => {
+                off_hook && self.may_lead(call, ticket.call())
+            }
+            Lead::Side(_) | Lead::Offer(_) | Lead::Regroup => off_hook,
+        });
+        let free = matches!(self.calls[at].part, Part::Own { merge_after } if now >= merge_after);
+        match (lead, &self.calls[at].part) {
+            (Some(Lead::Successor(heir)), _) => self.take_up_successor(now, call, *heir),
+            (Some(Lead::Side(side)), _) => self.take_up_side(now, at, *side),
+            (Some(Lead::Offer(ticket)), Part::Own { .. }) => self.listen_to(now, at, &ticket),
+            (Some(Lead::Redirect(ticket, verified)), Part::Own { .. }) => {
+                self.redirect(now, at, &ticket, verified)
+            }
+            (Some(Lead::Regroup), _) if free => {
+                return self.regroup_for(now, call, Cause::Drift).is_ok();
+            }
+            (Some(Lead::Trail(ticket)), _) if free => {
+                self.try_out(now, call, &ticket, Cause::Person)
+            }
+            (Some(Lead::Merge(ticket)), _) if free => self.try_out(now, call, &ticket, Cause::Vote),
+            // It may be the last word of those who were our quorum.
+            (Some(lead @ Lead::Merge(_)), Part::Own { .. }) => {
+                self.calls[at].take_lead(lead);
+                return false;
+            }
+            (Some(Lead::Merge(ticket)), &Part::Merging { into, .. })
+                if into == ticket.call() || self.is_turned_away(now, into) =>
+            {
+                self.try_out(now, call, &ticket, Cause::Vote);
+            }
+            (_, Part::Merging { .. }) => return self.pursue_merge(now, at),
+            (_, &Part::Retired { successor, since }) => {
+                return self.wind_down(now, at, successor, since);
+            }
+            (_, Part::Trial(_)) => {
+                let abandoned = off_hook && !self.calls.iter().any(|own| own.moves_to(call));
+                if abandoned {
+                    self.calls[at].membership.leave(now);
+                }
+                return abandoned;
+            }
+            (_, Part::Own { .. } | Part::Beside(_)) => return false,
+        }
+        true
+    }
+
+    /// Whether word from the network may lead from `call` to `to`. It could name this very call, or
+    /// another that the person is in, which a move would take from them.
+    fn may_lead(&self, call: CallId, to: CallId) -> bool {
+        let root = |call| self.position(call).and_then(|at| self.calls[at].root());
+        let roots = root(call).zip(root(to));
+        let is_side = self.position(to).is_some_and(|at| self.calls[at].membership.is_side());
+        call != to && !is_side && roots.is_none_or(|(ours, theirs)| ours == theirs)
+    }
+
+    /// Whether this frame has been played already, through a relative of `call`.
+    pub(super) fn repeats(
+        &mut self,
+        now: Time,
+        call: CallId,
+        speaker: DeviceId,
+        frame: &Frame,
+    ) -> bool {
+        if self.overlap.is_idle(now) {
+            return false;
+        }
+        let root = self.position(call).map_or(call, |at| self.calls[at].membership.family());
+        self.overlap.repeats(now, (root, speaker, frame.sequence))
+    }
+}
+
+impl Default for Part {
+    fn default() -> Self {
+        Part::Own { merge_after: Time::default() }
+    }
+}
+
+impl Call {
+    /// Of the leads that say where the call itself goes on, only the latest counts. They wait for
+    /// the others, which never wait.
+    pub fn take_lead(&mut self, lead: Lead) {
+        let is_way = |it: &Lead| matches!(it, Lead::Regroup | Lead::Redirect(..) | Lead::Merge(_));
+        if is_way(&lead) {
+            self.leads.retain(|old| !is_way(old));
+            self.leads.insert(0, lead);
+        } else {
+            self.leads.push(lead);
+        }
+    }
+
+    pub fn is_shown(&self) -> bool {
+        matches!(self.part, Part::Own { .. } | Part::Merging { .. })
+    }
+
+    /// Makes it the person's call.
+    pub fn make_own(&mut self, consent: Consent) {
+        (self.part, self.consent) = (Part::default(), consent);
+        self.membership.set_aside(false);
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.membership.is_retired()
+    }
+
+    fn moves_to(&self, relative: CallId) -> bool {
+        matches!(self.part, Part::Merging { into, .. } if into == relative)
+    }
+
+    fn descends_from(&self, ancestor: CallId) -> bool {
+        let view = self.membership.view();
+        view.is_some_and(|view| view.charter.ancestors.iter().any(|(id, _)| *id == ancestor))
+    }
+
+    /// The original call, which all relatives have in common.
+    fn root(&self) -> Option<CallId> {
+        Some(self.membership.view()?.charter.ancestors.last().map_or(self.id(), |(root, _)| *root))
+    }
+
+    /// The call in which to play `speaker`, if at all.
+    pub fn played_as(&self, speaker: &DeviceId) -> Option<CallId> {
+        match &self.part {
+            Part::Trial(own) => {
+                let knows = |own: &&Arc<View>| own.seat(speaker).is_some() || own.dropped(speaker);
+                own.as_ref().filter(knows).map(|own| own.call())
+            }
+            _ => self.heard_as(),
+        }
+    }
+
+    /// The call whose audio this one carries, as the application knows it.
+    pub fn heard_as(&self) -> Option<CallId> {
+        match self.part {
+            Part::Own { .. } | Part::Merging { .. } => Some(self.id()),
+            Part::Trial(_) => None,
+            Part::Beside(stay) => Some(stay.own),
+            Part::Retired { successor, .. } => Some(successor),
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! What relatives take over from each other, and which of them a restart goes on in.
+
+use muster_link::{CallId, Time};
+use muster_membership::{Estate, Membership};
+
+use super::Part;
+use crate::peer::{Call, Peer};
+
+impl Peer {
+    /// Founds the successor of a call that an older format saved, unless this device no longer
+    /// belonged there or already has a relative of it.
+    pub(crate) fn carry_over(&mut self, now: Time, estate: Estate) -> Option<CallId> {
+        let root = estate
+            .legacy
+            .charter
+            .ancestors
+            .last()
+            .map_or(estate.legacy.charter.call, |(root, _)| *root);
+        let belongs = estate.legacy.members.iter().any(|(it, _)| *it == self.who.identity.device());
+        (belongs && self.calls.iter().all(|call| call.root() != Some(root))).then(|| {
+            let successor = Membership::succeed(now, self.who.clone(), self.random.fork(), estate);
+            self.add(successor)
+        })
+    }
+
+    /// A restart in the middle of a move finds the records of both calls. The peer forgets one from
+    /// which it had retired. Or else it goes on in the one with more regroups behind it, and leaves
+    /// the other, whose vote it keeps until then.
+    pub(in crate::peer) fn keep_one_relative(&mut self) {
+        let Some((new, earlier)) = self.calls.split_last_mut() else { return };
+        let Some((root, depth)) = new.descent() else { return };
+        let related = |call: &&mut Call| call.descent().is_some_and(|(other, _)| other == root);
+        if let Some(old) = earlier.iter_mut().find(related) {
+            let deeper = old.descent() > Some((root, depth)) && !new.descends_from(old.id());
+            let keeps_old = match [&*old, &*new].map(|call| call.membership.was_retired()) {
+                [old, new] if old != new => new,
+                _ => deeper || old.descends_from(new.id()),
+            };
+            let given_up = if keeps_old { new } else { old };
+            given_up.part = Part::Trial(None);
+            if given_up.membership.was_retired() {
+                given_up.close(&mut self.actions);
+            }
+        }
+    }
+
+    /// Gives a relative that we are entering what our own call knows. It must be in the first
+    /// write: a restart may leave us only the new call.
+    pub(super) fn prepare_relative(&mut self, now: Time, at: usize, own: usize) {
+        self.inherit_from(at, own);
+        let post = self.calls[own].membership.post();
+        self.calls[at].membership.take_over_post(now, post);
+    }
+
+    /// A person who hung up in one call and joined its relative still knows where its people were.
+    pub(in crate::peer) fn inherit_from_relatives(&mut self, at: usize) {
+        let Some(root) = self.calls[at].root() else { return };
+        for other in (0..self.calls.len()).filter(|other| *other != at) {
+            if self.calls[other].root() == Some(root) && !self.calls[other].membership.is_side() {
+                self.inherit_from(at, other);
+            }
+        }
+    }
+
+    pub(super) fn inherit_from(&mut self, heir: usize, relative: usize) {
+        let [heir, relative] = self.calls.get_disjoint_mut([heir, relative]).expect("two calls");
+        heir.membership.inherit(&relative.membership);
+    }
+}
+
+impl Call {
+    /// For a call that the person is in: the original, and how many regroups ago that was.
+    fn descent(&self) -> Option<(CallId, usize)> {
+        let view =
+            self.membership.view().filter(|_| self.is_shown() && self.membership.is_off_hook());
+        self.root().zip(view.map(|view| view.charter.ancestors.len()))
+    }
+}

@@ -1,0 +1,222 @@
+//! Getting into a relative, while the person stays in their own call.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_link::{CallId, Time, ms};
+use muster_membership::{
+    Bars, CommandError, Event, Membership, Phase, Refusal, Regrouping, Ticket,
+};
+
+use super::{Cause, Consent, PATIENCE, Part};
+use crate::peer::{Action, Call, Peer};
+
+/// How long a merge rests when the peer could not get into the other call.
+const REST: Duration = ms(1_000);
+/// How long a merge rests when the other call will not bar somebody whom ours bars.
+const REBUFFED: Duration = ms(600_000);
+
+impl Peer {
+    /// Leaves a call without a quorum for its successor: the one on offer, or else a new one.
+    pub fn regroup(&mut self, now: Time, call: CallId) -> Result<CallId, CommandError> {
+        self.regroup_for(now, call, Cause::Person)
+    }
+
+    pub(super) fn regroup_for(
+        &mut self,
+        now: Time,
+        call: CallId,
+        cause: Cause,
+    ) -> Result<CallId, CommandError> {
+        let addresses = self.addresses.clone();
+        match self.membership(call)?.regroup(now, &addresses)? {
+            Regrouping::Found(successor) => {
+                let successor = self.add(*successor);
+                self.retire(now, call, successor);
+                Ok(successor)
+            }
+            Regrouping::Follow(ticket) if !self.may_lead(call, ticket.call()) => {
+                self.membership(call)?.renew_offer();
+                self.regroup_for(now, call, cause)
+            }
+            Regrouping::Follow(ticket) => {
+                self.try_out(now, call, &ticket, cause);
+                Ok(ticket.call())
+            }
+        }
+    }
+
+    /// Starts to enter a relative of `call`. The person stays in `call` until that has worked.
+    pub(super) fn try_out(&mut self, now: Time, call: CallId, ticket: &Ticket, cause: Cause) {
+        self.position(ticket.call()).inspect(|at| self.calls[*at].membership.resume(now));
+        let trial = self.enter(now, ticket);
+        let own = self.position(call).expect("a call that the peer is in");
+        if !matches!(self.calls[trial].part, Part::Retired { .. }) {
+            self.calls[trial].part = Part::Trial(self.calls[own].membership.view().cloned());
+        }
+        self.calls[trial].membership.set_aside(false);
+        self.prepare_relative(now, trial, own);
+        match &mut self.calls[own].part {
+            Part::Merging { into, cause: old, .. } if *into == ticket.call() => {
+                *old = if *old == Cause::Drift { cause } else { *old }
+            }
+            part => *part = Part::Merging { into: ticket.call(), until: now + PATIENCE, cause },
+        }
+    }
+
+    /// Takes a ticket for a call that our own descends from or has tried to move to, and gives our own.
+    pub(in crate::peer) fn join_through_relative(
+        &mut self,
+        now: Time,
+        ticket: &Ticket,
+    ) -> Option<CallId> {
+        let to = ticket.call();
+        let is_on = |call: &&mut Call| call.is_shown() && call.membership.is_off_hook();
+        let mut own = self.calls.iter_mut().filter(is_on);
+        let own =
+            own.find(|it| it.moves_to(to) || it.descends_from(to) || it.needs_ticket == Some(to))?;
+        let call = own.id();
+        own.needs_ticket = None;
+        if own.membership.has_quorum() {
+            own.membership.keep_for_merge(ticket);
+        } else {
+            self.try_out(now, call, ticket, Cause::Person);
+        }
+        Some(call)
+    }
+
+    pub(super) fn pursue_merge(&mut self, now: Time, at: usize) -> bool {
+        let Part::Merging { into, until, cause } = self.calls[at].part else { return false };
+        let leads_others = cause == Cause::Vote;
+        self.report_refusal(now, at, into, leads_others);
+        // The microphone may have opened since.
+        let wanted = cause != Cause::Drift || self.calls[at].membership.follows_any_call();
+        let Some(trial) = self.position(into).filter(|_| now < until && wanted) else {
+            self.calls[at].membership.renew_offer();
+            let rest = if leads_others { REST } else { Duration::ZERO };
+            self.calls[at].part = Part::Own { merge_after: now + rest };
+            return true;
+        };
+        let [own, other] = self.calls.get_disjoint_mut([at, trial]).expect("two calls");
+        let barred = own.membership.view().map(|view| view.barred.clone()).unwrap_or_default();
+        let membership = &mut other.membership;
+        membership.renew_ticket(now, &own.membership);
+        let status = membership.status(now);
+        let frozen = (status.phase == Phase::CutOff).then_some(Refusal::CutOff);
+        let on_channel = own.membership.channel().is_some();
+        match status.refusal.or(frozen) {
+            Some(Refusal::Barred | Refusal::Revoked) if on_channel => {
+                own.part = Part::Own { merge_after: now + REBUFFED };
+                return true;
+            }
+            // It may have merged into a third call, or a channel may have another to offer by now.
+            Some(Refusal::NoCall | Refusal::CutOff) if on_channel || leads_others => {
+                own.part = Part::Merging { into, until: now, cause: Cause::Person };
+                return true;
+            }
+            _ => {}
+        }
+        let live = status.phase == Phase::Live && membership.has_quorum();
+        let Some(view) = status.view.filter(|_| live) else { return false };
+        if own.membership.endangers(&view) {
+            // First, since that voids the vouchers too.
+            _ = membership.cancel_tickets();
+            return false;
+        }
+        let ticket = membership.invite(&self.addresses).ok().filter(|_| leads_others);
+        let bars = membership.unite_bars(now, &barred);
+        // Last night's bars are put to the people, but keep nobody out of this morning's call.
+        let waived = own.membership.is_alone_on_channel()
+            && barred.iter().all(|device| view.seat(device).is_none());
+        match if waived { Bars::United } else { bars } {
+            Bars::United if ticket.is_some() == leads_others => {}
+            Bars::Declined => {
+                self.calls[at].part = Part::Own { merge_after: now + REBUFFED };
+                return true;
+            }
+            _ => {
+                self.calls[at].part = Part::Merging { into, until: now + PATIENCE, cause };
+                return false;
+            }
+        }
+        self.calls[trial].make_own(Consent::Given);
+        self.calls[trial].shut_out = Arc::default();
+        self.calls[trial].media.exclude(&[]);
+        ticket.inspect(|ticket| self.calls[at].membership.lead_to(now, &view, ticket));
+        self.retire(now, self.calls[at].id(), into);
+        self.actions.extend(
+            [Event::View(view), Event::Phase(status.phase)].map(|event| Action::Event(into, event)),
+        );
+        true
+    }
+
+    pub(super) fn is_turned_away(&self, now: Time, trial: CallId) -> bool {
+        self.position(trial)
+            .is_none_or(|at| self.calls[at].membership.status(now).refusal.is_some())
+    }
+
+    /// Tells the person if the trial of `into` has just ended in a refusal that they can mend.
+    fn report_refusal(&mut self, now: Time, at: usize, into: CallId, merges: bool) {
+        let Some(trial) = self.position(into) else { return };
+        let [own, trial] = self.calls.get_disjoint_mut([at, trial]).expect("two calls");
+        let Some(mut refusal) = trial.final_refusal(now) else { return };
+        let is_news = refusal == Refusal::Cancelled && own.needs_ticket.replace(into) != Some(into);
+        // A merge is tried every second, and nobody has asked for it.
+        if merges && !own.membership.is_alone_on_channel() {
+            if !is_news {
+                return;
+            }
+            own.membership.share_lead(now, &trial.membership);
+            refusal = Refusal::Apart;
+        }
+        self.actions.push_back(Action::Event(own.id(), Event::Refused(refusal)));
+    }
+
+    /// Puts the call of `ticket` in the place of the one at `at`, in which the peer has no seat.
+    pub(super) fn redirect(&mut self, now: Time, at: usize, ticket: &Ticket, verified: bool) {
+        let (old, successor) = (&mut self.calls[at], ticket.call());
+        let (given, post) = (verified && old.consent == Consent::Given, old.membership.post());
+        self.actions.push_back(Action::Event(old.id(), Event::Moved { successor }));
+        if old.membership.is_off_hook() {
+            old.close(&mut self.actions);
+        } else {
+            // Its leave has yet to be recorded, and until then it keeps its vote.
+            old.membership.leave(now);
+            old.part = Part::Trial(None);
+        }
+        let entered = self.enter(now, ticket);
+        self.actions.extend((!given).then_some(Action::Event(successor, Event::Unverified)));
+        self.calls[entered].membership.take_over_post(now, post);
+        // It may be a trial that we had given up.
+        self.calls[entered].make_own(if given { Consent::Given } else { Consent::Awaited(now) });
+    }
+
+    /// Puts the successor of a closing in the place of `call`.
+    pub(super) fn take_up_successor(&mut self, now: Time, call: CallId, successor: Membership) {
+        // Word of it may have come first, and we have asked for another seat there.
+        self.position(successor.call()).inspect(|at| self.calls[*at].close(&mut self.actions));
+        self.remove_ended();
+        let successor = self.add(successor);
+        let Some(at) = self.position(call) else { return };
+        if self.calls[at].is_shown() {
+            return self.retire(now, call, successor);
+        }
+        let mut own_view = None;
+        for own in self.calls.iter_mut().filter(|own| own.moves_to(call)) {
+            own_view = own.membership.view().cloned();
+            if let Part::Merging { into, .. } = &mut own.part {
+                *into = successor;
+            }
+        }
+        self.calls.last_mut().expect("just added").part = Part::Trial(own_view);
+        self.calls[at].part = Part::Trial(None);
+        self.calls[at].close(&mut self.actions);
+    }
+}
+
+impl Call {
+    /// Why a trial has just ended.
+    fn final_refusal(&self, now: Time) -> Option<Refusal> {
+        self.is_over().then(|| self.membership.status(now).refusal)?
+    }
+}

@@ -1,0 +1,93 @@
+//! Leaving the old call after a move, without a gap in the audio.
+//!
+//! For a few seconds the peer is in both. It speaks in the old call to all who have not moved
+//! too, and keeps its seat there, so that it can go back at once if that call wins after all.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use muster_link::{CallId, Time, ms};
+use muster_membership::Event;
+
+use super::{PATIENCE, Part, Since};
+use crate::peer::{Action, Peer};
+
+/// How long the old call is kept at least. While somebody stays behind there, it is [`PATIENCE`].
+const OVERLAP: Duration = ms(3_000);
+
+impl Peer {
+    pub(super) fn retire(&mut self, now: Time, call: CallId, successor: CallId) {
+        let at = self.position(call).expect("a call that the peer is in");
+        let next = self.position(successor).expect("entered before the old call is left");
+        self.inherit_from(next, at);
+        self.calls[next].consent = self.calls[at].consent;
+        self.calls[at].membership.retire();
+        let view = self.calls[next].membership.view().map(|view| view.number).unwrap_or_default();
+        self.calls[at].part = Part::Retired { successor, since: (now, view) };
+        for earlier in &mut self.calls {
+            if let Part::Retired { successor: next, .. } = &mut earlier.part
+                && *next == call
+            {
+                *next = successor;
+            }
+        }
+        self.actions.push_back(Action::Event(call, Event::Moved { successor }));
+    }
+
+    pub(super) fn wind_down(
+        &mut self,
+        now: Time,
+        at: usize,
+        successor: CallId,
+        (since, from_view): Since,
+    ) -> bool {
+        let next = self.position(successor).filter(|next| self.calls[*next].is_shown());
+        let Some([old, next]) = next.and_then(|next| self.calls.get_disjoint_mut([at, next]).ok())
+        else {
+            self.calls[at].close(&mut self.actions);
+            return true;
+        };
+        let (here, there) = (old.membership.status(now).in_touch, next.membership.status(now));
+        let mut shut_out = next.membership.view().map(|it| it.barred.clone()).unwrap_or_default();
+        for revoked in old.membership.revoked_listeners() {
+            if !old.shut_out.contains(&revoked.device) {
+                old.membership.tell_revoked(now, &revoked);
+            }
+            Arc::make_mut(&mut shut_out).push(revoked.device);
+        }
+        old.shut_out = shut_out;
+        // Its notice may have come only after the move.
+        if there.view.as_ref().is_some_and(|view| old.membership.endangers(view)) {
+            _ = next.membership.cancel_tickets();
+        }
+        let gone = there.view.iter().flat_map(|view| &view.absent);
+        let left = gone.filter(|it| !it.dropped && it.since > from_view).map(|it| it.device);
+        // Whoever still takes part in the old call is listening there, whatever the new one records.
+        let moved = there.in_touch.iter().copied().chain(left).filter(|it| !here.contains(it));
+        old.media.exclude(&Vec::from_iter(moved.chain(old.shut_out.iter().copied())));
+        let needed = there.view.is_none() || here.iter().any(|it| !old.shut_out.contains(it));
+        if next.moves_to(old.id()) {
+            return false;
+        } else if now - since > if needed { PATIENCE } else { OVERLAP } {
+            old.close(&mut self.actions);
+        } else if !old.is_retired() {
+            old.membership.retire();
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Hanging up ends a move that is under way, too.
+    pub(in crate::peer) fn leave_relatives(&mut self, now: Time, call: CallId) {
+        for held in &mut self.calls {
+            match &mut held.part {
+                Part::Retired { successor, .. } if *successor == call => {
+                    held.close(&mut self.actions)
+                }
+                Part::Merging { until, .. } if held.membership.call() == call => *until = now,
+                _ => {}
+            }
+        }
+    }
+}
