@@ -41,6 +41,8 @@ const SHUN: Duration = ms(3_000);
 /// Who is in reach, and the side calls that this device holds beside the call.
 #[derive(Default)]
 pub(super) struct Company {
+    /// The call is not the one that the person is in.
+    unshown: bool,
     leads: BTreeMap<SocketAddr, Lead>,
     met: BTreeMap<DeviceId, Met>,
     sides: Vec<Side>,
@@ -157,6 +159,11 @@ impl Membership {
             leads: self.view().is_some_and(|view| view.leader == self.me.0),
             company: others.map(|seat| (seat.device, self.address_of(&seat.voice))).collect(),
         }
+    }
+
+    /// Says whether this is the person's own call. No other has side calls.
+    pub fn set_shown(&mut self, shown: bool) {
+        self.company.unshown = !shown;
     }
 
     /// Says which side calls the device holds beside this call.
@@ -353,12 +360,13 @@ impl Membership {
         let ahead = BTreeSet::from_iter(rivals.filter(|device| **device < self.me.0)).len();
         let closes = seats.iter().all(|seat| seat.in_touch) && self.view().is_some();
         let wait = TURN * ahead.min(MAX_TURNS) as u32 + CLOSING_TAKES * u32::from(closes);
-        Some(*self.company.apart_since.get_or_insert(now) + wait)
+        let rested = self.company.tried.values().max().map_or(now, |at| *at + TURN);
+        Some(rested.max(*self.company.apart_since.get_or_insert(now) + wait))
     }
 
     /// A newcomer with a ticket has no part in this: a minority refuses it.
     fn seeks_company(&self) -> bool {
-        !(self.side || self.aside || self.retired)
+        !self.company.unshown
             && (!self.presence.is_quorate() || self.only_answers())
             && self.intent.is_in()
             && (self.record.is_some() && self.lists(&self.me.0) || self.post.is_some())

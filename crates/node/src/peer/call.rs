@@ -170,6 +170,7 @@ impl Call {
 
     /// Hands what has arrived to its layer. Nobody takes any initiative, or judges a silence.
     pub fn take_in(&mut self, now: Time, actions: &mut VecDeque<Action>) {
+        self.membership.set_shown(self.is_shown());
         self.membership.set_merging(matches!(self.part, Part::Merging { .. }));
         self.media.set_off_hook(self.membership.is_off_hook());
         self.media.set_listening(self.listening);
