@@ -26,10 +26,8 @@ pub const BUSY_FOR: Duration = ms(1_000);
 pub const BRISK: Duration = ms(40);
 /// The silence after which they probe it.
 pub const LULL: Duration = ms(55);
-/// The least and the most time between probes of a silent member.
+/// The least time between probes of a silent member.
 pub const PROBE_EVERY: Duration = ms(60);
-/// See [`PROBE_EVERY`].
-pub const PROBE_RARELY: Duration = ms(300);
 /// In a call this small, all members look for a silent one, and not only the hub.
 pub const FEW: usize = 8;
 /// The silence after which the leader asks whether to drop a member.

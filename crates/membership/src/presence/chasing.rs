@@ -5,7 +5,7 @@ use std::time::Duration;
 use muster_link::{DeviceId, Incarnation, Links, Time, ms};
 
 use super::{Presence, Reach};
-use crate::tuning::{BEAT, FEW, PROBE_EVERY, PROBE_RARELY, lost_tries};
+use crate::tuning::{BEAT, DROP_AFTER, FEW, PROBE_EVERY, lost_tries};
 
 /// The time between probes of different members who are late, and of those who are out of touch.
 const LATE_SPACING: Duration = ms(15);
@@ -55,7 +55,7 @@ impl Presence {
     /// The gap between probes for something that is this `late`. Queues lengthen the round trip, and
     /// probes must not feed them, so the pace slows with that too.
     pub(super) fn gap(&self, least: Duration, late: Duration) -> Duration {
-        (late / 2).clamp(least, PROBE_RARELY).max(self.round_trip / 3)
+        (late * 3 / 4).clamp(least, BEAT).max(self.round_trip / 3)
     }
 
     /// Asks `peer` for a reply unless that was done within `gap`. Returns when it next would be.
@@ -108,7 +108,9 @@ impl Presence {
         from: Time,
         leader: DeviceId,
     ) -> Time {
-        let overdue = self.overdue() + self.round_trip / 4;
+        // A witness need only have looked by the time that it is asked.
+        let overdue = if self.is_hub() { self.overdue() } else { DROP_AFTER - BEAT / 2 };
+        let overdue = overdue + self.round_trip / 4;
         let mut late: Vec<_> =
             self.seats.iter().filter(|it| it.silence >= overdue).copied().collect();
         let soonest = self.seats.iter().filter_map(|it| overdue.checked_sub(it.silence)).min();
@@ -127,7 +129,10 @@ impl Presence {
             if now + BURST < self.chased_until {
                 return next.min(now + (self.chased_until - now - BURST));
             }
-            let gap = self.gap(PROBE_EVERY, lateness);
+            // On a lossy link, more tries are needed to tell as much.
+            let lateness = lateness.mul_f32((1.0 - 3.0 * seat.loss).max(0.2));
+            let gap =
+                self.gap(if self.is_hub() { PROBE_EVERY * 3 / 2 } else { BEAT / 2 }, lateness);
             let due = self.ask(now, links, &seat.voice, gap).unwrap_or(next);
             // Those who can reach a stand-in come to it by themselves.
             let hopeful = leads && lateness < self.patience() - self.overdue();

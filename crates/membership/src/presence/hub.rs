@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use muster_keys::Holder;
-use muster_link::{DeviceId, Incarnation, Links, Time, ms};
+use muster_link::{DeviceId, Incarnation, Links, Time};
 
 use super::{Presence, Reach};
 use crate::message::{Flag, Status};
@@ -305,8 +305,7 @@ impl Presence {
             2 * PROBE_EVERY
         };
         let lateness = (now - late_at).saturating_sub(trip / 2);
-        // A long wait for the hub costs nothing more than its beats would.
-        let gap = self.gap(least, lateness).max((lateness / 3).min(BEAT));
+        let gap = self.gap(least, lateness);
         // Replies go ahead of what a thin leader has queued.
         let allowed = trip + self.slack() / 4 + 2 * least - BUSY_TICK + lost_tries(hub.loss);
         let Some(contact) = self.contacts.get_mut(&hub.voice) else { return now + BEAT };
@@ -388,7 +387,7 @@ impl Presence {
             for seat in first.chain(heard).chain(any) {
                 links.ask(now, &seat.voice);
             }
-            let gap = ((now - since) / 3).clamp(ms(50), BEAT).max(self.round_trip / 3);
+            let gap = self.gap(PROBE_EVERY, (now - since) * 2 / 3);
             let ask_at = now + if seconded { BEAT } else { gap };
             self.hub.adrift = Some(Drift { since, asked: asked + 1, ask_at });
         }

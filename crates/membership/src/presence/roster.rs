@@ -157,7 +157,6 @@ impl Presence {
                 || (entry.present, entry.restarted) != (old.present, old.restarted)
                 || (fitness && entry.status.fitness() != old.status.fitness())
                 || entry.status.camp != old.status.camp
-                || begins(Flag::Talking)
                 || begins(Flag::Hidden)
         };
         let news = self.seats.iter().zip(&told).any(is_news);
