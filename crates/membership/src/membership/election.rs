@@ -89,11 +89,11 @@ impl Membership {
         let suspected = me != leader && (replaced | self.is_stuck(now, view, leader));
         let expelled = self.being_expelled(view);
         // Whoever has missed a beat and its probes may have died with the leader.
-        let hub = self.presence.hub();
+        // With no fresh roster all would seem to have, and each would take itself for the best.
+        let (hub, informed) = (self.presence.hub(), self.presence.is_informed(now));
         let present = |seat: &SeatIndex| {
             let reach = self.presence.reach(*seat);
-            // While a stand-in gathers its members, it alone is known to be there.
-            let heard = !replaced
+            let heard = !(replaced && informed)
                 || *seat == me
                 || hub == Some(reach.device)
                 || self.presence.is_prompt(reach);
@@ -113,9 +113,11 @@ impl Membership {
         // A leader that is still there hands over or acts by itself, which is quicker than a duel.
         let expels_leader = expelled.contains(&view.leader);
         let courtesy = me != leader && !suspected && !expels_leader && sure(leader);
+        // So does a stand-in, whose followers know less than it does.
+        let rank = if replaced && hub != Some(self.me.0) && !informed { rank + 4 } else { rank };
         let wait = rank * (ms(200) + 2 * trip) + u32::from(courtesy) * (ms(60) + trip);
         let our_turn = match self.round.contested_since {
-            _ if !sure(me) => None,
+            _ if !sure(me) || (me != leader && self.presence.is_adrift()) => None,
             Some(since) => Some(since + wait),
             None => (me == leader && self.presence.is_quorate()).then_some(now),
         };

@@ -39,6 +39,8 @@ pub(super) struct Hub {
     /// When that says it last heard us.
     heard_us_at: Option<Time>,
     uninformed: bool,
+    /// How many stand-ins there have been since the leader changed. Each is given longer.
+    stand_ins: u32,
     adrift: Option<Drift>,
     /// Who has just asked to be followed, and whether our hub gives way to it.
     claimant: Option<(DeviceId, bool)>,
@@ -90,6 +92,12 @@ impl Hub {
         self.roster.is_some_and(|(at, _)| now - at < span)
     }
 
+    /// A factor for every wait. In a large call each stand-in costs much, and most that seem lost
+    /// are only behind a queue, so that another would make it worse.
+    fn caution(&self, members: usize) -> u32 {
+        if members <= FEW { 1 } else { 1 + 3 * self.stand_ins.min(3) }
+    }
+
     fn is_ours(&self) -> bool {
         self.me.is_some() && self.holder.map(|holder| holder.0) == self.me
     }
@@ -122,6 +130,11 @@ impl Presence {
     /// Whether a roster is overdue.
     pub fn is_uninformed(&self) -> bool {
         self.hub.uninformed
+    }
+
+    /// Whether we are the hub, or have its latest roster.
+    pub fn is_informed(&self, now: Time) -> bool {
+        self.is_hub() || self.hub.informed_within(now, self.overdue())
     }
 
     pub(super) fn is_following(&self, peer: &Incarnation) -> bool {
@@ -189,6 +202,9 @@ impl Presence {
         }
         (self.hub.since, self.hub.adrift, self.hub.heard_us_at) = (now, None, None);
         self.hub.uninformed = false;
+        let stands_in = holder != self.hub.leader;
+        self.hub.stand_ins =
+            if stands_in { self.hub.stand_ins + u32::from(holder.is_some()) } else { 0 };
         if before != holder {
             self.beat_briskly(now, links, Vec::new());
             before.iter().for_each(|hub| links.set_beat(now, &hub.1, None));
@@ -297,7 +313,7 @@ impl Presence {
                     && told.is_some_and(|(at, it)| at > drift.since && !it.is(Flag::Adrift))
             })
         });
-        let least = if watcher || prompted {
+        let least = if watcher {
             BUSY_TICK
         } else if eager || self.seats.len() <= FEW {
             PROBE_EVERY
@@ -308,6 +324,8 @@ impl Presence {
         let gap = self.gap(least, lateness);
         // Replies go ahead of what a thin leader has queued.
         let allowed = trip + self.slack() / 4 + 2 * least - BUSY_TICK + lost_tries(hub.loss);
+        let queue = 2 * links.crowding(now);
+        let allowed = (allowed + queue) * self.hub.caution(self.seats.len());
         let Some(contact) = self.contacts.get_mut(&hub.voice) else { return now + BEAT };
         let abdicated = contact.told().is_some_and(|(at, status)| {
             !status.is(Flag::Hub) && at > since + trip && status.view >= own.status.view
@@ -363,7 +381,8 @@ impl Presence {
         // After a blackout all turn to the leader, and one who has restarted could not propose.
         let turn = since
             + if sure(own) || self.seats.len() <= FEW { BUSY_TICK } else { 3 * BEAT }
-            + (PROBE_EVERY + self.round_trip * 3 / 2).mul_f32((rank as f32).sqrt());
+            + (PROBE_EVERY + self.round_trip * 3 / 2).mul_f32((rank as f32).sqrt())
+                * self.hub.caution(self.seats.len());
         let seconded = self.seconders(now).next().is_some();
         let leads = self.hub.leader == Some((own.device, own.voice));
         if leads || self.seats.len() == 1 || (seconded && now >= turn) {

@@ -148,7 +148,10 @@ impl Presence {
         let claims = heir.is_some() || self.hub.is_claiming(now, self.round_trip);
         let told: Vec<_> = self.seats.iter().map(|it| (it.voice, self.entry(it, me))).collect();
         let Publisher { sent_at, said, served_at, claimed_at } = &self.publisher;
-        let gap = NEWS_EVERY.max(self.round_trip / 2 + 2 * self.slack());
+        let gap = NEWS_EVERY
+            .max(4 * links.crowding(now))
+            .min(BEAT)
+            .max(self.round_trip / 2 + 2 * self.slack());
         let is_news = |(seat, (voice, (entry, late))): (&Reach, &(Incarnation, (Entry, bool)))| {
             let Some((old, was_late)) = said.get(voice) else { return false };
             let fitness = seat.device == me || seat.device == view.leader;
