@@ -230,11 +230,17 @@ impl Membership {
         let Some((mut heir, _)) = self.closings.heir.take() else { return };
         (heir.call, heir.wake_at, heir.post) = (first.call(), now, self.post.clone());
         heir.links.join_group(now, first.call(), self.who.identity.clone());
+        // Its first words cannot wait to learn who is in earshot.
+        let camp_of = |device: &DeviceId| self.links.camp_of(&self.voice_of(device)?);
         heir.links.share_camp(now, &self.links);
+        let camp = self.links.camp().filter(|camp| heir.links.camp() == Some(*camp));
         heir.inherit(self);
         heir.notes.trail = trail;
         let epoch = founded.or_else(|| heir.key.keyring.join(&roll.keying, &roll.tree).ok());
-        heir.begin(now, first, epoch.map(|epoch| (epoch, roll.keying.clone())));
+        heir.begin(now, first.clone(), epoch.map(|epoch| (epoch, roll.keying.clone())));
+        for seat in &first.seats {
+            heir.links.set_camp(&seat.incarnation, camp_of(&seat.device).or(camp));
+        }
         if !self.intent.wants_in() {
             heir.leave(now);
         }

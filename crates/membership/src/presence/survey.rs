@@ -163,7 +163,10 @@ impl Presence {
 
 /// Passes on what the links keep for the group and for media.
 pub(super) fn tell_links(links: &mut Links, peer: &Incarnation, status: &Status) {
-    links.set_camp(peer, status.camp);
+    // A roster lists those too whom the hub has yet to hear.
+    if *status != Status::default() {
+        links.set_camp(peer, status.camp);
+    }
     links.set_voice_of(peer, status.voice());
 }
 

@@ -13,9 +13,10 @@ use crate::{Ballot, Standing, View};
 impl Membership {
     /// Tells whoever is likely to propose what its ballot must name, if we have restarted.
     pub(super) fn offer_to_break_ties(&mut self, now: Time, view: &View, election: &Election) {
-        let proposer = self.presence.reach(election.candidates[0]).voice;
+        let Reach { voice: proposer, standing, .. } = *self.presence.reach(election.candidates[0]);
         let offered = |(to, at): (_, Time)| to == proposer && now - at < REPEAT_EVERY;
-        if !self.round.offered_to.is_some_and(offered)
+        if standing == Standing::Sure
+            && !self.round.offered_to.is_some_and(offered)
             && self.offer_to_break_tie(now, view, proposer)
         {
             self.round.offered_to = Some((proposer, now));
