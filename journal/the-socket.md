@@ -57,7 +57,8 @@ Skipping had one weak case. Those who have just left a large camp still count it
 such parties could take 90 s to meet. A turn is now skipped only within 4 s of another's announcement, as
 in the Trickle algorithm: the evidence of a crowd is then never stale. The library reports only records
 that change, so each announcement bears a random mark. In `out_of_crowds`, two pairs who have each left
-a camp of 40 had not met after 30 s before this, and met in 5 s after it (one run each).
+a camp of 40 had not met after 30 s before this, and met in 5 s after it (one run each). The price, on
+`idle_crowd`, was 22 kbit/s and 0.44% of a core.
 
 ## Multicast groups
 
