@@ -25,13 +25,12 @@ fits 100, and the aim would take 200, which is past Muster's limit of 128. Both 
 | Tox | 3,300 at 15 members; 2,350 at 25 | It floods each frame along a few links for each member, so it arrives over twice. The links follow from random keys, and 19 members once cost less than 18 |
 | Muster, multicast | 280 at 128 members | One packet serves all listeners |
 
-The first search bisected, which would have had Tox build calls of 64 that could never fit. It now aims
-by the air that the last size took, and needs four to eight runs.
+The search aims by the air that the last size took, so that Tox never has to build a call of 64 that
+could not fit. It needs four to eight runs.
 
 ## Muster's own side
 
-The script ran while the radio design was still changing, and showed faults that the scenarios of 60 with one
-or two talkers on multicast did not.
+The script ran while the radio design was still changing.
 
 | Commit | With multicast | With none |
 | --- | --- | --- |
