@@ -16,7 +16,8 @@ const TICK: Duration = ms(10);
 /// An address that has been asked this often, this far apart, is taken not to have the name.
 const THOROUGH: u32 = 3;
 const SOON: Duration = ms(100);
-/// How long after the last of those its answer is waited for.
+/// How long after the last of those its answer is waited for. It is asked on meanwhile, if the pace
+/// allows, since three losses in a row would hide a namesake.
 const ANSWER: Duration = ms(400);
 /// After that, the asking goes on at this fraction of the pace.
 const EASING: u32 = 3;
@@ -25,6 +26,8 @@ const EASING: u32 = 3;
 pub struct Search {
     /// How often each address has been asked, and when last.
     asked: BTreeMap<SocketAddr, (u32, Time)>,
+    /// When the wait for each address's answer ends.
+    settles_at: BTreeMap<SocketAddr, Time>,
     next_at: Time,
 }
 
@@ -42,8 +45,9 @@ impl Search {
         let rate = uplink.map_or(RATE, |bits| (bits / SHARE / KNOCK_BITS).clamp(1, RATE));
         let gap = Duration::from_secs(1) / rate;
         let later = ANSWER.max(gap * EASING * addresses.len() as u32);
+        let rest = |address| if self.is_settled(now, address) { later } else { SOON };
         let times = |address: &SocketAddr| match self.asked.get(address) {
-            Some((times, at)) if now < *at + if *times < THOROUGH { SOON } else { later } => None,
+            Some((_, at)) if now < *at + rest(*address) => None,
             asked => Some((asked.map_or(0, |(times, _)| *times), *address)),
         };
         let mut due: Vec<_> = addresses.iter().filter_map(times).collect();
@@ -51,15 +55,18 @@ impl Search {
         due.truncate(TICK.as_micros().div_ceil(gap.as_micros()) as usize);
         self.next_at = now + TICK.max(gap * due.len() as u32);
         self.asked.extend(due.iter().map(|(times, address)| (*address, (times + 1, now))));
+        let thorough = due.iter().filter(|(times, _)| times + 1 == THOROUGH);
+        self.settles_at.extend(thorough.map(|(_, address)| (*address, now + ANSWER)));
         due.into_iter().map(|(_, address)| address).collect()
     }
 
     /// Whether every one of `addresses` that has the name would have answered by now.
     pub fn is_thorough(&self, now: Time, addresses: &[SocketAddr]) -> bool {
-        let done = |(times, at): &(u32, Time)| {
-            *times > THOROUGH || *times == THOROUGH && now >= *at + ANSWER
-        };
-        addresses.iter().all(|address| self.asked.get(address).is_some_and(done))
+        addresses.iter().all(|address| self.is_settled(now, *address))
+    }
+
+    fn is_settled(&self, now: Time, address: SocketAddr) -> bool {
+        self.settles_at.get(&address).is_some_and(|at| now >= *at)
     }
 
     pub fn asked(&self) -> usize {
