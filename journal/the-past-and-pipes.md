@@ -31,6 +31,14 @@ see it, because synthetic frames have none. With real Opus, 60 ms in flight and 
 | Send nothing, and let listeners conceal | Not built. The words are still lost |
 | Seal late frames under the key of the view that they were captured in | Chosen. Listeners keep that key for 3 s anyway, so nothing more is sent. One encoder is enough, since late frames all come before the fresh ones. The same test has no silent block |
 
+With real processes on loopback, a steady tone from a pipe and five joins, one run each:
+
+| Lumps of | An earlier listener's hole at each join, before | After |
+| --- | --- | --- |
+| 20 ms | 30 to 60 ms | None |
+| 256 ms | 280 to 290 ms | None |
+| 512 ms | 530 to 550 ms | None |
+
 We guessed that the new encoder would have to be primed with the frame before. It did not: 28 restarts
 left five weak stretches of 5 ms.
 

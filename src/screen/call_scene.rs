@@ -269,12 +269,14 @@ fn regroup(call: &CallState) -> Option<&'static str> {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
-    use crate::report::Members;
+    use muster_voice::Microphone;
 
-    fn words(phase: Standing, reached: usize, count: usize, voice: Voice) -> (Mood, String) {
+    use super::*;
+    use crate::report::{Heard, Members};
+
+    fn call(phase: Standing, reached: usize, count: usize) -> CallState {
         let names = |count| vec![String::new(); count];
-        let call = CallState {
+        CallState {
             view: Members { members: names(count), ..Members::default() },
             phase,
             vetting: Default::default(),
@@ -294,9 +296,28 @@ mod tests {
             writable: true,
             rung: false,
             ticket_round: 0,
-        };
-        let Banner { mood, headline, detail } = standing(&call, voice);
+        }
+    }
+
+    fn words(phase: Standing, reached: usize, count: usize, voice: Voice) -> (Mood, String) {
+        let Banner { mood, headline, detail } = standing(&call(phase, reached, count), voice);
         (mood, format!("{headline}. {detail}"))
+    }
+
+    #[test]
+    fn a_held_speakers_button_says_so_whatever_was_last_heard() {
+        let (held, heard) =
+            (CallState { held: true, ..call(Standing::Live, 4, 4) }, Heard { by: 3, of: 3 });
+        let button = |microphone, urgent| {
+            let banner = Button::new(microphone, Some(heard), &held, urgent, false).banner;
+            (banner.mood, format!("{}. {}", banner.headline, banner.detail))
+        };
+        assert_eq!(
+            button(Microphone::Open, false),
+            (Mood::Bad, "Busy. Not heard. Wait for room".into())
+        );
+        assert!(button(Microphone::Open, true).1.ends_with("Earlier urgent presses go first"));
+        assert!(button(Microphone::Muted, false).1.starts_with("Hold to talk"));
     }
 
     #[test]

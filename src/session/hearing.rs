@@ -11,14 +11,14 @@ use crate::report::Speaker;
 
 /// How long after a frame its speaker counts as being played.
 const LATELY: Duration = Duration::from_millis(500);
-/// Urgent talk that resumes within this time is the same press.
-const SAME_PRESS: Duration = Duration::from_secs(1);
+/// Urgent talk that resumes within this time is the same press: a full channel leaves long gaps.
+const SAME_PRESS: Duration = Duration::from_secs(3);
 
 /// The speakers of one call.
 #[derive(Default)]
 pub struct Hearing {
     counts: BTreeMap<DeviceId, Count>,
-    /// When each one's latest urgent press began.
+    /// When each one's urgent talk last began or resumed.
     urgent: BTreeMap<DeviceId, Time>,
 }
 
@@ -57,9 +57,7 @@ impl Hearing {
         self.urgent.retain(|_, since| now < *since + URGENT_LIMIT + SAME_PRESS);
         let resumes = self.urgent.contains_key(&speaker)
             && self.counts.get(&speaker).is_some_and(|count| now < count.last_frame + SAME_PRESS);
-        if !resumes {
-            self.urgent.insert(speaker, now);
-        }
+        self.urgent.insert(speaker, now);
         !resumes
     }
 

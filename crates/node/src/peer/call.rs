@@ -43,6 +43,8 @@ pub(super) struct Call {
     /// Whether anybody at this device can hear what it plays.
     pub listening: bool,
     audience: Audience,
+    /// Whether the person was last told that they are held back.
+    held: bool,
     writing: bool,
     over: bool,
     changing_until: Time,
@@ -68,6 +70,7 @@ impl Call {
             untold: Vec::new(),
             listening: true,
             audience: Audience::default(),
+            held: false,
             writing: false,
             over: false,
             changing_until: Time::default(),
@@ -211,6 +214,7 @@ impl Call {
                 actions.extend(call.map(|call| Action::Play(call, speaker, frame)));
             }
             MediaEvent::Held(held) => {
+                self.held = held;
                 actions.extend(self.heard_as().map(|call| Action::Event(call, Event::Held(held))))
             }
             MediaEvent::Urgent(speaker) => {
@@ -269,6 +273,10 @@ impl Call {
     }
 
     fn end(&mut self, ending: Ending, actions: &mut VecDeque<Action>) {
+        if self.held && self.heard_as() != Some(self.id()) {
+            // The call that the person sees goes on, and its button must not stay busy.
+            self.handle_media(MediaEvent::Held(false), actions);
+        }
         self.over = true;
         actions.push_back(Action::Forget(self.id()));
         if !matches!(self.part, Part::Trial(_) | Part::Beside(_)) {
