@@ -29,6 +29,7 @@ mod regrouping;
 mod relatives;
 mod reporting;
 mod saving;
+mod seconding;
 mod seeking;
 mod serving;
 mod voting;
@@ -350,6 +351,7 @@ impl Membership {
             self.tend_papers(now, &view);
             self.update_polls(now, &view);
             self.scout(now, &view);
+            self.pursue_move(now, &view);
             self.keep_chain(now, &view);
             self.pursue_closing(now, &view);
             if view.seat(&self.me.0).is_some() {
@@ -390,6 +392,7 @@ impl Membership {
                 | Message::Keys(..)
                 | Message::Fetch(_)
                 | Message::Close(_)
+                | Message::MayFollow(..)
         );
         let Some(sender) = sender
             .filter(|_| (follows || !self.retired) && !self.ended)
@@ -431,6 +434,8 @@ impl Membership {
             Message::Lent(number, sealed) => self.handle_lent(now, sender, number, &sealed),
             Message::WantPage(first, last) => self.give_page(now, sender, first, last),
             Message::Page(last, page) => self.handle_page(now, sender, last, page),
+            Message::MayFollow(guide, nonce) => self.second(now, view, sender, guide, nonce),
+            Message::Seconded(nonce) => self.handle_second(sender.0, nonce),
             Message::WantTicket => self.give_ticket(now, view, sender),
             Message::Regrouped(ticket) => self.handle_offer(now, ticket, false),
             Message::Merge(ticket, voucher) if !view.charter.ancestors.is_empty() => {

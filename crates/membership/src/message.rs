@@ -67,6 +67,10 @@ pub(crate) enum Message {
     Papers(Papers),
     Roster(Roster),
     Close(Close),
+    /// The sender would go to another call on this device's word. With a nonce.
+    MayFollow(DeviceId, u64),
+    /// The sender knows of no vote to expel that device.
+    Seconded(u64),
 }
 
 /// Asks for what follows view `have`, and the key of view `keyed`.

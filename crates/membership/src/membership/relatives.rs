@@ -13,6 +13,7 @@ use muster_link::{DeviceId, Time, ms};
 
 use super::Membership;
 use super::leaving::Intent;
+use super::seconding::Move;
 use crate::campaign::Campaign;
 use crate::message::{Answer, Message, Verdict};
 use crate::tuning::{GUEST_LIFE, REPEAT_EVERY};
@@ -41,7 +42,9 @@ pub(super) struct Scout {
     /// forged, so it earns one knock.
     pub lead: Option<SocketAddr>,
     /// The members who have said to follow them, and when.
-    movers: BTreeMap<DeviceId, Time>,
+    pub movers: BTreeMap<DeviceId, Time>,
+    /// The last move that was put to us.
+    pub pending: Option<Move>,
     /// Until when the call counts as merging, though those who go first take its quorum away.
     merges_until: Time,
 }
@@ -129,14 +132,14 @@ impl Membership {
             wins && answer.quorate && self.intent.is_in() && !self.doubts(&answer.device);
         if self.presence.is_quorate() {
             if gives_way {
-                self.merge(now, ticket);
+                self.put_move(now, answer.device, ticket);
             }
         } else if gives_way && now < self.scout.merges_until {
             self.outputs.push_back(Output::Merge(ticket));
         } else if can_seat_us && self.scout.movers.contains_key(&answer.device) && self.has_merged()
         {
             // Their word came while we were on another way, or they have moved again since.
-            self.outputs.push_back(Output::Merge(ticket));
+            self.put_move(now, answer.device, ticket);
         } else if !self.track(now, from, answer) && can_seat_us {
             self.handle_offer(now, ticket, answer.bearer.as_ref().is_some_and(|it| it.seats == 1));
         }
@@ -220,18 +223,18 @@ impl Membership {
         }
         self.scout.movers.insert(mover.0, now);
         if self.has_merged() {
-            self.merge(now, ticket);
+            self.put_move(now, mover.0, ticket);
         } else {
             self.handle_offer(now, ticket, false);
         }
     }
 
     /// Whether we have voted to expel `device`. It may be out already, and must not move us.
-    fn doubts(&self, device: &DeviceId) -> bool {
+    pub(super) fn doubts(&self, device: &DeviceId) -> bool {
         self.voter.acceptor().doubted().contains(device)
     }
 
-    fn merge(&mut self, now: Time, ticket: Ticket) {
+    pub(super) fn merge(&mut self, now: Time, ticket: Ticket) {
         self.scout.merges_until = now + MERGE_LASTS;
         self.outputs.push_back(Output::Merge(ticket));
     }

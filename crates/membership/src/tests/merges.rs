@@ -43,7 +43,6 @@ fn a_cut_off_member_follows_only_once_the_movers_make_a_majority_with_it() {
 }
 
 #[test]
-#[ignore = "an open fault: those who are in touch count as agreeing, and nobody asks them"]
 fn a_laggard_that_missed_an_expulsion_does_not_follow_the_expelled() {
     let (mut room, other) = successor();
     let merge = wire::encode(&Message::Merge(other.invite(&[address(3)]).unwrap(), None));
@@ -54,8 +53,17 @@ fn a_laggard_that_missed_an_expulsion_does_not_follow_the_expelled() {
     room.peers.insert(4, laggard);
     let now = room.now;
     room.at(4).handle_link(now, LinkEvent::Message(expelled, merge));
-    let mut outputs = std::iter::from_fn(|| room.at(4).poll_output(now));
-    assert!(!outputs.any(|output| matches!(output, Output::Merge(_))));
+    room.advance(6_000);
+    assert_eq!(room.merges, []);
+}
+
+#[test]
+fn a_member_follows_one_whom_a_majority_does_not_doubt() {
+    let (mut room, other) = successor();
+    let merge = Message::Merge(other.invite(&[address(3)]).unwrap(), None);
+    let mover = room.incarnation(3);
+    room.tell(mover, 4, &merge);
+    room.within(100, |room| room.merges == [4]);
 }
 
 #[test]

@@ -34,6 +34,8 @@ pub struct Room {
     pub knocks: Vec<Vec<u8>>,
     /// Every view that anybody has installed. A second one of any number fails the test.
     pub views: BTreeMap<ViewNumber, Arc<View>>,
+    /// Who has set out for another call.
+    pub merges: Vec<usize>,
     outsider: Links,
     datagrams: Vec<(usize, Transmit)>,
     dice: Random,
@@ -71,10 +73,11 @@ impl Room {
     /// A call of peers `0..members`, seated in that order and led by peer 0.
     pub fn of(members: usize) -> Self {
         let (now, mut dice) = (Time::default(), dice(1));
-        let (peers, meddler, knocks, views, datagrams) = Default::default();
+        let (peers, meddler, knocks, views, merges, datagrams) = Default::default();
         let outsider = Links::new(dice.fork());
         let founder = Membership::start(now, who(0), dice.fork(), "call".parse().unwrap(), false);
-        let mut room = Self { now, peers, meddler, knocks, views, outsider, datagrams, dice };
+        let mut room =
+            Self { now, peers, meddler, knocks, views, merges, outsider, datagrams, dice };
         room.add(0, founder);
         for peer in 1..members {
             room.join(peer, 0);
@@ -284,6 +287,7 @@ impl Room {
             Output::Event(Event::Forked { view, signers }) => {
                 peer.forks.push((view, signers.iter().map(|seat| seat.device).collect()))
             }
+            Output::Merge(_) => self.merges.push(index),
             Output::Event(Event::Ended(_)) => _ = self.peers.remove(&index),
             _ => {}
         }

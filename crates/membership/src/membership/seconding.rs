@@ -1,0 +1,110 @@
+//! Asking a majority afresh before following anybody's word to another call.
+//!
+//! Whoever shows the way may have been expelled a moment ago, by a vote that we have missed. Every
+//! majority holds somebody who cast that vote, and who will not second the move.
+
+use std::collections::BTreeSet;
+
+use muster_keys::Holder;
+use muster_link::{DeviceId, Retry, Time, wire};
+
+use super::Membership;
+use crate::message::Message;
+use crate::presence::Reach;
+use crate::tuning::{GUEST_LIFE, PROBE_EVERY, REPEAT_EVERY};
+use crate::{Ticket, View};
+
+/// A move that somebody has put to us.
+pub(super) struct Move {
+    guide: DeviceId,
+    ticket: Ticket,
+    nonce: u64,
+    put_at: Time,
+    asking: Retry,
+    seconds: BTreeSet<DeviceId>,
+    carried: bool,
+}
+
+impl Membership {
+    /// Follows `ticket`, once a majority has no doubt of the `guide` whose word it is.
+    pub(super) fn put_move(&mut self, now: Time, guide: DeviceId, ticket: Ticket) {
+        // All who go first say the same, and must not make us start over.
+        let lasts = 3 * REPEAT_EVERY + 4 * self.presence.round_trip();
+        match self.scout.pending.as_ref().filter(|it| now - it.put_at < lasts) {
+            Some(old) if !old.carried && !self.doubts(&old.guide) => {}
+            Some(old) if old.carried && old.ticket.call() == ticket.call() => {
+                self.merge(now, old.ticket.clone())
+            }
+            _ => {
+                self.scout.pending = Some(Move {
+                    guide,
+                    ticket,
+                    nonce: u64::from_le_bytes(self.random.bytes()),
+                    put_at: now,
+                    asking: Retry::default(),
+                    seconds: BTreeSet::from([self.me.0]),
+                    carried: false,
+                })
+            }
+        }
+    }
+
+    pub(super) fn pursue_move(&mut self, now: Time, view: &View) {
+        let Some(mut it) = self.scout.pending.take() else { return };
+        if now - it.put_at > GUEST_LIFE || !self.would_second(view, &it.guide) {
+            return;
+        }
+        if !it.carried {
+            self.canvass_move(now, view, &mut it);
+        }
+        self.scout.pending = Some(it);
+    }
+
+    fn canvass_move(&mut self, now: Time, view: &View, it: &mut Move) {
+        // Those who have gone may answer no more, but have said what they think.
+        let agrees = |seat: &&Reach| {
+            it.seconds.contains(&seat.device) || self.scout.movers.contains_key(&seat.device)
+        };
+        let seats = self.presence.seats();
+        let agreed = seats.iter().filter(agrees).filter(|it| !self.doubts(&it.device)).count();
+        let lacking = view.majority().saturating_sub(agreed);
+        if lacking == 0 {
+            it.carried = true;
+            return self.merge(now, it.ticket.clone());
+        }
+        // Everybody is asking, so each begins with the next seats, and with few more than it needs.
+        let me = view.index(&self.me.0).map_or(0, usize::from);
+        let others = seats.iter().cycle().skip(me).take(seats.len());
+        let others = others.filter(|seat| seat.in_touch && !agrees(seat)).map(|seat| seat.voice);
+        let asked: Vec<_> = others.take((lacking + 1) << it.asking.tries().min(8)).collect();
+        let first = PROBE_EVERY + self.presence.round_trip();
+        if it.asking.poll(now, first, GUEST_LIFE, &mut self.random) {
+            let question = wire::encode(&Message::MayFollow(it.guide, it.nonce));
+            asked.iter().for_each(|voice| self.links.post(now, voice, &question));
+        }
+        self.wake_by(it.asking.due_at());
+    }
+
+    pub(super) fn second(
+        &mut self,
+        now: Time,
+        view: &View,
+        asker: Holder,
+        guide: DeviceId,
+        nonce: u64,
+    ) {
+        if self.would_second(view, &guide) {
+            self.links.post(now, &asker.1, &wire::encode(&Message::Seconded(nonce)));
+        }
+    }
+
+    pub(super) fn handle_second(&mut self, seconder: DeviceId, nonce: u64) {
+        if let Some(it) = self.scout.pending.as_mut().filter(|it| it.nonce == nonce) {
+            it.seconds.insert(seconder);
+        }
+    }
+
+    fn would_second(&self, view: &View, guide: &DeviceId) -> bool {
+        !(view.barred.contains(guide) || self.doubts(guide) || self.revoked(guide))
+    }
+}
