@@ -116,12 +116,18 @@ impl Signer {
 }
 
 impl Closing {
-    /// Who must sign: the members of `view`, and then the newcomers of `steps`.
+    /// Who must sign: the members of `view`, and then the newcomers of `steps`. Those of a step are
+    /// spared if every majority of its list holds a majority of `view`, whose word then covers theirs.
     pub fn signers<'a>(
         view: &View,
         steps: impl IntoIterator<Item = &'a Arc<Step>>,
     ) -> Vec<DeviceId> {
-        let entrants = steps.into_iter().flat_map(|step| step.requests());
+        let is_covered = |next: View| {
+            let new = next.seats.iter().filter(|seat| view.seat(&seat.device).is_none());
+            next.majority() >= view.majority() + new.count()
+        };
+        let steps = steps.into_iter().filter(|step| !step.apply(view).is_some_and(is_covered));
+        let entrants = steps.flat_map(|step| step.requests());
         let mut newcomers: Vec<_> = entrants.map(|request| request.claim.device).collect();
         newcomers.retain(|device| view.seat(device).is_none());
         newcomers.sort_unstable();

@@ -36,7 +36,6 @@ fn nothing_closes_until_the_last_member_is_back() {
 }
 
 #[test]
-#[ignore = "an open fault: the closing waits for that newcomer's signature"]
 fn a_blackout_in_mid_join_closes_though_the_newcomer_never_comes_back() {
     let mut call = Incident::with_members(3);
     let votes = |(_, trace): &(_, Trace)| matches!(trace, Trace::VoteSaved(..));
@@ -44,6 +43,18 @@ fn a_blackout_in_mid_join_closes_though_the_newcomer_never_comes_back() {
     call.make("3", "join").within(2_000, |call| call.take_traces().iter().any(votes));
     call.make("3", "kill").restart("0-2", "intact").advance(12_000);
     call.finish();
+}
+
+/// Half of an even list and its newcomer are a majority, and could have gone on.
+#[test]
+fn where_that_newcomer_must_sign_the_rest_talk_in_a_side_call() {
+    let mut call = call_by_hand(4);
+    let votes = |(_, trace): &(_, Trace)| matches!(trace, Trace::VoteSaved(..));
+    let (id, ticket) = (call.calls(0), call.advance(500).invite(0));
+    call.take_traces();
+    call.join("4", &ticket).within(2_000, |call| call.take_traces().iter().any(votes));
+    call.make("4", "kill").restart("0-3", "intact").advance(1_000).talk_by_pressing("0-3", 4_000);
+    assert!(call.advance(10_000).all_hear("0-3") && call.calls(0) == id);
 }
 
 #[test]
