@@ -143,3 +143,26 @@ fn every_member_renews_its_leaf_within_ten_minutes_of_a_leave_and_nobody_notices
     assert_eq!((call.view_number(0), call.leader()), (before + 5, Some(0)));
     assert!(call.longest_gap("0-4") <= UNNOTICED);
 }
+
+#[test]
+fn a_member_that_cannot_propose_renews_its_leaf_by_a_new_seat() {
+    for full_disk in [true, false] {
+        let mut call = Incident::with_members(6);
+        call.make("5", "leave")
+            .talk("0-4", false)
+            .advance(535_000)
+            .talk("0-4", true)
+            .advance(1_000);
+        if full_disk {
+            call.step("do = 'disk', who = '3', full = true");
+        } else {
+            call.drop_datagrams(|from, _, bytes| from == 3 && bytes.len() > 250);
+        }
+        let (before, device) = (call.view_number(0), call.device(3));
+        call.listen().advance(10_000).drop_nothing().advance(5_000);
+        let view = call.status(0).unwrap().view.unwrap();
+        assert!(view.seat(&device).unwrap().since.0 > before, "{full_disk}");
+        assert!(call.longest_gap("0-4") <= UNNOTICED);
+        assert_eq!(call.advance(5_000).view_number(0), view.number.0);
+    }
+}

@@ -169,7 +169,7 @@ impl Membership {
             (self.seeker.bout, self.seeker.seeking_since) = Default::default();
             (self.seeker.ticket, self.seeker.basis) =
                 (self.seeker.ticket.take().filter(|_| !self.intent.is_in()), ViewNumber::default());
-            match self.key.lost {
+            match self.needs_new_leaf() {
                 true => self.renew_application(now, view.as_deref()),
                 false => self.seeker.application = None,
             }
@@ -189,7 +189,7 @@ impl Membership {
         let wants_seat = self.intent.is_in() || (self.round.campaign.is_ours() && !self.has_key());
         // A seat in a view that we cannot believe would only be a silent one.
         let wants_seat = wants_seat && !self.is_unproven(now);
-        let rekey = self.key.lost;
+        let rekey = self.needs_new_leaf();
         let seat = view.and_then(|view| {
             view.seat(&self.me.0)
                 .map(|seat| seat.since)

@@ -3,6 +3,7 @@
 //! Every commit is encrypted to the leaves, so a stolen leaf key and a former member's last epoch
 //! open all the epochs between. Only a member's own commit replaces its leaf. So the leader lends
 //! round 0 to a member whose leaf is old, and that member proposes a view that changes nothing.
+//! One whose disk or uplink is not up to that asks for a new seat, which comes with a new leaf.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,13 +32,28 @@ pub(in crate::membership) struct Renewal {
     exposed_at: Option<Time>,
     /// The view by which we last proposed to renew it.
     proposed: Option<(ViewNumber, Digest)>,
+    /// We cannot renew it by a proposal of our own.
+    unable: bool,
     /// As the leader: since when we have known of an old leaf, with no renewal.
     due_since: Option<Time>,
 }
 
 impl Membership {
-    /// Whether our leaf should be renewed.
+    /// Whether our leaf should be renewed, by a commit of our own.
     pub(in crate::membership) fn has_old_leaf(&self, now: Time) -> bool {
+        self.is_leaf_old(now) && !self.needs_new_leaf()
+    }
+
+    /// Whether only a new seat can give us the key, or a fresh leaf.
+    pub(in crate::membership) fn needs_new_leaf(&self) -> bool {
+        let still_wanted = |(view, seen): (&Arc<View>, &Arc<View>)| {
+            view.leader != self.me.0 && view.seat_of(self.me) == seen.seat_of(self.me)
+        };
+        let views = self.view().zip(self.renewal.seen.as_ref()).filter(|_| self.renewal.unable);
+        self.key.lost || (views.is_some_and(still_wanted) && self.intent.is_in())
+    }
+
+    fn is_leaf_old(&self, now: Time) -> bool {
         let seat = self.view().filter(|it| it.seats.len() > 1).and_then(|it| it.seat_of(self.me));
         seat.is_some() && self.renewal.exposed_at.is_some_and(|at| now - at > LEAF_LIFE)
     }
@@ -50,6 +66,8 @@ impl Membership {
         election: &Election,
     ) -> bool {
         self.date_leaf(now, view);
+        let troubled = self.status.is(Flag::DiskTrouble) || self.status.is(Flag::Choked);
+        self.renewal.unable = self.is_leaf_old(now) && (self.renewal.unable || troubled);
         let Campaign::Ready(_, warrant) = &self.round.campaign else { return false };
         let lent = matches!(warrant, Warrant::Handover(_));
         if election.contested || !self.presence.is_quorate() || self.key.keyed() < view.number {
@@ -60,10 +78,9 @@ impl Membership {
         }
         let old = election.candidates.iter().copied().filter(|seat| {
             let reach = self.presence.reach(*seat);
-            let shown = reach.device == self.me.0 || reach.status.view == view.number;
+            let fit = Handicap::of(reach, &[]) == Handicap::default();
             reach.status.is(Flag::OldLeaf)
-                && shown
-                && Handicap::of(reach, &[]) == Handicap::default()
+                && (reach.device == self.me.0 || (fit && reach.status.view == view.number))
         });
         let old: Vec<_> = old.collect();
         let since = self.renewal.due_since.take().filter(|_| !old.is_empty());
@@ -90,8 +107,9 @@ impl Membership {
             let chosen = self.history.as_ref().and_then(|history| history.get(number));
             chosen.is_some_and(|(chosen, _)| chosen.hash() == hash)
         };
+        self.renewal.unable |= decided.is_some();
         if seen.seat_of(self.me) != view.seat_of(self.me) || decided.is_some_and(won) {
-            self.renewal.exposed_at = None;
+            (self.renewal.exposed_at, self.renewal.unable) = (None, false);
         }
         let left = seen.seats.iter().any(|seat| view.seat(&seat.device) != Some(seat));
         if left || seen.number.next() < view.number {
