@@ -77,7 +77,9 @@ impl Membership {
             self.scout.lead = self.scout.lead.or(self.links.stray_source(now));
             missing.extend(self.scout.lead.filter(|lead| !missing.contains(lead)));
         }
-        let pace = root.map_or(ms(500) * view.seats.len() as u32, |_| ms(200));
+        let company = self.presence.seats().iter().filter(|seat| seat.in_touch).count() as u32;
+        let pace =
+            root.map_or(ms(500) * view.seats.len() as u32, |_| ms(200).max(ms(70) * company));
         (self.scout.due, self.scout.turn) = (now + pace, self.scout.turn + 1);
         let turn = self.scout.turn + usize::from(self.me.1.0[0]);
         if let Some(address) = missing.get(turn % missing.len().max(1)) {
