@@ -140,8 +140,8 @@ pub(crate) enum Paxos {
     Handover(Handover),
     /// The sender has restarted, and could answer a ballot that names this.
     TieBreaker(TieBreaker),
-    /// The sender has long been passing on this device's request for a seat.
-    Overdue(DeviceId),
+    /// The sender has long waited for this ballot to end, or for this device to be seated.
+    Overdue(Option<Ballot>, Option<DeviceId>),
 }
 
 /// A proposal, and what members need to act on it at once.

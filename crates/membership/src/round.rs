@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use muster_consensus::{Step, Tally, TieBreaker};
 use muster_keys::Holder;
-use muster_link::{Digest, Incarnation, Time};
+use muster_link::{Digest, Incarnation, Retry, Time};
 
 use crate::campaign::Campaign;
 use crate::{Ballot, Certificate, SeatIndex, View};
@@ -22,8 +22,8 @@ pub(crate) struct Round {
     pub contested_since: Option<Time>,
     /// When we last promised or voted.
     pub answered_at: Option<Time>,
-    /// When we last told the leader that the vote is stuck.
-    pub complained_at: Time,
+    /// When we may next tell the proposer that something is overdue.
+    pub complaint: Retry,
     /// Since when a change has waited for more members to be heard, or the silent dropped.
     pub held_since: Option<Time>,
     /// Since when we have been told of requests that we do not have.
@@ -56,7 +56,7 @@ impl Round {
             ours: None,
             contested_since: None,
             answered_at: None,
-            complained_at: now,
+            complaint: Retry::default(),
             held_since: None,
             missed_since: None,
             choked: false,

@@ -46,6 +46,8 @@ pub const REPEAT_EVERY: Duration = ms(300);
 pub const KEYING_LIFE: Duration = ms(5_000);
 /// A write that takes this long makes its peer unfit to lead.
 pub const SLOW_WRITE: Duration = ms(600);
+/// What slow disks may add to one phase of a ballot.
+pub const SLOWEST_BALLOT: Duration = ms(10_000);
 /// A disk whose writes take this long is worth sparing one.
 pub const SLOW_SYNC: Duration = ms(25);
 /// The longest that a write then waits for more.

@@ -4,18 +4,13 @@
 //! member ranks the others by what the roster says. The leader keeps its place while nobody is
 //! fitter, and among equals the senior goes first.
 
-use std::time::Duration;
-
 use muster_link::{DeviceId, Time, ms};
 
 use super::Membership;
-use crate::message::{Flag, Message, Paxos};
+use crate::message::Flag;
 use crate::presence::Reach;
-use crate::tuning::{LULL, PROBE_EVERY, REPEAT_EVERY};
+use crate::tuning::{LULL, PROBE_EVERY};
 use crate::{Motion, SeatIndex, Standing, View};
-
-/// What slow disks may add to one phase of a ballot.
-const SLOWEST_BALLOT: Duration = ms(10_000);
 
 /// How the leadership looks from here.
 pub(super) struct Election {
@@ -79,14 +74,12 @@ impl Membership {
         let replaced = self.presence.hub().is_some_and(|hub| hub != view.leader);
         let heard_at = self.presence.reach(leader).heard_at;
         let unheard = heard_at.is_none_or(|at| now - at > LULL + PROBE_EVERY);
-        // An answer is awaited only from when it has left our disk.
-        if self.record.as_ref().is_some_and(|record| record.holds_answer(|_| true)) {
-            self.round.answered_at = Some(now);
-        }
-        let uncertified = self.round.answered_at.is_some_and(|at| now - at > trip + PROBE_EVERY);
+        let open_for = self.open_for(now);
+        let uncertified = open_for > trip + PROBE_EVERY;
         let overdue =
             me != leader && (replaced || self.presence.is_adrift() || (unheard && uncertified));
-        let suspected = me != leader && (replaced | self.is_stuck(now, view, leader));
+        let suspected =
+            me != leader && (replaced || open_for > self.ballot_patience() + self.deadline());
         let expelled = self.being_expelled(view);
         // Whoever has missed a beat and its probes may have died with the leader.
         // With no fresh roster all would seem to have, and each would take itself for the best.
@@ -131,40 +124,5 @@ impl Membership {
             .map(|question| question.subject)
             .chain(self.voter.acceptor().doubted())
             .collect()
-    }
-
-    /// A ballot that we answered may have been chosen, so it must not be left open. The leader is
-    /// told first, and suspected if that does not help.
-    fn is_stuck(&mut self, now: Time, view: &View, leader: SeatIndex) -> bool {
-        let Some(promised) = self.voter.acceptor().promised() else { return false };
-        let waited = now - *self.round.answered_at.get_or_insert(now);
-        let patience = self.ballot_patience();
-        // A promise that was read from a faulty record may name no seat.
-        let proposer = self.presence.seats().get(usize::from(promised.proposer));
-        let orphaned = promised.round > 0 && proposer.is_none_or(|seat| !seat.in_touch);
-        if (orphaned || waited > patience) && now - self.round.complained_at > REPEAT_EVERY {
-            self.round.complained_at = now;
-            let leader = self.presence.reach(leader).voice;
-            self.send(now, leader, Message::Paxos(view.number, Paxos::Busy(promised)));
-        }
-        waited > patience + self.rival_patience()
-    }
-
-    /// How long the ballot of a member who is still there is left alone. To outbid it would only make
-    /// every voter write again.
-    pub(super) fn rival_patience(&self) -> Duration {
-        2 * self.ballot_patience()
-            + if self.needs_slow_disks() { SLOWEST_BALLOT } else { Duration::ZERO }
-    }
-
-    /// Whether no ballot can win without a member whose disk is in trouble.
-    pub(super) fn needs_slow_disks(&self) -> bool {
-        !self.presence.has_quorum(|seat| !seat.status.is(Flag::DiskTrouble))
-    }
-
-    /// How long a ballot should take. It grows with each round, so that slow disks and
-    /// thin links end a duel too.
-    pub(super) fn ballot_patience(&self) -> Duration {
-        (ms(250) + 3 * self.presence.round_trip()) * (2 + self.round.highest.min(12)) / 2
     }
 }

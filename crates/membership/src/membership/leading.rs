@@ -3,8 +3,8 @@
 mod asking;
 mod batching;
 mod canvassing;
-mod choking;
 mod composing;
+mod deadline;
 mod proposing;
 mod recounting;
 mod relieving;
@@ -56,8 +56,8 @@ impl Membership {
                 // The ballot of a rival whom we still hear gets time, unless only we have the key.
                 // One that says it has no quorum gets only the time for that word to be out of date.
                 let patience = |rival: &Reach| match rival.status.is(Flag::NoQuorum) {
-                    true => self.rival_patience().min(2 * self.presence.patience()),
-                    false => self.rival_patience(),
+                    true => self.deadline().min(2 * self.presence.patience()),
+                    false => self.deadline(),
                 };
                 let fresh =
                     |rival| self.round.answered_at.is_some_and(|at| now - at < patience(rival));
@@ -179,11 +179,8 @@ impl Membership {
         let quorate = |seat: &Reach| seat.voice == proposer && !seat.status.is(Flag::NoQuorum);
         let worthwhile = self.presence.is_quorate() || self.presence.seats().iter().any(quorate);
         if proposer != self.me.1 && worthwhile {
-            let due = self.agenda.pass_on(now, proposer, false);
-            if !due.is_empty() {
-                self.report_overdue(now, proposer);
-            }
-            for wish in due {
+            self.report_overdue(now, proposer);
+            for wish in self.agenda.pass_on(now, proposer, false) {
                 self.send(now, proposer, Message::Wish(wish));
             }
         }

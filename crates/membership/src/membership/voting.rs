@@ -62,7 +62,9 @@ impl Membership {
                 self.count_vote(now, &view, ballot, vote)
             }
             (Paxos::Busy(ballot), Some(_)) => self.handle_busy(now, sender.0, ballot),
-            (Paxos::Overdue(device), Some(_)) => self.handle_overdue(now, &device),
+            (Paxos::Overdue(ballot, device), Some(_)) => {
+                self.handle_overdue(now, sender.0, ballot, device)
+            }
             (Paxos::Handover(handover), Some(_)) => self.handle_handover(&view, handover),
             (Paxos::TieBreaker(offer), Some(seat))
                 if offer.seat() == seat && offer.is_signed(&view) =>
@@ -79,7 +81,7 @@ impl Membership {
             Paxos::Propose(proposal) if self.key.keyed() <= number => {
                 self.shelve_keying(now, number, &proposal)
             }
-            Paxos::Propose(_) | Paxos::Prepare(_) | Paxos::Busy(_) => {
+            Paxos::Propose(_) | Paxos::Prepare(_) | Paxos::Busy(_) | Paxos::Overdue(..) => {
                 self.links.send_status(now, &sender.1)
             }
             _ => {}
