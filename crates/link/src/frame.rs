@@ -81,7 +81,7 @@ pub(crate) enum Worry {
     Failing,
 }
 
-/// A heartbeat, a probe or the reply to one.
+/// A beat, a probe or the reply to one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Pulse<'a> {
     pub flags: u8,

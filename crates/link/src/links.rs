@@ -226,7 +226,7 @@ impl Links {
         }
     }
 
-    /// Sets what heartbeats, probes and their replies say about us.
+    /// Sets what beats, probes and their replies say about us.
     pub fn set_status(&mut self, status: &[u8]) {
         if status.len() <= MAX_STATUS {
             status.clone_into(&mut self.common.status);

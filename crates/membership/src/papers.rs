@@ -95,7 +95,8 @@ impl Acquaintances {
             let known = self.links.get(&seat.voice).filter(|_| seat.in_touch)?;
             let verified = self.verified.contains_key(&seat.device);
             let wait = match known.shown {
-                None => SHOW_AFTER,
+                // All meet a newcomer at once, and take turns.
+                None => SHOW_AFTER + SHOW_EVERY * (known.rank % others.len() as u64) as u32 * 2,
                 // It is probably a guest, so it is asked ever less often.
                 Some((_, after)) if !verified => SHOW_AGAIN.max(4 * after),
                 Some((shown, _)) if shown != summary && self.asking.is_none() => Duration::ZERO,

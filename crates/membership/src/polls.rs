@@ -27,7 +27,7 @@ struct Tally {
 }
 
 /// Our answer to a question, if we have one, due to be sent to everybody.
-pub(crate) type Repeat = (Question, Option<(bool, Signature)>);
+pub(crate) type Repeat = (Question, (bool, Signature), bool);
 
 impl Polls {
     /// Opens `question` unless it is known. False if it clashes or there is no room.
@@ -135,8 +135,8 @@ impl Polls {
             });
             let due = matters && tally.repeated_at.is_none_or(|at| now - at >= POLL_REPEAT);
             if let Some(answer) = tally.answers.get(me).filter(|_| due) {
-                tally.repeated_at = Some(now);
-                repeats.push((tally.question.clone(), Some(*answer)));
+                let first = tally.repeated_at.replace(now).is_none();
+                repeats.push((tally.question.clone(), *answer, first));
             }
         }
         (changed, repeats)

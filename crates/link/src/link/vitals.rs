@@ -10,7 +10,7 @@ use crate::{Time, ms};
 const MAX_HELD: Duration = ms(20_000);
 /// The longest wait for a reply, however slow the link has been.
 const MAX_TIMEOUT: Duration = ms(1_500);
-/// A silence that lost heartbeats do not explain.
+/// A silence that lost beats do not explain.
 const BREAK: Duration = ms(1_500);
 /// The longest round trip that is believed with nothing to compare it to.
 const MAX_FIRST_TRIP: Duration = ms(700);

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use muster_consensus::{Act, Notice, Question};
 use muster_keys::Holder;
-use muster_link::{DeviceId, Signature, Time};
+use muster_link::{DeviceId, Signature, Time, wire};
 
 use super::Membership;
 use crate::message::{Flag, Message};
+use crate::presence::Reach;
 use crate::ticket::TicketSecret;
+use crate::tuning::FEW;
 use crate::{CommandError, Event, Name, PollId, Ticket, View};
 
 impl Membership {
@@ -109,8 +111,22 @@ impl Membership {
     pub(super) fn update_polls(&mut self, now: Time, view: &View) {
         let (changed, repeats) = self.polls.update(now, view, &self.me.0);
         changed.into_iter().for_each(|poll| self.emit(Event::Poll(poll)));
-        for (question, answer) in repeats {
-            self.send_to_members(now, &Message::Poll(question, answer));
+        for (question, answer, first) in repeats {
+            let (message, seats) = (Message::Poll(question, Some(answer)), view.seats.len());
+            if seats <= FEW {
+                self.send_to_members(now, &message);
+                continue;
+            }
+            // The leader acts on the answers. The rest only show them, and are reminded in turns.
+            let present = self.presence.seats().iter().filter(|seat| seat.in_touch);
+            let (leaders, rest): (Vec<&Reach>, _) = present.partition(|seat| {
+                seat.device == view.leader || self.presence.hub() == Some(seat.device)
+            });
+            let message = wire::encode(&message);
+            leaders.iter().for_each(|leader| self.links.send(now, &leader.voice, &message));
+            if first || self.random.below(seats * seats) < 4 * FEW * FEW {
+                self.links.tell(now, &rest.iter().map(|it| it.voice).collect::<Vec<_>>(), &message);
+            }
         }
     }
 

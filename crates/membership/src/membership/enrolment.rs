@@ -74,9 +74,11 @@ impl Membership {
             if now >= self.enrolment.due {
                 self.enrolment.due = now + SHOW_AFTER;
                 self.expel_revoked(now, view);
-                self.exchange_papers(now, view);
+                if !self.links.is_congested(now) {
+                    self.exchange_papers(now, view);
+                }
             }
-            // Otherwise the heartbeats wake us often enough.
+            // Otherwise beats and rosters wake us often enough.
             if self.enrolment.due < now + SHOW_AFTER / 2 {
                 self.wake_by(self.enrolment.due);
             }

@@ -1,6 +1,6 @@
 //! Keeping the long chain alive while members come and go.
 //!
-//! A *keeper* is a member whose archive has no gap, and its heartbeats say so. Those who were there
+//! A *keeper* is a member whose archive has no gap, and its status says so. Those who were there
 //! from the start are keepers for nothing. Only when too few are left do the most senior of the
 //! others fetch what they lack, a page at a time, while the uplink has nothing else to send.
 
