@@ -370,6 +370,14 @@ impl Link {
         self.doubt.iter_mut().for_each(|doubt| doubt.handle_stall(now, round_trip));
     }
 
+    /// Whether we send it media, and heard it until a moment ago.
+    pub fn has_just_stalled(&self, now: Time) -> bool {
+        let silence = self.seen_at.map(|at| now - at);
+        self.is_member()
+            && self.is_talking(now)
+            && silence.is_some_and(|it| (STALL..8 * STALL).contains(&it))
+    }
+
     fn is_talking(&self, now: Time) -> bool {
         self.media_sent_at.is_some_and(|at| now - at < 2 * STALL)
     }

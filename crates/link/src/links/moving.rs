@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::Links;
+use crate::link::{FEW, Path};
+use crate::table::Slot;
 use crate::{Incarnation, Time, ms};
 
 /// One move draws a challenge from every peer, and one announcement is enough for them all.
@@ -36,6 +38,22 @@ impl Links {
             self.group.iter_mut().for_each(|group| group.camping.leave(now));
             for peer in self.peers().collect::<Vec<_>>() {
                 self.probe(now, &peer);
+            }
+        }
+    }
+
+    /// The member in `witness` sees us at a new address. Whoever we talk to and have just stopped
+    /// hearing may have moved with us, and can then be reached only through a third.
+    pub(super) fn handle_move(&mut self, now: Time, witness: Slot) {
+        self.announce_move(now);
+        if !self.table[witness].is_member() || self.table.len() > FEW && self.moved_at != Some(now)
+        {
+            return;
+        }
+        for slot in (0..self.table.bound()).filter(|slot| *slot != witness) {
+            if let Some(link) = self.table.get_mut(slot).filter(|link| link.has_just_stalled(now)) {
+                link.add_errand(Path::Relay(witness), None);
+                self.settle(now, slot);
             }
         }
     }

@@ -61,7 +61,7 @@ impl Links {
                 self.handle_relayed(now, slot, frames);
             }
             if effects.moved {
-                self.announce_move(now);
+                self.handle_move(now, slot);
             }
         }
         self.buffer = buffer;
