@@ -288,9 +288,6 @@ impl Membership {
                 for message in Message::unpack(&message) {
                     match message {
                         // The survey that comes before all other messages needs it.
-                        Message::Alert(alert) => {
-                            self.presence.handle_alert(now, &mut self.links, from, alert)
-                        }
                         Message::Roster(roster) => self.handle_roster(now, from, roster),
                         message => self.inbox.push_back((from, message)),
                     }

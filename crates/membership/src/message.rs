@@ -66,7 +66,6 @@ pub(crate) enum Message {
     Merge(Ticket, Option<Voucher>),
     Papers(Papers),
     Roster(Roster),
-    Alert(crate::presence::Alert),
     Close(Close),
     /// The sender would go to another call on this device's word. With a nonce.
     MayFollow(DeviceId, u64),

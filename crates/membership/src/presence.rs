@@ -10,7 +10,6 @@
 
 mod chasing;
 mod hub;
-mod observers;
 mod roster;
 mod survey;
 
@@ -25,7 +24,6 @@ use muster_link::{DeviceId, Health, Incarnation, Links, Role, Time};
 use self::chasing::Chase;
 use self::hub::Hub;
 pub(crate) use self::hub::Pace;
-pub(crate) use self::observers::Alert;
 pub(crate) use self::roster::Roster;
 use self::roster::{Publisher, Word};
 use crate::limits::{GUESTS_OF_ONE_DEVICE, MAX_GUESTS};
@@ -43,7 +41,6 @@ pub(crate) struct Presence {
     seats: Vec<Reach>,
     hub: Hub,
     publisher: Publisher,
-    ring: observers::Ring,
     /// Until when the probes of the late have used up their pace.
     chased_until: Time,
     /// A roster of a view that we have yet to install, from whom and when.

@@ -9,7 +9,6 @@ use std::time::Duration;
 use muster_keys::Holder;
 use muster_link::{DeviceId, Incarnation, Links, Time};
 
-use super::observers::OBSERVERS;
 use super::{Presence, Reach};
 use crate::message::{Flag, Status};
 use crate::tuning::{
@@ -117,7 +116,7 @@ impl Hub {
 impl Presence {
     /// The hub's device, if we have one, however it answers.
     pub fn hub(&self) -> Option<DeviceId> {
-        if OBSERVERS { self.first_in_line() } else { self.hub.holder.map(|holder| holder.0) }
+        self.hub.holder.map(|holder| holder.0)
     }
 
     pub fn is_hub(&self) -> bool {
@@ -157,9 +156,6 @@ impl Presence {
         me: DeviceId,
         pace: Pace,
     ) -> (Time, bool) {
-        if OBSERVERS {
-            return (self.observe(now, links, view, me), false);
-        }
         let before = self.hub.holder;
         self.hub.me = view.seat(&me).map(|_| me);
         let Some(own) = self.seat_of(me).filter(|_| self.hub.me.is_some()) else {

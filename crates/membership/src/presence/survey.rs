@@ -26,9 +26,6 @@ impl Presence {
             let fitting = Some(view).filter(|view| view.number == roster.view);
             self.handle_roster(now, links, (from, at), roster, fitting);
         }
-        if super::observers::OBSERVERS && view.seat_of(me).is_some() {
-            self.presume(now, view);
-        }
         let mut moved = false;
         let mut trips = Vec::new();
         // Each device's incarnation that has most lately shown itself to be the living one.
