@@ -77,16 +77,18 @@ test("a ring is heard, answered, talked on and hung up, or else declined or miss
 test("channels are opened, joined muted, talked on, left and joined again", async (t) => {
   const channels = "MED-1 LOG-1 SEARCH-AND-RESCUE-NORTH-VALLEY-2";
   const [ana, ben] = enrol(t, `Ana Silva,A-1,${channels}`, `Ben Okafor,B-2,${channels}`);
-  await ben.up(await ana.up());
-  const [anas, bens] = await Promise.all([ana.page(), ben.page()]);
-  await button(bens, "MED-1 No call yet").waitFor();
-  await shoot(bens, "standby");
-  await isUsable(bens);
+  const anas = await (await ana.up()).page();
+  await button(anas, "MED-1 No call yet").waitFor();
+  await shoot(anas, "standby");
+  await isUsable(anas);
 
   await button(anas, "MED-1 No call yet").tap();
   await shoot(anas, "open");
   await isUsable(anas);
   await confirm(anas, "Open");
+  // Two who stand by on a channel would open it by themselves.
+  for (const channel of channels.split(" ").slice(1)) ana.ask("leave", channel);
+  const bens = await (await ben.up(ana)).page();
   await button(bens, "MED-1 2 on the air").waitFor();
   await sees(bens, "Muted");
 
