@@ -11,6 +11,7 @@ use std::time::Duration;
 use muster_link::{DeviceId, Incarnation, Links, Time, ms};
 use muster_membership::{Seat, View};
 
+use crate::handing::SMALL_CALL;
 use crate::seats::Seats;
 
 /// How long a member that is back goes on with its companions.
@@ -78,8 +79,15 @@ impl Companions {
         if last.seat_of(me).is_some() && (!kept || of_minority) {
             let others = last.seats.iter().filter(|seat| seat.device != me.0);
             let beside = others.clone().map(|seat| seat.incarnation);
-            let beside: Vec<_> = beside.filter(|peer| is_on_our_side(now, links, peer)).collect();
-            let peers = others.filter(|seat| !kept || beside.contains(&seat.incarnation));
+            let mut beside: Vec<_> =
+                beside.filter(|peer| is_on_our_side(now, links, peer)).collect();
+            // A majority is no side. It has only not been missed yet, and is too many to send to.
+            let stale = !kept && last.seats.len() > SMALL_CALL && beside.len() >= last.majority();
+            if stale {
+                beside.clear();
+            }
+            let peers =
+                others.filter(|seat| !(kept || stale) || beside.contains(&seat.incarnation));
             let peers = peers.map(|seat| (seat.incarnation, seat.device)).collect();
             if !kept && !beside.is_empty() {
                 self.heard_at = Some(now);

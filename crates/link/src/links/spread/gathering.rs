@@ -23,7 +23,7 @@ const PACE: Duration = ms(15);
 /// More than so many lengthen the wait no further.
 const MAX_LEFT: u8 = 12;
 /// How often one message is asked for, and given to one peer.
-const MAX_ASKS: usize = 4;
+const MAX_ASKS: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Gathering {
@@ -119,7 +119,8 @@ impl Gathering {
             None => {}
         }
         partial.left = partial.left.min(left);
-        let due_at = now + pace * (1 + u32::from(partial.left));
+        // Shards that trickle in are behind a queue, and so are the rest.
+        let due_at = now + pace * (1 + u32::from(partial.left)) + (now - partial.began_at) / 2;
         partial.due_at = if partial.asks == 0 { due_at } else { due_at.max(partial.due_at) };
         None
     }
@@ -151,7 +152,7 @@ impl Gathering {
         let Partial { cut, asks, spoiled, began_at, .. } = *partial;
         partial.asks += 1;
         partial.due_at = match partial.asks < MAX_ASKS {
-            true => now + patience * (1 << asks),
+            true => now + patience * 3u32.pow(asks as u32),
             false => began_at + LIFETIME,
         };
         let mut senders = Vec::new();
@@ -184,12 +185,15 @@ impl Links {
         }
     }
 
-    /// Asks for the shards that are late. The question goes twice, since few ask and each is waited for.
+    /// Asks for the shards that are late. One who lacks only one asks twice, since it is waited for.
+    /// To lack more is the sign of a full queue, when all ask at once.
     pub(in crate::links) fn ask_for_shards(&mut self, now: Time) {
         let patience = self.common.round_trip().timeout();
         while let Some((sender, cut, held)) = self.spreading.gathering.poll_ask(now, patience) {
             if let Some(slot) = self.table.find(&sender) {
-                (0..2).for_each(|_| self.send_frame(now, slot, Frame::WantShards { cut, held }));
+                let copies = 1 + u32::from(held.count_ones() + 1 == cut.count.into());
+                (0..copies)
+                    .for_each(|_| self.send_frame(now, slot, Frame::WantShards { cut, held }));
             }
         }
     }

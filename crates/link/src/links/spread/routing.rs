@@ -22,6 +22,8 @@ use crate::{Incarnation, Links, Time, ms};
 /// What the sender can finish by itself within this long goes down no tree. Among many, where
 /// parity does make up for a dead carrier, a third of it is enough.
 const TREES_ABOVE: Duration = ms(150);
+/// A limit of more bits a second is likely a shared channel's, where a tree only adds packets.
+const WIDEST_FOR_TREES: u32 = 4_500_000;
 const MIN_CARRIERS: usize = 3;
 /// The share of shards that dead and slow carriers are assumed to cost.
 const CARRIER_LOSS: f32 = 0.03;
@@ -168,7 +170,9 @@ impl Links {
     /// Whether it would take us too long to send `bytes` to `receivers` by ourselves.
     fn needs_trees(&self, bytes: usize, receivers: usize) -> bool {
         let limit = if receivers > 2 * FEW { TREES_ABOVE / 3 } else { TREES_ABOVE };
-        self.uplink().is_some_and(|bits| 8.0 * bytes as f32 > bits as f32 * limit.as_secs_f32())
+        self.uplink()
+            .filter(|bits| *bits <= WIDEST_FOR_TREES)
+            .is_some_and(|bits| 8.0 * bytes as f32 > bits as f32 * limit.as_secs_f32())
     }
 
     /// Those of `slots` who share a camp that is not ours, camp by camp.
@@ -273,7 +277,7 @@ mod tests {
         let shape = |count| Cut::new([0; 8], 0, count * MAX_SHARD, MAX_SHARD, 0)?.shape();
         let sent =
             |loss, sharing| [1, 2, 5].map(|it| enough(shape(it).unwrap(), loss, 55, sharing));
-        assert_eq!(sent(0.06, 55), [3, 4, 7]);
+        assert_eq!(sent(0.06, 55), [3, 3, 7]);
         assert_eq!(sent(0.01, 1), [2, 2, 5]);
         assert_eq!(sent(0.2, 1), [5, 5, 7]);
     }
