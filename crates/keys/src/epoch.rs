@@ -77,20 +77,6 @@ impl Epoch {
         roster.member_identities_iter().map(holder).collect()
     }
 
-    /// The other holders, those first whose paths to the root share most with that of `device`.
-    pub fn neighbours(&self, device: &DeviceId) -> Vec<Holder> {
-        let roster = self.group.roster();
-        let leaf = |it: mls_rs::group::Member| {
-            Some((it.index, self.credentials.holder(&it.signing_identity)?))
-        };
-        let mut leaves: Vec<_> = roster.members_iter().filter_map(leaf).collect();
-        let Some(&(own, _)) = leaves.iter().find(|(_, holder)| holder.0 == *device) else {
-            return Vec::new();
-        };
-        leaves.sort_by_key(|(index, _)| index ^ own);
-        leaves.into_iter().skip(1).map(|(_, holder)| holder).collect()
-    }
-
     /// The public tree, which a joiner needs beside its Welcome.
     pub fn tree(&self) -> Vec<u8> {
         self.group.export_tree().to_bytes().expect("the tree was encoded to be hashed")

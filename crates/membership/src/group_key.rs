@@ -206,7 +206,7 @@ impl GroupKey {
         });
     }
 
-    pub fn epoch_of(&self, number: ViewNumber) -> Option<&Epoch> {
+    fn epoch_of(&self, number: ViewNumber) -> Option<&Epoch> {
         self.current.as_ref().filter(|(keyed, _)| *keyed == number).map(|(_, epoch)| epoch)
     }
 

@@ -42,12 +42,7 @@ impl Membership {
             && !needs_ticket
             && !founds
             && matches!(warrant, Warrant::Leader);
-        let lent = matches!(warrant, Warrant::Handover(_))
-            && !election.contested
-            && !draft.removed.is_empty()
-            && !draft.removed.contains(&view.leader);
-        let leader = if lent { view.leader } else { self.next_leader(view, &draft, election) };
-        let warmer = self.warmer(view, &draft, election);
+        let leader = self.next_leader(view, &draft, election);
         let seated = view.seats.iter().filter(|seat| !draft.changes_seat_of(&seat.device));
         let stay: Vec<Holder> =
             seated.map(|seat| (seat.device, seat.incarnation)).chain([self.me]).collect();
@@ -70,9 +65,6 @@ impl Membership {
         let due = self.batch_due(now, view, !entrants.is_empty());
         if routine && now < due {
             return self.wake_by(due);
-        }
-        if let Some(heir) = warmer.filter(|_| routine) {
-            return self.hand_over(now, view, heir);
         }
 
         let Some((epoch, keying)) = self.key.commit(view, &stay, &entrants) else {
@@ -165,22 +157,6 @@ impl Membership {
         let wary = view.seats.len() == 1
             || self.presence.contact(peer).is_some_and(|contact| contact.may_be_deaf);
         !wary || in_touch_at.is_some_and(|at| now - at <= self.presence.lately())
-    }
-
-    /// The leaver's nearest neighbour in the key tree, whose commit would fill again the nodes that
-    /// the leave blanks. The evidence for a drop is with us alone.
-    fn warmer(&self, view: &View, draft: &Draft, election: &Election) -> Option<crate::SeatIndex> {
-        let drops = draft.changes.iter().any(|change| matches!(change, Change::Drop(_)));
-        let leaver = draft.removed.first().filter(|_| !drops && view.seats.len() > 16)?;
-        let neighbours = self.key.epoch_of(view.number)?.neighbours(leaver);
-        let staying = neighbours.iter().filter(|holder| !draft.changes_seat_of(&holder.0));
-        let fit = |seat: &crate::SeatIndex| {
-            election.candidates.contains(seat)
-                && view.seats[usize::from(*seat)].since < view.number
-                && Handicap::of(self.presence.reach(*seat), &[]) == Handicap::default()
-        };
-        let nearest = staying.filter_map(|holder| view.index(&holder.0)).find(fit);
-        nearest.filter(|seat| Some(*seat) != view.index(&self.me.0))
     }
 
     /// Ourselves, unless somebody who stays is fitter.
