@@ -20,8 +20,8 @@ pub(crate) use self::trains::{Delays, MarkId, Sample};
 use self::trains::{Train, Trains};
 use crate::loss::Loss;
 use crate::timers::{
-    ALARMS, BULK_QUEUE, CROWDING_LASTS, FULL_QUEUE, LONE_MARKS, SIGNAL_QUEUE, TRAIN_QUEUE,
-    TRAIN_SPACING,
+    ALARMS, BULK_QUEUE, CROWDING_LASTS, FULL_QUEUE, GUESS_LASTS, LONE_MARKS, SIGNAL_QUEUE,
+    TRAIN_QUEUE, TRAIN_SPACING,
 };
 use crate::{Time, ms};
 
@@ -289,6 +289,9 @@ impl Device {
                 crowding.inspect(|wait| self.crowding = (*wait, now));
                 if cap.is_some() {
                     self.set_cap(now, cap);
+                    if crowding.is_some() {
+                        self.cap = cap.map(|cap| (cap, now + GUESS_LASTS));
+                    }
                     (self.trains.fit_from, self.trains.queue_from) = (since, now);
                     self.idle_at = self.idle_at.max(now + self.trains.latest_wait());
                 }

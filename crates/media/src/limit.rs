@@ -1,5 +1,8 @@
 //! How many talkers a crowded channel carries. Only trying tells: fewer while its queue stands, and
 //! more, slowly at first, once it has gone.
+//!
+//! A full channel loses questions and answers alike, so each talker judges it by the streams that it
+//! hears anyway. One bad radio shows its owner the same signs, so it takes most talkers to agree.
 
 use std::time::Duration;
 
@@ -13,6 +16,11 @@ const ADMIT: [Duration; 2] = [ms(2_400), ms(400)];
 /// Nobody is held back for fewer: two must be able to answer each other.
 const LEAST: usize = 2;
 
+/// Bundles that come this many milliseconds later than they can have met a queue.
+const LONG_LAG: i16 = 70;
+/// The least delay rises by a millisecond this often, so that a longer route is learnt.
+const DRIFT: Duration = ms(200);
+
 #[derive(Default)]
 pub struct Limit {
     talkers: Option<usize>,
@@ -21,6 +29,14 @@ pub struct Limit {
     since: Time,
     /// How often it has been raised since the channel was crowded.
     steps: u32,
+}
+
+/// How much later than they can one speaker's bundles come.
+#[derive(Default)]
+pub struct Lag {
+    /// The least difference between our clock and the speaker's, and when it last changed.
+    least: Option<(u16, Time)>,
+    latest: i16,
 }
 
 impl Limit {
@@ -49,6 +65,29 @@ impl Limit {
         };
         (self.since, self.steps) = (now, if crowded { 0 } else { (self.steps + 1).min(8) });
     }
+}
+
+impl Lag {
+    pub fn follow(&mut self, now: Time, sent: u16) {
+        let delay = clock(now).wrapping_sub(sent);
+        let (least, at) = self.least.get_or_insert((delay, now));
+        if now - *at >= DRIFT {
+            (*least, *at) = (least.wrapping_add(1), now);
+        }
+        self.latest = delay.wrapping_sub(*least).cast_signed();
+        if self.latest < 0 {
+            *least = delay;
+        }
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.latest > LONG_LAG
+    }
+}
+
+/// Milliseconds, wrapping.
+pub fn clock(time: Time) -> u16 {
+    (time.as_micros() / 1_000) as u16
 }
 
 #[cfg(test)]

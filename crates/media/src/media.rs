@@ -226,15 +226,19 @@ impl Media {
     /// Whether there is room for us, by what the talkers' uplinks and the channel carry.
     fn review_floor(&mut self, now: Time, links: &Links, load: Load) -> Option<bool> {
         let view = self.shared.keys.seated_in()?;
-        self.speaking.limit.follow(now, links.crowding(now) > CROWDED, load.talkers);
-        // Those who are held send nothing, and so know the channel only from those who are not.
-        let told = self.listening.talkers(now).map(|(_, it)| usize::from(it.talk.limit));
-        let mut limits: Vec<_> =
-            told.filter(|it| *it > 0).chain(self.speaking.limit.get()).collect();
+        let (mut choked, mut troubled, mut limits) = (0, 0, Vec::new());
+        for (_, stream) in self.listening.talkers(now) {
+            choked += usize::from(stream.is_choked());
+            troubled += usize::from(stream.talk.troubled);
+            limits.extend(Some(usize::from(stream.talk.limit)).filter(|limit| *limit > 0));
+        }
+        self.speaking.troubled = 2 * choked >= load.talkers.max(3) || links.crowding(now) > CROWDED;
+        troubled += usize::from(self.speaking.troubled);
+        self.speaking.limit.follow(now, 2 * troubled > load.talkers, load.talkers);
+        // One who has only just pressed knows the channel from those who were talking.
+        limits.extend(self.speaking.limit.get());
         limits.sort_unstable();
-        // One talker's own trouble silences nobody else.
-        let own = self.speaking.limit.get().unwrap_or(usize::MAX);
-        let mut room = limits.get(1.max(limits.len() / 4)).map_or(own, |limit| own.min(*limit));
+        let mut room = limits.get(load.talkers / 2).copied().unwrap_or(usize::MAX);
         if load.capped_talkers * 4 > load.talkers * 3 {
             let talkers = self.listening.talkers(now);
             let caps = talkers.map(|(_, it)| u32::from(it.talk.uplink) * 8_000).chain(load.uplink);
@@ -265,8 +269,8 @@ impl Media {
             limited += usize::from(stream.talk.limit > 0);
             capped_talkers += usize::from(stream.talk.uplink > 0);
         }
-        let crowded =
-            links.crowding(now) > CROWDED || self.speaking.limit.get().is_some() || limited > 1;
+        limited += usize::from(self.speaking.limit.get().is_some());
+        let crowded = links.crowding(now) > CROWDED || 2 * limited > talkers;
         Load { payload: self.offered.0, talkers, capped_talkers, uplink, crowded }
     }
 

@@ -57,6 +57,10 @@ pub struct Talk {
     pub uplink: u16,
     /// How many talkers it thinks that a crowded channel carries, or 0 for any number.
     pub limit: u8,
+    /// It sees the signs of a full channel.
+    pub troubled: bool,
+    /// Milliseconds on its clock, wrapping.
+    pub clock: [u8; 2],
 }
 
 /// To whom the recipient is to pass a bundle.

@@ -13,7 +13,7 @@ use crate::frame::{Frame, KeyId, PERIOD};
 use crate::handing::SMALL_CALL;
 use crate::history::History;
 use crate::keychain::Keychain;
-use crate::limit::Limit;
+use crate::limit::{self, Limit};
 use crate::listeners::Listeners;
 use crate::media::Context;
 use crate::packet::{Bundle, Item, Onward, SIGNED_FOR, Talk};
@@ -44,6 +44,7 @@ pub struct Speaking {
     pub excluded: Vec<DeviceId>,
     pub listeners: Listeners,
     pub limit: Limit,
+    pub troubled: bool,
     /// Frames that wait for the newest view's key, and when each was spoken.
     waiting: Vec<(Time, Frame)>,
     history: History,
@@ -268,6 +269,8 @@ impl Speaking {
             urgent: self.urgent,
             lasted: newest.saturating_sub(self.pressed.unwrap_or(self.began).1),
             limit: self.limit.get().map_or(0, |talkers| talkers.min(255) as u8),
+            troubled: self.troubled,
+            clock: limit::clock(cx.now).to_le_bytes(),
             uplink: cx.links.uplink().map_or(0, |bits| (bits / 8_000).clamp(1, 60_000) as u16),
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use muster_link::{DeviceId, Incarnation, Time, Window, ms};
 
 use crate::frame::PERIOD;
+use crate::limit::Lag;
 use crate::packet::{Report, Talk};
 
 /// A bundle is overdue this long after the latest that its like have come.
@@ -20,6 +21,8 @@ const QUIET: Duration = ms(500);
 /// can follow.
 const FADE: f32 = 0.98;
 const POOR: f32 = 0.8;
+/// Below this a stream is choked: if it is prompt, and if it is late.
+const CHOKED: [f32; 2] = [0.4, 0.9];
 
 /// The frames of one speaker.
 pub struct Stream {
@@ -39,6 +42,7 @@ pub struct Stream {
     /// When to report a stall, and how often this one has been.
     stall: Option<(Time, u32)>,
     quality: f32,
+    lag: Lag,
 }
 
 impl Stream {
@@ -57,6 +61,7 @@ impl Stream {
             jitter,
             stall,
             quality,
+            lag: Lag::default(),
         }
     }
 
@@ -78,9 +83,11 @@ impl Stream {
         if newest < last || (newest == last && talk.next > 0) {
             return false;
         }
+        self.lag.follow(came_at, u16::from_le_bytes(talk.clock));
         let goes_on = self.is_talking(came_at);
         let frames = if goes_on { (newest - last).min(100) } else { 0 };
-        self.quality *= FADE.powi(frames as i32);
+        let spoken = if goes_on { frames } else { (newest - last).min(talk.lasted).min(100) };
+        self.quality *= FADE.powi(spoken as i32);
         // The soonest drifts later, so that a slower path or clock is followed.
         let expected = soonest + PERIOD * frames + self.jitter / 64;
         let soonest = if goes_on { expected.min(came_at) } else { came_at };
@@ -129,6 +136,11 @@ impl Stream {
         let again = (now + FIRST_REPEAT * (1 << reports), reports + 1);
         self.stall = Some(again).filter(|(_, reports)| *reports < STALL_REPORTS);
         Some(reports)
+    }
+
+    /// Whether its bundles come as through a full queue: late and with many missing, or hardly at all.
+    pub fn is_choked(&self) -> bool {
+        self.quality < CHOKED[usize::from(self.lag.is_long())]
     }
 
     pub fn is_poor(&self) -> bool {
