@@ -10,9 +10,10 @@ use muster_link::{Time, ms};
 
 /// Talkers are shed each time that the queue has stood for this long.
 const SHED: Duration = ms(200);
-/// One more is let in after this long with no queue. Each further step is sooner, down to the
-/// second, and larger.
-const ADMIT: [Duration; 2] = [ms(2_400), ms(400)];
+/// One more is let in after this long with no queue, or the second if so many last filled it.
+const ADMIT: [Duration; 2] = [ms(1_300), ms(8_000)];
+/// After so many such steps the channel has evidently grown, and each step is half as many again.
+const CAUTIOUS: u32 = 5;
 /// Nobody is held back for fewer: two must be able to answer each other.
 const LEAST: usize = 2;
 
@@ -29,6 +30,8 @@ pub struct Limit {
     since: Time,
     /// How often it has been raised since the channel was crowded.
     steps: u32,
+    /// How many were talking when it last became so.
+    too_many: usize,
 }
 
 /// How much later than they can one speaker's bundles come.
@@ -48,8 +51,10 @@ impl Limit {
     pub fn follow(&mut self, now: Time, crowded: bool, talkers: usize) {
         if self.crowded != crowded {
             (self.crowded, self.since, self.steps) = (crowded, now, 0);
+            self.too_many = if crowded { talkers } else { self.too_many };
         }
-        let admit = (ADMIT[0] / (1 + self.steps)).max(ADMIT[1]);
+        let near = self.talkers.is_some_and(|it| (it + 1..=it + 2).contains(&self.too_many));
+        let admit = ADMIT[usize::from(near && self.talkers <= Some(talkers))];
         if now - self.since < if crowded { SHED } else { admit } {
             return;
         }
@@ -59,11 +64,11 @@ impl Limit {
                 Some((talkers * 3 / if talkers > 12 { 6 } else { 4 }).max(LEAST))
             }
             (false, limit) => {
-                let more = limit.map(|it| it + 1 + it * self.steps as usize / 8);
+                let more = limit.map(|it| it + 1 + it / 2 * usize::from(self.steps >= CAUTIOUS));
                 more.filter(|more| *more < 2 * talkers + LEAST)
             }
         };
-        (self.since, self.steps) = (now, if crowded { 0 } else { (self.steps + 1).min(8) });
+        (self.since, self.steps) = (now, if crowded { 0 } else { self.steps + 1 });
     }
 }
 
@@ -104,7 +109,7 @@ mod tests {
         };
         assert_eq!(run(0..1_000, false, 60), None);
         assert_eq!(run(1_000..3_000, true, 60), Some(2));
-        assert_eq!(run(3_000..5_000, false, 2), Some(2));
-        assert_eq!(run(5_000..12_000, false, 2), None);
+        assert_eq!(run(3_000..4_000, false, 2), Some(2));
+        assert_eq!(run(4_000..12_000, false, 2), None);
     }
 }

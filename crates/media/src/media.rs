@@ -234,7 +234,8 @@ impl Media {
         }
         self.speaking.troubled = 2 * choked >= load.talkers.max(3) || links.crowding(now) > CROWDED;
         troubled += usize::from(self.speaking.troubled);
-        self.speaking.limit.follow(now, 2 * troubled > load.talkers, load.talkers);
+        let crowded = 2 * troubled > load.talkers;
+        self.speaking.limit.follow(now, crowded, load.talkers);
         // One who has only just pressed knows the channel from those who were talking.
         limits.extend(self.speaking.limit.get());
         limits.sort_unstable();
@@ -246,7 +247,10 @@ impl Media {
             caps.sort_unstable();
             room = room.min(load.room(caps[caps.len() * 2 / 3], view.seats.len() - 1));
         }
-        if load.talkers <= room && !self.floor.is_held() {
+        // One who hears nobody on a full channel has not found it empty.
+        if (load.talkers <= room && !self.floor.is_held())
+            || (self.floor.is_held() && crowded && !self.speaking.urgent)
+        {
             return None;
         }
         let claim = |peer: &Incarnation, urgent, began| {

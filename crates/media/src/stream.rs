@@ -15,8 +15,9 @@ const JITTER: [Duration; 2] = [ms(25), ms(120)];
 /// A stall is reported so many times, at doubling gaps from this one.
 const STALL_REPORTS: u32 = 4;
 const FIRST_REPEAT: Duration = ms(70);
-/// A speaker that has been silent this long, without saying so, is no longer talking.
-const QUIET: Duration = ms(500);
+/// A speaker that has been silent this long, without saying so, is no longer talking. On a full
+/// channel it takes the second.
+const QUIET: [Duration; 2] = [ms(500), ms(1_800)];
 /// The share of frames that has lately come fades by this much with each. Below the second, nobody
 /// can follow.
 const FADE: f32 = 0.98;
@@ -96,7 +97,8 @@ impl Stream {
         }
         let next = PERIOD * u32::from(talk.next) * (1 + u32::from(talk.repeats));
         let overdue_at = (soonest + self.jitter).max(came_at) + next + MARGIN + patience;
-        self.stall = (talk.next > 0).then_some((overdue_at, 0));
+        // On a full channel everybody misses everything, and saying so would make it fuller.
+        self.stall = (talk.next > 0 && !talk.troubled).then_some((overdue_at, 0));
         let lasted = (PERIOD * talk.lasted).as_micros() as u64;
         self.began = Time::from_micros(soonest.as_micros().saturating_sub(lasted));
         (self.beat, self.talk, self.heard_at) = ((newest, soonest), talk, came_at);
@@ -113,12 +115,14 @@ impl Stream {
     }
 
     pub fn is_talking(&self, now: Time) -> bool {
-        self.talk.next > 0 && now - self.heard_at < QUIET
+        self.talk.next > 0 && now - self.heard_at < QUIET[usize::from(self.talk.troubled)]
     }
 
     /// Whether the frame before `sequence` is missing from this talk, and has not been asked for.
     pub fn has_hole_before(&self, sequence: u32, lasted: u32) -> bool {
-        lasted > 0 && !self.played.has_seen(sequence.saturating_sub(1).into())
+        lasted > 0
+            && !self.talk.troubled
+            && !self.played.has_seen(sequence.saturating_sub(1).into())
     }
 
     /// Whether the present stall has been reported.

@@ -30,6 +30,9 @@ impl Speaking {
         listener.poor_at = report.poor.then_some(cx.now);
         // An envoy is told too, and has no talk of its own.
         let flowing = self.promised > 0 || self.began(cx.now).is_none();
+        if self.troubled {
+            return;
+        }
         if report.stalled && flowing && (self.listeners.note_stall(cx.now, peer) || report.poor) {
             cx.links.doubt_multicast(cx.now, &peer);
         }
