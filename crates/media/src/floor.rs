@@ -12,7 +12,7 @@ use muster_membership::SeatIndex;
 /// urgent press cuts one short: the hold that it gets out of, and the release that it displaces.
 const STEADY: Duration = ms(1_050);
 /// Talks that begin closer together cannot be told apart from afar, and go by seat.
-const TOGETHER: Duration = ms(250);
+const TOGETHER: Duration = ms(320);
 /// When there is room again, the held try in order of seat, this far apart. Urgent presses try in
 /// the order in which they were made.
 const TURN: Duration = ms(90);

@@ -13,7 +13,10 @@ const SHED: Duration = ms(200);
 /// One more is let in after this long with no queue, or the second if so many last filled it.
 const ADMIT: [Duration; 2] = [ms(1_300), ms(8_000)];
 /// After so many such steps the channel has evidently grown, and each step is half as many again.
-const CAUTIOUS: u32 = 5;
+const CAUTIOUS: u32 = 7;
+/// So many talkers fit if there was no queue for this long. Up to that many, the limit doubles at the
+/// pace of the second, since the queue may have been a passing storm of control.
+const PROVEN: [Duration; 2] = [ms(2_500), ms(250)];
 /// Nobody is held back for fewer: two must be able to answer each other.
 const LEAST: usize = 2;
 
@@ -32,6 +35,9 @@ pub struct Limit {
     steps: u32,
     /// How many were talking when it last became so.
     too_many: usize,
+    /// How many are known to fit; and the fewest that have talked since some time, with no queue.
+    carried: usize,
+    trial: (usize, Time),
 }
 
 /// How much later than they can one speaker's bundles come.
@@ -51,9 +57,27 @@ impl Limit {
     pub fn follow(&mut self, now: Time, crowded: bool, talkers: usize) {
         if self.crowded != crowded {
             (self.crowded, self.since, self.steps) = (crowded, now, 0);
-            self.too_many = if crowded { talkers } else { self.too_many };
+            if crowded {
+                // What fitted before has failed twice, or we would have no limit.
+                let failed = self.talkers.is_some() && talkers <= self.carried;
+                (self.too_many, self.carried) =
+                    (talkers, if failed { talkers * 3 / 4 } else { self.carried });
+            }
         }
-        let near = self.talkers.is_some_and(|it| (it + 1..=it + 2).contains(&self.too_many));
+        self.trial =
+            if crowded { (usize::MAX, now) } else { (self.trial.0.min(talkers), self.trial.1) };
+        if now - self.trial.1 >= PROVEN[0] {
+            (self.carried, self.trial) = (self.trial.0, (talkers, now));
+        }
+        let regains = self.talkers.filter(|limit| !crowded && *limit < self.carried);
+        if let Some(limit) = regains {
+            if now - self.since >= PROVEN[1] {
+                (self.talkers, self.since) = (Some(self.carried.min(2 * limit)), now);
+            }
+            return;
+        }
+        let near =
+            self.talkers.is_some_and(|it| (it + 1..=it + 2).contains(&self.too_many) && it < 12);
         let admit = ADMIT[usize::from(near && self.talkers <= Some(talkers))];
         if now - self.since < if crowded { SHED } else { admit } {
             return;
@@ -64,7 +88,7 @@ impl Limit {
                 Some((talkers * 3 / if talkers > 12 { 6 } else { 4 }).max(LEAST))
             }
             (false, limit) => {
-                let more = limit.map(|it| it + 1 + it / 2 * usize::from(self.steps >= CAUTIOUS));
+                let more = limit.map(|it| it + 1 + it / if self.steps >= CAUTIOUS { 2 } else { 8 });
                 more.filter(|more| *more < 2 * talkers + LEAST)
             }
         };
@@ -83,6 +107,10 @@ impl Lag {
         if self.latest < 0 {
             *least = delay;
         }
+    }
+
+    pub fn get(&self) -> Duration {
+        ms(self.latest.max(0).unsigned_abs().into())
     }
 
     pub fn is_long(&self) -> bool {

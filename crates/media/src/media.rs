@@ -228,7 +228,7 @@ impl Media {
         let view = self.shared.keys.seated_in()?;
         let (mut choked, mut troubled, mut limits) = (0, 0, Vec::new());
         for (_, stream) in self.listening.talkers(now) {
-            choked += usize::from(stream.is_choked());
+            choked += usize::from(stream.is_choked(self.speaking.limit.get().is_some()));
             troubled += usize::from(stream.talk.troubled);
             limits.extend(Some(usize::from(stream.talk.limit)).filter(|limit| *limit > 0));
         }

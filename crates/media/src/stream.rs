@@ -99,8 +99,9 @@ impl Stream {
         let overdue_at = (soonest + self.jitter).max(came_at) + next + MARGIN + patience;
         // On a full channel everybody misses everything, and saying so would make it fuller.
         self.stall = (talk.next > 0 && !talk.troubled).then_some((overdue_at, 0));
-        let lasted = (PERIOD * talk.lasted).as_micros() as u64;
-        self.began = Time::from_micros(soonest.as_micros().saturating_sub(lasted));
+        // Behind a queue, everybody else would seem to have begun later than we did.
+        let ago = PERIOD * talk.lasted + self.lag.get().max(came_at - soonest);
+        self.began = Time::from_micros(came_at.as_micros().saturating_sub(ago.as_micros() as u64));
         (self.beat, self.talk, self.heard_at) = ((newest, soonest), talk, came_at);
         true
     }
@@ -143,8 +144,10 @@ impl Stream {
     }
 
     /// Whether its bundles come as through a full queue: late and with many missing, or hardly at all.
-    pub fn is_choked(&self) -> bool {
-        self.quality < CHOKED[usize::from(self.lag.is_long())]
+    /// Where a queue is `expected`, being late is enough.
+    pub fn is_choked(&self, expected: bool) -> bool {
+        let late = self.lag.is_long();
+        self.quality < CHOKED[usize::from(late)] || (late && expected)
     }
 
     pub fn is_poor(&self) -> bool {
