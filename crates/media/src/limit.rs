@@ -33,6 +33,7 @@ pub struct Limit {
     since: Time,
     /// How often it has been raised since the channel was crowded.
     steps: u32,
+    cleared_at: Time,
     /// How many were talking when it last became so.
     too_many: usize,
     /// How many are known to fit; and the fewest that have talked since some time, with no queue.
@@ -56,18 +57,19 @@ impl Limit {
     /// Follows the state of a channel on which `talkers` are heard.
     pub fn follow(&mut self, now: Time, crowded: bool, talkers: usize) {
         if self.crowded != crowded {
-            (self.crowded, self.since, self.steps) = (crowded, now, 0);
-            if crowded {
-                // What fitted before has failed twice, or we would have no limit.
-                let failed = self.talkers.is_some() && talkers <= self.carried;
-                (self.too_many, self.carried) =
-                    (talkers, if failed { talkers * 3 / 4 } else { self.carried });
+            // A queue that has only paused says nothing new.
+            if crowded && now - self.cleared_at > ADMIT[0] {
+                self.too_many = talkers;
+                if self.talkers.is_some() && talkers <= self.carried {
+                    self.carried = (self.carried * 3 / 4).min(2 * talkers);
+                }
             }
+            (self.crowded, self.since, self.cleared_at, self.steps) = (crowded, now, now, 0);
         }
         self.trial =
             if crowded { (usize::MAX, now) } else { (self.trial.0.min(talkers), self.trial.1) };
         if now - self.trial.1 >= PROVEN[0] {
-            (self.carried, self.trial) = (self.trial.0, (talkers, now));
+            (self.carried, self.trial) = (self.carried.max(self.trial.0), (talkers, now));
         }
         let regains = self.talkers.filter(|limit| !crowded && *limit < self.carried);
         if let Some(limit) = regains {

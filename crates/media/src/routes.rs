@@ -120,7 +120,7 @@ impl Load {
         // Talkers forward for each other only when too few others are left to do it.
         let duties = if 2 * self.talkers > listeners { self.capped_talkers - 1 } else { 0 };
         let affordable = (budget + uplink as usize * TREE_SHARE / 100) / self.stream(frames, true);
-        let width = affordable.saturating_sub(duties).max(affordable / 3);
+        let width = affordable.saturating_sub(duties).max(affordable / 2);
         let width = width.clamp(1, listeners.isqrt().max(1));
         let tree = (width + duties) * self.stream(frames, true);
         match tree < listeners * self.stream(most, false) && listeners > 2 {

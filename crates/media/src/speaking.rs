@@ -27,6 +27,8 @@ pub const PAUSE: Duration = ms(300);
 /// The key of a certified view usually comes within this time. Frames wait for it, because a drawn
 /// key has to be handed to every listener.
 const AWAIT_KEY: Duration = ms(50);
+/// On a shared radio it also turns one multicast into a packet for each of them.
+const AWAIT_KEY_IN_CAMP: Duration = ms(260);
 /// So many frames go at once, and more than once, to a listener who has just come to share a view
 /// with us. Somebody in a large call loses nearly every packet, and a newcomer waits for them all.
 const GREETINGS: u8 = 2;
@@ -103,7 +105,14 @@ impl Speaking {
             // Nobody misses a member that has only just got its seat, unless it was being heard.
             let awaited =
                 cx.keys.adopted() >= cx.keys.seated_since() || cx.keys.companions.had_any(cx.now);
-            if cx.now - since < AWAIT_KEY && (cx.keys.members() > SMALL_CALL || !awaited) {
+            let seats = seated_in.iter().flat_map(|view| &view.seats);
+            let camp = cx.links.camp();
+            let shared =
+                seats.filter(|it| cx.links.camp_of(&it.incarnation) == camp).count() > SMALL_CALL;
+            let patience = if shared { AWAIT_KEY_IN_CAMP } else { AWAIT_KEY };
+            // Nor is there room for that behind a queue.
+            let awaited = awaited && !(shared && cx.links.is_congested(cx.now));
+            if cx.now - since < patience && (cx.keys.members() > SMALL_CALL || !awaited) {
                 return;
             } else if !awaited {
                 return self.waiting.retain(|(at, _)| *at > since);

@@ -9,7 +9,7 @@ use crate::call::{Call, Keyed, frame};
 /// A packet with one frame, sealed in the name of `seat`.
 pub fn packet(Keyed(view, secret): &Keyed, seat: u8, frame: &Frame) -> Vec<u8> {
     let sframe = FrameKey::new(view, secret).sealer(seat).seal(frame).unwrap();
-    wire::encode(&(0_u8, vec![sframe], [0_u8; 5]))
+    wire::encode(&(0_u8, vec![sframe], [0_u8; 9]))
 }
 
 #[test]
