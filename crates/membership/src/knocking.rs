@@ -62,6 +62,10 @@ pub(crate) struct Doors {
     pub side: usize,
     /// Which of the others to start with. It differs within a side, so that a crowd spreads out.
     pub offset: usize,
+    /// The queue that others have made on our paths.
+    pub crowding: Duration,
+    /// The first door is worth trying at every turn, until it answers.
+    pub insists: bool,
 }
 
 impl Bout {
@@ -96,6 +100,11 @@ impl Bout {
 
     pub fn is_sponsored(&self, now: Time) -> bool {
         now < self.sponsored_until
+    }
+
+    /// Whether those who have answered a young bout could do nothing for us.
+    pub fn is_answered_in_vain(&self, now: Time) -> bool {
+        self.answered_at.is_some() && !self.is_sponsored(now) && self.age(now) < SLOWEST
     }
 
     pub fn unanswered_for(&self, now: Time) -> Duration {
@@ -174,7 +183,9 @@ impl Bout {
 
     /// The addresses to knock at now.
     pub fn take_turn(&mut self, now: Time, doors: Doors, round_trip: Duration) -> Vec<SocketAddr> {
-        let Doors { mut likely, mut others, side, offset } = doors;
+        let Doors { mut likely, mut others, side, offset, crowding, insists } = doors;
+        let first_door = likely.first().copied();
+        let first_door = first_door.filter(|door| insists && !self.answered.contains_key(door));
         let due = |door: &SocketAddr| self.answered.get(door).is_none_or(|again| now >= *again);
         let host = self.host.take_if(|host| due(host));
         likely.retain(due);
@@ -197,6 +208,7 @@ impl Bout {
                     .or(likely.get(turn / 2 % likely.len().max(1)).copied()),
             ),
         };
+        targets.extend(first_door.filter(|door| !targets.contains(door)));
         targets.extend(host.filter(|host| !targets.contains(host)));
         self.tried.extend(targets.iter().map(|door| (*door, now)));
         self.sweep = self.sweep.map(|_| false);
@@ -207,6 +219,7 @@ impl Bout {
         let round_trip = round_trip.max(self.round_trip);
         // Queues lengthen the round trip, and knocks must not feed them.
         let first = first.max(if self.watches { round_trip / 4 } else { round_trip });
+        let first = first.max((4 * crowding).min(SLOWEST / 2));
         self.turns.tried(now, first, most, &mut self.random);
         if !hopeful && side > 1 {
             self.held_until = now + (brisk.min(SIDE_GAP) * side as u32).min(SLOWEST);

@@ -141,7 +141,7 @@ impl Membership {
                 let has_key = || contact.view == have || said(peer).is_some_and(Reach::holds_key);
                 contact.view > have || (lacks_key && has_key())
             })
-            .filter(|(peer, _)| !self.catch_up.is_unhelpful(now, peer));
+            .filter(|(peer, _)| !self.catch_up.is_unhelpful(now, peer) && !self.is_straggler(peer));
         // Only the issuer's word spares a newcomer the views since its ticket.
         let ticket = self.anchor().filter(|_| self.view().is_none());
         let is_far = |peer: &Incarnation, view: ViewNumber| {

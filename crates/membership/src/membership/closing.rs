@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use muster_consensus::{Closing, Deed, Entry, Memory, Place, Signer, Step, keying_digest};
 use muster_keys::{Epoch, Holder, Keying};
-use muster_link::{CallId, DeviceId, Digest, Retry, Signature, Time};
+use muster_link::{CallId, DeviceId, Digest, Incarnation, Retry, Signature, Time};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -78,6 +78,8 @@ pub(super) struct Closings {
     gathering: Option<Gathering>,
     tracking: Option<Tracking>,
     above: Option<Above>,
+    /// Who has knocked at a call that this one succeeds.
+    stragglers: BTreeMap<Incarnation, DeviceId>,
 }
 
 struct Signed {
@@ -254,7 +256,7 @@ impl Membership {
     }
 
     /// The incarnation of `device` that was heard last, be it a member or not.
-    fn voice_of(&self, device: &DeviceId) -> Option<muster_link::Incarnation> {
+    fn voice_of(&self, device: &DeviceId) -> Option<Incarnation> {
         let lives = self.presence.contacts().filter(|(_, contact)| contact.device == *device);
         let heard = lives.filter_map(|(peer, _)| Some((self.links.health(peer)?.heard_at?, *peer)));
         (*device == self.me.0).then_some(self.me.1).or(heard.max().map(|(_, peer)| peer))

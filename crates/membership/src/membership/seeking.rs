@@ -228,7 +228,10 @@ impl Membership {
     fn knock(&mut self, now: Time, view: Option<&View>, seated: bool) {
         let mut bout = self.seeker.bout.take().unwrap_or_else(|| self.begin_bout(now, seated));
         if now >= bout.next_at() {
-            let doors = self.doors(view, seated, bout.age(now));
+            let mut doors = self.doors(view, seated, bout.age(now));
+            doors.crowding = self.links.crowding(now);
+            // Somebody has answered, and had no quorum: a closing would wait for us at the leader.
+            doors.insists = !seated && self.record.is_some() && bout.is_answered_in_vain(now);
             let mut turn = bout.take_turn(now, doors, self.presence.round_trip());
             // Members who have moved still send to us, which shows where they are. And one who left
             // lately may have joined again, and be the only member in reach.

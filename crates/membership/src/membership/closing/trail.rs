@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use muster_consensus::{Deed, MAX_ANCESTORS, Request};
 use muster_keys::Holder;
-use muster_link::{CallId, Incarnation, Time, ms};
+use muster_link::{CallId, DeviceId, Incarnation, Time, ms};
 
 use super::{Close, Membership};
 use crate::message::{Answer, Message};
@@ -49,13 +49,27 @@ impl Membership {
         from: SocketAddr,
     ) -> bool {
         let straggler = (request.claim.device, request.claim.incarnation);
-        let met = self.presence.contact(&straggler.1).is_some();
+        let met = self.closings.stragglers.get(&straggler.1) == Some(&straggler.0);
         let shown = self.trail_for(straggler, gate).first();
         shown.is_some_and(|it| met || request.is_signed(&it.charter))
-            && self.presence.meet(now, &mut self.links, straggler, Some(from))
+            && self.meet_as_stranger(now, straggler, from)
+    }
+
+    /// A straggler's link belongs to another call. Under its own name, it would pass for a restart
+    /// of its seat here, and its view for one of ours.
+    fn meet_as_stranger(&mut self, now: Time, (device, peer): Holder, from: SocketAddr) -> bool {
+        let met = self.presence.meet(now, &mut self.links, (DeviceId(peer.0), peer), Some(from));
+        self.closings.stragglers.retain(|peer, _| self.presence.contact(peer).is_some());
+        met && *self.closings.stragglers.entry(peer).or_insert(device) == device
+    }
+
+    /// Whether `peer` is in a call that this one succeeds.
+    pub(in crate::membership) fn is_straggler(&self, peer: &Incarnation) -> bool {
+        self.closings.stragglers.contains_key(peer)
     }
 
     pub(super) fn show_trail(&mut self, now: Time, asker: Holder, call: CallId, have: ViewNumber) {
+        let asker = (self.closings.stragglers.get(&asker.1).copied().unwrap_or(asker.0), asker.1);
         if let Some((first, rest)) = self.trail_for(asker, call).split_first()
             && let Some(first) = first.from(have)
         {
