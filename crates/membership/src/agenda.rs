@@ -10,8 +10,11 @@ use muster_link::{DeviceId, Incarnation, Time};
 use crate::limits::MAX_WISHES;
 use crate::message::{Application, Wish};
 use crate::presence::{Reach, has_quorum};
-use crate::tuning::{REPEAT_EVERY, WISH_LIFE};
+use crate::tuning::{FEW, REPEAT_EVERY, WISH_LIFE};
 use crate::{Motion, View};
+
+/// The most entrants of one view, in a call that is known to share a channel and in one that may.
+const ENTRANTS: [usize; 2] = [5, 12];
 
 /// Checked wishes: the newest of each kind from each device.
 #[derive(Default)]
@@ -148,6 +151,7 @@ impl Agenda {
         for mandate in expulsions.into_iter().take(MAX_BARRED - draft.view.barred.len()) {
             draft.expel(mandate);
         }
+        let max_entrants = draft.downloads_that_fit(max_entrants);
         let mut waiting: Vec<_> = self.0.iter().collect();
         waiting.sort_by_key(|((_, kind), pending)| (*kind, pending.came_at));
         for (_, Pending { wish, came_at, .. }) in waiting {
@@ -282,6 +286,20 @@ impl<'a> Draft<'a> {
         self.changes
             .push(Change::Seat(application.request.clone(), mandate.filter(|_| must_ask).cloned()));
         self.entrants.push(application.clone());
+    }
+
+    /// How many entrants a view takes, unless the proposer's uplink has set a `limit`. Their guides all
+    /// send at once, and the votes wait behind that. So on a shared channel each view is a window, and a
+    /// crowd comes in as fast as the air allows, without filling its queue.
+    fn downloads_that_fit(&self, limit: usize) -> usize {
+        let ours = self.seats.iter().find(|seat| seat.device == self.me.0);
+        let camp = ours.and_then(|seat| seat.status.camp);
+        let mates = self.seats.iter().filter(|seat| camp.is_some() && seat.status.camp == camp);
+        match mates.count() > FEW {
+            true => limit.min(ENTRANTS[0]),
+            false if limit == usize::MAX => ENTRANTS[1],
+            false => limit,
+        }
     }
 
     pub fn changes_seat_of(&self, device: &DeviceId) -> bool {

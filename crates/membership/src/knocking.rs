@@ -147,7 +147,7 @@ impl Bout {
 
     /// Makes the next turn go to everybody, and at once.
     pub fn sweep(&mut self, now: Time) {
-        if self.sweep.is_none() && !self.is_sponsored(now) {
+        if self.sweep.is_none() {
             (self.sweep, self.turns, self.held_until) = (Some(true), Retry::default(), now);
         }
     }

@@ -53,6 +53,7 @@ impl Membership {
         if self.seeker.ticket() == Some(ticket)
             && !std::mem::replace(&mut self.seeker.by_hand, true)
         {
+            self.seeker.start_over();
             self.catch_up.forget_unproven();
         }
     }

@@ -21,7 +21,7 @@ use crate::knocking::{Bout, Doors};
 use crate::lookout::Lookout;
 use crate::message::Application;
 use crate::presence::Reach;
-use crate::tuning::{REPEAT_EVERY, UNREACHABLE_AFTER};
+use crate::tuning::{FEW, REPEAT_EVERY, UNREACHABLE_AFTER};
 use crate::{Refusal, Ticket, View, ViewNumber};
 
 /// At how many of those who have left a peer knocks when it gets nowhere.
@@ -269,8 +269,13 @@ impl Membership {
 
     fn begin_bout(&mut self, now: Time, seated: bool) -> Bout {
         let (seats, cut_off) = (self.presence.seats(), seated && now >= self.seeker.doubt_until);
-        let wait = if cut_off { ms(10) * seats.len() as u32 } else { Duration::ZERO };
+        let few = seats.len() <= FEW + 1;
+        let wait = if cut_off && !few { ms(10) * seats.len() as u32 } else { Duration::ZERO };
         let mut bout = Bout::new(now, wait, self.random.fork());
+        let leads = self.view().is_some_and(|view| view.leader == self.me.0);
+        if few && (cut_off || (leads && !seated)) {
+            bout.sweep(now);
+        }
         let camp = self.links.camp();
         let would_be_overheard =
             |seat: &Reach| !seat.in_touch && self.links.camp_of(&seat.voice) == camp;
