@@ -14,7 +14,7 @@ use crate::tuning::{FEW, REPEAT_EVERY, WISH_LIFE};
 use crate::{Motion, View};
 
 /// The most entrants of one view, in a call that is known to share a channel and in one that may.
-const ENTRANTS: [usize; 2] = [5, 12];
+const ENTRANTS: [usize; 2] = [5, 32];
 
 /// Checked wishes: the newest of each kind from each device.
 #[derive(Default)]

@@ -305,9 +305,10 @@ impl Membership {
         for (device, address) in known.filter(|(who, _)| belongs(*who) && !beside_us(who)) {
             if leads(device) { &mut doors.likely } else { &mut doors.others }.push(*address);
         }
-        let leader = doors.likely.first().copied();
-        let named = self.seeker.ticket.iter().flat_map(Ticket::addresses);
-        doors.likely.extend(named.filter(|address| Some(*address) != leader));
+        // A ticket is fresher than a record.
+        let named = Vec::from_iter(self.seeker.ticket.iter().flat_map(Ticket::addresses));
+        doors.likely.retain(|leader| !named.contains(leader));
+        doors.likely.splice(..0, named);
         doors.likely.extend(self.neighbours.typed());
         doors
     }
