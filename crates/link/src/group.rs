@@ -230,6 +230,11 @@ impl Group {
         self.early.push_back((at, from, datagram));
     }
 
+    /// When a datagram that is being kept last came from `address`.
+    pub fn kept_from(&self, address: SocketAddr) -> Option<Time> {
+        self.early.iter().rfind(|(_, from, _)| *from == address).map(|(at, ..)| *at)
+    }
+
     pub fn expire(&mut self, now: Time) {
         self.keys.retain(|key| key.outdated_at.is_none_or(|at| now - at < KEEP_OUTDATED));
         while self.early.pop_front_if(|(at, ..)| now - *at > KEEP_EARLY).is_some() {}

@@ -8,7 +8,7 @@ use muster_link::cache::FlatMap;
 use muster_link::{Cargo, DeviceId, Digest, Incarnation, Signature, Time, ms, wire};
 use muster_membership::View;
 
-use self::complaining::{COMPLAINT_SHARE, LEAVE_TO_SENTINELS, ROLL_CALL, patience};
+use self::complaining::{LEAVE_TO_SENTINELS, ROLL_CALL, patience, share};
 use crate::early::Early;
 use crate::frame::{Frame, Header, KeyId, PERIOD};
 use crate::keychain::Keychain;
@@ -127,7 +127,7 @@ impl Listening {
             return None;
         }
         self.early.check_lag(cx, speaker, id.view);
-        self.complaints = (self.complaints - COMPLAINT_SHARE).max(0.0);
+        self.complaints = (self.complaints - share(cx, came.multicast)).max(0.0);
 
         let stream = self.streams.entry(speaker).or_insert_with(|| Stream::new(device));
         let (talk, was_urgent) = (bundle.talk, stream.is_talking(came.at) && stream.talk.urgent);

@@ -121,6 +121,14 @@ impl Links {
         (now - at < PAUSE).then_some(from)
     }
 
+    /// Whether multicast from `peer` arrives, but under a key that we lack. Its path is then not at
+    /// fault for what we miss.
+    pub fn is_locked_out(&self, now: Time, peer: &Incarnation) -> bool {
+        let address = self.table.find(peer).and_then(|slot| self.table[slot].paths.address());
+        let kept_at = address.and_then(|address| self.group.as_ref()?.kept_from(address));
+        kept_at.is_some_and(|at| now - at < PAUSE)
+    }
+
     /// Returns whether the datagram was this call's.
     pub(super) fn handle_multicast(
         &mut self,
@@ -182,9 +190,11 @@ impl Links {
                 }
                 (Frame::Mark(id), _) => self.handle_mark(now, slot, id),
                 (Frame::Marked(reply), _) => self.handle_marked(now, slot, reply),
-                (Frame::HasMulticast(counter), group) => {
-                    let has = self.table[slot].reception.heard.next() > counter;
-                    group.iter_mut().filter(|_| !has).for_each(|group| group.trial.doubt(now));
+                (Frame::HasMulticast(counter), _) => {
+                    let link = &self.table[slot];
+                    let has =
+                        link.reception.heard.next() > counter || self.is_locked_out(now, &link.peer);
+                    self.group.iter_mut().filter(|_| !has).for_each(|it| it.trial.doubt(now));
                     self.send_frame(now, slot, Frame::HadMulticast(has));
                 }
                 // A full queue drops unicast as well, and more of that would only fill it further.

@@ -25,7 +25,7 @@ pub(super) struct Search {
     /// Links that fail together try different members.
     turn: usize,
     /// In a large call, where everybody may be searching at once. One that succeeds is free.
-    tries: Bucket<48, 4>,
+    tries: Bucket<16, 3>,
 }
 
 impl Links {
@@ -89,7 +89,7 @@ impl Links {
         // When many links fail at once, each gets a little of what is left.
         let least = usize::from(favourite != self.search.favourite);
         let few = self.table.len() <= FEW;
-        let most = if few { count } else { self.search.tries.level(now) / 6 };
+        let most = if few { count } else { self.search.tries.level(now) / 3 };
         let count = count.min(relays.len()).min(most);
         if relays.is_empty() || !(few || self.search.tries.take(now, count.max(least))) {
             return;

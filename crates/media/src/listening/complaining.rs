@@ -19,8 +19,10 @@ const SENTINELS: usize = 4;
 pub(super) const LEAVE_TO_SENTINELS: Duration = ms(170);
 /// Each bundle earns this share of a complaint, and so many may be saved up. When the channel is
 /// full, everybody misses everything, and must not make it fuller.
-pub(super) const COMPLAINT_SHARE: f32 = 0.15;
+const COMPLAINT_SHARE: f32 = 0.15;
 const MAX_COMPLAINTS: f32 = 24.0;
+/// A multicast bundle earns so many complaints among all its listeners.
+const MULTICAST_SHARE: f32 = 0.8;
 /// In a call of up to this many, every listener looks for another way to a speaker who has stalled.
 const SEARCHERS: usize = 16;
 /// How often the roster is searched for talkers whom we do not hear, and how often a speaker is told
@@ -69,13 +71,18 @@ impl Listening {
             if link.is_none_or(|link| link.present_since.is_none() && before > 0) {
                 continue;
             }
+            // A few talkers can hand us their keys. The view itself comes sooner than a crowd's.
+            let locked_out = cx.links.is_locked_out(now, &envoy.unwrap_or(speaker));
+            if locked_out && self.is_crowded() {
+                continue;
+            }
             self.complain(cx, &speaker, report);
             envoy.filter(|envoy| *envoy != speaker).inspect(|it| self.complain(cx, it, report));
             // The path itself may have broken. But if a large call's speaker has died, all its
             // listeners must not search for it: they wait for the roster's word.
             let ours = cx.keys.members() <= SEARCHERS || link.is_some_and(|link| !link.direct);
             match envoy {
-                _ if before != 1 || self.on_hook => {}
+                _ if before != 1 || self.on_hook || locked_out => {}
                 Some(envoy) => cx.links.doubt_multicast(now, &envoy),
                 None if ours => cx.links.handle_stall(now, &speaker),
                 None => {}
@@ -94,9 +101,12 @@ impl Listening {
         let unheard = seats.map(|seat| &seat.incarnation).filter(|it| talks(*it) && !heard(*it));
         let unheard = unheard.copied().collect();
         let (_, before) = std::mem::replace(&mut self.roll_call, (cx.now + ROLL_CALL, unheard));
-        for speaker in before.iter().filter(|it| self.roll_call.1.contains(it) && !self.on_hook) {
-            cx.send(speaker, &Item::Report(Report { poor: true, ..NOTHING }));
-            cx.links.handle_stall(cx.now, speaker);
+        let still = before.iter().filter(|it| self.roll_call.1.contains(it) && !self.on_hook);
+        for speaker in still.collect::<Vec<_>>() {
+            self.complain(cx, speaker, Report { poor: true, ..NOTHING });
+            if !cx.links.is_locked_out(cx.now, speaker) {
+                cx.links.handle_stall(cx.now, speaker);
+            }
         }
         self.complaints = (self.complaints - 2.0).max(0.0);
     }
@@ -112,4 +122,10 @@ pub(super) fn patience(cx: &Context, id: KeyId) -> Duration {
         ..=SENTINELS => Duration::ZERO,
         place => LEAVE_TO_SENTINELS + LEAVE_TO_SENTINELS * place as u32 / 128,
     }
+}
+
+/// The share of a complaint that one bundle earns us.
+pub(super) fn share(cx: &Context, multicast: bool) -> f32 {
+    let listeners = if multicast { cx.keys.members() } else { 1 };
+    COMPLAINT_SHARE.min(MULTICAST_SHARE / listeners as f32)
 }
