@@ -80,6 +80,7 @@ impl Links {
 
     /// Sends one datagram to the group, if we have the newest view's key.
     pub fn multicast(&mut self, now: Time, cargo: Cargo, payload: &[u8]) {
+        let others_heard = self.hears_multicast(now);
         let Some(group) = self.group.as_mut().filter(|_| payload.len() <= MAX_MULTICAST) else {
             return;
         };
@@ -87,7 +88,6 @@ impl Links {
         if !payload.is_empty() {
             let media = cargo == Cargo::Media;
             let begins = media && group.media_at.replace(now).is_none_or(|at| now - at > PAUSE);
-            let others_heard = group.camping.heard_at.is_some_and(|at| now - at < JUST_NOW);
             group.trial.handle_use(now, begins, others_heard);
         }
         let to = group.address;
@@ -127,6 +127,12 @@ impl Links {
         let address = self.table.find(peer).and_then(|slot| self.table[slot].paths.address());
         let kept_at = address.and_then(|address| self.group.as_ref()?.kept_from(address));
         kept_at.is_some_and(|at| now - at < PAUSE)
+    }
+
+    /// Whether others' multicast is coming in.
+    pub fn hears_multicast(&self, now: Time) -> bool {
+        let heard_at = self.group.as_ref().and_then(|group| group.camping.heard_at);
+        heard_at.is_some_and(|at| now - at < JUST_NOW)
     }
 
     /// Returns whether the datagram was this call's.

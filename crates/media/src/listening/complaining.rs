@@ -45,7 +45,9 @@ impl Listening {
 
     pub(super) fn complain(&mut self, cx: &mut Context, to: &Incarnation, report: Report) {
         if !self.on_hook && self.complaints < MAX_COMPLAINTS && !cx.is_overloaded() {
-            self.complaints += 1.0;
+            // Whatever has hit one of many talkers has hit their other listeners too.
+            let chorus = self.is_crowded() && cx.links.hears_multicast(cx.now);
+            self.complaints += if chorus { MAX_COMPLAINTS / 3.0 } else { 1.0 };
             cx.send(to, &Item::Report(report));
         }
     }
