@@ -5,6 +5,7 @@
 //! that tell calls apart, as the group's address does, and the sender's [`Camp`].
 
 mod camp;
+mod lateness;
 mod trial;
 
 use std::collections::VecDeque;
@@ -17,6 +18,7 @@ use zeroize::Zeroizing;
 
 pub use self::camp::Camp;
 pub(crate) use self::camp::Camping;
+use self::lateness::{Lateness, Stamp, stamp};
 pub(crate) use self::trial::{Reception, Trial};
 use crate::datagram::{Kind, MAX_DATAGRAM};
 use crate::loss::Loss;
@@ -80,6 +82,7 @@ pub(crate) struct Group {
     /// tell an eavesdropper who is senior.
     nonce_base: u64,
     /// Oldest first.
+    pub lateness: Lateness,
     early: VecDeque<(Time, SocketAddr, Vec<u8>)>,
     /// The source of the latest of those, until it is asked for.
     pub overheard: Option<(Time, SocketAddr)>,
@@ -100,6 +103,7 @@ struct Key {
 pub(crate) struct Body<'a> {
     seat: u8,
     pub counter: u64,
+    pub sent: Stamp,
     pub cargo: Cargo,
     #[serde(with = "serde_bytes")]
     pub payload: &'a [u8],
@@ -120,6 +124,7 @@ impl Group {
             newest: 0,
             counter: 0,
             nonce_base: u64::from_le_bytes(random.bytes()),
+            lateness: Lateness::default(),
             early: VecDeque::new(),
             overheard: None,
         }
@@ -173,7 +178,7 @@ impl Group {
         let nonce_bytes = self.nonce_base.wrapping_add(counter).to_be_bytes();
         let camp = self.camping.camp().0;
         let mut datagram = [&[Kind::Group as u8], &self.tag[..], &camp, &nonce_bytes].concat();
-        let body = Body { seat: key.seat?, counter, cargo, payload };
+        let body = Body { seat: key.seat?, counter, sent: stamp(now), cargo, payload };
         let signature = self.identity.sign("muster multicast", &(key.hash, camp, &body));
         let plain = [&signature.0[..], &wire::encode(&body)].concat();
         key.aead.seal(&nonce(nonce_bytes), &plain, &mut datagram);
@@ -233,6 +238,11 @@ impl Group {
     /// When a datagram that is being kept last came from `address`.
     pub fn kept_from(&self, address: SocketAddr) -> Option<Time> {
         self.early.iter().rfind(|(_, from, _)| *from == address).map(|(at, ..)| *at)
+    }
+
+    /// Whether a datagram that no key opens has just come from `sender`.
+    pub fn has_unopened(&self, now: Time, sender: Option<SocketAddr>) -> bool {
+        self.early.iter().any(|(at, from, _)| Some(*from) == sender && now - *at <= KEEP_EARLY)
     }
 
     pub fn expire(&mut self, now: Time) {

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::lateness::Quickest;
 use crate::{Camp, Time, Window, ms};
 
 /// A multicast may come this much later than a unicast would have.
@@ -46,6 +47,7 @@ pub(crate) struct Trial {
 pub(crate) struct Reception {
     pub camp: Option<Camp>,
     pub heard: Window,
+    pub quickest: Quickest,
     /// It has lately not had ours, and is out of earshot until then.
     pub deaf_until: Time,
     /// It has complained, and is to be asked.
@@ -138,6 +140,7 @@ impl Trial {
 
 impl Default for Reception {
     fn default() -> Self {
-        Self { camp: None, heard: Window::new(0), deaf_until: Time::default(), complained: false }
+        let (camp, quickest, deaf_until, complained) = Default::default();
+        Self { camp, heard: Window::new(0), quickest, deaf_until, complained }
     }
 }

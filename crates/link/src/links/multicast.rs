@@ -174,6 +174,8 @@ impl Links {
         group.loss.count(if advance > 4 || link.reception.heard.next() == 0 { 1 } else { advance });
         link.reception.heard.insert(body.counter);
         link.reception.camp = camp;
+        let queue = group.lateness.add(at, link.reception.quickest.wait(at, body.sent));
+        self.common.uplink.device().heard_queue(at, queue);
         link.hear_multicast(at, from, &mut self.common);
         match body.cargo {
             Cargo::Media => {
@@ -198,8 +200,8 @@ impl Links {
                 (Frame::Marked(reply), _) => self.handle_marked(now, slot, reply),
                 (Frame::HasMulticast(counter), _) => {
                     let link = &self.table[slot];
-                    let has =
-                        link.reception.heard.next() > counter || self.is_locked_out(now, &link.peer);
+                    let has = link.reception.heard.next() > counter
+                        || self.is_locked_out(now, &link.peer);
                     self.group.iter_mut().filter(|_| !has).for_each(|it| it.trial.doubt(now));
                     self.send_frame(now, slot, Frame::HadMulticast(has));
                 }
@@ -231,6 +233,8 @@ impl Links {
         if beacon || retry {
             self.multicast(now, Cargo::Frames, &[]);
         }
+        // Behind a queue, a no would prove nothing.
+        let question = question.filter(|_| !self.common.uplink.is_congested(now));
         let Some((count, counter)) = question else { return };
         mates.retain(|&slot| self.table[slot].present_since.is_some());
         self.common.random.shuffle(&mut mates);

@@ -13,6 +13,7 @@ use crate::table::Slot;
 use crate::{Time, is_media, ms};
 
 const THIN_OPENING: std::time::Duration = ms(1_000);
+const ALONE: std::time::Duration = ms(250);
 const CROWDED: std::time::Duration = ms(60);
 /// A relay passes on this many datagrams to a member whom it does not hear, and then one this often.
 const BLIND: (u8, std::time::Duration) = (6, ms(100));
@@ -89,6 +90,11 @@ impl Links {
         // When many links fail at once, each gets a little of what is left.
         let least = usize::from(favourite != self.search.favourite);
         let few = self.table.len() <= FEW;
+        // Hearing nobody, we are most likely cut off, and a radio tries each packet four times.
+        let heard_at = self.table.peers().filter_map(|it| self.health(&it)?.heard_at).max();
+        if !few && heard_at.is_none_or(|at| now - at > ALONE) {
+            return;
+        }
         let most = if few { count } else { self.search.tries.level(now) / 3 };
         let count = count.min(relays.len()).min(most);
         if relays.is_empty() || !(few || self.search.tries.take(now, count.max(least))) {

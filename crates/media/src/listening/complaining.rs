@@ -8,7 +8,7 @@ use std::time::Duration;
 use muster_link::{Incarnation, ms};
 
 use super::Listening;
-use crate::frame::KeyId;
+use crate::frame::{KeyId, PERIOD};
 use crate::media::Context;
 use crate::packet::{Item, Report};
 use crate::seats::Seats;
@@ -44,7 +44,9 @@ impl Listening {
     }
 
     pub(super) fn complain(&mut self, cx: &mut Context, to: &Incarnation, report: Report) {
-        if !self.on_hook && self.complaints < MAX_COMPLAINTS && !cx.is_overloaded() {
+        // Nothing is mended behind a queue.
+        let futile = cx.is_overloaded() || cx.links.crowding(cx.now) > PERIOD * 2;
+        if !self.on_hook && self.complaints < MAX_COMPLAINTS && !futile {
             // Whatever has hit one of many talkers has hit their other listeners too.
             let chorus = self.is_crowded() && cx.links.hears_multicast(cx.now);
             self.complaints += if chorus { MAX_COMPLAINTS / 3.0 } else { 1.0 };
