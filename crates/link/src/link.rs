@@ -45,6 +45,10 @@ const POOR_PATIENCE: Duration = ms(1_200);
 /// With this few links, all may look for a dead member and it still costs little.
 pub(crate) const FEW: usize = 12;
 const MAX_ERRANDS: usize = 8;
+/// So many members may each have a datagram for one silent peer in a channel's queue, but nobody
+/// waits longer than this for its turn.
+const ASKERS: u32 = 6;
+const LONGEST_REST: Duration = ms(600);
 
 /// What all the links of a table have in common.
 pub(crate) struct Common {
@@ -98,6 +102,8 @@ pub(crate) struct Link {
     pub queued: [bool; 2],
     /// Whether we have passed on a long datagram to it for another.
     pub relayed_long: bool,
+    /// When a datagram was last spent on it though it was silent, and the channel full.
+    ventured_at: Time,
     role: Role,
     opened_at: Time,
     window: Window,
@@ -147,6 +153,7 @@ impl Link {
             voice: Voice::default(),
             queued: [false; 2],
             relayed_long: false,
+            ventured_at: Time::default(),
             role: Role::Guest,
             opened_at: now,
             window: Window::new(floor),
@@ -288,9 +295,26 @@ impl Link {
     }
 
     pub fn send(&mut self, now: Time, body: &Arc<Body>, common: &Common) {
-        let unanswered = |doubt: &Doubt| self.vitals.heard_at.is_some_and(|at| at < doubt.since);
-        let silent = self.is_failing(now) && self.doubt.as_ref().is_some_and(unanswered);
+        let silent = self.is_silent(now) && self.vitals.heard_at.is_some();
         self.outbox.push(now, body, self.conditions(common), silent);
+    }
+
+    fn is_silent(&self, now: Time) -> bool {
+        self.doubt.as_ref().is_some_and(|doubt| {
+            doubt.is_failing(now) && self.vitals.heard_at.is_none_or(|at| at < doubt.since)
+        })
+    }
+
+    /// Whether a datagram should leave. A radio tries one for the dead four times, and every member
+    /// may be sending it some. So behind a queue, a silent peer gets few, whatever they carry.
+    pub fn is_worth_air(&mut self, now: Time, common: &Common) -> bool {
+        if !self.is_silent(now) {
+            return true;
+        }
+        let gap = common.uplink.device().crowding(now) * common.uplink.links as u32 / ASKERS;
+        let worth = now - self.ventured_at >= gap.min(LONGEST_REST);
+        self.ventured_at = if worth { now } else { self.ventured_at };
+        worth
     }
 
     pub fn probe(&mut self, now: Time, common: &Common) {

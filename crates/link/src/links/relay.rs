@@ -13,8 +13,9 @@ use crate::table::Slot;
 use crate::{Time, is_media, ms};
 
 const THIN_OPENING: std::time::Duration = ms(1_000);
-const ALONE: std::time::Duration = ms(250);
 const CROWDED: std::time::Duration = ms(60);
+/// Whoever has heard nobody for this long looks for no relay.
+const ALONE: std::time::Duration = ms(250);
 /// A relay passes on this many datagrams to a member whom it does not hear, and then one this often.
 const BLIND: (u8, std::time::Duration) = (6, ms(100));
 
