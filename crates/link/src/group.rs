@@ -240,11 +240,6 @@ impl Group {
         self.early.iter().rfind(|(_, from, _)| *from == address).map(|(at, ..)| *at)
     }
 
-    /// Whether a datagram that no key opens has just come from `sender`.
-    pub fn has_unopened(&self, now: Time, sender: Option<SocketAddr>) -> bool {
-        self.early.iter().any(|(at, from, _)| Some(*from) == sender && now - *at <= KEEP_EARLY)
-    }
-
     pub fn expire(&mut self, now: Time) {
         self.keys.retain(|key| key.outdated_at.is_none_or(|at| now - at < KEEP_OUTDATED));
         while self.early.pop_front_if(|(at, ..)| now - *at > KEEP_EARLY).is_some() {}

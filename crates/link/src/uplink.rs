@@ -96,6 +96,8 @@ pub(crate) struct Device {
     media: Meter,
     /// Others' multicast.
     heard: Meter,
+    /// The queue that it last showed, and when.
+    heard_queue: (Duration, Time),
     trains: Trains,
     /// When the uplink will have sent all that it was given.
     idle_at: Time,
@@ -150,7 +152,8 @@ impl Uplink {
     /// is lost then is no fault of its path, and sending more would not help.
     pub fn is_congested(&self, now: Time) -> bool {
         let device = self.device();
-        device.backlog(now).max(device.unexplained(now)) > SIGNAL_QUEUE + BULK_QUEUE
+        device.backlog(now).max(device.unexplained(now)).max(device.crowding(now))
+            > SIGNAL_QUEUE + BULK_QUEUE
     }
 
     pub fn backlog(&self, now: Time) -> Duration {
@@ -177,7 +180,18 @@ impl Device {
         self.idle_at - now
     }
 
+    /// Others' queue, however briefly it has stood.
     pub fn crowding(&self, now: Time) -> Duration {
+        let (queue, at) = self.heard_queue;
+        self.overload(now).max(queue.saturating_sub((now - at).saturating_sub(FULL_QUEUE)))
+    }
+
+    pub fn heard_queue(&mut self, now: Time, queue: Duration) {
+        self.heard_queue = (queue, now);
+    }
+
+    /// Others' queue, once marks have shown that it stands.
+    pub fn overload(&self, now: Time) -> Duration {
         if now - self.crowding.1 < CROWDING_LASTS { self.crowding.0 } else { Duration::ZERO }
     }
 

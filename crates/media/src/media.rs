@@ -232,7 +232,7 @@ impl Media {
             troubled += usize::from(stream.talk.troubled);
             limits.extend(Some(usize::from(stream.talk.limit)).filter(|limit| *limit > 0));
         }
-        self.speaking.troubled = 2 * choked >= load.talkers.max(3) || links.crowding(now) > CROWDED;
+        self.speaking.troubled = 2 * choked >= load.talkers.max(3) || links.overload(now) > CROWDED;
         troubled += usize::from(self.speaking.troubled);
         let crowded = 2 * troubled > load.talkers;
         self.speaking.limit.follow(now, crowded, load.talkers);
@@ -274,7 +274,7 @@ impl Media {
             capped_talkers += usize::from(stream.talk.uplink > 0);
         }
         limited += usize::from(self.speaking.limit.get().is_some());
-        let crowded = links.crowding(now) > CROWDED || 2 * limited > talkers;
+        let crowded = links.overload(now) > CROWDED || 2 * limited > talkers;
         Load { payload: self.offered.0, talkers, capped_talkers, uplink, crowded }
     }
 

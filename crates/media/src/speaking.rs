@@ -34,6 +34,8 @@ const AWAIT_KEY_IN_CAMP: Duration = ms(260);
 const GREETINGS: u8 = 2;
 /// More newcomers than this are greeted by the routes of everybody.
 const FEW: usize = 4;
+/// With more talking on one radio, a newcomer waits for their next multicast.
+const CHORUS: usize = 8;
 
 /// What we say.
 #[derive(Default)]
@@ -64,6 +66,8 @@ pub struct Speaking {
     /// The view of the last frame, if that was too old for the seats given since.
     late: Option<ViewNumber>,
     turn: usize,
+    /// Whether some listeners got the last bundle by multicast.
+    multicasts: bool,
     /// The repairs that we have sent, less those earned.
     repairs: f32,
 }
@@ -141,6 +145,9 @@ impl Speaking {
             self.unsent += 1;
         }
         self.stop = Some((cx.now + STOP, 2));
+        if self.multicasts && load.talkers > CHORUS && cx.keys.seated_since() <= self.greeting.0 {
+            self.greeting.1 = 0;
+        }
         let newcomers = self.newcomers(cx);
         if self.unsent >= self.promised || newcomers.is_none() {
             self.send(cx, load, false);
@@ -186,13 +193,14 @@ impl Speaking {
     /// Tells the listeners that we have stopped, if it is time, or at once if we are `held`.
     pub fn poll_stop(&mut self, cx: &mut Context, load: Load, held: bool) {
         if let Some((_, times)) = self.stop.take_if(|(at, _)| held || cx.now >= *at) {
-            let multicast = self.send(cx, load, true);
-            self.stop = (multicast && times > 1 && !held).then_some((cx.now + PERIOD, times - 1));
+            self.send(cx, load, true);
+            let again = self.multicasts && times > 1 && !held;
+            self.stop = again.then_some((cx.now + PERIOD, times - 1));
         }
     }
 
-    /// Sends the unsent frames. Returns whether some listeners get them by multicast.
-    fn send(&mut self, cx: &mut Context, load: Load, stops: bool) -> bool {
+    /// Sends the unsent frames.
+    fn send(&mut self, cx: &mut Context, load: Load, stops: bool) {
         // Those who get unicast have been told, and can ask if they were not.
         let again = stops && self.promised == 0;
         let count = self.unsent.max(1);
@@ -222,7 +230,7 @@ impl Speaking {
         }
         self.turn += 1;
         self.repairs = (self.repairs - REPAIR_SHARE * cx.keys.members() as f32).max(0.0);
-        !(routes.multicast.is_empty() && routes.envoys.is_empty())
+        self.multicasts = !(routes.multicast.is_empty() && routes.envoys.is_empty());
     }
 
     fn send_to_members(

@@ -58,6 +58,11 @@ impl Links {
         self.common.uplink.device().crowding(now)
     }
 
+    /// The same, once it has been seen to stand, so that fewer should talk.
+    pub fn overload(&self, now: Time) -> Duration {
+        self.common.uplink.device().overload(now)
+    }
+
     pub(super) fn sent_media(&mut self, now: Time, length: usize) {
         self.has_media = true;
         self.common.uplink.sent_media(now, length + IP_OVERHEAD);
