@@ -103,6 +103,11 @@ impl Lookout {
         BTreeMap::from_iter(fresh.map(|seen| (seen.device, *seen))).into_values().collect()
     }
 
+    /// Who last answered from `address`.
+    pub fn device_at(&self, address: SocketAddr) -> Option<DeviceId> {
+        self.company.get(&address).map(|seen| seen.device)
+    }
+
     pub fn handle_knock(&mut self, now: Time, from: SocketAddr) {
         let rested = self.knocked.get(&from).is_none_or(|at| now - *at >= REST);
         if rested && self.callers.len() < BURST && !self.callers.contains(&from) {

@@ -173,6 +173,19 @@ fn a_cut_off_member_hears_somebody_who_has_opened_a_call_alone() {
 }
 
 #[test]
+fn saved_calls_go_on_with_a_member_whose_disk_was_lost() {
+    for_seeds(0..4, |seed| {
+        let mut site = site(3, seed);
+        gather(&mut site, "0-2");
+        let first = site.status(0).unwrap().call;
+        reboot(site.make("0-2", "power_loss").advance(1_000), "0,1");
+        site.advance(5_000).restart("2", "empty").show_lan("2", 0);
+        site.join_channel("2", MED, WithCompany).becomes_call_of("0-2", SOON);
+        assert_eq!(site.status(2).unwrap().view.unwrap().charter.ancestors[0].0, first);
+    });
+}
+
+#[test]
 fn two_side_calls_that_meet_become_one() {
     for_seeds(0..4, |seed| {
         let mut call = by_ticket(9, seed);

@@ -55,6 +55,7 @@ impl Membership {
                 voucher: self.voucher_to_show(ticket).filter(|_| has_room),
                 open_tickets: OpenTickets::of(&view),
                 misses_you: must_sign
+                    || self.misses_caller(&view, knock.from)
                     || seat.is_some_and(|seat| !self.presence.reach(seat).in_touch),
                 has_trail,
                 bearer,

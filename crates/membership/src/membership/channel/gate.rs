@@ -24,6 +24,16 @@ impl Membership {
         Some(Bearer { pass: post.pass.clone(), seats, opens })
     }
 
+    /// Whether this call is frozen, and lacks the vote or signature of whoever knocks `from` there.
+    /// A knock at the gate names nobody, but our own knocks have shown who that is.
+    pub(in crate::membership) fn misses_caller(&self, view: &View, from: SocketAddr) -> bool {
+        let caller = self.post.as_ref().and_then(|post| post.lookout.device_at(from));
+        caller.filter(|_| !self.presence.is_quorate()).is_some_and(|device| {
+            view.index(&device).is_some_and(|seat| !self.presence.reach(seat).in_touch)
+                || self.needs_signature_of(view, &device)
+        })
+    }
+
     /// Tells a knocker that we too are looking for the channel's call.
     pub(in crate::membership) fn answer_as_seeker(&mut self, now: Time, knock: Knock) {
         let bearer = self.greet_at_gate(now, &knock).filter(|_| self.intent.is_in());
@@ -59,7 +69,7 @@ impl Membership {
                 let ticket = self.ticket_to(from, answer);
                 self.rejoin(now, &ticket);
             }
-        } else if answer.quorate {
+        } else if answer.quorate || answer.misses_you && !self.is_on_air() {
             self.handle_relative(now, from, answer);
         } else if on_air > 0 && self.is_stand_in() {
             // It cannot admit anybody now, but it may heal, or miss this very device's vote.
