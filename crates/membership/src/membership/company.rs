@@ -280,7 +280,14 @@ impl Membership {
         let (most, grew_at) = self.company.gathered;
         let closing = if most == all { CLOSING_TAKES } else { Duration::ZERO };
         let until = grew_at + (GATHERS_ONE * all as u32) * (1 + u32::from(most == all)) + closing;
-        let waits = all > FEW && !self.has_voice() && self.company.sides.is_empty() && now < until;
+        // Among members who mostly still have their voices, there has been no blackout.
+        let voiced = self.presence.seats().iter().filter(|it| it.in_touch && self.is_voiced(it));
+        let blackout = 2 * voiced.count() < here;
+        let waits = all > FEW
+            && blackout
+            && !self.has_voice()
+            && self.company.sides.is_empty()
+            && now < until;
         if waits {
             self.wake_by(until);
         }

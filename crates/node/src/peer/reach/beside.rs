@@ -193,6 +193,9 @@ impl Peer {
                 }
                 let heard = call.consent == Consent::Given;
                 shown.push(Beside { view: Arc::clone(view), heard });
+            } else if call.consent != Consent::Given {
+                // A press is for those whom the screen names.
+                call.consent = Consent::Untold;
             }
             sides.extend(is_side.then_some(side));
         }
