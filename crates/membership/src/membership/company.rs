@@ -18,7 +18,7 @@ use crate::message::Flag;
 use crate::presence::Reach;
 use crate::ticket::Print;
 use crate::tuning::FEW;
-use crate::{MAX_MEMBERS, Output, Ticket, View, ViewNumber};
+use crate::{MAX_MEMBERS, Output, Phase, Ticket, View, ViewNumber};
 
 /// How long a sign of life or a reply counts.
 const FRESH: Duration = ms(2_000);
@@ -59,7 +59,7 @@ pub(super) struct Company {
 #[derive(Clone, PartialEq)]
 pub struct Side {
     call: CallId,
-    /// We ask for our first seat, and have not been refused.
+    /// We are not live there, but have been neither refused nor cut off.
     entering: bool,
     /// The way in, while it has a quorum.
     door: Option<Door>,
@@ -154,7 +154,9 @@ impl Membership {
         };
         Side {
             call: self.call,
-            entering: self.record.is_none() && self.refusal.is_none(),
+            entering: !self.is_live()
+                && self.refusal.is_none()
+                && self.phase != Some(Phase::CutOff),
             door: self.view().filter(|_| self.is_live()).map(|view| door(view)),
             leads: self.view().is_some_and(|view| view.leader == self.me.0),
             company: others.map(|seat| (seat.device, self.address_of(&seat.voice))).collect(),
