@@ -91,6 +91,8 @@ pub(crate) enum Note {
     Held(bool),
     /// Its person has pressed the button afresh on this call, or has asked to go there.
     Pressed,
+    /// The peer plays this call beside its own, and its person's next press would be heard there.
+    Listening,
 }
 
 /// The entries of a record, up to its end or its first damage.

@@ -3,7 +3,6 @@
 //! Listening is automatic. A microphone reaches new listeners only by a vote of its own call, or by a
 //! press that began after its person was told of them.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use muster_link::{CallId, Time, ms};
@@ -183,7 +182,13 @@ impl Peer {
         let (mut sides, mut shown) = (Vec::<Side>::new(), Vec::new());
         for call in self.calls.iter_mut().filter(|call| call.is_beside(id)) {
             let (side, is_side) = (call.membership.as_side(), call.membership.is_side());
-            if let Some(view) = call.membership.view().filter(|_| side.has_company()) {
+            // A call that the person may move to is shown as their own would be: once it is saved.
+            let view = if is_side {
+                call.membership.view().cloned()
+            } else {
+                call.membership.status(now).view
+            };
+            if let Some(view) = view.filter(|_| side.has_company()) {
                 if call.consent == Consent::Untold {
                     call.consent = Consent::Awaited(now);
                 }
@@ -192,7 +197,7 @@ impl Peer {
                     call.consent = Consent::Given;
                 }
                 let heard = call.consent == Consent::Given;
-                shown.push(Beside { view: Arc::clone(view), heard });
+                shown.push(Beside { view, heard });
             } else if call.consent != Consent::Given {
                 // A press is for those whom the screen names.
                 call.consent = Consent::Untold;
