@@ -1,0 +1,56 @@
+# Side calls, and the fresh press
+
+## The problem
+
+A minority changes nothing in its call, so whoever restarted, was dropped or came to relieve a team was mute
+until the heal. In `teams_adrift` that was 14% of all frames between people in reach, and 105 s at p99
+([how it is measured](channels-in-the-lab.md)). Every promise held meanwhile.
+
+## What was chosen
+
+Only the choices in bold were built.
+
+| Question | Options | Why |
+| --- | --- | --- |
+| Whose call is a side call? | The opener moves there, and it later merges. **Everybody keeps their own call, and holds the side call beside it** | Nothing has to merge: each peer goes back as it always did, and then drops the side call. It needs no record after a restart |
+| How is it found? | It answers at its ancestors' gates. A field in every answer. **A gate and a greeting of its own** | Relatives take knocks at a shared gate by turns, which would halve the knocks that find a heal. An answer with a pass has no room left |
+| How does it end? | Everybody leaves by vote. **Each just forgets it** | 27 leaves would take the air in the second after a heal. Those who stay keep their key, and drop the others or open another |
+| Two meet | A merge by vote. **Each person enters the one with the lower id** | A vote protects microphones, and here the press does that |
+| A bar that the opener lacks | Ask the people. **All say yes unasked, and the bar is not kept** | Nobody may have to type. Keeping it would let one former member plant lasting bars |
+
+One rule covers side calls, offers, unverified calls and forks: a call's `Consent` is given, or awaited since
+the person was told, and only a press that began later gives it. A bar is not a matter of consent.
+
+## Figures
+
+`teams_adrift`, seed 1. Times are in ms. The bounds are 1,000, 3,000, 5,000 and 3%.
+
+| | `mute_ms` p50 | p99 | max | `mute_percent` | `on_air_ms` p99 |
+| --- | --- | --- | --- | --- | --- |
+| Before, simulator | 180 | 105,300 | 105,300 | 14.22 | 490 |
+| Side calls, with heartbeats between all and a knock every 20 ms | 160 | 1,500 | 2,000 | 0.57 | 818 |
+| With the hub, and knocks that back off | 160 | 2,440 | 3,000 | 0.71 | 1,931 |
+| The same, 84 real processes on a loaded machine | 180 | 2,480 | 3,040 | 0.82 | 2,333 |
+| Simulator, after the fourth fix below | 180 | 2,200 | 3,000 | 0.72 | 2,262 |
+
+In the slowest case that was traced, a member took 1.5 s to see that its quorum had gone, the side call took 0.4 s,
+and the rest was the wait for the next press. With one restart on the small side of 33 and 27
+(`split_and_restart`) the worst was 3,000 while the peer waited as if after a blackout, and is now 1,100.
+
+## What went wrong
+
+- **A listener's seat froze a call of one.** A cut-off member entered the call on offer to listen, walked away, and
+  left a call of two with no majority. On a channel a lone member now comes to a side call instead.
+- **A loop with no time in it.** A stranded trial opened a side call, which the peer refused, and opened the next at
+  once. Only the person's own call looks for company now, and never twice within a turn.
+- **A press opened a side call that was off the screen,** having lost its company for a moment. The new check on
+  presses found it in the search's first 160 seeds.
+- **Two that opened at once took 1.5 s longer.** The better was dropped between its seat and its key, as if frozen.
+- **A wrong guess:** that a waiting card holder need no longer try a call in which nobody is on the air. That call may
+  lack only its signature. It now says so at the gate.
+- Somebody who had hung up and asked again with a ticket opened a side call. They are a newcomer, and do not.
+
+## Not done
+
+`time` and `progress` are not judged inside a side call, so only `mute_ms` shows a slow one. Side calls are not in
+the log's member lists. A guest is left out of one whose opener never knew them.
