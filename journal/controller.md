@@ -1,0 +1,64 @@
+# One congestion controller for the device
+
+## The problem
+
+Each call estimated the uplink alone, from its all-to-all heartbeats and each link's resting delay. Once links
+were silent until used, a speaker's first word went to 59 links of which none had a resting delay. A device in
+several calls could miss a cap that only their sum exceeded. Nothing told a full radio from a thin uplink, and
+both drew repairs, probes and relay searches.
+
+Figures are from `lab sim`, on one seed unless they say otherwise. Liveness, spreading and entry changed between
+the rows, so a step's gain is not all its own.
+
+## Options
+
+| design | outcome |
+| --- | --- |
+| a ladder of rates scored by each pulse's wait (last in `4212bc0`) | needs a resting delay on each link, and heartbeats to learn it. Removed |
+| round trips to different listeners of one burst | on paper only: one distant member looks like a queue |
+| every listener reports a growing delay | on paper only: 59 reports, just when there is no room |
+| trains of marks to two witnesses (`9e531e9`) | kept. Spacing within a burst needs no history, and others' traffic cannot get between the marks |
+| marks alone for a full channel (last in `370504c`) | failed: see below |
+| the lateness and loss of the streams that talkers hear anyway (`ba5ce9f`) | kept beside marks |
+
+In the link's tests, one frame to 59 listeners finds 1 Mbit/s to within 25% in 190 ms, on at least 18 seeds of 20.
+
+## What each step bought
+
+| step | `cap_in_mid_call`: longest gap, ms | one device in three calls, capped at 700 kbit/s: longest gap, ms |
+| --- | --- | --- |
+| marks, a controller for each call | 2,680 | 24,700 |
+| one controller | 900 | 7,960 |
+| witnesses kept, trains spaced, two one-way waits are proof (`266fc86`, `bc85258`) | 280 | 540 |
+| marks cut from 1 in 30 to 1 in 40, and from 1 in 6 to 1 in 16 in trouble | 440 | 620 to 860 |
+
+A speaker kept room to forward for other talkers, though idle members did that. On 500 kbit/s it so had three
+forwarders, who took 100 ms each. Five, with larger shares for those who are sent the bundle first, took
+`sixty_on_500_kbit` from 91.7% played to 97.2, and `overload` from 92.7 to 96.0 (`f600f94`).
+
+## Wrong guesses
+
+- **That a witness whose link is failing should be replaced.** It fails because of our queue. Its successor took
+  that queue for its resting delay, and a device sent four times its cap for 8 s with every wait at zero.
+- **That trouble deserves many marks.** Each small burst of repairs got a train, which pushed the telling ones out
+  of memory. On a radio, marks and replies came to half as many packets as the voice.
+- **That a full channel can be asked.** With 28 talking on HaLow, all of them together got about two replies a second.
+- **That talkers agree on who began first.** Behind a queue of 200 ms each saw the others begin later, so three
+  talked under a limit of two. A stream's lag is now taken off.
+- **That a limit should grow slowly.** A storm of joins filled a channel for 7 s, the limit fell from 50 to 2, and
+  46 people stayed held on a channel that was a tenth full. It now returns to what was carried before.
+- **That each talker can judge alone.** One with a long, lossy path sees what a full channel shows. It takes most.
+
+## Still missed
+
+| all talk, `must_carry = 2` | played, % | air, % | |
+| --- | --- | --- | --- |
+| 16 on HaLow, 30 s | 0 to 59-65 | 72 | the first figure is of 28, before streams were judged |
+| 30 on Wi-Fi with no multicast, 15 s | 38 | 82 | the longest gap is 3.9 s |
+| 58 on the same | 0 to 2.6 | 100 | 55 are held within 6 s, but control then keeps the channel full |
+
+- The first seconds are lost because a talker is held only once it has heard two who go before it, and a full
+  channel lets it hear few.
+- In `overload` all 56 begin in one instant. The longest gap is 400 to 580 ms over seeds and builds, always then.
+- A radio's cost for each packet reads as a cap that depends on the packets' length. Fitting both would tell
+  a shared channel from an uplink before it fills. It was not built.
