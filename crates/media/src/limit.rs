@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use muster_link::{Time, ms};
 
-/// Talkers are shed each time that the queue has stood for this long.
-const SHED: Duration = ms(200);
+/// Talkers are shed each time that the queue has stood for this long. A first limit takes the second,
+/// which outlasts the finding of a thin uplink.
+const SHED: [Duration; 2] = [ms(200), ms(600)];
 /// One more is let in after this long with no queue, or the second if so many last filled it.
 const ADMIT: [Duration; 2] = [ms(1_300), ms(8_000)];
 /// After so many such steps the channel has evidently grown, and each step is half as many again.
@@ -81,10 +82,14 @@ impl Limit {
         let near =
             self.talkers.is_some_and(|it| (it + 1..=it + 2).contains(&self.too_many) && it < 12);
         let admit = ADMIT[usize::from(near && self.talkers <= Some(talkers))];
-        if now - self.since < if crowded { SHED } else { admit } {
+        if now - self.since
+            < if crowded { SHED[usize::from(self.talkers.is_none())] } else { admit }
+        {
             return;
         }
         self.talkers = match (crowded, self.talkers) {
+            // Two who talk, and a third who takes over, are no crowd.
+            (true, None) if talkers <= LEAST + 1 => None,
             (true, limit) => {
                 let talkers = talkers.min(limit.unwrap_or(talkers));
                 Some((talkers * 3 / if talkers > 12 { 6 } else { 4 }).max(LEAST))
