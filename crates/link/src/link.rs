@@ -365,6 +365,9 @@ impl Link {
         }
         let waiting = self.outbox.handle_timeout(now, conditions);
         let retry = self.doubt.as_mut().is_some_and(|doubt| doubt.poll_retry(now));
+        // On a full channel most replies are only late.
+        let retry =
+            retry && (common.uplink.links <= FEW || common.uplink.device().crowding(now) < STALL);
         let rested = |doubt: &Doubt| self.asked_at.is_none_or(|at| now - at >= doubt.gap(now));
         if retry || (waiting && self.doubt.as_ref().is_none_or(rested)) {
             self.await_reply(now, common);

@@ -76,7 +76,8 @@ impl Doubt {
 
     /// How long to leave between questions by now.
     pub fn gap(&self, now: Time) -> Duration {
-        ((now - self.since) / 3).clamp(RETRY, MAX_GAP)
+        let waited = now - self.since;
+        if self.is_failing(now) { waited } else { waited / 2 }.clamp(RETRY, MAX_GAP)
     }
 
     /// Whether to ask again now.
