@@ -112,7 +112,10 @@ impl Link {
                 }
             }
         }
-        if trusted && self.doubt.is_some() {
+        // That a challenge of ours got through a relay says nothing of a direct route that fails.
+        let aside =
+            matches!(path, Path::Relay(_)) && self.paths.relay().is_none() && self.is_failing(now);
+        if trusted && self.doubt.is_some() && !aside {
             self.review_doubt(now, common);
         }
         effects
