@@ -82,7 +82,8 @@ impl Gathering {
         self.whole.push_back(Whole { cut, from, message, at: now, served: Vec::new() });
     }
 
-    /// Takes a shard that fits its cut, and returns the message that it completes.
+    /// Takes a shard that fits its cut, and returns the message that it completes. One shard of a
+    /// repeat is enough if we have had the message.
     fn add(
         &mut self,
         now: Time,
@@ -94,6 +95,11 @@ impl Gathering {
         let is_whole = |it: &Whole| it.cut.broadcast() == cut.broadcast() && now - it.at < LIFETIME;
         if self.whole.iter().any(is_whole) || self.indexes(cut, Some(from)) >> index & 1 == 1 {
             return None;
+        }
+        if let Some(earlier) = self.whole.iter().rfind(|it| it.cut.id == cut.id) {
+            let message = earlier.message.clone();
+            self.keep(now, cut, Some(from), message.clone());
+            return Some(message.to_vec());
         }
         if let Some(Held { cut, .. }) = make_room(&mut self.held, MAX_HELD, |held| held.from)
             && self.indexes(cut, None) == 0
@@ -256,6 +262,16 @@ mod tests {
             feed(&mut gathering, (Cut { round, ..cut }, &junk), 0..4, |_| LIAR);
         }
         assert_eq!(feed(&mut gathering, (cut, &message), 6..7, honest), Some(message));
+    }
+
+    #[test]
+    fn one_shard_of_a_repeat_delivers_the_message_again_and_once() {
+        let ((cut, message), mut gathering) = (message(), Gathering::default());
+        let mut feed = |round, shards| {
+            feed(&mut gathering, (Cut { round, ..cut }, &message), shards, |_| LIAR)
+        };
+        let got = [feed(0, 0..5), feed(0, 5..6), feed(1, 0..1), feed(1, 1..9)];
+        assert_eq!(got, [Some(message.clone()), None, Some(message.clone()), None]);
     }
 
     #[test]

@@ -132,8 +132,18 @@ impl Links {
             return reliance;
         }
         // Only a reliable message finds out why it fails, as on a narrow path.
-        if few || (repeats > 1 && !reliance.multicast && self.crowding(now).is_zero()) {
+        if few
+            || (repeats > 2
+                && !self.is_congested(now)
+                && !reliance.multicast
+                && self.crowding(now).is_zero())
+        {
             self.send_reliably(now, &rest, message);
+        } else if let Some(body) = plain.body(message).filter(|_| repeats > 0) {
+            // The first may only be behind a queue. One shard reminds those who have it, and lets
+            // the rest ask.
+            rest.iter()
+                .for_each(|&slot| self.queue_shard(now, slot, plain.shard(&body, 0, 0), &[]));
         } else {
             reliance.wide_uplink = self.uplink().is_none().then_some((bytes, rest.len()));
             self.unicast_shards(now, plain, message, &rest);
