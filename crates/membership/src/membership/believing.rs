@@ -119,7 +119,9 @@ impl Membership {
         self.handle_sign(sender.1, last);
         let Some(view) = self.view().cloned() else { return };
         if view.number > had {
-            self.catch_up.handle_served(now, sender.1);
+            // A long way takes several answers, and only the last makes its sender our guide.
+            let has_more = self.presence.contact(&sender.1).is_some_and(|it| it.view > last.next());
+            self.catch_up.handle_served(now, Some(sender.1).filter(|_| !has_more));
             self.settle(now, &if view.number == last { hints } else { Vec::new() });
         } else if view.number == last && view.seat(&sender.0).is_some() {
             self.note_addresses(&view, &hints);

@@ -81,8 +81,8 @@ impl CatchUp {
     }
 
     /// Notes that `source` has taken us forward.
-    pub fn handle_served(&mut self, now: Time, source: Incarnation) {
-        self.served = Some((source, now));
+    pub fn handle_served(&mut self, now: Time, source: Option<Incarnation>) {
+        self.served = source.map(|source| (source, now));
     }
 
     /// Notes whether `peer` would rather that we asked somebody else.
@@ -187,17 +187,16 @@ impl Membership {
         let seated = self.view().is_some_and(|view| view.seat_of(self.me).is_some());
         let guided = !seated
             && self.seeker.is_sponsored(now)
-            && self.catch_up.served.is_some_and(|(guide, at)| {
-                now - at < DROP_AFTER
-                    && self.presence.contact(&guide).is_some_and(|it| it.view <= have.next())
-            });
+            && self.catch_up.served.is_some_and(|(_, at)| now - at < DROP_AFTER);
+        // A second guide would send everything a second time.
+        let guide = self.catch_up.served.map(|it| it.0).filter(|_| guided && tries == 0);
         let is_called = self.round.certificate.is_some() || !self.catch_up.early.is_empty();
         let downloading_at = self.downloading_at();
         let CatchUp { behind_since, fetched_at, tries, referred, asked, .. } = &mut self.catch_up;
         let grace = match () {
             // Our guide sends all we need, unasked, while the members vote on our seat.
             () if guided && is_called => trip,
-            () if guided => REPEAT_EVERY + trip,
+            () if guided => 3 * REPEAT_EVERY + trip,
             // A key, or the very next view, is usually on its way already.
             () if newest <= have || (self.presence.is_quorate() && newest == have.next()) => {
                 trip / 3
@@ -227,6 +226,7 @@ impl Membership {
             asked.clear();
             &sources[0]
         });
+        let source = guide.unwrap_or(source);
         asked.push(source);
         (*fetched_at, *tries) = (Some(now), *tries + 1);
         (self.catch_up.source, self.catch_up.referred) = (Some(source), false);

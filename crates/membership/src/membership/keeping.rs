@@ -51,7 +51,8 @@ impl Membership {
         let Some(history) = self.history.as_ref().filter(|_| self.record.is_some()) else { return };
         self.keeper.archive.trim(view, history.first());
         self.outputs.extend(self.keeper.archive.poll_write().map(Output::Archive));
-        let idle = now >= self.keeper.asking.1 && self.links.congestion().is_zero();
+        let idle = now >= self.keeper.asking.1
+            && (self.links.congestion() + self.links.crowding(now)).is_zero();
         if !(idle && self.has_key() && self.intent.is_in() && self.presence.is_quorate()) {
             return;
         }
@@ -125,6 +126,7 @@ impl Membership {
         }
         // A page keeps the path busy for about as long as it took to come, so we rest as long again.
         let took = PAGE_PATIENCE.saturating_sub(self.keeper.asking.1 - now);
-        self.keeper.asking.1 = now + took.max(BUSY_TICK);
+        self.keeper.asking.1 = now
+            + took.max(if self.keeper.lacking.is_empty() { BUSY_TICK } else { 2 * PROBE_EVERY });
     }
 }
