@@ -86,6 +86,11 @@ impl Membership {
         due.then(|| offer.tried_at = Some(offer.heard_at)).map(|()| offer.ticket.clone())
     }
 
+    /// Whether some other successor than `call` is on offer by now.
+    pub fn offers_other_than(&self, call: CallId) -> bool {
+        self.offer.as_ref().is_some_and(|offer| offer.ticket.call() != call)
+    }
+
     /// Says whether the person only listens here. A restart then goes on in their own call.
     pub fn set_aside(&mut self, aside: bool) {
         if std::mem::replace(&mut self.aside, aside) != aside {

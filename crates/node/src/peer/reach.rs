@@ -144,6 +144,11 @@ impl Peer {
             (Some(Lead::Regroup), _) if free => {
                 return self.regroup_for(now, call, Cause::Drift).is_ok();
             }
+            (Some(Lead::Regroup), &Part::Merging { into, cause: Cause::Drift, .. })
+                if self.calls[at].membership.offers_other_than(into) =>
+            {
+                return self.regroup_for(now, call, Cause::Drift).is_ok();
+            }
             (Some(Lead::Trail(ticket)), _) if free => {
                 self.try_out(now, call, &ticket, Cause::Person)
             }

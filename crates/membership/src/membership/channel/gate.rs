@@ -60,6 +60,8 @@ impl Membership {
             let sighting = Sighting { device: answer.device, at: now, on_air, opens: bearer.opens };
             post.lookout.handle_sighting(from, sighting);
         }
+        // A call that only misses us is worth a try where there is no other.
+        let is_silent = post.lookout.company(now).iter().all(|seen| seen.on_air == 0);
         if !(in_a_call && self.intent.is_in()) {
             return;
         }
@@ -69,7 +71,7 @@ impl Membership {
                 let ticket = self.ticket_to(from, answer);
                 self.rejoin(now, &ticket);
             }
-        } else if answer.quorate || answer.misses_you && !self.is_on_air() {
+        } else if answer.quorate || answer.misses_you && is_silent && !self.is_on_air() {
             self.handle_relative(now, from, answer);
         } else if on_air > 0 && self.is_stand_in() {
             // It cannot admit anybody now, but it may heal, or miss this very device's vote.
