@@ -124,7 +124,8 @@ pub(crate) struct Link {
     /// When the latest bulk fragment left.
     bulk_stamp: Option<Stamp>,
     asked_at: Option<Time>,
-    tried_direct_at: Time,
+    /// When we last answered a datagram that came off the route with a challenge that way.
+    tried_aside_at: Time,
     /// Where the peer says that it reaches us, since it last challenged us.
     known_at: Option<SocketAddr>,
     punching: Option<Punching>,
@@ -167,7 +168,7 @@ impl Link {
             echoed: None,
             bulk_stamp: None,
             asked_at: None,
-            tried_direct_at: now,
+            tried_aside_at: now,
             known_at: None,
             punching: None,
             seen_at: None,

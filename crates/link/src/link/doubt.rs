@@ -100,7 +100,7 @@ impl Doubt {
         let heard = seen_at.is_some_and(|at| at > self.since && now - at < MAX_GAP);
         let searched = now - self.search_from;
         let (early, eager) = (searched < WIDE_SEARCH, heard || few);
-        let gap = if eager { (searched / 4).max(2 * RETRY) } else { searched.max(4 * RETRY) };
+        let gap = if eager { (searched / 4).max(2 * RETRY) } else { (2 * searched).max(4 * RETRY) };
         self.search_at = now + gap.min(MAX_GAP);
         Some(if early && eager { 4 } else { usize::from(searched > RETRY) })
     }

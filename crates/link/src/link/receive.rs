@@ -115,6 +115,10 @@ impl Link {
         // That a challenge of ours got through a relay says nothing of a direct route that fails.
         let aside =
             matches!(path, Path::Relay(_)) && self.paths.relay().is_none() && self.is_failing(now);
+        if aside && now - self.tried_aside_at >= STALL {
+            self.tried_aside_at = now;
+            self.add_errand(path, None);
+        }
         if trusted && self.doubt.is_some() && !aside {
             self.review_doubt(now, common);
         }
@@ -163,8 +167,8 @@ impl Link {
         if let Path::Direct(_) = arrival.path {
             self.paths.confirm(arrival.counter);
             // The direct path works one way, so it may soon work both.
-            if self.paths.relay().is_some() && arrival.now - self.tried_direct_at >= STALL {
-                self.tried_direct_at = arrival.now;
+            if self.paths.relay().is_some() && arrival.now - self.tried_aside_at >= STALL {
+                self.tried_aside_at = arrival.now;
                 self.add_errand(arrival.path, None);
             }
         }
