@@ -344,6 +344,11 @@ impl Link {
         self.try_alternatives(now);
     }
 
+    /// The relays that were due have not been tried, so the search does not back off.
+    pub fn postpone_search(&mut self, now: Time) {
+        self.doubt.iter_mut().for_each(|doubt| doubt.postpone_search(now));
+    }
+
     /// Owes the peer a datagram along `path`, with a challenge if that is unproven.
     pub fn add_errand(&mut self, path: Path, echo: Option<Nonce>) {
         if let Some(errand) = self.errands.iter_mut().find(|errand| errand.0 == path) {

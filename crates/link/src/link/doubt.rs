@@ -70,6 +70,10 @@ impl Doubt {
         (self.search_at, self.search_until) = (self.search_from, self.search_from + PERSIST);
     }
 
+    pub fn postpone_search(&mut self, now: Time) {
+        self.search_at = self.search_at.min(now + 4 * RETRY);
+    }
+
     pub fn is_failing(&self, now: Time) -> bool {
         now >= self.failing_at
     }

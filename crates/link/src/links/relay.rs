@@ -94,7 +94,7 @@ impl Links {
         // Hearing nobody, we are most likely cut off, and a radio tries each packet four times.
         let heard_at = self.table.peers().filter_map(|it| self.health(&it)?.heard_at).max();
         if !few && heard_at.is_none_or(|at| now - at > ALONE) {
-            return;
+            return self.table[slot].postpone_search(now);
         }
         let most = if few { count } else { self.search.tries.level(now) / 3 };
         let count = count.min(relays.len()).min(most);
