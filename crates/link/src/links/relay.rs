@@ -14,6 +14,7 @@ use crate::{Time, is_media, ms};
 
 const THIN_OPENING: std::time::Duration = ms(1_000);
 const CROWDED: std::time::Duration = ms(60);
+const GUESS_EVERY: std::time::Duration = ms(80);
 /// Whoever has heard nobody for this long looks for no relay.
 const ALONE: std::time::Duration = ms(250);
 /// A relay passes on this many datagrams to a member whom it does not hear, and then one this often.
@@ -26,6 +27,7 @@ pub(super) struct Search {
     favourite: Option<Slot>,
     /// Links that fail together try different members.
     turn: usize,
+    guessed_at: Time,
     /// In a large call, where everybody may be searching at once. One that succeeds is free.
     tries: Bucket<16, 3>,
 }
@@ -87,7 +89,10 @@ impl Links {
         };
         let relays: Vec<_> = (0..self.table.bound()).filter(usable).collect();
         let latest = relays.iter().copied().max_by_key(|&relay| self.table[relay].heard_at());
-        let favourite = self.search.favourite.filter(usable).or(latest);
+        // Of links that fail together, one tries that guess, and the rest spread out.
+        let guess = latest.filter(|_| now - self.search.guessed_at >= GUESS_EVERY);
+        let favourite = self.search.favourite.filter(usable).or(guess);
+        let count = count.max(usize::from(favourite.is_none()));
         // When many links fail at once, each gets a little of what is left.
         let least = usize::from(favourite != self.search.favourite);
         let few = self.table.len() <= FEW;
@@ -104,6 +109,9 @@ impl Links {
         let first = self.search.turn + usize::from(self.incarnation().0[0]);
         let drawn = relays.iter().cycle().skip(first % relays.len()).take(count);
         self.search.turn += count;
+        if guess.is_some() {
+            self.search.guessed_at = now;
+        }
         let link = &mut self.table[slot];
         for &relay in favourite.iter().chain(drawn) {
             link.add_errand(Path::Relay(relay), None);
