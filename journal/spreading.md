@@ -75,3 +75,9 @@ quarter of that. The rest was one packet turning into sixty:
 
 Asking for shards fed a queue too, at first: all asked twice, four times over. Now only one who lacks
 a single shard asks twice, and shards that trickle in lengthen the wait.
+
+These cuts took the demand to about 73%, and the target is 50%. That was not enough: at `edb797d`, one
+burst still filled the queue, and seed 2 of `shared_radio` never recovered (97% of the air, 3% played).
+A few changes earlier, when the demand was 88%, it went on downloads (12), voice by multicast (9),
+votes (8), proposals and certificates (8), media and keys for single members (13), proving addresses and
+seeking relays (12), and the radio's retries to the absent (about 15).
