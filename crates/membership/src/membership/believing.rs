@@ -54,6 +54,7 @@ impl Membership {
             && !std::mem::replace(&mut self.seeker.by_hand, true)
         {
             self.seeker.start_over();
+            self.catch_up.tries = 0;
             self.catch_up.forget_unproven();
         }
     }

@@ -188,9 +188,10 @@ impl Membership {
         let guided = !seated
             && self.seeker.is_sponsored(now)
             && self.catch_up.served.is_some_and(|(_, at)| now - at < DROP_AFTER);
-        // A second guide would send everything a second time.
-        let guide = self.catch_up.served.map(|it| it.0).filter(|_| guided && tries == 0);
         let is_called = self.round.certificate.is_some() || !self.catch_up.early.is_empty();
+        // A second guide would send everything a second time.
+        let guide =
+            self.catch_up.served.map(|it| it.0).filter(|_| guided && tries == 0 && !is_called);
         let downloading_at = self.downloading_at();
         let CatchUp { behind_since, fetched_at, tries, referred, asked, .. } = &mut self.catch_up;
         let grace = match () {

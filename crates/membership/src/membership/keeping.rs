@@ -126,7 +126,6 @@ impl Membership {
         }
         // A page keeps the path busy for about as long as it took to come, so we rest as long again.
         let took = PAGE_PATIENCE.saturating_sub(self.keeper.asking.1 - now);
-        self.keeper.asking.1 = now
-            + took.max(if self.keeper.lacking.is_empty() { BUSY_TICK } else { 2 * PROBE_EVERY });
+        self.keeper.asking.1 = now + took.max(BUSY_TICK);
     }
 }
