@@ -118,6 +118,10 @@ impl Peer {
         }
         let stirred =
             moving.into_iter().fold(false, |stirred, call| self.step(now, call) | stirred);
+        if stirred {
+            // The person's own call may be another by now, and all is played as that one.
+            self.review_at = now;
+        }
         self.review_beside(now) | stirred
     }
 
