@@ -91,7 +91,9 @@ fn leak(
     let had_quorum =
         world.time(moved - LATELY..moved, |it| it.peers[speaker].home == Some(from)) > 0;
     // One who has yet to be heard in this life is a newcomer, and takes the call that it finds.
-    let spoke = witness.lanes.iter().any(|it| it.life == lane.life && it.call == from);
+    let mut earlier =
+        witness.lanes.iter().filter(|it| it.life == lane.life && it.used.start <= moved);
+    let spoke = earlier.any(|it| it.call == from);
     (spoke && !had_quorum && chain.barred[device] < moved)
         .then_some("who is barred, though it had no majority and nobody had pressed")
 }
