@@ -49,7 +49,8 @@ impl Links {
                     if let (Some(target), Some(kind)) = (target, Kind::of(datagram)) {
                         let (link, frame) = (&mut self.table[target], Frame::Forwarded(datagram));
                         let (count, at) = link.passed_blindly;
-                        if kind != Kind::Media && datagram.len() < NARROW / 4 {
+                        let lately = link.heard_at().is_some_and(|at| now - at < 2 * ALONE);
+                        if !lately && kind != Kind::Media && datagram.len() < NARROW / 4 {
                             if count >= BLIND.0 && now - at < BLIND.1 {
                                 continue;
                             }
