@@ -19,6 +19,9 @@ const TURN: Duration = ms(90);
 /// With the floor empty, nobody waits for more turns than this.
 const IDLE_TURNS: u32 = 3;
 
+/// So many talkers beyond the room are borne for this long, as when several answer briefly.
+const SLACK: (usize, Duration) = (3, ms(700));
+
 /// One talker's place in the order.
 #[derive(Clone, Copy)]
 pub struct Claim {
@@ -33,6 +36,8 @@ pub struct Floor {
     changed_at: Option<Time>,
     /// Since when there has been room for one who is held.
     free_since: Option<Time>,
+    /// Since when, and until when, we have talked without room.
+    beyond: (Time, Time),
 }
 
 impl Claim {
@@ -58,6 +63,7 @@ impl Floor {
         let waits = self.held && !me.urgent;
         let ahead = others.iter().filter(|other| waits || other.goes_before(&me));
         let free = room.saturating_sub(ahead.clone().count());
+        let nearly = room > SLACK.0 && ahead.clone().count() < room.saturating_add(SLACK.0);
         let last_urgent = ahead.filter(|other| other.urgent).map(|other| other.began).max();
         self.free_since = (free > 0).then(|| self.free_since.unwrap_or(now));
         let just_pressed = me.urgent && self.changed_at.is_some_and(|at| at < me.began);
@@ -72,6 +78,13 @@ impl Floor {
             true => just_pressed && our_turn,
             false => free == 0 && last_urgent.is_some(),
         };
+        if free == 0 && !self.held {
+            let goes_on = now - self.beyond.1 < TURN;
+            self.beyond = (if goes_on { self.beyond.0 } else { now }, now);
+            if nearly && !hurried && now - self.beyond.0 < SLACK.1 {
+                return None;
+            }
+        }
         self.changed_at.take_if(|_| hurried);
         self.change(now, if self.held { !our_turn } else { free == 0 })
     }
