@@ -48,6 +48,9 @@ forwarders, who took 100 ms each. Five, with larger shares for those who are sen
 - **That a limit should grow slowly.** A storm of joins filled a channel for 7 s, the limit fell from 50 to 2, and
   46 people stayed held on a channel that was a tenth full. It now returns to what was carried before.
 - **That each talker can judge alone.** One with a long, lossy path sees what a full channel shows. It takes most.
+- **That one talker too many must be held at once.** In a round of short answers on 1 Mbit/s, eight overlapped for
+  a moment, and one was held for 1.3 to 1.8 s. Counting only talkers heard in the last 200 ms did nothing. Bearing
+  three too many for 700 ms ended it on two seeds, and cost `overload` most of a point (96.1% played to 95.2).
 
 ## Still missed
 
