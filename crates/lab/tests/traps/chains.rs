@@ -67,7 +67,11 @@ fn with_every_keeper_gone_a_minority_talks_on_and_reaches_nobody_else_until_its_
     assert!(is_told(&mut call) && call.view_number(7) == before && call.are_apart("7,8", &rest));
     assert!(call.longest_gap("7,8") <= UNNOTICED);
 
+    call.press("7");
+    call.becomes_call_of(&format!("7,{rest}"), 2_000);
+    assert!(bars(&mut call, 7, 9) && call.view_number(8) == before);
+
     let ticket = call.invite(members[3]);
-    call.join("7,8", &ticket).becomes_call_of(&format!("7,8,{rest}"), 1_000);
-    assert!(bars(&mut call, 7, 9));
+    call.join("8", &ticket).becomes_call_of(&format!("7,8,{rest}"), 1_000);
+    assert!(bars(&mut call, 8, 9));
 }

@@ -367,7 +367,7 @@ impl Membership {
             met.iter().filter(|(_, met)| met.opens && (met.voice.is_none() || voice.is_some()));
         let rivals = rivals.map(|(device, _)| device).chain(seated.map(|seat| &seat.device));
         let ahead = BTreeSet::from_iter(rivals.filter(|device| **device < self.me.0)).len();
-        let closes = seats.iter().all(|seat| seat.in_touch) && self.view().is_some();
+        let closes = seats.iter().all(|seat| seat.in_touch) && self.may_close();
         let wait = TURN * ahead.min(MAX_TURNS) as u32 + CLOSING_TAKES * u32::from(closes);
         let rested = self.company.tried.values().max().map_or(now, |at| *at + TURN);
         Some(rested.max(*self.company.apart_since.get_or_insert(now) + wait))

@@ -37,6 +37,9 @@ impl Membership {
         let must_sign = request.is_some_and(|it| self.needs_signature_of(&view, &it.claim.device));
         let has_trail =
             request.is_some_and(|it| self.meet_straggler(now, knock.gate, it, knock.from));
+        let lags = application.as_ref().is_some_and(|it| {
+            it.key_package.is_empty() && it.request.claim.basis < view.number && ancestor.is_none()
+        });
         let verdict = match (ancestor, application) {
             // Somebody who has hung up leads nobody here.
             (Some(_), _) if !self.intent.wants_in() => None,
@@ -47,12 +50,13 @@ impl Membership {
             (None, None) => Some(Verdict::Wait),
         };
         if let Some(verdict) = verdict {
-            let bearer = self.greet_at_gate(now, &knock);
+            let fresh = lags.then(|| self.fresh_voucher(ticket, knock.binding)).flatten();
+            let bearer = self.greet_at_gate(now, &knock).filter(|_| fresh.is_none());
             // An answer has room for one of a pass, a notice and a voucher.
             let notice = notice.filter(|_| bearer.is_none());
             let has_room = bearer.is_none() && notice.is_none();
             let answer = Answer {
-                voucher: self.voucher_to_show(ticket).filter(|_| has_room),
+                voucher: fresh.or_else(|| self.voucher_to_show(ticket)).filter(|_| has_room),
                 open_tickets: OpenTickets::of(&view),
                 misses_you: must_sign
                     || self.misses_caller(&view, knock.from)

@@ -3,6 +3,7 @@
 //! A *keeper* is a member whose archive has no gap, and its status says so. Those who were there
 //! from the start are keepers for nothing. Only when too few are left do the most senior of the
 //! others fetch what they lack, a page at a time, while the uplink has nothing else to send.
+//! In a small call three often go at once, so there all fetch the last few pages, if that is cheap.
 
 use std::time::Duration;
 
@@ -14,11 +15,13 @@ use crate::archive::Archive;
 use crate::history::{Chain, History};
 use crate::message::{Flag, Message};
 use crate::presence::Reach;
-use crate::tuning::{BUSY_TICK, CONGESTED, PAGE_PATIENCE, PROBE_EVERY};
+use crate::tuning::{BUSY_FOR, BUSY_TICK, CONGESTED, PAGE_PATIENCE, PROBE_EVERY};
 use crate::{Output, Trace, View, ViewNumber};
 
 /// How many members should hold the whole chain.
 const KEEPERS: usize = 3;
+/// In a call of up to so many, everybody should hold the last so many views.
+const ALL_KEEP: (usize, u32) = (12, 128);
 
 #[derive(Default)]
 pub(super) struct Keeper {
@@ -57,10 +60,10 @@ impl Membership {
             return;
         }
         self.keeper.asking.1 = now + PROBE_EVERY;
-        let Some((first, last)) = self.keeper.archive.gap().filter(|_| self.is_called_to_keep())
-        else {
-            return;
+        let wanted = |(_, last): &(_, ViewNumber)| {
+            self.is_called_to_keep() || self.may_keep_cheaply(now, view, *last)
         };
+        let Some((first, last)) = self.keeper.archive.gap().filter(wanted) else { return };
         let others =
             self.presence.seats().iter().filter(|it| it.in_touch && it.device != self.me.0);
         let untried = others.filter(|seat| !self.keeper.lacking.contains(&seat.voice));
@@ -86,6 +89,17 @@ impl Membership {
             |seat: &&Reach| seat.status.is(Flag::Keeper) || seat.status == Default::default();
         let wanted = KEEPERS.saturating_sub(staying().filter(keeps).count());
         staying().filter(|seat| !keeps(seat)).take(wanted).any(|seat| seat.device == self.me.0)
+    }
+
+    /// Whether the page that ends at view `last` is worth having, though there are keepers enough.
+    fn may_keep_cheaply(&self, now: Time, view: &View, last: ViewNumber) -> bool {
+        let on_radio = |seat: &Reach| self.links.in_earshot(now, &seat.voice);
+        view.seats.len() <= ALL_KEEP.0
+            && view.number.0.saturating_sub(last.0) < ALL_KEEP.1
+            && self.presence.quorate_for(now) > BUSY_FOR
+            && self.links.uplink().is_none()
+            && self.links.crowding(now).is_zero()
+            && !self.presence.seats().iter().any(on_radio)
     }
 
     pub(super) fn give_page(

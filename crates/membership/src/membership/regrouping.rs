@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use muster_link::{CallId, Time};
 
 use super::Membership;
-use crate::message::Message;
+use crate::message::{Answer, Message};
 use crate::tuning::{GUEST_LIFE, REPEAT_EVERY};
 use crate::{Charter, CommandError, Event, Output, Phase, Ticket, Trace};
 
@@ -17,6 +17,8 @@ pub enum Regrouping {
     Follow(Ticket),
     /// To this new one.
     Found(Box<Membership>),
+    /// Back into this very call, on the word of somebody who has no chain for us.
+    Return,
 }
 
 /// A successor that somebody else has started.
@@ -57,6 +59,12 @@ impl Membership {
             .clone();
         if !(self.is_stranded(now) || (told && !self.has_quorum())) {
             return Err(CommandError::HasQuorum);
+        }
+        if let Some(offer) = self.offer.take_if(|offer| offer.ticket.call() == self.call) {
+            self.trace(Trace::Rare("word taken"));
+            self.rejoin(now, &offer.ticket);
+            self.take_word_of(&offer.ticket);
+            return Ok(Regrouping::Return);
         }
         if let Some(offer) = &self.offer {
             return Ok(Regrouping::Follow(offer.ticket.clone()));
@@ -162,8 +170,22 @@ impl Membership {
         self.notes.retired
     }
 
-    /// Keeps the first successor on offer, for as long as it goes on answering.
+    /// Offers the person the word of whoever gave `answer`, as a ticket from them would.
+    pub(super) fn offer_unproven(&mut self, now: Time, from: SocketAddr, answer: &Answer) {
+        if self.record.is_some() && !self.doubts(&answer.device) {
+            self.keep_offer(now, self.ticket_to(from, answer), false);
+        }
+    }
+
+    /// Takes word of a successor.
     pub(super) fn handle_offer(&mut self, now: Time, ticket: Ticket, lone: bool) {
+        if ticket.call() != self.call {
+            self.keep_offer(now, ticket, lone);
+        }
+    }
+
+    /// Keeps the first call on offer, for as long as it goes on answering.
+    fn keep_offer(&mut self, now: Time, ticket: Ticket, lone: bool) {
         match &mut self.offer {
             Some(offer) if offer.ticket.call() == ticket.call() => {
                 (offer.ticket, offer.heard_at, offer.lone) = (ticket, now, lone)
@@ -178,11 +200,14 @@ impl Membership {
 
     /// Tells the person of a successor, once this call has no quorum to go on with.
     pub(super) fn show_offer(&mut self, now: Time) {
-        self.offer.take_if(|offer| now - offer.heard_at > GUEST_LIFE);
+        let proven = !self.is_unproven(now);
+        self.offer.take_if(|offer| {
+            now - offer.heard_at > GUEST_LIFE || (proven && offer.ticket.call() == self.call)
+        });
         let stranded = self.is_stranded(now) && self.intent.is_in();
         let follows = self.follows_any_call();
         let Some(offer) = &mut self.offer else { return };
-        if follows {
+        if follows && offer.ticket.call() != self.call {
             self.outputs.extend(stranded.then_some(Output::MustRegroup));
         } else if !std::mem::replace(&mut offer.shown, stranded) && stranded {
             let successor = offer.ticket.call();

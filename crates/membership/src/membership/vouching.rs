@@ -1,7 +1,7 @@
 //! Showing, and being shown, that a device has held a ticket.
 
 use muster_consensus::Voucher;
-use muster_link::{DeviceId, Identity, Time};
+use muster_link::{DeviceId, Digest, Identity, Time};
 
 use super::Membership;
 use crate::message::Answer;
@@ -34,6 +34,29 @@ impl Membership {
         common.or_else(|| all.get(self.random.below(all.len().max(1))).copied())
     }
 
+    /// For a laggard that may have no chain: proof that we hold a ticket's secret now, which no disk
+    /// does. It is for the ticket that the laggard has asked with, or else for each in turn.
+    pub(super) fn fresh_voucher(
+        &mut self,
+        theirs: Option<DeviceId>,
+        knock: Digest,
+    ) -> Option<Voucher> {
+        let keys = Vec::from_iter(self.tickets.keys());
+        let common = keys.iter().find(|key| Some(key.device()) == theirs);
+        let key = common.or(keys.get(self.random.below(keys.len().max(1))))?;
+        Some(Voucher::new(key, &occasion(knock, &self.me.0)))
+    }
+
+    /// Whether `answer` holds such a proof, for a ticket that our view has open.
+    pub(super) fn is_freshly_vouched(&self, answer: &Answer, knock: Digest) -> bool {
+        self.view().zip(answer.voucher).is_some_and(|(view, voucher)| {
+            (!view.charter.ask || view.seat(&answer.device).is_some())
+                && !view.barred.contains(&answer.device)
+                && view.tickets.contains(&voucher.ticket)
+                && voucher.is_for(&occasion(knock, &answer.device))
+        })
+    }
+
     /// Whether a stranger has held one of our tickets. It could then have a seat here for the
     /// asking, so it is listened to. That is no reason to believe a view.
     pub(super) fn is_vouched_for(&self, now: Time, answer: &Answer) -> bool {
@@ -53,4 +76,9 @@ impl Membership {
         };
         answer.voucher.filter(counts).is_some_and(|voucher| voucher.is_for(&answer.device))
     }
+}
+
+/// What a fresh voucher names in place of a device. Nobody has its private key.
+fn occasion(knock: Digest, answerer: &DeviceId) -> DeviceId {
+    DeviceId(Digest::of("muster fresh voucher", &(knock, answerer)).0)
 }

@@ -53,7 +53,7 @@ fn where_that_newcomer_must_sign_the_rest_talk_in_a_side_call() {
     let (id, ticket) = (call.calls(0), call.advance(500).invite(0));
     call.take_traces();
     call.join("4", &ticket).within(2_000, |call| call.take_traces().iter().any(votes));
-    call.make("4", "kill").restart("0-3", "intact").advance(1_000).talk_by_pressing("0-3", 6_000);
+    call.make("4", "kill").restart("0-3", "intact").advance(1_000).talk_by_pressing("0-3", 3_000);
     assert!(call.advance(10_000).all_hear("0-3") && call.calls(0) == id);
 }
 

@@ -37,7 +37,8 @@ impl Membership {
             view.seat(&answer.device).is_some() || view.dropped(&answer.device)
         });
         let issuer = self.seeker.ticket().is_some_and(|it| it.is_by(&answer.device));
-        let known = familiar || issuer || self.is_vouched_for(now, &answer);
+        let holds_ticket = answer.call == self.call && self.is_freshly_vouched(&answer, binding);
+        let known = familiar || issuer || holds_ticket || self.is_vouched_for(now, &answer);
         if answer.call != self.call {
             if known {
                 self.handle_relative(now, from, &answer);
@@ -50,6 +51,9 @@ impl Membership {
             || self.seeker.ticket().is_some_and(|ticket| ticket.leads_to(from));
         if familiar && answer.quorate && answer.view <= self.number() {
             self.catch_up.forget_unproven();
+        }
+        if holds_ticket && answer.quorate && answer.view > self.number() && self.is_unproven(now) {
+            self.offer_unproven(now, from, &answer);
         }
         // Anybody may have news that we can verify.
         let useful = match view {

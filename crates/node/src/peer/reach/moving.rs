@@ -35,6 +35,7 @@ impl Peer {
                 self.retire(now, call, successor);
                 Ok(successor)
             }
+            Regrouping::Return => Ok(call),
             Regrouping::Follow(ticket) if !self.may_lead(call, ticket.call()) => {
                 self.membership(call)?.renew_offer();
                 self.regroup_for(now, call, cause)
