@@ -186,6 +186,7 @@ impl Sim {
     fn drain(&mut self, peer: PeerIndex) {
         while let Some(action) = self.hosts[peer].poll_action(self.now) {
             self.timeline.action(self.now, peer, &action);
+            self.thieves.watch(peer, &action);
             if self.witness.as_mut().is_none_or(|witness| witness.allows(self.now, peer, &action)) {
                 match action {
                     Action::Send(transmit) => self.send(peer, transmit),

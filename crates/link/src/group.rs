@@ -5,6 +5,7 @@
 //! that tell calls apart, as the group's address does, and the sender's [`Camp`].
 
 mod camp;
+mod forging;
 mod lateness;
 mod trial;
 
@@ -18,6 +19,7 @@ use zeroize::Zeroizing;
 
 pub use self::camp::Camp;
 pub(crate) use self::camp::Camping;
+pub use self::forging::Forgery;
 use self::lateness::{Lateness, Stamp, stamp};
 pub(crate) use self::trial::{Reception, Trial};
 use crate::datagram::{Kind, MAX_DATAGRAM};

@@ -4,6 +4,7 @@ mod cipher;
 mod companions;
 mod early;
 mod floor;
+mod forging;
 mod frame;
 mod handing;
 mod history;
@@ -19,5 +20,6 @@ mod seats;
 mod speaking;
 mod stream;
 
+pub use forging::forge_bundle;
 pub use frame::{Frame, FrameKey, MAX_FRAME, Sealer};
 pub use media::{Hearing, Media, MediaEvent, Sealed};

@@ -8,10 +8,12 @@
 #![doc = include_str!("../examples/listen.rs")]
 //! ```
 
+mod heckler;
 mod host;
 mod peer;
 mod store;
 
+pub use heckler::Heckler;
 pub use host::*;
 pub use muster_keys::EpochSecret;
 pub use muster_link::{

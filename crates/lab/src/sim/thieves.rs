@@ -1,11 +1,13 @@
 //! Thieves, who have a copy of a former member's disk and a tape of what it sent and was sent.
 //!
 //! Each has an address of its own, from which it reaches everybody: no split protects a laggard.
+//! It has also kept every key that the member held, and its multicast is in everybody's earshot.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{CallId, Forger, Transmit};
+use muster_node::{Action, CallId, EpochSecret, Forger, Heckler, Trace, Transmit, View};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -20,20 +22,36 @@ const LAIR: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 const TICK: Duration = Duration::from_millis(10);
 const TAPE_LENGTH: usize = 256;
 const REPLAYS_PER_TICK: f64 = 0.3;
+const HECKLES_PER_TICK: f64 = 0.5;
 
 pub(super) struct Thieves {
     /// The port of each is one more than its position.
     gang: Vec<(PeerIndex, Vec<Forger>)>,
     /// A sample of each peer's datagrams, with their senders. Empty if no step will steal.
     tapes: Vec<Vec<(SocketAddr, Transmit)>>,
+    /// Each peer's keys, likewise.
+    keys: Vec<Vec<(Arc<View>, EpochSecret)>>,
+    /// With the position of its thief.
+    hecklers: Vec<(usize, Heckler)>,
     dice: Dice,
 }
 
 impl Thieves {
     pub fn new(scenario: &Scenario) -> Self {
         let steals = scenario.steps.iter().any(|step| step.deed == Deed::Steal);
-        let tapes = (0..scenario.peers).filter(|_| steals).map(|_| Vec::new()).collect();
-        Self { gang: Vec::new(), tapes, dice: dice::new(scenario.seed, "thieves", 0) }
+        let watched = (0..scenario.peers).filter(|_| steals);
+        let (tapes, keys) = watched.map(|_| (Vec::new(), Vec::new())).unzip();
+        let (gang, hecklers) = Default::default();
+        Self { gang, tapes, keys, hecklers, dice: dice::new(scenario.seed, "thieves", 0) }
+    }
+
+    /// Keeps each key that a peer comes by.
+    pub fn watch(&mut self, peer: PeerIndex, action: &Action) {
+        if let (Some(keys), Action::Trace(_, Trace::Secret(view, secret))) =
+            (self.keys.get_mut(peer), action)
+        {
+            keys.push((view.clone(), secret.clone()));
+        }
     }
 
     /// Sees a datagram as it arrives, and takes it if it is for a thief.
@@ -63,9 +81,13 @@ impl Thieves {
 impl Sim {
     /// Gives a thief the peer's snapshot, to use against these calls.
     pub(super) fn steal(&mut self, briefing: &Briefing, calls: &[CallId]) {
-        let gang = &mut self.thieves.gang;
-        let copy =
-            self.hosts[briefing.peer].run_snapshot(self.now, briefing.config(lair(gang.len())));
+        let Thieves { gang, keys, hecklers, .. } = &mut self.thieves;
+        let mut config = briefing.config(lair(gang.len()));
+        let held = keys[briefing.peer].iter().filter(|(view, _)| calls.contains(&view.call()));
+        let heckler =
+            Heckler::new(config.identity.clone(), held.cloned().collect(), config.random.fork());
+        hecklers.extend(heckler.map(|heckler| (gang.len(), heckler)));
+        let copy = self.hosts[briefing.peer].run_snapshot(self.now, config);
         let mut forgers = copy.into_forgers();
         forgers.retain(|forger| calls.contains(&forger.call()));
         gang.push((briefing.peer, forgers));
@@ -75,7 +97,18 @@ impl Sim {
     }
 
     pub(super) fn let_thieves_act(&mut self) {
-        let (Thieves { gang, tapes, dice }, later) = (&mut self.thieves, self.now + TICK);
+        let (Thieves { gang, tapes, hecklers, dice, .. }, later) =
+            (&mut self.thieves, self.now + TICK);
+        for (at, heckler) in hecklers {
+            let Some(bytes) = dice.random_bool(HECKLES_PER_TICK).then(|| heckler.heckle()) else {
+                continue;
+            };
+            let posed = self.hosts.choose(dice).filter(|_| dice.random());
+            let from = posed.map_or(lair(*at), |host| host.address);
+            for to in self.hosts.iter().map(|host| host.address) {
+                self.agenda.push(later, Event::Datagram { from, to, bytes: bytes.clone() });
+            }
+        }
         for (at, (peer, forgers)) in gang.iter_mut().enumerate() {
             let mut send = |from, Transmit { to, bytes }| {
                 self.agenda.push(later, Event::Datagram { from, to, bytes });

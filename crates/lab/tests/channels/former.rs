@@ -73,3 +73,25 @@ fn a_bar_that_is_glimpsed_in_a_brief_heal_is_kept() {
     let report = play(text, None);
     assert_eq!(report.exit_status(), 0, "{report}");
 }
+
+#[test]
+fn a_leaver_who_multicasts_with_its_old_keys_speaks_for_nobody_and_mutes_nobody() {
+    let wifi = "kbit = 24000, packet_us = 200, multicast_kbit = 6000";
+    for camps in [&[][..], &["0-7"], &["0-3", "4-7"]] {
+        let radios =
+            camps.iter().map(|it| format!("{{ name = 'r{it}', members = '{it}', {wifi} }}"));
+        let radio = format!("radio = [{}]", Vec::from_iter(radios).join(","));
+        let text = format!(
+            "duration_s = 10\npeers = 8\ncall = [{{ name = 'ops', members = '0-7' }}]\n{radio}
+             step = [
+               {{ at_s = 0, do = 'snapshot', who = 7 }},
+               {{ at_s = 1, do = 'leave', who = 7 }},
+               {{ at_s = 1.3, do = 'steal', who = 7 }},
+             ]
+             [expect.at_most]
+             'gap_ms.max' = 100"
+        );
+        let report = play(&text, None);
+        assert_eq!(report.exit_status(), 0, "{radio}: {report}");
+    }
+}

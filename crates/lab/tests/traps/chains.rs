@@ -9,13 +9,13 @@ use crate::{UNNOTICED, bars, call_by_hand, move_to_expel, took_path};
 
 /// Peers 7 and 8 are cut off, after peer 9 was expelled. Meanwhile the others but the first `stayers`
 /// take turns to leave and join as newcomers. Gives them all, most senior first.
-fn long_apart(stayers: usize) -> (Incident, Vec<usize>) {
+fn long_apart(stayers: usize, turnovers: usize) -> (Incident, Vec<usize>) {
     let mut call = call_by_hand(10);
     move_to_expel(&mut call, 0, 9);
     call.vote("1-5", true).within(500, |call| bars(call, 7, 9) && bars(call, 8, 9));
     call.talk("0-9", false).split(&["0-6", "7,8"]).advance(3_000);
     let mut members = call.members(0);
-    let turnovers = std::env::var("MUSTER_TURNOVERS").map_or(30, |it| it.parse().unwrap());
+    let turnovers = std::env::var("MUSTER_TURNOVERS").map_or(turnovers, |it| it.parse().unwrap());
     for _ in 0..turnovers {
         let senior = members[stayers];
         call.command(senior, |peer, now, id| peer.leave(now, id)).unwrap();
@@ -32,8 +32,12 @@ fn long_apart(stayers: usize) -> (Incident, Vec<usize>) {
     (call, members)
 }
 
+fn list(peers: &[usize]) -> String {
+    Vec::from_iter(peers.iter().map(usize::to_string)).join(",")
+}
+
 fn merges(stayers: usize) {
-    let (mut call, _) = long_apart(stayers);
+    let (mut call, _) = long_apart(stayers, 30);
     let took = call.heal().within(30_000, |call| call.is_call_of("0-8"));
     println!(
         "merged in {took:?}, at view {}, gap {} ms",
@@ -55,9 +59,16 @@ fn a_split_merges_though_everybody_who_saw_it_begin_has_forgotten_the_call() {
 }
 
 #[test]
+fn in_a_small_call_the_recent_chain_outlives_its_three_keepers() {
+    let (mut call, members) = long_apart(0, 30);
+    let (keepers, rest) = (list(&members[..3]), list(&members[3..]));
+    call.make(&keepers, "kill").becomes_call_of(&rest, 4_000).heal();
+    call.becomes_call_of(&format!("7,8,{rest}"), 3_000);
+}
+
+#[test]
 fn with_every_keeper_gone_a_minority_talks_on_and_reaches_nobody_else_until_its_people_act() {
-    let (mut call, members) = long_apart(0);
-    let list = |peers: &[usize]| Vec::from_iter(peers.iter().map(usize::to_string)).join(",");
+    let (mut call, members) = long_apart(0, 100);
     let (keepers, rest) = (list(&members[..3]), list(&members[3..]));
     let before = call.view_number(7);
     call.make(&keepers, "kill").becomes_call_of(&rest, 4_000).heal();

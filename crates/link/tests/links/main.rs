@@ -1,6 +1,7 @@
 //! Links between whole peers, through their public interface.
 
 mod costs;
+mod group;
 mod knocks;
 mod messages;
 mod nat;

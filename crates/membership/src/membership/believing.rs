@@ -56,6 +56,7 @@ impl Membership {
             self.seeker.start_over();
             self.catch_up.tries = 0;
             self.catch_up.forget_unproven();
+            self.stirred = true;
         }
     }
 
