@@ -97,15 +97,6 @@ impl Membership {
         self.view().is_some_and(|view| self.closings.signer.is_retired(view))
     }
 
-    /// Whether a closing would have the newcomers that it needs, as far as our own vote shows.
-    pub(super) fn may_close(&self) -> bool {
-        let step = self.voter.acceptor().accepted().map(|accepted| &accepted.step);
-        self.view().is_some_and(|view| {
-            let signers = Closing::signers(view, step);
-            signers[view.seats.len()..].iter().all(|newcomer| self.voice_of(newcomer).is_some())
-        })
-    }
-
     pub(super) fn handle_close(&mut self, now: Time, view: &Arc<View>, from: Holder, close: Close) {
         match close {
             Close::Signed(..) if self.retired && now < self.closings.spreads_until => {}

@@ -37,9 +37,8 @@ impl Membership {
         let must_sign = request.is_some_and(|it| self.needs_signature_of(&view, &it.claim.device));
         let has_trail =
             request.is_some_and(|it| self.meet_straggler(now, knock.gate, it, knock.from));
-        let lags = application.as_ref().is_some_and(|it| {
-            it.key_package.is_empty() && it.request.claim.basis < view.number && ancestor.is_none()
-        });
+        // One who has no chain asks for no seat.
+        let lags = ancestor.is_none() && application.iter().any(|it| it.key_package.is_empty());
         let verdict = match (ancestor, application) {
             // Somebody who has hung up leads nobody here.
             (Some(_), _) if !self.intent.wants_in() => None,

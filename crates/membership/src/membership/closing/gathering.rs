@@ -74,6 +74,15 @@ impl Membership {
         seats.all(|seat| seat.in_touch || count.signatures.contains_key(&seat.device))
     }
 
+    /// Whether a closing would have the newcomers that it needs, as far as our own vote shows.
+    pub(in crate::membership) fn may_close(&self) -> bool {
+        let step = self.voter.acceptor().accepted().map(|accepted| &accepted.step);
+        self.view().is_some_and(|view| {
+            let signers = Closing::signers(view, step);
+            signers[view.seats.len()..].iter().all(|newcomer| self.voice_of(newcomer).is_some())
+        })
+    }
+
     /// Whether `device` has no seat, but an unfinished vote would give it one, so that it must sign.
     pub(in crate::membership) fn needs_signature_of(&self, view: &View, device: &DeviceId) -> bool {
         let signers = |ours: &Gathering| Closing::signers(view, &ours.steps());
