@@ -113,6 +113,7 @@ fn a_removed_members_old_key_is_good_for_a_second_and_only_in_its_own_name() {
         (Some(LEAVER), None)
     );
     listener.now = listener.now + ms(1_001);
+    listener.links.handle_timeout(listener.now);
     let late = listener.datagram(1, LEAVER, LEAVER, 2);
     assert_eq!(listener.hears(LEAVER, &late), None);
 }
