@@ -90,8 +90,21 @@ that gets.
 - **The dropped had to press regroup,** where they used to return by themselves. To follow on a member's
   word would let a former member draw them in. So signers keep the deed and the steps before it.
 
-## What is left
+## A newcomer who never returns
 
-The newcomer of an unfinished vote must sign, even if that vote lost, and if it is gone for good the call
-stays frozen until somebody regroups. It was so before, since the vote had to be finished. Without that
-signature, one old disk in three can close a list that has long gone on with its newcomers.
+At first every newcomer of an unfinished vote had to sign. A newcomer has no record, so after a blackout it does
+not come back by itself, and the call stayed frozen.
+
+The danger is that the vote won, and the next list went on among its newcomers and some members, whose disks were
+then rolled back. With n members and k newcomers, that takes majority(n + k) - k bad disks. Where that is a majority
+of n, the newcomers' word adds nothing, and they are no longer asked. That is one newcomer to a list of odd length.
+
+Otherwise no design closes safely. Take A and B, who admit N. B votes and is cut off. A and N go on and expel
+somebody, and A comes back with its disk from the vote. A and B then hold just what they would if the power had
+failed and N had died. One old disk in two has made a second call, with no bar.
+
+| Option | Verdict |
+| --- | --- |
+| A majority of the old list must save the new one before it decides anything | Closes always. But A and N are a majority, and freeze if B dies just after its vote |
+| Count a missing newcomer as a wiped disk | Closes nearly always, and is what the lab's `progress` asks. But one old disk in two or three is then enough |
+| Spare only those whose word is covered; a side call for the rest | Built. The side call does not wait for a closing that lacks its newcomer |

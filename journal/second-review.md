@@ -82,3 +82,20 @@ The test of hostile input had lost the `Merge`: that message gained a field, so 
 decoded. It finds the fault again. Two changes broke nothing, because a second defence covers each: opening a
 lane for an older view, and not telling a revoked device as its call moves. A log that is cut at its end now
 has a test too. A cut between two lines cannot be told from a power loss.
+
+## What came of the open faults
+
+**The laggard.** Each member now asks a majority before it moves, whether a `Merge` or an answer showed the way.
+An answer from an expelled member had the same hole. A signed assent by multicast would be cheaper, but could be
+replayed. So it is a nonce, put to one more member than is needed.
+
+**No chain after 25 views.** Seven of eight hung up together, the three keepers among them, and a member then came
+back with an early disk. The design had everybody keep the chain in a small call, and the code did not. Now they keep
+the last 128 views, except on a radio or a thin link. We meant the rest to be a newcomer's trial beside the frozen
+call. But a peer holds one call for each id, and the search's thief, with only a disk, would have won at the first
+press. So the answerer must sign with a ticket's secret, and nothing is installed or heard before the press.
+
+**Leaves.** A member with a troubled disk, or whose renewal has lost, asks for a new seat.
+
+**Former members on the group's channel.** A named test found that a call of two never erased its old group keys:
+that hung on the beacon's timer, which so small a call lacks.
