@@ -16,6 +16,7 @@ use crate::side::SideState;
 
 /// A longer list of names is cut short.
 const MAX_NAMES: usize = 8;
+pub const UNPROVEN_OFFER: &str = "Somebody with a ticket says that this call has gone on, but cannot prove it. Your next press takes their word.";
 const OFFER: &str = "Another member has regrouped. Your next press, or `muster regroup`, follows them into the new call.";
 const UNVERIFIED: &str = "Whoever gave you the ticket has not vouched for this call, so your \
     microphone is closed. Check who is in it before you talk.";
@@ -105,6 +106,9 @@ impl Narrator {
             Report::Held { held: false, call } => (call, "You are no longer held back.".into()),
             Report::Urgent { subject, call, .. } => (call, format!("URGENT press by {subject}.")),
             Report::Poll(poll) => (&poll.call, question(poll)),
+            Report::RegroupOffered { call, successor } if call == successor => {
+                (call, UNPROVEN_OFFER.into())
+            }
             Report::RegroupOffered { call, .. } => (call, OFFER.into()),
             Report::Beside { beside, call } if beside.is_empty() => {
                 (call, "The side call is over.".into())
@@ -302,7 +306,8 @@ fn state(call: &CallState) -> String {
     lines.extend(call.refusal.iter().map(|why| format!("Waiting: {}.", why.message)));
     lines.extend(call.beside.iter().map(SideState::words));
     lines.extend(call.polls.iter().map(question));
-    lines.extend(call.regroup_offer.iter().map(|_| OFFER.to_owned()));
+    let offer = |to: &String| if *to == call.view.call { UNPROVEN_OFFER } else { OFFER };
+    lines.extend(call.regroup_offer.iter().map(|to| offer(to).to_owned()));
     lines.extend((!call.writable).then(|| UNWRITABLE.to_owned()));
     lines.join("\n")
 }

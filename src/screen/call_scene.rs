@@ -264,7 +264,8 @@ fn regroup(call: &CallState) -> Option<&'static str> {
     let follow = "Another member has regrouped. Press to talk, or regroup, to follow them.";
     let stranded = call.phase == Standing::CutOff
         || call.phase == Standing::Returning && call.refusal.is_some();
-    call.regroup_offer.as_ref().map(|_| follow).or(stranded.then_some(afresh))
+    let offer = |to: &String| if *to == call.view.call { wording::UNPROVEN_OFFER } else { follow };
+    call.regroup_offer.as_ref().map(offer).or(stranded.then_some(afresh))
 }
 
 #[cfg(test)]
