@@ -168,7 +168,8 @@ impl Links {
             rest
         };
         let bytes = message.len() * rest.len();
-        let is_too_much = repeats < 2 && self.needs_trees(bytes, rest.len());
+        let is_too_much =
+            repeats < 2 && rest.len() > MIN_LISTENERS && self.needs_trees(bytes, rest.len());
         if is_too_much && self.cascade(now, cut, message, rest.len()) {
             return Reliance::default();
         }
