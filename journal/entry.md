@@ -70,5 +70,6 @@ And a signer that knocked late passed there for a restart of its own seat.
 
 ## Left open
 
-The longest wait in `small_calls` is still 2.1 s, and its cause was not found. `busy_call` had a p99 of
-362 ms after the first landing and 452 at the last, against a bound of 320.
+The longest wait in `small_calls` is still 2.1 s, and its cause was not found. On the final build,
+`busy_call` had a p99 of 333 ms against a bound of 320, `leader_lost` 580, and the whole of `radio_split`
+4,446 in 33% of the air. `long_range` forms, but breaks `progress`.
