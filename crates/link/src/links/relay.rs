@@ -29,7 +29,7 @@ pub(super) struct Search {
     turn: usize,
     guessed_at: Time,
     /// In a large call, where everybody may be searching at once. One that succeeds is free.
-    tries: Bucket<16, 3>,
+    tries: Bucket<48, 4>,
 }
 
 impl Links {
@@ -102,7 +102,7 @@ impl Links {
         if !few && heard_at.is_none_or(|at| now - at > ALONE) {
             return self.table[slot].postpone_search(now);
         }
-        let most = if few { count } else { self.search.tries.level(now) / 3 };
+        let most = if few { count } else { self.search.tries.level(now) / 6 };
         let count = count.min(relays.len()).min(most);
         if relays.is_empty() || !(few || self.search.tries.take(now, count.max(least))) {
             return;
