@@ -194,7 +194,13 @@ impl Peer {
 
     /// Puts the successor of a closing in the place of `call`.
     pub(super) fn take_up_successor(&mut self, now: Time, call: CallId, successor: Membership) {
-        // Word of it may have come first, and we have asked for another seat there.
+        // Word of it may have come first, and we have asked for another seat there. Once we are past
+        // its first view we may have voted, and must not start again.
+        let entered =
+            self.position(successor.call()).and_then(|at| self.calls[at].membership.view());
+        if entered.map(|view| view.number) > successor.view().map(|view| view.number) {
+            return;
+        }
         self.position(successor.call()).inspect(|at| self.calls[*at].close(&mut self.actions));
         self.remove_ended();
         let successor = self.add(successor);
