@@ -127,11 +127,8 @@ fn a_slice_of_the_fault_search_finds_nothing() {
     let search = Search { seeds: 0..160, max_peers: 10, threads: 2, max_failures: 5 };
     let play = |seed| {
         let scenario = Scenario::parse(&search::invent(seed), None).unwrap();
-        let on_channel = scenario.calls[0].channel;
-        if !is_scarce(&scenario) && !on_channel {
+        if !is_scarce(&scenario) {
             return search::play(seed, Options::default());
-        } else if !is_scarce(&scenario) {
-            assert_holds(&search::invent(seed).replace("channel = true", "channel = false"));
         }
         // Only `muster lab search` holds these to the promises of time and progress as well.
         let report = Sim::new(scenario, Options::default()).run().check();
