@@ -14,7 +14,7 @@ use crate::packet::Item;
 /// The most packets that wait: a second's worth with 60 talking.
 const MAX_EARLY: usize = 1_024;
 /// How long a packet waits.
-const KEEP: Duration = ms(2_000);
+pub const KEEP: Duration = ms(2_000);
 /// A missing key usually comes within this time, and then no speaker need hand it over.
 const CATCH_UP: Duration = ms(60);
 /// Whoever is more views behind than this has been away, and may need longer.

@@ -9,7 +9,7 @@ use muster_link::{Cargo, DeviceId, Digest, Incarnation, Signature, Time, ms, wir
 use muster_membership::View;
 
 use self::complaining::{LEAVE_TO_SENTINELS, ROLL_CALL, patience, share};
-use crate::early::Early;
+use crate::early::{self, Early};
 use crate::frame::{Frame, Header, KeyId, PERIOD};
 use crate::keychain::Keychain;
 use crate::media::{Arrival, Context, MediaEvent};
@@ -240,7 +240,8 @@ impl Listening {
     /// Forgets stale packets, and speakers none of whose frames could be opened again.
     pub fn expire(&mut self, now: Time, keys: &Keychain) {
         self.early.expire(now);
-        self.streams.retain(|peer, _| keys.knows(peer));
+        // A waiting packet may have been played in part, which only its stream remembers.
+        self.streams.retain(|peer, it| keys.knows(peer) || now - it.heard_at < early::KEEP);
     }
 }
 
