@@ -99,3 +99,5 @@ press. So the answerer must sign with a ticket's secret, and nothing is installe
 
 **Former members on the group's channel.** A named test found that a call of two never erased its old group keys:
 that hung on the beacon's timer, which so small a call lacks.
+The search found no frame in another's name, but gaps of up to 2 s: members who were far apart all took a forged camp
+label, and multicast to each other. A label that proves nothing is now taken only on the way in, and for 200 ms.

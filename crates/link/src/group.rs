@@ -166,6 +166,10 @@ impl Group {
         self.current().and_then(|key| Some((key.seat?, key.seats.len())))
     }
 
+    pub fn has_keys(&self) -> bool {
+        !self.keys.is_empty()
+    }
+
     /// Whether the view whose key we seal under seats `peer`.
     pub fn seats(&self, peer: &Incarnation) -> bool {
         self.current().is_some_and(|key| key.seats.iter().any(|seat| seat.1 == *peer))

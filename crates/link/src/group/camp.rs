@@ -18,6 +18,8 @@ const LOST: Duration = ms(2_600);
 /// One who is alone sends beacons at growing gaps, from the first of these up to the second. The
 /// most senior member stops at the third, so that multicast is soon found when it begins to work.
 const ALONE: [Duration; 3] = [ms(150), ms(16_000), ms(2_000)];
+/// A label that was only overheard must be proven this soon after we could open a multicast.
+const ON_TRUST: Duration = ms(200);
 
 /// Labels those who hear each other's multicast.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,6 +33,8 @@ pub(crate) struct Camping {
     pub has_mates: bool,
     pub heard_at: Option<Time>,
     pub beacon_at: Time,
+    /// Until when we keep a label that anybody could have forged.
+    hearsay_until: Option<Time>,
     gap: Duration,
     random: Random,
 }
@@ -38,22 +42,52 @@ pub(crate) struct Camping {
 impl Camping {
     pub fn new(now: Time, mut random: Random) -> Self {
         let (camp, gap) = (Camp(random.bytes()), ALONE[0]);
-        let (company_at, has_mates, heard_at) = Default::default();
-        Self { camp, company_at, has_mates, heard_at, beacon_at: now + gap, gap, random }
+        let (company_at, has_mates, heard_at, hearsay_until) = Default::default();
+        let beacon_at = now + gap;
+        Self { camp, company_at, has_mates, heard_at, beacon_at, hearsay_until, gap, random }
     }
 
     pub fn camp(&self) -> Camp {
         self.camp
     }
 
-    /// Takes the label of a multicast. A newcomer must believe one that it cannot open, or its first
-    /// words would go to every member separately. One who has company needs `proof`.
-    pub fn handle_heard(&mut self, now: Time, camp: Camp, proof: bool) {
-        if self.company_at.is_none() || camp == self.camp || (proof && camp < self.camp) {
-            (self.camp, self.company_at, self.heard_at) = (camp, Some(now), Some(now));
-            let spread = self.random.below(QUIET.as_millis() as usize) as u64;
-            self.beacon_at = now + QUIET + ms(100 + spread);
+    /// Takes the label of a member's signed multicast.
+    pub fn handle_heard(&mut self, now: Time, camp: Camp) {
+        if self.hearsay_until.take().is_some() || self.company_at.is_none() || camp <= self.camp {
+            self.take(now, camp);
         }
+    }
+
+    /// Takes a label that proves nothing. One who is `outside` the call must believe it, or its first
+    /// words would go to every member separately. If members did, a forger could make those who are
+    /// far apart talk to each other by multicast.
+    pub fn handle_hearsay(&mut self, now: Time, camp: Camp, outside: bool) {
+        if outside && self.company_at.is_none() {
+            self.hearsay_until = Some(now + ON_TRUST);
+            self.take(now, camp);
+        } else if camp == self.camp && self.company_at.is_some() {
+            self.take(now, camp);
+        }
+    }
+
+    /// Whether our label is only hearsay.
+    pub fn is_unproven(&self) -> bool {
+        self.hearsay_until.is_some()
+    }
+
+    /// Gives up a label that should have been proven by now.
+    pub fn check_hearsay(&mut self, now: Time, outside: bool) {
+        match &mut self.hearsay_until {
+            Some(until) if outside => *until = now + ON_TRUST,
+            Some(until) if now > *until => *self = Self::new(now, self.random.fork()),
+            _ => {}
+        }
+    }
+
+    fn take(&mut self, now: Time, camp: Camp) {
+        (self.camp, self.company_at, self.heard_at) = (camp, Some(now), Some(now));
+        let spread = self.random.below(QUIET.as_millis() as usize) as u64;
+        self.beacon_at = now + QUIET + ms(100 + spread);
     }
 
     pub fn handle_sent(&mut self, now: Time) {

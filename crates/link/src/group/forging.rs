@@ -32,7 +32,7 @@ impl Forgery {
         let mut group = Group::new(now, call, signer.clone(), random);
         group.add_key(now, Incarnation([0; 32]), GroupKey { certified: true, ..key });
         (group.keys[0].seat, group.counter) = (Some(self.seat), self.counter - 1);
-        group.camping.handle_heard(now, self.camp, true);
+        group.camping.handle_heard(now, self.camp);
         group.seal(now, self.cargo, &self.payload).expect("it has a key and a seat")
     }
 

@@ -30,7 +30,10 @@ impl Links {
                 || (0..elder.table.bound())
                     .any(|it| elder.table.get(it).is_some() && elder.is_camp_mate(it)))
         {
-            ours.camping.handle_heard(now, theirs.camping.camp(), false);
+            match theirs.camping.is_unproven() {
+                true => ours.camping.handle_hearsay(now, theirs.camping.camp(), true),
+                false => ours.camping.handle_heard(now, theirs.camping.camp()),
+            }
         }
     }
 
@@ -142,9 +145,10 @@ impl Links {
         from: SocketAddr,
         datagram: &[u8],
     ) -> bool {
+        let outside = self.is_outside();
         let Some(group) = &mut self.group else { return false };
         let Some(camp) = group.recognise(datagram) else { return false };
-        group.camping.handle_heard(now, camp, false);
+        group.camping.handle_hearsay(now, camp, outside);
         self.common.uplink.device().heard_multicast(now, datagram.len());
         let opened = self.open_in_circle(now, datagram) || self.open_multicast(now, from, datagram);
         if let Some(group) = self.group.as_mut().filter(|_| !opened) {
@@ -167,7 +171,8 @@ impl Links {
         };
         let Some((sender, body)) = proven else { return true };
         let (slot, camp) = (table.find(&sender).expect("it is fresh"), group.recognise(datagram));
-        camp.inspect(|camp| group.camping.handle_heard(at, *camp, true));
+        // A former member's key is still good for what was under way, but not for this.
+        camp.filter(|_| group.seats(&sender)).inspect(|camp| group.camping.handle_heard(at, *camp));
         let link = &mut self.table[slot];
         // A longer gap is most likely of a time when one of us was away.
         let advance = (body.counter + 1).saturating_sub(link.reception.heard.next());
@@ -218,13 +223,17 @@ impl Links {
 
     /// Sends the beacons and the questions that are due.
     pub(super) fn tend_group(&mut self, now: Time) {
+        let outside = self.is_outside();
+        if let Some(group) = &mut self.group {
+            group.expire(now);
+            group.camping.check_hearsay(now, outside);
+        }
         if self.group_timeout().is_none_or(|at| now < at) {
             return;
         }
         let usable = |&slot: &Slot| self.table.get(slot).is_some() && self.is_camp_mate(slot);
         let mut mates: Vec<_> = (0..self.table.bound()).filter(usable).collect();
         let Some(group) = &mut self.group else { return };
-        group.expire(now);
         group.camping.has_mates = !mates.is_empty();
         let senior = group.seat().is_some_and(|(seat, _)| seat == 0);
         let question = group.trial.poll_question(now);
@@ -249,6 +258,13 @@ impl Links {
         let group = self.group.as_ref()?;
         group.seat().filter(|(_, seats)| *seats >= MIN_SEATS)?;
         group.trial.timeout().into_iter().chain([group.camping.beacon_at]).min()
+    }
+
+    /// Whether we have yet to get into the call, or back: we have no key, or nobody is in touch.
+    fn is_outside(&self) -> bool {
+        let links = (0..self.table.bound()).filter_map(|slot| self.table.get(slot));
+        self.group.as_ref().is_none_or(|group| !group.has_keys())
+            || links.filter(|link| link.is_member()).all(|link| link.present_since.is_none())
     }
 
     fn is_camp_mate(&self, slot: Slot) -> bool {

@@ -9,7 +9,6 @@ use crate::{Time, ms};
 impl Links {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Time) {
-        self.group.iter_mut().for_each(|group| group.expire(now));
         self.tend_group(now);
         self.ask_for_shards(now);
         self.paced_until.take_if(|at| now >= *at);

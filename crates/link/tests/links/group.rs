@@ -117,3 +117,15 @@ fn a_removed_members_old_key_is_good_for_a_second_and_only_in_its_own_name() {
     let late = listener.datagram(1, LEAVER, LEAVER, 2);
     assert_eq!(listener.hears(LEAVER, &late), None);
 }
+
+#[test]
+fn a_member_takes_a_camp_label_only_from_one_who_is_still_seated() {
+    let mut listener = Listener::new();
+    listener.links.add_group_key(listener.now, key(&listener.seats, 2));
+    listener.links.set_present(listener.now, &listener.seats[usize::from(SPEAKER)], true);
+    for (signer, seat) in [(LEAVER, SPEAKER), (LEAVER, LEAVER), (SPEAKER, SPEAKER)] {
+        let datagram = listener.datagram(1, signer, seat, 1);
+        listener.hears(signer, &datagram);
+        assert_eq!(listener.links.camp() == Some(Camp([5, 5])), signer == SPEAKER);
+    }
+}
