@@ -22,7 +22,7 @@ pub struct SideState {
 impl SideState {
     pub fn new(Beside { view, heard }: &Beside, own: Option<&View>, me: DeviceId) -> Self {
         let others = view.seats.iter().map(|seat| seat.device).filter(|device| *device != me);
-        let outside = others.clone().filter(|it| own.is_none_or(|own| own.seat(it).is_none()));
+        let outside = others.clone().filter(|it| own.is_some_and(|own| own.seat(it).is_none()));
         Self {
             call: view.call().to_string(),
             side: view.charter.side,

@@ -186,3 +186,23 @@ test("a team's call marks its recorder and gateway, and counts who hears", async
   await sees(page, "Heard by 11 of 11");
   await shoot(page, "team");
 });
+
+test("a side call is shown apart, and gets the microphone by the next press", async (t) => {
+  const ana = await new Peer(t, "Ana").start("call");
+  const ben = await ana.admit("Ben");
+  const lost = [await ana.admit("Cy", "--audio=none"), await ana.admit("Di", "--audio=none")];
+  const anas = await ana.page();
+  await sees(anas, "4 in the call.");
+  for (const peer of [ben, ...lost]) peer.child?.kill("SIGKILL");
+  await sees(anas, "Cut off: 1 of 4");
+
+  const bens = await (await ben.start("join")).page();
+  await sees(anas, "Side call with Ben. You hear them. They hear you from your next press.");
+  await sees(anas, "Next press is heard by Ben");
+  await shoot(anas, "side-call");
+  await isUsable(anas);
+  await hold(anas);
+  await sees(anas, "Side call with Ben. They hear you.");
+  await sees(anas, "Heard by 1 of 3");
+  await sees(bens, "Side call with Ana. You hear them.");
+});
