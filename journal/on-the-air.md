@@ -1,6 +1,6 @@
 # Every timed run of the changing calls
 
-[The figures](../docs/performance.md#time-to-be-on-the-air) are medians and ranges of these lines,
+[The figures](earlier-figures.md#time-to-be-on-the-air) are medians and ranges of these lines,
 which `bench/on_air.py` printed and whose help explains them. The names of missed bounds are left
 off. No run was repeated or left out.
 

@@ -38,7 +38,7 @@ simulated again.
 
 | Scenario | Hosts | On the air p99 | Longest gap | Verdict |
 | --- | --- | --- | --- | --- |
-| The six sizes of `docs/performance.md` | 8 to 80 × 4 | 229 to 450 | 60 | Held. One needed the checker mended, as below |
+| The six sizes of [the earlier figures](earlier-figures.md) | 8 to 80 × 4 | 229 to 450 | 60 | Held. One needed the checker mended, as below |
 | `fleet_all_talking` | 80 × 4 | | | Never started: six hosts were still busy with a search, and did not call in |
 | `fleet`, a host lost | 80 × 4 | 482 | 100 | Held, with the mended checker |
 | `fleet_all_talking` | 12 × 8 | 250 | 40 | Held |
@@ -60,7 +60,7 @@ those hosts were busier.
 
 ## Every run of the call of 60
 
-Three at `438d1b6` held every promise, with nobody over 730 ms from the air. Those in `docs/testing.md` came
+Three at `438d1b6` held every promise, with nobody over 730 ms from the air. Those in [the earlier figures](earlier-figures.md) came
 later, and two are slower: 1,170 ms for a join around the loss of a host, which was not traced, and the cut, whose
 figure is the lab's, for the reason given there. That is (e) below again, from the other side.
 
@@ -129,6 +129,6 @@ and 311.74 s. Peer 18 had itself been cut off until 306.60 s. Peers 19, 8 and 12
 cut during the gap, so a link left on a relay is a suspect. It was not traced.
 
 The third, at `656e2a0`, ran its hour and held everything. Memory gained 1.4% over its last half hour.
-The fourth, at `e84bc95`, is in `docs/testing.md`. It held everything too, but gained 13%. Of its eight
+The fourth, at `e84bc95`, is in [the earlier figures](earlier-figures.md). It held everything too, but gained 13%. Of its eight
 lasting peers, five ended 470 to 830 kB above their size at ten minutes, and three within 120 kB of it.
 What changed between the two has not been looked for.

@@ -21,7 +21,7 @@ server, and multicast DNS must not say who is where. So the caller has only a li
 
 ## What it costs
 
-The search is linear: 500 knocks a second. The simulated figures are in `docs/ringing.md`, and were
+The search is linear: 500 knocks a second. The simulated figures are in [earlier-figures.md](earlier-figures.md#ringing), and were
 reproduced to the millisecond for this note. Among 500 devices a callsign takes 0.6 s and a name 3.4 s,
 which is the price of the three rounds. With the 1,024 neighbours that a LAN may show, three rounds
 would take about 6 s of the 8 that a ring looks for. That is arithmetic, and was not run.

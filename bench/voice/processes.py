@@ -1,4 +1,4 @@
-"""Delay and processor time with real `muster` processes on loopback. See docs/voice.md."""
+"""Delay and processor time with real `muster` processes on loopback. See docs/performance.md."""
 
 import json
 import os

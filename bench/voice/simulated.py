@@ -1,4 +1,4 @@
-"""Delay, intelligibility and breaks, over the lab's simulated network. See docs/voice.md."""
+"""Delay, intelligibility and breaks, over the lab's simulated network. See docs/performance.md."""
 
 import itertools
 import random

@@ -1,7 +1,7 @@
 //! How long getting on the air takes by channel and by ticket, in the simulator.
 //!
 //! `cargo run --release -p muster-lab --example channel_times [SEEDS]` prints the tables of
-//! `docs/channels.md`.
+//! `journal/earlier-figures.md`.
 
 use std::time::Duration;
 

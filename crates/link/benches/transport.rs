@@ -1,4 +1,4 @@
-//! The figures in `docs/transport.md`: `cargo bench -p muster-link`.
+//! How long messages take, in simulated time: `cargo bench -p muster-link`.
 //!
 //! All but the last are in simulated time, and the same on every machine.
 

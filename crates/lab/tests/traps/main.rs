@@ -1,5 +1,5 @@
 //! Situations that break systems of this kind, each played out and judged by who hears whom.
-//! `docs/testing.md` lists them. `MUSTER_TIMELINE=views` shows any of them as it happens.
+//! `MUSTER_TIMELINE=views` shows any of them as it happens.
 
 mod chains;
 mod clocks;

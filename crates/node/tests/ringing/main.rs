@@ -253,7 +253,7 @@ fn one_of_five_hundred_is_found_and_the_rest_send_nothing() {
     assert!(lan.sent.iter().all(|sent| [ANA, 499].contains(&sent.0)));
 }
 
-/// The table in `docs/ringing.md`.
+/// The table of rings in `journal/earlier-figures.md`.
 #[test]
 #[ignore = "a measurement"]
 fn figures() {
