@@ -98,6 +98,8 @@ not come back by itself, and the call stayed frozen.
 The danger is that the vote won, and the next list went on among its newcomers and some members, whose disks were
 then rolled back. With n members and k newcomers, that takes majority(n + k) - k bad disks. Where that is a majority
 of n, the newcomers' word adds nothing, and they are no longer asked. That is one newcomer to a list of odd length.
+We first spared a lone member's newcomer too. The model refused: it is half of its list, and the signer may restart
+and break the tie.
 
 Otherwise no design closes safely. Take A and B, who admit N. B votes and is cut off. A and N go on and expel
 somebody, and A comes back with its disk from the vote. A and B then hold just what they would if the power had

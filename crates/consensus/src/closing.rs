@@ -123,8 +123,9 @@ impl Closing {
         steps: impl IntoIterator<Item = &'a Arc<Step>>,
     ) -> Vec<DeviceId> {
         let is_covered = |next: View| {
-            let new = next.seats.iter().filter(|seat| view.seat(&seat.device).is_none());
-            next.majority() >= view.majority() + new.count()
+            let new = next.seats.iter().filter(|seat| view.seat(&seat.device).is_none()).count();
+            // Half of a list needs only a signer that has restarted since, to break the tie.
+            next.majority() >= view.majority() + new && 2 * new < next.seats.len()
         };
         let steps = steps.into_iter().filter(|step| !step.apply(view).is_some_and(is_covered));
         let entrants = steps.flat_map(|step| step.requests());
