@@ -100,4 +100,6 @@ press. So the answerer must sign with a ticket's secret, and nothing is installe
 **Former members on the group's channel.** A named test found that a call of two never erased its old group keys:
 that hung on the beacon's timer, which so small a call lacks.
 The search found no frame in another's name, but gaps of up to 2 s: members who were far apart all took a forged camp
-label, and multicast to each other. A label that proves nothing is now taken only on the way in, and for 200 ms.
+label, and multicast to each other. A label that proves nothing is now taken only on the way in, and for 400 ms.
+Of 192 seeds with a thief, the heckling broke 43, and breaks 2 now. At 200 ms the p99 of `camp` was 952 and 2,246 ms on
+two seeds, against 706 and 1,195; at 2 s, 6 seeds broke.

@@ -19,7 +19,7 @@ const LOST: Duration = ms(2_600);
 /// most senior member stops at the third, so that multicast is soon found when it begins to work.
 const ALONE: [Duration; 3] = [ms(150), ms(16_000), ms(2_000)];
 /// A label that was only overheard must be proven this soon after we could open a multicast.
-const ON_TRUST: Duration = ms(200);
+const ON_TRUST: Duration = ms(400);
 
 /// Labels those who hear each other's multicast.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
