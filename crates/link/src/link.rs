@@ -45,10 +45,10 @@ const POOR_PATIENCE: Duration = ms(1_200);
 /// With this few links, all may look for a dead member and it still costs little.
 pub(crate) const FEW: usize = 12;
 const MAX_ERRANDS: usize = 8;
-/// So many members may each have a datagram for one silent peer in a channel's queue, but nobody
-/// waits longer than this for its turn.
+/// So many members may each have a datagram for one silent peer in a channel's queue.
 const ASKERS: u32 = 6;
-const LONGEST_REST: Duration = ms(600);
+/// The least and the longest time between two such datagrams on a shared radio.
+const REST: [Duration; 2] = [ms(200), ms(600)];
 
 /// What all the links of a table have in common.
 pub(crate) struct Common {
@@ -104,6 +104,8 @@ pub(crate) struct Link {
     pub relayed_long: bool,
     /// When a datagram was last spent on it though it was silent, and the channel full.
     ventured_at: Time,
+    /// How many datagrams have gone to an unproven address with no challenge.
+    passing: u8,
     role: Role,
     opened_at: Time,
     window: Window,
@@ -155,6 +157,7 @@ impl Link {
             queued: [false; 2],
             relayed_long: false,
             ventured_at: Time::default(),
+            passing: 0,
             role: Role::Guest,
             opened_at: now,
             window: Window::new(floor),
@@ -307,13 +310,15 @@ impl Link {
     }
 
     /// Whether a datagram should leave. A radio tries one for the dead four times, and every member
-    /// may be sending it some. So behind a queue, a silent peer gets few, whatever they carry.
+    /// may be sending it some. So on a shared one, a silent peer gets few, whatever they carry.
     pub fn is_worth_air(&mut self, now: Time, common: &Common) -> bool {
         if !self.is_silent(now) {
             return true;
         }
-        let gap = common.uplink.device().crowding(now) * common.uplink.links as u32 / ASKERS;
-        let worth = now - self.ventured_at >= gap.min(LONGEST_REST);
+        let device = common.uplink.device();
+        let gap = device.crowding(now) * common.uplink.links as u32 / ASKERS;
+        let least = if device.shares_air(now) { REST[0] } else { Duration::ZERO };
+        let worth = now - self.ventured_at >= gap.clamp(least, REST[1]);
         self.ventured_at = if worth { now } else { self.ventured_at };
         worth
     }

@@ -47,6 +47,8 @@ const MAX_MARKS: f32 = 14.0;
 /// Whoever shares the air with many talkers is one of as many who watch its queue. So a mark costs one
 /// more for each so many bits a second of multicast that are heard.
 const COMPANY: f32 = 1_000_000.0;
+/// Their multicast shows that queue by itself, so with no cap of our own a mark starts at this price.
+const WATCHED: f32 = 3.0;
 /// A train has a mark for so many datagrams of its burst, besides two.
 const DATAGRAMS_A_STOP: usize = 12;
 /// With no cap, the spacing of a shorter burst tells nothing, and with one, that of a quicker.
@@ -186,6 +188,11 @@ impl Device {
         self.overload(now).max(queue.saturating_sub((now - at).saturating_sub(FULL_QUEUE)))
     }
 
+    /// Whether a member's multicast has lately been heard.
+    pub fn shares_air(&self, now: Time) -> bool {
+        self.heard_queue.1 > Time::default() && now - self.heard_queue.1 < ALARMS
+    }
+
     pub fn heard_queue(&mut self, now: Time, queue: Duration) {
         self.heard_queue = (queue, now);
     }
@@ -272,7 +279,8 @@ impl Device {
 
     /// Notes marks for one link, each after so many bytes of `burst`. Returns the first one's id.
     pub fn add_train(&mut self, now: Time, burst: Burst, offsets: &[usize]) -> MarkId {
-        let price = 1.0 + self.heard.rate(now) as f32 / COMPANY;
+        let watched = self.shares_air(now) && self.cap.is_none();
+        let price = if watched { WATCHED } else { 1.0 } + self.heard.rate(now) as f32 / COMPANY;
         (self.owed, self.marked_at) = (self.owed + price * offsets.len() as f32, Some(now));
         let total = self.ledger.total() - burst.bytes as u64;
         self.trains.add(Train::new(now, total, burst.behind, offsets))

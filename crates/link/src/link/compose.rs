@@ -7,6 +7,9 @@ use crate::frame::{Frame, Nonce, Pulse, Stamp, Worry};
 
 /// A round with no more fragments left than this is finished before another link gets a turn.
 const SHORT_ROUND: usize = 16;
+/// On a shared radio, so many datagrams of up to so many bytes go to a member before its address is
+/// proven. Most pairs never say more, and the proof would treble their cost.
+const IN_PASSING: (u8, usize) = (6, 48);
 
 impl Link {
     /// Seals `payload` for `path`, with whatever is owed there and fits.
@@ -17,6 +20,10 @@ impl Link {
         payload: &[u8],
         common: &mut Common,
     ) -> Option<Vec<u8>> {
+        if self.says_in_passing(now, path, payload.len(), common) {
+            Frame::Media(payload).append(&mut common.frames, MAX_FRAMES);
+            return self.finish(now, path, Kind::Media, common);
+        }
         self.media_sent_at = Some(now);
         // Media carries the link's first challenges, so it needs no others.
         if self.trusted.is_none() && self.doubt.is_none() {
@@ -38,7 +45,9 @@ impl Link {
         common: &mut Common,
     ) -> Option<(Path, Vec<u8>)> {
         let path = self.paths.route().filter(|&path| self.paths.room(now, path) >= frame.len())?;
-        self.begin_unreliable(now, path, frame.len(), common);
+        if !self.says_in_passing(now, path, frame.len(), common) {
+            self.begin_unreliable(now, path, frame.len(), common);
+        }
         common.frames.extend_from_slice(frame);
         Some((path, self.finish(now, path, Kind::Control, common)?))
     }
@@ -51,7 +60,9 @@ impl Link {
         common: &mut Common,
     ) -> Option<(Path, Vec<u8>)> {
         let path = self.paths.route()?;
-        self.begin(now, path, None, common);
+        if !self.says_in_passing(now, path, 0, common) {
+            self.begin(now, path, None, common);
+        }
         frame.append(&mut common.frames, MAX_FRAMES);
         Some((path, self.finish(now, path, Kind::Pulse, common)?))
     }
@@ -120,6 +131,27 @@ impl Link {
         let left = self.outbox.append_bulk(now, &mut common.frames, MAX_FRAMES);
         let keep_turn = (1..=SHORT_ROUND).contains(&left);
         Some((path, self.finish(now, path, Kind::Control, common)?, keep_turn))
+    }
+
+    /// Starts a datagram that asks for nothing in return, if one of `length` bytes may.
+    fn says_in_passing(
+        &mut self,
+        now: Time,
+        path: Path,
+        length: usize,
+        common: &mut Common,
+    ) -> bool {
+        let may = self.is_member()
+            && self.trusted.is_none()
+            && self.doubt.is_none()
+            && self.pulse.is_none()
+            && self.passing < IN_PASSING.0
+            && length <= IN_PASSING.1
+            && self.paths.address().map(Path::Direct) == Some(path)
+            && common.uplink.device().shares_air(now);
+        self.passing += u8::from(may);
+        common.frames.clear();
+        may
     }
 
     /// Starts a datagram that will end with `length` bytes for which no ack comes.

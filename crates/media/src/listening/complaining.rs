@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use muster_link::{Incarnation, ms};
+use muster_membership::{SeatIndex, View};
 
 use super::Listening;
 use crate::frame::{KeyId, PERIOD};
@@ -75,6 +76,10 @@ impl Listening {
             if link.is_none_or(|link| link.present_since.is_none() && before > 0) {
                 continue;
             }
+            // A talker that has died would get every repeat from every listener, four times over.
+            if envoy.is_some() && before > 0 && !is_sentinel(cx, &speaker) {
+                continue;
+            }
             // A few talkers can hand us their keys. The view itself comes sooner than a crowd's.
             let locked_out = cx.links.is_locked_out(now, &envoy.unwrap_or(speaker));
             if locked_out && self.is_crowded() {
@@ -118,11 +123,7 @@ impl Listening {
 
 /// How long we leave it to others to complain of a multicast from the seat that `id` names.
 pub(super) fn patience(cx: &Context, id: KeyId) -> Duration {
-    let place = cx.keys.view(id.view).and_then(|view| {
-        let me = usize::from(Seats::index_of(view, &cx.keys.me.1)?);
-        Some((me + view.seats.len() - usize::from(id.seat)) % view.seats.len())
-    });
-    match place.unwrap_or(0) {
+    match cx.keys.view(id.view).and_then(|view| place(cx, view, id.seat)).unwrap_or(0) {
         ..=SENTINELS => Duration::ZERO,
         place => LEAVE_TO_SENTINELS + LEAVE_TO_SENTINELS * place as u32 / 128,
     }
@@ -132,4 +133,15 @@ pub(super) fn patience(cx: &Context, id: KeyId) -> Duration {
 pub(super) fn share(cx: &Context, multicast: bool) -> f32 {
     let listeners = if multicast { cx.keys.members() } else { 1 };
     COMPLAINT_SHARE.min(MULTICAST_SHARE / listeners as f32)
+}
+
+fn is_sentinel(cx: &Context, speaker: &Incarnation) -> bool {
+    let view = cx.keys.seated_in();
+    view.and_then(|view| place(cx, view, Seats::index_of(view, speaker)?)).unwrap_or(0) <= SENTINELS
+}
+
+/// How many seats after the `speaker`'s ours is.
+fn place(cx: &Context, view: &View, speaker: SeatIndex) -> Option<usize> {
+    let me = usize::from(Seats::index_of(view, &cx.keys.me.1)?);
+    Some((me + view.seats.len() - usize::from(speaker) % view.seats.len()) % view.seats.len())
 }
