@@ -6,6 +6,7 @@ from multiprocessing import Pool
 import channels
 import crashes
 import decisions
+import earshot
 import figures
 import floods
 import inputs
@@ -21,6 +22,7 @@ SHARING: list[Story] = [
     rings.long_waits,
     crashes.churn,
     channels.rough_night,
+    earshot.earshot,
     rings.ringing,
     crashes.blackouts,
     splits.uneven_split,

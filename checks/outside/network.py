@@ -8,6 +8,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import NamedTuple, Self
 
 from peer import Peer
@@ -84,6 +85,19 @@ class Network:
         hardware = mac("10.0.0.254" if deaf else address)
         for namespace in self.namespaces[1:]:
             ip(namespace, [f"neigh replace {address} lladdr {hardware} dev eth0"])
+        self.flood(peer, not deaf)
+
+    def flood(self, peer: Peer, flooded: bool) -> None:
+        """Whether the switch passes multicast to this peer."""
+        port, state = list(self.hosts.values()).index(peer), "on" if flooded else "off"
+        ip(self.hub, [f"link set port{port} type bridge_slave mcast_flood {state}"])
+
+    @staticmethod
+    def received(peer: Peer) -> int:
+        """How many datagrams have been read on this peer's host, as its kernel counts them."""
+        assert peer.process
+        rows = Path(f"/proc/{peer.process.pid}/net/snmp").read_text().split("\nUdp: ")
+        return int(rows[2].split()[0])
 
     def _build(self) -> None:
         self._add_namespace(self.hub)

@@ -7,6 +7,7 @@ from scene import Scene
 
 MDNS = "224.0.0.251"
 MEDIA = b"\x20"
+GROUP = b"\x25"
 FRAME_BYTES = 80
 SEALED = (MEDIA, b"\x21", b"\x24")
 
@@ -32,10 +33,11 @@ def check_wire(scene: Scene, datagrams: list[Datagram]) -> None:
     reused = reused_nonces(datagrams)
     scene.claim("disk", "no link reuses a nonce, across restarts too", not reused, reused)
 
-    sealed = next(datagram for datagram in datagrams if datagram.payload[:1] == MEDIA)
-    forged = [sealed, sealed._replace(payload=sealed.payload + secrets[0])]
-    scene.claim("forged records", "a name on the wire is seen", bool(in_the_clear(forged, secrets)))
-    scene.claim("forged records", "a reused nonce is seen", bool(reused_nonces(forged)))
+    for sealed in {d.payload[:1]: d for d in datagrams if d.receiver != MDNS}.values():
+        if sealed.payload[:1] in (*SEALED, GROUP):
+            forged = [sealed, sealed._replace(payload=sealed.payload + secrets[0])]
+            seen = bool(in_the_clear(forged, secrets)) and bool(reused_nonces(forged))
+            scene.claim("forged records", "a name and a reused nonce are seen", seen)
 
 
 def in_the_clear(datagrams: list[Datagram], secrets: list[bytes]) -> list[bytes]:
@@ -51,6 +53,9 @@ def reused_nonces(datagrams: list[Datagram]) -> int:
         if payload[:1] in SEALED and receiver != MDNS:
             counter_end = next(n for n in range(5, len(payload)) if payload[n] < 0x80)
             reused += seen.setdefault(payload[1 : counter_end + 1], payload) != payload
+        # All members seal under one key. Its nonce comes after the call's tag and the camp.
+        if payload[:1] == GROUP and receiver != MDNS:
+            reused += seen.setdefault(payload[:3] + payload[5:13], payload) != payload
     return reused
 
 
@@ -58,6 +63,12 @@ def media(datagrams: list[Datagram], since: float, until: float) -> list[Datagra
     """Those that can hold a frame. A listener's reports are media too, but shorter."""
     spanned = (d for d in datagrams if since < d.at < until)
     return [d for d in spanned if d.payload[:1] == MEDIA and len(d.payload) > FRAME_BYTES]
+
+
+def multicast(datagrams: list[Datagram], since: float, until: float) -> list[Datagram]:
+    """Those for a call's group that can hold a frame beside their header, signature and seal."""
+    spanned = (d for d in datagrams if since < d.at < until and d.receiver != MDNS)
+    return [d for d in spanned if d.payload[:1] == GROUP and len(d.payload) > 93 + FRAME_BYTES]
 
 
 def longest_pause_ms(datagrams: list[Datagram], names: set[str]) -> int:
