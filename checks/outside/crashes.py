@@ -150,7 +150,7 @@ def storms(scene: Scene) -> None:
 def blackouts(scene: Scene) -> None:
     """Everybody dies at once, six times. In the last three, two of the five disks are bad."""
     members = scene.call(5)
-    call = members[0].last("view")["call"]
+    calls = {members[0].last("view")["call"]}
     for member in members:
         snapshot(member)
     for kind in ("join", "call", "join", "old", "forgetful", "damaged"):
@@ -172,8 +172,9 @@ def blackouts(scene: Scene) -> None:
                 member.start("join" if unlucky else kind)
             time.sleep(scene.random.uniform(0, 0.3))
         scene.whole("disk", f"a call comes back after a blackout ({kind})", members)
-        same = all(member.last("view").get("call") == call for member in members)
-        scene.claim("disk", "a blackout keeps the call's id", same)
+        now = {member.last("view").get("call") for member in members}
+        scene.claim("one view", "a blackout ends in one call with a new id", len(now - calls) == 1)
+        calls |= now
         scene.exits("commands", "Ctrl-C ends a peer within 3 s", visitor, 0)
     lost = members.pop()
     lost.kill()
@@ -189,6 +190,7 @@ def slow_disk(scene: Scene) -> None:
     slow = scene.peer("slow")
     slow.prefix = ["strace", "-D", "-f", "--seccomp-bpf", "-o", str(scene.folder / "syncs")]
     slow.prefix += ["-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=400ms"]
+    scene.record.add(slow.name, "disk_slow")
     members.append(slow.start("join", members[0].ticket()))
     scene.whole("progress", "a peer with a slow disk joins", members)
     for n in range(3):

@@ -22,19 +22,19 @@ def earshot(scene: Scene) -> None:
         dropped, outcast = near[2], near.pop(1)
         rest = [member for member in members if member is not dropped]
         network.deafen(dropped, True)
-        scene.whole("progress", "a deaf member is dropped", rest)
+        network.gag(dropped, True)
+        scene.whole("progress", "a cut-off member is dropped", rest)
         overhears_nothing(scene, network, dropped, "a dropped member")
-        network.deafen(dropped, False)
         scene.whole("minority", "the sides merge unaided", members)
 
         members.remove(outcast)
         network.deafen(outcast, True)
-        scene.whole("progress", "a deaf member is dropped", members)
+        network.gag(outcast, True)
+        scene.whole("progress", "a cut-off member is dropped", members)
         scene.expel(outcast, members[:5])
         scene.soon("votes", "the majority can expel", lambda: members[0].last("poll")["carried"])
         overhears_nothing(scene, network, outcast, "an expelled member")
-        network.deafen(outcast, False)
-        scene.exits("secrecy", "a member expelled while deaf cannot return", outcast, 15)
+        scene.exits("secrecy", "a member expelled while cut off cannot return", outcast, 15)
 
         near.append(guest.start("join", near[0].ticket()))
         scene.whole("progress", "a newcomer in earshot joins", near + far)
@@ -67,7 +67,7 @@ def is_multicast(scene: Scene, network: Network, members: list[Peer]) -> None:
 
 
 def overhears_nothing(scene: Scene, network: Network, peer: Peer, who: str) -> None:
-    """The peer has missed its removal, and keeps its keys. Now it gets every multicast."""
+    """The peer has missed its removal, and keeps its keys. It gets every multicast, then all."""
     since, before = time.monotonic(), network.received(peer)
     network.flood(peer, True)
     time.sleep(OVERHEARD_S)
@@ -78,3 +78,5 @@ def overhears_nothing(scene: Scene, network: Network, peer: Peer, who: str) -> N
     frames = sum(heard["recent"] for line in lines for heard in line["speakers"])
     held = len(lines) >= 3 and not frames
     scene.claim("secrecy", f"{who} plays none of it", held, f"{frames} in {len(lines)} reports")
+    network.deafen(peer, False)
+    network.gag(peer, False)

@@ -41,8 +41,8 @@ class History:
     def seconds_seating(self, who: str, other: str, call: str, since: float, until: float) -> float:
         """For how much of the span the latest view of `who` seated `other`."""
         views = self.views(who, call)
-        # With a full disk it talks under views that it cannot report.
-        if self.is_full(who, since, until):
+        # With a full or slow disk it talks under views that it has yet to report.
+        if self.is_full(who, since, until) or self.all("disk_slow", who):
             views = [view for (of, _), view in sorted(self.first_reports.items()) if of == call]
         ends = [*(view.at for view in views[1:]), math.inf]
         spans = ((max(v.at, since), min(end, until), v) for v, end in zip(views, ends))

@@ -87,6 +87,12 @@ class Network:
             ip(namespace, [f"neigh replace {address} lladdr {hardware} dev eth0"])
         self.flood(peer, not deaf)
 
+    def gag(self, peer: Peer, gagged: bool) -> None:
+        """Loses the unicast that this peer sends."""
+        namespace = self.namespaces[1 + list(self.hosts.values()).index(peer)]
+        hardware = {other: mac("10.0.0.254" if gagged else other) for other in self.hosts}
+        ip(namespace, [f"neigh replace {to} lladdr {at} dev eth0" for to, at in hardware.items()])
+
     def flood(self, peer: Peer, flooded: bool) -> None:
         """Whether the switch passes multicast to this peer."""
         port, state = list(self.hosts.values()).index(peer), "on" if flooded else "off"

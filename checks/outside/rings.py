@@ -32,7 +32,8 @@ def ringing(scene: Scene) -> None:
         early = media(network.datagrams, 0, answered)
         scene.claim("secrecy", "no audio is sent before the answer", not early, len(early))
         views = [e for e in scene.record.entries if e.what == "view" and e.at < answered]
-        scene.claim("secrecy", "no call exists before the answer", not views)
+        rung = [view for view in views if view.data["call_name"] != CHANNEL]
+        scene.claim("secrecy", "no call but the channel exists before the answer", not rung)
         hang_up(scene, callee, caller)
         scene.exits(TOPIC, "`leave` ends the call for both", caller, 0)
 
@@ -76,6 +77,7 @@ def long_waits(scene: Scene) -> None:
     absent, patient, callee, caller = people
     for person in (absent, callee):
         person.start("up")
+    open_their_channel(scene, [absent, callee])
     ring(scene, patient, absent)
     ring(scene, caller, callee)
     callee.command("answer")
@@ -94,6 +96,13 @@ def long_waits(scene: Scene) -> None:
     scene.claim("secrecy", "its microphone does not come back to life", not heard, heard)
 
 
+def open_their_channel(scene: Scene, people: list[Peer]) -> None:
+    def are_in() -> bool:
+        return all(each.seated == {other.device for other in people} for each in people)
+
+    scene.soon("up", "those who are up open their channel", are_in)
+
+
 def staying_up(scene: Scene) -> None:
     """Those who are `up` join a channel muted, through restarts and rings, until they talk."""
     people = Office(scene).people("person", 5)
@@ -102,16 +111,15 @@ def staying_up(scene: Scene) -> None:
     talker, leaver, callee = listeners
     for listener in listeners:
         listener.start("up")
-    time.sleep(3)
-    scene.claim("up", "`up` opens no channel", not any(each.seated for each in listeners))
-    opener.start("join", CHANNEL, "--open")
+    open_their_channel(scene, listeners)
+    opener.start("join", CHANNEL)
 
     def all_listen(text: str, present: list[Peer]) -> None:
         since, devices = time.monotonic(), {opener.device, *(each.device for each in present)}
         heard = wait(lambda: all(each.hears([opener], since) for each in present), 12)
         scene.claim("up", text, heard and wait(lambda: opener.seated == devices, 2))
 
-    scene.soon("channels", "`--open` opens a channel", lambda: bool(opener.seated))
+    scene.soon("channels", "`join` finds that channel", lambda: bool(opener.seated))
     all_listen("everybody who is up joins", listeners)
     talking = time.monotonic()
     with subprocess.Popen(talker.line("talk", CHANNEL), stdout=subprocess.DEVNULL) as talk:

@@ -108,7 +108,7 @@ fn one_tablet_that_kept_its_power_does_not_hold_up_the_morning() {
     assert_eq!(refusal(&mut site, 3), Some(Refusal::CutOff));
     site.join_channel("4,5", MED, WithCompany).talk_by_pressing("0,3-5", 3_000);
     site.command(0, |peer, now, call| peer.regroup(now, call)).unwrap();
-    site.becomes_call_of("0,3-5", 3_000);
+    site.becomes_call_of("0,3-5", 1_000);
 }
 
 #[test]

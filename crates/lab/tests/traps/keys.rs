@@ -1,5 +1,8 @@
 //! Ways to go deaf under a healthy list.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use muster_lab::sim::Incident;
 use muster_node::Trace;
 
@@ -55,12 +58,16 @@ fn hundreds_of_frames_that_come_before_their_view_trip_no_limit() {
     assert!(call.view_number(7) < call.view_number(0) && call.hears(7, 0));
     // Now not even a handed key does.
     let is_key = move |bytes: &[u8]| is_media(bytes) && (130..200).contains(&bytes.len());
+    let bundles = Rc::new(Cell::new(0));
+    let counted = bundles.clone();
     call.drop_datagrams(move |_, to, it| {
+        counted.set(counted.get() + usize::from(to == 7 && is_media(it) && it.len() > 220));
         to == 7 && (is_key(it) || it.len() > 220 && !is_media(it))
     });
     churn_views(&mut call, 0, 1);
     call.advance(2_500);
     assert!(call.view_number(7) < call.view_number(0) && !call.hears(7, 0));
+    assert!(bundles.get() >= 200, "only {} bundles came", bundles.get());
 
     call.drop_nothing().becomes_call_of("0-8", 1_500).listen().advance(12_000);
     assert!(call.longest_gap("0-8") <= UNNOTICED);

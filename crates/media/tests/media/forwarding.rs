@@ -181,7 +181,7 @@ fn a_newcomer_is_heard_at_once_though_packets_are_lost() {
 
 #[test]
 fn a_tree_survives_the_death_of_any_forwarder() {
-    for forwarder in [2, 7, 20, 35] {
+    for forwarder in all_but(1) {
         let mut call = thin();
         call.run(1_000);
         call.peers[forwarder].running = false;
