@@ -81,7 +81,7 @@ nonces are checked on these frames too, and `remove_ms` and `drop_ms` count them
 | Change | As strict? | What it could hide |
 | --- | --- | --- |
 | A recovered uplink gets 65 s to return to the mesh, not 40 s (`29a1903`) | **Looser,** but outside the promises. The bounds on gaps are unchanged | 25 s more of a second hop. Audio during the wait was never checked |
-| An unknown thin uplink may cost one gap of 500 ms, where it cost no frame (`ee8d257`) | **No.** It is a [trade](media-topology.md), not a wrong test. The test with no loss is now told the cap. The new bound is promise 5's, and has not changed since | It has 36 members and one speaker. At 60 on 1 Mbit/s, [gaps reach a second](../docs/media.md) |
+| An unknown thin uplink may cost one gap of 500 ms, where it cost no frame (`ee8d257`) | **No.** It is a [trade](media-topology.md), not a wrong test. The test with no loss is now told the cap. The new bound is promise 5's, and has not changed since | It has 36 members and one speaker. At 60 on 1 Mbit/s, gaps reach a second |
 
 ## Voice
 

@@ -1,4 +1,4 @@
-"""What an eavesdropper can check, by the formats in docs/transport.md."""
+"""What an eavesdropper can check, by the formats in docs/formats.md."""
 
 from itertools import pairwise
 
