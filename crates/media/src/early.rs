@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use muster_link::{Incarnation, Time, ms};
+use muster_link::{Incarnation, Time, ms, wire};
 use muster_membership::ViewNumber;
 
 use crate::frame::KeyId;
@@ -44,8 +44,8 @@ impl Early {
         std::mem::take(&mut self.packets)
     }
 
-    /// Asks whoever may have sealed a frame under `id`, unless the key is about to come anyway.
-    /// Without its view, that is any of the `suspects`.
+    /// Asks whoever may have sealed the last packet that was kept, under `id`, unless the key is about
+    /// to come anyway. For a forwarded packet of an unknown view, that is any of the `suspects`.
     pub fn ask_for_key(&mut self, cx: &mut Context, id: KeyId, suspects: Vec<Incarnation>) {
         let adopted = cx.keys.adopted();
         let waiting = self.packets.iter().filter(|(_, key, _)| key.view > adopted || *key == id);
@@ -60,7 +60,14 @@ impl Early {
             return;
         }
         let seat = cx.keys.view(id.view).and_then(|view| view.seats.get(usize::from(id.seat)));
-        for speaker in seat.map_or(suspects, |seat| vec![seat.incarnation]) {
+        // What was said before our seat is not for us, and nobody would hand its key over.
+        if seat.is_none() && id.view < cx.keys.seated_since() {
+            return;
+        }
+        let (came, _, packet) = self.packets.back().expect("it has just been kept");
+        let first_hand = !matches!(wire::decode(packet), Some(Item::Signed(..)));
+        let sealer = seat.map(|seat| seat.incarnation).or(first_hand.then_some(came.from));
+        for speaker in sealer.map_or(suspects, |speaker| vec![speaker]) {
             // The longer that it has not helped, the more seldom.
             let gap = REPEAT.max((cx.now - since) / 4);
             let due = self.asked.get(&speaker).is_none_or(|at| cx.now - *at >= gap);
