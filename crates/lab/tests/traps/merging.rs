@@ -87,3 +87,21 @@ fn a_bar_from_one_relative_holds_in_another_in_a_call_by_ticket() {
         assert!(!call.press("2").advance(100).hears(4, 2));
     }
 }
+
+/// Peer 7 stalls, and so stays behind. Not to address a frame to peer 8 is not enough: it has the key
+/// of the old call, and anybody can take a packet off the air.
+#[test]
+fn whoever_has_moved_to_a_call_with_a_bar_seals_nothing_under_a_key_of_the_barred() {
+    let mut call = call_by_hand(9);
+    call.split(&["0-4", "5-8"]).advance(3_000);
+    move_to_expel(&mut call, 0, 8);
+    call.vote("1-4", true).within(500, |call| bars(call, 0, 8));
+    regroup(&mut call, &[5, 6, 7, 8]);
+    call.becomes_call_of("5-8", 2_000).advance(1_000).make("7", "pause").heal();
+    call.within(5_000, |call| bars(call, 5, 8) && call.hears(0, 5));
+
+    let own = call.advance(200).status(5).unwrap().call;
+    for _ in 0..40 {
+        assert_eq!(call.advance(50).speaks_in(5), [own]);
+    }
+}

@@ -113,9 +113,9 @@ impl Call {
         fresh
     }
 
-    /// Whether somebody whom the channel has barred would get our frames.
+    /// Whether somebody whom the channel has barred holds this call's key. It is no help to send them nothing.
     fn is_overheard(&self) -> bool {
-        self.membership.barred_listeners().any(|barred| !self.shut_out.contains(&barred))
+        self.membership.barred_listeners().next().is_some()
     }
 
     pub fn handle_saved(&mut self, now: Time, saved: bool) {

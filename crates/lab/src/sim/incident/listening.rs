@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use muster_node::CallId;
+
 use super::Incident;
 use crate::orders::{Order, Task};
 use crate::record::PeerIndex;
@@ -23,8 +25,14 @@ impl Incident {
 
     /// Whether `peer` has sealed a frame, for anybody, in the last 200 ms.
     pub fn speaks(&mut self, peer: PeerIndex) -> bool {
+        !self.speaks_in(peer).is_empty()
+    }
+
+    /// The calls under whose keys it has done so.
+    pub fn speaks_in(&mut self, peer: PeerIndex) -> Vec<CallId> {
         let now = self.sim.now;
-        self.witness().spoke.get(&peer).is_some_and(|&spoke| now - spoke < LATELY)
+        let calls = self.witness().spoke.get(&peer).into_iter().flatten();
+        calls.filter(|(_, spoke)| now - **spoke < LATELY).map(|(call, _)| *call).collect()
     }
 
     /// Whether each of these peers hears every other.

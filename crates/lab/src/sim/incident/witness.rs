@@ -16,8 +16,8 @@ pub(in crate::sim) struct Witness {
     pub(super) heard: BTreeMap<(PeerIndex, DeviceId), Hearing>,
     /// Gaps are measured from here.
     pub(super) listening_since: Time,
-    /// When each peer last sealed a frame.
-    pub(super) spoke: BTreeMap<PeerIndex, Time>,
+    /// When each peer last sealed a frame in each call.
+    pub(super) spoke: BTreeMap<PeerIndex, BTreeMap<CallId, Time>>,
     pub(super) events: Vec<(PeerIndex, Event)>,
     pub(super) traces: Vec<(PeerIndex, Trace)>,
     pub(super) drops: Option<Filter>,
@@ -59,7 +59,7 @@ impl Witness {
                 bundles[0] += 1;
                 *hearing = Hearing { last: now, longest_gap, bundles };
             }
-            Action::Sealed(..) => _ = self.spoke.insert(peer, now),
+            Action::Sealed(call, _) => _ = self.spoke.entry(peer).or_default().insert(*call, now),
             Action::Event(_, event) => self.events.push((peer, event.clone())),
             Action::Trace(call, trace) => {
                 // The checker says this too, but not of calls that a test runs by hand.
