@@ -50,6 +50,19 @@ and the rest was the wait for the next press. With one restart on the small side
   lack only its signature. It now says so at the gate.
 - Somebody who had hung up and asked again with a ticket opened a side call. They are a newcomer, and do not.
 
+## What the search said of secrecy
+
+Six seeds had somebody talk under a view that seats a barred device. One was a leak, and five were the checker's.
+
+- **The leak.** After a merge a peer speaks in the old call too, for those who have yet to move. If the new call bars
+  one of them, it sent that device nothing, but still sealed under a key that the device holds. So a person who was
+  shown the bar could be overheard off the air for up to 15 s. The old call is now silent while a barred device has a
+  seat there, like any other. The price is that a straggler misses those who have moved until it has moved too.
+  Keeping the old key for listeners from before the bar would have passed the checker, and kept the leak.
+- **The checker** looked for a majority in the call of the last press, though a closing had replaced that call since.
+  It also counted speech from after the move, or from before a hang-up. Whoever hangs up and asks for the channel
+  again has acted, and is a newcomer.
+
 ## Not done
 
 `time` and `progress` are not judged inside a side call, so only `mute_ms` shows a slow one. Side calls are not in

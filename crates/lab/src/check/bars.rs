@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_node::DeviceId;
+use muster_node::{CallId, DeviceId};
 
 use super::chain::Commit;
 use super::findings::Findings;
 use super::witness::{Lane, Who};
 use super::{Case, MS, Micros, NEVER};
-use crate::record::DiskState;
 use crate::record::entry::Note;
+use crate::record::{Deed, DiskState};
 use crate::report::Promise;
 
 /// A call that merges loses its quorum as its people move. One that had it this lately has chosen to.
@@ -66,7 +66,7 @@ fn leak(
 ) -> Option<&'static str> {
     let Case { cast, chain, world, .. } = case;
     let (witness, device) = (&cast[speaker], &cast[listener].device);
-    let mut notes = witness.notes.iter().filter(|noted| noted.life == lane.life);
+    let notes = witness.notes.iter().filter(|noted| noted.life == lane.life);
 
     // Under a key that the two shared before, it may talk on until its call can change that.
     let together = view.seats.get(&speaker)?.since.max(view.seats[&listener].since);
@@ -77,25 +77,48 @@ fn leak(
         return Some("whom it knew to be barred");
     }
 
-    // Only a closing gives a first view a step. All its seats signed, and were in one call before.
-    if together == 1 && chain.get(lane.call, 1).is_some_and(|first| first.view.step.0 != [0; 32]) {
+    // All the first seats of a closing's successor signed, and were in one call before.
+    if together == 1 && follows_closing(case, lane.call) {
         return None;
     }
 
     // It cannot know, so only its call's vote or its person's act may move its microphone.
-    let notes_before = notes.clone().filter(|noted| noted.at <= lane.used.start);
-    let mut presses = notes_before.filter(|noted| noted.note == Note::Pressed);
+    let notes = notes.filter(|noted| noted.at <= lane.used.start);
+    let mut presses = notes.clone().filter(|noted| noted.note == Note::Pressed);
     let asked = presses.clone().any(|noted| noted.call == lane.call);
-    let from = presses.next_back().filter(|_| !asked)?.call;
-    let moved = notes.rfind(|it| it.at <= lane.used.start && it.note == Note::Moved(lane.call))?.at;
-    let had_quorum =
-        world.time(moved - LATELY..moved, |it| it.peers[speaker].home == Some(from)) > 0;
-    // One who has yet to be heard in this life is a newcomer, and takes the call that it finds.
-    let mut earlier =
-        witness.lanes.iter().filter(|it| it.life == lane.life && it.used.start <= moved);
-    let spoke = earlier.any(|it| it.call == from);
-    (spoke && !had_quorum && chain.barred[device] < moved)
+    let pressed = presses.next_back().filter(|_| !asked)?;
+    let moved = notes.clone().rfind(|it| it.note == Note::Moved(lane.call))?.at;
+    let had_quorum = |call, at: Micros| {
+        world.time(at - LATELY..at, |it| it.peers[speaker].home == Some(call)) > 0
+    };
+    // A closing or a vote may have taken it elsewhere since the press.
+    let on_the_way = notes.filter(|it| (pressed.at..moved).contains(&it.at));
+    let from = on_the_way.fold(pressed.call, |from, noted| match noted.note {
+        Note::Moved(to)
+            if noted.call == from && (follows_closing(case, to) || had_quorum(from, noted.at)) =>
+        {
+            to
+        }
+        _ => from,
+    });
+    // One who has yet to be heard since starting or hanging up is a newcomer, who has asked for the
+    // channel and takes the call that it finds.
+    let hung_up = witness.part.deeds.iter().rfind(|(at, deed)| {
+        *at < moved && matches!(deed, Deed::Leave(_, call) if *call == cast.call)
+    });
+    let spoke = witness.lanes.iter().any(|it| {
+        it.life == lane.life
+            && [pressed.call, from].contains(&it.call)
+            && it.used.start <= moved
+            && hung_up.is_none_or(|(at, _)| it.used.end > *at)
+    });
+    (spoke && !had_quorum(from, moved) && chain.barred[device] < moved)
         .then_some("who is barred, though it had no majority and nobody had pressed")
+}
+
+/// Only a closing gives a first view a step.
+fn follows_closing(case: &Case, call: CallId) -> bool {
+    case.chain.get(call, 1).is_some_and(|first| first.view.step.0 != [0; 32])
 }
 
 /// Since when that life of the peer has known of each bar: from a call that has seated it, or that an
