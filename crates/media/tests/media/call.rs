@@ -31,6 +31,8 @@ pub struct Peer {
     pub sealed: Vec<(Time, Sealed)>,
     pub behind: usize,
     pub held: bool,
+    /// How many media packets have come to it alone, and how many by multicast.
+    pub came: [usize; 2],
     /// Whose urgent presses it has been told of.
     pub urgent: Vec<usize>,
     /// The secrets that it has drawn or been handed.
@@ -104,6 +106,17 @@ impl Call {
         call
     }
 
+    /// Like [`Self::silent`], but they have found that they hear each other's multicast.
+    pub fn camped(members: usize) -> Self {
+        let mut call = Self::silent(members, members);
+        for (at, peer) in call.peers.iter_mut().enumerate() {
+            peer.links.join_group(call.now, call.view.0.charter.call, identity(at));
+        }
+        call.commit([]);
+        call.run(3_000);
+        call
+    }
+
     /// These peers talk from now on, and no others.
     pub fn talk(&mut self, talkers: impl IntoIterator<Item = usize>) {
         self.peers.iter_mut().for_each(|peer| peer.talking = false);
@@ -174,6 +187,7 @@ impl Call {
 
     pub fn tell(&mut self, at: usize, event: KeyEvent) {
         let peer = &mut self.peers[at];
+        event.give_to(self.now, &mut peer.links);
         peer.media.handle_key(self.now, &mut peer.links, event);
     }
 
@@ -257,11 +271,14 @@ impl Call {
 
     /// Does for the links what membership would.
     fn tell_presence(&mut self) {
-        let all: Vec<_> =
-            self.peers.iter().map(|it| (it.links.incarnation(), it.links.voice())).collect();
+        let all: Vec<_> = self
+            .peers
+            .iter()
+            .map(|it| (it.links.incarnation(), it.links.voice(), it.links.camp()))
+            .collect();
         let sides: Vec<_> = self.network.ports.iter().map(|port| port.side).collect();
         for (at, side) in sides.iter().enumerate() {
-            for (other, (peer, voice)) in all.iter().enumerate() {
+            for (other, (peer, voice, camp)) in all.iter().enumerate() {
                 let reached_at = self.reached_at.entry((at, other)).or_default();
                 if self.peers[other].running && sides[other] == *side {
                     *reached_at = self.now;
@@ -269,6 +286,7 @@ impl Call {
                 let links = &mut self.peers[at].links;
                 links.set_present(self.now, peer, self.now - *reached_at < ms(700));
                 links.set_voice_of(peer, *voice);
+                links.set_camp(peer, *camp);
             }
         }
     }
@@ -293,6 +311,7 @@ impl Peer {
             sealed,
             behind: 0,
             held,
+            came: [0; 2],
             urgent,
             secrets,
             played,
@@ -301,8 +320,10 @@ impl Peer {
 
     fn wake(&mut self, now: Time, spoken: Option<Frame>) {
         while let Some(event) = self.links.poll_event() {
-            if let LinkEvent::Media(from, packet) = event {
-                self.media.handle_packet(now, &mut self.links, (from, false), &packet);
+            let multicast = matches!(event, LinkEvent::Multicast(..));
+            if let LinkEvent::Media(from, packet) | LinkEvent::Multicast(from, packet) = event {
+                self.came[usize::from(multicast)] += 1;
+                self.media.handle_packet(now, &mut self.links, (from, multicast), &packet);
             }
         }
         if let Some(frame) = spoken {

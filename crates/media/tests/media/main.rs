@@ -5,4 +5,5 @@ mod companions;
 mod forwarding;
 mod frames;
 mod key_switch;
+mod multicast;
 mod network;

@@ -1,4 +1,4 @@
-//! A virtual network with delay, jitter, loss, capped uplinks and splits.
+//! A virtual network with delay, jitter, loss, capped uplinks, splits and multicast.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -14,6 +14,7 @@ pub struct Network {
     random: Random,
     in_flight: BTreeMap<(Time, usize), Datagram>,
     pub packets: usize,
+    pub drops_multicast: bool,
 }
 
 /// One peer's attachment. Of a path's two ends the worse value holds.
@@ -41,11 +42,19 @@ impl Network {
     /// Every path takes 25 to 35 ms.
     pub fn new(peers: usize, random: Random) -> Self {
         let ports = vec![Port { delay_ms: 25, ..Port::default() }; peers];
-        Self { ports, random, in_flight: BTreeMap::new(), packets: 0 }
+        Self { ports, random, in_flight: BTreeMap::new(), packets: 0, drops_multicast: false }
     }
 
     pub fn send(&mut self, now: Time, from: usize, Transmit { to, bytes }: Transmit) {
-        let to = usize::from(to.port() - 1);
+        if !to.ip().is_multicast() {
+            self.carry(now, from, usize::from(to.port() - 1), bytes);
+        } else if !self.drops_multicast {
+            let others = (0..self.ports.len()).filter(|to| *to != from);
+            others.for_each(|to| self.carry(now, from, to, bytes.clone()));
+        }
+    }
+
+    fn carry(&mut self, now: Time, from: usize, to: usize, bytes: Vec<u8>) {
         let far = self.ports[to].clone();
         let near = &mut self.ports[from];
         let size = bytes.len() + IP_AND_UDP;

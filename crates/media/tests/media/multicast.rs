@@ -1,0 +1,108 @@
+//! A talker on a shared radio: when one packet serves everybody, and when it must not.
+
+use std::ops::Range;
+
+use muster_membership::KeyEvent;
+
+use crate::call::Change::*;
+use crate::call::{Call, device};
+
+const MEMBERS: usize = 10;
+
+/// Member 0 has been multicasting for a second.
+fn talking() -> Call {
+    let mut call = Call::camped(MEMBERS);
+    call.talk([0]);
+    call.run(1_000);
+    call
+}
+
+/// Listens. Gives the frames, and who got any packet by unicast, and who by multicast.
+fn listen(call: &mut Call, millis: u32) -> (Range<u32>, [Vec<usize>; 2]) {
+    call.peers.iter_mut().for_each(|peer| peer.came = [0; 2]);
+    let frames = call.listen(millis);
+    (frames, [0, 1].map(|way| (1..MEMBERS).filter(|at| call.peers[*at].came[way] > 0).collect()))
+}
+
+fn all() -> Vec<usize> {
+    (1..MEMBERS).collect()
+}
+
+#[test]
+fn those_in_earshot_get_nothing_but_the_multicast() {
+    let mut call = talking();
+    let (frames, ways) = listen(&mut call, 3_000);
+    assert_eq!((call.gap_ms(0..MEMBERS, &frames), ways), (0, [vec![], all()]));
+}
+
+#[test]
+fn members_who_lack_the_newest_key_do_not_make_a_talker_give_multicast_up() {
+    for keyed in [MEMBERS - 1, MEMBERS / 2, 2] {
+        let mut call = talking();
+        let view = call.decide([]);
+        call.install(0..keyed, &view);
+        let (frames, [unicast, _]) = listen(&mut call, 3_000);
+        assert!(unicast.iter().all(|at| *at >= keyed), "{keyed} have the key: {unicast:?}");
+        assert_eq!(call.gap_ms(0..keyed, &frames), 0);
+
+        call.install(keyed..MEMBERS, &view);
+        call.run(300);
+        let (frames, ways) = listen(&mut call, 1_000);
+        assert_eq!((call.gap_ms(0..MEMBERS, &frames), ways), (0, [vec![], all()]), "{keyed}");
+    }
+}
+
+#[test]
+fn a_member_who_lacks_the_newest_key_hears_the_talker_all_the_same() {
+    let mut call = talking();
+    let view = call.decide([]);
+    call.install(0..MEMBERS - 1, &view);
+    let frames = call.listen(3_000);
+    let gap = call.gap_ms(0..MEMBERS, &frames);
+    assert!(gap <= 500, "{gap} ms");
+}
+
+#[test]
+fn an_excluded_device_forces_unicast_for_as_long_as_it_is_excluded() {
+    let mut call = talking();
+    let last = MEMBERS - 1;
+    call.peers[0].media.exclude(&[device(last)]);
+    let at_once = call.listen(100);
+    let (frames, ways) = listen(&mut call, 2_000);
+    assert_eq!(ways, [(1..last).collect(), vec![]]);
+    let frames = at_once.start..frames.end;
+    assert_eq!((call.gap_ms(0..last, &frames), call.heard(0, last, &frames)), (0, 0));
+
+    call.peers[0].media.exclude(&[]);
+    call.run(300);
+    let (frames, ways) = listen(&mut call, 1_000);
+    assert_eq!((call.gap_ms(0..MEMBERS, &frames), ways), (0, [vec![], all()]));
+}
+
+#[test]
+fn the_expelled_hear_nothing_from_the_certificate_on_though_the_new_key_is_late() {
+    let (mut call, last) = (talking(), MEMBERS - 1);
+    let view = call.decide([Expel(last)]);
+    call.tell(0, KeyEvent::Certified(view.0.clone()));
+    let keyless = call.run(600);
+    call.install(0..last, &view);
+    let (frames, [_, multicast]) = listen(&mut call, 1_000);
+    assert_eq!((call.gap_ms(0..last, &frames), multicast), (0, (1..last).collect()));
+    assert_eq!(call.heard(0, last, &(keyless.start..frames.end)), 0);
+}
+
+#[test]
+fn a_talker_gives_up_multicast_that_stops_arriving_and_takes_it_up_again() {
+    let mut call = talking();
+    call.network.drops_multicast = true;
+    let (first, frames) = (call.run(1_000), call.listen(2_000));
+    let gap = call.gap_ms(0..MEMBERS, &first);
+    assert!(gap <= 500, "{gap} ms");
+    assert_eq!(call.gap_ms(0..MEMBERS, &frames), 0);
+
+    call.network.drops_multicast = false;
+    let meanwhile = call.run(6_000);
+    let (frames, ways) = listen(&mut call, 1_000);
+    let frames = meanwhile.start..frames.end;
+    assert_eq!((call.gap_ms(0..MEMBERS, &frames), ways), (0, [vec![], all()]));
+}
