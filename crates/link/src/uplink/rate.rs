@@ -5,6 +5,7 @@
 //! no clock or resting delay need be known. So one line is fitted through the latest trains, and one
 //! test finds a cap, corrects it and drops it: is the slope too far from what we believe to be chance?
 
+use super::LEAST_BURST;
 use super::trains::{Train, Trains};
 use crate::Time;
 
@@ -21,6 +22,9 @@ const HASTY: f32 = 12.0;
 const LIKELY: f32 = 2.5;
 /// What has been seen of jitter counts as this many marks.
 const PRIOR: f32 = 3.0;
+/// Any jitter gives a short burst a steep slope. So it takes this many spacings, enough to show their
+/// own jitter, and a rate that a radio could have, to find a cap from such bursts alone.
+const MANY: f32 = 6.0;
 
 pub(super) struct Finding {
     /// In bits a second.
@@ -51,7 +55,9 @@ pub(super) fn judge(trains: &Trains, cap: Option<u32>) -> Option<Finding> {
             let surprise = (fit.slope() - believed).abs() / fit.error(trains.noise());
             let matters = cap.is_some() || fit.slope() * fit.longest >= LEAST_SPREAD || fit.late;
             let sure = surprise > SURE + HASTY / fit.witnesses.powi(2);
-            if sure && matters && boldest.is_none_or(|(most, _)| surprise > most) {
+            let steady = fit.freedom >= MANY && fit.slope() * SLOWEST < 8_000.0;
+            let tells = cap.is_some() || fit.longest >= LEAST_BURST as f32 || steady;
+            if sure && matters && tells && boldest.is_none_or(|(most, _)| surprise > most) {
                 boldest = Some((surprise, fit));
             }
         }

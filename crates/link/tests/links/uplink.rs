@@ -82,6 +82,21 @@ fn jitter_loss_and_a_longer_route_are_not_taken_for_a_cap() {
 }
 
 #[test]
+fn jitter_between_small_datagrams_gives_no_listener_a_cap() {
+    for seed in [2, 8, 20, 23, 68, 89] {
+        let mut net = Net::call(30, FIELD, seed);
+        net.weather = Weather { jitter: ms(80), ..FIELD };
+        net.streams = (1..30).map(|listener| (0, listener)).collect();
+        for round in 0..25 {
+            net.send(1, 2..30, &message(3_000, round));
+            net.run(ms(100));
+            let caps = net.peers[2..].iter().filter_map(|peer| peer.links.uplink());
+            assert_eq!(caps.min(), None, "seed {seed}, round {round}");
+        }
+    }
+}
+
+#[test]
 fn a_cap_that_is_lifted_is_forgotten() {
     let mut net = thin_call(1);
     assert!(net.peers[0].links.uplink().is_some());
