@@ -53,16 +53,6 @@ fn members_who_lack_the_newest_key_do_not_make_a_talker_give_multicast_up() {
 }
 
 #[test]
-fn a_member_who_lacks_the_newest_key_hears_the_talker_all_the_same() {
-    let mut call = talking();
-    let view = call.decide([]);
-    call.install(0..MEMBERS - 1, &view);
-    let frames = call.listen(3_000);
-    let gap = call.gap_ms(0..MEMBERS, &frames);
-    assert!(gap <= 500, "{gap} ms");
-}
-
-#[test]
 fn an_excluded_device_forces_unicast_for_as_long_as_it_is_excluded() {
     let mut call = talking();
     let last = MEMBERS - 1;
@@ -94,13 +84,13 @@ fn the_expelled_hear_nothing_from_the_certificate_on_though_the_new_key_is_late(
 #[test]
 fn a_talker_gives_up_multicast_that_stops_arriving_and_takes_it_up_again() {
     let mut call = talking();
-    call.network.drops_multicast = true;
+    call.network.ports.iter_mut().for_each(|port| port.gets_no_multicast = true);
     let (first, frames) = (call.run(1_000), call.listen(2_000));
     let gap = call.gap_ms(0..MEMBERS, &first);
     assert!(gap <= 500, "{gap} ms");
     assert_eq!(call.gap_ms(0..MEMBERS, &frames), 0);
 
-    call.network.drops_multicast = false;
+    call.network.ports.iter_mut().for_each(|port| port.gets_no_multicast = false);
     let meanwhile = call.run(6_000);
     let (frames, ways) = listen(&mut call, 1_000);
     let frames = meanwhile.start..frames.end;

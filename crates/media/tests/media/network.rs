@@ -14,7 +14,6 @@ pub struct Network {
     random: Random,
     in_flight: BTreeMap<(Time, usize), Datagram>,
     pub packets: usize,
-    pub drops_multicast: bool,
 }
 
 /// One peer's attachment. Of a path's two ends the worse value holds.
@@ -24,6 +23,7 @@ pub struct Port {
     pub loss_percent: usize,
     pub uplink_kbit: Option<u64>,
     pub side: usize,
+    pub gets_no_multicast: bool,
     pub bytes: usize,
     idle_at: Time,
 }
@@ -42,15 +42,17 @@ impl Network {
     /// Every path takes 25 to 35 ms.
     pub fn new(peers: usize, random: Random) -> Self {
         let ports = vec![Port { delay_ms: 25, ..Port::default() }; peers];
-        Self { ports, random, in_flight: BTreeMap::new(), packets: 0, drops_multicast: false }
+        Self { ports, random, in_flight: BTreeMap::new(), packets: 0 }
     }
 
     pub fn send(&mut self, now: Time, from: usize, Transmit { to, bytes }: Transmit) {
         if !to.ip().is_multicast() {
-            self.carry(now, from, usize::from(to.port() - 1), bytes);
-        } else if !self.drops_multicast {
-            let others = (0..self.ports.len()).filter(|to| *to != from);
-            others.for_each(|to| self.carry(now, from, to, bytes.clone()));
+            return self.carry(now, from, usize::from(to.port() - 1), bytes);
+        }
+        for to in 0..self.ports.len() {
+            if to != from && !self.ports[to].gets_no_multicast {
+                self.carry(now, from, to, bytes.clone());
+            }
         }
     }
 
