@@ -41,6 +41,7 @@ SHARING: list[Story] = [
     paperwork.audit,
     inputs.saved_calls,
     decisions.expulsions,
+    splits.restart_on_the_small_side,
     splits.relay,
     splits.deaf_leader,
     inputs.two_people,

@@ -116,10 +116,15 @@ def never_back(history: History) -> Iterator[Finding]:
 
 
 def never_live_in_the_past(history: History) -> Iterator[Finding]:
-    """Whatever its disk holds, a restarted peer plays audio only in a view newer than before."""
+    """Whatever its disk holds, a restarted peer plays audio only in a view newer than before.
+
+    The members of a side call are played as part of the old call, but under that call's own key.
+    """
     for _, hearing in history.seconds_heard():
-        if any(heard["recent"] for heard in hearing.data["speakers"]):
-            born = history.latest(hearing.who, {"start"}, hearing.at)
+        born = history.latest(hearing.who, {"start"}, hearing.at)
+        told = [e for e in history.all("beside", hearing.who) if born < e.at < hearing.at][-1:]
+        beside = {who for e in told for call in e.data["beside"] for who in call["members"]}
+        if any(it["recent"] and it["name"] not in beside for it in hearing.data["speakers"]):
             views = history.views(hearing.who, hearing.data["call"])
             if before := [view.data["number"] for view in views if view.at < born]:
                 now = [v.data["number"] for v in views if born < v.at < hearing.at + SLACK_S]
