@@ -40,6 +40,7 @@ pub struct Story {
 enum Moment {
     Action(Action),
     Synced,
+    Pressed(CallId),
 }
 
 /// One view change: proposed at `at`, voted 20 ms later, chosen at 40, installed at 60, saved at 70.
@@ -121,6 +122,10 @@ impl Story {
 
     pub fn act(&mut self, at: u64, peer: PeerIndex, action: Action) {
         self.moments.push((ms(at), peer, Moment::Action(action)));
+    }
+
+    pub fn press(&mut self, at: u64, peer: PeerIndex, call: CallId) {
+        self.moments.push((ms(at), peer, Moment::Pressed(call)));
     }
 
     pub fn trace(&mut self, at: u64, peer: PeerIndex, trace: Trace) {
@@ -300,6 +305,7 @@ impl Story {
             match moment {
                 Moment::Action(action) => recorder.action(now, action),
                 Moment::Synced => recorder.write_done(now, CALL, true),
+                Moment::Pressed(call) => recorder.pressed(now, *call),
             }
         }
         let records = recorders.into_iter().map(|((peer, _), recorder)| record::Record {
