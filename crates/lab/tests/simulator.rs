@@ -231,6 +231,16 @@ fn a_thin_leader_asks_itself_again_for_a_vote_that_it_could_not_save() {
 }
 
 #[test]
+fn a_former_member_who_promises_a_seat_does_not_hide_the_successor() {
+    assert_holds(include_str!("found/empty_promise.toml"));
+}
+
+#[test]
+fn a_call_closes_though_one_has_retired_and_the_next_view_was_chosen() {
+    assert_holds(include_str!("found/retired_signer.toml"));
+}
+
+#[test]
 fn a_run_outlasts_the_limit_of_a_wait_that_began_on_a_slow_network() {
     let mut call = Incident::with_members(2);
     call.step("do = 'network', delay_ms = 200").drop_datagrams(|_, _, _| true);

@@ -14,6 +14,7 @@ mod merging;
 mod regrouping;
 mod restarts;
 mod returning;
+mod seats;
 mod splits;
 mod transcripts;
 mod twins;

@@ -20,7 +20,7 @@ use self::circle::Above;
 use self::gathering::Gathering;
 use self::trail::Tracking;
 use super::Membership;
-use crate::message::{Addresses, Message};
+use crate::message::{Addresses, Flag, Message};
 use crate::record::Trail;
 use crate::tuning::{FEW, REPEAT_EVERY};
 use crate::{Ending, Output, Trace, View, ViewNumber};
@@ -153,9 +153,14 @@ impl Membership {
     }
 
     fn offer(&mut self, now: Time, view: &View, founder: DeviceId) -> Offer {
+        // Where others have retired and left no quorum, we are about to do the same. To call
+        // ourselves sure would make a quorum on paper, which can neither vote nor close.
+        let stalled = !self.presence.could_have_quorum()
+            && self.presence.seats().iter().any(|seat| seat.status.is(Flag::Closed));
+        let retires = self.has_closed() || stalled;
         let memory = match self.record {
             None => Memory::Blank(self.me.1),
-            Some(_) if view.seat_of(self.me).is_some() && !self.has_closed() => Memory::Sure,
+            Some(_) if view.seat_of(self.me).is_some() && !retires => Memory::Sure,
             Some(_) => Memory::Record,
         };
         let (heir, key_package) = self.closings.heir.get_or_insert_with(|| {

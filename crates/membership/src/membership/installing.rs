@@ -14,6 +14,9 @@ use crate::round::Round;
 use crate::tuning::FORMER_SIDE_LIFE;
 use crate::{Ending, Event, KeyEvent, Passage, Trace, View};
 
+/// How many of the most senior members an entrant is ready to hear of its seat from.
+const HEIRS: usize = 4;
+
 impl Membership {
     /// Installs the view after the newest.
     pub(super) fn install(&mut self, now: Time, chosen: Chosen) {
@@ -91,10 +94,14 @@ impl Membership {
         }
         if let Some(seat) = view.seat_of(self.me) {
             self.presence.seat(now, &mut self.links, &view, seat.since, &self.notes.addresses);
-        } else if let Some(leader) = view.seat(&view.leader) {
-            // The leader is who will send us our seat.
-            let address = self.notes.addresses.get(&leader.device).copied();
-            self.presence.meet(now, &mut self.links, (leader.device, leader.incarnation), address);
+        } else {
+            // Our seat comes from the leader, or from a senior member if that is lost or leaves
+            // meanwhile. We can read neither without a link, which costs no packet.
+            let heirs = if view.seat(&self.me.0).is_none() { HEIRS } else { 0 };
+            for seat in view.seat(&view.leader).into_iter().chain(view.seats.iter().take(heirs)) {
+                let address = self.notes.addresses.get(&seat.device).copied();
+                self.presence.meet(now, &mut self.links, (seat.device, seat.incarnation), address);
+            }
         }
         self.arrange_links(now, &view);
         self.survey(now);

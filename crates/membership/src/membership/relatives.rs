@@ -100,7 +100,7 @@ impl Membership {
 
     /// A member whom we trust has answered from another call of the same descent.
     pub(super) fn handle_relative(&mut self, now: Time, from: SocketAddr, answer: &Answer) {
-        self.seeker.handle_heard(now, from);
+        self.seeker.handle_heard(now, from, self.number(), answer.quorate);
         let can_seat_us = answer.quorate || answer.misses_you;
         let ticket = self.ticket_to(from, answer);
         // Whoever has hung up in a frozen call and asks again is led on, as a newcomer is.

@@ -29,6 +29,8 @@ const LATE_LEAVERS: usize = 2;
 /// For this long, one who still has its seat assumes that the whole call is knocking: the leader
 /// may just have died. Nobody is dropped so soon.
 const SIDE_UNKNOWN: Duration = ms(500);
+/// For how long a sponsor who brings us no view may keep us from a relative that has a quorum.
+const EMPTY_PROMISE: Duration = ms(2_000);
 
 #[derive(Default)]
 pub(super) struct Seeker {
@@ -51,6 +53,10 @@ pub(super) struct Seeker {
     rumour: Option<SocketAddr>,
     /// Our view when a member with a quorum first answered from a later one, and when that was.
     outrun: Option<(ViewNumber, Time)>,
+    /// Our view when a sponsor first took the request of this bout, and when that was.
+    promised: Option<(ViewNumber, Time)>,
+    /// No sponsor is believed until we are past this view.
+    let_down_at: Option<ViewNumber>,
     /// The last request for a seat that left, and when it last had a chance of being taken up.
     pub outstanding: Option<(Arc<Request>, Time)>,
 }
@@ -106,11 +112,18 @@ impl Seeker {
         self.outrun.filter(|(ours, _)| *ours == number).map_or(Duration::ZERO, |(_, at)| now - at)
     }
 
-    /// Notes an answer from another call.
-    pub fn handle_heard(&mut self, now: Time, from: SocketAddr) {
-        if let Some(bout) = &mut self.bout {
-            bout.handle_answer(now, from, REPEAT_EVERY);
+    /// Notes an answer from another call while we are at view `number`. If that call has a quorum,
+    /// ours may well have ended, and a sponsor's word counts only for as long as views come of it.
+    pub fn handle_heard(&mut self, now: Time, from: SocketAddr, number: ViewNumber, quorate: bool) {
+        let Some(bout) = &mut self.bout else { return };
+        let patience = EMPTY_PROMISE + 4 * bout.round_trip;
+        if quorate
+            && self.promised.is_some_and(|(at, since)| at == number && now - since > patience)
+        {
+            self.let_down_at = Some(number);
+            bout.set_sponsor(now, None);
         }
+        bout.handle_answer(now, from, REPEAT_EVERY);
     }
 
     /// Takes a sign, which anybody could have forged, that the call is at `address`.
@@ -268,6 +281,7 @@ impl Membership {
     }
 
     fn begin_bout(&mut self, now: Time, seated: bool) -> Bout {
+        (self.seeker.promised, self.seeker.let_down_at) = (None, None);
         let (seats, cut_off) = (self.presence.seats(), seated && now >= self.seeker.doubt_until);
         let few = seats.len() <= FEW + 1;
         let wait = if cut_off && !few { ms(10) * seats.len() as u32 } else { Duration::ZERO };

@@ -130,7 +130,10 @@ impl Membership {
                 // A leaver passes on its own wish, and so must go on until it has met a quorum.
                 // Nor can the subject of our vote to expel lead, so the others must be found.
                 let can_lead = !self.voter.acceptor().doubted().contains(&answer.device);
-                let looked_after = proceeds && self.intent.is_in() && can_lead;
+                let believed = self.seeker.let_down_at != Some(number);
+                let looked_after = proceeds && self.intent.is_in() && can_lead && believed;
+                let promised = self.seeker.promised.filter(|it| it.0 == number);
+                self.seeker.promised = promised.or(looked_after.then_some((number, now)));
                 bout.set_sponsor(now, looked_after.then_some(from));
                 self.refusal.take_if(|_| self.intent.is_in());
                 if is_news && looked_after {
