@@ -60,11 +60,13 @@ impl Early {
             return;
         }
         let seat = cx.keys.view(id.view).and_then(|view| view.seats.get(usize::from(id.seat)));
-        // What was said before our seat is not for us, and nobody would hand its key over.
-        if seat.is_none() && id.view < cx.keys.seated_since() {
+        let (came, _, packet) = self.packets.back().expect("it has just been kept");
+        // What was said before our seat is not for us, and nobody would hand its key over. But a
+        // companion still speaks under a view from before it.
+        let companion = cx.keys.companions.device(&came.from).is_some();
+        if seat.is_none() && id.view < cx.keys.seated_since() && !companion {
             return;
         }
-        let (came, _, packet) = self.packets.back().expect("it has just been kept");
         let first_hand = !matches!(wire::decode(packet), Some(Item::Signed(..)));
         let sealer = seat.map(|seat| seat.incarnation).or(first_hand.then_some(came.from));
         for speaker in sealer.map_or(suspects, |speaker| vec![speaker]) {
