@@ -232,3 +232,54 @@ One rule, which somebody else should judge. Seed 603667 broke `secrecy`, because
 to a view that seats a barred member. But the speaker had signed that closing, had shared its last view
 with that member, and knew of no bar: both who knew had lost it with old disks. So the rule against unasked
 moves now passes over the seats that a closing gives. A speaker that knows of the bar is still caught.
+
+## A fourth review
+
+A fourth model, which wrote none of these, judged the changes that came with the new radio design and with side calls.
+Where a limit had been widened it put the old one back, and ran the test. `scenarios/` holds the required files byte for byte.
+
+### Made strict again
+
+| Change | What was wrong | Now |
+| --- | --- | --- |
+| A tree's test killed four fixed seats (`ada7d32`) | Nothing showed that they forwarded | Each of the 35 listeners dies in turn, with the same 60 ms |
+| A regroup beside a side call got 3 s, not 1 s (`c4013af`) | It did not need them | 1 s |
+| A laggard's filter tells frames from keys by length (`ada7d32`) | Had it dropped the frames too, the test would have passed with nothing to hold | 200 bundles must arrive |
+| From outside: the deaf leader lost only unicast | Since calls multicast, it was not deaf | It loses both |
+
+### Looser
+
+| Change | Why it stays |
+| --- | --- |
+| An unknown thin uplink may lose 200 ms of its first word, where it lost nothing (`2a69890`) | **The product got worse,** and loses exactly that. It is within promise 5 |
+| A trap's gap leaves out up to 60 ms of waiting for a bundle (`ada7d32`) | That is the contract's measure, which counts frames not played. But the allowance is the largest of the last four bursts, so a repair earns it too. Without it only the call of 60, whose bundles hold four, changes its result |
+| A listener is served directly if a quarter of its frames come in one hop's time, not half (`ada7d32`) | A bundle delays the others, and two tests fail at half. A speaker that forwarded most bundles of one frame would pass as a mesh |
+| A tree's dead forwarders are six fixed seats (`ada7d32`) | Forwarders change with each bundle, so any seat is one. No test asserts that |
+| Side calls are outside `time` and `progress` (`c4013af`) | The contract judges both in each call that has a quorum. Only `mute_ms` shows a slow side call |
+| The rule against unasked moves passes over speech from after the move or before a hang-up (`fadcd1c`, `a7bb386`) | Right: such a person has acted. It came after failing seeds, and a test now shows that the rule can still fail. It misses somebody who spoke only in a call between the press and the last |
+
+### As strict
+
+| Change | Why |
+| --- | --- |
+| The rule against unasked moves passes over a closing's seats (`90d6ca8`) | `Closing::is_valid` seats only members of the closed view, and all of them sign. Later seats, and a bar that the speaker knows, are still checked |
+| That rule follows closings and votes since the press (`a7bb386`) | It asks the call that the speaker was really in for its majority |
+| A seat in the call on offer counts as live (`58fc01e`) | Being heard is demanded apart |
+| The media rig sets presence and reads a frame's header; the link rig reports stalls (`34ba435`) | The header is the key id and counter. But a rig that reports stalls for media cannot see media fail to: [the check from outside](promise-check.md) did |
+| An introducer's datagrams are counted, not its port's packets (`a39ccc9`) | One talker in bundles of four is 125 in that time, against a bound of 25. What the introducer sends is no longer counted |
+| A mark's first whole frame is 25, not 23 (`56180df`) | The two frames are stamped as old, and a trap checks who gets them |
+| Those who are up open their channel (`c4013af`, `d34cf17`) | The requirement changed. The later assertions stand |
+| A side call after a blackout got 6 s, not 4 s (`2efcf89`) | It was looser, and has had 3 s since `7da7b96` |
+| A chain is lost after 100 turnovers, not 30 (`9148457`) | 30 no longer lose it, which a new test demands |
+| A transcript omits "chain handed on" (`42a0cbe`) | Another test demands it |
+
+### Changed by the reviewer
+
+Nobody else has judged these. Each is in the check from outside, whose claims had outlived the design.
+
+| Was | Now |
+| --- | --- |
+| A blackout keeps the call's id | It ends in one call, whose id is new |
+| `up` opens no channel, and no call at all exists before a ring is answered | Those who are up open their channel, and no other call exists. The claims about audio are unchanged |
+| A speaker with a slow disk is heard only once it reports the view | From when anybody reports it, as with a full disk |
+| A restarted peer plays nothing before a newer view | Except the members of its side call |
