@@ -1,0 +1,51 @@
+# Waits for a seat, after the hub
+
+After liveness, knocking and spreading were rewritten for shared radios, about 2% of the search's seeds
+broke `progress`. Of 176 such seeds at `a1a4dd1`, 82 had more than 12 peers and a radio; those were not
+examined. The 67 with at most 12 peers were replayed, 45 still failed, and about 30 of those were read by
+dumping every peer's view of every seat at the end of the run. There was no common cause.
+
+## Fixed
+
+- **An entrant could read only the old leader.** Links open with no handshake, so both ends must open
+  one. An entrant opened one to the leader of the view that it had fetched. If that leader died or left,
+  and the guide went too, the new leader's certificate was unreadable, and the entrant waited out its
+  guide: 1.8 to 1.9 s to be on the air, twice in the 394 entries of `leader_lost`. It now opens links to the four
+  most senior members as well, which sends nothing. One traced entry went from 1,929 to 510 ms, and the
+  slowest of the whole scenario (seed 1) from 1,905 to 494 ms. Its p99 was 458 ms before, and is 459.
+- **A sponsor was believed for ever.** A thief with a former member's disk answers "I have a quorum, and
+  will seat you". A seeker of a call that had been closed then never counted as stranded, although the
+  successor answered too (seeds 1002745, 1003880, 1004172). Now, once a relative with a quorum answers, a
+  sponsor who has brought no view for 2 s is not believed until a view comes. A lapse for every sponsor
+  was not built: on a crowded radio it would make a waiting crowd knock more.
+- **A quorum on paper.** One of two members signed a closing, and the next view was chosen all the same.
+  The signer may not vote in that view, but a roll counts it as a tie-breaker, so the closing was refused
+  as needless (seed 1004808). A sure member that sees no quorum left, and a retired member, now offers
+  only its record, as it would after a restart or after signing. No rule of validity changed.
+
+## Left
+
+| Class | Seeds | Why |
+| --- | --- | --- |
+| Everybody moves within one trip | 1000164, 1005578, 1002379, 1003194, 1004531 | Nobody knows a living address. Without multicast nothing could help; whether each seed has multicast was not checked |
+| A member of a blackout has an old disk, and nobody has the chain | 1000120, 1000271, 1004913, 1005205 | It must sign, and cannot believe the view. The others have no quorum and often no ticket to give |
+| A remembered vote names a list whose majority is blank | 1001916, 1003984, 1004189 | The closing is rightly refused: that list may have gone on. The checker expects one; it seems to weigh only votes that add somebody |
+| Only a newcomer knows where both sides have moved | 1000907, 1001173 | It could pass the addresses on, and does not |
+| A leader and a restarted member both hang up and return | 1003868 | They have a quorum, and the ballot never ends. Cause not found |
+
+## Rates
+
+Seeds 2000000 to 2000499 with at most 12 peers (356): 8 broke `progress` before and 3 after. Other fixes
+landed between the two builds, so that is not all from these. Of the 67 old seeds, 45 failed before and
+40 after.
+
+## Wrong guesses
+
+- That two or three mechanisms lay behind most seeds.
+- That the hub's roster could tell an entrant of its seat. It was built, and changed nothing: the roster
+  is as unreadable as the certificate.
+- That the first trap for the entrant guarded the fix. It passed without it, and was replaced.
+- That a wait of 60 ms for all who were dropped together would mend
+  `nobody_is_dropped_once_they_are_heard_again`. It saved a view after a split of 2,220 ms. After 2,260 ms
+  the drop is proposed before a packet can cross, and drop, return and first frame take the whole 500 ms.
+  It was not kept.
