@@ -12,8 +12,8 @@ use crate::support::{Device, Process, eventually};
 /// Homes as format 1 has them. They stay as they are for as long as it is read.
 /// Their keys were made for these tests, and guard nothing.
 const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/1");
-/// Where the homes of today's format go when it is released.
-const NEXT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2");
+/// The same, of today's format.
+const TODAYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2");
 
 /// Every file under `folder`, by its path from there.
 fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -39,8 +39,12 @@ fn copy(from: &Path, to: &Path) {
 
 /// A copy of a saved home, less the addresses: those ports may be another test's by now.
 pub fn saved(name: &'static str) -> Device {
+    saved_in(SAVED, name)
+}
+
+fn saved_in(format: &str, name: &'static str) -> Device {
     let device = Device::new(name);
-    copy(&Path::new(SAVED).join(name), &device.home);
+    copy(&Path::new(format).join(name), &device.home);
     assert!(!muster_node::remembered(&device.home).is_empty());
     fs::remove_file(device.home.join("neighbours")).unwrap();
     fs::remove_file(device.home.join("port")).unwrap();
@@ -78,15 +82,24 @@ fn write_the_saved_homes() {
         let logged = || device.words(&["log", "--call", "Saved"]).contains("Bob joined");
         eventually(|| (has("neighbours") && logged()).then_some(()));
         process.signal(Signal::SIGSTOP);
-        let folder = Path::new(NEXT).join(device.name);
+        let folder = Path::new(TODAYS).join(device.name);
         assert!(!folder.exists(), "a released format's fixture is never written again");
         copy(&device.home, &folder);
     }
 }
 
 #[test]
-fn the_saved_homes_open_whole() {
-    let [ann, bob] = ["Ann", "Bob"].map(saved);
+fn the_homes_of_format_1_open_whole() {
+    open_whole(SAVED);
+}
+
+#[test]
+fn the_homes_of_format_2_open_whole() {
+    open_whole(TODAYS);
+}
+
+fn open_whole(format: &str) {
+    let [ann, bob] = ["Ann", "Bob"].map(|name| saved_in(format, name));
     let audit = ann.ask(&["log", "--verify", "--call", "Ended"]);
     assert_eq!(audit["event"], "verified");
     assert_eq!(ann.ask(&["notice"])["notices"][0]["callsign"], "LOG-2");
