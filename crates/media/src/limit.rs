@@ -23,6 +23,8 @@ const LEAST: usize = 2;
 
 /// Bundles that come this many milliseconds later than they can have met a queue.
 const LONG_LAG: i16 = 70;
+/// A lag is news between these ages. A briefer one is jitter, and a longer one is the route's.
+const NEW_LAG: std::ops::Range<Duration> = ms(50)..ms(1_200);
 /// The least delay rises by a millisecond this often, so that a longer route is learnt.
 const DRIFT: Duration = ms(200);
 
@@ -48,6 +50,7 @@ pub struct Lag {
     /// The least difference between our clock and the speaker's, and when it last changed.
     least: Option<(u16, Time)>,
     latest: i16,
+    long_since: Option<Time>,
 }
 
 impl Limit {
@@ -114,6 +117,12 @@ impl Lag {
         if self.latest < 0 {
             *least = delay;
         }
+        self.long_since = self.is_long().then(|| self.long_since.unwrap_or(now));
+    }
+
+    /// Whether a queue seems to have formed just now.
+    pub fn is_new(&self, now: Time) -> bool {
+        self.long_since.is_some_and(|since| NEW_LAG.contains(&(now - since)))
     }
 
     pub fn get(&self) -> Duration {

@@ -13,6 +13,9 @@ const SHUN: Duration = ms(2_500);
 const SAME_STALL: Duration = ms(110);
 /// How long a listener that cannot follow counts as such. It says so again sooner.
 const POOR_FOR: Duration = ms(2_500);
+/// Listeners who say within the first time that we are late have met one queue, and it is expected back
+/// for the second.
+const LATE: [Duration; 2] = [ms(400), ms(3_000)];
 /// How often a doubtful listener that answers is asked again, and how long its answer holds.
 const HELLO_EVERY: Duration = ms(300);
 const ANSWER_HOLDS: Duration = ms(1_000);
@@ -21,7 +24,11 @@ const HELLO_GAPS: [Duration; 2] = [ms(80), ms(2_560)];
 
 /// Every listener of whom anything is known.
 #[derive(Default)]
-pub struct Listeners(FlatMap<Incarnation, Listener>);
+pub struct Listeners {
+    all: FlatMap<Incarnation, Listener>,
+    /// When several last said that our bundles are late.
+    queued_at: Option<Time>,
+}
 
 /// One listener.
 #[derive(Clone, Copy, Default)]
@@ -32,6 +39,8 @@ pub struct Listener {
     stalled_at: Option<Time>,
     /// When it last said that it cannot follow us.
     pub poor_at: Option<Time>,
+    /// When it last said that our bundles are late.
+    late_at: Option<Time>,
     /// When it was last handed our keys.
     pub handed_at: Option<Time>,
     /// When it was asked to forward, if it has not said since that it does.
@@ -42,15 +51,15 @@ pub struct Listener {
 
 impl Listeners {
     pub fn get(&self, peer: &Incarnation) -> Listener {
-        self.0.get(peer).copied().unwrap_or_default()
+        self.all.get(peer).copied().unwrap_or_default()
     }
 
     pub fn entry(&mut self, peer: Incarnation) -> &mut Listener {
-        self.0.entry(peer).or_default()
+        self.all.entry(peer).or_default()
     }
 
     pub fn trust(&mut self, peer: &Incarnation) {
-        self.0.get_mut(peer).into_iter().for_each(|listener| listener.doubt = None);
+        self.all.get_mut(peer).into_iter().for_each(|listener| listener.doubt = None);
     }
 
     /// Notes that `peer` misses a bundle. Returns whether that is more than one lost packet explains.
@@ -58,20 +67,34 @@ impl Listeners {
         let since = |other: &Incarnation| if *other == peer { SAME_STALL } else { SAME_STALL / 3 };
         let lately =
             |(other, it): (_, &Listener)| it.stalled_at.is_some_and(|at| now - at < since(other));
-        let repeated = self.0.iter().any(lately);
+        let repeated = self.all.iter().any(lately);
         self.entry(peer).stalled_at = Some(now);
         repeated
     }
 
+    /// Notes that `peer`, one of so many `listeners`, gets our bundles late.
+    pub fn note_late(&mut self, now: Time, peer: Incarnation, listeners: usize) {
+        self.entry(peer).late_at = Some(now);
+        let late = self.all.values().filter(|it| it.late_at.is_some_and(|at| now - at < LATE[0]));
+        if late.count() >= listeners.min(2) {
+            self.queued_at = Some(now);
+        }
+    }
+
+    /// Whether a queue has lately stood between us and several listeners, so that it is likely ours.
+    pub fn are_behind_a_queue(&self, now: Time) -> bool {
+        self.queued_at.is_some_and(|at| now - at < LATE[1])
+    }
+
     /// A new talk begins, and all who are in doubt must be asked at once.
     pub fn begin(&mut self, now: Time) {
-        for (_, listener) in self.0.iter_mut() {
+        for (_, listener) in self.all.iter_mut() {
             listener.doubt = listener.doubt.map(|(since, _)| (since, now));
         }
     }
 
     pub fn retain(&mut self, wanted: impl Fn(&Incarnation) -> bool) {
-        self.0.retain(|peer, _| wanted(peer));
+        self.all.retain(|peer, _| wanted(peer));
     }
 }
 

@@ -8,7 +8,7 @@ use muster_link::cache::FlatMap;
 use muster_link::{Cargo, DeviceId, Digest, Incarnation, Signature, Time, ms, wire};
 use muster_membership::View;
 
-use self::complaining::{LEAVE_TO_SENTINELS, ROLL_CALL, patience, share};
+use self::complaining::{LATE_CALL, LEAVE_TO_SENTINELS, ROLL_CALL, patience, share};
 use crate::early::{self, Early};
 use crate::frame::{Frame, Header, KeyId, PERIOD};
 use crate::keychain::Keychain;
@@ -156,7 +156,13 @@ impl Listening {
         let fresh = frames.into_iter().filter(|frame| stream.play(frame.sequence));
         cx.events.extend(fresh.map(|frame| MediaEvent::Play(device, frame)));
         self.stall_due = self.stall_due.into_iter().chain(stream.stall_due()).min();
-        if hole || (stream.is_poor() && cx.now - stream.reported_at > ROLL_CALL) {
+        let unreported = cx.now - stream.reported_at;
+        let late = unreported > LATE_CALL
+            && stream.is_late(cx.now)
+            && matches!(item, Item::Own(_))
+            && !came.multicast
+            && patience(cx, id).is_zero();
+        if hole || late || (stream.is_poor() && unreported > ROLL_CALL) {
             let report = stream.report(cx.now, false);
             self.complain(cx, &speaker, report);
         }

@@ -83,6 +83,8 @@ pub struct Report {
     pub stalled: bool,
     /// Too few frames come for anybody to follow.
     pub poor: bool,
+    /// Bundles have begun to come through a queue.
+    pub late: bool,
 }
 
 impl Report {

@@ -150,6 +150,10 @@ impl Stream {
         self.quality < CHOKED[usize::from(late)] || (late && expected)
     }
 
+    pub fn is_late(&self, now: Time) -> bool {
+        self.lag.is_new(now)
+    }
+
     pub fn is_poor(&self) -> bool {
         self.quality < POOR
     }
@@ -159,6 +163,6 @@ impl Stream {
         let newest = self.played.next().saturating_sub(1) as u32;
         let lacks = |age: &u32| !self.played.has_seen(newest.saturating_sub(*age).into());
         let missing = (1..u16::BITS).filter(lacks).map(|age| 1 << age).sum();
-        Report { newest, missing, stalled, poor: self.is_poor() }
+        Report { newest, missing, stalled, poor: self.is_poor(), late: self.is_late(now) }
     }
 }

@@ -28,6 +28,9 @@ impl Speaking {
         let listener = self.listeners.entry(peer);
         listener.reported_at = Some(cx.now);
         listener.poor_at = report.poor.then_some(cx.now);
+        if report.late {
+            self.listeners.note_late(cx.now, peer, cx.keys.members().saturating_sub(1));
+        }
         // An envoy is told too, and has no talk of its own.
         let flowing = self.promised > 0 || self.began(cx.now).is_none();
         if self.troubled {
@@ -37,7 +40,9 @@ impl Speaking {
             cx.links.doubt_multicast(cx.now, &peer);
         }
         let spent = self.repairs >= MAX_REPAIRS * cx.keys.members() as f32;
-        if spent || cx.links.is_congested(cx.now) || self.excluded.contains(&device) {
+        // What is missed behind a queue is mostly still in it, and a repair would keep it full.
+        let futile = report.late || cx.links.is_congested(cx.now);
+        if spent || futile || self.excluded.contains(&device) {
             return;
         }
         let (now, sent, talk) = (cx.now, self.history.len() - self.unsent, self.talk(cx));
