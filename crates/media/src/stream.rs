@@ -22,6 +22,8 @@ const QUIET: [Duration; 2] = [ms(500), ms(1_800)];
 /// can follow.
 const FADE: f32 = 0.98;
 const POOR: f32 = 0.8;
+/// No more frames in a row than this count as missed.
+const OUTAGE: u32 = 25;
 /// Below this a stream is choked: if it is prompt, and if it is late.
 const CHOKED: [f32; 2] = [0.4, 0.9];
 
@@ -88,6 +90,8 @@ impl Stream {
         let goes_on = self.is_talking(came_at);
         let frames = if goes_on { (newest - last).min(100) } else { 0 };
         let spoken = if goes_on { frames } else { (newest - last).min(talk.lasted).min(100) };
+        // One outage, as in a split, must not pass for a full channel once frames come promptly.
+        let spoken = if self.lag.is_long() { spoken } else { spoken.min(OUTAGE) };
         self.quality *= FADE.powi(spoken as i32);
         // The soonest drifts later, so that a slower path or clock is followed.
         let expected = soonest + PERIOD * frames + self.jitter / 64;
