@@ -72,13 +72,14 @@ impl Listeners {
         repeated
     }
 
-    /// Notes that `peer`, one of so many `listeners`, gets our bundles late.
-    pub fn note_late(&mut self, now: Time, peer: Incarnation, listeners: usize) {
+    /// Notes that `peer`, one of so many `listeners`, gets our bundles as through a queue. Returns
+    /// whether it is not the only one.
+    pub fn note_queue(&mut self, now: Time, peer: Incarnation, listeners: usize) -> bool {
         self.entry(peer).late_at = Some(now);
         let late = self.all.values().filter(|it| it.late_at.is_some_and(|at| now - at < LATE[0]));
-        if late.count() >= listeners.min(2) {
-            self.queued_at = Some(now);
-        }
+        let several = late.count() >= listeners.min(2);
+        self.queued_at = several.then_some(now).or(self.queued_at);
+        several
     }
 
     /// Whether a queue has lately stood between us and several listeners, so that it is likely ours.

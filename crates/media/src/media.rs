@@ -184,16 +184,9 @@ impl Media {
             // Anything that draws an answer must be meant for us.
             _ if multicast => {}
             Some(Item::Report(report)) => {
-                speaking.handle_report(cx, from, report);
-                // A full queue drops the marks that would measure it. Radios are mostly alike, so
-                // another talker's cap is a good first guess.
-                let queued = report.late && speaking.listeners.are_behind_a_queue(now);
                 let caps = listening.talkers(now).map(|(_, it)| u32::from(it.talk.uplink) * 8_000);
-                if queued && cx.links.uplink().is_none() {
-                    caps.max()
-                        .filter(|cap| *cap > 0)
-                        .inspect(|it| cx.links.suspect_uplink(now, *it));
-                }
+                speaking.check_queue(cx, from, report, caps.max().filter(|cap| *cap > 0));
+                speaking.handle_report(cx, from, report)
             }
             Some(Item::Hello) => listening.handle_hello(cx, from),
             Some(Item::Passed) if cx.keys.is_member(&from) => {

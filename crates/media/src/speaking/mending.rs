@@ -16,11 +16,38 @@ use crate::seats::Seats;
 
 /// A frame is worth sending again for this long, plus half a round trip.
 const RESEND_WITHIN: Duration = ms(150);
+/// A listener that is so far behind has lost more than one bundle.
+const STARVED: Duration = ms(130);
 /// Each listener of each bundle earns this share of a repair, and so many may be saved up for each.
 pub(super) const REPAIR_SHARE: f32 = 0.15;
 const MAX_REPAIRS: f32 = 3.0;
 
 impl Speaking {
+    /// Looks in a report for signs of a queue of our own. A long one makes bundles late, and a short
+    /// one drops the end of every burst. Either drops the marks that would measure it, so the cap of
+    /// `other_talkers`, whose radios are likely like ours, serves as a first guess.
+    pub fn check_queue(
+        &mut self,
+        cx: &mut Context,
+        peer: Incarnation,
+        report: Report,
+        other_talkers: Option<u32>,
+    ) {
+        let link = cx.links.health(&peer).filter(|_| cx.keys.is_member(&peer));
+        let Some((link, last)) = link.zip(self.history.last()) else { return };
+        let lacking = last.frame.sequence.saturating_sub(report.newest.max(self.began.1));
+        let starved = report.stalled
+            && self.promised > 0
+            && !self.multicasts
+            && PERIOD * lacking > link.round_trip + STARVED;
+        if (report.late || starved)
+            && self.listeners.note_queue(cx.now, peer, cx.keys.members() - 1)
+            && let Some(cap) = other_talkers.filter(|_| cx.links.uplink().is_none())
+        {
+            cx.links.suspect_uplink(cx.now, cap);
+        }
+    }
+
     /// Sends again what `peer` lacks.
     pub fn handle_report(&mut self, cx: &mut Context, peer: Incarnation, report: Report) {
         let Some(device) = cx.keys.with(ViewNumber::default(), &peer) else { return };
@@ -28,9 +55,6 @@ impl Speaking {
         let listener = self.listeners.entry(peer);
         listener.reported_at = Some(cx.now);
         listener.poor_at = report.poor.then_some(cx.now);
-        if report.late {
-            self.listeners.note_late(cx.now, peer, cx.keys.members().saturating_sub(1));
-        }
         // An envoy is told too, and has no talk of its own.
         let flowing = self.promised > 0 || self.began(cx.now).is_none();
         if self.troubled {
