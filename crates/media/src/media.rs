@@ -280,7 +280,8 @@ impl Media {
         limited += usize::from(self.speaking.limit.get().is_some());
         // Single frames to a few listeners are too short a burst to show a cap. Full bundles both
         // show it and drain its queue.
-        let queued = uplink.is_none() && self.speaking.listeners.are_behind_a_queue(now);
+        let queued = uplink.is_none()
+            && (links.is_congested(now) || self.speaking.listeners.are_behind_a_queue(now));
         let crowded = queued || links.overload(now) > CROWDED || 2 * limited > talkers;
         Load { payload: self.offered.0, talkers, capped_talkers, uplink, crowded }
     }

@@ -17,7 +17,7 @@ use crate::limit::{self, Limit};
 use crate::listeners::Listeners;
 use crate::media::Context;
 use crate::packet::{Bundle, Item, Onward, SIGNED_FOR, Talk};
-use crate::routes::{Load, Planner, Routes};
+use crate::routes::{Load, MAX_FRAMES, Planner, Routes};
 use crate::seats::Seats;
 
 /// With no frame for this long, the talk has paused, and listeners are told.
@@ -32,6 +32,8 @@ const AWAIT_KEY_IN_CAMP: Duration = ms(260);
 /// So many frames go at once, and more than once, to a listener who has just come to share a view
 /// with us. Somebody in a large call loses nearly every packet, and a newcomer waits for them all.
 const GREETINGS: u8 = 2;
+/// A bundle has at most so many frames more than the last, since listeners have no sound for them.
+const GROWTH: usize = 2;
 /// More newcomers than this are greeted by the routes of everybody.
 const FEW: usize = 4;
 /// With more talking on one radio, a newcomer waits for their next multicast.
@@ -211,7 +213,10 @@ impl Speaking {
         }
         let companions = if again { Vec::new() } else { self.companions(cx) };
         let others = companions.iter().map(|(_, seats)| seats.len()).sum::<usize>();
-        self.promised = if stops { 0 } else { routes.frames.max(1 + others / 8).min(4) };
+        // Those whom we leave to another call get that call's bundles next, which are as long as ours were.
+        let least = if self.excluded.is_empty() { 1 } else { self.promised };
+        let frames = routes.frames.max(1 + others / 8).max(least);
+        self.promised = if stops { 0 } else { frames.min(count + GROWTH).min(MAX_FRAMES) };
         let talk = self.talk(cx);
         if again {
             (routes.direct, routes.forwarders) = Default::default();
@@ -274,7 +279,15 @@ impl Speaking {
         if !routes.direct.is_empty() {
             let packet = wire::encode(&Item::Own(bundle(false)));
             let copies = if first_word && cx.links.uplink().is_none() { 2 } else { 1 };
-            (0..copies).for_each(|_| send_to(cx, view, routes.direct, &packet));
+            let mut peers: Vec<_> = routes.direct.of(view).map(|it| it.1.incarnation).collect();
+            // A full queue passes only the start of a burst, which must not always be the same few.
+            if self.listeners.are_behind_a_queue(cx.now) {
+                let first = self.turn * (peers.len() * 3 / 8) % peers.len();
+                peers.rotate_left(first);
+            }
+            for peer in (0..copies).flat_map(|_| &peers) {
+                cx.links.send_media(cx.now, peer, &packet);
+            }
         }
     }
 
