@@ -39,8 +39,8 @@ pub struct Listener {
     stalled_at: Option<Time>,
     /// When it last said that it cannot follow us.
     pub poor_at: Option<Time>,
-    /// When it last said that our bundles are late.
-    late_at: Option<Time>,
+    /// When it last said that our bundles are late (true), or hardly come.
+    choked: Option<(Time, bool)>,
     /// When it was last handed our keys.
     pub handed_at: Option<Time>,
     /// When it was asked to forward, if it has not said since that it does.
@@ -72,14 +72,22 @@ impl Listeners {
         repeated
     }
 
-    /// Notes that `peer`, one of so many `listeners`, gets our bundles as through a queue. Returns
-    /// whether it is not the only one.
-    pub fn note_queue(&mut self, now: Time, peer: Incarnation, listeners: usize) -> bool {
-        self.entry(peer).late_at = Some(now);
-        let late = self.all.values().filter(|it| it.late_at.is_some_and(|at| now - at < LATE[0]));
-        let several = late.count() >= listeners.min(2);
-        self.queued_at = several.then_some(now).or(self.queued_at);
-        several
+    /// Notes that `peer`, one of so many `listeners`, gets our bundles `late`, or else hardly at all.
+    /// Returns whether so many do that their own links do not explain it.
+    pub fn note_queue(
+        &mut self,
+        now: Time,
+        peer: Incarnation,
+        late: bool,
+        listeners: usize,
+    ) -> bool {
+        self.entry(peer).choked = Some((now, late));
+        let lately = self.all.values().filter_map(|it| it.choked.filter(|it| now - it.0 < LATE[0]));
+        // Only a few listeners are asked to tell of lateness.
+        let many = lately.clone().filter(|(_, late)| *late).count() >= listeners.clamp(1, 2)
+            || lately.count() >= (listeners / 5).max(2);
+        self.queued_at = many.then_some(now).or(self.queued_at);
+        many
     }
 
     /// Whether a queue has lately stood between us and several listeners, so that it is likely ours.

@@ -18,6 +18,9 @@ use crate::seats::Seats;
 const RESEND_WITHIN: Duration = ms(150);
 /// A listener that is so far behind has lost more than one bundle.
 const STARVED: Duration = ms(130);
+/// With no other talker's cap to go by, this many bits a second are tried, in a call of over so many.
+/// In a smaller one, full bundles need no more than that.
+const GUESS: (u32, usize) = (1_000_000, 16);
 /// Each listener of each bundle earns this share of a repair, and so many may be saved up for each.
 pub(super) const REPAIR_SHARE: f32 = 0.15;
 const MAX_REPAIRS: f32 = 3.0;
@@ -40,9 +43,11 @@ impl Speaking {
             && self.promised > 0
             && !self.multicasts
             && PERIOD * lacking > link.round_trip + STARVED;
+        let ours = !(self.troubled || self.multicasts) && cx.links.crowding(cx.now).is_zero();
+        let guess = (ours && cx.keys.members() > GUESS.1).then_some(GUESS.0);
         if (report.late || starved)
-            && self.listeners.note_queue(cx.now, peer, cx.keys.members() - 1)
-            && let Some(cap) = other_talkers.filter(|_| cx.links.uplink().is_none())
+            && self.listeners.note_queue(cx.now, peer, report.late, cx.keys.members() - 1)
+            && let Some(cap) = other_talkers.or(guess).filter(|_| cx.links.uplink().is_none())
         {
             cx.links.suspect_uplink(cx.now, cap);
         }
