@@ -281,7 +281,9 @@ impl Speaking {
             let copies = if first_word && cx.links.uplink().is_none() { 2 } else { 1 };
             let mut peers: Vec<_> = routes.direct.of(view).map(|it| it.1.incarnation).collect();
             // A full queue passes only the start of a burst, which must not always be the same few.
-            if self.listeners.are_behind_a_queue(cx.now) {
+            // One who has heard nothing of a talk cannot say so, so a new talk is treated alike.
+            let new = cx.now - self.began.0 < PAUSE && cx.links.uplink().is_none();
+            if new || self.troubled || self.listeners.are_behind_a_queue(cx.now) {
                 let first = self.turn * (peers.len() * 3 / 8) % peers.len();
                 peers.rotate_left(first);
             }
