@@ -25,6 +25,8 @@ const LEAST: usize = 2;
 const LONG_LAG: i16 = 70;
 /// A lag is news between these ages. A briefer one is jitter, and a longer one is the route's.
 const NEW_LAG: std::ops::Range<Duration> = ms(50)..ms(1_200);
+/// A lag that falls by so many milliseconds a bundle is jitter, however long.
+const ERRATIC: f32 = 8.0;
 /// The least delay rises by a millisecond this often, so that a longer route is learnt.
 const DRIFT: Duration = ms(200);
 
@@ -50,7 +52,10 @@ pub struct Lag {
     /// The least difference between our clock and the speaker's, and when it last changed.
     least: Option<(u16, Time)>,
     latest: i16,
-    long_since: Option<Time>,
+    /// By how much it has lately fallen from one bundle to the next, on average.
+    falls: f32,
+    /// When it became long, and how long it was then.
+    long_since: Option<(Time, i16)>,
 }
 
 impl Limit {
@@ -113,16 +118,24 @@ impl Lag {
         if now - *at >= DRIFT {
             (*least, *at) = (least.wrapping_add(1), now);
         }
-        self.latest = delay.wrapping_sub(*least).cast_signed();
+        let latest = delay.wrapping_sub(*least).cast_signed();
+        self.falls += (f32::from(self.latest.saturating_sub(latest).max(0)) - self.falls) / 16.0;
+        self.latest = latest;
         if self.latest < 0 {
             *least = delay;
         }
-        self.long_since = self.is_long().then(|| self.long_since.unwrap_or(now));
+        self.long_since = self.is_long().then(|| self.long_since.unwrap_or((now, self.latest)));
+    }
+
+    /// Whether it has risen since it became long, as a longer route does not.
+    pub fn has_grown(&self) -> bool {
+        self.long_since.is_some_and(|(_, first)| self.latest.saturating_sub(first) > LONG_LAG / 3)
     }
 
     /// Whether a queue seems to have formed just now.
     pub fn is_new(&self, now: Time) -> bool {
-        self.long_since.is_some_and(|since| NEW_LAG.contains(&(now - since)))
+        self.falls < ERRATIC
+            && self.long_since.is_some_and(|(since, _)| NEW_LAG.contains(&(now - since)))
     }
 
     pub fn get(&self) -> Duration {

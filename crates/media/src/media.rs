@@ -184,8 +184,7 @@ impl Media {
             // Anything that draws an answer must be meant for us.
             _ if multicast => {}
             Some(Item::Report(report)) => {
-                let caps = listening.talkers(now).map(|(_, it)| u32::from(it.talk.uplink) * 8_000);
-                speaking.check_queue(cx, from, report, caps.max().filter(|cap| *cap > 0));
+                speaking.check_queue(cx, from, report, listening);
                 speaking.handle_report(cx, from, report)
             }
             Some(Item::Hello) => listening.handle_hello(cx, from),
@@ -280,8 +279,7 @@ impl Media {
         limited += usize::from(self.speaking.limit.get().is_some());
         // Single frames to a few listeners are too short a burst to show a cap. Full bundles both
         // show it and drain its queue.
-        let queued = uplink.is_none()
-            && (links.is_congested(now) || self.speaking.listeners.are_behind_a_queue(now));
+        let queued = uplink.is_none() && self.speaking.listeners.are_behind_a_queue(now);
         let crowded = queued || links.overload(now) > CROWDED || 2 * limited > talkers;
         Load { payload: self.offered.0, talkers, capped_talkers, uplink, crowded }
     }

@@ -85,6 +85,8 @@ pub struct Report {
     pub poor: bool,
     /// Bundles have begun to come through a queue.
     pub late: bool,
+    /// And later still since then.
+    pub later: bool,
 }
 
 impl Report {

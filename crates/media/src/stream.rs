@@ -167,6 +167,8 @@ impl Stream {
         let newest = self.played.next().saturating_sub(1) as u32;
         let lacks = |age: &u32| !self.played.has_seen(newest.saturating_sub(*age).into());
         let missing = (1..u16::BITS).filter(lacks).map(|age| 1 << age).sum();
-        Report { newest, missing, stalled, poor: self.is_poor(), late: self.is_late(now) }
+        let late = self.is_late(now);
+        let later = late && self.lag.has_grown();
+        Report { newest, missing, stalled, poor: self.is_poor(), late, later }
     }
 }

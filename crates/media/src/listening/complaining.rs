@@ -34,7 +34,8 @@ pub(super) const LATE_CALL: Duration = ms(200);
 /// A roster may go on saying for this long that somebody talks who has stopped.
 const STALE_WORD: Duration = ms(1_500);
 /// The report of a listener that has had no frame.
-const NOTHING: Report = Report { newest: 0, missing: 0, stalled: true, poor: false, late: false };
+const NOTHING: Report =
+    Report { newest: 0, missing: 0, stalled: true, poor: false, late: false, later: false };
 
 impl Listening {
     /// Answers a speaker who doubts that we listen.

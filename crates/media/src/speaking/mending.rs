@@ -10,6 +10,7 @@ use super::Speaking;
 use crate::frame::PERIOD;
 use crate::handing::KEYS_OF_ONE;
 use crate::history::Spoken;
+use crate::listening::Listening;
 use crate::media::Context;
 use crate::packet::{Bundle, Item, Report};
 use crate::seats::Seats;
@@ -26,31 +27,43 @@ pub(super) const REPAIR_SHARE: f32 = 0.15;
 const MAX_REPAIRS: f32 = 3.0;
 
 impl Speaking {
-    /// Looks in a report for signs of a queue of our own. A long one makes bundles late, and a short
-    /// one drops the end of every burst. Either drops the marks that would measure it, so the cap of
-    /// `other_talkers`, whose radios are likely like ours, serves as a first guess.
+    /// Looks in a report for signs of a queue of our own. A long one makes bundles ever later, and a
+    /// short one drops the end of every burst. Either drops the marks that would measure it.
     pub fn check_queue(
         &mut self,
         cx: &mut Context,
         peer: Incarnation,
         report: Report,
-        other_talkers: Option<u32>,
+        heard: &Listening,
     ) {
         let link = cx.links.health(&peer).filter(|_| cx.keys.is_member(&peer));
         let Some((link, last)) = link.zip(self.history.last()) else { return };
         let lacking = last.frame.sequence.saturating_sub(report.newest.max(self.began.1));
         let starved = report.stalled
+            && !report.late
             && self.promised > 0
             && !self.multicasts
             && PERIOD * lacking > link.round_trip + STARVED;
-        let ours = !(self.troubled || self.multicasts) && cx.links.crowding(cx.now).is_zero();
-        let guess = (ours && cx.keys.members() > GUESS.1).then_some(GUESS.0);
-        if (report.late || starved)
-            && self.listeners.note_queue(cx.now, peer, report.late, cx.keys.members() - 1)
-            && let Some(cap) = other_talkers.or(guess).filter(|_| cx.links.uplink().is_none())
+        if (report.later || starved)
+            && self.listeners.note_queue(cx.now, peer, report.later, cx.keys.members() - 1)
+            && cx.links.uplink().is_none()
+            && let Some(cap) = self.guess_cap(cx, heard)
         {
             cx.links.suspect_uplink(cx.now, cap);
         }
+    }
+
+    /// That of other talkers, whose radios are likely like ours. Whoever hears everybody badly too
+    /// has a bad link or a full channel instead.
+    fn guess_cap(&self, cx: &Context, heard: &Listening) -> Option<u32> {
+        let streams = || heard.talkers(cx.now).map(|(_, stream)| stream);
+        let caps = || streams().map(|it| u32::from(it.talk.uplink) * 8_000).filter(|cap| *cap > 0);
+        let talkers = streams().count();
+        let deaf = 2 * streams().filter(|it| it.is_poor()).count() > talkers.max(4);
+        let ours =
+            !(deaf || self.troubled || self.multicasts) && cx.links.crowding(cx.now).is_zero();
+        let usual = caps().max().filter(|_| 4 * caps().count() >= talkers);
+        usual.or((ours && cx.keys.members() > GUESS.1).then_some(GUESS.0))
     }
 
     /// Sends again what `peer` lacks.
