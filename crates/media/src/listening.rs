@@ -215,7 +215,19 @@ impl Listening {
         self.streams.iter().filter(move |(_, stream)| stream.is_talking(now))
     }
 
-    /// The same, by device.
+    /// The cap of those talkers, in bits a second, unless few have one. Radios are mostly alike.
+    pub fn usual_cap(&self, now: Time) -> Option<u32> {
+        let caps = || self.talkers(now).map(|(_, it)| u32::from(it.talk.uplink) * 8_000);
+        caps().max().filter(|_| 4 * caps().filter(|cap| *cap > 0).count() >= caps().count())
+    }
+
+    /// Whether several talk, and most cannot be followed.
+    pub fn is_poor(&self, now: Time) -> bool {
+        let poor = self.talkers(now).filter(|(_, stream)| stream.is_poor()).count();
+        2 * poor > self.talkers(now).count().max(SEVERAL)
+    }
+
+    /// Who is being heard, by device.
     pub fn speakers(&self, now: Time) -> Vec<DeviceId> {
         self.talkers(now).map(|(_, stream)| stream.device).collect()
     }

@@ -68,6 +68,8 @@ pub struct Speaking {
     /// The view of the last frame, if that was too old for the seats given since.
     late: Option<ViewNumber>,
     turn: usize,
+    /// When a listener last lacked several bundles in a row.
+    starved_at: Option<Time>,
     /// Whether some listeners got the last bundle by multicast.
     multicasts: bool,
     /// The repairs that we have sent, less those earned.
@@ -282,8 +284,9 @@ impl Speaking {
             let mut peers: Vec<_> = routes.direct.of(view).map(|it| it.1.incarnation).collect();
             // A full queue passes only the start of a burst, which must not always be the same few.
             // One who has heard nothing of a talk cannot say so, so a new talk is treated alike.
-            let new = cx.now - self.began.0 < PAUSE && cx.links.uplink().is_none();
-            if new || self.troubled || self.listeners.are_behind_a_queue(cx.now) {
+            let since = cx.now - self.starved_at.unwrap_or_default().max(self.began.0);
+            let queued = self.troubled || self.listeners.are_behind_a_queue(cx.now);
+            if cx.links.uplink().is_none() && (queued || since < PAUSE) {
                 let first = self.turn * (peers.len() * 3 / 8) % peers.len();
                 peers.rotate_left(first);
             }

@@ -13,12 +13,13 @@ use crate::history::Spoken;
 use crate::listening::Listening;
 use crate::media::Context;
 use crate::packet::{Bundle, Item, Report};
+use crate::routes::MAX_FRAMES;
 use crate::seats::Seats;
 
 /// A frame is worth sending again for this long, plus half a round trip.
 const RESEND_WITHIN: Duration = ms(150);
 /// A listener that is so far behind has lost more than one bundle.
-const STARVED: Duration = ms(130);
+const STARVED: Duration = ms(100);
 /// With no other talker's cap to go by, this many bits a second are tried, in a call of over so many.
 /// In a smaller one, full bundles need no more than that.
 const GUESS: (u32, usize) = (1_000_000, 16);
@@ -39,31 +40,26 @@ impl Speaking {
         let link = cx.links.health(&peer).filter(|_| cx.keys.is_member(&peer));
         let Some((link, last)) = link.zip(self.history.last()) else { return };
         let lacking = last.frame.sequence.saturating_sub(report.newest.max(self.began.1));
-        let starved = report.stalled
-            && !report.late
-            && self.promised > 0
-            && !self.multicasts
-            && PERIOD * lacking > link.round_trip + STARVED;
-        if (report.later || starved)
-            && self.listeners.note_queue(cx.now, peer, report.later, cx.keys.members() - 1)
-            && cx.links.uplink().is_none()
-            && let Some(cap) = self.guess_cap(cx, heard)
+        let flowing = self.promised > 0 && !self.multicasts;
+        let starved = flowing && report.stalled && PERIOD * lacking > link.round_trip + STARVED;
+        self.starved_at = starved.then_some(cx.now).or(self.starved_at);
+        let of_this_talk = report.newest.saturating_sub(self.began.1).min(u16::BITS);
+        let holes = (1..of_this_talk).filter(|age| report.lacks(report.newest - age)).count();
+        let usual = heard.usual_cap(cx.now);
+        // A stall alone may be a route that has just become longer.
+        let choked = (flowing && holes > MAX_FRAMES) || (starved && usual.is_some());
+        if !((report.later || choked)
+            && self.listeners.note_queue(cx.now, peer, report.later, cx.keys.members() - 1))
         {
+            return;
+        }
+        // Whoever hears everybody badly too has a bad link or a full channel instead.
+        let ours = !(heard.is_poor(cx.now) || self.troubled || self.multicasts)
+            && cx.links.crowding(cx.now).is_zero();
+        let guess = usual.or((ours && cx.keys.members() > GUESS.1).then_some(GUESS.0));
+        if let Some(cap) = guess.filter(|_| cx.links.uplink().is_none()) {
             cx.links.suspect_uplink(cx.now, cap);
         }
-    }
-
-    /// That of other talkers, whose radios are likely like ours. Whoever hears everybody badly too
-    /// has a bad link or a full channel instead.
-    fn guess_cap(&self, cx: &Context, heard: &Listening) -> Option<u32> {
-        let streams = || heard.talkers(cx.now).map(|(_, stream)| stream);
-        let caps = || streams().map(|it| u32::from(it.talk.uplink) * 8_000).filter(|cap| *cap > 0);
-        let talkers = streams().count();
-        let deaf = 2 * streams().filter(|it| it.is_poor()).count() > talkers.max(4);
-        let ours =
-            !(deaf || self.troubled || self.multicasts) && cx.links.crowding(cx.now).is_zero();
-        let usual = caps().max().filter(|_| 4 * caps().count() >= talkers);
-        usual.or((ours && cx.keys.members() > GUESS.1).then_some(GUESS.0))
     }
 
     /// Sends again what `peer` lacks.
