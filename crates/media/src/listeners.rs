@@ -90,6 +90,14 @@ impl Listeners {
         many
     }
 
+    /// How many have lately missed a bundle.
+    pub fn stalled(&self, now: Time) -> usize {
+        self.all
+            .values()
+            .filter(|it| it.stalled_at.is_some_and(|at| now - at < 2 * SAME_STALL))
+            .count()
+    }
+
     /// Whether a queue has lately stood between us and several listeners, so that it is likely ours.
     pub fn are_behind_a_queue(&self, now: Time) -> bool {
         self.queued_at.is_some_and(|at| now - at < LATE[1])

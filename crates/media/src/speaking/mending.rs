@@ -6,7 +6,7 @@ use muster_link::{Incarnation, ms};
 use muster_membership::ViewNumber;
 use serde_bytes::Bytes;
 
-use super::Speaking;
+use super::{FEW, Speaking};
 use crate::frame::PERIOD;
 use crate::handing::KEYS_OF_ONE;
 use crate::history::Spoken;
@@ -79,7 +79,10 @@ impl Speaking {
         }
         let spent = self.repairs >= MAX_REPAIRS * cx.keys.members() as f32;
         // What is missed behind a queue is mostly still in it, and a repair would keep it full.
-        let futile = report.late || cx.links.is_congested(cx.now);
+        // So would repairs for the many whose packets a short queue has dropped.
+        let many =
+            !self.multicasts && self.listeners.stalled(cx.now) > (cx.keys.members() / 4).max(FEW);
+        let futile = many || report.late || cx.links.is_congested(cx.now);
         if spent || futile || self.excluded.contains(&device) {
             return;
         }
