@@ -183,10 +183,7 @@ impl Media {
             }
             // Anything that draws an answer must be meant for us.
             _ if multicast => {}
-            Some(Item::Report(report)) => {
-                speaking.check_queue(cx, from, report, listening);
-                speaking.handle_report(cx, from, report)
-            }
+            Some(Item::Report(report)) => speaking.handle_report(cx, from, report, listening),
             Some(Item::Hello) => listening.handle_hello(cx, from),
             Some(Item::Passed) if cx.keys.is_member(&from) => {
                 speaking.listeners.entry(from).unconfirmed_at = None

@@ -30,7 +30,7 @@ const MAX_REPAIRS: f32 = 3.0;
 impl Speaking {
     /// Looks in a report for signs of a queue of our own. A long one makes bundles ever later, and a
     /// short one drops the end of every burst. Either drops the marks that would measure it.
-    pub fn check_queue(
+    fn check_queue(
         &mut self,
         cx: &mut Context,
         peer: Incarnation,
@@ -63,7 +63,14 @@ impl Speaking {
     }
 
     /// Sends again what `peer` lacks.
-    pub fn handle_report(&mut self, cx: &mut Context, peer: Incarnation, report: Report) {
+    pub fn handle_report(
+        &mut self,
+        cx: &mut Context,
+        peer: Incarnation,
+        report: Report,
+        heard: &Listening,
+    ) {
+        self.check_queue(cx, peer, report, heard);
         let Some(device) = cx.keys.with(ViewNumber::default(), &peer) else { return };
         let Some(link) = cx.links.health(&peer) else { return };
         let listener = self.listeners.entry(peer);
@@ -79,10 +86,12 @@ impl Speaking {
         }
         let spent = self.repairs >= MAX_REPAIRS * cx.keys.members() as f32;
         // What is missed behind a queue is mostly still in it, and a repair would keep it full.
-        // So would repairs for the many whose packets a short queue has dropped.
+        // So would repairs for the many whose packets a short queue has dropped. But one who hears
+        // badly too has a bad link, where they help.
         let many =
             !self.multicasts && self.listeners.stalled(cx.now) > (cx.keys.members() / 4).max(FEW);
-        let futile = many || report.late || cx.links.is_congested(cx.now);
+        let futile =
+            (many && !heard.is_poor(cx.now)) || report.late || cx.links.is_congested(cx.now);
         if spent || futile || self.excluded.contains(&device) {
             return;
         }
