@@ -11,6 +11,8 @@ const PASSING: Duration = ms(120);
 const SHUN: Duration = ms(2_500);
 /// A listener repeats its word of one stall within this time.
 const SAME_STALL: Duration = ms(110);
+/// Or within this, if repairs come between.
+const MENDED_STALL: Duration = ms(300);
 /// How long a listener that cannot follow counts as such. It says so again sooner.
 const POOR_FOR: Duration = ms(2_500);
 /// Listeners who say within the first time that we are late have met one queue, and it is expected back
@@ -64,7 +66,8 @@ impl Listeners {
 
     /// Notes that `peer` misses a bundle. Returns whether that is more than one lost packet explains.
     pub fn note_stall(&mut self, now: Time, peer: Incarnation) -> bool {
-        let since = |other: &Incarnation| if *other == peer { SAME_STALL } else { SAME_STALL / 3 };
+        let since =
+            |other: &Incarnation| if *other == peer { MENDED_STALL } else { SAME_STALL / 3 };
         let lately =
             |(other, it): (_, &Listener)| it.stalled_at.is_some_and(|at| now - at < since(other));
         let repeated = self.all.iter().any(lately);

@@ -69,9 +69,10 @@ impl Listening {
         let now = cx.now;
         let stalled = self.streams.iter_mut().filter_map(|(speaker, stream)| {
             let before = stream.poll_stall(now)?;
-            Some((*speaker, stream.multicast_by, before, stream.report(now, true)))
+            let answered = stream.heard_at > stream.reported_at;
+            Some((*speaker, stream.multicast_by, before, answered, stream.report(now, true)))
         });
-        for (speaker, envoy, before, report) in stalled.collect::<Vec<_>>() {
+        for (speaker, envoy, before, answered, report) in stalled.collect::<Vec<_>>() {
             let link = cx
                 .links
                 .health(&speaker)
@@ -79,12 +80,14 @@ impl Listening {
             if link.is_none_or(|link| link.present_since.is_none() && before > 0) {
                 continue;
             }
+            let locked_out = cx.links.is_locked_out(now, &envoy.unwrap_or(speaker));
             // A talker that has died would get every repeat from every listener, four times over.
-            if envoy.is_some() && before > 0 && !is_sentinel(cx, &speaker) {
+            // So most go on only while it lives, and once more if they may be deaf to all multicast.
+            let goes_on = answered || locked_out || (before == 2 && !cx.links.hears_multicast(now));
+            if envoy.is_some() && before > 0 && !goes_on && !is_sentinel(cx, &speaker) {
                 continue;
             }
             // A few talkers can hand us their keys. The view itself comes sooner than a crowd's.
-            let locked_out = cx.links.is_locked_out(now, &envoy.unwrap_or(speaker));
             if locked_out && self.is_crowded() {
                 continue;
             }

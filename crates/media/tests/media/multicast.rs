@@ -53,6 +53,16 @@ fn members_who_lack_the_newest_key_do_not_make_a_talker_give_multicast_up() {
 }
 
 #[test]
+fn a_member_who_lacks_the_newest_key_hears_the_talker_all_the_same() {
+    let mut call = talking();
+    let view = call.decide([]);
+    call.install(0..MEMBERS - 1, &view);
+    let frames = call.listen(3_000);
+    let gap = call.gap_ms(0..MEMBERS, &frames);
+    assert!(gap <= 500, "{gap} ms");
+}
+
+#[test]
 fn an_excluded_device_forces_unicast_for_as_long_as_it_is_excluded() {
     let mut call = talking();
     let last = MEMBERS - 1;
@@ -79,6 +89,19 @@ fn the_expelled_hear_nothing_from_the_certificate_on_though_the_new_key_is_late(
     let (frames, [_, multicast]) = listen(&mut call, 1_000);
     assert_eq!((call.gap_ms(0..last, &frames), multicast), (0, (1..last).collect()));
     assert_eq!(call.heard(0, last, &(keyless.start..frames.end)), 0);
+}
+
+#[test]
+fn one_listener_who_gets_no_more_multicast_is_served_by_itself() {
+    let gaps = [(1, 0), (4, 0), (5, 0), (9, 0), (6, 10), (7, 10)].map(|(deaf, loss)| {
+        let mut call = talking();
+        call.run(20);
+        call.network.ports[deaf].loss_percent = loss;
+        call.network.ports[deaf].gets_no_multicast = true;
+        let frames = call.listen(5_000);
+        call.gap_ms(0..MEMBERS, &frames)
+    });
+    assert!(gaps.iter().all(|gap| *gap <= 500), "{gaps:?} ms");
 }
 
 #[test]
