@@ -20,6 +20,11 @@ impl Links {
         }
     }
 
+    /// When our address last changed.
+    pub fn moved_at(&self) -> Option<Time> {
+        self.moved_at
+    }
+
     /// Where members reach us, that is no address of this host: the outside of a NAT.
     pub fn mapped(&self) -> &[SocketAddr] {
         self.common.whereabouts.mapped()

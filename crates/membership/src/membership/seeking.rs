@@ -176,7 +176,8 @@ impl Membership {
         // Members who have dropped us still answer on their links, so to reach them proves little.
         let level = |seat: &Reach| seat.status.view <= self.number();
         let back = self.seeker.bout.is_none() || self.presence.has_quorum(level);
-        let settled = self.presence.is_quorate() && back && now >= self.seeker.doubt_until;
+        let sure = now >= self.seeker.doubt_until && !self.is_lost_by_a_move(now);
+        let settled = self.presence.is_quorate() && back && sure;
         let listed = view.as_ref().is_none_or(|view| view.seat(&self.me.0).is_some());
         if seated && settled {
             (self.seeker.bout, self.seeker.seeking_since) = Default::default();
@@ -295,6 +296,19 @@ impl Membership {
             |seat: &Reach| !seat.in_touch && self.links.camp_of(&seat.voice) == camp;
         bout.watches = seated && (camp.is_none() || !seats.iter().any(would_be_overheard));
         bout
+    }
+
+    /// Whether we have just changed our address, and no quorum has answered since. The others may have
+    /// moved with us, and a roster would take a second to be missed.
+    fn is_lost_by_a_move(&mut self, now: Time) -> bool {
+        let moved_at = self.links.moved_at().filter(|at| *at > Time::default());
+        let Some(at) = moved_at.filter(|at| now - *at < UNREACHABLE_AFTER) else { return false };
+        let overdue_at = at + REPEAT_EVERY / 4 + 2 * self.presence.round_trip();
+        if now < overdue_at {
+            self.wake_by(overdue_at);
+        }
+        let answered = |seat: &Reach| seat.device == self.me.0 || seat.heard_at > Some(at);
+        now >= overdue_at && !self.presence.has_quorum(answered)
     }
 
     /// Where a peer that has knocked for `age` may knock next.
