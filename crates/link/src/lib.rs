@@ -32,7 +32,7 @@ pub mod wire;
 
 pub use aead::Aead;
 pub use datagram::{UNHURRIED, is_link_local, is_media};
-pub use group::{Camp, Cargo, Forgery, GroupKey, MAX_MULTICAST};
+pub use group::{Camp, Cargo, Forgery, GroupKey, MAX_MULTICAST, Quickest, Stamp, stamp};
 pub use hail::{Hail, Hails};
 pub use identity::{Identity, Signature};
 pub use ids::{CallId, DeviceId, Digest, Incarnation};

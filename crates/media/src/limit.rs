@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use muster_link::{Time, ms};
+pub use muster_link::stamp as clock;
+use muster_link::{Quickest, Stamp, Time, ms};
 
 /// Talkers are shed each time that the queue has stood for this long. A first limit takes the second,
 /// which outlasts the finding of a thin uplink.
@@ -49,8 +50,8 @@ pub struct Limit {
 /// How much later than they can one speaker's bundles come.
 #[derive(Default)]
 pub struct Lag {
-    /// The least difference between our clock and the speaker's, and when it last changed.
-    least: Option<(u16, Time)>,
+    quickest: Quickest,
+    drifted_at: Time,
     latest: i16,
     /// By how much it has lately fallen from one bundle to the next, on average.
     falls: f32,
@@ -112,18 +113,14 @@ impl Limit {
 }
 
 impl Lag {
-    pub fn follow(&mut self, now: Time, sent: u16) {
-        let delay = clock(now).wrapping_sub(sent);
-        let (least, at) = self.least.get_or_insert((delay, now));
-        if now - *at >= DRIFT {
-            (*least, *at) = (least.wrapping_add(1), now);
+    pub fn follow(&mut self, now: Time, sent: Stamp) {
+        if now - self.drifted_at >= DRIFT {
+            self.quickest.lengthen(ms(1));
+            self.drifted_at = now;
         }
-        let latest = delay.wrapping_sub(*least).cast_signed();
+        let latest = self.quickest.wait(now, sent).as_millis() as i16;
         self.falls += (f32::from(self.latest.saturating_sub(latest).max(0)) - self.falls) / 16.0;
         self.latest = latest;
-        if self.latest < 0 {
-            *least = delay;
-        }
         self.long_since = self.is_long().then(|| self.long_since.unwrap_or((now, self.latest)));
     }
 
@@ -139,17 +136,12 @@ impl Lag {
     }
 
     pub fn get(&self) -> Duration {
-        ms(self.latest.max(0).unsigned_abs().into())
+        ms(self.latest.unsigned_abs().into())
     }
 
     pub fn is_long(&self) -> bool {
         self.latest > LONG_LAG
     }
-}
-
-/// Milliseconds, wrapping.
-pub fn clock(time: Time) -> u16 {
-    (time.as_micros() / 1_000) as u16
 }
 
 #[cfg(test)]

@@ -17,11 +17,16 @@ const LEAST: Duration = ms(25);
 const LONGEST: f32 = 1_500.0;
 
 /// Milliseconds on a sender's clock, wrapping.
-pub(crate) type Stamp = u16;
+pub type Stamp = u16;
 
-/// One sender's quickest datagram: its stamp's age on our clock, and when it came.
+/// One sender's quickest datagram, which shows how long its others have waited.
 #[derive(Default)]
-pub(crate) struct Quickest(Option<(Stamp, Time)>);
+pub struct Quickest {
+    /// Its stamp's age on our clock, and when it came.
+    least: Option<(Stamp, Time)>,
+    /// By how much the route has since been taken to be longer.
+    detour: Duration,
+}
 
 #[derive(Default)]
 pub(crate) struct Lateness {
@@ -30,7 +35,8 @@ pub(crate) struct Lateness {
     began: Time,
 }
 
-pub(crate) fn stamp(now: Time) -> Stamp {
+/// What our clock reads at `now`.
+pub fn stamp(now: Time) -> Stamp {
     (now.as_micros() / 1_000) as Stamp
 }
 
@@ -38,14 +44,19 @@ impl Quickest {
     /// How long a datagram that was stamped `sent` has waited.
     pub fn wait(&mut self, now: Time, sent: Stamp) -> Duration {
         let age = stamp(now).wrapping_sub(sent);
-        let (least, at) = *self.0.get_or_insert((age, now));
-        let drift = (now - at).div_duration_f32(CLOCK_DRIFT);
+        let (least, at) = *self.least.get_or_insert((age, now));
+        let drift = (now - at).div_duration_f32(CLOCK_DRIFT) + self.detour.as_secs_f32() * 1e3;
         let wait = f32::from(age.wrapping_sub(least).cast_signed()) - drift;
         if (0.0..LONGEST).contains(&wait) {
             return Duration::from_secs_f32(wait / 1e3);
         }
-        self.0 = Some((age, now));
+        *self = Self { least: Some((age, now)), detour: Duration::ZERO };
         Duration::ZERO
+    }
+
+    /// Puts this much more of every wait down to the route, until a datagram disproves it.
+    pub fn lengthen(&mut self, by: Duration) {
+        self.detour += by;
     }
 }
 
@@ -77,6 +88,18 @@ mod tests {
     #[test]
     fn a_growing_queue_is_seen_across_the_stamps_wrap() {
         assert!((ms(170)..ms(200)).contains(&longest((0..100).map(|index| 30 + 2 * index))));
+    }
+
+    #[test]
+    fn a_longer_route_is_learnt_until_a_quicker_datagram_comes() {
+        let mut quickest = Quickest::default();
+        let mut wait = |sent, delay, lengthened| {
+            let sent = Time::default() + ms(sent);
+            quickest.lengthen(ms(lengthened));
+            (quickest.wait(sent + ms(delay), stamp(sent)).as_secs_f32() * 1e3).round()
+        };
+        let waits = [wait(0, 30, 0), wait(20, 130, 0), wait(40, 130, 60), wait(200, 30, 0)];
+        assert_eq!((waits, wait(220, 130, 0)), ([0.0, 100.0, 40.0, 0.0], 100.0));
     }
 
     #[test]
