@@ -102,8 +102,8 @@ pub(crate) struct Link {
     pub queued: [bool; 2],
     /// Whether we have passed on a long datagram to it for another.
     pub relayed_long: bool,
-    /// When a datagram was last spent on it though it was silent, and the channel full.
-    ventured_at: Time,
+    /// When a datagram was last spent on it though it was silent: on its route, and on another path.
+    ventured_at: [Time; 2],
     /// How many datagrams have gone to an unproven address with no challenge.
     passing: u8,
     role: Role,
@@ -156,7 +156,7 @@ impl Link {
             voice: Voice::default(),
             queued: [false; 2],
             relayed_long: false,
-            ventured_at: Time::default(),
+            ventured_at: Default::default(),
             passing: 0,
             role: Role::Guest,
             opened_at: now,
@@ -311,15 +311,18 @@ impl Link {
 
     /// Whether a datagram should leave. A radio tries one for the dead four times, and every member
     /// may be sending it some. So on a shared one, a silent peer gets few, whatever they carry.
-    pub fn is_worth_air(&mut self, now: Time, common: &Common) -> bool {
+    pub fn is_worth_air(&mut self, now: Time, path: Path, common: &Common) -> bool {
         if !self.is_silent(now) {
             return true;
         }
         let device = common.uplink.device();
         let gap = device.crowding(now) * common.uplink.links as u32 / ASKERS;
         let least = if device.shares_air(now) { REST[0] } else { Duration::ZERO };
-        let worth = now - self.ventured_at >= gap.clamp(least, REST[1]);
-        self.ventured_at = if worth { now } else { self.ventured_at };
+        // What goes along a broken route must not use up the search for another, whose tries go together.
+        let aside = self.paths.route() != Some(path);
+        let ventured_at = &mut self.ventured_at[usize::from(aside)];
+        let worth = now - *ventured_at >= gap.clamp(least, REST[1]) || aside && now == *ventured_at;
+        *ventured_at = if worth { now } else { *ventured_at };
         worth
     }
 

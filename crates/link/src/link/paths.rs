@@ -110,11 +110,20 @@ impl Paths {
 
     /// Notes where the peer says that it may be. Returns whether that is worth a challenge.
     pub fn claim(&mut self, address: SocketAddr, random: &mut Random) -> bool {
-        if self.relay.is_some() && self.candidate(address).is_none() {
+        if self.relay.is_some() {
+            self.add_claim(address, random);
+        }
+        self.relay.is_some() && self.candidates().all(|tried| tried.address != address)
+    }
+
+    /// Makes `address` one that a challenge can prove. Returns whether it is news.
+    pub fn add_claim(&mut self, address: SocketAddr, random: &mut Random) -> bool {
+        let news = self.candidate(address).is_none();
+        if news {
             self.claims.truncate(MAX_CLAIMS - 1);
             self.claims.insert(0, Candidate { address, nonce: random.bytes() });
         }
-        self.relay.is_some() && self.candidates().all(|tried| tried.address != address)
+        news
     }
 
     /// Notes a fresh datagram of `length` bytes from an unproven address.

@@ -133,6 +133,10 @@ impl Link {
             false if self.paths.proven().is_some() => {
                 _ = self.paths.set_hint(from, &mut common.random)
             }
+            // Behind one NAT, the address that others see may lead nowhere.
+            false if self.paths.add_claim(from, &mut common.random) => {
+                self.add_errand(Path::Direct(from), None)
+            }
             false => {}
         }
     }

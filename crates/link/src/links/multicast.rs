@@ -182,6 +182,9 @@ impl Links {
         let queue = group.lateness.add(at, link.reception.quickest.wait(at, body.sent));
         self.common.uplink.device().heard_queue(at, queue);
         link.hear_multicast(at, from, &mut self.common);
+        if link.has_errands() {
+            self.settle(at, slot);
+        }
         match body.cargo {
             Cargo::Media => {
                 self.common.events.push_back(LinkEvent::Multicast(sender, body.payload.to_vec()))

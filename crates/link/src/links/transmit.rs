@@ -175,7 +175,7 @@ impl Links {
         bytes: Vec<u8>,
     ) -> Option<Transmit> {
         match path {
-            _ if !self.table[slot].is_worth_air(now, &self.common) => None,
+            _ if !self.table[slot].is_worth_air(now, path, &self.common) => None,
             Path::Direct(to) => Some(Transmit { to, bytes }),
             Path::Relay(relay) => {
                 let to = self.table[slot].prefix();
