@@ -90,15 +90,16 @@ fn write_the_saved_homes() {
 
 #[test]
 fn the_homes_of_format_1_open_whole() {
-    open_whole(SAVED);
+    open_whole(SAVED, |log| log.contains("returned"));
 }
 
 #[test]
 fn the_homes_of_format_2_open_whole() {
-    open_whole(TODAYS);
+    // The blackout closes the saved call, and its successor starts with both.
+    open_whole(TODAYS, |log| log.matches(r#""started""#).count() == 3);
 }
 
-fn open_whole(format: &str) {
+fn open_whole(format: &str, are_back: fn(&str) -> bool) {
     let [ann, bob] = ["Ann", "Bob"].map(|name| saved_in(format, name));
     let audit = ann.ask(&["log", "--verify", "--call", "Ended"]);
     assert_eq!(audit["event"], "verified");
@@ -122,7 +123,7 @@ fn open_whole(format: &str) {
     assert_eq!(fs::read_to_string(bob.home.join("format")).unwrap(), "muster-home 2\n");
 
     // The old links and the new verify side by side, at home and in an export.
-    eventually(|| ann.words(&["log", "--json"]).contains("returned").then_some(()));
+    eventually(|| are_back(&ann.words(&["log", "--json"])).then_some(()));
     let export = ann.home.with_file_name("export");
     fs::write(&export, ann.words(&["log", "--export"])).unwrap();
     let audit = bob.words(&["log", "--verify", "--json", text(&export)]);
