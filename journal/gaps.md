@@ -28,6 +28,7 @@ the gain is not all from these. The largest of them stopped a forged camp label 
 
 The longest gap when a cap of 800 kbit/s appears in a call of 30, over four to six seeds: with a queue of
 50 ms, 960 to 3,320 ms before the fourth cure and 300 to 400 ms after; with 200 ms, up to 560 ms and up to 260 ms.
+On later code, with other dice, the worst of four seeds were 560 and 400 ms.
 
 ## Wrong guesses
 
@@ -37,14 +38,15 @@ The longest gap when a cap of 800 kbit/s appears in a call of 30, over four to s
   or another talker with a cap.
 - **The short queue needs its cap found sooner.** Four changes to the guess left gaps of 440 to 920 ms. Stopping
   the repairs ended them. With that known, some of the guessing may be needless; that was not tried.
+- **Later gaps of 70 to 110 ms in the merge of sixty were waits for a key.** A cure for that changed nothing. The
+  guess itself was at fault: what newcomers lacked from before their seats passed for holes, so a speaker tried
+  a cap and dropped a bundle. Such frames no longer count.
 
 ## Left
 
-- The merge of a call of sixty with a call of two still shows gaps of 70 to 110 ms, against a limit of 60.
-  It passed once after the last cure in the table, and failed again on later code. The gaps now follow bundles of
-  two to four frames, which points to a speaker that waits for a key. That was not confirmed.
-- `hard/lossy_members` played 96.6% before, and 95.2% at one point after, against a bound of 96. A speaker who
-  hears badly too has since been allowed its repairs again.
+- `hard/lossy_members` played 96.6% before, and 95.1% after, against a bound of 96, with a gap of 600 ms that
+  breaks `time`. Both are single runs. Giving a speaker with a bad link its repairs back did not help. It was not
+  run again after the false holes were cured, and nor were the figures above.
 - `radio/no_multicast` broke a promise before and after. It played between 84 and 98%, with no trend.
 - In the search: pairs that change address together; a talker who is seated in a successor and has not pressed
   yet, while its listener has left the old call; relays on thin uplinks; multicast that fails at the start of a

@@ -44,7 +44,9 @@ impl Speaking {
         let starved = flowing && report.stalled && PERIOD * lacking > link.round_trip + STARVED;
         self.starved_at = starved.then_some(cx.now).or(self.starved_at);
         let of_this_talk = report.newest.saturating_sub(self.began.1).min(u16::BITS);
-        let holes = (1..of_this_talk).filter(|age| report.lacks(report.newest - age)).count();
+        // What a newcomer lacks from before its first frame is no hole.
+        let lacks = (1..of_this_talk).rev().map(|age| report.lacks(report.newest - age));
+        let holes = lacks.skip_while(|lacks| *lacks).filter(|lacks| *lacks).count();
         let usual = heard.usual_cap(cx.now);
         // A stall alone may be a route that has just become longer.
         let choked = (flowing && holes > MAX_FRAMES) || (starved && usual.is_some());
