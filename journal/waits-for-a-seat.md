@@ -22,6 +22,11 @@ dumping every peer's view of every seat at the end of the run. There was no comm
   The signer may not vote in that view, but a roll counts it as a tie-breaker, so the closing was refused
   as needless (seed 1004808). A sure member that sees no quorum left, and a retired member, now offers
   only its record, as it would after a restart or after signing. No rule of validity changed.
+- **Two who came back together took two views.** The first knock after a heal started a view at once, and
+  the second, 12 ms later, waited a round trip for the next: over 500 ms to be heard, at 70 ms each way.
+  A returner now waits half a round trip, at most 100 ms, for those who were dropped in the same view. It
+  pays that in vain if they are dead. Of 30 splits from 2,100 to 2,680 ms, 26 are heard within 448 ms.
+  Four, all longer than the trap's, take 582 ms, which is still too long.
 
 ## Left
 
@@ -45,7 +50,6 @@ landed between the two builds, so that is not all from these. Of the 67 old seed
 - That the hub's roster could tell an entrant of its seat. It was built, and changed nothing: the roster
   is as unreadable as the certificate.
 - That the first trap for the entrant guarded the fix. It passed without it, and was replaced.
-- That a wait of 60 ms for all who were dropped together would mend
-  `nobody_is_dropped_once_they_are_heard_again`. It saved a view after a split of 2,220 ms. After 2,260 ms
-  the drop is proposed before a packet can cross, and drop, return and first frame take the whole 500 ms.
-  It was not kept.
+- That no wait for those who were dropped together could mend
+  `nobody_is_dropped_once_they_are_heard_again`. A first try of 60 ms mended a split of 2,220 ms and not
+  one of 2,260 ms, and was removed. The wait above mends both; why the first did not was not traced.

@@ -9,6 +9,7 @@ use muster_link::{Time, ms};
 
 use crate::View;
 use crate::membership::Membership;
+use crate::message::Application;
 use crate::tuning::{PROBE_EVERY, THIN_ENTRANTS, WISH_LIFE};
 
 /// After a view, removals wait this long for each member beyond the first few, in case somebody
@@ -17,6 +18,8 @@ const REST_PER_MEMBER: Duration = ms(3);
 const FIRST_FEW: usize = 8;
 /// The most that a full channel adds.
 const LONGEST_REST: Duration = ms(300);
+/// The most that returners wait for each other. Those of one side knock within this time.
+const LONGEST_WAIT: Duration = ms(100);
 
 impl Membership {
     /// When the leader may propose a view of ordinary changes, which `seats` somebody or not.
@@ -28,6 +31,24 @@ impl Membership {
             true => (self.round.began_at + WISH_LIFE).min(now + PROBE_EVERY),
             false => self.round.began_at + rest,
         }
+    }
+
+    /// Until when returners wait for those who were dropped with them. One heal brings them all back,
+    /// and whoever just missed this view would wait a whole round trip for the next.
+    pub(super) fn companions_due(
+        &mut self,
+        now: Time,
+        view: &View,
+        entrants: &[Application],
+    ) -> Time {
+        let enters = |device| entrants.iter().any(|it| it.request.claim.device == device);
+        let dropped = || view.absent.iter().filter(|gone| gone.dropped);
+        let is_awaited = |since| dropped().any(|it| it.since == since && !enters(it.device));
+        if !dropped().any(|gone| enters(gone.device) && is_awaited(gone.since)) {
+            return now;
+        }
+        *self.round.returning_since.get_or_insert(now)
+            + LONGEST_WAIT.min(self.presence.round_trip() / 2)
     }
 
     /// The most seats that one view gives. Each entrant has a download to make.

@@ -63,6 +63,7 @@ impl Membership {
             return;
         }
         let due = self.batch_due(now, view, !entrants.is_empty());
+        let due = due.max(self.companions_due(now, view, &entrants));
         if routine && now < due {
             return self.wake_by(due);
         }
