@@ -6,9 +6,55 @@ written by models that had read neither: only the five promises, the required fe
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
 to run it.
 
-**Commit checked: `e375d1e`**, a release build, and the last that changes Rust source. Every promise held
-in both runs, each made once with a new seed. One lesser fault is [open](#what-it-found). Its claim had been
-weakened when these runs were made. It has since been put back, and fails, so the check exits with 1.
+## The latest run
+
+**Commit checked: `f4a171d`. Four promises held, and the promise of time did not.** It was one run of the 33 stories
+with seed 52, and 4 of its 75,517 checks failed. The build was optimised, without link-time optimisation. It ran at `nice -10`
+on a shared 32-core virtual machine with a load of 23 to 35. Nothing was run on several machines. The model that
+ran it wrote none of the product, but had read parts, so the two stories that it added were not written blind.
+
+| Promise | Verdict | Checks |
+| --- | --- | --- |
+| One view | held | 9,555 |
+| Secrecy | held | 28,767 |
+| Disk | held | 4,299 |
+| Minority | held | 129 |
+| Time | **broken** in `relay`, by gaps of 612 to 666 ms. No other story had one over 278 ms | 4 of 19,508 failed |
+| The manual's promises: commands, log, votes, progress, regrouping, enrolment, revocation, channels, `up`, ringing, secrets, junk, bad input, packet sizes | held | 13,187 |
+| The lab's figures agree, and each judge catches its forgery | held | 72 |
+
+### Open faults
+
+Both are new since `09203b5`, and both were still there at `b213625`. The load is not the cause: the older program passed beside them.
+
+| Command | Fault | Runs that failed | At `09203b5` |
+| --- | --- | --- | --- |
+| `checks/outside relay` | Two of four on one segment lose only each other. The gap is 480 to 1,200 ms, while the other pairs' is about 70 | 10 of 12, over four commits | 199 to 220 ms, in three runs |
+| `checks/networks relatives` | Four split in two, and all change address. A pair's gap was up to 4.1 s, and is 960 ms at `b213625`. Neither half has a majority, so the story asks more than promise 5 | 8 of 8 | 412 ms, in one run |
+
+`both_move` and `hidden_leader` in `checks/networks` failed too, and passed twice at `b213625`.
+
+The lab played two radio scenarios with real processes, once each, at `379fbc9`. `camp` kept every promise. `radio_split` broke
+only that of time, with gaps of up to 1.3 s after its blackout, as the radio dropped 4,565 packets. Two simulated runs
+kept it, and dropped about 200 and 330. The cause was not found.
+
+### What was added
+
+- **`earshot`.** Ten talk on one segment, and the tap shows that multicast carries them. A member is dropped, and another expelled,
+  without being told. Each keeps running with its keys, reads over 600 multicasts, and plays nothing. A build that was
+  altered to keep its key at a removal failed 56 checks of secrecy there. The tap also looks for a reused nonce in the group.
+- **`restart_on_the_small_side`.** A side call opens, an open microphone does not reach it, and a press does.
+
+Four claims had outlived the design, and [were changed](changed-tests.md#changed-by-the-reviewer). In a first run, with seed 51,
+they failed, and `churn` lost a stopped peer to a SIGHUP, most likely from the shell that had started the check.
+Holds and the urgent press are not checked from outside. The figure for the longest pause on the wire counts only unicast,
+and now means little.
+
+## Earlier runs
+
+The rest of this entry is about the first release, before calls used multicast. At `e375d1e`, a release build, every promise held
+in both runs, each made once with a new seed. One lesser fault was [open](#what-it-found). Its claim had been
+weakened when these runs were made, and has since been put back.
 
 | Run | What | Longest gap |
 | --- | --- | --- |
