@@ -245,8 +245,12 @@ impl Link {
     pub fn set_hint(&mut self, now: Time, hint: SocketAddr, common: &mut Common) {
         let silent = self.vitals.heard_at.is_none_or(|at| now - at > STALL);
         let unused = self.is_member() && self.trusted.is_none() && self.doubt.is_none();
-        if self.paths.set_hint(hint, &mut common.random) && silent && !unused {
+        // A multicast may have shown the new address already, but challenged nobody there.
+        let moved = self.paths.proven().is_some_and(|proven| proven != hint);
+        if (self.paths.set_hint(hint, &mut common.random) || moved) && silent && !unused {
             self.add_errand(Path::Direct(hint), None);
+            // The search for a relay may just have had the turn.
+            self.ventured_at[1] = Time::default();
             if self.trusted.is_none() {
                 self.doubt = None;
             }
@@ -320,6 +324,10 @@ impl Link {
         let least = if device.shares_air(now) { REST[0] } else { Duration::ZERO };
         // What goes along a broken route must not use up the search for another, whose tries go together.
         let aside = self.paths.route() != Some(path);
+        // It has just sent from an address that only our reply can prove.
+        if aside && self.seen_at.is_some_and(|at| now - at < STALL) {
+            return true;
+        }
         let ventured_at = &mut self.ventured_at[usize::from(aside)];
         let worth = now - *ventured_at >= gap.clamp(least, REST[1]) || aside && now == *ventured_at;
         *ventured_at = if worth { now } else { *ventured_at };
