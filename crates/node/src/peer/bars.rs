@@ -46,10 +46,10 @@ impl Peer {
         }
     }
 
-    /// Notes the bars of the calls that the peer is only trying, or has retired from.
+    /// Notes the bars of every call, even one that is only being tried, or has just ended.
     pub(super) fn gather_bars(&mut self) {
         for at in 0..self.calls.len() {
-            if let Some(barred) = self.calls[at].unshown_bars.take() {
+            if let Some(barred) = self.calls[at].new_bars.take() {
                 self.keep_bars(self.calls[at].id(), &barred, false);
             }
         }

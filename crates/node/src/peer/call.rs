@@ -36,8 +36,8 @@ pub(super) struct Call {
     pub has_beside: bool,
     /// Notices from its members, for the peer to collect.
     pub learnt: Vec<crate::Notice>,
-    /// The bars of its newest view, if that came while its events were not shown.
-    pub unshown_bars: Option<Arc<Vec<DeviceId>>>,
+    /// The bars of its newest view, until the peer has collected them.
+    pub new_bars: Option<Arc<Vec<DeviceId>>>,
     /// The views that were committed during a trial, for the record, should the trial succeed.
     untold: Vec<Passage>,
     /// Whether anybody at this device can hear what it plays.
@@ -66,7 +66,7 @@ impl Call {
             beside: Vec::new(),
             has_beside: false,
             learnt: Vec::new(),
-            unshown_bars: None,
+            new_bars: None,
             untold: Vec::new(),
             listening: true,
             audience: Audience::default(),
@@ -244,13 +244,17 @@ impl Call {
             Output::Event(Event::Ended(ending)) => self.end(ending, actions),
             Output::Event(Event::Committed(passage)) if !self.is_shown() => {
                 if !passage.view.charter.side {
-                    self.unshown_bars = Some(passage.view.barred.clone());
+                    self.new_bars = Some(passage.view.barred.clone());
                     self.untold
                         .extend((!matches!(self.part, Part::Retired { .. })).then_some(passage));
                 }
             }
             Output::Event(event) => {
-                match event {
+                match &event {
+                    // The view may end the call, which is then gone before its events are read.
+                    Event::Committed(passage) if !passage.view.charter.side => {
+                        self.new_bars = Some(passage.view.barred.clone())
+                    }
                     Event::Forked { .. } if self.is_shown() => self.consent = Consent::Awaited(now),
                     Event::RegroupOffered { .. } => self.offered_at = now,
                     _ => {}
