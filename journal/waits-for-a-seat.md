@@ -24,9 +24,10 @@ dumping every peer's view of every seat at the end of the run. There was no comm
   only its record, as it would after a restart or after signing. No rule of validity changed.
 - **Two who came back together took two views.** The first knock after a heal started a view at once, and
   the second, 12 ms later, waited a round trip for the next: over 500 ms to be heard, at 70 ms each way.
-  A returner now waits half a round trip, at most 100 ms, for those who were dropped in the same view. It
-  pays that in vain if they are dead. Of 30 splits from 2,100 to 2,680 ms, 26 are heard within 448 ms.
-  Four, all longer than the trap's, take 582 ms, which is still too long.
+  A returner now waits three quarters of a round trip, at most 120 ms, for those who were dropped in the
+  same view. It pays that in vain if they are dead. All of 30 splits from 2,100 to 2,680 ms are heard
+  within 468 ms. With half a round trip four took 582 ms: in the one traced, the companion had knocked
+  later, and not at the leader.
 
 ## Left
 

@@ -19,7 +19,7 @@ const FIRST_FEW: usize = 8;
 /// The most that a full channel adds.
 const LONGEST_REST: Duration = ms(300);
 /// The most that returners wait for each other. Those of one side knock within this time.
-const LONGEST_WAIT: Duration = ms(100);
+const LONGEST_WAIT: Duration = ms(120);
 
 impl Membership {
     /// When the leader may propose a view of ordinary changes, which `seats` somebody or not.
@@ -48,7 +48,7 @@ impl Membership {
             return now;
         }
         *self.round.returning_since.get_or_insert(now)
-            + LONGEST_WAIT.min(self.presence.round_trip() / 2)
+            + LONGEST_WAIT.min(self.presence.round_trip() * 3 / 4)
     }
 
     /// The most seats that one view gives. Each entrant has a download to make.
