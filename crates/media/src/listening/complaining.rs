@@ -96,11 +96,11 @@ impl Listening {
             // The path itself may have broken. But if a large call's speaker has died, all its
             // listeners must not search for it: they wait for the roster's word.
             let ours = cx.keys.members() <= SEARCHERS || link.is_some_and(|link| !link.direct);
-            match envoy {
-                _ if before != 1 || self.on_hook || locked_out => {}
-                Some(envoy) => cx.links.doubt_multicast(now, &envoy),
-                None if ours => cx.links.handle_stall(now, &speaker),
-                None => {}
+            if before == 1 && !self.on_hook && !locked_out {
+                envoy.inspect(|envoy| cx.links.doubt_multicast(now, envoy));
+                if ours && envoy.is_none_or(|envoy| envoy == speaker) {
+                    cx.links.handle_stall(now, &speaker);
+                }
             }
         }
         self.survey(now);
