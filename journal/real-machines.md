@@ -132,3 +132,11 @@ The third, at `656e2a0`, ran its hour and held everything. Memory gained 1.4% ov
 The fourth, at `e84bc95`, is in [the earlier figures](earlier-figures.md). It held everything too, but gained 13%. Of its eight
 lasting peers, five ended 470 to 830 kB above their size at ten minutes, and three within 120 kB of it.
 What changed between the two has not been looked for.
+
+## After the redesign for radios
+
+At `73e97ac`, `fleet` was started on 16 hosts of 8 cores, which is 47 peers to a core. It did not form: about 300
+processes waited on each host, and the first host took the others for lost. So 12 hosts, and a host lost at the
+peak, were not tried. `fleet_2000` on the same hosts, with the first spared, is in
+[the performance page](../docs/performance.md#the-fleet). Its 13 violations that are of time began within 0.4 s of the heal
+as far as they were read. Its p99 of 1,087 ms is worse than the release's 450 or less on 4-core hosts. The cause was not traced.
