@@ -138,5 +138,5 @@ What changed between the two has not been looked for.
 At `73e97ac`, `fleet` was started on 16 hosts of 8 cores, which is 47 peers to a core. It did not form: about 300
 processes waited on each host, and the first host took the others for lost. So 12 hosts, and a host lost at the
 peak, were not tried. `fleet_2000` on the same hosts, with the first spared, is in
-[the performance page](../docs/performance.md#the-fleet). Its 13 violations that are of time began within 0.4 s of the heal
-as far as they were read. Its p99 of 1,087 ms is worse than the release's 450 or less on 4-core hosts. The cause was not traced.
+[the performance page](../docs/performance.md#the-fleet). It had 13 violations, and the twelve that were read began within
+0.4 s of the heal. Its p99 of 1,087 ms is worse than the release's 450 or less on 4-core hosts. The cause was not traced.
