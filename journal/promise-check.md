@@ -23,9 +23,16 @@ ran it wrote none of the product, but had read parts, so the two stories that it
 | The manual's promises: commands, log, votes, progress, regrouping, enrolment, revocation, channels, `up`, ringing, secrets, junk, bad input, packet sizes | held | 13,187 |
 | The lab's figures agree, and each judge catches its forgery | held | 72 |
 
-### Open faults
+### The last run
 
-Both are new since `09203b5`, and both were still there at `b213625`. The load is not the cause: the older program passed beside them.
+A second checker ran it once more at `625e2b7`, the last change to the source, with seed 53 and a load of 10 to 25 on 32 cores.
+All 33 stories were played, and every check held: 9,260 of one view, 28,536 of secrecy, 4,066 of the disk, 131 of the minority
+and 18,995 of time. The longest gap was 242 ms, in `relay`. Nothing ran on several machines. The check is much gentler than
+[the search](search-on-the-radio.md), which still finds faults.
+
+### Faults that it found
+
+`625e2b7` mended the first, for calls of up to 16, and `59f2e4d` the second. Both were new since `09203b5`, and still there at `b213625`. The load is not the cause: the older program passed beside them.
 
 | Command | Fault | Runs that failed | At `09203b5` |
 | --- | --- | --- | --- |
