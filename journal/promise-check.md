@@ -6,7 +6,9 @@ written by models that had read neither: only the five promises, the required fe
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
 to run it.
 
-## The latest run
+## The latest runs
+
+**At `625e2b7`, the final source, [every check held](#the-last-run).** The run before it follows.
 
 **Commit checked: `f4a171d`. Four promises held, and the promise of time did not.** It was one run of the 33 stories
 with seed 52, and 4 of its 75,517 checks failed. The build was optimised, without link-time optimisation. It ran at `nice -10`
