@@ -322,7 +322,15 @@ impl Device {
         verdict == Verdict::Detour || (is_head && sample.waits.out < queue::LATE && !self.alarmed)
     }
 
-    pub fn set_cap(&mut self, now: Time, cap: Option<u32>) {
+    /// Trains from before the suspicion cannot refute it.
+    pub fn suspect(&mut self, now: Time, cap: u32) {
+        if self.cap.is_none() {
+            self.trains.fit_from = now;
+        }
+        self.set_cap(now, self.cap().or(Some(cap)));
+    }
+
+    fn set_cap(&mut self, now: Time, cap: Option<u32>) {
         let before = self.cap().unwrap_or(u32::MAX);
         self.cap = cap.map(|cap| (cap, now));
         let lasts = self.time_to_send(LASTS_BYTES);

@@ -118,7 +118,9 @@ impl Load {
         }
         let frames = (2 + usize::from(self.capped_talkers > 2)).min(most);
         // Talkers forward for each other only when too few others are left to do it.
-        let duties = if 2 * self.talkers > listeners { self.capped_talkers - 1 } else { 0 };
+        // Those beyond the room are about to be held.
+        let talkers = self.talkers.min(self.room(uplink, listeners));
+        let duties = if 2 * talkers > listeners { self.capped_talkers.min(talkers) - 1 } else { 0 };
         let affordable = (budget + uplink as usize * TREE_SHARE / 100) / self.stream(frames, true);
         let width = affordable.saturating_sub(duties).max(affordable / 2);
         let width = width.clamp(1, listeners.isqrt().max(1));

@@ -39,8 +39,7 @@ impl Links {
 
     /// Assumes a cap, unless one is known. It is then tested and corrected like any other.
     pub fn suspect_uplink(&mut self, now: Time, bits_a_second: u32) {
-        let cap = self.common.uplink.capacity().or(Some(bits_a_second));
-        self.common.uplink.device().set_cap(now, cap);
+        self.common.uplink.device().suspect(now, bits_a_second);
     }
 
     /// How long a datagram sent now would wait behind the device's own. Zero with no cap seen.
