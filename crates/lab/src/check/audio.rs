@@ -6,16 +6,15 @@ use std::ops::Range;
 use super::air::Air;
 use super::findings::{Field, Findings, Sample};
 use super::keyless::without_common_key;
+use super::mute::FRAME;
 use super::spans::{Spans, overlap};
 use super::witness::Who;
 use super::world::Epoch;
 use super::{Case, MS, Micros};
-use crate::record::FRAME_US;
 use crate::record::entry::DELAY_UNIT_US;
 use crate::report::Promise;
 
-const FRAME: Micros = FRAME_US as Micros;
-const LONGEST_GAP: Micros = 500 * MS;
+pub const LONGEST_GAP: Micros = 500 * MS;
 /// A pair is deaf at the end if it misses this many last frames: the longest gap allowed, or on a
 /// rough link more than chance would take.
 const DEAF_FRAMES: u32 = 25;

@@ -15,7 +15,7 @@ use crate::record::Deed;
 use crate::record::entry::Note;
 use crate::report::Promise;
 
-const LONGEST_REKEY: Micros = 2 * SECOND;
+pub const LONGEST_REKEY: Micros = 2 * SECOND;
 /// At the end of a run, a view this recent may still be on its way.
 const SETTLING_ROUND_TRIPS: Micros = 10;
 
@@ -28,7 +28,7 @@ struct Changes<'a> {
 pub fn check(case: &Case, air: &Air, findings: &mut Findings) {
     let keys = case.cast.iter().map(|witness| Keys::new(witness, case.chain)).collect();
     let changes = Changes { case, air, keys };
-    for commit in &case.chain.commits {
+    for commit in case.chain.commits.iter().filter(|it| !it.view.charter.side) {
         if let Some(before) = case.chain.before(commit) {
             changes.rekey(before, commit, findings);
             let removed = before.seats.keys().filter(|who| !commit.seats.contains_key(who));

@@ -17,7 +17,7 @@ pub fn without_common_key(case: &Case, a: Who, b: Who) -> Spans {
 
 /// From when the two had both moved, neither having heard the other in between and with no member
 /// who stayed put to ask, until they heard each other again.
-fn both_moved(case: &Case, a: Who, b: Who) -> Spans {
+pub fn both_moved(case: &Case, a: Who, b: Who) -> Spans {
     let Case { cast, world, .. } = case;
     let moves = |who: Who| {
         let deeds = cast[who].part.deeds.iter();

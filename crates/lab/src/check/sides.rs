@@ -1,5 +1,7 @@
 //! What side calls must keep to, besides all that any call must: who gets in, and who is heard.
 
+mod timing;
+
 use super::Case;
 use super::findings::Findings;
 use crate::record::entry::Note;
@@ -9,6 +11,9 @@ pub fn check(case: &Case, findings: &mut Findings) {
     let Case { script, cast, chain, .. } = case;
     for commit in chain.commits.iter().filter(|it| it.view.charter.side) {
         let (call, at) = (commit.call, script.clock(commit.at));
+        if commit.id.number == 1 {
+            timing::check(case, call, findings);
+        }
         let mut others = chain.commits.iter().filter(|other| other.call != call);
         if others.any(|it| it.view.tickets.iter().any(|key| commit.view.tickets.contains(key))) {
             let detail = format!("side call {call:.4} honours another call's ticket at {at}");

@@ -8,11 +8,19 @@ use muster_node::{Action, CallId, EpochSecret, Event, Trace, View, ViewNumber};
 use super::promises::split;
 use super::story::{CALL, Change, Story, change, ms};
 use crate::check::sframe::Key;
-use crate::record::{Deed, PeerIndex, next_sequence};
+use crate::record::{Deed, PeerIndex, capture_time, next_sequence};
 use crate::report::Promise;
 
 const SECRET: [u8; 32] = [9; 32];
 const SIDE: CallId = CallId([9; 16]);
+
+fn as_first(content: Content) -> Arc<View> {
+    let number = ViewNumber(1);
+    let seats =
+        content.seats.iter().map(|seat| muster_node::Seat { since: number, ..(**seat).clone() });
+    let seats = seats.map(Arc::new).collect();
+    Arc::new(View::unchecked(Content { number, seats, ..content }))
+}
 
 /// Peer 0 seals a frame in a relative with these `members`, of whom the `keyed` have its secret.
 fn talk_elsewhere(
@@ -24,12 +32,7 @@ fn talk_elsewhere(
     let draft = story.draft(&Change { barred: barred.into(), ..change(3000, &[0], members) });
     let ancestors = vec![(CALL, story.last().number)];
     let charter = Arc::new(Charter { call: SIDE, ancestors, ..Charter::clone(&draft.charter) });
-    let number = ViewNumber(1);
-    let seats =
-        draft.seats.iter().map(|seat| muster_node::Seat { since: number, ..(**seat).clone() });
-    let seats = seats.map(Arc::new).collect();
-    let view =
-        Arc::new(View::unchecked(Content { charter, number, seats, ..Content::clone(&draft) }));
+    let view = as_first(Content { charter, ..Content::clone(&draft) });
     story.act(3000, 0, Action::Trace(SIDE, Trace::Installed(view.clone(), None)));
     for &peer in keyed {
         let secret = EpochSecret(SECRET.into());
@@ -91,4 +94,113 @@ fn a_microphone_that_is_cut_off_reaches_the_barred_only_by_its_persons_act() {
         story.deed(2000, Deed::Leave(0, 0));
         story.deed(2500, Deed::Join(0, 0));
     }));
+}
+
+/// Three of six are cut off, and are in a side call from 3,000 ms on. Peer 0 presses and talks
+/// there, and the others play all but what it says in `lost`.
+struct Aside {
+    story: Story,
+    first: Arc<View>,
+}
+
+impl Aside {
+    fn new(end: u64, lost: std::ops::Range<u64>) -> Self {
+        let mut story = Story::new(6, end);
+        story.silent = (1..6).collect();
+        story.deed(2000, split(&[0, 1, 2], &[3, 4, 5]));
+        // Peer 1 has restarted, so it hears nothing in the frozen call.
+        story.deed(2500, Deed::Kill(1));
+        story.restart(2600, 1);
+        let draft = story.draft(&change(3000, &[0], &[0, 1, 2]));
+        let ancestors = vec![(CALL, story.last().number)];
+        let charter =
+            Charter { call: SIDE, side: true, ancestors, ..Charter::clone(&draft.charter) };
+        let tickets = vec![muster_node::DeviceId([1; 32])];
+        let content = Content { charter: charter.into(), tickets, ..Content::clone(&draft) };
+        let first = as_first(content);
+        let mut aside = Self { story, first: first.clone() };
+        (0..3).for_each(|peer| aside.install(3000, peer, &first));
+        aside.story.press(3100, 0, SIDE);
+        let device = aside.story.log.devices[0];
+        for sequence in next_sequence(&device, ms(3100))..next_sequence(&device, ms(end + 400)) {
+            let at = capture_time(&device, sequence).as_micros() / 1000;
+            if !lost.contains(&at) {
+                let frame = aside.story.frame(0, sequence);
+                aside.story.act(at + 30, 1, Action::Play(CALL, device, frame));
+            }
+        }
+        aside
+    }
+
+    fn install(&mut self, at: u64, peer: PeerIndex, view: &Arc<View>) {
+        let secret = EpochSecret([100 + view.number.0 as u8; 32].into());
+        for trace in [Trace::Installed(view.clone(), None), Trace::Secret(view.clone(), secret)] {
+            self.story.act(at, peer, Action::Trace(SIDE, trace));
+        }
+    }
+
+    /// The promises that are broken in the side call.
+    fn broken(self) -> Vec<Promise> {
+        let violations = self.story.check().violations.into_iter();
+        let inside = violations.filter(|it| it.detail.contains("in side call"));
+        let mut promises: Vec<_> = inside.map(|it| it.promise).collect();
+        promises.dedup();
+        promises
+    }
+}
+
+#[test]
+fn a_gap_over_half_a_second_breaks_time_there() {
+    assert_eq!(Aside::new(6000, 4000..4480).broken(), []);
+    assert_eq!(Aside::new(6000, 4000..4540).broken(), [Promise::Time]);
+}
+
+#[test]
+fn a_key_that_is_over_two_seconds_late_breaks_time_there() {
+    let late_by = |ms: u64| {
+        let mut aside = Aside::new(8000, 0..0);
+        let (number, previous) = (ViewNumber(2), aside.first.hash());
+        let next = Content { number, previous, ..Content::clone(&aside.first) };
+        let next = Arc::new(View::unchecked(next));
+        for (at, peer) in [(4000, 0), (4030, 1), (4000 + ms, 2)] {
+            aside.install(at, peer, &next);
+        }
+        aside.broken()
+    };
+    assert_eq!(late_by(1900), []);
+    assert_eq!(late_by(2100), [Promise::Time]);
+}
+
+#[test]
+fn a_listener_that_does_not_get_on_the_air_breaks_progress_there() {
+    assert_eq!(Aside::new(16_000, 0..12_000).broken(), []);
+    assert_eq!(Aside::new(16_000, 0..14_000).broken(), [Promise::Progress]);
+}
+
+#[test]
+fn a_dead_member_that_keeps_its_seat_breaks_progress_there_unless_it_took_the_quorum() {
+    let with_dead = |dead: &[PeerIndex]| {
+        let mut aside = Aside::new(16_000, 0..0);
+        dead.iter().for_each(|&peer| aside.story.deed(4000, Deed::Kill(peer)));
+        aside.broken()
+    };
+    assert_eq!(with_dead(&[2]), [Promise::Progress]);
+    assert_eq!(with_dead(&[0, 2]), []);
+}
+
+#[test]
+fn a_channel_owes_one_to_those_who_have_no_quorum() {
+    let waits = |end: u64| {
+        let mut story = Story::new(4, end);
+        story.log.calls[0].channel = true;
+        story.deed(2000, split(&[0, 1], &[2, 3]));
+        story.deed(2500, Deed::Kill(1));
+        story.restart(2600, 1);
+        let violations = story.check().violations;
+        violations
+            .iter()
+            .any(|it| it.promise == Promise::Progress && it.detail.contains("side call"))
+    };
+    assert!(!waits(11_000));
+    assert!(waits(14_000));
 }
