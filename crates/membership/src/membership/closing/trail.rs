@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use muster_consensus::{Deed, MAX_ANCESTORS, Request};
 use muster_keys::Holder;
-use muster_link::{CallId, DeviceId, Incarnation, Time, ms};
+use muster_link::{CallId, DeviceId, Incarnation, Time, ms, wire};
 
 use super::{Close, Membership};
 use crate::message::{Answer, Message};
@@ -104,6 +104,10 @@ impl Membership {
         answer: &Answer,
     ) -> bool {
         if !answer.has_trail {
+            // A knock at a channel's gate names nobody, and so is shown none. One at ours may be.
+            if answer.bearer.is_some() && self.closings.tracking.is_none() {
+                self.links.knock(now, self.call, from, &wire::encode(&self.seeker.application()));
+            }
             return false;
         }
         let fresh = Tracking { began_at: now, ask_at: now, reached: None, ticket: None };
