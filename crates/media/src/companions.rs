@@ -64,6 +64,11 @@ impl Companions {
         news
     }
 
+    /// Whether we have had a quorum, and reach none now.
+    pub fn is_cut_off(&self) -> bool {
+        self.cut_off
+    }
+
     /// Takes the certified view `next`, which is the first that we know of after `last`.
     pub fn handle_view(
         &mut self,

@@ -150,9 +150,12 @@ impl Keychain {
     }
 
     /// Whether a proposal expels or releases `device`. That holds its own word or a majority's, so
-    /// it gets no frames from then on, win or lose.
+    /// it gets no frames from then on, win or lose. But without a quorum a leaver may be back long
+    /// before the vote can end.
     pub fn is_leaving(&self, device: &DeviceId) -> bool {
-        self.proposals().any(|next| next.seat(device).is_none() && !next.dropped(device))
+        let releases = |next: &View| next.seat(device).is_none() && !next.dropped(device);
+        let holds = |next: &View| !self.companions.is_cut_off() || next.barred.contains(device);
+        self.proposals().any(|next| releases(next) && holds(next))
     }
 
     /// Those of `view` who may get our frames as members.

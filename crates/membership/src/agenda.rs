@@ -129,6 +129,11 @@ impl Agenda {
         self.0.remove(&(application.request.claim.device, Kind::Seat));
     }
 
+    /// When the leave of `device` was last passed to a proposer.
+    pub fn leave_passed_at(&self, device: DeviceId) -> Option<Time> {
+        Some(self.0.get(&(device, Kind::Leave))?.passed?.1)
+    }
+
     pub fn withdraw_leave(&mut self, device: DeviceId) {
         self.0.remove(&(device, Kind::Leave));
     }

@@ -210,6 +210,7 @@ impl Peer {
             let at = self.enter(now, ticket);
             if !self.calls[at].is_shown() {
                 self.calls[at].make_own(Consent::Given);
+                self.actions.extend(self.calls[at].standing(now));
             }
             ticket.call()
         });

@@ -16,6 +16,7 @@ mod restarts;
 mod returning;
 mod seats;
 mod splits;
+mod stalls;
 mod transcripts;
 mod twins;
 mod urgent;

@@ -54,6 +54,13 @@ impl Membership {
         self.save_notes();
     }
 
+    /// Whether no proposer still holds our leave. One that does would record it as soon as it has a
+    /// quorum, and so take our seat in mid-sentence.
+    pub(super) fn has_leave_lapsed(&self, now: Time) -> bool {
+        let life = WISH_LIFE + 2 * self.presence.round_trip();
+        self.agenda.leave_passed_at(self.me.0).is_none_or(|at| now - at > life)
+    }
+
     /// We may keep the seat that our leave names, and must then pass that leave to nobody.
     pub(super) fn take_back_leave(&mut self) {
         self.notices.clear();

@@ -27,11 +27,11 @@ use std::time::Duration;
 
 use muster_link::{CallId, DeviceId, Time, ms};
 use muster_media::Frame;
-use muster_membership::{Membership, Ticket, View, ViewNumber};
+use muster_membership::{Event, Membership, Ticket, View, ViewNumber};
 
 use self::beside::Stay;
 pub(super) use self::overlap::Overlap;
-use super::{Call, Peer};
+use super::{Action, Call, Peer};
 
 /// How long the peer tries to get into the new call while it keeps the old one.
 const PATIENCE: Duration = ms(15_000);
@@ -235,6 +235,13 @@ impl Call {
     pub fn make_own(&mut self, consent: Consent) {
         (self.part, self.consent) = (Part::default(), consent);
         self.membership.set_aside(false);
+    }
+
+    /// What the person has not been told of this call while it was not theirs.
+    pub fn standing(&self, now: Time) -> impl Iterator<Item = Action> + use<> {
+        let (call, status) = (self.id(), self.membership.status(now));
+        let events = status.view.map(Event::View).into_iter().chain([Event::Phase(status.phase)]);
+        events.map(move |event| Action::Event(call, event))
     }
 
     pub fn is_retired(&self) -> bool {

@@ -23,7 +23,11 @@ impl Membership {
         }
         // Somebody who hung up and came back waits for that leave to be recorded. If it cannot be,
         // they take it back, or they could neither talk here nor go on to another call.
-        if self.post.is_some() && self.intent == Intent::Rejoining && self.is_stranded(now) {
+        if self.post.is_some()
+            && self.intent == Intent::Rejoining
+            && self.is_stranded(now)
+            && self.has_leave_lapsed(now)
+        {
             self.take_back_leave();
         }
         let members = self.seats_on_air() as u32;

@@ -55,15 +55,15 @@ impl Membership {
             && self.meet_as_stranger(now, straggler, from)
     }
 
-    /// A straggler's link belongs to another call. Under its own name, it would pass for a restart
-    /// of its seat here, and its view for one of ours.
+    /// The other end of a link between a straggler and a signer is in another call. Under its own name,
+    /// it would pass for a restart of its seat here, with a vote to give, and its view for one of ours.
     fn meet_as_stranger(&mut self, now: Time, (device, peer): Holder, from: SocketAddr) -> bool {
         let met = self.presence.meet(now, &mut self.links, (DeviceId(peer.0), peer), Some(from));
         self.closings.stragglers.retain(|peer, _| self.presence.contact(peer).is_some());
         met && *self.closings.stragglers.entry(peer).or_insert(device) == device
     }
 
-    /// Whether `peer` is in a call that this one succeeds.
+    /// Whether `peer` is in a call that this one succeeds, or that succeeds this one.
     pub(in crate::membership) fn is_straggler(&self, peer: &Incarnation) -> bool {
         self.closings.stragglers.contains_key(peer)
     }
@@ -125,12 +125,7 @@ impl Membership {
         if now >= tracking.ask_at {
             tracking.ask_at = now + if patient { REPEAT_EVERY } else { TRAIL_PATIENCE };
             let ask = Message::Close(Close::Whither(self.call, self.number()));
-            self.presence.meet(
-                now,
-                &mut self.links,
-                (answer.device, answer.incarnation),
-                Some(from),
-            );
+            self.meet_as_stranger(now, (answer.device, answer.incarnation), from);
             self.send(now, answer.incarnation, ask);
         }
         patient

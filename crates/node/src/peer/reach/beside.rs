@@ -149,6 +149,7 @@ impl Peer {
         let replaces = |other: &Call| {
             other.is_beside(stay.own)
                 && other.membership.is_side()
+                && membership.is_side()
                 && (other.consent == Consent::Given || call.consent != Consent::Given)
                 && other.membership.as_side().replaces(&side)
         };

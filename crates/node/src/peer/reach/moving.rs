@@ -145,9 +145,7 @@ impl Peer {
         self.calls[trial].media.exclude(&[]);
         ticket.inspect(|ticket| self.calls[at].membership.lead_to(now, &view, ticket));
         self.retire(now, self.calls[at].id(), into);
-        self.actions.extend(
-            [Event::View(view), Event::Phase(status.phase)].map(|event| Action::Event(into, event)),
-        );
+        self.actions.extend(self.calls[trial].standing(now));
         true
     }
 
@@ -186,10 +184,12 @@ impl Peer {
             old.part = Part::Trial(None);
         }
         let entered = self.enter(now, ticket);
+        let unshown = !self.calls[entered].is_shown();
         self.actions.extend((!given).then_some(Action::Event(successor, Event::Unverified)));
         self.calls[entered].membership.take_over_post(now, post);
         // It may be a trial that we had given up.
         self.calls[entered].make_own(if given { Consent::Given } else { Consent::Awaited(now) });
+        self.actions.extend(self.calls[entered].standing(now).filter(|_| unshown));
     }
 
     /// Puts the successor of a closing in the place of `call`.

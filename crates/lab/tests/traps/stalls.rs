@@ -1,0 +1,89 @@
+//! Stalls and gaps that the fault search found, each cut down to the steps that matter.
+
+use muster_lab::scenario::Scenario;
+use muster_lab::sim::{Incident, Options, Sim};
+use muster_node::Event;
+
+use crate::call_by_hand;
+
+/// Plays `steps` in the call "ops" with a few seeds, and demands every promise.
+fn holds(settings: &str, call: &str, steps: &[&str]) {
+    let steps: Vec<_> = steps.iter().map(|step| format!("{{ at_s = {step} }}")).collect();
+    let (call, steps) = (format!("call = [{{ name = 'ops', {call} }}]"), steps.join(", "));
+    for seed in 1..=3 {
+        let text = format!("seed = {seed}\n{settings}\n{call}\nstep = [{steps}]");
+        let scenario = Scenario::parse(&text, None).unwrap();
+        let report = Sim::new(scenario, Options::default()).run().check();
+        assert_eq!(report.exit_status(), 0, "seed {seed}\n{report}");
+    }
+}
+
+#[test]
+fn a_newcomer_to_a_channel_gives_up_on_a_sponsor_who_shows_it_no_view() {
+    holds(
+        "duration_s = 7\npeers = 5\nnetwork = { delay_ms = 40 }",
+        "members = '0-2', channel = true",
+        &[
+            "0, do = 'split', sides = ['0', '1-2']",
+            "0, do = 'snapshot', who = 0",
+            "0.7, do = 'expel', who = 0",
+            "2, do = 'steal', who = 0",
+            "5.6, do = 'heal'",
+            "5.6, do = 'network', who = '1-2', delay_ms = 220",
+            "5.7, do = 'join', who = 4",
+        ],
+    );
+}
+
+#[test]
+fn a_leaver_who_comes_back_hears_those_who_voted_to_release_it_before_the_call_froze() {
+    let mut call = Incident::from_scenario(
+        "peers = 6\nnetwork.delay_ms = 10\ncall = [{ name = 'ops', members = '0-5', channel = true }]",
+    );
+    call.split(&["0-2", "3-5"]).make("2", "leave").advance(100).make("2", "join");
+    call.within(4_000, |call| call.all_hear("0-2"));
+    call.finish();
+}
+
+#[test]
+fn a_leave_is_not_taken_back_while_a_proposer_still_holds_it() {
+    holds(
+        "duration_s = 11\npeers = 7\nnetwork = { delay_ms = 40, jitter_ms = 2 }\nmedia = { talk = 'all' }",
+        "members = '0-6', channel = true",
+        &[
+            "6.4, do = 'split', sides = ['0,2-4', '1,5-6']",
+            "7.03, do = 'leave', who = 6",
+            "7.031, do = 'join', who = 6",
+            "8.25, do = 'split', sides = ['2', '3-5']",
+            "8.35, until_s = 9.5, do = 'kill', who = 'leader', when = 'chosen'",
+        ],
+    );
+}
+
+#[test]
+fn a_signer_who_shows_the_way_to_the_successor_is_no_quorum_in_the_closed_call() {
+    holds(
+        "duration_s = 7\npeers = 3\nnetwork = { delay_ms = 25 }\nmedia = { talk = 'all' }",
+        "members = '0-1', channel = true",
+        &[
+            "0, until_s = 1, do = 'kill', who = 0, when = 'chosen'",
+            "0.1, do = 'leave', who = 1",
+            "0.3, do = 'join', who = 1",
+            "3, do = 'restart', who = 0",
+            "3, do = 'join', who = 2",
+        ],
+    );
+}
+
+#[test]
+fn a_ticket_to_a_successor_that_is_only_listened_to_shows_it_as_the_persons_call() {
+    let mut call = call_by_hand(5);
+    call.split(&["0-1", "2-4"]).advance(3_000);
+    let successor = call.command(0, |peer, now, id| peer.regroup(now, id)).unwrap();
+    call.within(2_000, |call| call.members(0) == [0, 1]);
+    let ticket = call.advance(500).invite(0);
+    call.take_events();
+    let events = call.join("1", &ticket).advance(100).take_events();
+    let shows = |event: &Event| matches!(event, Event::View(view) if view.call() == successor);
+    assert!(events.iter().any(|(peer, event)| *peer == 1 && shows(event)));
+}
