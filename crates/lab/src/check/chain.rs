@@ -21,13 +21,13 @@ pub struct Chain {
     pub barred: BTreeMap<DeviceId, Micros>,
     /// For a member of the view with this hash, when each voter first saved a vote that bars it.
     pub doubts: BTreeMap<(Digest, Who), BTreeMap<Who, Micros>>,
-    /// For the view with this hash, the saved votes that would add somebody, in order of time.
-    pub additions: BTreeMap<Digest, Vec<Addition>>,
+    /// For the view with this hash, the saved votes for a next one, in order of time.
+    pub intents: BTreeMap<Digest, Vec<Intent>>,
     numbered: BTreeMap<(CallId, u32), usize>,
 }
 
-/// A vote for a list with newcomers. Until its fate is known, a closing needs them too.
-pub struct Addition {
+/// A vote for a list. Until its fate is known, a closing must account for that list too.
+pub struct Intent {
     pub at: Micros,
     pub voter: Who,
     pub list: Vec<Who>,
@@ -162,15 +162,9 @@ impl Chain {
             let Note::Voted(id, _) = noted.note else { continue };
             let Some(view) = contents.get(&id.hash) else { continue };
             let before = contents.get(&view.previous);
-            if view
-                .seats
-                .iter()
-                .any(|seat| before.is_some_and(|it| it.seat(&seat.device).is_none()))
-            {
-                let list = view.seats.iter().filter_map(|seat| cast.who(&seat.device)).collect();
-                let addition = Addition { at: noted.at, voter: *voter, list };
-                self.additions.entry(view.previous).or_default().push(addition);
-            }
+            let list = view.seats.iter().filter_map(|seat| cast.who(&seat.device)).collect();
+            let intent = Intent { at: noted.at, voter: *voter, list };
+            self.intents.entry(view.previous).or_default().push(intent);
             let seated =
                 |device: &&DeviceId| before.is_some_and(|before| before.seat(device).is_some());
             for who in view.barred.iter().filter(seated).filter_map(|device| cast.who(device)) {

@@ -3,12 +3,15 @@
 
 use std::ops::Range;
 
+use muster_node::CallId;
+
 use super::chain::Commit;
 use super::spans::Spans;
-use super::witness::Who;
+use super::witness::{Noted, Who};
 use super::world::Epoch;
 use super::{Case, Micros, NEVER, SECOND};
 use crate::record::Deed;
+use crate::record::entry::Note;
 
 pub fn without_common_key(case: &Case, a: Who, b: Who) -> Spans {
     let shut = [(a, b), (b, a)].into_iter().flat_map(|(out, other)| shut_out(case, out, other));
@@ -40,7 +43,8 @@ pub fn both_moved(case: &Case, a: Who, b: Who) -> Spans {
 }
 
 /// When the two were in different relatives, and had not both used their seats in any one view since
-/// either last restarted or hung up. Secrecy then forbids them a common key.
+/// either last restarted or hung up. Secrecy then forbids them a common key. A seat that the speaker
+/// `a` took only to listen carries no microphone until its person presses.
 fn yet_to_meet(case: &Case, a: Who, b: Who) -> Spans {
     let Case { cast, chain, world, .. } = case;
     let homes = |at: Micros| cast[a].home(at).zip(cast[b].home(at));
@@ -51,8 +55,9 @@ fn yet_to_meet(case: &Case, a: Who, b: Who) -> Spans {
     let spells = spells.map(|(from, until)| *from..*until).filter(|it| apart.touches(it.clone()));
     let unmet = spells.map(|Range { start, end }| {
         let met = |view: &Commit| {
+            let consent = consented_at(case, view.call, a, start)?;
             let [a, b] = [a, b].map(|who| seat_used_at(case, view, who, start));
-            Some(view.at.max(a?).max(b?))
+            Some(view.at.max(a?).max(b?).max(consent))
         };
         start..chain.commits.iter().filter_map(met).min().map_or(end, |at| at.clamp(start, end))
     });
@@ -66,6 +71,15 @@ fn fresh_starts(case: &Case, who: Who) -> Vec<Micros> {
         _ => matches!(deed, Deed::Restart(..)),
     };
     case.cast[who].part.deeds.iter().filter(|(_, deed)| is_fresh(deed)).map(|(at, _)| *at).collect()
+}
+
+/// When the peer's person first pressed for `call`, or it became theirs, counting from the last fresh
+/// start by `time`.
+fn consented_at(case: &Case, call: CallId, who: Who, time: Micros) -> Option<Micros> {
+    let fresh = fresh_starts(case, who).into_iter().rfind(|at| *at <= time).unwrap_or(0);
+    let consents =
+        |it: &&Noted| it.home() == Some(call) || (it.call, it.note) == (call, Note::Pressed);
+    case.cast[who].notes_from(fresh).iter().find(consents).map(|noted| noted.at)
 }
 
 /// When the peer first went live with its seat in `view`, counting from its last fresh start by `time`.

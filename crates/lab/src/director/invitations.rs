@@ -16,8 +16,10 @@ const SEARCH_AGAIN: Duration = Duration::from_millis(100);
 /// How often a peer that has been refused gets a fresh ticket.
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 
-/// How long a peer may stay live after it was cut off.
-const NOTICES_A_CUT: Duration = Duration::from_millis(1_500);
+/// How long a peer may stay live after it was cut off: a beat, its probes and some knocks, over a long path.
+const NOTICES_A_CUT: Duration = Duration::from_millis(3_000);
+/// How often to look for those who have lost the way.
+const STRAYS_EVERY: Duration = Duration::from_millis(1_500);
 
 /// How many members with the key fail to make a ticket before an old one is tried.
 const HOSTS_TRIED: usize = 3;
@@ -90,7 +92,7 @@ impl Director {
                 }
             }
         }
-        self.cue(self.now + NOTICES_A_CUT, Cue::Strays);
+        self.cue(self.now + STRAYS_EVERY, Cue::Strays);
     }
 
     pub(super) fn refused(&mut self, call: CallIndex, peer: PeerIndex) {

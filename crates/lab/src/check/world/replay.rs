@@ -6,7 +6,7 @@ use muster_node::CallId;
 
 use super::{Epoch, State};
 use crate::check::certificate::{Count, Standing};
-use crate::check::chain::{Addition, Chain, Commit};
+use crate::check::chain::{Chain, Commit, Intent};
 use crate::check::script::{Script, is_dead};
 use crate::check::witness::{Cast, Noted, Who, Witness};
 use crate::check::{Micros, NEVER};
@@ -276,7 +276,10 @@ impl<'a> Builder<'a> {
             .any(|(at, call)| *call != view.call && (given..=*ended.unwrap_or(&0)).contains(at));
         let returned = self.now.peers[who].wanted && moved;
         let restarted_unaware = || life > seat.life && has_had_no_seat(&self.cast[who], view);
-        let abandoned = returned || (!seat.claimed && (ended.is_some() || restarted_unaware()));
+        // The last member to hang up has ended the call, whoever leads it back there.
+        let put_out = view.seats.len() == 1 && ended.is_some_and(|at| *at > view.at);
+        let abandoned =
+            returned || put_out || (!seat.claimed && (ended.is_some() || restarted_unaware()));
         let standing =
             if abandoned { Standing::Blank } else { standing(&self.cast[who], view, who, life) };
         // A restart took all that it knew of the call, and its person has no wish to be told.
@@ -301,25 +304,27 @@ impl<'a> Builder<'a> {
             count.add(standing, self.may_be_expelled(at, view, who, near))
         });
         let members = view.view.seats.len();
-        count.is_quorum(members) || (count.can_close(members) && self.has_newcomers(at, view, near))
+        count.is_quorum(members) || (count.can_close(members) && self.may_close(at, view, near))
     }
 
-    /// Whether, in each list that a member of `view` remembers voting for, the blank and the missing
-    /// are no majority. If they are, it may have been chosen and have gone on without the rest.
-    fn has_newcomers(&self, at: Micros, view: &Commit, near: &[Who]) -> bool {
+    /// Whether each list that a member of `view` remembers voting for can be ruled out. It may have been
+    /// chosen, and have gone on unseen: if most of it is blank, or if a newcomer is missing and fewer
+    /// than a majority of `view` need have old disks to hide that. `journal/closing.md` has the argument.
+    fn may_close(&self, at: Micros, view: &Commit, near: &[Who]) -> bool {
         let restarts = |who: Who, since: Micros| {
             self.cast[who].part.restarts.iter().filter(move |(born, _)| (since..=at).contains(born))
         };
-        let votes = self.chain.additions.get(&view.id.hash).into_iter().flatten();
+        let votes = self.chain.intents.get(&view.id.hash).into_iter().flatten();
         let last: BTreeMap<_, _> =
             votes.filter(|it| it.at <= at).map(|it| (it.voter, it)).collect();
         let kept =
-            |it: &&Addition| restarts(it.voter, it.at).all(|(_, disk)| *disk != DiskState::Empty);
-        last.into_values().filter(kept).all(|Addition { at: voted, list, .. }| {
-            let mut count = Count::default();
+            |it: &&Intent| restarts(it.voter, it.at).all(|(_, disk)| *disk != DiskState::Empty);
+        last.into_values().filter(kept).all(|Intent { at: voted, list, .. }| {
+            let (mut count, mut unheard) = (Count::default(), false);
             for &who in list {
                 let ended = self.ended.get(&(who, view.call)).is_some_and(|ended| ended > voted);
                 let missing = near.binary_search(&who).is_err() || !self.now.peers[who].wanted;
+                unheard |= missing && !view.seats.contains_key(&who);
                 let standing = match view.seats.contains_key(&who) {
                     true => self.standing(view, who),
                     false if missing || ended || restarts(who, *voted).next().is_some() => {
@@ -329,7 +334,10 @@ impl<'a> Builder<'a> {
                 };
                 standing.inspect(|standing| count.add(*standing, false));
             }
-            count.can_close(list.len())
+            let newcomers = list.iter().filter(|who| !view.seats.contains_key(who)).count();
+            let old_disks_needed = (list.len() / 2 + 1).saturating_sub(newcomers);
+            let is_covered = 2 * old_disks_needed > view.seats.len() && 2 * newcomers < list.len();
+            count.can_close(list.len()) && (is_covered || !unheard)
         })
     }
 
