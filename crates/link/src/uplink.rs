@@ -41,6 +41,8 @@ const LASTS_BYTES: usize = 32_000_000;
 /// Marks are earned by datagrams sent, one for so many, and more quickly while a queue is suspected.
 /// So they never add more than a fixed share to any load.
 const DATAGRAMS_A_MARK: [f32; 2] = [40.0, 16.0];
+/// With no cap or queue in sight a burst earns no more than this: a long one shows a cap in few marks.
+const MARKS_A_BURST: f32 = 0.75;
 /// They are also earned by the second, with no cap and with one, which may lift at any time.
 const MARKS_A_SECOND: [f32; 2] = [0.3, 4.0];
 const MAX_MARKS: f32 = 14.0;
@@ -235,6 +237,8 @@ impl Device {
 
     pub fn sent(&mut self, now: Time, datagrams: usize, bytes: usize) {
         let earned = datagrams as f32 / DATAGRAMS_A_MARK[usize::from(self.alarmed)];
+        let calm = !self.alarmed && self.cap.is_none();
+        let earned = if calm { earned.min(MARKS_A_BURST) } else { earned };
         self.owed = (MAX_MARKS - self.credit(now) - earned).max(0.0);
         self.cap.take_if(|(_, until)| now >= *until);
         self.ledger.add(now, bytes);

@@ -243,14 +243,16 @@ impl Listening {
     }
 
     /// How long packets may lie unread, or `None` if nobody is heard. A wake costs more than the
-    /// frames that it handles, so a speaker who hears several others reads them on its own beat,
-    /// and a listener twice in a period. The talkers `heard` are those of all the device's calls.
+    /// frames that it handles, so a speaker reads on its own beat, and one who listens to several
+    /// once in a period. The talkers `heard` are those of all the device's calls.
     pub fn patience(&self, now: Time, talking: bool, heard: usize) -> Option<Duration> {
         let awaited = self.forwarded_at.is_some_and(|at| now - at < HURRY_FOR);
         (self.count(now) > 0).then_some(match (talking, heard) {
             _ if awaited => Duration::ZERO,
-            (true, 2..) => PERIOD + ms(2),
-            (false, SEVERAL..) => PERIOD / 2,
+            // A crowd's frames have waited long in their bundles, and are many to a wake even so.
+            _ if self.is_crowded() => PERIOD * 3 / 4,
+            (true, _) => PERIOD + ms(2),
+            (false, SEVERAL..) => PERIOD,
             _ => Duration::ZERO,
         })
     }

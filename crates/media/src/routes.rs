@@ -5,8 +5,9 @@
 //! gets a packet of their own, from us or, if our uplink is too thin for that, from a forwarder.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use muster_link::{Camp, Incarnation, Links, Time};
+use muster_link::{Camp, Incarnation, Links, Time, ms};
 use muster_membership::{SeatIndex, View};
 
 use crate::frame::PER_SECOND;
@@ -23,6 +24,12 @@ pub const MAX_FRAMES: usize = 4;
 /// A call's packets a second, if all talkers do as we do, beyond which a bundle grows by a frame.
 /// Wi-Fi carries about 4,000 in all.
 const PACKETS: [usize; MAX_FRAMES - 1] = [1_200, 3_200, 8_000];
+/// Beyond the first, even full bundles would fill any radio. With no queue this is a wire, where the
+/// last frame's wait buys little, and is felt unless round trips take the second.
+const WIRED: (usize, Duration) = (24_000, ms(200));
+/// Each packet wakes its listener, which costs more than all else. Where round trips take the second
+/// anyway, a call of more packets than the first halves them.
+const FAR: (usize, Duration) = (200, ms(40));
 /// The share of a capped uplink that routes are planned for, in percent. Repairs and votes come on top.
 const PLANNED_SHARE: usize = 66;
 /// A tree may take this much more, since each forwarder fewer makes all the others later.
@@ -168,6 +175,8 @@ impl Planner<'_> {
         // A bundle that the next repeats waits twice, so it is kept shorter.
         let repeated = Routes::repeats(routes.multicast) || !routes.envoys.is_empty();
         let least = match (shared, least) {
+            (false, 1) if packets > FAR.0 && self.are_beyond(routes.direct, FAR.1) => 2,
+            (false, _) if packets > WIRED.0 && !self.are_beyond(routes.direct, WIRED.1) => 3,
             (false, _) => least,
             (true, 1) if repeated => 2,
             (true, _) => (least + 1).max(3),
@@ -177,6 +186,11 @@ impl Planner<'_> {
         routes.frames = frames;
         width.inspect(|width| self.plant(&mut routes, *width));
         routes
+    }
+
+    fn are_beyond(&self, seats: Seats, round_trip: Duration) -> bool {
+        let mut links = seats.of(self.view).filter_map(|it| self.links.health(&it.1.incarnation));
+        links.all(|link| link.round_trip >= round_trip)
     }
 
     /// Leaves the direct listeners to `width` of them. Others serve each bundle, so that no uplink

@@ -88,7 +88,7 @@ fn a_listener_is_patient_only_with_several_talkers_in_all_its_calls() {
     assert_eq!(patience(&call, 18), None);
     call.talk(1..3);
     call.run(400);
-    assert_eq!([0, 1, 2, 18].map(|others| patience(&call, others)), [0, 0, 10, 10].map(Some));
+    assert_eq!([0, 1, 2, 18].map(|others| patience(&call, others)), [0, 0, 20, 20].map(Some));
     call.talk([]);
     call.run(1_000);
     assert_eq!(patience(&call, 18), None);

@@ -36,6 +36,11 @@ impl Membership {
         }
     }
 
+    /// Whether a message waits to be handled. Beats and rosters, which never cease, don't count.
+    pub fn has_mail(&self) -> bool {
+        !self.inbox.is_empty()
+    }
+
     pub(super) fn report_phase(&mut self, now: Time) {
         let phase = self.current_phase(now);
         if self.phase.replace(phase) != Some(phase) {

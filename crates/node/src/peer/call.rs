@@ -187,10 +187,11 @@ impl Call {
                 match event {
                     LinkEvent::Media(from, packet) => self.hear(now, (from, false), &packet),
                     LinkEvent::Multicast(from, packet) => self.hear(now, (from, true), &packet),
-                    event @ LinkEvent::Status(..) => self.membership.handle_link(now, event),
                     event => {
-                        self.changing_until = now + CHANGE;
-                        self.membership.handle_link(now, event)
+                        self.membership.handle_link(now, event);
+                        if self.membership.has_mail() {
+                            self.changing_until = now + CHANGE;
+                        }
                     }
                 }
             } else if let Some(event) = self.media.poll_event() {
