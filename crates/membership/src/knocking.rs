@@ -45,6 +45,7 @@ pub(crate) struct Bout {
     pub round_trip: Duration,
     /// Until when a member with a quorum is looking after us, so that others need not be asked.
     sponsored_until: Time,
+    sponsor: Option<SocketAddr>,
     /// No multicast would tell us of a heal, so only knocks can.
     pub watches: bool,
     /// Whether the next turn goes to everybody. That is for once in a bout.
@@ -84,6 +85,7 @@ impl Bout {
             tried: BTreeMap::new(),
             round_trip: Duration::ZERO,
             sponsored_until: Time::default(),
+            sponsor: None,
             watches: false,
             sweep: None,
             random,
@@ -175,9 +177,18 @@ impl Bout {
 
     /// Notes whether the member at `from`, which has a quorum, looks after our request.
     pub fn set_sponsor(&mut self, now: Time, from: Option<SocketAddr>) {
+        self.sponsor = from;
         self.sponsored_until = from.map_or(now, |_| now + 2 * (SPONSORED + self.round_trip));
         if from.is_some() {
             (self.host, self.held_until) = (from, now + SPONSORED + self.round_trip);
+        }
+    }
+
+    /// Takes word that the member at `from` has no quorum. One who has slept learns that late.
+    pub fn handle_no_quorum(&mut self, now: Time, from: SocketAddr) {
+        if self.sponsor == Some(from) && self.is_sponsored(now) {
+            self.set_sponsor(now, None);
+            self.held_until = now;
         }
     }
 
@@ -225,5 +236,24 @@ impl Bout {
             self.held_until = now + (brisk.min(SIDE_GAP) * side as u32).min(SLOWEST);
         }
         targets
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sponsor_who_slept_is_believed_only_until_it_says_that_it_has_no_quorum() {
+        let at = |millis| Time::default() + ms(millis);
+        let [sleeper, other] = [1, 2].map(|port| SocketAddr::from(([192, 0, 2, 1], port)));
+        let mut bout = Bout::new(at(0), Duration::ZERO, Random::from_seed([1; 32]));
+        bout.try_new(at(0), sleeper);
+        bout.handle_answer(at(9_000), sleeper, REPEAT_EVERY);
+        bout.set_sponsor(at(9_000), Some(sleeper));
+        bout.handle_no_quorum(at(10_000), other);
+        assert!(bout.is_sponsored(at(11_000)));
+        bout.handle_no_quorum(at(11_000), sleeper);
+        assert!(!bout.is_sponsored(at(11_000)) && bout.next_at() <= at(11_000));
     }
 }

@@ -229,6 +229,9 @@ impl Membership {
         {
             self.company.met.insert(device, Met { at: now, from, voice, opens, door });
             self.company.lead(now, from);
+            if opens {
+                self.seeker.handle_no_quorum(now, from);
+            }
         } else if !is_reply {
             self.company.lead(now, from);
         }

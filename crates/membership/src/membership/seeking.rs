@@ -134,6 +134,10 @@ impl Seeker {
         }
     }
 
+    pub fn handle_no_quorum(&mut self, now: Time, from: SocketAddr) {
+        self.bout.iter_mut().for_each(|bout| bout.handle_no_quorum(now, from));
+    }
+
     pub fn handle_sleep(&mut self, now: Time) {
         self.doubt_until = now + REPEAT_EVERY;
         self.start_over();
