@@ -3,16 +3,30 @@
 use std::sync::Arc;
 
 use muster_link::{CallId, DeviceId, Digest, Name};
+use serde::{Deserialize, Serialize};
 
 use crate::step::forget_oldest;
 use crate::{Absentee, Charter, Content, MAX_ANCESTORS, MAX_DROPPED, Seat, View, ViewNumber};
+
+/// How a hash or a key begins. Only a second preimage would help a forger, so 80 bits will do.
+pub type Print = [u8; 10];
+
+/// Where a successor parted from an ancestor: enough to tell that call from a forgery of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "u128", into = "u128")]
+pub struct Parting {
+    /// The ancestor's last known view.
+    pub number: ViewNumber,
+    /// That view's [`View::print`]. A channel's gate has none, and nor has a call of format 1.
+    pub print: Option<Print>,
+}
 
 /// What a call leaves to its successor.
 pub struct Legacy {
     /// Its charter.
     pub charter: Charter,
     /// Its last known view.
-    pub number: ViewNumber,
+    pub parting: Parting,
     /// Who may follow on their own signatures, those most lately seated last.
     pub members: Vec<(DeviceId, Name)>,
     /// Who may not.
@@ -29,7 +43,7 @@ impl Legacy {
         let seated = view.seats.iter().map(|seat| (seat.device, seat.name.clone()));
         Self {
             charter: Charter::clone(&view.charter),
-            number: view.number,
+            parting: Parting { number: view.number, print: Some(view.print()) },
             members: dropped.chain(seated).collect(),
             barred: view.barred.to_vec(),
             tickets: view.tickets.clone(),
@@ -39,7 +53,7 @@ impl Legacy {
     /// The first view of successor `call`. The members without one of `seats` are listed as dropped.
     pub fn first_view(self, call: CallId, seats: Vec<Arc<Seat>>) -> Content {
         let mut ancestors =
-            [&[(self.charter.call, self.number)], &self.charter.ancestors[..]].concat();
+            [&[(self.charter.call, self.parting)], &self.charter.ancestors[..]].concat();
         // The original is never forgotten: its gate is where all relatives meet.
         if ancestors.len() > MAX_ANCESTORS {
             ancestors.remove(MAX_ANCESTORS - 1);
@@ -55,6 +69,38 @@ impl Legacy {
         let rung = self.charter.rung && seats.len() > 1;
         let first = Content::first(Charter { call, ancestors, rung, ..self.charter }, seats);
         Content { barred: Arc::new(self.barred), absent, tickets: self.tickets, ..first }
+    }
+}
+
+impl View {
+    /// The start of the hash of the view before this, which a majority holds even if this one was
+    /// lost with its only holder. View 1 stands for itself.
+    pub fn print(&self) -> Print {
+        let hash = if self.number.0 > 1 { self.previous } else { self.hash() };
+        *hash.0.first_chunk().expect("a digest is longer")
+    }
+}
+
+impl From<ViewNumber> for Parting {
+    fn from(number: ViewNumber) -> Self {
+        Self { number, print: None }
+    }
+}
+
+/// The number is the low 32 bits, so that without a print it is encoded as the number alone.
+impl From<Parting> for u128 {
+    fn from(Parting { number, print }: Parting) -> Self {
+        let mut bytes = [0; 16];
+        bytes[..4].copy_from_slice(&number.0.to_le_bytes());
+        bytes[4..14].copy_from_slice(&print.unwrap_or_default());
+        Self::from_le_bytes(bytes)
+    }
+}
+
+impl From<u128> for Parting {
+    fn from(packed: u128) -> Self {
+        let print = (packed >> 32).to_le_bytes().first_chunk().copied();
+        Self { number: ViewNumber(packed as u32), print: print.filter(|it| *it != [0; 10]) }
     }
 }
 

@@ -10,7 +10,7 @@ use muster_org::{Channel, OrgId};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_ANCESTORS, MAX_BARRED, MAX_DROPPED, MAX_LEFT, MAX_MEMBERS, MAX_TICKETS};
-use crate::{SeatKey, Seats};
+use crate::{Parting, SeatKey, Seats};
 
 /// A view's place in its call's sequence. The first is 1, and 0 means none yet.
 #[derive(
@@ -83,7 +83,7 @@ pub struct Charter {
     pub channel: Option<(OrgId, Channel)>,
     /// The calls that this one regroups, each with its last known view, nearest first. The last of
     /// a channel's call is the channel's gate.
-    pub ancestors: Vec<(CallId, ViewNumber)>,
+    pub ancestors: Vec<(CallId, Parting)>,
 }
 
 /// One member's place in a view.

@@ -435,7 +435,7 @@ impl Membership {
             Message::WantPage(first, last) => self.give_page(now, sender, first, last),
             Message::Page(last, page) => self.handle_page(now, sender, last, page),
             Message::MayFollow(guide, nonce) => self.second(now, view, sender, guide, nonce),
-            Message::Seconded(nonce) => self.handle_second(sender.0, nonce),
+            Message::Seconded(nonce) => self.handle_second(sender, nonce),
             Message::WantTicket => self.give_ticket(now, view, sender),
             Message::Regrouped(ticket) => self.handle_offer(now, ticket, false),
             Message::Merge(ticket, voucher) if !view.charter.ancestors.is_empty() => {

@@ -330,6 +330,8 @@ pub enum Trace {
     SpeakerSecret(ViewNumber, muster_link::Digest, EpochSecret),
     /// Which incarnation this peer is. It follows the first view that the peer has.
     Incarnation(muster_link::Incarnation),
+    /// A quorum has agreed that this peer may move to that call.
+    Seconded(muster_link::CallId),
     /// A rare path ran.
     Rare(&'static str),
 }

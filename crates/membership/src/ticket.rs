@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
 use data_encoding::BASE32_NOPAD;
+pub(crate) use muster_consensus::Print;
 use muster_keys::Holder;
 use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Random, wire};
 use serde::{Deserialize, Serialize};
@@ -51,9 +52,6 @@ enum Place {
     NearAt([u8; 8], [u8; 2]),
 }
 
-/// How a hash or a key begins. Only a second preimage would help a forger, so 80 bits will do.
-pub(crate) type Print = [u8; 10];
-
 /// The private half of an open ticket. The default opens nothing.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TicketSecret([u8; 16]);
@@ -74,7 +72,7 @@ pub enum TicketError {
 
 impl Ticket {
     /// Leads to as many of `addresses` as fit, in order. `issued` is the issuer's view, with its
-    /// [`Self::print_for`].
+    /// [`View::print`].
     pub(crate) fn new(
         call: CallId,
         secret: TicketSecret,
@@ -99,6 +97,13 @@ impl Ticket {
             self.lead_to(named, MAX_CHARS);
         }
         self
+    }
+
+    /// The same ticket, which leads to `address` first.
+    pub(crate) fn via(&self, address: SocketAddr) -> Self {
+        let mut ticket = Self { places: Vec::new(), ..self.clone() };
+        ticket.lead_to([address].into_iter().chain(self.addresses()), LONGEST);
+        ticket
     }
 
     /// Adds those that are new, until one would make it longer than `limit`.
@@ -130,9 +135,13 @@ impl Ticket {
         }
     }
 
-    /// What a ticket that is issued in `view` says of the chain.
     pub(crate) fn print_for(view: &View) -> Print {
-        start(&if view.number.0 > 1 { view.previous } else { view.hash() }.0)
+        view.print()
+    }
+
+    /// The same way in, for one who believes only what follows from this view, and no issuer's word.
+    pub(crate) fn proven_from(self, issued: ViewNumber, view: Print) -> Self {
+        Self { issued, view, incarnation: Print::default(), ..self }
     }
 
     /// The call that it admits to.

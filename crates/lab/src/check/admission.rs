@@ -60,7 +60,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
 /// A successor keeps the bars of the views that it was regrouped from.
 fn inherited_bars(case: &Case, first: &Commit) -> BTreeSet<DeviceId> {
     let ancestors = first.view.charter.ancestors.iter();
-    let parents = ancestors.filter_map(|(call, number)| case.chain.get(*call, number.0));
+    let parents = ancestors.filter_map(|(call, parting)| case.chain.get(*call, parting.number.0));
     parents.flat_map(|parent| parent.view.barred.iter().copied()).collect()
 }
 

@@ -25,7 +25,13 @@ pub fn check(case: &Case, findings: &mut Findings) {
     for first in chain.commits.iter().filter(|it| it.id.number == 1 && in_good_standing(it.by)) {
         let known = known_bars(case, first.by, cast[first.by].part.life_at(first.at));
         let known = known.iter().filter(|(_, since)| **since < first.at);
-        let forgotten = known.filter(|(device, _)| !first.view.barred.contains(device));
+        // A closing's bars are those that its call has voted, and its founder has no say in them.
+        let (parent, closes) =
+            (first.view.charter.ancestors.first(), follows_closing(case, first.call));
+        let closed = parent.and_then(|(call, parting)| chain.get(*call, parting.number.0));
+        let owed = |device| !closes || closed.is_none_or(|it| it.view.barred.contains(device));
+        let forgotten =
+            known.filter(|(device, _)| owed(device) && !first.view.barred.contains(device));
         for barred in forgotten.filter_map(|(device, _)| cast.who(device)) {
             let (peer, at, barred) =
                 (cast[first.by].peer, script.clock(first.at), cast[barred].peer);
@@ -91,11 +97,21 @@ fn leak(
     let had_quorum = |call, at: Micros| {
         world.time(at - LATELY..at, |it| it.peers[speaker].home == Some(call)) > 0
     };
+    // The way there may take longer than the quorum lasts, and its first movers are still part of it.
+    let was_agreed = |from: CallId, to: CallId, at: Micros| {
+        let ancestors = chain.last(to, at).into_iter().flat_map(|it| &it.view.charter.ancestors);
+        let ways: Vec<_> = ancestors.map(|it| it.0).chain([to]).map(Note::Seconded).collect();
+        let mut seconded = notes.clone().filter(|it| it.call == from && ways.contains(&it.note));
+        had_quorum(from, at)
+            || seconded
+                .any(|it| had_quorum(from, it.at) || follows_majority(case, speaker, from, it.at))
+    };
     // A closing or a vote may have taken it elsewhere since the press.
-    let on_the_way = notes.filter(|it| (pressed.at..moved).contains(&it.at));
+    let on_the_way = notes.clone().filter(|it| (pressed.at..moved).contains(&it.at));
     let from = on_the_way.fold(pressed.call, |from, noted| match noted.note {
         Note::Moved(to)
-            if noted.call == from && (follows_closing(case, to) || had_quorum(from, noted.at)) =>
+            if noted.call == from
+                && (follows_closing(case, to) || was_agreed(from, to, noted.at)) =>
         {
             to
         }
@@ -112,8 +128,21 @@ fn leak(
             && it.used.start <= moved
             && hung_up.is_none_or(|(at, _)| it.used.end > *at)
     });
-    (spoke && !had_quorum(from, moved) && chain.barred[device] < moved)
+    (spoke && !was_agreed(from, lane.call, moved) && chain.barred[device] < moved)
         .then_some("who is barred, though it had no majority and nobody had pressed")
+}
+
+/// Whether some members had left `call` by a move, and were a majority with those whom `who` reached.
+fn follows_majority(case: &Case, who: Who, call: CallId, at: Micros) -> bool {
+    let Some(view) = case.chain.last(call, at) else { return false };
+    let has_moved = |member: Who| {
+        let mut notes = case.cast[member].notes_until(at).iter();
+        notes.any(|it| it.call == call && matches!(it.note, Note::Moved(_)))
+    };
+    let reached = |member| case.world.time(at - LATELY..at, |it| it.reach(who, member)) > 0;
+    let members = || view.seats.keys().copied();
+    members().any(has_moved)
+        && 2 * members().filter(|&it| has_moved(it) || reached(it)).count() > view.seats.len()
 }
 
 /// Only a closing gives a first view a step.
@@ -139,7 +168,14 @@ fn known_bars(case: &Case, who: Who, life: usize) -> BTreeMap<DeviceId, Micros> 
             _ => {}
         }
         // A stranger has only somebody's word for a view, and must not take lasting bars from it.
-        let seated = |view: &Commit| view.seats.get(&who).is_some_and(|it| it.life == noted.life);
+        // Nor is it seated by a view that still lists it from before it hung up.
+        let seated = |view: &Commit| {
+            let mut notes = witness.notes_until(noted.at).iter().rev();
+            let now =
+                notes.find(|it| it.call == noted.call && matches!(it.note, Note::Incarnation(_)));
+            let seat = view.view.seat(&witness.device).map(|it| Note::Incarnation(it.incarnation));
+            seat.is_some() && seat == now.map(|it| it.note)
+        };
         let view = view.filter(|it| records.contains(&(noted.life, noted.call)) || seated(it));
         // What a side call bars is one member's word, and holds only there.
         let view = view.filter(|it| !it.view.charter.side);

@@ -21,7 +21,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
         }
         // Without cards, only those get in whom the frozen call would take back.
         let parent = commit.view.charter.ancestors.first();
-        let parent = parent.and_then(|(call, number)| chain.get(*call, number.0));
+        let parent = parent.and_then(|(call, parting)| chain.get(*call, parting.number.0));
         for seat in commit.view.seats.iter().filter(|_| commit.view.charter.channel.is_none()) {
             let device = &seat.device;
             if !parent.is_some_and(|it| it.view.seat(device).is_some() || it.view.dropped(device)) {

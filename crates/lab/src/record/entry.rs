@@ -93,6 +93,8 @@ pub(crate) enum Note {
     Pressed,
     /// The peer plays this call beside its own, and its person's next press would be heard there.
     Listening,
+    /// The peer says that a quorum has agreed to a move to this call.
+    Seconded(CallId),
 }
 
 /// The entries of a record, up to its end or its first damage.

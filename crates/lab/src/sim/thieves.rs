@@ -83,7 +83,11 @@ impl Sim {
     pub(super) fn steal(&mut self, briefing: &Briefing, calls: &[CallId]) {
         let Thieves { gang, keys, hecklers, .. } = &mut self.thieves;
         let mut config = briefing.config(lair(gang.len()));
-        let held = keys[briefing.peer].iter().filter(|(view, _)| calls.contains(&view.call()));
+        let held = keys
+            .get(briefing.peer)
+            .into_iter()
+            .flatten()
+            .filter(|(view, _)| calls.contains(&view.call()));
         let heckler =
             Heckler::new(config.identity.clone(), held.cloned().collect(), config.random.fork());
         hecklers.extend(heckler.map(|heckler| (gang.len(), heckler)));

@@ -3,7 +3,7 @@
 //! `MUSTER_TURNOVERS` makes them longer. 12,600 is an hour of seven changes a second: more than is kept.
 
 use muster_lab::sim::Incident;
-use muster_node::{Phase, Refusal};
+use muster_node::{Event, Phase, Refusal};
 
 use crate::{UNNOTICED, bars, call_by_hand, move_to_expel, took_path};
 
@@ -85,4 +85,31 @@ fn with_every_keeper_gone_a_minority_talks_on_and_reaches_nobody_else_until_its_
     let ticket = call.invite(members[3]);
     call.join("8", &ticket).becomes_call_of(&format!("7,8,{rest}"), 1_000);
     assert!(bars(&mut call, 8, 9));
+}
+
+#[test]
+fn with_every_keeper_gone_a_successor_asks_for_one_ticket_and_then_merges() {
+    let (mut call, members) = long_apart(0, 100);
+    for person in [7, 8] {
+        call.advance(100).command(person, |peer, now, id| peer.regroup(now, id)).unwrap();
+    }
+    let (keepers, rest) = (list(&members[..3]), list(&members[3..]));
+    call.make(&keepers, "kill").becomes_call_of(&rest, 4_000).advance(20_000).heal();
+    let is_told = |(peer, event): &(usize, Event)| {
+        matches!((peer, event), (7, Event::Refused(Refusal::Apart)))
+    };
+    call.within(15_000, |call| call.take_events().iter().any(is_told));
+    assert!(call.advance(5_000).is_call_of("7,8") && call.are_apart("7,8", &rest));
+
+    let ticket = call.invite(members[3]);
+    call.join("7", &ticket).becomes_call_of(&format!("7,8,{rest}"), 5_000);
+}
+
+#[test]
+fn a_successor_merges_by_the_chain_from_where_it_parted() {
+    let (mut call, _) = long_apart(0, 30);
+    for person in [7, 8] {
+        call.advance(100).command(person, |peer, now, id| peer.regroup(now, id)).unwrap();
+    }
+    call.advance(20_000).heal().becomes_call_of("0-8", 3_000);
 }

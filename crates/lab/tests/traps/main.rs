@@ -5,6 +5,7 @@ mod chains;
 mod clocks;
 mod doors;
 mod endurance;
+mod former;
 mod keys;
 mod late_sound;
 mod leaders;

@@ -12,7 +12,7 @@ use muster_link::Time;
 use super::Membership;
 use crate::history::{Chain, Leg};
 use crate::message::{Addresses, Message};
-use crate::{Ticket, Trace, View, ViewNumber};
+use crate::{Refusal, Ticket, Trace, View, ViewNumber};
 
 impl Membership {
     /// Takes the answer to a fetch. With no legs, the sender has no chain for us.
@@ -50,9 +50,11 @@ impl Membership {
     /// Makes `ticket`, which the person has given, a reason to believe a later view of a call that
     /// we have one of already.
     pub fn take_word_of(&mut self, ticket: &Ticket) {
-        if self.seeker.ticket() == Some(ticket)
-            && !std::mem::replace(&mut self.seeker.by_hand, true)
-        {
+        if self.seeker.ticket() != Some(ticket) {
+            return;
+        }
+        let was_asked_for = self.refusal.take_if(|it| *it == Refusal::Unproven).is_some();
+        if !std::mem::replace(&mut self.seeker.by_hand, true) || was_asked_for {
             self.seeker.start_over();
             self.catch_up.tries = 0;
             self.catch_up.forget_unproven();
@@ -61,9 +63,10 @@ impl Membership {
     }
 
     /// The ticket whose issuer and view we would believe. One that only a peer has passed on serves a
-    /// newcomer, but never overrules a record.
+    /// newcomer, and gives it its first view. On a channel, a newcomer is anybody without a record.
     pub(super) fn anchor(&self) -> Option<&Ticket> {
-        self.seeker.ticket().filter(|_| self.record.is_none() || self.seeker.by_hand)
+        let is_new = self.view().is_none() || self.post.is_some() && self.record.is_none();
+        self.seeker.ticket().filter(|_| is_new || self.seeker.by_hand)
     }
 
     /// Installs what can be verified of `chain`. False if that is not all of it.

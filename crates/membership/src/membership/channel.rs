@@ -75,7 +75,7 @@ impl Post {
             rung: false,
             side: false,
             channel: Some((self.organisation, self.channel.clone())),
-            ancestors: vec![(self.gate, ViewNumber(first.into()))],
+            ancestors: vec![(self.gate, ViewNumber(first.into()).into())],
         }
     }
 }

@@ -31,8 +31,7 @@ impl Membership {
         secret: TicketSecret,
         addresses: &[SocketAddr],
     ) -> Ticket {
-        let (issued, contacts) =
-            ((view.number, Ticket::print_for(view)), self.contacts(view, addresses));
+        let (issued, contacts) = ((view.number, view.print()), self.contacts(view, addresses));
         let mut ticket = Ticket::new(self.call, secret, self.me, issued, contacts);
         ticket.asks = view.charter.ask;
         ticket

@@ -12,7 +12,7 @@ use muster_link::{Knock, Time, ms, wire};
 use super::Membership;
 use crate::message::{Answer, Application, Message, Verdict, Wish};
 use crate::tuning::GUEST_LIFE;
-use crate::{Event, Refusal, Ticket, View};
+use crate::{Event, Refusal, View};
 
 /// How seldom a cancelled ticket may cost a signature check, and the person's attention.
 const QUIET_DOOR: Duration = ms(30_000);
@@ -42,8 +42,8 @@ impl Membership {
         let verdict = match (ancestor, application) {
             // Somebody who has hung up leads nobody here.
             (Some(_), _) if !self.intent.wants_in() => None,
-            (Some((_, parted_at)), _) => {
-                Some(Verdict::Regrouped { parted_at: *parted_at, depth: ancestors.len() as u8 })
+            (Some((_, parting)), _) => {
+                Some(Verdict::Regrouped { parted_at: parting.number, depth: ancestors.len() as u8 })
             }
             (None, Some(application)) => self.consider(now, &view, application, knock.from),
             (None, None) => Some(Verdict::Wait),
@@ -75,7 +75,7 @@ impl Membership {
             device: self.me.0,
             incarnation: self.me.1,
             view: self.number(),
-            print: self.view().map(|view| Ticket::print_for(view)).unwrap_or_default(),
+            print: self.view().map(|view| view.print()).unwrap_or_default(),
             quorate: self.presence.is_quorate()
                 && !self.is_giving_way()
                 && !self.voter.acceptor().doubted().contains(&self.me.0),

@@ -103,6 +103,12 @@ impl Forger {
                 }
             }
             LinkEvent::Knock(knock) => {
+                // A newcomer answers no knock, but shows itself by its own.
+                if let Some(Some(Application { request, .. })) = wire::decode(&knock.payload) {
+                    let victim = request.claim.incarnation;
+                    self.stolen.links.open(now, victim, Role::Guest, Some(knock.from));
+                    self.victims.insert(victim);
+                }
                 let plain = self.stolen.plain_answer(Verdict::Proceed);
                 let answer = Answer { view: self.view.number.next(), quorate: true, ..plain };
                 self.stolen.send_answer(now, knock, &answer);

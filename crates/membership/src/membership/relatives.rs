@@ -7,9 +7,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use muster_consensus::Voucher;
+use muster_consensus::{Parting, Voucher};
 use muster_keys::Holder;
-use muster_link::{DeviceId, Time, ms};
+use muster_link::{CallId, DeviceId, Time, ms};
 
 use super::Membership;
 use super::leaving::Intent;
@@ -45,8 +45,11 @@ pub(super) struct Scout {
     pub movers: BTreeMap<DeviceId, Time>,
     /// The last move that was put to us.
     pub pending: Option<Move>,
-    /// Until when the call counts as merging, though those who go first take its quorum away.
-    merges_until: Time,
+    /// Where a quorum has agreed to go. That holds until the time, though those who go first take
+    /// the quorum away.
+    agreed: Option<(CallId, Time)>,
+    /// A ticket for a relative, from the person or from a member who has got in there.
+    given: Option<Ticket>,
 }
 
 impl Membership {
@@ -89,13 +92,25 @@ impl Membership {
     }
 
     /// Leads to whoever gave `answer`. Vouchers make up for a secret that is not open there.
+    ///
+    /// An ancestor may have expelled the answerer since we parted, so it must prove itself from
+    /// there, unless we were given a ticket. A channel takes any card holder's word.
     pub(super) fn ticket_to(&self, from: SocketAddr, answer: &Answer) -> Ticket {
         let secret = self.seeker.ticket().map(|ticket| ticket.secret.clone()).unwrap_or_default();
         let asks = self.seeker.ticket().is_some_and(|ticket| ticket.asks);
         let (issuer, view) = ((answer.device, answer.incarnation), (answer.view, answer.print));
         let mut ticket = Ticket::new(answer.call, secret, issuer, view, [from]);
         ticket.asks = asks;
-        ticket
+        let mut ancestors = self.view().into_iter().flat_map(|view| &view.charter.ancestors);
+        match ancestors.find(|(call, _)| *call == answer.call) {
+            Some((_, Parting { number, print: Some(print) }))
+                if answer.bearer.is_none() || self.post.is_none() =>
+            {
+                let given = self.scout.given.as_ref().filter(|it| it.call() == answer.call);
+                given.map_or_else(|| ticket.proven_from(*number, *print), |it| it.via(from))
+            }
+            _ => ticket,
+        }
     }
 
     /// A member whom we trust has answered from another call of the same descent.
@@ -126,17 +141,18 @@ impl Membership {
             _ => (Reverse(ViewNumber(u32::MAX)), 0, answer.call),
         };
         let ancestors = &view.charter.ancestors;
-        let wins = ancestors.last().is_some_and(|(_, parted_at)| {
-            theirs < (Reverse(*parted_at), ancestors.len(), self.call)
+        let wins = ancestors.last().is_some_and(|(_, parting)| {
+            theirs < (Reverse(parting.number), ancestors.len(), self.call)
         });
         let wins = self.gives_way_by_size(&view, answer).unwrap_or(wins);
         let gives_way =
             wins && answer.quorate && self.intent.is_in() && !self.doubts(&answer.device);
+        let is_agreed = |(call, until)| call == answer.call && now < until;
         if self.presence.is_quorate() {
             if gives_way {
                 self.put_move(now, answer.device, ticket);
             }
-        } else if gives_way && now < self.scout.merges_until {
+        } else if gives_way && self.scout.agreed.is_some_and(is_agreed) {
             self.outputs.push_back(Output::Merge(ticket));
         } else if can_seat_us && self.scout.movers.contains_key(&answer.device) && self.has_merged()
         {
@@ -180,7 +196,7 @@ impl Membership {
     /// Keeps a relative's ticket, to ask with if this call should give way to it.
     pub fn keep_for_merge(&mut self, ticket: &Ticket) {
         self.tickets.learn(ticket.secret.clone());
-        self.stirred = true;
+        (self.scout.given, self.scout.pending, self.stirred) = (Some(ticket.clone()), None, true);
     }
 
     /// Leads our members to a relative that has won, each with a voucher of its own. The secret
@@ -225,6 +241,11 @@ impl Membership {
         }
         self.scout.movers.insert(mover.0, now);
         if self.has_merged() {
+            if voucher.is_some() {
+                let movers = &self.scout.movers;
+                self.scout.pending.take_if(|it| !movers.contains_key(&it.guide));
+                self.scout.given = Some(ticket.clone());
+            }
             self.put_move(now, mover.0, ticket);
         } else {
             self.handle_offer(now, ticket, false);
@@ -237,17 +258,14 @@ impl Membership {
     }
 
     pub(super) fn merge(&mut self, now: Time, ticket: Ticket) {
-        self.scout.merges_until = now + MERGE_LASTS;
+        self.scout.agreed = Some((ticket.call(), now + MERGE_LASTS));
         self.outputs.push_back(Output::Merge(ticket));
     }
 
-    /// Whether the movers and those still with us are a majority. The word of fewer may be that of
+    /// Whether the movers and those still with us are a quorum. The word of fewer may be that of
     /// the expelled.
     fn has_merged(&self) -> bool {
-        let seats = self.presence.seats();
-        let with_us =
-            seats.iter().filter(|it| it.in_touch || self.scout.movers.contains_key(&it.device));
-        2 * with_us.filter(|it| !self.doubts(&it.device)).count() > seats.len()
+        self.is_quorum_with_movers(|seat| seat.in_touch.then_some(seat.standing))
     }
 }
 

@@ -1,7 +1,7 @@
-//! Asking a majority afresh before following anybody's word to another call.
+//! Asking a quorum afresh before following anybody's word to another call.
 //!
 //! Whoever shows the way may have been expelled a moment ago, by a vote that we have missed. Every
-//! majority holds somebody who cast that vote, and who will not second the move.
+//! quorum holds somebody who cast that vote, has not restarted since, and will not second the move.
 
 use std::collections::BTreeSet;
 
@@ -12,21 +12,21 @@ use super::Membership;
 use crate::message::Message;
 use crate::presence::Reach;
 use crate::tuning::{GUEST_LIFE, PROBE_EVERY, REPEAT_EVERY};
-use crate::{Ticket, View};
+use crate::{Standing, Ticket, Trace, View, Voice, is_quorum};
 
 /// A move that somebody has put to us.
 pub(super) struct Move {
-    guide: DeviceId,
+    pub guide: DeviceId,
     ticket: Ticket,
     nonce: u64,
     put_at: Time,
     asking: Retry,
-    seconds: BTreeSet<DeviceId>,
+    seconds: BTreeSet<Holder>,
     carried: bool,
 }
 
 impl Membership {
-    /// Follows `ticket`, once a majority has no doubt of the `guide` whose word it is.
+    /// Follows `ticket`, once a quorum has no doubt of the `guide` whose word it is.
     pub(super) fn put_move(&mut self, now: Time, guide: DeviceId, ticket: Ticket) {
         // All who go first say the same, and must not make us start over.
         let lasts = 3 * REPEAT_EVERY + 4 * self.presence.round_trip();
@@ -42,7 +42,7 @@ impl Membership {
                     nonce: u64::from_le_bytes(self.random.bytes()),
                     put_at: now,
                     asking: Retry::default(),
-                    seconds: BTreeSet::from([self.me.0]),
+                    seconds: BTreeSet::from([self.me]),
                     carried: false,
                 })
             }
@@ -61,17 +61,21 @@ impl Membership {
     }
 
     fn canvass_move(&mut self, now: Time, view: &View, it: &mut Move) {
-        // Those who have gone may answer no more, but have said what they think.
-        let agrees = |seat: &&Reach| {
-            it.seconds.contains(&seat.device) || self.scout.movers.contains_key(&seat.device)
+        let second = |seat: &Reach| {
+            let lives = it.seconds.iter().filter(|life| life.0 == seat.device);
+            let is_sure = lives.map(|life| view.seat_of(*life).is_some()).max()?;
+            Some(if is_sure { Standing::Sure } else { Standing::Restarted })
         };
+        if self.is_quorum_with_movers(second) {
+            it.carried = true;
+            self.trace(Trace::Seconded(it.ticket.call()));
+            return self.merge(now, it.ticket.clone());
+        }
+        let agrees =
+            |seat: &&Reach| second(seat).is_some() || self.scout.movers.contains_key(&seat.device);
         let seats = self.presence.seats();
         let agreed = seats.iter().filter(agrees).filter(|it| !self.doubts(&it.device)).count();
         let lacking = view.majority().saturating_sub(agreed);
-        if lacking == 0 {
-            it.carried = true;
-            return self.merge(now, it.ticket.clone());
-        }
         // Everybody is asking, so each begins with the next seats, and with few more than it needs.
         let me = view.index(&self.me.0).map_or(0, usize::from);
         let others = seats.iter().cycle().skip(me).take(seats.len());
@@ -83,6 +87,19 @@ impl Membership {
             asked.iter().for_each(|voice| self.links.post(now, voice, &question));
         }
         self.wake_by(it.asking.due_at());
+    }
+
+    /// Whether the seats that have a `standing` are a quorum, together with those who have gone.
+    /// Those may answer no more, but have said what they think.
+    pub(super) fn is_quorum_with_movers(
+        &self,
+        standing: impl Fn(&Reach) -> Option<Standing>,
+    ) -> bool {
+        let voice = |seat: &Reach| {
+            let moved = self.scout.movers.contains_key(&seat.device).then_some(Standing::Sure);
+            Some(Voice { standing: moved.or(standing(seat))?, doubted: self.doubts(&seat.device) })
+        };
+        is_quorum(self.presence.seats().len(), self.presence.seats().iter().filter_map(voice))
     }
 
     pub(super) fn second(
@@ -98,7 +115,7 @@ impl Membership {
         }
     }
 
-    pub(super) fn handle_second(&mut self, seconder: DeviceId, nonce: u64) {
+    pub(super) fn handle_second(&mut self, seconder: Holder, nonce: u64) {
         if let Some(it) = self.scout.pending.as_mut().filter(|it| it.nonce == nonce) {
             it.seconds.insert(seconder);
         }

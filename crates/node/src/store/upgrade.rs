@@ -39,9 +39,14 @@ impl<D: Disk> Store<D> {
 /// No ticket is carried over: they are all of the old version.
 fn estate(SavedCall { charter, number, members, barred, addresses, .. }: SavedCall) -> Estate {
     let muster_v1::Charter { call, name, ask, rung, channel, ancestors } = charter;
-    let ancestors = ancestors.into_iter().map(|(call, at)| (call, ViewNumber(at))).collect();
+    let ancestors = ancestors.into_iter().map(|(call, at)| (call, ViewNumber(at).into())).collect();
     let charter = Charter { call, name, ask, rung, side: false, channel, ancestors };
-    let legacy =
-        Legacy { charter, number: ViewNumber(number), members, barred, tickets: Vec::new() };
+    let legacy = Legacy {
+        charter,
+        parting: ViewNumber(number).into(),
+        members,
+        barred,
+        tickets: Vec::new(),
+    };
     Estate { legacy, addresses }
 }

@@ -30,7 +30,7 @@ fn talk_elsewhere(
     keyed: &[PeerIndex],
 ) {
     let draft = story.draft(&Change { barred: barred.into(), ..change(3000, &[0], members) });
-    let ancestors = vec![(CALL, story.last().number)];
+    let ancestors = vec![(CALL, story.last().number.into())];
     let charter = Arc::new(Charter { call: SIDE, ancestors, ..Charter::clone(&draft.charter) });
     let view = as_first(Content { charter, ..Content::clone(&draft) });
     story.act(3000, 0, Action::Trace(SIDE, Trace::Installed(view.clone(), None)));
@@ -112,7 +112,7 @@ impl Aside {
         story.deed(2500, Deed::Kill(1));
         story.restart(2600, 1);
         let draft = story.draft(&change(3000, &[0], &[0, 1, 2]));
-        let ancestors = vec![(CALL, story.last().number)];
+        let ancestors = vec![(CALL, story.last().number.into())];
         let charter =
             Charter { call: SIDE, side: true, ancestors, ..Charter::clone(&draft.charter) };
         let tickets = vec![muster_node::DeviceId([1; 32])];

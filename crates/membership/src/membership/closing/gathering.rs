@@ -184,7 +184,7 @@ impl Membership {
         let entry = |offer: &Arc<Offer>| {
             let device = &offer.entry.seat.device;
             let unwanted =
-                view.seat(device).is_none() || expelled.contains(device) || self.revoked(device);
+                view.seat(device).is_none() || expelled.contains(device) || self.shuts_out(device);
             let withheld = unwanted && offer.entry.place == Place::Seated;
             Entry {
                 place: if withheld { Place::Withheld } else { offer.entry.place },

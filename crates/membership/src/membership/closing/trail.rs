@@ -110,13 +110,12 @@ impl Membership {
             }
             return false;
         }
+        let way = self.ticket_to(from, answer).without_secret();
         let fresh = Tracking { began_at: now, ask_at: now, reached: None, ticket: None };
         let tracking = self.closings.tracking.get_or_insert(fresh);
         if let Some(first) = tracking.reached.clone().filter(|first| first.call() == answer.call) {
             // The answerer may be anybody, so only the view is believed.
-            let (issuer, view) = ((answer.device, Incarnation([0; 32])), Ticket::print_for(&first));
-            let mut ticket =
-                Ticket::new(answer.call, Default::default(), issuer, (first.number, view), [from]);
+            let mut ticket = way.proven_from(first.number, first.print());
             ticket.asks = first.charter.ask;
             tracking.ticket = Some(ticket);
             return true;

@@ -80,6 +80,9 @@ impl Peer {
         own.needs_ticket = None;
         if own.membership.has_quorum() {
             own.membership.keep_for_merge(ticket);
+            if own.moves_to(to) {
+                self.enter(now, ticket);
+            }
         } else {
             self.try_out(now, call, ticket, Cause::Person);
         }
@@ -154,18 +157,26 @@ impl Peer {
             .is_none_or(|at| self.calls[at].membership.status(now).refusal.is_some())
     }
 
-    /// Tells the person if the trial of `into` has just ended in a refusal that they can mend.
+    /// Tells the person if the trial of `into` has just met a refusal that they can mend.
     fn report_refusal(&mut self, now: Time, at: usize, into: CallId, merges: bool) {
         let Some(trial) = self.position(into) else { return };
         let [own, trial] = self.calls.get_disjoint_mut([at, trial]).expect("two calls");
-        let Some(mut refusal) = trial.final_refusal(now) else { return };
-        let is_news = refusal == Refusal::Cancelled && own.needs_ticket.replace(into) != Some(into);
+        let refusal = trial.membership.status(now).refusal;
+        let refusal = refusal.filter(|it| trial.is_over() || *it == Refusal::Unproven);
+        let Some(mut refusal) = refusal else { return };
+        let is_news = matches!(refusal, Refusal::Cancelled | Refusal::Unproven)
+            && own.needs_ticket.replace(into) != Some(into);
+        if !(is_news || trial.is_over()) {
+            return;
+        }
         // A merge is tried every second, and nobody has asked for it.
         if merges && !own.membership.is_alone_on_channel() {
             if !is_news {
                 return;
             }
-            own.membership.share_lead(now, &trial.membership);
+            if refusal == Refusal::Cancelled {
+                own.membership.share_lead(now, &trial.membership);
+            }
             refusal = Refusal::Apart;
         }
         self.actions.push_back(Action::Event(own.id(), Event::Refused(refusal)));
@@ -218,12 +229,5 @@ impl Peer {
         self.calls.last_mut().expect("just added").part = Part::Trial(own_view);
         self.calls[at].part = Part::Trial(None);
         self.calls[at].close(&mut self.actions);
-    }
-}
-
-impl Call {
-    /// Why a trial has just ended.
-    fn final_refusal(&self, now: Time) -> Option<Refusal> {
-        self.is_over().then(|| self.membership.status(now).refusal)?
     }
 }
