@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use muster_keys::Keying;
 use muster_link::{DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
@@ -95,11 +94,6 @@ impl Step {
             _ => None,
         })
     }
-}
-
-/// How a step names its keying.
-pub fn keying_digest(keying: &Keying) -> Digest {
-    Digest::of("muster keying", keying)
 }
 
 impl Change {

@@ -12,6 +12,7 @@ mod keyring;
 mod loan;
 mod packages;
 mod suite;
+mod welcome;
 
 use mls_rs::error::MlsError;
 use mls_rs::mls_rs_codec::MlsDecode;
@@ -24,6 +25,7 @@ use zeroize::Zeroizing;
 pub use epoch::Epoch;
 pub use keyring::Keyring;
 pub use loan::{Borrower, Lender};
+pub use welcome::Welcome;
 
 /// Who holds a leaf: the leaf's signature key, and its credential.
 pub type Holder = (DeviceId, Incarnation);

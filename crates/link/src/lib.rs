@@ -20,6 +20,7 @@ mod random;
 mod retry;
 mod seal;
 mod slices;
+mod solitude;
 mod strays;
 mod table;
 mod time;

@@ -102,6 +102,8 @@ pub(crate) struct Link {
     pub queued: [bool; 2],
     /// Whether we have passed on a long datagram to it for another.
     pub relayed_long: bool,
+    /// When a signal last left for it.
+    pub signalled_at: Time,
     /// When a datagram was last spent on it though it was silent: on its route, and on another path.
     ventured_at: [Time; 2],
     /// How many datagrams have gone to an unproven address with no challenge.
@@ -156,6 +158,7 @@ impl Link {
             voice: Voice::default(),
             queued: [false; 2],
             relayed_long: false,
+            signalled_at: Time::default(),
             ventured_at: Default::default(),
             passing: 0,
             role: Role::Guest,

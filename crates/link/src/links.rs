@@ -27,6 +27,7 @@ use crate::group::Group;
 use crate::knocks::{Knock, Knocks};
 use crate::link::{Common, Link, Path};
 use crate::seal::{Seal, Secret};
+use crate::solitude::Solitude;
 use crate::strays::Strays;
 use crate::table::{Slot, Table};
 use crate::{CallId, Digest, Incarnation, Random, Time};
@@ -56,6 +57,7 @@ pub struct Links {
     common: Common,
     knocks: Knocks,
     strays: Strays,
+    solitude: Solitude,
     search: Search,
     spreading: Spreading,
     group: Option<Box<Group>>,
@@ -164,6 +166,7 @@ impl Links {
             knocks: Knocks::new(random.fork()),
             common: Common::new(random),
             strays: Strays::default(),
+            solitude: Solitude::default(),
             search: Search::default(),
             spreading: Spreading::default(),
             group: None,
@@ -264,7 +267,7 @@ impl Links {
 
     /// Sends one knock. The caller repeats it, which is cheap while the payload stays the same.
     pub fn knock(&mut self, now: Time, gate: CallId, to: SocketAddr, payload: &[u8]) {
-        if payload.len() <= MAX_KNOCK {
+        if payload.len() <= MAX_KNOCK && self.solitude.may_knock(now) {
             for transmit in self.knocks.knock(now, gate, to, payload) {
                 self.ready.push_back(transmit);
             }

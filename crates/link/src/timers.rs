@@ -30,3 +30,12 @@ pub const DETOUR: Duration = ms(1_200);
 pub const CLOCK_DRIFT: Duration = ms(4_000);
 /// A witness that is silent for this long, and two round trips, is replaced.
 pub const WITNESS_SILENCE: Duration = ms(400);
+
+// Out of range.
+
+/// Whoever hears nothing for this long has missed a roster, and may be out of range.
+pub const SOLITUDE: Duration = ms(900);
+/// It then leaves this long between signals.
+pub const LONE_SIGNALS: Duration = ms(350);
+/// And this long between knocks.
+pub const LONE_KNOCKS: Duration = ms(1_000);

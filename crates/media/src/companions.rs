@@ -20,6 +20,8 @@ const KEEP: Duration = ms(10_000);
 const SAME_SIDE: Duration = ms(1_000);
 /// What the majority decided without us is known this soon after we reach it again.
 const CATCHING_UP: Duration = ms(3_000);
+/// One who learns of its drop mostly has a new seat this soon, and need not look for the other dropped.
+const BACK_WITHIN: Duration = ms(250);
 /// The most partings that are remembered.
 const MAX_PARTINGS: usize = 8;
 
@@ -139,16 +141,19 @@ impl Companions {
     }
 
     /// The companions who may be listening, each with a view that seats us both: those on our side,
-    /// and while we are out, all who are out too.
+    /// and if we stay out, all who are out too.
     pub fn audiences(
         &self,
+        now: Time,
         links: &Links,
         is_member: impl Fn(&Incarnation) -> bool,
     ) -> Vec<(Arc<View>, Seats)> {
         let audience = |Parting { peers, shared, at, ends_at, beside }: &Parting| {
+            let out = (ends_at.is_none() || self.cut_off)
+                && now - *at > BACK_WITHIN + 4 * links.crowding(now);
             let gets = |peer: &Incarnation| match is_member(peer) {
                 true => is_on_our_side(*at, links, peer),
-                false => ends_at.is_none() || self.cut_off || beside.contains(peer),
+                false => out || beside.contains(peer),
             };
             let gets = |it: &Seat| peers.contains_key(&it.incarnation) && gets(&it.incarnation);
             (shared.clone(), Seats::matching(shared, gets))

@@ -343,7 +343,8 @@ impl Speaking {
 
     /// The companions who get the next bundle, with a view that seats them and us.
     fn companions(&mut self, cx: &mut Context) -> Vec<(Arc<View>, Seats)> {
-        let mut all = cx.keys.companions.audiences(cx.links, |peer| cx.keys.is_member(peer));
+        let mut all =
+            cx.keys.companions.audiences(cx.now, cx.links, |peer| cx.keys.is_member(peer));
         for (view, seats) in &mut all {
             let wanted = seats.of(view).filter(|(_, seat)| {
                 !self.excluded.contains(&seat.device) && self.serves_doubtful(cx, seat.incarnation)

@@ -6,10 +6,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use muster_consensus::keying_digest;
-use muster_keys::{Epoch, EpochSecret, Holder, Keying, Keyring};
+use muster_consensus::Step;
+use muster_keys::{Epoch, EpochSecret, Holder, Keying, Keyring, Welcome};
 use muster_link::{Digest, Time};
-use serde_bytes::ByteBuf;
 
 use crate::history::History;
 use crate::limits::KEYING_BYTES;
@@ -39,12 +38,16 @@ pub(crate) struct GroupKey {
     pub loan: Option<Loan>,
 }
 
-pub(crate) struct Shelved {
+struct Shelved {
     digest: Digest,
     number: ViewNumber,
     at: Time,
-    pub keying: Arc<Keying>,
-    pub tree: Option<Arc<ByteBuf>>,
+    /// An entrant lacks that of its first view.
+    keying: Option<Arc<Keying>>,
+    /// Of a view with entrants, if we have followed it.
+    tree: Option<Vec<u8>>,
+    /// Made of those two when it is first asked for, or else what we were sent.
+    welcome: Option<Arc<Welcome>>,
 }
 
 /// The outcome of one try to get the next key.
@@ -111,8 +114,13 @@ impl GroupKey {
         epoch: Epoch,
         keying: Arc<Keying>,
     ) -> Option<EpochSecret> {
-        let tree = (!keying.welcome.is_empty()).then(|| Arc::new(ByteBuf::from(epoch.tree())));
-        self.shelve(now, next.number, keying, tree);
+        let digest = keying.digest();
+        let tree = (!keying.welcome.is_empty()).then(|| epoch.tree());
+        self.shelve(now, next.number, keying);
+        self.shelf
+            .iter_mut()
+            .filter(|it| it.digest == digest)
+            .for_each(|it| it.tree = tree.clone());
         let secret = fits(&epoch, next).then(|| epoch.secret())?;
         self.staged.drain(..self.staged.len().saturating_sub(MAX_STAGED - 1));
         self.staged.push((next.hash(), epoch));
@@ -155,17 +163,19 @@ impl GroupKey {
         let Some(at) = self.shelf.iter().position(|shelved| shelved.digest == step.keying) else {
             return Progress::Waiting;
         };
-        let Shelved { keying, tree, .. } = &self.shelf[at];
-        let epoch = match tree {
-            _ if number > since => self.follow(view, keying),
-            Some(tree) => self.keyring.join(keying, tree).ok(),
-            None => return Progress::Waiting,
+        let Shelved { keying, tree, welcome, .. } = &self.shelf[at];
+        let epoch = match (keying, welcome) {
+            (Some(keying), _) if number > since => self.follow(view, keying),
+            (_, Some(welcome)) if number == since => (welcome.unpack(holders(view)))
+                .and_then(|(keying, tree)| self.keyring.join(&keying, &tree))
+                .ok(),
+            _ => return Progress::Waiting,
         };
         match epoch.filter(|epoch| fits(epoch, view)) {
             Some(epoch) => {
                 // The view's entrants may ask us for it.
-                if tree.is_none() && !keying.welcome.is_empty() {
-                    self.shelf[at].tree = Some(Arc::new(ByteBuf::from(epoch.tree())));
+                if tree.is_none() && keying.as_ref().is_some_and(|it| !it.welcome.is_empty()) {
+                    self.shelf[at].tree = Some(epoch.tree());
                 }
                 Progress::Keyed(view.clone(), self.adopt(view, epoch))
             }
@@ -177,25 +187,45 @@ impl GroupKey {
     }
 
     /// Keeps a keying, which need not be certified: it is found again by its digest.
-    pub fn shelve(
-        &mut self,
-        now: Time,
-        number: ViewNumber,
-        keying: Arc<Keying>,
-        tree: Option<Arc<ByteBuf>>,
-    ) {
-        let digest = keying_digest(&keying);
-        match self.shelf.iter_mut().find(|shelved| shelved.digest == digest) {
-            Some(shelved) => shelved.tree = shelved.tree.take().or(tree),
-            None => self.shelf.push_back(Shelved { digest, number, at: now, keying, tree }),
-        }
+    pub fn shelve(&mut self, now: Time, number: ViewNumber, keying: Arc<Keying>) {
+        self.place(now, number, keying.digest()).keying.get_or_insert(keying);
+        self.trim();
+    }
+
+    /// The same, for the part of one that an entrant needs.
+    pub fn shelve_welcome(&mut self, now: Time, number: ViewNumber, welcome: Arc<Welcome>) {
+        self.place(now, number, welcome.digest()).welcome.get_or_insert(welcome);
+        self.trim();
+    }
+
+    fn place(&mut self, now: Time, number: ViewNumber, digest: Digest) -> &mut Shelved {
+        let at = self.shelf.iter().position(|shelved| shelved.digest == digest);
+        let at = at.unwrap_or_else(|| {
+            let (keying, tree, welcome) = Default::default();
+            self.shelf.push_back(Shelved { digest, number, at: now, keying, tree, welcome });
+            self.shelf.len() - 1
+        });
+        &mut self.shelf[at]
+    }
+
+    fn trim(&mut self) {
         while self.shelf.iter().map(Shelved::bytes).sum::<usize>() > KEYING_BYTES {
             self.shelf.pop_front();
         }
     }
 
-    pub fn shelved(&self, digest: &Digest) -> Option<&Shelved> {
-        self.shelf.iter().find(|shelved| shelved.digest == *digest)
+    /// The keying that `step` names.
+    pub fn keying(&self, step: &Step) -> Option<Arc<Keying>> {
+        self.shelf.iter().find(|shelved| shelved.digest == step.keying)?.keying.clone()
+    }
+
+    /// What the entrants of `view`, which `step` makes, need for its key.
+    pub fn welcome(&mut self, view: &View, step: &Step) -> Option<Arc<Welcome>> {
+        let shelved = self.shelf.iter_mut().find(|shelved| shelved.digest == step.keying)?;
+        if let Some((keying, tree)) = shelved.keying.as_ref().zip(shelved.tree.take()) {
+            shelved.welcome = Some(Arc::new(keying.for_entrants(&tree, holders(view))));
+        }
+        shelved.welcome.clone()
     }
 
     /// Drops old material, but not that of the newest key or the next, which may be needed at any time.
@@ -223,11 +253,15 @@ fn fits(epoch: &Epoch, view: &View) -> bool {
     epoch.holders().into_iter().all(|holder| view.seat_of(holder).is_some())
 }
 
+fn holders(view: &View) -> impl Iterator<Item = Holder> {
+    view.seats.iter().map(|seat| (seat.device, seat.incarnation))
+}
+
 impl Shelved {
     fn bytes(&self) -> usize {
         size_of::<Self>()
-            + self.keying.commit.len()
-            + self.keying.welcome.len()
-            + self.tree.as_ref().map_or(0, |tree| tree.len())
+            + self.keying.as_ref().map_or(0, |keying| keying.commit.len() + keying.welcome.len())
+            + self.tree.as_ref().map_or(0, Vec::len)
+            + self.welcome.as_ref().map_or(0, |welcome| welcome.bytes())
     }
 }

@@ -390,6 +390,7 @@ impl Membership {
             Message::Paxos(_, Paxos::Propose(_) | Paxos::Certified(..))
                 | Message::Legs(..)
                 | Message::Keys(..)
+                | Message::Welcome(..)
                 | Message::Fetch(_)
                 | Message::Close(_)
                 | Message::MayFollow(..)
@@ -402,8 +403,9 @@ impl Membership {
         };
         match (message, self.view().cloned()) {
             (Message::Paxos(number, paxos), _) => self.handle_paxos(now, sender, number, paxos),
-            (Message::Keys(number, keying, tree), _) => {
-                self.handle_keys(now, &sender.0, number, keying, tree)
+            (Message::Keys(number, keying), _) => self.handle_keys(now, &sender.0, number, keying),
+            (Message::Welcome(number, welcome), _) => {
+                self.handle_welcome(now, &sender.0, number, welcome)
             }
             (Message::Legs(legs, addresses), _) => self.handle_legs(now, sender, legs, addresses),
             (Message::Fetch(fetch), Some(view)) => self.handle_fetch(now, &view, sender, fetch),

@@ -7,7 +7,7 @@ use muster_consensus::{
     Handover, Notice, OpenTickets, Promise, Proposal, Query, Question, Request, Step, Testimony,
     TieBreaker, Voucher,
 };
-use muster_keys::Keying;
+use muster_keys::{Keying, Welcome};
 use muster_link::{CallId, Camp, DeviceId, Digest, Identity, Incarnation, Signature, Voice, wire};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -51,8 +51,10 @@ pub(crate) enum Message {
     WantPage(ViewNumber, ViewNumber),
     /// The last of those steps, which lead to this view, if the sender has them.
     Page(ViewNumber, Option<Chain>),
-    /// A view's keying, with the tree for a peer that it welcomes.
-    Keys(ViewNumber, Arc<Keying>, Option<Arc<ByteBuf>>),
+    /// A view's keying.
+    Keys(ViewNumber, Arc<Keying>),
+    /// The same, for one of its entrants.
+    Welcome(ViewNumber, Arc<Welcome>),
     /// The sender has a seat and no key, and this is an HPKE key to seal one to.
     Borrow(ByteBuf),
     /// The secret from which a view's frame keys come, sealed to that.

@@ -11,6 +11,17 @@ use crate::seal::Sealed;
 impl Links {
     /// Takes a datagram if it is for these links. Otherwise returns false and leaves it unchanged.
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) -> bool {
+        let taken = self.take_datagram(now, from, datagram);
+        // A multicast that no key opens is not taken, but it shows that we are in range.
+        let multicast = Kind::of(datagram) == Some(Kind::Group)
+            && self.group.as_ref().is_some_and(|group| group.recognise(datagram).is_some());
+        if taken || multicast {
+            self.solitude.hear(now, multicast);
+        }
+        taken
+    }
+
+    fn take_datagram(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> bool {
         let event = match Kind::of(datagram) {
             None => None,
             Some(Kind::Group) => return self.handle_multicast(now, from, datagram),

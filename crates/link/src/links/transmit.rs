@@ -195,9 +195,11 @@ impl Links {
             let link = &mut self.table[slot];
             if link.has_signal(now) {
                 let composed = link.compose_signal(now, &mut self.common);
+                let may = self.solitude.may_signal(now, link.signalled_at);
+                link.signalled_at = if may { now } else { link.signalled_at };
                 self.settle(now, slot);
                 if let Some(transmit) =
-                    composed.and_then(|(path, b)| self.address(now, slot, path, b))
+                    composed.filter(|_| may).and_then(|(path, b)| self.address(now, slot, path, b))
                 {
                     return Some(transmit);
                 }

@@ -104,7 +104,8 @@ impl Speaking {
             let useful = now - spoken.at < RESEND_WITHIN + link.round_trip / 2;
             tells(at) || (at < sent && useful && report.lacks(spoken.frame.sequence))
         };
-        let companions = cx.keys.companions.audiences(cx.links, |peer| cx.keys.is_member(peer));
+        let companions =
+            cx.keys.companions.audiences(cx.now, cx.links, |peer| cx.keys.is_member(peer));
         let companion = companions.into_iter().find_map(|(view, seats)| {
             let seat = Seats::index_of(&view, &peer).filter(|seat| seats.contains(*seat))?;
             Some((view, Seats::from_iter([seat])))

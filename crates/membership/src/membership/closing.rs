@@ -10,7 +10,7 @@ mod trail;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use muster_consensus::{Closing, Deed, Entry, Memory, Place, Signer, Step, keying_digest};
+use muster_consensus::{Closing, Deed, Entry, Memory, Place, Signer, Step};
 use muster_keys::{Epoch, Holder, Keying};
 use muster_link::{CallId, DeviceId, Digest, Incarnation, Retry, Signature, Time};
 use serde::{Deserialize, Serialize};
@@ -182,7 +182,7 @@ impl Membership {
 
     fn sign_roll(&mut self, now: Time, view: &Arc<View>, roll: Arc<Roll>) {
         let (closing, founder) = (&roll.closing, roll.closing.founder);
-        let fits = closing.view == view.hash() && closing.keying == keying_digest(&roll.keying);
+        let fits = closing.view == view.hash() && closing.keying == roll.keying.digest();
         if !fits || self.closings.heir.is_none() || !self.defer_to(view, &founder) {
             return;
         }

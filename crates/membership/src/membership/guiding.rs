@@ -49,9 +49,8 @@ impl Membership {
         let (next, step) = self.round.proposals.first().filter(|(next, _)| {
             next.seat_of(entrant).is_some() && Some(next.hash()) != ward.welcomed
         })?;
-        let shelved = self.key.shelved(&step.keying).filter(|it| it.tree.is_some())?;
+        let keys = Message::Welcome(next.number, self.key.welcome(next, step)?);
         ward.welcomed = Some(next.hash());
-        let keys = Message::Keys(next.number, shelved.keying.clone(), shelved.tree.clone());
         let addresses = self.hints(next, |seat| seat.since == next.number);
         Some((Message::Seating(view.number, step.clone(), addresses), keys))
     }

@@ -100,6 +100,8 @@ impl Membership {
             let heirs = if view.seat(&self.me.0).is_none() { HEIRS } else { 0 };
             for seat in view.seat(&view.leader).into_iter().chain(view.seats.iter().take(heirs)) {
                 let address = self.notes.addresses.get(&seat.device).copied();
+                // An address would be tried at once.
+                let address = address.filter(|_| seat.device == view.leader);
                 self.presence.meet(now, &mut self.links, (seat.device, seat.incarnation), address);
             }
         }

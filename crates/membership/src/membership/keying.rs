@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use muster_consensus::{Step, keying_digest};
-use muster_keys::{EpochSecret, Keying};
+use muster_consensus::Step;
+use muster_keys::{EpochSecret, Keying, Welcome};
 use muster_link::{DeviceId, Time, ms};
-use serde_bytes::ByteBuf;
 
 use super::Membership;
 use crate::ViewNumber;
@@ -18,10 +17,8 @@ use crate::{KeyEvent, Output, Trace, View};
 impl Membership {
     pub(super) fn shelve_keying(&mut self, now: Time, number: ViewNumber, proposed: &Proposed) {
         let named = proposed.proposal.step().keying;
-        if let Some(keying) =
-            proposed.keying.clone().filter(|keying| keying_digest(keying) == named)
-        {
-            self.key.shelve(now, number.next(), keying, None);
+        if let Some(keying) = proposed.keying.clone().filter(|keying| keying.digest() == named) {
+            self.key.shelve(now, number.next(), keying);
         }
     }
 
@@ -33,23 +30,30 @@ impl Membership {
         sender: &DeviceId,
         number: ViewNumber,
         keying: Arc<Keying>,
-        tree: Option<Arc<ByteBuf>>,
     ) {
         let step = self.history.as_ref().and_then(|history| Some(history.get(number)?.1));
-        let named = step.is_some_and(|step| step.keying == keying_digest(&keying));
-        let believed = self.may_know_better(sender);
-        if number > self.key.keyed() && (named || believed) {
-            // No view names the tree.
-            self.key.shelve(now, number, keying, tree.filter(|_| believed));
+        let named = step.is_some_and(|step| step.keying == keying.digest());
+        if number > self.key.keyed() && (named || self.may_know_better(sender)) {
+            self.key.shelve(now, number, keying);
+        }
+    }
+
+    /// Keeps a Welcome. No view names its tree, so not just anybody's will do.
+    pub(super) fn handle_welcome(
+        &mut self,
+        now: Time,
+        sender: &DeviceId,
+        number: ViewNumber,
+        welcome: Arc<Welcome>,
+    ) {
+        if number > self.key.keyed() && self.may_know_better(sender) {
+            self.key.shelve_welcome(now, number, welcome);
         }
     }
 
     /// Gets the key of a proposed view ready, and its tree for the entrants who may ask for it.
     pub(super) fn stage(&mut self, now: Time, next: &Arc<View>, step: &Step) {
-        let Some(keying) = self.key.shelved(&step.keying).map(|shelved| shelved.keying.clone())
-        else {
-            return;
-        };
+        let Some(keying) = self.key.keying(step) else { return };
         if let Some(epoch) = self.key.follow(next, &keying)
             && let Some(secret) = self.key.stage(now, next, epoch, keying)
         {

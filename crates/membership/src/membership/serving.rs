@@ -45,9 +45,9 @@ impl Membership {
 
     pub(super) fn serve(&mut self, now: Time, view: &View, asker: Holder, fetch: Fetch) {
         let Fetch { have, whole, keyed, .. } = fetch;
+        let (needed, mut keys) = self.keys_for(view, asker, keyed);
         let Some(history) = &self.history else { return };
         let until = self.horizon(now, view, asker);
-        let (needed, mut keys) = self.keys_for(view, asker, keyed);
         let legs = match until {
             Some(until) if have == ViewNumber::default() => {
                 history.plan_whole(true, needed, until).map(|chain| vec![Leg::Chain(chain)])
@@ -146,7 +146,7 @@ impl Membership {
     /// The keyings that take `asker` from the key of view `keyed` toward that of `view`, and the
     /// first view that it needs for them. One that is too far behind gets none, and may as well jump.
     fn keys_for(
-        &self,
+        &mut self,
         view: &View,
         asker: Holder,
         keyed: ViewNumber,
@@ -159,9 +159,11 @@ impl Membership {
             return (None, Vec::new());
         }
         let keys = (first.0..=view.number.0).map(ViewNumber).map_while(|number| {
-            let shelved = self.key.shelved(&history.get(number)?.1.keying)?;
-            let tree = shelved.tree.clone().filter(|_| number == seat.since);
-            Some(Message::Keys(number, shelved.keying.clone(), tree))
+            let (view, step) = history.get(number)?;
+            Some(match number == seat.since {
+                true => Message::Welcome(number, self.key.welcome(view, step)?),
+                false => Message::Keys(number, self.key.keying(step)?),
+            })
         });
         let keys: Vec<_> = keys.collect();
         // A Welcome may still come from the proposer, and a recent commit from another member.

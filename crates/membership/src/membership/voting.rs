@@ -108,9 +108,9 @@ impl Membership {
         if self.heeds(now, view, ballot)
             && let Some(promise) = self.voter.promise(ballot)
         {
-            let keying = |step: &Step| Some(self.key.shelved(&step.keying)?.keying.clone());
             let accepted = promise.reported().and(self.voter.acceptor().accepted());
-            let value = accepted.map(|accepted| (accepted.step.clone(), keying(&accepted.step)));
+            let value =
+                accepted.map(|accepted| (accepted.step.clone(), self.key.keying(&accepted.step)));
             self.answer(now, view, ballot, Paxos::Promise(ballot, promise, value), None);
         }
     }

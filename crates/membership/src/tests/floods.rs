@@ -68,7 +68,7 @@ fn an_expelled_member_cannot_fill_a_member_with_what_is_to_come() {
         let future = ViewNumber([room.newest().number.0 + 1, u32::MAX][turn % 2]);
         for member in 0..2 {
             room.knock(0, member, &knock);
-            room.tell(expelled, member, &Message::Keys(future, keying.clone(), None));
+            room.tell(expelled, member, &Message::Keys(future, keying.clone()));
             room.tell(expelled, member, &Message::Paxos(future, Paxos::Busy(Ballot::default())));
         }
     });

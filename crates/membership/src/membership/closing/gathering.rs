@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use muster_consensus::{Closing, Entry, Place, Step, keying_digest};
+use muster_consensus::{Closing, Entry, Place, Step};
 use muster_keys::{Epoch, Holder};
 use muster_link::{DeviceId, Digest, Incarnation, Signature, Time, wire};
 
@@ -204,7 +204,7 @@ impl Membership {
         // The key is dear, so it is made last.
         let (epoch, keying) =
             closing.is_valid(view).then(|| heir.key.keyring.found(&adds).ok())??;
-        let closing = Arc::new(Closing { keying: keying_digest(&keying), ..closing });
+        let closing = Arc::new(Closing { keying: keying.digest(), ..closing });
         let (hash, tree, addresses) = (closing.hash(), epoch.tree().into(), self.all_hints(view));
         let roll = Arc::new(Roll { closing, keying: Arc::new(keying), tree, addresses });
         Some(Count { roll, hash, epoch, signatures: BTreeMap::new(), sent_at: now })

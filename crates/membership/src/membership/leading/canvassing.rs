@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_consensus::{Canvass, Promise, Step, Warrant, keying_digest};
+use muster_consensus::{Canvass, Promise, Step, Warrant};
 use muster_keys::Keying;
 use muster_link::Time;
 
@@ -45,8 +45,8 @@ impl Membership {
             return;
         }
         let named = promise.reported().and_then(|hash| Some(canvass.reported(&hash)?.keying));
-        if let Some(keying) = keying.flatten().filter(|it| Some(keying_digest(it)) == named) {
-            self.key.shelve(now, view.number.next(), keying, None);
+        if let Some(keying) = keying.flatten().filter(|it| Some(it.digest()) == named) {
+            self.key.shelve(now, view.number.next(), keying);
         }
         self.conclude_canvass(now, view);
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_consensus::{Change, Silence, Step, Warrant, keying_digest};
+use muster_consensus::{Change, Silence, Step, Warrant};
 use muster_keys::{Epoch, Holder, Keying};
 use muster_link::{DeviceId, Digest, Incarnation, Time};
 
@@ -93,7 +93,7 @@ impl Membership {
         (epoch, keying): (Epoch, Keying),
         step: impl FnOnce(Digest) -> Step,
     ) -> Option<Arc<View>> {
-        let step = Arc::new(step(keying_digest(&keying)));
+        let step = Arc::new(step(keying.digest()));
         // A draft takes only changes that fit, but a first view may be the last that can be numbered.
         let next = Arc::new(step.apply(view)?);
         if let Some(secret) = self.key.stage(now, &next, epoch, Arc::new(keying)) {

@@ -28,7 +28,7 @@ impl Membership {
         self.trace(Trace::Proposed(next.clone()));
         let proposed = Arc::new(Proposed {
             proposal,
-            keying: self.key.shelved(&step.keying).map(|shelved| shelved.keying.clone()),
+            keying: self.key.keying(&step),
             addresses: self.hints(&next, |seat| seat.since == next.number),
         });
         let message = Message::Paxos(self.number(), Paxos::Propose(proposed.clone()));

@@ -1,0 +1,59 @@
+//! Keeps a device that is out of range from filling its radio.
+//!
+//! A radio tries each unanswered unicast four times, and one who hears nobody asks everybody. Where
+//! multicast has been coming in, its return will show the heal. So until then only a trickle leaves,
+//! in case that is the one thing which does not come back.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::timers::{LONE_KNOCKS, LONE_SIGNALS, SOLITUDE};
+
+/// So many signals leave freely. One answer ends the solitude, as when only the hub has died.
+const FREE: u32 = 3;
+
+/// What has been heard, and what has been sent since.
+#[derive(Default)]
+pub(crate) struct Solitude {
+    heard_at: Time,
+    multicast_at: Option<Time>,
+    signals: u32,
+    signalled_at: Time,
+    knocked_at: Time,
+}
+
+impl Solitude {
+    /// Notes any datagram of the call, whether or not it could be opened.
+    pub fn hear(&mut self, now: Time, multicast: bool) {
+        (self.heard_at, self.signals) = (now, 0);
+        self.multicast_at = multicast.then_some(now).or(self.multicast_at);
+    }
+
+    /// Whether a signal may leave for a peer that last got one at `tried_at`. Those who have not been
+    /// tried go first.
+    pub fn may_signal(&mut self, now: Time, tried_at: Time) -> bool {
+        if !self.is_alone(now) {
+            return true;
+        }
+        let again = tried_at > self.heard_at + SOLITUDE;
+        let gap = if again { 2 * LONE_SIGNALS } else { LONE_SIGNALS };
+        let may = (self.signals < FREE && !again) || now - self.signalled_at >= gap;
+        if may {
+            (self.signals, self.signalled_at) = (self.signals + 1, now);
+        }
+        may
+    }
+
+    /// Whether a knock may leave.
+    pub fn may_knock(&mut self, now: Time) -> bool {
+        let gap = if self.is_alone(now) { LONE_KNOCKS } else { Duration::ZERO };
+        let may = now - self.knocked_at.max(self.heard_at + gap) >= gap;
+        self.knocked_at = if may { now } else { self.knocked_at };
+        may
+    }
+
+    fn is_alone(&self, now: Time) -> bool {
+        let shared = self.multicast_at.is_some_and(|at| self.heard_at - at < SOLITUDE);
+        shared && now - self.heard_at > SOLITUDE
+    }
+}
