@@ -150,7 +150,8 @@ impl Companions {
     ) -> Vec<(Arc<View>, Seats)> {
         let audience = |Parting { peers, shared, at, ends_at, beside }: &Parting| {
             let out = (ends_at.is_none() || self.cut_off)
-                && now - *at > BACK_WITHIN + 4 * links.crowding(now);
+                && (shared.seats.len() <= SMALL_CALL
+                    || now - *at > BACK_WITHIN + 4 * links.crowding(now));
             let gets = |peer: &Incarnation| match is_member(peer) {
                 true => is_on_our_side(*at, links, peer),
                 false => out || beside.contains(peer),

@@ -199,12 +199,17 @@ impl Speaking {
         if let Some((_, times)) = self.stop.take_if(|(at, _)| held || cx.now >= *at) {
             self.send(cx, load, true);
             let again = self.multicasts && times > 1 && !held;
-            self.stop = again.then_some((cx.now + PERIOD, times - 1));
+            self.stop = self.stop.or(again.then_some((cx.now + PERIOD, times - 1)));
         }
     }
 
     /// Sends the unsent frames.
     fn send(&mut self, cx: &mut Context, load: Load, stops: bool) {
+        if self.multicasts && self.unsent <= MAX_FRAMES && awaits_key(cx) {
+            let fresh = self.silence(cx.now).is_some_and(|silence| silence <= PAUSE);
+            self.stop = fresh.then_some((cx.now + PERIOD, 2));
+            return;
+        }
         // Those who get unicast have been told, and can ask if they were not.
         let again = stops && self.promised == 0;
         let count = self.unsent.max(1);
@@ -382,6 +387,13 @@ impl Speaking {
     pub fn expire(&mut self, keys: &Keychain) {
         self.listeners.retain(|peer| keys.knows(peer));
     }
+}
+
+/// Whether the newest view's key has yet to come, so that a multicast would be a packet for each.
+fn awaits_key(cx: &Context) -> bool {
+    cx.keys.seated_in().is_some_and(|view| {
+        cx.lanes.of(view.number).is_none_or(|key| key.draw == 0 && !cx.links.has_group_key())
+    })
 }
 
 fn send_to(cx: &mut Context, view: &View, seats: Seats, packet: &[u8]) {

@@ -24,6 +24,9 @@ const FADE: f32 = 0.98;
 const POOR: f32 = 0.8;
 /// No more frames in a row than this count as missed.
 const OUTAGE: u32 = 25;
+/// Above this share, no more than so many do.
+const SOUND: f32 = 0.92;
+const LAPSE: u32 = 6;
 /// Below this a stream is choked: if it is prompt, and if it is late.
 const CHOKED: [f32; 2] = [0.4, 0.9];
 
@@ -92,6 +95,8 @@ impl Stream {
         let spoken = if goes_on { frames } else { (newest - last).min(talk.lasted).min(100) };
         // One outage, as in a split, must not pass for a full channel once frames come promptly.
         let spoken = if self.lag.is_long() { spoken } else { spoken.min(OUTAGE) };
+        // Nor may it alone make every listener say that it cannot follow.
+        let spoken = if self.quality > SOUND { spoken.min(LAPSE) } else { spoken };
         self.quality *= FADE.powi(spoken as i32);
         // The soonest drifts later, so that a slower path or clock is followed.
         let expected = soonest + PERIOD * frames + self.jitter / 64;

@@ -127,6 +127,11 @@ impl GroupKey {
         Some(secret)
     }
 
+    /// Whether the key of `next` is ready.
+    pub fn is_staged(&self, next: &View) -> bool {
+        self.staged(next).is_some()
+    }
+
     fn staged(&self, next: &View) -> Option<&Epoch> {
         self.staged.iter().find(|(hash, _)| *hash == next.hash()).map(|(_, epoch)| epoch)
     }

@@ -85,12 +85,14 @@ pub(crate) struct Fetch {
     /// The sender would believe that view, but has yet to be sent it.
     pub whole: bool,
     pub keyed: ViewNumber,
+    /// How the hash of the next view begins, if the sender lacks only its certificate.
+    pub staged: Option<[u8; 8]>,
 }
 
 impl Fetch {
     /// What one who has view `have`, and no key, would ask.
     pub fn after(have: ViewNumber) -> Self {
-        Self { have, mark: None, whole: false, keyed: ViewNumber::default() }
+        Self { have, mark: None, whole: false, keyed: ViewNumber::default(), staged: None }
     }
 }
 

@@ -56,6 +56,11 @@ impl Links {
         }
     }
 
+    /// Whether we have the key that multicast needs now.
+    pub fn has_group_key(&self) -> bool {
+        self.group.as_ref().is_some_and(|group| group.seat().is_some())
+    }
+
     /// Our camp, which every member must be told.
     pub fn camp(&self) -> Option<Camp> {
         Some(self.group.as_ref()?.camping.camp())

@@ -113,6 +113,8 @@ impl Links {
     /// Chooses the ways of all that is for many. That is put off until datagrams leave, because the
     /// view that a message tells of is only then known to the group.
     pub(super) fn spread(&mut self, now: Time) {
+        // Word of a view must not overtake that view.
+        self.route_broadcasts(now);
         for (to, message) in std::mem::take(&mut self.spreading.told) {
             let (mut slots, frame) = (self.slots(&to), Frame::Post(&message));
             if !self.take_listeners(now, &mut slots).is_empty() {
@@ -120,7 +122,6 @@ impl Links {
             }
             slots.into_iter().for_each(|slot| self.send_frame(now, slot, frame));
         }
-        self.route_broadcasts(now);
     }
 
     fn slots(&self, peers: &[Incarnation]) -> Vec<Slot> {

@@ -286,13 +286,17 @@ impl Membership {
         let stuck = self.view().is_none() || self.catch_up.unproven_since.is_some();
         match self.anchor().filter(|_| stuck) {
             Some(it) if it.is_from(source) => {
-                Fetch { have: ViewNumber(0), mark: None, whole: true, keyed }
+                Fetch { whole: true, keyed, ..Fetch::after(ViewNumber(0)) }
             }
             Some(it) if it.named() > have => {
-                Fetch { have: it.named(), mark: None, whole: true, keyed }
+                Fetch { whole: true, keyed, ..Fetch::after(it.named()) }
             }
             _ => {
-                Fetch { have, mark: self.view().map(|view| mark(view.hash())), whole: false, keyed }
+                let proposed = self.round.proposals.first().map(|(next, _)| next);
+                let staged = proposed.filter(|next| self.key.is_staged(next));
+                let [mark, staged] =
+                    [self.view(), staged].map(|it| it.map(|view| mark(view.hash())));
+                Fetch { have, mark, whole: false, keyed, staged }
             }
         }
     }

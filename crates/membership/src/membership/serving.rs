@@ -7,9 +7,10 @@ use muster_link::{DeviceId, Incarnation, MAX_MESSAGE, Time, wire};
 use serde_bytes::ByteBuf;
 
 use super::Membership;
+use super::alarm::mark;
 use crate::history::{Chain, Leg};
 use crate::limits::MAX_COMMITS_BEHIND;
-use crate::message::{Fetch, Flag, Message};
+use crate::message::{Fetch, Flag, Message, Paxos};
 use crate::tuning::{BUSY_TICK, CONGESTED};
 use crate::{Trace, View, ViewNumber};
 
@@ -26,7 +27,26 @@ impl Membership {
         if self.links.congestion() > CONGESTED {
             return self.refer(now, view, asker, false);
         }
+        let fetch = self.certify_staged(now, view, asker, fetch).unwrap_or(fetch);
         self.serve(now, view, asker, fetch);
+    }
+
+    /// Sends the certificate alone of a proposal that `asker` holds, and gives what is left to serve.
+    fn certify_staged(
+        &mut self,
+        now: Time,
+        view: &View,
+        asker: Holder,
+        fetch: Fetch,
+    ) -> Option<Fetch> {
+        let next = fetch.have.next();
+        self.horizon(now, view, asker).filter(|until| *until >= next)?;
+        let history = self.history.as_ref()?;
+        let hash =
+            history.at(next).map(|it| it.hash()).filter(|it| Some(mark(*it)) == fetch.staged)?;
+        let certificate = history.between(fetch.have, next)?.steps.pop()?.certificate.clone();
+        self.send(now, asker.1, Message::Paxos(fetch.have, Paxos::Certified(hash, certificate)));
+        Some(Fetch { have: next, keyed: next, ..fetch })
     }
 
     /// Whether a download had better come from somebody else: we must spread every view, and have

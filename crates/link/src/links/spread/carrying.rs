@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::routing::WIDEST_FOR_TREES;
 use crate::frame::{Frame, Shard};
 use crate::table::Slot;
 use crate::{Cargo, Incarnation, Links, Time, Transmit, ms, wire};
@@ -101,8 +102,21 @@ impl Links {
         self.spreading.waiting.push(now, queue, Some(self.table[to].peer), shard);
     }
 
+    /// A multicast waits only for a cap of our own. To hold it back on a crowded channel would make
+    /// each listener ask for it.
     pub(super) fn queue_multicast(&mut self, now: Time, shard: Shard) {
-        self.spreading.waiting.push(now, 0, None, Shard { share: &[], ..shard });
+        let shard = Shard { share: &[], ..shard };
+        match self.uplink().is_some_and(|bits| bits <= WIDEST_FOR_TREES) {
+            true => self.spreading.waiting.push(now, 0, None, shard),
+            false => self.send_multicast(now, shard.cut.id, &wire::encode(&Frame::Shard(shard))),
+        }
+    }
+
+    fn send_multicast(&mut self, now: Time, id: [u8; 8], frame: &[u8]) {
+        match self.is_for_circle(id) {
+            true => self.multicast_in_circle(frame),
+            false => self.multicast(now, Cargo::Frames, frame),
+        }
     }
 
     /// Call only when nothing is ready.
@@ -111,10 +125,7 @@ impl Links {
             let queued = self.spreading.waiting.0.iter_mut().find_map(VecDeque::pop_front)?;
             match queued.to.map(|to| self.table.find(&to)) {
                 _ if now - queued.at > LIFETIME => {}
-                None if self.is_for_circle(queued.broadcast.0) => {
-                    self.multicast_in_circle(&queued.frame)
-                }
-                None => self.multicast(now, Cargo::Frames, &queued.frame),
+                None => self.send_multicast(now, queued.broadcast.0, &queued.frame),
                 Some(slot) => {
                     slot.into_iter().for_each(|it| self.send_encoded(now, it, &queued.frame))
                 }
