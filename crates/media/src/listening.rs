@@ -63,7 +63,8 @@ impl Listening {
         if id.view > cx.keys.adopted() || id.view > cx.keys.certified_number() {
             self.early.report_behind(cx, arrival.from, id.view);
         }
-        if lacks_key && !self.on_hook {
+        // Whoever could open a multicast has the newest key. All would ask for an older one at once.
+        if lacks_key && !self.on_hook && !arrival.multicast {
             let suspects = self.talkers(cx.now).map(|(peer, _)| *peer).chain([arrival.from]);
             self.early.ask_for_key(cx, id, suspects.collect());
         }

@@ -30,7 +30,10 @@ impl Membership {
             return;
         }
         let lends = |seat: &&Reach| seat.holds_key() && seat.device != self.me.0;
-        let lenders: Vec<_> = self.presence.seats().iter().filter(lends).collect();
+        let mut lenders: Vec<_> = self.presence.seats().iter().filter(lends).collect();
+        // Whoever has just answered us is surely alive.
+        lenders.sort_by_key(|seat| !seat.is_near());
+        let near = lenders.partition_point(|seat| seat.is_near());
         if lenders.is_empty() || !(self.key.lost || self.key_is_late(now)) {
             return;
         }
@@ -38,17 +41,18 @@ impl Membership {
             borrower: self.key.keyring.borrower(),
             has: ViewNumber::default(),
             ask_at: now,
-            turn: self.random.below(lenders.len()),
+            turn: self.random.below(if near > 0 { near } else { lenders.len() }),
         });
         if loan.has == view.number {
             return;
         }
         let due = now >= loan.ask_at;
+        let lender = lenders[loan.turn % lenders.len()].voice;
         if due {
             (loan.ask_at, loan.turn) =
                 (now + PROBE_EVERY + self.presence.round_trip(), loan.turn + 1);
         }
-        let (lender, ask_at) = (lenders[loan.turn % lenders.len()].voice, loan.ask_at);
+        let ask_at = loan.ask_at;
         let request = Message::Borrow(ByteBuf::from(loan.borrower.public()));
         if due {
             self.send(now, lender, request);
@@ -79,7 +83,8 @@ impl Membership {
             && let Some(loan) = self.key.loan.as_mut().filter(|loan| number > loan.has)
             && let Some(secret) = loan.borrower.open(view.hash(), sealed)
         {
-            loan.has = number;
+            // The same lender is asked for the next.
+            (loan.has, loan.turn) = (number, loan.turn.saturating_sub(1));
             self.trace(Trace::Rare("key borrowed"));
             self.emit_key(now, KeyEvent::Keyed, view, secret);
         }

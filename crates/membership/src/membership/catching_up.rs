@@ -16,7 +16,7 @@ use super::guiding::Wards;
 use crate::limits::MAX_EARLY;
 use crate::message::{Fetch, Flag, Message};
 use crate::presence::{Contact, Reach};
-use crate::tuning::{BUSY_TICK, DROP_AFTER, KEYING_LIFE, REPEAT_EVERY, UNPROVEN_AFTER};
+use crate::tuning::{BUSY_TICK, DROP_AFTER, FEW, KEYING_LIFE, REPEAT_EVERY, UNPROVEN_AFTER};
 use crate::{Seat, ViewNumber};
 
 /// A newcomer whose ticket is more than this many views old had better hear from its issuer.
@@ -266,7 +266,12 @@ impl Membership {
         // In a call that works, it is more likely the sender who is behind, and all have heard it.
         let source = match self.presence.is_quorate() {
             true => leader.filter(at_address),
-            false => sender.or(leader).filter(|_| company <= 2),
+            false if company > 2 => None,
+            // In a large call talkers come and go, and only the leader is sure to have every commit.
+            false if view.seats.len() > FEW && self.catch_up.overheard.tries() == 0 => {
+                leader.filter(|it| it.device != self.me.0).or(sender)
+            }
+            false => sender.or(leader),
         };
         let (source, asks) =
             (source.map(|it| it.incarnation), self.catch_up.behind_since.is_none());

@@ -63,6 +63,15 @@ impl Membership {
                 contact.admitted_until = now + GUEST_LIFE;
             }
             let entrant = (claim.device, claim.incarnation);
+            // One who has a seat and lacks only the key has no guide.
+            let leads = next.leader == self.me.0 && self.links.uplink().is_none();
+            if leads
+                && entrant != self.me
+                && view.seat_of(entrant).is_some()
+                && let Some(welcome) = self.key.welcome(next, step)
+            {
+                self.send(now, entrant.1, Message::Welcome(next.number, welcome));
+            }
             let ward = self.catch_up.wards.0.get(&entrant);
             if let Some(ward) = ward.filter(|ward| ward.welcomed != Some(next.hash())) {
                 self.serve(now, &view, entrant, Fetch::after(ward.view));

@@ -46,7 +46,7 @@ impl Membership {
         let old_seat = previous.as_ref().and_then(|previous| previous.seat_of(self.me));
         if seat != old_seat {
             (self.key.wanted_since, self.key.lost) = (None, false);
-            self.seeker.handle_seat(now, seat.is_some());
+            self.seeker.handle_seat(now, view.number, seat.is_some());
             if old_seat.is_some() {
                 self.former_side = previous.clone().map(|previous| (previous, now));
             }

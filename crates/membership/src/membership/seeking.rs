@@ -55,6 +55,8 @@ pub(super) struct Seeker {
     outrun: Option<(ViewNumber, Time)>,
     /// Our view when a sponsor first took the request of this bout, and when that was.
     promised: Option<(ViewNumber, Time)>,
+    /// The view of the last sponsor to answer.
+    sponsor_at: ViewNumber,
     /// No sponsor is believed until we are past this view.
     let_down_at: Option<ViewNumber>,
     /// The last request for a seat that left, and when it last had a chance of being taken up.
@@ -84,9 +86,10 @@ impl Seeker {
         self.bout = None;
     }
 
-    /// Notes that a view has given or taken our seat. Whoever looks after us had seen that already.
-    pub fn handle_seat(&mut self, now: Time, seated: bool) {
-        if seated || !self.is_sponsored(now) {
+    /// Notes that view `number` has given or taken our seat. A sponsor who had yet to see that has not
+    /// passed our request on.
+    pub fn handle_seat(&mut self, now: Time, number: ViewNumber, seated: bool) {
+        if seated || !self.is_sponsored(now) || self.sponsor_at < number {
             self.start_over();
         }
     }

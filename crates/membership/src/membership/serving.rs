@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use muster_keys::Holder;
-use muster_link::{DeviceId, Incarnation, MAX_MESSAGE, Time, wire};
+use muster_link::{DeviceId, Incarnation, MAX_CODED_MESSAGE, Time, wire};
 use serde_bytes::ByteBuf;
 
 use super::Membership;
@@ -114,7 +114,7 @@ impl Membership {
             let mut bytes = 0;
             let fit = parts.iter().take_while(|part| {
                 bytes += part.len();
-                bytes < MAX_MESSAGE / 2
+                bytes < MAX_CODED_MESSAGE
             });
             let fit = fit.count().max(1);
             self.send(now, to, Message::Parcel(parts.drain(..fit).collect()));

@@ -134,6 +134,7 @@ impl Membership {
                 let looked_after = proceeds && self.intent.is_in() && can_lead && believed;
                 let promised = self.seeker.promised.filter(|it| it.0 == number);
                 self.seeker.promised = promised.or(looked_after.then_some((number, now)));
+                self.seeker.sponsor_at = answer.view;
                 bout.set_sponsor(now, looked_after.then_some(from));
                 self.refusal.take_if(|_| self.intent.is_in());
                 if is_news && looked_after {
@@ -161,7 +162,10 @@ impl Membership {
     fn tell_side(&mut self, now: Time, found_at: SocketAddr) {
         let seated = self.view().is_some_and(|view| view.seat_of(self.me).is_some());
         let stranded = |seat: &&Reach| seat.in_touch && seat.status.is(Flag::NoQuorum);
-        let side = self.presence.seats().iter().filter(stranded).map(|seat| seat.voice);
+        let side = self.presence.seats().iter().filter(stranded);
+        // With no such hub we were alone, and those are only members whom we have yet to hear of.
+        let has_hub = side.clone().any(|seat| Some(seat.device) == self.presence.hub());
+        let side = side.filter(|seat| has_hub || seat.is_near()).map(|seat| seat.voice);
         for voice in side.filter(|voice| seated && *voice != self.me.1).collect::<Vec<_>>() {
             self.send(now, voice, Message::TryAt(found_at));
         }
