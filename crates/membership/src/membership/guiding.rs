@@ -98,6 +98,16 @@ impl Membership {
         }
     }
 
+    /// One who is told of its own drop as it happens has nothing to fetch, and so would have no guide.
+    pub(super) fn seek_guide(&mut self, now: Time, before: &View) {
+        let dropped = |view: &&Arc<View>| view.dropped(&self.me.0) && self.intent.is_in();
+        let view = self.view().filter(dropped).filter(|_| before.seat_of(self.me).is_some());
+        if let Some(leader) = view.and_then(|view| view.seat(&view.leader)).map(|it| it.incarnation)
+        {
+            self.send(now, leader, Message::Fetch(self.next_fetch(&leader)));
+        }
+    }
+
     /// Keeps a step that would seat us, for its certificate. Nothing else is done on its word.
     pub(super) fn handle_seating(
         &mut self,

@@ -217,6 +217,7 @@ impl Membership {
         if let Some(chosen) = self.believe(&Arc::new(Certified { step, certificate }), view) {
             self.install(now, chosen);
             self.settle(now, &Vec::new());
+            self.seek_guide(now, view);
         }
     }
 
