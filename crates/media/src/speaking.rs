@@ -367,7 +367,8 @@ impl Speaking {
         if ask && !cx.is_overloaded() {
             cx.send(&peer, &Item::Hello);
         }
-        serve
+        // One who is heard again after a break most likely hears us too.
+        serve || (link.heard_at.is_some() && cx.now - link.unbroken_since < 2 * grace)
     }
 
     /// How long ago our last frame was.
