@@ -18,11 +18,11 @@ use crate::sound::SoundOptions;
 #[command(version)]
 pub struct Cli {
     #[command(subcommand)]
-    pub command: Command,
+    pub command: Verb,
 }
 
 #[derive(Subcommand)]
-pub enum Command {
+pub enum Verb {
     #[command(flatten)]
     Peer(PeerCommand),
     #[command(flatten)]
@@ -79,18 +79,18 @@ pub enum PeerCommand {
         start: Start,
     },
     /// Answer whoever is ringing
-    Answer(Common),
+    Answer(HomeArgs),
     /// Decline whoever is ringing, or stop ringing somebody
-    Decline(Common),
+    Decline(HomeArgs),
     /// Show who is in the call and who is being heard
-    Status(Named),
+    Status(CallArgs),
     /// Print a ticket
     Invite {
         /// First cancel every earlier ticket
         #[arg(long)]
         cancel: bool,
         #[command(flatten)]
-        named: Named,
+        named: CallArgs,
     },
     /// Ask the members to remove somebody for good
     Expel {
@@ -103,7 +103,7 @@ pub enum PeerCommand {
     /// List the open questions, or answer one
     Vote {
         #[arg(ignore_case = true)]
-        answer: Option<Answer>,
+        answer: Option<YesOrNo>,
         /// Whom the question is about, if several are open
         name: Vec<String>,
         #[command(flatten)]
@@ -115,39 +115,39 @@ pub enum PeerCommand {
         #[arg(long)]
         urgent: bool,
         #[command(flatten)]
-        named: Named,
+        named: CallArgs,
     },
     /// Hang up, or leave a channel and stay out
-    Leave(Named),
+    Leave(CallArgs),
     /// Carry on in a new call, when the majority is gone for good
-    Regroup(Named),
+    Regroup(CallArgs),
     /// Give the running peer an address at which to look for others
     Via {
         #[arg(required = true, value_name = "HOST[:PORT]", value_parser = parse_via)]
         addresses: Vec<SocketAddr>,
         #[command(flatten)]
-        common: Common,
+        common: HomeArgs,
     },
     /// Follow what happens, until the peer stops
-    Events(Common),
+    Events(HomeArgs),
     /// Print the secret address of the running peer's page
     Page {
         /// Open it in the browser instead
         #[arg(long)]
         open: bool,
         #[command(flatten)]
-        common: Common,
+        common: HomeArgs,
     },
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
-pub enum Answer {
+pub enum YesOrNo {
     Yes,
     No,
 }
 
 #[derive(Args)]
-pub struct Common {
+pub struct HomeArgs {
     /// The folder of this device's identity and saved calls [default: ~/.local/share/muster]
     #[arg(long, value_name = "DIR", env = "MUSTER_HOME")]
     home: Option<PathBuf>,
@@ -179,7 +179,7 @@ pub struct Start {
     #[arg(long, conflicts_with_all = ["name", "listen", "audio"])]
     pub add: bool,
     #[command(flatten)]
-    common: Common,
+    common: HomeArgs,
 }
 
 /// A call of the running peer.
@@ -189,12 +189,12 @@ pub struct Target {
     #[arg(long, value_name = "NAME")]
     pub call: Option<String>,
     #[command(flatten)]
-    common: Common,
+    common: HomeArgs,
 }
 
 /// A call that may be named without `--call`.
 #[derive(Args)]
-pub struct Named {
+pub struct CallArgs {
     /// The channel or call, if the peer is in several
     #[arg(conflicts_with = "call")]
     name: Vec<String>,
@@ -202,13 +202,13 @@ pub struct Named {
     target: Target,
 }
 
-impl From<Named> for Target {
-    fn from(Named { name, target }: Named) -> Self {
+impl From<CallArgs> for Target {
+    fn from(CallArgs { name, target }: CallArgs) -> Self {
         Self { call: target.call.or((!name.is_empty()).then(|| name.join(" "))), ..target }
     }
 }
 
-impl Common {
+impl HomeArgs {
     pub fn home(&self) -> Result<PathBuf, Failure> {
         let home = self.home.clone().or_else(|| Some(dirs::data_local_dir()?.join("muster")));
         home.ok_or(Reason::BadHome.because("there is no usual home: give --home"))
@@ -229,17 +229,17 @@ impl Start {
 }
 
 impl PeerCommand {
-    pub fn common(&self) -> &Common {
+    pub fn common(&self) -> &HomeArgs {
         match self {
             Self::Up(start)
             | Self::Ring { start, .. }
             | Self::Call { start, .. }
             | Self::Join { start, .. } => &start.common,
-            Self::Status(Named { target, .. })
-            | Self::Talk { named: Named { target, .. }, .. }
-            | Self::Leave(Named { target, .. })
-            | Self::Regroup(Named { target, .. })
-            | Self::Invite { named: Named { target, .. }, .. }
+            Self::Status(CallArgs { target, .. })
+            | Self::Talk { named: CallArgs { target, .. }, .. }
+            | Self::Leave(CallArgs { target, .. })
+            | Self::Regroup(CallArgs { target, .. })
+            | Self::Invite { named: CallArgs { target, .. }, .. }
             | Self::Expel { target, .. }
             | Self::Vote { target, .. } => &target.common,
             Self::Answer(common)

@@ -15,10 +15,10 @@ use std::time::Duration;
 use muster_node::{Folder, Handle, Home, Stopped, short_path};
 
 use crate::failure::{Failure, Reason};
-use crate::output::Output;
+use crate::output::Printer;
 use crate::report::Report;
 use crate::screen::Screens;
-use crate::session::{Request, Session, Sink};
+use crate::session::{ControlRequest, Session, Subscriber};
 
 /// Only the owner can enter this folder, whatever the mode of the home around it.
 pub const FOLDER: &str = "run";
@@ -30,14 +30,14 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const WATCH: Duration = Duration::from_millis(100);
 
 /// Has the peer that runs on `home` carry out `request`, and prints its reports.
-pub fn ask(home: &Path, request: &Request, output: &mut Output) -> Result<(), Failure> {
+pub fn ask(home: &Path, request: &ControlRequest, output: &mut Printer) -> Result<(), Failure> {
     converse(home, request, |report| output.print(&report))
 }
 
 /// Like [`ask`], but gives each report to `take`.
 pub fn converse(
     home: &Path,
-    request: &Request,
+    request: &ControlRequest,
     mut take: impl FnMut(Report) -> io::Result<()>,
 ) -> Result<(), Failure> {
     let trouble = |error: io::Error| {
@@ -66,7 +66,7 @@ pub fn converse(
     }
 }
 
-fn send(home: &Path, request: &Request) -> io::Result<BufReader<UnixStream>> {
+fn send(home: &Path, request: &ControlRequest) -> io::Result<BufReader<UnixStream>> {
     let mut stream = at_socket(home, UnixStream::connect)?;
     stream.write_all((serde_json::to_string(request)? + "\n").as_bytes())?;
     stream.set_read_timeout(Some(PATIENCE))?;
@@ -119,11 +119,13 @@ fn answer(
     BufReader::new((&stream).take(MAX_REQUEST)).read_line(&mut line)?;
     // This fails if the client has given up, and its command must then not be carried out.
     stream.write_all(b"\n")?;
-    let (mut sink, reports) = Sink::new();
+    let (mut sink, reports) = Subscriber::new();
     let request = serde_json::from_str(&line).map_err(|_| other_version());
-    let undoing = request.as_ref().ok().and_then(Request::undoing);
+    let undoing = request.as_ref().ok().and_then(ControlRequest::undoing);
     let outcome = request.and_then(move |request| match request {
-        Request::Page => screens.address().map(|address| _ = sink.send(Report::Page { address })),
+        ControlRequest::Page => {
+            screens.address().map(|address| _ = sink.send(Report::Page { address }))
+        }
         request => session.call(|session, cx| session.serve(cx, request, sink))?,
     });
     let relayed = match outcome {
@@ -131,7 +133,7 @@ fn answer(
         Err(failure) => Ok(write(&mut stream, &Report::Error(failure))?),
     };
     if let Some(undoing) = undoing.filter(|_| relayed.is_err()) {
-        session.post(|session, cx| drop(session.serve(cx, undoing, Sink::new().0)));
+        session.post(|session, cx| drop(session.serve(cx, undoing, Subscriber::new().0)));
     }
     stream.write_all(b"\n")
 }

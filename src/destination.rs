@@ -6,15 +6,15 @@ use std::path::Path;
 use muster_node::{Card, Channel, Home, Opening, TicketError};
 
 use crate::failure::{Failure, Reason};
-use crate::session::Request;
+use crate::session::ControlRequest;
 
 /// The most text that is searched for a ticket on standard input.
 const MAX_MESSAGE: u64 = 64 * 1024;
 
 /// The request of `muster join WORDS`. Nothing is started, or made, for words that lead nowhere.
-pub fn join_request(home: &Path, words: &[String], open: bool) -> Result<Request, Failure> {
+pub fn join_request(home: &Path, words: &[String], open: bool) -> Result<ControlRequest, Failure> {
     let text = match words {
-        [] => return Ok(Request::Join(None)),
+        [] => return Ok(ControlRequest::Join(None)),
         [dash] if dash == "-" => {
             let mut bytes = Vec::new();
             io::stdin().take(MAX_MESSAGE).read_to_end(&mut bytes)?;
@@ -24,7 +24,7 @@ pub fn join_request(home: &Path, words: &[String], open: bool) -> Result<Request
     };
     let error = match text.parse() {
         Ok(_) if open => return Err(Reason::NotPossible.because("--open is for a channel")),
-        Ok(ticket) => return Ok(Request::Join(Some(ticket))),
+        Ok(ticket) => return Ok(ControlRequest::Join(Some(ticket))),
         Err(error) => error,
     };
     let Ok(channel) = text.parse::<Channel>() else {
@@ -33,7 +33,7 @@ pub fn join_request(home: &Path, words: &[String], open: bool) -> Result<Request
     match (Home::peek_card(home)?, error) {
         (Some(card), _) if card.channels().contains(&channel) => {
             let opening = if open { Opening::Alone } else { Opening::WithCompany };
-            Ok(Request::Channel { channel, opening })
+            Ok(ControlRequest::Channel { channel, opening })
         }
         (Some(card), TicketError::Missing) => Err(not_on_card(&card, &channel)),
         (None, TicketError::Missing) => Err(Reason::DamagedTicket.because(format!(

@@ -26,24 +26,24 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-use crate::args::{Cli, Command};
-use crate::output::Output;
+use crate::args::{Cli, Verb};
+use crate::output::Printer;
 
 fn main() -> ExitCode {
     match Cli::parse().command {
-        Command::Peer(command) => Output::new(command.common().json, command.stdout_is_sound())
+        Verb::Peer(command) => Printer::new(command.common().json, command.stdout_is_sound())
             .finish(|output| {
                 let result = command.run(output);
                 screen::terminal::close();
                 result
             }),
-        Command::Enrolment(command) => command.run(),
-        Command::Doctor(doctor) => {
-            Output::new(doctor.common.json, false).finish(|output| doctor.run(output))
+        Verb::Enrolment(command) => command.run(),
+        Verb::Doctor(doctor) => {
+            Printer::new(doctor.common.json, false).finish(|output| doctor.run(output))
         }
-        Command::Log(log) => Output::new(log.common.json, false).finish(|_| log.run()),
-        Command::Shell(shell) => Output::new(false, false).finish(|_| Ok(shell.run()?)),
-        Command::Demo => muster_lab::cli::demo(),
-        Command::Lab(lab) => lab.run(),
+        Verb::Log(log) => Printer::new(log.common.json, false).finish(|_| log.run()),
+        Verb::Shell(shell) => Printer::new(false, false).finish(|_| Ok(shell.run()?)),
+        Verb::Demo => muster_lab::cli::demo(),
+        Verb::Lab(lab) => lab.run(),
     }
 }

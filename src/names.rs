@@ -8,7 +8,7 @@ use muster_node::{DeviceId, Name, View};
 
 use self::looks::Looks;
 use crate::failure::{Failure, Reason};
-use crate::report::Members;
+use crate::report::ViewReport;
 
 /// The fewest digits that count as the start of an id.
 pub const MIN_ID: usize = 4;
@@ -38,8 +38,8 @@ pub fn label_among<'a>(
     if looks.misleads || namesakes.count() > 1 { tag(name, device) } else { name.to_owned() }
 }
 
-pub fn members(view: &View) -> Members {
-    Members {
+pub fn members(view: &View) -> ViewReport {
+    ViewReport {
         number: view.number.0,
         members: view.seats.iter().map(|seat| label(view, &seat.device)).collect(),
         devices: view.seats.iter().map(|seat| seat.device.to_string()).collect(),

@@ -9,14 +9,14 @@ use crate::wording::Narrator;
 
 /// Prints each report whole, and at once.
 #[derive(Clone)]
-pub struct Output {
+pub struct Printer {
     /// None for JSON.
     narrator: Option<Narrator>,
     /// Standard output carries sound, so reports go to standard error.
     aside: bool,
 }
 
-impl Output {
+impl Printer {
     pub fn new(json: bool, aside: bool) -> Self {
         Self { narrator: (!json).then(Narrator::default), aside }
     }

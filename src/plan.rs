@@ -1,10 +1,10 @@
 //! What a command for a peer comes to, and who carries it out: a new peer, or the running one.
 
-use crate::args::{Answer, PeerCommand, Start, Target};
+use crate::args::{PeerCommand, Start, Target, YesOrNo};
 use crate::destination::join_request;
 use crate::failure::{Failure, Reason};
-use crate::output::Output;
-use crate::session::{Dial, Order, Request};
+use crate::output::Printer;
+use crate::session::{CallRequest, ControlRequest, Dial};
 use crate::{control, names, process, screen};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -12,7 +12,7 @@ use std::path::PathBuf;
 /// What a command comes to.
 struct Plan {
     home: PathBuf,
-    request: Request,
+    request: ControlRequest,
     /// Typed addresses, which a peer that is already running must be given first.
     via: Vec<SocketAddr>,
     /// None if the request is for a peer that is already running.
@@ -20,7 +20,7 @@ struct Plan {
 }
 
 impl PeerCommand {
-    pub fn run(self, output: &mut Output) -> Result<(), Failure> {
+    pub fn run(self, output: &mut Printer) -> Result<(), Failure> {
         if matches!(self, Self::Call { .. } | Self::Join { .. } | Self::Ring { .. }) {
             output.leave_last_word();
         }
@@ -31,7 +31,7 @@ impl PeerCommand {
         }
         if !via.is_empty() {
             // With no peer running, the one that is about to start takes them.
-            let _ = control::converse(&home, &Request::Via(via), |_| Ok(()));
+            let _ = control::converse(&home, &ControlRequest::Via(via), |_| Ok(()));
         }
         match start {
             Some(start) => process::run(&home, start, request, output.clone()),
@@ -41,11 +41,12 @@ impl PeerCommand {
 
     fn plan(self) -> Result<Plan, Failure> {
         let home = self.common().home()?;
-        let order = |target: Target, order| (Request::Order { call: target.call, order }, None);
+        let order =
+            |target: Target, order| (ControlRequest::Order { call: target.call, order }, None);
         let (request, start) = match self {
-            Self::Up(start) => (Request::Up, Some(start)),
+            Self::Up(start) => (ControlRequest::Up, Some(start)),
             Self::Call { ask, new, title, start } => {
-                (Request::Call { title, ask, new }, Some(start))
+                (ControlRequest::Call { title, ask, new }, Some(start))
             }
             Self::Join { words, start, .. } if words == ["-"] && start.sound.takes_stdin() => {
                 let problem = "standard input cannot carry both the ticket and the sound";
@@ -53,26 +54,28 @@ impl PeerCommand {
             }
             Self::Join { words, open, start } => (join_request(&home, &words, open)?, Some(start)),
             Self::Ring { whom, start } => {
-                (Request::Dial(Dial::Ring(names::to_ring(&whom.join(" "))?)), Some(start))
+                (ControlRequest::Dial(Dial::Ring(names::to_ring(&whom.join(" "))?)), Some(start))
             }
-            Self::Answer(_) => (Request::Dial(Dial::Answer(None)), None),
-            Self::Decline(_) => (Request::Dial(Dial::Decline(None)), None),
-            Self::Events(_) => (Request::Events, None),
-            Self::Page { .. } => (Request::Page, None),
-            Self::Via { addresses, .. } => (Request::Via(addresses), None),
-            Self::Status(named) => (Request::Status { call: Target::from(named).call }, None),
-            Self::Invite { cancel: false, named } => order(named.into(), Order::Invite),
-            Self::Invite { cancel: true, named } => order(named.into(), Order::CancelTickets),
-            Self::Expel { name, target } => order(target, Order::Expel(name.join(" "))),
-            Self::Vote { answer: None, target, .. } => order(target, Order::ListPolls),
+            Self::Answer(_) => (ControlRequest::Dial(Dial::Answer(None)), None),
+            Self::Decline(_) => (ControlRequest::Dial(Dial::Decline(None)), None),
+            Self::Events(_) => (ControlRequest::Events, None),
+            Self::Page { .. } => (ControlRequest::Page, None),
+            Self::Via { addresses, .. } => (ControlRequest::Via(addresses), None),
+            Self::Status(named) => {
+                (ControlRequest::Status { call: Target::from(named).call }, None)
+            }
+            Self::Invite { cancel: false, named } => order(named.into(), CallRequest::Invite),
+            Self::Invite { cancel: true, named } => order(named.into(), CallRequest::CancelTickets),
+            Self::Expel { name, target } => order(target, CallRequest::Expel(name.join(" "))),
+            Self::Vote { answer: None, target, .. } => order(target, CallRequest::ListPolls),
             Self::Vote { answer: Some(answer), name, target } => {
                 let about = (!name.is_empty()).then(|| name.join(" "));
-                order(target, Order::Vote { yes: answer == Answer::Yes, about })
+                order(target, CallRequest::Vote { yes: answer == YesOrNo::Yes, about })
             }
-            Self::Talk { urgent: false, named } => order(named.into(), Order::Talk),
-            Self::Talk { urgent: true, named } => order(named.into(), Order::Urgent),
-            Self::Leave(named) => order(named.into(), Order::Leave),
-            Self::Regroup(named) => order(named.into(), Order::Regroup),
+            Self::Talk { urgent: false, named } => order(named.into(), CallRequest::Talk),
+            Self::Talk { urgent: true, named } => order(named.into(), CallRequest::Urgent),
+            Self::Leave(named) => order(named.into(), CallRequest::Leave),
+            Self::Regroup(named) => order(named.into(), CallRequest::Regroup),
         };
         let via = start.iter().flat_map(|start| start.network.via.clone()).collect();
         Ok(Plan { home, request, via, start: start.filter(|start| !start.add) })

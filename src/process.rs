@@ -13,12 +13,12 @@ use signal_hook::iterator::Signals;
 use crate::args::Start;
 use crate::control;
 use crate::failure::{Failure, Reason};
-use crate::log::Log;
+use crate::log::LogKeeper;
 use crate::network::NetworkOptions;
-use crate::output::Output;
+use crate::output::Printer;
 use crate::report::Report;
 use crate::screen::{Screens, terminal};
-use crate::session::{Audio, HANG_UP, Request, Session, Sink, Standby};
+use crate::session::{Audio, ControlRequest, HANG_UP, Session, Standby, Subscriber};
 use crate::sound::Sound;
 
 /// The setting that holds the name last used.
@@ -27,7 +27,12 @@ const NAME: &str = "name";
 const LINGER: Duration = Duration::from_millis(250);
 
 /// Runs a peer until it has nothing left to stay for.
-pub fn run(home: &Path, start: Start, request: Request, mut output: Output) -> Result<(), Failure> {
+pub fn run(
+    home: &Path,
+    start: Start,
+    request: ControlRequest,
+    mut output: Printer,
+) -> Result<(), Failure> {
     start.sound.check(start.audio)?;
     let (wants_page, wants_terminal) = (start.wants_page(), start.wants_terminal());
     let home = match Home::open(home) {
@@ -52,7 +57,7 @@ pub fn run(home: &Path, start: Start, request: Request, mut output: Output) -> R
     let (finished, farewell) = mpsc::channel();
     let kind = start.sound.kind();
     let sound = (start.audio == Audio::Voice).then(|| Sound::new(start.sound));
-    let (log, standby) = (Log::start(home.path())?, Standby::new(&home, &mut damaged));
+    let (log, standby) = (LogKeeper::start(home.path())?, Standby::new(&home, &mut damaged));
     let session = Session::new(
         name.clone(),
         home.identity().device(),
@@ -75,7 +80,7 @@ pub fn run(home: &Path, start: Start, request: Request, mut output: Output) -> R
     // Each thread that writes to a reader holds `busy`, and `idle` disconnects when none is left.
     let (busy, idle) = mpsc::channel::<Infallible>();
     let busy = Arc::new(busy);
-    let (sink, reports) = Sink::new();
+    let (sink, reports) = Subscriber::new();
     let screens = Screens::new(node.handle().clone(), sound.clone(), node.home().path());
     if wants_terminal && terminal::is_attended() {
         terminal::show(screens.clone());
@@ -118,11 +123,12 @@ pub fn run(home: &Path, start: Start, request: Request, mut output: Output) -> R
 /// Gives `request` to the peer that has the home, if that one stays up.
 fn hand_over(
     home: &Path,
-    request: Request,
+    request: ControlRequest,
     in_use: Failure,
-    output: &mut Output,
+    output: &mut Printer,
 ) -> Result<(), Failure> {
-    let asked = control::ask(home, &Request::HandOver(request.into(), in_use.clone()), output);
+    let asked =
+        control::ask(home, &ControlRequest::HandOver(request.into(), in_use.clone()), output);
     asked.map_err(|failure| if failure.reason == Reason::NoPeer { in_use } else { failure })
 }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::doctor::Check;
 use crate::failure::Failure;
 use crate::network::{MemberPath, NetworkState};
-use crate::org::{Cardholder, Disowned, News, Vetting};
+use crate::org::{Cardholder, Disowned, OrgReport, Vetting};
 use crate::ring_news::{MissedRing, RingNews};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,9 +25,9 @@ pub enum Report {
         call: String,
     },
     /// A view that seats this peer is on disk.
-    View(Members),
+    View(ViewReport),
     Phase {
-        phase: Standing,
+        phase: PhaseReport,
         call: String,
     },
     /// A join or a leave must wait.
@@ -36,10 +36,10 @@ pub enum Report {
         why: Failure,
         call: String,
     },
-    Poll(Question),
+    Poll(PollReport),
     /// The reply to `vote`.
     Polls {
-        polls: Vec<Question>,
+        polls: Vec<PollReport>,
     },
     RegroupOffered {
         successor: String,
@@ -78,7 +78,7 @@ pub enum Report {
     },
     /// Who was heard in the last second.
     Hearing {
-        speakers: Vec<Speaker>,
+        speakers: Vec<SpeakerReport>,
         call: String,
     },
     Ring(RingNews),
@@ -91,7 +91,7 @@ pub enum Report {
         open: bool,
         call: String,
     },
-    /// The channel is full, so what this peer says is held back; or it is no longer.
+    /// The network is full, so what this peer says is held back; or it is no longer.
     Held {
         held: bool,
         call: String,
@@ -107,7 +107,7 @@ pub enum Report {
     /// The microphone or the speaker has failed, has ended or works again.
     Sound(SoundState),
     Ended {
-        how: Parting,
+        how: HowEnded,
         #[serde(flatten)]
         why: Option<Failure>,
         call: String,
@@ -178,12 +178,12 @@ pub enum Report {
     Error(Failure),
     /// From `init`, `notice` and `org`.
     #[serde(untagged)]
-    Enrolment(News),
+    Enrolment(OrgReport),
 }
 
 /// A view. Every field is the same on every peer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Members {
+pub struct ViewReport {
     pub number: u32,
     /// Distinct names, most senior first.
     pub members: Vec<String>,
@@ -198,7 +198,7 @@ pub struct Members {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
+pub enum PhaseReport {
     Joining,
     Returning,
     Live,
@@ -208,7 +208,7 @@ pub enum Standing {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Parting {
+pub enum HowEnded {
     /// It hung up, and the others have recorded that.
     Left,
     /// It hung up, and did not wait any longer for the others.
@@ -223,8 +223,8 @@ pub enum Parting {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Question {
-    pub motion: Proposal,
+pub struct PollReport {
+    pub motion: MotionReport,
     pub name: String,
     pub device: String,
     /// As the call's list shows that device, or tagged if it has no seat.
@@ -242,13 +242,13 @@ pub struct Question {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Proposal {
+pub enum MotionReport {
     Admit,
     Expel,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Speaker {
+pub struct SpeakerReport {
     pub name: String,
     pub device: String,
     /// Frames played since this peer began to hear the speaker.
@@ -263,19 +263,19 @@ pub struct Speaker {
 pub struct CallState {
     /// Number 0 and no members while this peer has no seat.
     #[serde(flatten)]
-    pub view: Members,
-    pub phase: Standing,
+    pub view: ViewReport,
+    pub phase: PhaseReport,
     #[serde(flatten)]
     pub vetting: Vetting,
     pub in_touch: Vec<String>,
     /// Those lately dropped, who may return.
     pub dropped: Vec<String>,
-    pub speakers: Vec<Speaker>,
+    pub speakers: Vec<SpeakerReport>,
     /// The devices whose frames are being played at this moment.
     pub playing: Vec<String>,
     /// While this peer talks, how many listeners report that they play it.
     pub heard_by: Option<usize>,
-    /// Whether what this peer says is held back, because the channel is full.
+    /// Whether what this peer says is held back, because the network is full.
     pub held: bool,
     /// The devices that have lately begun an urgent press, and this one while its own lasts.
     pub urgent: Vec<String>,
@@ -283,7 +283,7 @@ pub struct CallState {
     pub not_following: Vec<String>,
     /// The current view's first.
     pub safety_codes: Vec<SafetyCode>,
-    pub polls: Vec<Question>,
+    pub polls: Vec<PollReport>,
     pub regroup_offer: Option<String>,
     pub beside: Vec<crate::side::SideState>,
     pub refusal: Option<Failure>,
@@ -299,14 +299,14 @@ pub struct CallState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChannelState {
     pub channel: String,
-    pub place: Place,
+    pub place: ChannelPlace,
     /// Its call, or what stands in for that.
     pub call: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Place {
+pub enum ChannelPlace {
     /// The person stays out of it.
     Out,
     /// Its call has refused this device, which will ask again later.
@@ -332,7 +332,7 @@ pub struct SafetyCode {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SoundState {
-    pub part: Part,
+    pub part: SoundPart,
     pub condition: Condition,
     pub message: String,
 }
@@ -340,7 +340,7 @@ pub struct SoundState {
 /// A device, or the file in its place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Part {
+pub enum SoundPart {
     Microphone,
     Speaker,
 }
@@ -354,7 +354,7 @@ pub enum Condition {
     Failed,
 }
 
-impl From<Phase> for Standing {
+impl From<Phase> for PhaseReport {
     fn from(phase: Phase) -> Self {
         match phase {
             Phase::Joining => Self::Joining,
@@ -369,7 +369,7 @@ impl From<Phase> for Standing {
 impl CallState {
     /// A sentence on each revoked device that can still hear.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
-        self.vetting.warnings(self.view.members.len(), self.phase != Standing::Live)
+        self.vetting.warnings(self.view.members.len(), self.phase != PhaseReport::Live)
     }
 
     /// None unless frames are going out.
@@ -379,12 +379,12 @@ impl CallState {
     }
 }
 
-impl Question {
+impl PollReport {
     pub fn new(call: CallId, poll: &Poll, me: DeviceId, subject: String) -> Self {
         Self {
             motion: match poll.motion {
-                Motion::Admit => Proposal::Admit,
-                Motion::Expel => Proposal::Expel,
+                Motion::Admit => MotionReport::Admit,
+                Motion::Expel => MotionReport::Expel,
             },
             name: poll.name.to_string(),
             device: poll.subject.to_string(),

@@ -10,7 +10,7 @@ use crate::wording::sentence;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RingNews {
-    pub state: Progress,
+    pub state: RingProgress,
     pub direction: Direction,
     /// As it was typed, until the other device has proved its card.
     pub name: String,
@@ -24,7 +24,7 @@ pub struct RingNews {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Progress {
+pub enum RingProgress {
     Looking,
     Ringing,
     Connecting,
@@ -51,10 +51,10 @@ pub struct MissedRing {
 impl RingNews {
     pub fn new(ring: &Ring) -> Self {
         let (state, call) = match &ring.state {
-            RingState::Looking => (Progress::Looking, None),
-            RingState::Ringing => (Progress::Ringing, None),
-            RingState::Connecting(call) => (Progress::Connecting, Some(call)),
-            RingState::Answered(call) => (Progress::Answered, Some(call)),
+            RingState::Looking => (RingProgress::Looking, None),
+            RingState::Ringing => (RingProgress::Ringing, None),
+            RingState::Connecting(call) => (RingProgress::Connecting, Some(call)),
+            RingState::Answered(call) => (RingProgress::Answered, Some(call)),
             RingState::Missed(miss) => (classify(miss).0, None),
         };
         Self {
@@ -71,13 +71,13 @@ impl RingNews {
 
     /// Whether it waits for this person's answer.
     pub fn is_answerable(&self) -> bool {
-        (self.direction, self.state) == (Direction::Incoming, Progress::Ringing)
+        (self.direction, self.state) == (Direction::Incoming, RingProgress::Ringing)
     }
 
     pub fn words(&self) -> Option<String> {
         let advice =
             if self.is_answerable() { " `muster answer`, or `muster decline`." } else { "" };
-        (self.state != Progress::Connecting).then(|| self.sentence() + advice)
+        (self.state != RingProgress::Connecting).then(|| self.sentence() + advice)
     }
 
     /// A name keeps its own first letter.
@@ -90,7 +90,7 @@ impl RingNews {
 
     /// Whether it is this person who has ended it.
     pub fn is_own_doing(&self) -> bool {
-        use {Direction::*, Progress::*};
+        use {Direction::*, RingProgress::*};
         matches!((self.direction, self.state), (Incoming, Declined) | (Outgoing, Cancelled))
     }
 
@@ -100,7 +100,7 @@ impl RingNews {
     }
 
     pub fn is_miss(&self) -> bool {
-        use Progress::*;
+        use RingProgress::*;
         !matches!(self.state, Looking | Ringing | Connecting | Answered)
     }
 }
@@ -134,17 +134,17 @@ impl From<RingError> for Failure {
     }
 }
 
-fn classify(miss: &Miss) -> (Progress, Reason) {
+fn classify(miss: &Miss) -> (RingProgress, Reason) {
     match miss {
-        Miss::Declined => (Progress::Declined, Reason::Declined),
-        Miss::NoAnswer => (Progress::NoAnswer, Reason::NoAnswer),
-        Miss::Cancelled => (Progress::Cancelled, Reason::RingCancelled),
-        Miss::Busy => (Progress::Busy, Reason::Busy),
-        Miss::TooOften => (Progress::TooOften, Reason::TooOften),
-        Miss::Revoked => (Progress::Revoked, Reason::Revoked),
-        Miss::Unreachable { .. } => (Progress::Unreachable, Reason::Unreachable),
-        Miss::Lost => (Progress::Lost, Reason::Unreachable),
-        Miss::Ambiguous(_) => (Progress::Ambiguous, Reason::Ambiguous),
+        Miss::Declined => (RingProgress::Declined, Reason::Declined),
+        Miss::NoAnswer => (RingProgress::NoAnswer, Reason::NoAnswer),
+        Miss::Cancelled => (RingProgress::Cancelled, Reason::RingCancelled),
+        Miss::Busy => (RingProgress::Busy, Reason::Busy),
+        Miss::TooOften => (RingProgress::TooOften, Reason::TooOften),
+        Miss::Revoked => (RingProgress::Revoked, Reason::Revoked),
+        Miss::Unreachable { .. } => (RingProgress::Unreachable, Reason::Unreachable),
+        Miss::Lost => (RingProgress::Lost, Reason::Unreachable),
+        Miss::Ambiguous(_) => (RingProgress::Ambiguous, Reason::Ambiguous),
     }
 }
 

@@ -8,8 +8,8 @@ use crate::failure::Reason;
 use crate::names::tag;
 use crate::network;
 use crate::report::{
-    CallState, ChannelState, Heard, Members, Parting, Place, Proposal, Question, Report, Speaker,
-    Standing,
+    CallState, ChannelPlace, ChannelState, Heard, HowEnded, MotionReport, PhaseReport, PollReport,
+    Report, SpeakerReport, ViewReport,
 };
 use crate::ring_news::{MissedRing, RingNews};
 use crate::side::SideState;
@@ -22,7 +22,7 @@ const UNVERIFIED: &str = "Whoever gave you the ticket has not vouched for this c
     microphone is closed. Check who is in it before you talk.";
 const TWIN: &str = "Another device is using this card or identity, and only the later one stays in \
     the call. If that device is not yours, have the card revoked.";
-const HELD: &str = "The channel is full, so nobody hears you. Wait for room.";
+const HELD: &str = "The network is full, so nobody hears you. Wait for room.";
 const TURNED_AWAY: &str = "has a cancelled ticket. If they belong here, invite them again. `muster invite` gives a new one.";
 pub const UNWRITABLE: &str =
     "Cannot write to the home folder: is the disk full? This device takes no part in votes.";
@@ -37,7 +37,7 @@ pub struct Narrator {
 
 #[derive(Clone, Default)]
 struct Told {
-    view: Members,
+    view: ViewReport,
     heard: Vec<String>,
 }
 
@@ -141,13 +141,13 @@ impl Narrator {
             Report::Ended { why: Some(why), call, .. } => {
                 (call, format!("Not in the call: {}.", why.message))
             }
-            Report::Ended { how: Parting::LeftUnrecorded, call, .. } => {
+            Report::Ended { how: HowEnded::LeftUnrecorded, call, .. } => {
                 (call, "Hung up. The others have not recorded it yet.".into())
             }
-            Report::Ended { how: Parting::OtherLeft, call, .. } => {
+            Report::Ended { how: HowEnded::OtherLeft, call, .. } => {
                 (call, "The other person hung up.".into())
             }
-            Report::Ended { how: Parting::OtherLost, call, .. } => {
+            Report::Ended { how: HowEnded::OtherLost, call, .. } => {
                 (call, "Hung up: the other person has been out of touch for a minute.".into())
             }
             Report::Ended { call, .. } => (call, "Hung up.".into()),
@@ -178,13 +178,13 @@ impl Narrator {
 }
 
 impl Told {
-    fn view(&mut self, new: &Members) -> Option<String> {
+    fn view(&mut self, new: &ViewReport) -> Option<String> {
         let old = std::mem::replace(&mut self.view, new.clone());
         let count = new.members.len();
         if old.number == 0 {
             return Some(format!("In \"{}\": {}.", new.call_name, list(&marked(new))));
         }
-        let only_in = |one: &Members, other: &Members| -> Vec<String> {
+        let only_in = |one: &ViewReport, other: &ViewReport| -> Vec<String> {
             let seats = marked(one).into_iter().zip(&one.devices);
             seats.filter(|(_, id)| !other.devices.contains(id)).map(|s| s.0).collect()
         };
@@ -196,7 +196,7 @@ impl Told {
         (!changes.is_empty()).then(|| format!("{changes}{count} in the call."))
     }
 
-    fn hearing(&mut self, speakers: &[Speaker]) -> Option<String> {
+    fn hearing(&mut self, speakers: &[SpeakerReport]) -> Option<String> {
         let heard = heard(speakers);
         (heard != self.heard).then(|| {
             self.heard = heard;
@@ -212,9 +212,11 @@ fn introduce(name: &str, device: &str, listen: &str) -> String {
 /// What `status` says of channels that have no call to show, and of ringing.
 fn desk(channels: &[ChannelState], ring: Option<&RingNews>, missed: &[MissedRing]) -> String {
     let away = channels.iter().filter_map(|ChannelState { channel, place, .. }| match place {
-        Place::Out => Some(format!("Not on {channel}.")),
-        Place::Refused => Some(format!("{channel} has refused this device. It will ask again.")),
-        Place::Waiting | Place::In => None,
+        ChannelPlace::Out => Some(format!("Not on {channel}.")),
+        ChannelPlace::Refused => {
+            Some(format!("{channel} has refused this device. It will ask again."))
+        }
+        ChannelPlace::Waiting | ChannelPlace::In => None,
     });
     let missed = missed.iter().map(|missed| format!("Missed: {}.", missed.words()));
     away.chain(missed)
@@ -223,24 +225,24 @@ fn desk(channels: &[ChannelState], ring: Option<&RingNews>, missed: &[MissedRing
         .collect()
 }
 
-fn standing(phase: Standing) -> &'static str {
+fn standing(phase: PhaseReport) -> &'static str {
     match phase {
-        Standing::Joining => "Asking to join.",
-        Standing::Returning => "Going back into the call.",
-        Standing::Live => "On the air.",
-        Standing::CutOff => {
+        PhaseReport::Joining => "Asking to join.",
+        PhaseReport::Returning => "Going back into the call.",
+        PhaseReport::Live => "On the air.",
+        PhaseReport::CutOff => {
             "Cut off from the majority. You can talk; nobody can join or be removed. If the others \
              are gone for good, `muster regroup` starts afresh."
         }
-        Standing::Leaving => "Hanging up.",
+        PhaseReport::Leaving => "Hanging up.",
     }
 }
 
-fn question(poll: &Question) -> String {
+fn question(poll: &PollReport) -> String {
     let subject = &poll.subject;
     let verb = match poll.motion {
-        Proposal::Admit => "admit",
-        Proposal::Expel => "expel",
+        MotionReport::Admit => "admit",
+        MotionReport::Expel => "expel",
     };
     let tally = format!("Vote to {verb} {subject}: {}", tally(poll));
     match poll.carried {
@@ -252,8 +254,8 @@ fn question(poll: &Question) -> String {
     }
 }
 
-pub fn tally(poll: &Question) -> String {
-    let Question { yes, no, needed, .. } = poll;
+pub fn tally(poll: &PollReport) -> String {
+    let PollReport { yes, no, needed, .. } = poll;
     let mine = poll.mine.map_or("", |yes| if yes { " You said yes." } else { " You said no." });
     format!("{yes} yes, {no} no, {needed} needed.{mine}")
 }
@@ -313,7 +315,7 @@ fn state(call: &CallState) -> String {
 }
 
 /// The members' names, each with a mark if it is not a person.
-fn marked(view: &Members) -> Vec<String> {
+fn marked(view: &ViewReport) -> Vec<String> {
     let mark = |(name, kind): (&String, &Kind)| match kind {
         Kind::Person => name.clone(),
         Kind::Recorder => format!("{name} (recorder)"),
@@ -322,7 +324,7 @@ fn marked(view: &Members) -> Vec<String> {
     view.members.iter().zip(&view.kinds).map(mark).collect()
 }
 
-fn heard(speakers: &[Speaker]) -> Vec<String> {
+fn heard(speakers: &[SpeakerReport]) -> Vec<String> {
     speakers.iter().filter(|speaker| speaker.recent > 0).map(|s| s.name.clone()).collect()
 }
 

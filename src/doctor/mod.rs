@@ -9,13 +9,13 @@ use clap::Args;
 use muster_node::{Ticket, TicketError};
 use serde::{Deserialize, Serialize};
 
-use crate::args::Common;
+use crate::args::HomeArgs;
 use crate::control;
 use crate::failure::{Failure, Reason};
 use crate::network::{NetworkOptions, parse_via};
-use crate::output::Output;
+use crate::output::Printer;
 use crate::report::Report;
-use crate::session::Request;
+use crate::session::ControlRequest;
 
 #[derive(Args)]
 pub struct Doctor {
@@ -28,7 +28,7 @@ pub struct Doctor {
     #[command(flatten)]
     network: NetworkOptions,
     #[command(flatten)]
-    pub common: Common,
+    pub common: HomeArgs,
 }
 
 /// The result of one test.
@@ -55,10 +55,10 @@ enum Grade {
 
 impl Doctor {
     /// Prints every result, and fails for the first that failed.
-    pub fn run(self, output: &mut Output) -> Result<(), Failure> {
+    pub fn run(self, output: &mut Printer) -> Result<(), Failure> {
         let (home, (ticket, address)) = (self.common.home()?, self.target()?);
         let mut peer = None;
-        let asked = control::converse(&home, &Request::Network, |report| {
+        let asked = control::converse(&home, &ControlRequest::Network, |report| {
             if let Report::Network(state) = report {
                 peer = Some(state);
             }
@@ -77,7 +77,7 @@ impl Doctor {
             let _ = output.print(&report);
         };
         let NetworkOptions { listen, via, no_discovery } = self.network;
-        let inquiry = paths::Inquiry {
+        let inquiry = paths::Examination {
             home: &home,
             peer: peer.as_ref(),
             listen: peer.as_ref().map(|peer| peer.listen).or(listen),

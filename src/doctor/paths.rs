@@ -19,7 +19,7 @@ const SILENT: &str = "Check the address and port with `muster doctor` on that de
 const STALE: &str = "Ask for a new ticket. If the call's members have only moved, `muster join` \
     also tries the LAN, and any address given with --via.";
 
-pub struct Inquiry<'a> {
+pub struct Examination<'a> {
     pub home: &'a Path,
     pub peer: Option<&'a NetworkState>,
     pub listen: Option<SocketAddr>,
@@ -29,7 +29,7 @@ pub struct Inquiry<'a> {
     pub given: Vec<SocketAddr>,
 }
 
-impl Inquiry<'_> {
+impl Examination<'_> {
     pub fn run(&self, tell: &mut impl FnMut(Report)) {
         let mut check = |check| tell(Report::Check(check));
         let bound = self.listen.map_or(Ipv6Addr::UNSPECIFIED.into(), |listen| listen.ip());

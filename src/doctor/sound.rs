@@ -9,7 +9,7 @@ use muster_voice::{BLOCK, RATE};
 
 use super::Check;
 use crate::failure::Reason;
-use crate::report::{Condition, Part, SoundState};
+use crate::report::{Condition, SoundPart, SoundState};
 
 /// Half a second.
 const BLOCKS: usize = RATE as usize / BLOCK / 2;
@@ -20,8 +20,10 @@ const NO_DEVICE: &str = "Plug one in and make it the system's default, or use th
 
 /// A device that the running peer has `in_use` may not open twice, so its word is taken.
 pub fn check(in_use: &[SoundState]) -> [Check; 2] {
-    let parts: [(_, _, fn() -> _); 2] =
-        [(Part::Microphone, "microphone", microphone), (Part::Speaker, "speaker", speaker)];
+    let parts: [(_, _, fn() -> _); 2] = [
+        (SoundPart::Microphone, "microphone", microphone),
+        (SoundPart::Speaker, "speaker", speaker),
+    ];
     parts.map(|(part, name, test)| {
         if let Some(state) =
             in_use.iter().find(|state| state.part == part && state.condition == Condition::Working)

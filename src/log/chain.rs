@@ -11,13 +11,13 @@ use super::files::FIRST_VERSION;
 
 /// The view that the links so far lead to.
 #[derive(Default)]
-pub struct Chain {
+pub struct Auditor {
     last: Option<Arc<View>>,
     last_of_v1: Option<v1::View>,
 }
 
 /// What a link shows, in any version. The last two are as in [`Finding`].
-pub struct Shown {
+pub struct LinkFacts {
     pub call: CallId,
     pub name: Name,
     pub number: ViewNumber,
@@ -27,13 +27,13 @@ pub struct Shown {
     pub fates: Vec<(DeviceId, Fate, Vec<DeviceId>)>,
 }
 
-impl Chain {
+impl Auditor {
     pub fn number(&self) -> Option<u32> {
         let old = self.last_of_v1.as_ref().map(|view| view.number);
         self.last.as_ref().map(|view| view.number.0).or(old)
     }
 
-    pub fn follow(&mut self, version: u32, link: &[u8], verify: bool) -> Result<Shown, Flaw> {
+    pub fn follow(&mut self, version: u32, link: &[u8], verify: bool) -> Result<LinkFacts, Flaw> {
         if version == FIRST_VERSION {
             return self.follow_v1(link, verify);
         }
@@ -41,10 +41,18 @@ impl Chain {
             ChainLink::follow(self.last.as_deref(), link, verify)?;
         let seats = view.seats.iter().map(|seat| (seat.device, seat.name.clone())).collect();
         let (name, number, hash) = (view.charter.name.clone(), view.number, view.hash());
-        Ok(Shown { call: self.last.insert(view).call(), name, number, hash, seats, voters, fates })
+        Ok(LinkFacts {
+            call: self.last.insert(view).call(),
+            name,
+            number,
+            hash,
+            seats,
+            voters,
+            fates,
+        })
     }
 
-    fn follow_v1(&mut self, link: &[u8], verify: bool) -> Result<Shown, Flaw> {
+    fn follow_v1(&mut self, link: &[u8], verify: bool) -> Result<LinkFacts, Flaw> {
         let found = v1::Finding::of(self.last_of_v1.as_ref(), link, verify);
         let v1::Finding { view, voters, fates } = found.map_err(|flaw| match flaw {
             v1::Flaw::Broken(after) => Flaw::Broken(ViewNumber(after)),
@@ -59,7 +67,7 @@ impl Chain {
             v1::Fate::Expelled => Fate::Expelled,
         };
         let view = self.last_of_v1.insert(view);
-        Ok(Shown {
+        Ok(LinkFacts {
             call: view.charter.call,
             name: view.charter.name.clone(),
             number: ViewNumber(view.number),

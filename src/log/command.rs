@@ -10,8 +10,8 @@ use serde_json::json;
 
 use super::files::{self, Reading};
 use super::story::Story;
-use super::{Entry, Line, print};
-use crate::args::Common;
+use super::{LogEntry, LogLine, print};
+use crate::args::HomeArgs;
 use crate::failure::{Failure, Reason};
 use crate::names::{find, tag};
 
@@ -32,7 +32,7 @@ pub struct LogCommand {
     #[arg(long, conflicts_with_all = ["csv", "json", "verify"])]
     export: bool,
     #[command(flatten)]
-    pub common: Common,
+    pub common: HomeArgs,
 }
 
 impl LogCommand {
@@ -42,7 +42,9 @@ impl LogCommand {
             None => Reading::of_home(&self.common.home()?)?,
         };
         if self.verify || self.export {
-            lines.retain(|line| matches!(line.entry, Entry::Link { .. }) || line.entry.is_paper());
+            lines.retain(|line| {
+                matches!(line.entry, LogEntry::Link { .. }) || line.entry.is_paper()
+            });
         }
         if let Some(query) = &self.call {
             let calls = choose(query, &tell(&lines, false))?;
@@ -66,7 +68,7 @@ impl LogCommand {
 
     fn print(
         &self,
-        lines: &[Line],
+        lines: &[LogLine],
         stories: &BTreeMap<String, Story>,
         sound: bool,
         out: &mut dyn Write,
@@ -104,7 +106,7 @@ impl LogCommand {
     }
 }
 
-fn tell(lines: &[Line], verify: bool) -> BTreeMap<String, Story> {
+fn tell(lines: &[LogLine], verify: bool) -> BTreeMap<String, Story> {
     let mut stories = BTreeMap::<_, Story>::new();
     let (papers, others): (Vec<_>, Vec<_>) = lines.iter().partition(|line| line.entry.is_paper());
     for line in papers.into_iter().chain(others) {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use muster_node::Folder;
 use serde::{Deserialize, Serialize};
 
-use super::Line;
+use super::LogLine;
 use crate::failure::{Failure, Reason};
 
 const FOLDER: &str = "log";
@@ -25,17 +25,17 @@ const MAX_READ: u64 = 64 << 20;
 
 /// The first line of every file. An export has another wherever the version changes.
 #[derive(Serialize, Deserialize)]
-struct Header {
+struct LogHeader {
     muster_log: u32,
 }
 
 /// The newest file, open for adding lines.
-pub struct Tail {
+pub struct OpenLog {
     file: File,
     length: u64,
 }
 
-impl Tail {
+impl OpenLog {
     /// Goes on in the newest file if that is whole and has room, or else starts the next.
     pub fn open(home: &Path) -> io::Result<Self> {
         let folder = Folder::open(home.join(FOLDER))?.path().to_owned();
@@ -62,7 +62,7 @@ impl Tail {
         Ok(tail)
     }
 
-    pub fn add(&mut self, line: &Line) -> io::Result<()> {
+    pub fn add(&mut self, line: &LogLine) -> io::Result<()> {
         self.write(&checked(text(line).trim_end().strip_suffix('}').expect("an object")))
     }
 
@@ -83,7 +83,7 @@ impl Tail {
 /// What was read of a log.
 #[derive(Default)]
 pub struct Reading {
-    pub lines: Vec<Line>,
+    pub lines: Vec<LogLine>,
     /// Where the lines are that made no sense.
     pub damaged: Vec<String>,
 }
@@ -122,15 +122,15 @@ impl Reading {
         for (text, number) in lines.iter().map(|line| line.trim_ascii()).zip(1..) {
             match (serde_json::from_slice(text), version) {
                 _ if text.is_empty() => {}
-                (Ok(Header { muster_log: known @ FIRST_VERSION..=VERSION }), _) => {
+                (Ok(LogHeader { muster_log: known @ FIRST_VERSION..=VERSION }), _) => {
                     version = Some(known)
                 }
                 (Ok(_), _) => return Err(refuse(&"it was written by another version of Muster")),
                 (Err(_), None) => return Err(refuse(&"it is not a log of Muster's")),
                 (Err(_), Some(version)) => {
                     let whole = !has_checks || version == FIRST_VERSION || passes_check(text);
-                    match serde_json::from_slice(text).ok().filter(Line::has_hex_ids) {
-                        Some(line) if whole => self.lines.push(Line { version, ..line }),
+                    match serde_json::from_slice(text).ok().filter(LogLine::has_hex_ids) {
+                        Some(line) if whole => self.lines.push(LogLine { version, ..line }),
                         _ => self.damaged.push(format!("line {number} of {path:?}")),
                     }
                 }
@@ -141,7 +141,7 @@ impl Reading {
 }
 
 /// Writes `lines` as [`Reading::of_file`] reads them.
-pub fn export(lines: &[Line], out: &mut dyn Write) -> io::Result<()> {
+pub fn export(lines: &[LogLine], out: &mut dyn Write) -> io::Result<()> {
     if lines.is_empty() {
         write!(out, "{}", header(VERSION))?;
     }
@@ -152,7 +152,7 @@ pub fn export(lines: &[Line], out: &mut dyn Write) -> io::Result<()> {
 }
 
 fn header(muster_log: u32) -> String {
-    text(&Header { muster_log })
+    text(&LogHeader { muster_log })
 }
 
 /// Ends a line whose object is still open.
@@ -186,11 +186,11 @@ fn numbered(folder: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::log::Entry;
+    use crate::log::LogEntry;
 
-    fn line(number: usize) -> Line {
-        let entry = Entry::Link { link: "A".repeat(100_000) };
-        Line {
+    fn line(number: usize) -> LogLine {
+        let entry = LogEntry::Link { link: "A".repeat(100_000) };
+        LogLine {
             time: jiff::Timestamp::UNIX_EPOCH,
             call: number.to_string(),
             entry,
@@ -202,7 +202,7 @@ mod tests {
     fn the_log_stays_bounded_and_keeps_the_newest() {
         let home = tempfile::tempdir().unwrap();
         for number in 0..300 {
-            Tail::open(home.path()).unwrap().add(&line(number)).unwrap();
+            OpenLog::open(home.path()).unwrap().add(&line(number)).unwrap();
         }
         let files = numbered(&home.path().join(FOLDER)).unwrap();
         let bytes: u64 = files.iter().map(|(_, file)| file.metadata().unwrap().len()).sum();
@@ -215,8 +215,9 @@ mod tests {
     #[test]
     fn a_flipped_byte_is_noticed_or_harmless() {
         let home = tempfile::tempdir().unwrap();
-        let spoke = Line { entry: Entry::Spoke { device: "ab".into(), ms: 1_234 }, ..line(1) };
-        Tail::open(home.path()).unwrap().add(&spoke).unwrap();
+        let spoke =
+            LogLine { entry: LogEntry::Spoke { device: "ab".into(), ms: 1_234 }, ..line(1) };
+        OpenLog::open(home.path()).unwrap().add(&spoke).unwrap();
         let (_, path) = numbered(&home.path().join(FOLDER)).unwrap().remove(0);
         let whole = fs::read(&path).unwrap();
         for bit in 0..8 * whole.len() {
@@ -232,9 +233,9 @@ mod tests {
     #[test]
     fn a_cut_leaves_the_lines_before_it_and_a_line_that_it_tears_is_noticed() {
         let home = tempfile::tempdir().unwrap();
-        let spoke = |ms| Line { entry: Entry::Spoke { device: "ab".into(), ms }, ..line(1) };
+        let spoke = |ms| LogLine { entry: LogEntry::Spoke { device: "ab".into(), ms }, ..line(1) };
         let lines = [1_234, 5_678].map(spoke);
-        lines.iter().for_each(|line| Tail::open(home.path()).unwrap().add(line).unwrap());
+        lines.iter().for_each(|line| OpenLog::open(home.path()).unwrap().add(line).unwrap());
         let (_, path) = numbered(&home.path().join(FOLDER)).unwrap().remove(0);
         let whole = fs::read(&path).unwrap();
         for length in header(VERSION).len()..whole.len() {
@@ -250,10 +251,10 @@ mod tests {
     #[test]
     fn a_line_that_a_crash_tore_is_dropped() {
         let home = tempfile::tempdir().unwrap();
-        let mut tail = Tail::open(home.path()).unwrap();
+        let mut tail = OpenLog::open(home.path()).unwrap();
         tail.add(&line(1)).unwrap();
         tail.write("{\"time\":\"20").unwrap();
-        Tail::open(home.path()).unwrap().add(&line(2)).unwrap();
+        OpenLog::open(home.path()).unwrap().add(&line(2)).unwrap();
         let Reading { lines, damaged } = Reading::of_home(home.path()).unwrap();
         assert_eq!((lines.len(), damaged.len()), (2, 0));
     }

@@ -12,8 +12,8 @@ use data_encoding::BASE64;
 use jiff::Timestamp;
 use muster_node::{CallId, ChainLink, DeviceId, Event, Passage, Peer, Phase, Time, View};
 
-use super::files::{Tail, VERSION};
-use super::{Entry, Line};
+use super::files::{OpenLog, VERSION};
+use super::{LogEntry, LogLine};
 
 /// A silence this long ends a stretch of talk.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -26,35 +26,35 @@ const SYNC_WITHIN: Duration = Duration::from_secs(5);
 const QUEUE: usize = 1_024;
 
 /// The log, as the peer's thread sees it.
-pub struct Log {
+pub struct LogKeeper {
     /// When each stretch of talk began, and its last frame.
     talking: BTreeMap<(CallId, DeviceId), (Time, Time)>,
     cut_off: BTreeSet<CallId>,
     /// Whose papers have been written in each call, and whether that was a notice.
     vetted: BTreeSet<(CallId, DeviceId, bool)>,
-    writer: Option<(SyncSender<Note>, JoinHandle<()>)>,
+    writer: Option<(SyncSender<LogNote>, JoinHandle<()>)>,
 }
 
-struct Note(Timestamp, CallId, News);
+struct LogNote(Timestamp, CallId, LogNews);
 
-enum News {
-    Entry(Entry),
+enum LogNews {
+    Entry(LogEntry),
     View(Passage),
 }
 
-struct Writer {
+struct LogWriter {
     home: PathBuf,
-    tail: Option<Tail>,
+    tail: Option<OpenLog>,
     /// The last view of each call that goes on.
     views: BTreeMap<CallId, Arc<View>>,
     /// The papers of those calls, for each new file.
-    papers: Vec<(CallId, Entry)>,
+    papers: Vec<(CallId, LogEntry)>,
 }
 
-impl Log {
+impl LogKeeper {
     pub fn start(home: &Path) -> io::Result<Self> {
         let (notes, queue) = mpsc::sync_channel(QUEUE);
-        let writer = Writer {
+        let writer = LogWriter {
             home: home.to_owned(),
             tail: None,
             views: BTreeMap::new(),
@@ -74,29 +74,34 @@ impl Log {
         let news = match event {
             Event::Committed(passage) => {
                 self.vet(peer, call, &passage.view);
-                News::View(passage.clone())
+                LogNews::View(passage.clone())
             }
-            Event::Phase(Phase::CutOff) if self.cut_off.insert(call) => News::Entry(Entry::CutOff),
-            Event::Phase(Phase::Live) if self.cut_off.remove(&call) => News::Entry(Entry::InTouch),
+            Event::Phase(Phase::CutOff) if self.cut_off.insert(call) => {
+                LogNews::Entry(LogEntry::CutOff)
+            }
+            Event::Phase(Phase::Live) if self.cut_off.remove(&call) => {
+                LogNews::Entry(LogEntry::InTouch)
+            }
             Event::Moved { successor } => {
-                News::Entry(Entry::Moved { successor: successor.to_string() })
+                LogNews::Entry(LogEntry::Moved { successor: successor.to_string() })
             }
             Event::Ended(_) => return self.end(call),
             _ => return,
         };
-        self.note(Note(Timestamp::now(), call, news));
+        self.note(LogNote(Timestamp::now(), call, news));
     }
 
     /// Writes what is newly known of the people of `view`. Call it about once a second.
     pub fn vet(&mut self, peer: &Peer, call: CallId, view: &View) {
         let people = view.seats.iter().map(|seat| &seat.device).chain(view.barred.iter());
         let notices = people.filter_map(|device| peer.notices().get(device));
-        let notices = notices.map(|it| (it.device, true, Entry::Revoked { notice: it.clone() }));
+        let notices = notices.map(|it| (it.device, true, LogEntry::Revoked { notice: it.clone() }));
         let cards = peer.verified(call).into_iter();
-        let cards = cards.map(|credential| (credential.device, false, Entry::Card { credential }));
+        let cards =
+            cards.map(|credential| (credential.device, false, LogEntry::Card { credential }));
         for (device, is_notice, entry) in cards.chain(notices) {
             if self.vetted.insert((call, device, is_notice)) {
-                self.note(Note(Timestamp::now(), call, News::Entry(entry)));
+                self.note(LogNote(Timestamp::now(), call, LogNews::Entry(entry)));
             }
         }
     }
@@ -106,7 +111,7 @@ impl Log {
         self.cut_off.remove(&call);
         self.vetted.retain(|(of, ..)| *of != call);
         self.end_talk(|of, _, _| of == call);
-        self.note(Note(Timestamp::now(), call, News::Entry(Entry::Ended)));
+        self.note(LogNote(Timestamp::now(), call, LogNews::Entry(LogEntry::Ended)));
     }
 
     /// Takes each frame that is played or sent.
@@ -115,8 +120,8 @@ impl Log {
     }
 
     pub fn handle_urgent(&self, call: CallId, speaker: DeviceId) {
-        let urgent = Entry::Urgent { device: speaker.to_string() };
-        self.note(Note(Timestamp::now(), call, News::Entry(urgent)));
+        let urgent = LogEntry::Urgent { device: speaker.to_string() };
+        self.note(LogNote(Timestamp::now(), call, LogNews::Entry(urgent)));
     }
 
     /// Writes the talk that has ended. Call it about once a second.
@@ -129,21 +134,21 @@ impl Log {
             self.talking.extract_if(.., |(call, _), (began, last)| is_over(*call, *began, *last));
         for ((call, device), (began, last)) in Vec::from_iter(over) {
             let ms = (last - began + FRAME).as_millis() as u64;
-            let spoke = Entry::Spoke { device: device.to_string(), ms };
-            self.note(Note(
+            let spoke = LogEntry::Spoke { device: device.to_string(), ms };
+            self.note(LogNote(
                 Timestamp::now() - (muster_node::now() - began),
                 call,
-                News::Entry(spoke),
+                LogNews::Entry(spoke),
             ));
         }
     }
 
-    fn note(&self, note: Note) {
+    fn note(&self, note: LogNote) {
         self.writer.iter().zip([note]).for_each(|((notes, _), note)| drop(notes.try_send(note)));
     }
 }
 
-impl Drop for Log {
+impl Drop for LogKeeper {
     fn drop(&mut self) {
         self.end_talk(|_, _, _| true);
         if let Some((notes, thread)) = self.writer.take() {
@@ -153,8 +158,8 @@ impl Drop for Log {
     }
 }
 
-impl Writer {
-    fn run(mut self, queue: Receiver<Note>) {
+impl LogWriter {
+    fn run(mut self, queue: Receiver<LogNote>) {
         while let Ok(first) = queue.recv() {
             let due = Instant::now() + SYNC_WITHIN;
             let mut next: Result<_, RecvTimeoutError> = Ok(first);
@@ -166,39 +171,43 @@ impl Writer {
                     .ok_or(RecvTimeoutError::Timeout)
                     .and_then(|left| queue.recv_timeout(left));
             }
-            let _ = self.tail.as_ref().map(Tail::sync);
+            let _ = self.tail.as_ref().map(OpenLog::sync);
         }
     }
 
-    fn write(&mut self, Note(time, call, news): Note) -> io::Result<Tail> {
-        let line =
-            |call: &CallId, entry| Line { time, call: call.to_string(), entry, version: VERSION };
-        let link = |link: ChainLink| Entry::Link { link: BASE64.encode(&link.encode()) };
+    fn write(&mut self, LogNote(time, call, news): LogNote) -> io::Result<OpenLog> {
+        let line = |call: &CallId, entry| LogLine {
+            time,
+            call: call.to_string(),
+            entry,
+            version: VERSION,
+        };
+        let link = |link: ChainLink| LogEntry::Link { link: BASE64.encode(&link.encode()) };
         let earlier = self.views.clone();
         let entries = match news {
-            News::View(passage) => {
+            LogNews::View(passage) => {
                 let last = self.views.insert(call, passage.view.clone());
                 passage.links(last.as_deref()).into_iter().map(link).collect()
             }
-            News::Entry(paper) if paper.is_paper() => {
+            LogNews::Entry(paper) if paper.is_paper() => {
                 self.papers.push((call, paper.clone()));
                 vec![paper]
             }
             // A join that came to nothing is no part of any call's story.
-            News::Entry(_) if !self.views.contains_key(&call) => Vec::new(),
-            News::Entry(Entry::Ended) => {
+            LogNews::Entry(_) if !self.views.contains_key(&call) => Vec::new(),
+            LogNews::Entry(LogEntry::Ended) => {
                 self.views.remove(&call);
                 self.papers.retain(|(of, _)| *of != call);
-                vec![Entry::Ended]
+                vec![LogEntry::Ended]
             }
-            News::Entry(entry) => vec![entry],
+            LogNews::Entry(entry) => vec![entry],
         };
         let mut tail = match self.tail.take() {
             Some(tail) if !tail.is_full() => tail,
             full => {
-                full.as_ref().map(Tail::sync).transpose()?;
+                full.as_ref().map(OpenLog::sync).transpose()?;
                 // Each file can be read without those before it.
-                let mut tail = Tail::open(&self.home)?;
+                let mut tail = OpenLog::open(&self.home)?;
                 for (call, view) in earlier {
                     tail.add(&line(&call, link(ChainLink::base(view))))?;
                 }

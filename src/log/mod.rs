@@ -14,16 +14,16 @@ mod story;
 use serde::{Deserialize, Serialize};
 
 pub use self::command::LogCommand;
-pub use self::keeper::Log;
+pub use self::keeper::LogKeeper;
 
 /// One line of the log.
 #[derive(Debug, Serialize, Deserialize)]
-struct Line {
+struct LogLine {
     /// By this device's wall clock.
     time: jiff::Timestamp,
     call: String,
     #[serde(flatten)]
-    entry: Entry,
+    entry: LogEntry,
     /// That of the header above it.
     #[serde(skip)]
     version: u32,
@@ -31,7 +31,7 @@ struct Line {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "entry", rename_all = "snake_case")]
-enum Entry {
+enum LogEntry {
     /// A [`muster_node::ChainLink`], in base64.
     Link { link: String },
     /// A member has shown this, and the device has found it good.
@@ -52,19 +52,19 @@ enum Entry {
     Ended,
 }
 
-impl Entry {
+impl LogEntry {
     fn is_paper(&self) -> bool {
         matches!(self, Self::Card { .. } | Self::Revoked { .. })
     }
 }
 
-impl Line {
+impl LogLine {
     /// Ids are printed, and the file may be anybody's.
     fn has_hex_ids(&self) -> bool {
         let other = match &self.entry {
-            Entry::Spoke { device: id, .. }
-            | Entry::Urgent { device: id }
-            | Entry::Moved { successor: id } => id,
+            LogEntry::Spoke { device: id, .. }
+            | LogEntry::Urgent { device: id }
+            | LogEntry::Moved { successor: id } => id,
             _ => "",
         };
         self.call.bytes().chain(other.bytes()).all(|digit| digit.is_ascii_hexdigit())

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use jiff::Timestamp;
 use muster_node::{Credential, Name, OrgId};
 
-use super::{Entry, Line};
+use super::{LogEntry, LogLine};
 
 /// They arrive after the joins that they explain, so all are read before any view.
 #[derive(Default)]
-pub struct Papers {
+pub struct LoggedPapers {
     /// None if the device had no card to check others by.
     pub organisation: Option<OrgId>,
     credentials: BTreeMap<String, Credential>,
@@ -19,27 +19,27 @@ pub struct Papers {
 
 /// What a row says of somebody besides their name.
 #[derive(Default)]
-pub struct Standing {
+pub struct Marks {
     /// The same word as on the screens.
     pub mark: Option<&'static str>,
     pub callsign: Option<String>,
 }
 
-impl Papers {
+impl LoggedPapers {
     /// Takes any line. The file may be anybody's, so each signature is checked.
-    pub fn read(&mut self, line: &Line) -> Result<(), &'static str> {
+    pub fn read(&mut self, line: &LogLine) -> Result<(), &'static str> {
         let mut is_ours = |signer| *self.organisation.get_or_insert(signer) == signer;
         match &line.entry {
-            Entry::Card { credential: it } if it.is_signed() && is_ours(it.organisation) => {
+            LogEntry::Card { credential: it } if it.is_signed() && is_ours(it.organisation) => {
                 self.credentials.insert(it.device.to_string(), it.clone());
             }
-            Entry::Revoked { notice: it }
+            LogEntry::Revoked { notice: it }
                 if it.is_from(it.organisation) && is_ours(it.organisation) =>
             {
                 let held = (it.callsign.clone(), line.time);
                 self.revoked.entry(it.device.to_string()).or_insert(held);
             }
-            Entry::Card { .. } | Entry::Revoked { .. } => {
+            LogEntry::Card { .. } | LogEntry::Revoked { .. } => {
                 return Err("a card or notice is not signed by the call's organisation");
             }
             _ => {}
@@ -48,7 +48,7 @@ impl Papers {
     }
 
     /// That of a device which showed `name`, as of `time`.
-    pub fn standing(&self, device: &str, name: Option<&Name>, time: Timestamp) -> Standing {
+    pub fn standing(&self, device: &str, name: Option<&Name>, time: Timestamp) -> Marks {
         let credential = self.credentials.get(device).filter(|it| Some(&it.name) == name);
         let revoked = self.revoked.get(device).filter(|it| it.1 <= time || credential.is_none());
         let (mark, callsign) = match (revoked, credential) {
@@ -56,7 +56,7 @@ impl Papers {
             (None, Some(credential)) => ("verified", Some(&credential.callsign)),
             (None, None) => ("guest", None),
         };
-        Standing { mark: self.organisation.map(|_| mark), callsign: callsign.map(Name::to_string) }
+        Marks { mark: self.organisation.map(|_| mark), callsign: callsign.map(Name::to_string) }
     }
 }
 

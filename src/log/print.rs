@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use jiff::tz::TimeZone;
 
 use super::papers::title;
-use super::story::{Happening, Named, Row, Story};
+use super::story::{Happening, Row, Somebody, Story};
 use crate::names::tag;
 
 const COLUMNS: [&str; 12] = [
@@ -106,7 +106,7 @@ pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()
     out.write_all(&bytes)
 }
 
-fn list(people: &[Named]) -> String {
+fn list(people: &[Somebody]) -> String {
     Vec::from_iter(people.iter().map(|one| one.title.as_str())).join(", ")
 }
 

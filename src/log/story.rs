@@ -7,9 +7,9 @@ use jiff::Timestamp;
 use muster_node::{DeviceId, Digest, Fate, Name, ViewNumber};
 use serde::Serialize;
 
-use super::chain::{Chain, Shown};
-use super::papers::{Papers, Standing, title};
-use super::{Entry, Line};
+use super::chain::{Auditor, LinkFacts};
+use super::papers::{LoggedPapers, Marks, title};
+use super::{LogEntry, LogLine};
 use crate::names::{label_among, tag};
 use crate::session::safety_code;
 
@@ -31,16 +31,16 @@ pub struct Row {
     pub callsign: Option<String>,
     pub seconds: Option<f64>,
     /// Who was there, or else whose votes chose the view.
-    pub members: Vec<Named>,
+    pub members: Vec<Somebody>,
     /// Whose people said yes, where they were asked.
-    pub approved_by: Vec<Named>,
+    pub approved_by: Vec<Somebody>,
     pub successor: Option<String>,
 }
 
 /// Somebody in a row's list. Scripts get the label that every other event uses.
 #[derive(Serialize)]
 #[serde(transparent)]
-pub struct Named {
+pub struct Somebody {
     label: String,
     /// With the mark and callsign.
     #[serde(skip)]
@@ -67,7 +67,7 @@ pub enum Happening {
 
 /// Views that follow from one another by their certificates.
 #[derive(Serialize)]
-pub struct Stretch {
+pub struct ViewRun {
     /// The log offers nothing to check this one against.
     pub first: u32,
     pub last: u32,
@@ -80,11 +80,11 @@ pub struct Stretch {
 pub struct Story {
     pub name: String,
     pub rows: Vec<Row>,
-    pub stretches: Vec<Stretch>,
+    pub stretches: Vec<ViewRun>,
     /// The first thing that is wrong with its chain.
     pub flaw: Option<String>,
-    pub papers: Papers,
-    chain: Chain,
+    pub papers: LoggedPapers,
+    chain: Auditor,
     hashes: BTreeMap<ViewNumber, Digest>,
     /// The name and label of all who have been seated, by id.
     names: BTreeMap<String, (Name, String)>,
@@ -92,38 +92,38 @@ pub struct Story {
 
 impl Story {
     /// Takes the call's next line. With `verify`, it checks every signature.
-    pub fn read(&mut self, line: &Line, verify: bool) {
+    pub fn read(&mut self, line: &LogLine, verify: bool) {
         let row = match &line.entry {
-            Entry::Link { link } => {
+            LogEntry::Link { link } => {
                 let bytes = BASE64.decode(link.as_bytes()).unwrap_or_default();
                 return match self.chain.follow(line.version, &bytes, verify) {
                     Ok(finding) => self.take(line, finding),
                     Err(flaw) => self.reject(flaw),
                 };
             }
-            Entry::Card { .. } | Entry::Revoked { .. } => {
+            LogEntry::Card { .. } | LogEntry::Revoked { .. } => {
                 return self.papers.read(line).unwrap_or_else(|flaw| self.reject(flaw));
             }
-            Entry::Spoke { device, ms } => Row {
+            LogEntry::Spoke { device, ms } => Row {
                 view: None,
                 seconds: Some(*ms as f64 / 1e3),
                 ..self.about(line, Happening::Spoke, device.clone())
             },
-            Entry::Urgent { device } => {
+            LogEntry::Urgent { device } => {
                 Row { view: None, ..self.about(line, Happening::Urgent, device.clone()) }
             }
-            Entry::CutOff => self.row(line, Happening::CutOff),
-            Entry::InTouch => self.row(line, Happening::InTouch),
-            Entry::Moved { successor } => {
+            LogEntry::CutOff => self.row(line, Happening::CutOff),
+            LogEntry::InTouch => self.row(line, Happening::InTouch),
+            LogEntry::Moved { successor } => {
                 Row { successor: Some(successor.clone()), ..self.row(line, Happening::Moved) }
             }
-            Entry::Ended => self.row(line, Happening::Ended),
+            LogEntry::Ended => self.row(line, Happening::Ended),
         };
         self.rows.push(row);
     }
 
-    fn take(&mut self, line: &Line, shown: Shown) {
-        let Shown { call, name, number, hash, seats, voters, fates } = shown;
+    fn take(&mut self, line: &LogLine, shown: LinkFacts) {
+        let LinkFacts { call, name, number, hash, seats, voters, fates } = shown;
         let known = self.hashes.insert(number, hash);
         if call.to_string() != line.call {
             return self.reject(format!("view {number} is of another call"));
@@ -140,9 +140,9 @@ impl Story {
             return;
         }
         let (last, code) = (number.0, safety_code(&hash));
-        let follows = |stretch: &mut Stretch| !voters.is_empty() && stretch.last + 1 == last;
+        let follows = |stretch: &mut ViewRun| !voters.is_empty() && stretch.last + 1 == last;
         let first = self.stretches.pop_if(follows).map_or(last, |stretch| stretch.first);
-        self.stretches.push(Stretch { first, last, code });
+        self.stretches.push(ViewRun { first, last, code });
         if voters.is_empty() {
             let event = if last == 1 { Happening::Started } else { Happening::Present };
             let members = self.names_of(line, seats.iter().map(|(device, _)| device));
@@ -169,10 +169,10 @@ impl Story {
     /// Nothing more is believed until the chain starts again.
     fn reject(&mut self, flaw: impl ToString) {
         self.flaw.get_or_insert_with(|| flaw.to_string());
-        self.chain = Chain::default();
+        self.chain = Auditor::default();
     }
 
-    fn row(&self, line: &Line, event: Happening) -> Row {
+    fn row(&self, line: &LogLine, event: Happening) -> Row {
         Row {
             event,
             time: line.time,
@@ -190,12 +190,12 @@ impl Story {
         }
     }
 
-    fn about(&self, line: &Line, event: Happening, device: String) -> Row {
-        let (name, Standing { mark, callsign }) = self.who(line, &device);
+    fn about(&self, line: &LogLine, event: Happening, device: String) -> Row {
+        let (name, Marks { mark, callsign }) = self.who(line, &device);
         Row { name: Some(name), device: Some(device), mark, callsign, ..self.row(line, event) }
     }
 
-    fn who(&self, line: &Line, device: &str) -> (String, Standing) {
+    fn who(&self, line: &LogLine, device: &str) -> (String, Marks) {
         let known = self.names.get(device);
         let label = known.map_or_else(|| tag("", device), |(_, label)| label.clone());
         (label, self.papers.standing(device, known.map(|(name, _)| name), line.time))
@@ -203,11 +203,11 @@ impl Story {
 
     fn names_of<'a>(
         &self,
-        line: &Line,
+        line: &LogLine,
         devices: impl IntoIterator<Item = &'a DeviceId>,
-    ) -> Vec<Named> {
+    ) -> Vec<Somebody> {
         let people = devices.into_iter().map(|device| self.who(line, &device.to_string()));
-        let named = |(label, it): (String, Standing)| Named {
+        let named = |(label, it): (String, Marks)| Somebody {
             title: title(&label, it.mark, it.callsign.as_deref()),
             label,
         };

@@ -7,18 +7,18 @@ use std::time::{Duration, Instant};
 use muster_node::{Card, Home, HomeError, Kept, Notice, Notices, PaperError, Store};
 
 use super::files;
-use super::news::{Cardholder, Disowned, News};
+use super::news::{Cardholder, Disowned, OrgReport};
 use crate::control;
 use crate::failure::{Failure, Reason};
-use crate::output::Output;
-use crate::session::Request;
+use crate::output::Printer;
+use crate::session::ControlRequest;
 
 /// How many notices one request takes to a running peer, whose audio waits while it checks them.
 const AT_ONCE: usize = 32;
 /// How long that peer may take to save them.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-pub fn init(path: &Path, words: &[String], replace: bool) -> Result<News, Failure> {
+pub fn init(path: &Path, words: &[String], replace: bool) -> Result<OrgReport, Failure> {
     let card: Card = files::read_words(words, Reason::BadCard)?.parse().map_err(bad_card)?;
     if Home::peek_notices(path)?.iter().any(|notice| notice.device == card.credential().device) {
         return Err(muster_node::Refusal::Revoked.into());
@@ -34,7 +34,7 @@ pub fn init(path: &Path, words: &[String], replace: bool) -> Result<News, Failur
         Err(error) => return Err(error.into()),
     }
     Home::enrol(path, &card)?;
-    Ok(News::Initialised(Cardholder::of(&card)))
+    Ok(OrgReport::Initialised(Cardholder::of(&card)))
 }
 
 /// The home becomes another device, and its saved calls are of no use to that. A person's own
@@ -61,7 +61,7 @@ fn make_way(home: &Home, card: &Card, replace: bool) -> Result<(), Failure> {
 }
 
 /// The whole ones are taken even if others are damaged, and the command then fails.
-pub fn take_notices(path: &Path, words: &[String]) -> Result<News, Failure> {
+pub fn take_notices(path: &Path, words: &[String]) -> Result<OrgReport, Failure> {
     let card = own_card(path)?;
     let (mut notices, mut problems) = (Vec::new(), Vec::new());
     for found in Notice::find_all(&files::read_words(words, Reason::BadNotice)?) {
@@ -74,7 +74,7 @@ pub fn take_notices(path: &Path, words: &[String]) -> Result<News, Failure> {
     let new = hold(path, &notices)?;
     match (problems.first(), notices.len()) {
         (None, _) => {
-            Ok(News::NoticesTaken { new, held: held(path, &card)?.summary().count.into() })
+            Ok(OrgReport::NoticesTaken { new, held: held(path, &card)?.summary().count.into() })
         }
         (Some(problem), 0) => Err(Reason::BadNotice.because(problem)),
         (Some(problem), taken) => Err(Reason::BadNotice.because(format!(
@@ -84,9 +84,9 @@ pub fn take_notices(path: &Path, words: &[String]) -> Result<News, Failure> {
     }
 }
 
-pub fn list_notices(path: &Path) -> Result<News, Failure> {
+pub fn list_notices(path: &Path) -> Result<OrgReport, Failure> {
     let notices = held(path, &own_card(path)?)?.iter().map(Disowned::of).collect();
-    Ok(News::Notices { notices })
+    Ok(OrgReport::Notices { notices })
 }
 
 /// Has the home keep checked notices, and its peer act on them if it runs. Gives the new ones.
@@ -108,7 +108,11 @@ pub fn hold(path: &Path, notices: &[Notice]) -> Result<Vec<Disowned>, Failure> {
 
 fn hand_to_peer(path: &Path, card: &Card, notices: &[Notice]) -> Result<(), Failure> {
     for some in notices.chunks(AT_ONCE) {
-        control::ask(path, &Request::Notices(some.to_vec()), &mut Output::new(false, false))?;
+        control::ask(
+            path,
+            &ControlRequest::Notices(some.to_vec()),
+            &mut Printer::new(false, false),
+        )?;
     }
     let deadline = Instant::now() + PATIENCE;
     loop {

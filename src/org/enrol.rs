@@ -7,7 +7,7 @@ use std::thread;
 
 use muster_node::{Card, Credential, Entry, Folder, Register};
 
-use super::news::{Enrolment, Holder, Leftover, News, Organisation, Why};
+use super::news::{CardHolder, EnrolReport, Leftover, OrgReport, Organisation, Why};
 use super::office::Office;
 use super::{files, roster, sheet};
 use crate::failure::{Failure, Reason};
@@ -16,7 +16,7 @@ const SHEET: &str = "cards.html";
 /// Every notice so far. It is read back, so a key from an old backup revives no revoked card.
 const NOTICES: &str = "revoked.notices";
 
-pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<News, Failure> {
+pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport, Failure> {
     let people = roster::parse(&files::read(roster, Reason::BadRoster)?).map_err(|problem| {
         Reason::BadRoster
             .because(format!("no card was written, because of {roster:?}:\n  {problem}"))
@@ -42,7 +42,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<News, Fai
     let changed: Vec<_> = cards
         .iter()
         .filter(|(earlier, card)| earlier.as_ref().is_some_and(|old| old != card.credential()))
-        .map(|(_, card)| Holder::of(card.credential()))
+        .map(|(_, card)| CardHolder::of(card.credential()))
         .collect();
     let cards: Vec<_> = cards.into_iter().map(|(_, card)| card).collect();
     // A card is on record before it exists, so that every card can be revoked.
@@ -59,7 +59,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<News, Fai
         files::refresh(&out.join(NOTICES), office.register.notices().text().as_bytes())?;
     }
     let channels: BTreeSet<_> = cards.iter().flat_map(Card::channels).collect();
-    Ok(News::Enrolled(Enrolment {
+    Ok(OrgReport::Enrolled(EnrolReport {
         organisation: Organisation::of(&office.register),
         people: cards.len(),
         channels: channels.len(),
@@ -98,7 +98,7 @@ fn leftovers<'a>(register: &Register, cards: impl Iterator<Item = &'a Card>) -> 
             Some(new) if old.channels.iter().all(|it| new.channels.contains(it)) => return None,
             Some(_) => Why::FewerChannels,
         };
-        Some(Leftover { holder: Holder::of(old), why })
+        Some(Leftover { holder: CardHolder::of(old), why })
     };
     let valid = register.issued().filter(|old| !register.notices().revokes(&old.device));
     let mut leftovers: Vec<_> = valid.filter_map(leftover).collect();

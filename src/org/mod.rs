@@ -15,12 +15,12 @@ use std::process::ExitCode;
 use clap::Subcommand;
 use muster_node::Name;
 
-pub use self::news::{Cardholder, Disowned, News};
+pub use self::news::{Cardholder, Disowned, OrgReport};
 use self::office::Office;
 pub use self::vetting::Vetting;
-use crate::args::Common;
+use crate::args::HomeArgs;
 use crate::failure::{Failure, Reason};
-use crate::output::Output;
+use crate::output::Printer;
 use crate::report::Report;
 
 #[derive(Subcommand)]
@@ -34,14 +34,14 @@ pub enum EnrolmentCommand {
         #[arg(long)]
         replace: bool,
         #[command(flatten)]
-        common: Common,
+        common: HomeArgs,
     },
     /// Take in notices about lost devices, or print those that this device holds
     Notice {
         /// A file of notices, or a message that holds some; - reads standard input
         notices: Vec<String>,
         #[command(flatten)]
-        common: Common,
+        common: HomeArgs,
     },
     /// Run an organisation: make its cards and revoke them, with no network
     #[command(subcommand)]
@@ -56,7 +56,7 @@ pub enum OrgCommand {
         #[arg(required = true)]
         name: Vec<String>,
         #[command(flatten)]
-        common: Common,
+        common: HomeArgs,
     },
     /// Make a card for each person on a roster
     #[command(alias = "enroll")]
@@ -68,7 +68,7 @@ pub enum OrgCommand {
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
         #[command(flatten)]
-        common: Common,
+        common: HomeArgs,
     },
     /// Disown a lost device, and print the notice that says so
     Revoke {
@@ -79,19 +79,19 @@ pub enum OrgCommand {
         #[arg(long, value_name = "FILE")]
         out: Option<PathBuf>,
         #[command(flatten)]
-        common: Common,
+        common: HomeArgs,
     },
     /// Copy the organisation's key, and its lists of cards and notices, to a file
     Backup {
         file: PathBuf,
         #[command(flatten)]
-        common: Common,
+        common: HomeArgs,
     },
     /// Bring a backup into this home
     Restore {
         file: PathBuf,
         #[command(flatten)]
-        common: Common,
+        common: HomeArgs,
     },
 }
 
@@ -107,11 +107,11 @@ impl EnrolmentCommand {
             | OrgCommand::Restore { common, .. },
         )) = &self;
         let home = common.home();
-        Output::new(common.json, false)
+        Printer::new(common.json, false)
             .finish(|output| Ok(output.print(&Report::Enrolment(self.carry_out(home?)?))?))
     }
 
-    fn carry_out(self, home: PathBuf) -> Result<News, Failure> {
+    fn carry_out(self, home: PathBuf) -> Result<OrgReport, Failure> {
         match self {
             Self::Init { card, replace, .. } => device::init(&home, &card, replace),
             Self::Notice { notices, .. } if notices.is_empty() => device::list_notices(&home),

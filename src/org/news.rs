@@ -12,12 +12,12 @@ const MAX_LISTED: usize = 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
-pub enum News {
+pub enum OrgReport {
     Created(Organisation),
-    Enrolled(Enrolment),
+    Enrolled(EnrolReport),
     Revoked {
         #[serde(flatten)]
-        holder: Holder,
+        holder: CardHolder,
         notice: String,
         /// It had been revoked before.
         again: bool,
@@ -50,7 +50,7 @@ pub struct Organisation {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Enrolment {
+pub struct EnrolReport {
     #[serde(flatten)]
     pub organisation: Organisation,
     pub people: usize,
@@ -58,15 +58,15 @@ pub struct Enrolment {
     pub new: usize,
     pub unchanged: usize,
     /// Who must be given their card again.
-    pub changed: Vec<Holder>,
+    pub changed: Vec<CardHolder>,
     pub still_valid: Vec<Leftover>,
     /// Channels that may be slips of the pen.
-    pub strays: Vec<super::roster::Stray>,
+    pub strays: Vec<super::roster::NearMiss>,
     pub sheet: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Holder {
+pub struct CardHolder {
     pub name: String,
     pub callsign: String,
     pub device: String,
@@ -76,7 +76,7 @@ pub struct Holder {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Leftover {
     #[serde(flatten)]
-    pub holder: Holder,
+    pub holder: CardHolder,
     pub why: Why,
 }
 
@@ -92,7 +92,7 @@ pub enum Why {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cardholder {
     #[serde(flatten)]
-    holder: Holder,
+    holder: CardHolder,
     organisation: String,
     organisation_id: String,
     channels: Vec<String>,
@@ -121,7 +121,7 @@ impl Organisation {
     }
 }
 
-impl Holder {
+impl CardHolder {
     pub fn of(Entry { name, callsign, device, .. }: &Entry) -> Self {
         Self { name: name.to_string(), callsign: callsign.to_string(), device: device.to_string() }
     }
@@ -130,7 +130,7 @@ impl Holder {
 impl Cardholder {
     pub fn of(card: &Card) -> Self {
         Self {
-            holder: Holder::of(card.credential()),
+            holder: CardHolder::of(card.credential()),
             organisation: card.organisation_name().to_string(),
             organisation_id: card.organisation().to_string(),
             channels: card.channels().iter().map(ToString::to_string).collect(),
@@ -145,7 +145,7 @@ impl Disowned {
     }
 }
 
-impl Display for News {
+impl Display for OrgReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Created(organisation) => write!(
@@ -194,7 +194,7 @@ impl Display for News {
     }
 }
 
-impl Display for Enrolment {
+impl Display for EnrolReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { organisation, new, unchanged, changed, still_valid, sheet, .. } = self;
         let (cards, channels) = (counted(self.people, "card"), counted(self.channels, "channel"));
@@ -207,7 +207,7 @@ impl Display for Enrolment {
             let advice = "These earlier cards still work, until `muster org revoke DEVICE`:";
             write!(f, "\n{advice}{}", lines(still_valid.iter()))?;
         }
-        for super::roster::Stray { channel, callsign, resembles } in &self.strays {
+        for super::roster::NearMiss { channel, callsign, resembles } in &self.strays {
             write!(f, "\nOnly {callsign} is on {channel}. Is {resembles} meant?")?;
         }
         write!(f, "\nTo print them, open {sheet:?}. Each card is a secret.")
@@ -220,7 +220,7 @@ impl Display for Organisation {
     }
 }
 
-impl Display for Holder {
+impl Display for CardHolder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} ({}), device {:.8}", self.name, self.callsign, self.device)
     }
@@ -239,7 +239,7 @@ impl Display for Leftover {
 
 impl Display for Cardholder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Holder { name, callsign, .. } = &self.holder;
+        let CardHolder { name, callsign, .. } = &self.holder;
         let organisation = tag(&self.organisation, &self.organisation_id);
         write!(f, "Enrolled in {organisation} as {name} ({callsign}). ")?;
         write!(f, "Channels: {}.", listed(&self.channels))

@@ -8,7 +8,7 @@ use muster_node::{
     Authority, Card, Disk, Entry, Folder, HomeError, Name, PaperError, Register, fresh_random,
 };
 
-use super::news::{Holder, News, Organisation, lines};
+use super::news::{CardHolder, OrgReport, Organisation, lines};
 use super::{device, files, roster};
 use crate::failure::{Failure, Reason};
 use crate::names::MIN_ID;
@@ -30,7 +30,7 @@ struct Cabinet {
 }
 
 impl Office {
-    pub fn create(home: &Path, name: Name) -> Result<News, Failure> {
+    pub fn create(home: &Path, name: Name) -> Result<OrgReport, Failure> {
         let cabinet = Cabinet::open(home)?;
         if let Some(held) = cabinet.read()? {
             return Err(taken(home, &held));
@@ -38,7 +38,7 @@ impl Office {
         let register = Register::new(Authority::new(name, &fresh_random().bytes()));
         let mut office = Self { register, cabinet };
         office.save()?;
-        Ok(News::Created(Organisation::of(&office.register)))
+        Ok(OrgReport::Created(Organisation::of(&office.register)))
     }
 
     pub fn open(home: &Path) -> Result<Self, Failure> {
@@ -53,7 +53,7 @@ impl Office {
     }
 
     /// Adds a backup to what the home has, so an old one takes nothing away.
-    pub fn restore(home: &Path, file: &Path) -> Result<News, Failure> {
+    pub fn restore(home: &Path, file: &Path) -> Result<OrgReport, Failure> {
         let text = files::read(file, Reason::NoOrganisation)?;
         // Somebody who means to restore the key alone gives just its line.
         let backup =
@@ -73,11 +73,11 @@ impl Office {
         };
         let mut office = Self { register, cabinet };
         office.save()?;
-        Ok(News::Restored(Organisation::of(&office.register)))
+        Ok(OrgReport::Restored(Organisation::of(&office.register)))
     }
 
     /// It replaces only an earlier backup of the same organisation, and keeps what that knew.
-    pub fn back_up(&mut self, file: &Path) -> Result<News, Failure> {
+    pub fn back_up(&mut self, file: &Path) -> Result<OrgReport, Failure> {
         if file.exists() {
             let earlier = files::read(file, Reason::NotPossible)?.parse::<Register>().ok();
             let ours = earlier.filter(|it| it.authority().id() == self.register.authority().id());
@@ -87,10 +87,10 @@ impl Office {
         }
         files::replace(file, self.text().as_bytes())?;
         let file = file.display().to_string();
-        Ok(News::BackedUp { organisation: Organisation::of(&self.register), file })
+        Ok(OrgReport::BackedUp { organisation: Organisation::of(&self.register), file })
     }
 
-    pub fn revoke(&mut self, who: &str, out: Option<&Path>) -> Result<News, Failure> {
+    pub fn revoke(&mut self, who: &str, out: Option<&Path>) -> Result<OrgReport, Failure> {
         let entry = self.find(who)?;
         if let Some(out) = out.filter(|out| out.exists()) {
             self.recall_from(out)?;
@@ -104,7 +104,12 @@ impl Office {
         }
         // The home need not be a member's, and the notice is printed in any case.
         let held = device::hold(&self.cabinet.home, std::slice::from_ref(&notice)).is_ok();
-        Ok(News::Revoked { holder: Holder::of(&entry), notice: notice.text(), again, held })
+        Ok(OrgReport::Revoked {
+            holder: CardHolder::of(&entry),
+            notice: notice.text(),
+            again,
+            held,
+        })
     }
 
     /// Takes in the notices of a file that is about to be written again.
@@ -163,7 +168,7 @@ impl Office {
             (&[entry], _) | ([], Some(entry)) => return Ok(entry.clone()),
             ([], None) => format!("no card has the callsign, name or device id {who:?}"),
             (several, _) => {
-                let choices = lines(several.iter().map(|entry| Holder::of(entry)));
+                let choices = lines(several.iter().map(|entry| CardHolder::of(entry)));
                 format!(
                     "{who:?} fits more than one card: give the callsign or device id of one{choices}"
                 )

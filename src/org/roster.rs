@@ -9,7 +9,7 @@ use muster_node::{Name, Person};
 use unicode_normalization::UnicodeNormalization;
 
 use self::channels::Known;
-pub use self::channels::{Stray, strays};
+pub use self::channels::{NearMiss, strays};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 const COLUMNS: [&str; 3] = ["name", "callsign", "channels"];
@@ -31,7 +31,7 @@ const MAX_PEOPLE: usize = 100_000;
 const SAVE_AS: &str = "save the roster as \"CSV UTF-8\" or \"Unicode text\"";
 
 /// The row that names the columns.
-struct Header {
+struct Columns {
     delimiter: u8,
     row: usize,
     width: usize,
@@ -47,11 +47,12 @@ pub fn parse(text: &str) -> Result<Vec<Person>, String> {
     if text.contains('\0') {
         return Err(format!("this is not a CSV file: {SAVE_AS}"));
     }
-    let header = Header::find(&text)?;
+    let header = Columns::find(&text)?;
     let below = rows(&text, header.delimiter).filter(|(row, _)| *row > header.row);
     // Sheets that were pasted together repeat their header.
-    let is_header =
-        |(row, cells): &(_, _)| Header::of(header.delimiter, *row, cells).columns == header.columns;
+    let is_header = |(row, cells): &(_, _)| {
+        Columns::of(header.delimiter, *row, cells).columns == header.columns
+    };
     let rows: Vec<_> = below.filter(|row| !is_header(row)).take(MAX_PEOPLE + 1).collect();
     if rows.len() > MAX_PEOPLE {
         return Err(format!("a roster can have {MAX_PEOPLE} rows at most"));
@@ -107,7 +108,7 @@ fn is_text(c: char) -> bool {
     c.is_alphanumeric() || c == char::REPLACEMENT_CHARACTER
 }
 
-impl Header {
+impl Columns {
     /// The delimiter is the one under which a row names the most columns.
     fn find(text: &str) -> Result<Self, String> {
         let candidates = DELIMITERS.into_iter().flat_map(|delimiter| {

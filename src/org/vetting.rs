@@ -3,7 +3,7 @@
 use muster_node::{CallId, CallStatus, Peer};
 use serde::{Deserialize, Serialize};
 
-use super::news::{Disowned, Holder};
+use super::news::{CardHolder, Disowned};
 use crate::names::{label_among, tag};
 
 /// Unlike a view, it is this peer's own: each checks against its own card.
@@ -11,7 +11,7 @@ use crate::names::{label_among, tag};
 pub struct Vetting {
     /// Whether this device has a card to check others by.
     pub enrolled: bool,
-    pub verified: Vec<Holder>,
+    pub verified: Vec<CardHolder>,
     /// Revoked devices that can still hear.
     pub revoked: Vec<Disowned>,
     /// Members who were expelled from an earlier call of the channel. The microphone is closed.
@@ -22,7 +22,11 @@ impl Vetting {
     pub fn new(peer: &Peer, call: CallId) -> Self {
         Self {
             enrolled: peer.card().is_some(),
-            verified: peer.verified(call).iter().map(|credential| Holder::of(credential)).collect(),
+            verified: peer
+                .verified(call)
+                .iter()
+                .map(|credential| CardHolder::of(credential))
+                .collect(),
             revoked: peer.revoked_listeners(call).iter().map(Disowned::of).collect(),
             barred: Vec::new(),
         }
@@ -78,7 +82,7 @@ impl Vetting {
         )
     }
 
-    fn holder(&self, device: &str) -> Option<&Holder> {
+    fn holder(&self, device: &str) -> Option<&CardHolder> {
         self.verified.iter().find(|holder| holder.device == device)
     }
 }

@@ -3,7 +3,7 @@
 use super::button::{Button, Switch};
 use super::scene::{Banner, Mood};
 use crate::names::sort;
-use crate::report::{CallState, Proposal, Question, SafetyCode, Standing};
+use crate::report::{CallState, MotionReport, PhaseReport, PollReport, SafetyCode};
 use crate::session::Glance;
 use crate::side::SideState;
 use crate::wording::{self, without_commands};
@@ -18,7 +18,7 @@ pub struct CallScene {
     pub chosen: bool,
     pub banner: Banner,
     /// The members, and those who were lately dropped and can still be expelled, by name.
-    pub people: Vec<Person>,
+    pub people: Vec<MemberRow>,
     pub questions: Vec<Ask>,
     /// What regrouping would do, if it is possible.
     pub regroup: Option<&'static str>,
@@ -44,7 +44,7 @@ pub struct Leaving {
 }
 
 #[derive(Clone, PartialEq, Serialize)]
-pub struct Person {
+pub struct MemberRow {
     /// What to give to `Order::Expel`.
     pub id: String,
     pub name: String,
@@ -71,7 +71,7 @@ pub struct Ask {
 
 /// What is known against this device being heard in one call, whoever is there.
 #[derive(Clone, Copy, PartialEq)]
-enum Voice {
+enum Audibility {
     Unquestioned,
     Unheard,
     Held,
@@ -89,10 +89,10 @@ impl CallScene {
     ) -> Self {
         let talking = Some(id) == chosen && button.is_live();
         let voice = match button.state {
-            Switch::Missing => Voice::Missing,
-            _ if talking && state.held => Voice::Held,
-            _ if talking && button.banner.mood == Mood::Bad => Voice::Unheard,
-            _ => Voice::Unquestioned,
+            Switch::Missing => Audibility::Missing,
+            _ if talking && state.held => Audibility::Held,
+            _ if talking && button.banner.mood == Mood::Bad => Audibility::Unheard,
+            _ => Audibility::Unquestioned,
         };
         let mut channels = glance.channels.iter().flatten();
         let channel = channels.any(|channel| channel.call.as_ref() == Some(&state.view.call));
@@ -135,42 +135,44 @@ pub fn title(call: &CallState) -> String {
 }
 
 /// It is good news only if somebody is there, and could hear.
-fn standing(call: &CallState, voice: Voice) -> Banner {
+fn standing(call: &CallState, voice: Audibility) -> Banner {
     const FROZEN: &str = "Nobody can join or be removed.";
     const ALONE: &str = "Nobody can hear you.";
     let (reached, count) = (call.in_touch.len(), call.view.members.len());
     let why =
         call.refusal.as_ref().map(|why| without_commands(&format!("Waiting: {}.", why.message)));
     let (mood, headline, detail) = match call.phase {
-        Standing::Joining | Standing::Returning if !call.beside.is_empty() => (
+        PhaseReport::Joining | PhaseReport::Returning if !call.beside.is_empty() => (
             Mood::Doubtful,
             "The call is cut off".into(),
             format!("You are only beside it. {FROZEN}"),
         ),
-        Standing::CutOff if !call.beside.is_empty() => {
+        PhaseReport::CutOff if !call.beside.is_empty() => {
             (Mood::Doubtful, format!("Cut off: {reached} of {count}"), FROZEN.into())
         }
-        Standing::Joining => {
+        PhaseReport::Joining => {
             (Mood::Doubtful, "Asking to join".into(), why.unwrap_or("Nobody hears you yet.".into()))
         }
-        Standing::Leaving => (Mood::Calm, "Hanging up".into(), String::new()),
-        _ if call.phase == Standing::Returning || count == 0 => {
+        PhaseReport::Leaving => (Mood::Calm, "Hanging up".into(), String::new()),
+        _ if call.phase == PhaseReport::Returning || count == 0 => {
             (Mood::Bad, "Off the air".into(), why.unwrap_or("Going back into the call.".into()))
         }
-        Standing::CutOff if reached > 1 && voice == Voice::Unquestioned => {
+        PhaseReport::CutOff if reached > 1 && voice == Audibility::Unquestioned => {
             let headline = format!("Cut off: {reached} of {count}");
             (Mood::Doubtful, headline, format!("You can talk. {FROZEN}"))
         }
-        Standing::CutOff => {
+        PhaseReport::CutOff => {
             (Mood::Bad, format!("Cut off: {reached} of {count}"), format!("{ALONE} {FROZEN}"))
         }
         _ if count == 1 => (Mood::Doubtful, "Alone in the call".into(), ALONE.into()),
         _ if reached <= 1 => (Mood::Bad, "Out of touch".into(), ALONE.into()),
-        _ if voice == Voice::Missing => (Mood::Doubtful, "Listening only".into(), company(call)),
-        _ if voice == Voice::Held => {
-            (Mood::Bad, "Channel full".into(), "Too many are talking.".into())
+        _ if voice == Audibility::Missing => {
+            (Mood::Doubtful, "Listening only".into(), company(call))
         }
-        _ if voice == Voice::Unheard => {
+        _ if voice == Audibility::Held => {
+            (Mood::Bad, "Network full".into(), "Too many are talking.".into())
+        }
+        _ if voice == Audibility::Unheard => {
             (Mood::Bad, "Not heard".into(), "No listener reports your sound.".into())
         }
         _ => (Mood::Good, "On the air".into(), company(call)),
@@ -194,7 +196,12 @@ fn company(call: &CallState) -> String {
     text
 }
 
-fn people(call: &CallState, me: &str, speaking: Option<&[String]>, talking: bool) -> Vec<Person> {
+fn people(
+    call: &CallState,
+    me: &str,
+    speaking: Option<&[String]>,
+    talking: bool,
+) -> Vec<MemberRow> {
     let view = &call.view;
     let member = |((name, id), kind): ((&String, &String), &Kind)| {
         let (me, away) = (id == me, !call.in_touch.contains(name));
@@ -219,7 +226,7 @@ fn people(call: &CallState, me: &str, speaking: Option<&[String]>, talking: bool
         let marks = first.chain(marks).collect();
         let verified = call.vetting.verified.iter().find(|one| one.device == *id && !me);
         let callsign = verified.map(|one| one.callsign.clone());
-        Person {
+        MemberRow {
             id: id.clone(),
             name: call.vetting.title(name, id),
             cited: call.vetting.cite(name, id),
@@ -231,7 +238,7 @@ fn people(call: &CallState, me: &str, speaking: Option<&[String]>, talking: bool
             away,
         }
     };
-    let dropped = |tag: &String| Person {
+    let dropped = |tag: &String| MemberRow {
         id: tag.clone(),
         name: tag.clone(),
         cited: tag.clone(),
@@ -244,16 +251,16 @@ fn people(call: &CallState, me: &str, speaking: Option<&[String]>, talking: bool
     };
     let members = view.members.iter().zip(&view.devices).zip(&view.kinds).map(member);
     let mut people = members.chain(call.dropped.iter().map(dropped)).collect();
-    sort(&mut people, |person: &Person| &person.name);
+    sort(&mut people, |person: &MemberRow| &person.name);
     people
 }
 
-fn ask(poll: &Question, call: &str) -> Ask {
+fn ask(poll: &PollReport, call: &str) -> Ask {
     let subject = &poll.subject;
     let question = match poll.motion {
         _ if poll.about_me => format!("The others are voting on expelling you from {call}"),
-        Proposal::Admit => format!("Let {subject} into {call}?"),
-        Proposal::Expel => format!("Expel {subject} from {call}?"),
+        MotionReport::Admit => format!("Let {subject} into {call}?"),
+        MotionReport::Expel => format!("Expel {subject} from {call}?"),
     };
     let answerable = poll.mine.is_none() && !poll.about_me;
     Ask { id: poll.device.clone(), question, tally: wording::tally(poll), answerable }
@@ -262,8 +269,8 @@ fn ask(poll: &Question, call: &str) -> Ask {
 fn regroup(call: &CallState) -> Option<&'static str> {
     let afresh = "If the others are gone for good, regroup: those still here go on in a new call.";
     let follow = "Another member has regrouped. Press to talk, or regroup, to follow them.";
-    let stranded = call.phase == Standing::CutOff
-        || call.phase == Standing::Returning && call.refusal.is_some();
+    let stranded = call.phase == PhaseReport::CutOff
+        || call.phase == PhaseReport::Returning && call.refusal.is_some();
     let offer = |to: &String| if *to == call.view.call { wording::UNPROVEN_OFFER } else { follow };
     call.regroup_offer.as_ref().map(offer).or(stranded.then_some(afresh))
 }
@@ -273,12 +280,12 @@ mod tests {
     use muster_voice::Microphone;
 
     use super::*;
-    use crate::report::{Heard, Members};
+    use crate::report::{Heard, ViewReport};
 
-    fn call(phase: Standing, reached: usize, count: usize) -> CallState {
+    fn call(phase: PhaseReport, reached: usize, count: usize) -> CallState {
         let names = |count| vec![String::new(); count];
         CallState {
-            view: Members { members: names(count), ..Members::default() },
+            view: ViewReport { members: names(count), ..ViewReport::default() },
             phase,
             vetting: Default::default(),
             in_touch: names(reached),
@@ -300,7 +307,12 @@ mod tests {
         }
     }
 
-    fn words(phase: Standing, reached: usize, count: usize, voice: Voice) -> (Mood, String) {
+    fn words(
+        phase: PhaseReport,
+        reached: usize,
+        count: usize,
+        voice: Audibility,
+    ) -> (Mood, String) {
         let Banner { mood, headline, detail } = standing(&call(phase, reached, count), voice);
         (mood, format!("{headline}. {detail}"))
     }
@@ -308,7 +320,7 @@ mod tests {
     #[test]
     fn a_held_speakers_button_says_so_whatever_was_last_heard() {
         let (held, heard) =
-            (CallState { held: true, ..call(Standing::Live, 4, 4) }, Heard { by: 3, of: 3 });
+            (CallState { held: true, ..call(PhaseReport::Live, 4, 4) }, Heard { by: 3, of: 3 });
         let button = |microphone, urgent| {
             let banner = Button::new(microphone, Some(heard), &held, urgent, false).banner;
             (banner.mood, format!("{}. {}", banner.headline, banner.detail))
@@ -323,8 +335,8 @@ mod tests {
 
     #[test]
     fn nothing_reassures_somebody_whom_nobody_can_hear() {
-        use Standing::*;
-        use Voice::*;
+        use Audibility::*;
+        use PhaseReport::*;
         let hopeless = [
             (0, 0, Unquestioned),
             (1, 1, Unquestioned),

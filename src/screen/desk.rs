@@ -3,18 +3,18 @@
 use muster_node::{Direction, RingId};
 use serde::Serialize;
 
-use super::call_scene::{CallScene, Person};
+use super::call_scene::{CallScene, MemberRow};
 use super::scene::{Banner, Mood};
 use crate::names::sort;
-use crate::report::{ChannelState, Place};
-use crate::ring_news::{Progress, RingNews};
+use crate::report::{ChannelPlace, ChannelState};
+use crate::ring_news::{RingNews, RingProgress};
 use crate::session::Glance;
 
 /// What a person with a card can do besides talking.
 #[derive(Clone, PartialEq, Serialize)]
 pub struct Desk {
     pub channels: Vec<Tile>,
-    pub missed: Vec<Missed>,
+    pub missed: Vec<MissedRow>,
 }
 
 /// One channel of the card.
@@ -23,7 +23,7 @@ pub struct Tile {
     pub name: String,
     pub mood: Mood,
     pub state: String,
-    pub place: Place,
+    pub place: ChannelPlace,
     /// The id of its call, or of the search for one.
     pub call: Option<String>,
     pub chosen: bool,
@@ -32,7 +32,7 @@ pub struct Tile {
 }
 
 #[derive(Clone, PartialEq, Serialize)]
-pub struct Missed {
+pub struct MissedRow {
     pub callsign: String,
     pub text: String,
 }
@@ -53,10 +53,12 @@ impl Desk {
         let tile = |channel: &ChannelState| {
             let call = calls.iter().find(|call| Some(&call.id) == channel.call.as_ref());
             let (place, mood, state) = match (call, channel.place) {
-                (Some(call), _) => (Place::In, call.banner.mood, activity(call)),
-                (None, Place::Out) => (Place::Out, Mood::Calm, "Not joined".into()),
-                (None, Place::Refused) => (Place::Refused, Mood::Bad, "Refused".into()),
-                (None, _) => (Place::Waiting, Mood::Calm, "No call yet".into()),
+                (Some(call), _) => (ChannelPlace::In, call.banner.mood, activity(call)),
+                (None, ChannelPlace::Out) => (ChannelPlace::Out, Mood::Calm, "Not joined".into()),
+                (None, ChannelPlace::Refused) => {
+                    (ChannelPlace::Refused, Mood::Bad, "Refused".into())
+                }
+                (None, _) => (ChannelPlace::Waiting, Mood::Calm, "No call yet".into()),
             };
             let chosen = call.is_some_and(|call| call.chosen);
             Tile {
@@ -71,7 +73,7 @@ impl Desk {
         };
         let missed = glance.missed.iter();
         let missed =
-            missed.map(|ring| Missed { callsign: ring.callsign.clone(), text: ring.words() });
+            missed.map(|ring| MissedRow { callsign: ring.callsign.clone(), text: ring.words() });
         let mut channels: Vec<Tile> = glance.channels.as_ref()?.iter().map(tile).collect();
         sort(&mut channels, |tile| &tile.name);
         Some(Self { channels, missed: missed.collect() })
@@ -81,9 +83,11 @@ impl Desk {
 impl RingScene {
     pub fn new(news: &RingNews) -> Self {
         let detail = match (news.state, news.direction) {
-            (Progress::Looking, _) => "Asking the devices in reach.",
-            (Progress::Ringing, Direction::Outgoing) => "Your microphone opens when they answer.",
-            (Progress::Ringing, Direction::Incoming) => {
+            (RingProgress::Looking, _) => "Asking the devices in reach.",
+            (RingProgress::Ringing, Direction::Outgoing) => {
+                "Your microphone opens when they answer."
+            }
+            (RingProgress::Ringing, Direction::Incoming) => {
                 "The name is verified. Answering opens your microphone."
             }
             _ => "Nobody hears you yet.",
@@ -104,7 +108,7 @@ impl RingScene {
 
 /// What a peer that is in no call is there for.
 pub fn standby(desk: Option<&Desk>) -> Banner {
-    let waits = |desk: &Desk| desk.channels.iter().any(|tile| tile.place == Place::Waiting);
+    let waits = |desk: &Desk| desk.channels.iter().any(|tile| tile.place == ChannelPlace::Waiting);
     let detail = match desk {
         Some(desk) if waits(desk) => {
             "You can be rung. When a channel has a call, you join it muted. To open one, choose it."
@@ -115,7 +119,7 @@ pub fn standby(desk: Option<&Desk>) -> Banner {
     Banner::new(Mood::Calm, "Standing by", detail)
 }
 
-fn speaker(call: &CallScene) -> Option<&Person> {
+fn speaker(call: &CallScene) -> Option<&MemberRow> {
     call.people.iter().find(|person| person.speaking && !person.me)
 }
 

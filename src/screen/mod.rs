@@ -1,4 +1,4 @@
-//! The screens: the page and the terminal. Both draw one [`Scene`] and send the same [`Act`]s, from
+//! The screens: the page and the terminal. Both draw one [`Scene`] and send the same [`Gesture`]s, from
 //! threads of their own, so neither decides anything and neither can hold up the peer.
 
 mod button;
@@ -27,7 +27,7 @@ use self::page::Page;
 use self::scene::Scene;
 use crate::failure::{Failure, Reason};
 use crate::report::Report;
-use crate::session::{Dial, Order, Request, Session, Sink};
+use crate::session::{CallRequest, ControlRequest, Dial, Session, Subscriber};
 use crate::sound::{Sound, lock};
 use crate::{control, names};
 
@@ -48,14 +48,14 @@ pub struct Screens {
 /// What a person can do on a screen.
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Act {
+enum Gesture {
     Press,
     Release,
     Open,
     Mute,
     /// Talk on the call with this id.
     Choose(String),
-    Order(String, Order),
+    Order(String, CallRequest),
     /// Start a call that people join by ticket.
     Start,
     /// Join with the ticket in this text.
@@ -151,33 +151,41 @@ impl Screens {
         Some(Scene { sound: sound.is_needed(), ..scene })
     }
 
-    fn act(&self, act: Act) -> Result<Option<Invitation>, Failure> {
+    fn act(&self, act: Gesture) -> Result<Option<Invitation>, Failure> {
         let now = muster_node::now();
         match act {
-            Act::Press => self.go_live(now, Talk::press),
-            Act::Release => self.talk(Talk::release),
-            Act::Open => self.go_live(now, Talk::open),
-            Act::Mute => self.talk(Talk::mute),
-            Act::Choose(call) => {
+            Gesture::Press => self.go_live(now, Talk::press),
+            Gesture::Release => self.talk(Talk::release),
+            Gesture::Open => self.go_live(now, Talk::open),
+            Gesture::Mute => self.talk(Talk::mute),
+            Gesture::Choose(call) => {
                 let calls = self.session.call(Session::glance)?.calls;
                 if let Some((id, _)) = calls.iter().find(|(_, state)| state.view.call == call) {
                     let id = *id;
                     self.session.call(move |session, cx| session.choose(cx, id))?;
                 }
             }
-            Act::Order(call, order) => return self.ask(Request::Order { call: Some(call), order }),
-            Act::Start => return self.ask(Request::Call { title: None, ask: false, new: true }),
-            Act::Ticket(text) => return self.ask(Request::Join(Some(parse(&text)?))),
-            Act::Join(channel) => {
+            Gesture::Order(call, order) => {
+                return self.ask(ControlRequest::Order { call: Some(call), order });
+            }
+            Gesture::Start => {
+                return self.ask(ControlRequest::Call { title: None, ask: false, new: true });
+            }
+            Gesture::Ticket(text) => return self.ask(ControlRequest::Join(Some(parse(&text)?))),
+            Gesture::Join(channel) => {
                 let channel = parse(&channel)?;
                 self.session.call(move |session, cx| session.stand_by(cx, &channel))??;
             }
-            Act::OpenChannel(channel) => {
-                return self
-                    .ask(Request::Channel { channel: parse(&channel)?, opening: Opening::Alone });
+            Gesture::OpenChannel(channel) => {
+                return self.ask(ControlRequest::Channel {
+                    channel: parse(&channel)?,
+                    opening: Opening::Alone,
+                });
             }
-            Act::Ring(name) => return self.ask(Request::Dial(Dial::Ring(names::to_ring(&name)?))),
-            Act::Dial(dial) => return self.ask(Request::Dial(dial)),
+            Gesture::Ring(name) => {
+                return self.ask(ControlRequest::Dial(Dial::Ring(names::to_ring(&name)?)));
+            }
+            Gesture::Dial(dial) => return self.ask(ControlRequest::Dial(dial)),
         }
         Ok(None)
     }
@@ -200,8 +208,8 @@ impl Screens {
     }
 
     /// Does not wait for the members: what they make of it shows in later scenes.
-    fn ask(&self, request: Request) -> Result<Option<Invitation>, Failure> {
-        let (sink, reports) = Sink::new();
+    fn ask(&self, request: ControlRequest) -> Result<Option<Invitation>, Failure> {
+        let (sink, reports) = Subscriber::new();
         self.session.call(|session, cx| session.serve(cx, request, sink))??;
         match reports.try_recv().as_deref() {
             Ok(Report::Ticket { ticket, call }) => Invitation::new(call, ticket).map(Some),
@@ -213,7 +221,7 @@ impl Screens {
 /// Has this desktop open the page of the peer that runs on `home`.
 pub fn open_page_of(home: &Path) -> Result<(), Failure> {
     let mut address = String::new();
-    control::converse(home, &Request::Page, |report| {
+    control::converse(home, &ControlRequest::Page, |report| {
         if let Report::Page { address: given } = report {
             address = given.clone();
         }

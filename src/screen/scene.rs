@@ -7,7 +7,7 @@ use super::button::Button;
 use super::call_scene::{CallScene, title};
 use super::desk::{self, Desk, RingScene};
 use crate::failure::Failure;
-use crate::report::{CallState, Proposal, Report};
+use crate::report::{CallState, MotionReport, Report};
 use crate::session::Glance;
 use crate::wording::{self, sentence, without_commands};
 
@@ -131,8 +131,8 @@ fn news(report: &Report, glance: &Glance) -> Option<String> {
             let call = glance.calls.iter().find(|(_, call)| call.view.call == poll.call)?;
             let (who, call) = (&poll.subject, title(&call.1));
             let motion = match poll.motion {
-                Proposal::Admit => format!("let {who} into {call}"),
-                Proposal::Expel => format!("expel {who} from {call}"),
+                MotionReport::Admit => format!("let {who} into {call}"),
+                MotionReport::Expel => format!("expel {who} from {call}"),
             };
             let outcome = if poll.carried? { "is carried" } else { "has failed" };
             Some(format!("The vote to {motion} {outcome}."))

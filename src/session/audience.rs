@@ -8,7 +8,7 @@ use std::time::Duration;
 use muster_node::{CallId, DeviceId, Time};
 
 use crate::failure::{Failure, Reason};
-use crate::report::{Parting, Report};
+use crate::report::{HowEnded, Report};
 
 /// Reports that may wait for one slow reader.
 const BACKLOG: usize = 1_024;
@@ -18,11 +18,11 @@ const NEWS_LIFE: Duration = Duration::from_secs(15);
 
 /// The readers who follow everything, and the commands that wait for one thing.
 #[derive(Default)]
-pub struct Audience {
-    followers: Vec<Sink>,
+pub struct Readers {
+    followers: Vec<Subscriber>,
     waiters: Vec<Waiter>,
     /// Waiters that have had their answer, and are let go once it is known whether the peer stays.
-    answered: Vec<Sink>,
+    answered: Vec<Subscriber>,
     /// For the screens, which may open only after it has happened.
     news: VecDeque<(Time, Arc<Report>)>,
 }
@@ -31,7 +31,7 @@ pub struct Audience {
 pub struct Waiter {
     pub call: CallId,
     pub until: Until,
-    pub sink: Sink,
+    pub sink: Subscriber,
 }
 
 /// What finishes a command.
@@ -47,13 +47,13 @@ pub enum Until {
 }
 
 /// The way to one reader. Dropping it tells the reader that nothing more will come.
-pub struct Sink {
+pub struct Subscriber {
     reports: SyncSender<Arc<Report>>,
     missed: u64,
 }
 
-impl Audience {
-    pub fn follow(&mut self, sink: Sink) {
+impl Readers {
+    pub fn follow(&mut self, sink: Subscriber) {
         self.followers.push(sink);
     }
 
@@ -114,7 +114,7 @@ impl Audience {
     }
 
     /// Says that a call is over. Whoever waited for anything else has waited in vain.
-    pub fn end(&mut self, call: CallId, name: &str, how: Parting, failure: Option<&Failure>) {
+    pub fn end(&mut self, call: CallId, name: &str, how: HowEnded, failure: Option<&Failure>) {
         let (why, call_name) = (failure.cloned(), name.to_owned());
         self.tell(call, Report::Ended { how, why, call: call.to_string(), call_name });
         let hung_up = Reason::NotPossible.because("this peer has hung up");
@@ -141,7 +141,7 @@ impl Audience {
     }
 }
 
-impl Sink {
+impl Subscriber {
     pub fn new() -> (Self, Receiver<Arc<Report>>) {
         let (reports, receiver) = mpsc::sync_channel(BACKLOG);
         (Self { reports, missed: 0 }, receiver)
@@ -166,7 +166,7 @@ impl Sink {
 fn is_news(report: &Report) -> bool {
     match report {
         Report::Ended { why, how, .. } => {
-            why.is_some() || matches!(how, Parting::OtherLeft | Parting::OtherLost)
+            why.is_some() || matches!(how, HowEnded::OtherLeft | HowEnded::OtherLost)
         }
         Report::Ring(news) => news.is_miss() && !news.is_own_doing(),
         Report::Poll(poll) => poll.carried.is_some(),
@@ -191,7 +191,7 @@ mod tests {
     #[test]
     fn a_stalled_reader_blocks_nobody_and_learns_what_it_missed() {
         let report = || Report::Polls { polls: Vec::new() };
-        let (mut sink, reader) = Sink::new();
+        let (mut sink, reader) = Subscriber::new();
         assert!((0..BACKLOG + 5).all(|_| sink.send(report())));
         assert_eq!(reader.try_iter().count(), BACKLOG);
         sink.send(report());

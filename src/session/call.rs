@@ -7,11 +7,11 @@ use muster_node::{
     Beside, CallId, CallStatus, Channel, Context, DeviceId, Name, Phase, Poll, Refusal, Time, View,
 };
 
-use super::hearing::Hearing;
+use super::hearing::SpeakerCounts;
 use super::safety::Milestones;
 use crate::names::{self, label};
 use crate::org::Vetting;
-use crate::report::{CallState, Members, Parting, Question};
+use crate::report::{CallState, HowEnded, PollReport, ViewReport};
 use crate::side::SideState;
 
 /// How long a hang-up waits for the others to record it. With the exit, it is under 3 s.
@@ -21,8 +21,8 @@ const UNANSWERED: Duration = Duration::from_secs(8);
 /// How long a newcomer waits for a cut-off call to find its majority again.
 const CUT_OFF: Duration = Duration::from_secs(30);
 
-pub struct Call {
-    pub stage: Stage,
+pub struct ShownCall {
+    pub stage: CallStage,
     /// The channel that it is a call of, or stands in for.
     pub channel: Option<Channel>,
     pub rung: bool,
@@ -34,7 +34,7 @@ pub struct Call {
     pub view: Option<Arc<View>>,
     /// What is played beside it, while it is frozen.
     pub beside: Vec<Beside>,
-    pub hearing: Hearing,
+    pub hearing: SpeakerCounts,
     pub milestones: Milestones,
     /// The revoked devices that the person has been told can hear.
     pub overheard_by: Vec<DeviceId>,
@@ -48,7 +48,7 @@ pub struct Call {
     pub ticket_round: u32,
     /// Whether sound that has no button, a file's or synthetic, is kept out of it.
     pub muted: bool,
-    /// Whether what this peer says is held back, because the channel is full.
+    /// Whether what this peer says is held back, because the network is full.
     pub held: bool,
     /// When this peer's urgent press ends at the latest.
     pub urgent_until: Option<Time>,
@@ -57,7 +57,7 @@ pub struct Call {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Stage {
+pub enum CallStage {
     /// It was saved, and the person asked for another. The peer goes back into it if it can, but
     /// neither mentions it nor stays running for it until it has company there.
     Spare,
@@ -71,8 +71,8 @@ pub enum Stage {
     Over,
 }
 
-impl Call {
-    pub fn new(stage: Stage) -> Self {
+impl ShownCall {
+    pub fn new(stage: CallStage) -> Self {
         Self {
             stage,
             channel: None,
@@ -81,7 +81,7 @@ impl Call {
             came_from: None,
             view: None,
             beside: Vec::new(),
-            hearing: Hearing::default(),
+            hearing: SpeakerCounts::default(),
             milestones: Milestones::default(),
             overheard_by: Vec::new(),
             withheld_from: Vec::new(),
@@ -97,12 +97,12 @@ impl Call {
 
     /// Whether the person has not hung up.
     pub fn is_open(&self) -> bool {
-        matches!(self.stage, Stage::Spare | Stage::Wanted | Stage::Joining(_))
+        matches!(self.stage, CallStage::Spare | CallStage::Wanted | CallStage::Joining(_))
     }
 
     /// Whether the person is in it or asks to be.
     pub fn is_shown(&self) -> bool {
-        self.is_open() && self.stage != Stage::Spare
+        self.is_open() && self.stage != CallStage::Spare
     }
 
     /// The other person of a rung call of two, after whom the screens name it.
@@ -112,12 +112,12 @@ impl Call {
     }
 
     /// Why the peer has hung up, if it has done so by itself.
-    pub fn desertion(&self) -> Option<Parting> {
+    pub fn desertion(&self) -> Option<HowEnded> {
         let alone = self.view.as_ref().is_some_and(|view| view.seats.len() == 1);
         (self.rung && self.is_open()).then_some(if alone {
-            Parting::OtherLeft
+            HowEnded::OtherLeft
         } else {
-            Parting::OtherLost
+            HowEnded::OtherLost
         })
     }
 
@@ -128,8 +128,8 @@ impl Call {
 
     /// Takes what is now beside it. True if there is somebody new whom only a press would reach.
     pub fn set_beside(&mut self, beside: Vec<Beside>) -> bool {
-        if self.stage == Stage::Spare && !beside.is_empty() {
-            self.stage = Stage::Wanted;
+        if self.stage == CallStage::Spare && !beside.is_empty() {
+            self.stage = CallStage::Wanted;
         }
         let old = std::mem::replace(&mut self.beside, beside);
         let is_new = |new: &Beside| old.iter().all(|old| old.view.call() != new.view.call());
@@ -147,8 +147,8 @@ impl Call {
         let renewed = self.view.as_ref().is_none_or(|old| old.tickets != view.tickets);
         self.owes_ticket |= self.invites && renewed;
         self.ticket_round += u32::from(renewed);
-        if self.is_shown() || self.stage == Stage::Spare && view.seats.len() > 1 {
-            self.stage = Stage::Wanted;
+        if self.is_shown() || self.stage == CallStage::Spare && view.seats.len() > 1 {
+            self.stage = CallStage::Wanted;
         }
         self.milestones.pass(&view);
         self.view = Some(view);
@@ -156,7 +156,7 @@ impl Call {
 
     /// The refusal that a newcomer has by now put up with for long enough.
     pub fn lost_patience(&self, now: Time, status: &CallStatus) -> Option<Refusal> {
-        let Stage::Joining(since) = self.stage else { return None };
+        let CallStage::Joining(since) = self.stage else { return None };
         let patience = match status.refusal? {
             refusal if status.phase != Phase::Joining || self.waits_out(refusal) => return None,
             Refusal::Unreachable => UNANSWERED,
@@ -166,21 +166,21 @@ impl Call {
         status.refusal.filter(|_| now - since >= patience)
     }
 
-    pub fn question(&self, cx: &Context, id: CallId, poll: &Poll, me: DeviceId) -> Question {
+    pub fn question(&self, cx: &Context, id: CallId, poll: &Poll, me: DeviceId) -> PollReport {
         let subject = match self.view.as_deref().filter(|view| view.seat(&poll.subject).is_some()) {
             Some(view) => Vetting::new(cx.peer, id)
                 .cite(&label(view, &poll.subject), &poll.subject.to_string()),
             None => names::tag(&poll.name, poll.subject),
         };
-        Question::new(id, poll, me, subject)
+        PollReport::new(id, poll, me, subject)
     }
 
     pub fn state(&self, cx: &Context, status: &CallStatus, me: DeviceId) -> CallState {
         let view = status.view.as_deref();
-        let unseated = || Members {
+        let unseated = || ViewReport {
             call: status.call.to_string(),
             call_name: self.title().to_owned(),
-            ..Members::default()
+            ..ViewReport::default()
         };
         let names = |view: &View, devices: &mut dyn Iterator<Item = &_>| -> Vec<String> {
             devices.map(|device| label(view, device)).collect()

@@ -3,7 +3,7 @@
 use muster_node::{CallId, Channel, Context, Opening, Refusal};
 
 use super::Session;
-use super::call::{Call, Stage};
+use super::call::{CallStage, ShownCall};
 use crate::failure::Failure;
 
 impl Session {
@@ -25,14 +25,14 @@ impl Session {
         self.on(channel).is_some()
     }
 
-    pub(super) fn on(&self, channel: &Channel) -> Option<(&CallId, &Call)> {
+    pub(super) fn on(&self, channel: &Channel) -> Option<(&CallId, &ShownCall)> {
         self.calls
             .iter()
             .find(|(_, call)| call.is_shown() && call.channel.as_ref() == Some(channel))
     }
 }
 
-impl Call {
+impl ShownCall {
     /// Whether `refusal` is one that a person on a channel sits out, as they would by a radio.
     pub fn waits_out(&self, refusal: Refusal) -> bool {
         self.channel.is_some() && matches!(refusal, Refusal::NoCall | Refusal::CutOff)
@@ -41,7 +41,7 @@ impl Call {
     /// `refusal`, with what a person who waits on a channel can do about it.
     pub fn explain(&self, refusal: Refusal) -> Failure {
         let mut failure = Failure::from(refusal);
-        let waiting = self.waits_out(refusal) && !matches!(self.stage, Stage::Leaving(_));
+        let waiting = self.waits_out(refusal) && !matches!(self.stage, CallStage::Leaving(_));
         let Some(channel) = self.channel.as_ref().filter(|_| waiting) else { return failure };
         let open = format!("`muster join {channel} --open`");
         failure.message = match refusal {

@@ -4,17 +4,17 @@ use muster_node::{CallId, Context, Ending, Event, Phase, Refusal};
 use muster_voice::Tone;
 
 use super::Session;
-use super::call::{Call, Stage};
+use super::call::{CallStage, ShownCall};
 use crate::failure::Failure;
 use crate::names::{self};
-use crate::report::{Parting, Report};
+use crate::report::{HowEnded, Report};
 use crate::side::SideState;
 
 impl Session {
     pub(super) fn handle_event(&mut self, cx: &mut Context, id: CallId, event: Event) {
         self.log.handle_event(cx.peer, id, &event);
         self.next_review = Some(cx.now);
-        let entry = self.calls.entry(id).or_insert_with(|| Call::new(Stage::Wanted));
+        let entry = self.calls.entry(id).or_insert_with(|| ShownCall::new(CallStage::Wanted));
         let call = id.to_string();
         if let (Event::Phase(Phase::Leaving) | Event::Ended(Ending::Left), Some(how)) =
             (&event, entry.desertion())
@@ -36,9 +36,9 @@ impl Session {
                         .for_each(|it| self.audience.announce(it));
                 }
                 match ending {
-                    Ending::Left => self.end(id, Parting::Left, None),
-                    Ending::Expelled => self.end(id, Parting::Expelled, Some(Refusal::Barred)),
-                    Ending::Refused(refusal) => self.end(id, Parting::Refused, Some(refusal)),
+                    Ending::Left => self.end(id, HowEnded::Left, None),
+                    Ending::Expelled => self.end(id, HowEnded::Expelled, Some(Refusal::Barred)),
+                    Ending::Refused(refusal) => self.end(id, HowEnded::Refused, Some(refusal)),
                     Ending::Moved => {}
                 }
                 self.calls.remove(&id);
@@ -48,13 +48,15 @@ impl Session {
             Event::Held(held) => return self.handle_held(id, held),
             Event::Urgent(speaker) => return self.handle_urgent(cx, id, speaker),
             Event::Moved { successor } => return self.move_on(cx, id, successor),
-            _ if entry.stage == Stage::Over => return,
+            _ if entry.stage == CallStage::Over => return,
             Event::View(view) => {
                 entry.install(view.clone());
                 Report::View(names::members(&view))
             }
             // The founder of a call asks nobody.
-            Event::Phase(Phase::Joining) if entry.stage == Stage::Wanted || entry.muted => return,
+            Event::Phase(Phase::Joining) if entry.stage == CallStage::Wanted || entry.muted => {
+                return;
+            }
             Event::Phase(phase) => Report::Phase { phase: phase.into(), call },
             Event::Refused(Refusal::CutOff) if entry.is_waiting() => {
                 entry.doubted_since.get_or_insert(cx.now);
@@ -64,7 +66,7 @@ impl Session {
                 refusal @ (Refusal::Unreachable | Refusal::NoCall | Refusal::CutOff),
             ) => Report::Refused { why: entry.explain(refusal), call },
             // The others end the attempt, and are reported as its failure.
-            Event::Refused(_) if matches!(entry.stage, Stage::Joining(_)) => return,
+            Event::Refused(_) if matches!(entry.stage, CallStage::Joining(_)) => return,
             Event::Refused(refusal) => Report::Refused { why: refusal.into(), call },
             Event::Poll(poll) => Report::Poll(entry.question(cx, id, &poll, self.device)),
             Event::RegroupOffered { successor } => {
@@ -86,7 +88,7 @@ impl Session {
                 Report::Forked { view: view.0, signers, call }
             }
         };
-        if entry.stage != Stage::Spare {
+        if entry.stage != CallStage::Spare {
             if matches!(report, Report::Forked { .. }) {
                 self.mute(id);
             }
@@ -96,11 +98,11 @@ impl Session {
     }
 
     fn move_on(&mut self, cx: &mut Context, id: CallId, successor: CallId) {
-        let moved_on = Call { successor: Some(successor), ..Call::new(Stage::Over) };
+        let moved_on = ShownCall { successor: Some(successor), ..ShownCall::new(CallStage::Over) };
         let old = self.calls.insert(id, moved_on).expect("each event has its call");
         // The peer may be going back to a call that it has only just moved on from.
-        self.calls.retain(|held, call| *held != successor || call.stage != Stage::Over);
-        let new = self.calls.entry(successor).or_insert_with(|| Call::new(old.stage));
+        self.calls.retain(|held, call| *held != successor || call.stage != CallStage::Over);
+        let new = self.calls.entry(successor).or_insert_with(|| ShownCall::new(old.stage));
         if !old.is_open() {
             new.stage = old.stage;
             let _ = cx.peer.leave(cx.now, successor);
@@ -120,12 +122,13 @@ impl Session {
         }
     }
 
-    pub(super) fn end(&mut self, id: CallId, how: Parting, refusal: Option<Refusal>) {
-        let Some(call) = self.calls.get_mut(&id).filter(|call| call.stage != Stage::Over) else {
+    pub(super) fn end(&mut self, id: CallId, how: HowEnded, refusal: Option<Refusal>) {
+        let Some(call) = self.calls.get_mut(&id).filter(|call| call.stage != CallStage::Over)
+        else {
             return;
         };
         let failure = refusal.map(Failure::from);
-        if std::mem::replace(&mut call.stage, Stage::Over) != Stage::Spare {
+        if std::mem::replace(&mut call.stage, CallStage::Over) != CallStage::Spare {
             self.audience.end(id, call.title(), how, failure.as_ref());
             self.failure = failure.filter(|_| !self.stays_up);
         }

@@ -1,4 +1,4 @@
-//! Being held back on a full channel, and the urgent press that gets through one.
+//! Being held back on a full network, and the urgent press that gets through one.
 
 use std::time::Duration;
 

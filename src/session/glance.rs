@@ -5,7 +5,7 @@ use std::sync::Arc;
 use muster_node::{CallId, CallStatus, Context, Refusal};
 
 use super::Session;
-use super::call::Call;
+use super::call::ShownCall;
 use crate::failure::Failure;
 use crate::org::Cardholder;
 use crate::report::{CallState, ChannelState, Report};
@@ -69,7 +69,7 @@ impl Session {
 
     pub(super) fn open_calls(&self, cx: &mut Context) -> Vec<CallStatus> {
         let mut calls = cx.peer.status(cx.now);
-        calls.retain(|status| self.calls.get(&status.call).is_some_and(Call::is_open));
+        calls.retain(|status| self.calls.get(&status.call).is_some_and(ShownCall::is_open));
         calls
     }
 }

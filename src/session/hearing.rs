@@ -7,22 +7,22 @@ use muster_node::{DeviceId, Time, View};
 
 use super::floor::URGENT_LIMIT;
 use crate::names::{label, tag};
-use crate::report::Speaker;
+use crate::report::SpeakerReport;
 
 /// How long after a frame its speaker counts as being played.
 const LATELY: Duration = Duration::from_millis(500);
-/// Urgent talk that resumes within this time is the same press: a full channel leaves long gaps.
+/// Urgent talk that resumes within this time is the same press: a full network leaves long gaps.
 const SAME_PRESS: Duration = Duration::from_secs(3);
 
 /// The speakers of one call.
 #[derive(Default)]
-pub struct Hearing {
-    counts: BTreeMap<DeviceId, Count>,
+pub struct SpeakerCounts {
+    counts: BTreeMap<DeviceId, FrameCount>,
     /// When each one's urgent talk last began or resumed.
     urgent: BTreeMap<DeviceId, Time>,
 }
 
-struct Count {
+struct FrameCount {
     /// Kept here, because a speaker may be out of the view by the time that it is reported.
     name: String,
     frames: u64,
@@ -37,9 +37,9 @@ struct Second {
     gap: Duration,
 }
 
-impl Hearing {
+impl SpeakerCounts {
     pub fn play(&mut self, now: Time, speaker: DeviceId, view: Option<&View>) {
-        let count = self.counts.entry(speaker).or_insert_with(|| Count {
+        let count = self.counts.entry(speaker).or_insert_with(|| FrameCount {
             name: view.map_or_else(|| tag("", speaker), |view| label(view, &speaker)),
             frames: 0,
             last_frame: now,
@@ -83,8 +83,8 @@ impl Hearing {
         playing.map(|(device, _)| device.to_string()).collect()
     }
 
-    pub fn speakers(&self) -> Vec<Speaker> {
-        let speaker = |(device, count): (&DeviceId, &Count)| Speaker {
+    pub fn speakers(&self) -> Vec<SpeakerReport> {
+        let speaker = |(device, count): (&DeviceId, &FrameCount)| SpeakerReport {
             name: count.name.clone(),
             device: device.to_string(),
             frames: count.frames,

@@ -31,18 +31,18 @@ use std::time::Duration;
 
 use muster_node::{Action, App, CallId, Context, DeviceId, Event, Metronome, Name, Time};
 
-use self::audience::Audience;
-pub use self::audience::Sink;
+use self::audience::Readers;
+pub use self::audience::Subscriber;
 pub use self::call::HANG_UP;
-use self::call::{Call, Stage};
+use self::call::{CallStage, ShownCall};
 pub use self::glance::Glance;
-pub use self::request::{Order, Request};
+pub use self::request::{CallRequest, ControlRequest};
 pub use self::rings::Dial;
 use self::rings::Rings;
 pub use self::safety::digits as safety_code;
 pub use self::standby::Standby;
 use crate::failure::Failure;
-use crate::log::Log;
+use crate::log::LogKeeper;
 use crate::report::Report;
 use crate::sound::Sound;
 
@@ -52,9 +52,9 @@ pub struct Session {
     name: Name,
     device: DeviceId,
     listen: String,
-    calls: BTreeMap<CallId, Call>,
-    audience: Audience,
-    pub whereabouts: network::Whereabouts,
+    calls: BTreeMap<CallId, ShownCall>,
+    audience: Readers,
+    pub whereabouts: network::NetworkWatch,
     /// Only with synthetic audio.
     metronome: Option<Metronome>,
     /// Only with real sound.
@@ -74,7 +74,7 @@ pub struct Session {
     rings: Rings,
     /// How the call that ended last went wrong.
     failure: Option<Failure>,
-    log: Log,
+    log: LogKeeper,
     finished: Sender<Farewell>,
 }
 
@@ -93,7 +93,7 @@ pub enum Audio {
 /// The end of a session. Its readers are let go when this is dropped.
 pub struct Farewell {
     pub failure: Option<Failure>,
-    _audience: Audience,
+    _audience: Readers,
 }
 
 impl Session {
@@ -102,7 +102,7 @@ impl Session {
         device: DeviceId,
         audio: Audio,
         sound: Option<Arc<Sound>>,
-        log: Log,
+        log: LogKeeper,
         standby: Standby,
         finished: Sender<Farewell>,
     ) -> Self {
@@ -112,7 +112,7 @@ impl Session {
             device,
             listen: String::new(),
             calls: BTreeMap::new(),
-            audience: Audience::default(),
+            audience: Readers::default(),
             whereabouts: Default::default(),
             metronome: (audio == Audio::Synthetic).then(|| Metronome::new(now)),
             sound,
@@ -139,7 +139,7 @@ impl Session {
     pub fn hang_up_all(&mut self, cx: &mut Context) {
         (self.fallback, self.stays_up, self.next_review) = (None, false, Some(cx.now));
         // It fails only if there is no ring to end.
-        let _ = self.dial(cx, Dial::Decline(None), Sink::new().0);
+        let _ = self.dial(cx, Dial::Decline(None), Subscriber::new().0);
         for call in self.calls.keys().copied().collect::<Vec<_>>() {
             self.hang_up(cx, call);
         }
@@ -149,8 +149,8 @@ impl Session {
         self.next_review = Some(cx.now);
         if let Some(call) = self.calls.get_mut(&id).filter(|call| call.is_open()) {
             // Nobody is known to be there to record it, in a spare call.
-            let spare = call.stage == Stage::Spare;
-            call.stage = if spare { Stage::Over } else { Stage::Leaving(cx.now) };
+            let spare = call.stage == CallStage::Spare;
+            call.stage = if spare { CallStage::Over } else { CallStage::Leaving(cx.now) };
             // It fails only if the call has just ended anyway.
             let _ = cx.peer.leave(cx.now, id);
         }
@@ -161,7 +161,7 @@ impl Session {
         self.stays_up || self.rings.is_awaited() || cx.peer.current_ring().is_some()
     }
 
-    fn restage(&mut self, from: Stage, to: Stage) {
+    fn restage(&mut self, from: CallStage, to: CallStage) {
         self.calls.values_mut().filter(|call| call.stage == from).for_each(|call| call.stage = to);
     }
 }

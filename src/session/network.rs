@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use muster_node::{Context, Fault, Peer, Route, View};
+use muster_node::{Context, Peer, Route, SocketFault, View};
 
 use super::Session;
 use crate::names::label;
@@ -10,7 +10,7 @@ use crate::network::{MemberPath, NetworkState, Refusals};
 use crate::report::Report;
 
 #[derive(Default)]
-pub struct Whereabouts {
+pub struct NetworkWatch {
     pub discovery: bool,
     /// The peer's best address, when last looked at.
     address: Option<SocketAddr>,
@@ -44,7 +44,7 @@ impl Session {
     pub(super) fn network(&self, cx: &mut Context) -> Report {
         let shown = self.calls.iter().filter(|(_, call)| call.is_shown());
         let paths = shown.filter_map(|(id, call)| Some((cx.peer.routes(*id), call.view.as_ref()?)));
-        let refusals = |Fault { joining, error, count, latest: (at, address) }| Refusals {
+        let refusals = |SocketFault { joining, error, count, latest: (at, address) }| Refusals {
             joining,
             cause: error.to_string(),
             count,

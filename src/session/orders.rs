@@ -6,10 +6,10 @@ use std::time::Duration;
 use muster_node::{CallId, CallStatus, CommandError, Context, Poll};
 
 use super::audience::Until;
-use super::call::Stage;
+use super::call::CallStage;
 use super::events::moved;
-use super::serving::Reply;
-use super::{Order, Session, Sink};
+use super::serving::ControlReply;
+use super::{CallRequest, Session, Subscriber};
 use crate::failure::{Failure, Reason};
 use crate::names::{find, tag};
 use crate::report::Report;
@@ -22,25 +22,25 @@ impl Session {
         &mut self,
         cx: &mut Context,
         status: &CallStatus,
-        order: Order,
-        sink: &mut Sink,
-    ) -> Result<Reply, Failure> {
+        order: CallRequest,
+        sink: &mut Subscriber,
+    ) -> Result<ControlReply, Failure> {
         let (now, call) = (cx.now, status.call);
         Ok(match order {
-            Order::Invite => {
+            CallRequest::Invite => {
                 let report = ticket(cx, call)?;
                 self.calls.entry(call).and_modify(|call| call.invites = true);
-                Reply::Now(report)
+                ControlReply::Now(report)
             }
-            Order::CancelTickets => {
+            CallRequest::CancelTickets => {
                 cx.peer.cancel_tickets(now, call)?;
                 // The ticket still owed, if any, is one of those being cancelled.
                 self.calls
                     .entry(call)
                     .and_modify(|call| (call.invites, call.owes_ticket) = (true, false));
-                Reply::Later(call, Until::Ticket(now + PATIENCE))
+                ControlReply::Later(call, Until::Ticket(now + PATIENCE))
             }
-            Order::Expel(name) => {
+            CallRequest::Expel(name) => {
                 let view = status.view.as_ref().ok_or(CommandError::NotSeated)?;
                 let verified = cx.peer.verified(call);
                 let seated = view.seats.iter().flat_map(|seat| {
@@ -52,17 +52,17 @@ impl Session {
                 let device = find("member", &name, &seated.chain(absent).collect::<Vec<_>>())?;
                 let id = cx.peer.expel(now, call, device)?;
                 status.polls.iter().filter(|poll| poll.id == id).try_for_each(unanswered)?;
-                Reply::Later(call, Until::Counted(device, now + PATIENCE))
+                ControlReply::Later(call, Until::Counted(device, now + PATIENCE))
             }
-            Order::ListPolls => {
+            CallRequest::ListPolls => {
                 let polls = status
                     .polls
                     .iter()
                     .map(|poll| self.calls[&call].question(cx, call, poll, self.device))
                     .collect();
-                Reply::Now(Report::Polls { polls })
+                ControlReply::Now(Report::Polls { polls })
             }
-            Order::Vote { yes, about } => {
+            CallRequest::Vote { yes, about } => {
                 let poll = pick_poll(status, about)?;
                 if poll.subject == self.device {
                     return Err(Reason::NotPossible
@@ -70,9 +70,9 @@ impl Session {
                 }
                 unanswered(poll)?;
                 cx.peer.vote(now, call, poll.id, yes)?;
-                Reply::Later(call, Until::Counted(poll.subject, now + PATIENCE))
+                ControlReply::Later(call, Until::Counted(poll.subject, now + PATIENCE))
             }
-            Order::Talk | Order::Urgent => {
+            CallRequest::Talk | CallRequest::Urgent => {
                 if status.view.is_none() && status.beside.is_empty() {
                     return Err(CommandError::NotSeated.into());
                 }
@@ -80,30 +80,30 @@ impl Session {
                 let report = Arc::new(Report::Microphone { open: true, call: call.to_string() });
                 sink.send(report.clone());
                 self.audience.announce(report);
-                if matches!(order, Order::Urgent) {
+                if matches!(order, CallRequest::Urgent) {
                     self.press_urgent(cx, call);
                 }
                 if self.calls[&call].held {
                     sink.send(Report::Held { held: true, call: call.to_string() });
                 }
-                Reply::Later(call, Until::Muted)
+                ControlReply::Later(call, Until::Muted)
             }
-            Order::Leave => {
+            CallRequest::Leave => {
                 self.fallback = None;
-                self.calls.entry(call).and_modify(|call| call.stage = Stage::Wanted);
+                self.calls.entry(call).and_modify(|call| call.stage = CallStage::Wanted);
                 self.hang_up(cx, call);
                 if let Some(report) = status.channel.as_ref().and_then(|on| self.stay_out(on, true))
                 {
                     sink.send(report.clone());
                     self.audience.announce(report);
                 }
-                Reply::Later(call, Until::Ended)
+                ControlReply::Later(call, Until::Ended)
             }
-            Order::Regroup => {
+            CallRequest::Regroup => {
                 self.fallback = None;
                 // On a channel the peer follows unasked, which may be just before its person asks.
                 let followed = self.calls[&call].came_from.filter(|(_, at)| now - *at < PATIENCE);
-                Reply::Now(match (cx.peer.regroup(now, call), followed) {
+                ControlReply::Now(match (cx.peer.regroup(now, call), followed) {
                     (Err(CommandError::HasQuorum), Some((from, _))) => moved(from, call),
                     (successor, _) => moved(call, successor?),
                 })

@@ -7,10 +7,10 @@ use super::Dial;
 use crate::failure::Failure;
 
 #[derive(Serialize, Deserialize)]
-pub enum Request {
+pub enum ControlRequest {
     Up,
     /// A request that would have started a peer. A running one takes it over, or fails in this way.
-    HandOver(Box<Request>, Failure),
+    HandOver(Box<ControlRequest>, Failure),
     Call {
         title: Option<Name>,
         ask: bool,
@@ -36,14 +36,14 @@ pub enum Request {
     },
     Order {
         call: Option<String>,
-        order: Order,
+        order: CallRequest,
     },
 }
 
 /// A request that concerns exactly one call.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Order {
+pub enum CallRequest {
     Invite,
     CancelTickets,
     Expel(String),
@@ -59,11 +59,11 @@ pub enum Order {
     Regroup,
 }
 
-impl Request {
+impl ControlRequest {
     /// What the client's going away comes to, if it has not had its last report.
     pub fn undoing(&self) -> Option<Self> {
         match self {
-            Self::Order { order: Order::Talk | Order::Urgent, .. } => Some(Self::Mute),
+            Self::Order { order: CallRequest::Talk | CallRequest::Urgent, .. } => Some(Self::Mute),
             Self::Dial(Dial::Ring(_)) => Some(Self::Dial(Dial::Cancel)),
             Self::HandOver(request, _) => request.undoing(),
             _ => None,

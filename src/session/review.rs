@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use muster_node::{CallStatus, Context, Refusal};
 
-use super::call::{Call, HANG_UP, Stage};
+use super::call::{CallStage, HANG_UP, ShownCall};
 use super::orders::ticket;
 use super::{Farewell, SECOND, Session};
 use crate::org::Disowned;
-use crate::report::{Parting, Report};
+use crate::report::{HowEnded, Report};
 
 /// How often deadlines are looked at while there are any.
 const BRISK: Duration = Duration::from_millis(50);
@@ -36,7 +36,10 @@ impl Session {
             self.report_hearing();
             self.log.review(cx.now);
         }
-        let done = self.calls.values().all(|call| matches!(call.stage, Stage::Spare | Stage::Over));
+        let done = self
+            .calls
+            .values()
+            .all(|call| matches!(call.stage, CallStage::Spare | CallStage::Over));
         if done && !self.stays(cx) {
             // A join that failed must not cost the person the calls that were saved.
             if self.failure.is_none() {
@@ -47,10 +50,10 @@ impl Session {
             return cx.stop();
         }
         self.audience.release(cx.now);
-        let pending = |call: &Call| {
+        let pending = |call: &ShownCall| {
             call.owes_ticket && call.is_shown()
-                || matches!(call.stage, Stage::Joining(_)) && call.channel.is_none()
-                || matches!(call.stage, Stage::Leaving(_))
+                || matches!(call.stage, CallStage::Joining(_)) && call.channel.is_none()
+                || matches!(call.stage, CallStage::Leaving(_))
         };
         let brisk = self.calls.values().any(pending)
             || self.audience.is_waiting()
@@ -99,15 +102,16 @@ impl Session {
         }
         if let Some(refusal) = call.lost_patience(cx.now, status) {
             self.hang_up(cx, id);
-            self.end(id, Parting::Refused, Some(refusal));
-        } else if matches!(call.stage, Stage::Leaving(since) if cx.now - since >= HANG_UP) {
+            self.end(id, HowEnded::Refused, Some(refusal));
+        } else if matches!(call.stage, CallStage::Leaving(since) if cx.now - since >= HANG_UP) {
             self.log.end(id);
-            self.end(id, Parting::LeftUnrecorded, None);
+            self.end(id, HowEnded::LeftUnrecorded, None);
         }
     }
 
     fn review_fallback(&mut self, cx: &mut Context, statuses: &[CallStatus]) {
-        let open = |status: &&CallStatus| self.calls.get(&status.call).is_some_and(Call::is_open);
+        let open =
+            |status: &&CallStatus| self.calls.get(&status.call).is_some_and(ShownCall::is_open);
         let saved: Vec<_> = statuses.iter().filter(open).collect();
         let answered = |status: &&CallStatus| {
             status.view.is_some()
@@ -126,18 +130,19 @@ impl Session {
         for status in saved {
             self.audience.announce(Report::NoAnswer { call: status.call.to_string() });
         }
-        self.restage(Stage::Wanted, Stage::Spare);
+        self.restage(CallStage::Wanted, CallStage::Spare);
         self.stopgap = Some(self.start_call(cx, title, ask));
     }
 
     /// Gives up a call that was started for want of an answer, if it is still empty when one comes.
     fn review_stopgap(&mut self, cx: &mut Context) {
-        let has_company = |call: &Call| call.views().any(|view| view.seats.len() > 1);
+        let has_company = |call: &ShownCall| call.views().any(|view| view.seats.len() > 1);
         let is_empty =
             |id: &_| self.calls.get(id).is_some_and(|it| it.is_open() && !has_company(it));
         self.stopgap = self.stopgap.filter(is_empty);
         let mut calls = self.calls.iter();
-        let back = calls.find(|(_, it)| it.stage == Stage::Wanted && !it.rung && has_company(it));
+        let back =
+            calls.find(|(_, it)| it.stage == CallStage::Wanted && !it.rung && has_company(it));
         if let Some((stopgap, back)) = self.stopgap.zip(back.map(|(id, _)| *id)) {
             self.hang_up(cx, stopgap);
             self.choose(cx, back);

@@ -8,10 +8,10 @@ use muster_node::{
 use muster_voice::{Microphone, Tone};
 use serde::{Deserialize, Serialize};
 
-use super::call::{Call, Stage};
-use super::{Session, Sink};
+use super::call::{CallStage, ShownCall};
+use super::{Session, Subscriber};
 use crate::failure::Failure;
-use crate::report::{Parting, Report};
+use crate::report::{HowEnded, Report};
 use crate::ring_news::{self, MissedRing, RingNews};
 
 const TONE_EVERY: Duration = Duration::from_secs(2);
@@ -33,7 +33,7 @@ pub enum Dial {
 #[derive(Default)]
 pub struct Rings {
     /// Each command's ring, and whether it has failed if that leads to no call.
-    waiters: Vec<(RingId, bool, Sink)>,
+    waiters: Vec<(RingId, bool, Subscriber)>,
     /// The call of a ring that is answered, until both are in it.
     connecting: Option<(RingId, CallId)>,
     /// One for each person, newest first.
@@ -71,7 +71,12 @@ impl Rings {
 
 impl Session {
     /// `sink` gets the news of the ring, until that is over.
-    pub(super) fn dial(&mut self, cx: &mut Context, dial: Dial, sink: Sink) -> Result<(), Failure> {
+    pub(super) fn dial(
+        &mut self,
+        cx: &mut Context,
+        dial: Dial,
+        sink: Subscriber,
+    ) -> Result<(), Failure> {
         let current = cx.peer.current_ring().map(|ring| (ring.id, ring.direction));
         let (ring, wants_call) = match dial {
             Dial::Answer(Some(shown)) | Dial::Decline(Some(shown))
@@ -100,18 +105,19 @@ impl Session {
             RingState::Looking => {}
             RingState::Ringing => self.rings.tone_at = cx.now,
             RingState::Connecting(call) => {
-                self.calls.insert(call, Call { muted: true, ..Call::new(Stage::Wanted) });
+                self.calls
+                    .insert(call, ShownCall { muted: true, ..ShownCall::new(CallStage::Wanted) });
                 self.rings.connecting = Some((ring.id, call));
             }
             RingState::Answered(call) => self.pick_up(cx, call),
             RingState::Missed(_) => {
                 if let Some((_, call)) = connecting {
-                    self.end(call, Parting::Left, None);
-                    self.calls.insert(call, Call::new(Stage::Over));
+                    self.end(call, HowEnded::Left, None);
+                    self.calls.insert(call, ShownCall::new(CallStage::Over));
                 }
                 if ring.direction == Direction::Outgoing {
                     self.sound.iter().for_each(|sound| sound.sound(Tone::OffAir));
-                    if !self.stays_up && !self.calls.values().any(Call::is_shown) {
+                    if !self.stays_up && !self.calls.values().any(ShownCall::is_shown) {
                         self.failure = failure.clone();
                     }
                 }

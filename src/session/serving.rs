@@ -3,15 +3,15 @@
 use muster_node::{CallId, CallStatus, Context, Name, Ticket};
 
 use super::audience::{Until, Waiter};
-use super::call::{Call, Stage};
+use super::call::{CallStage, ShownCall};
 use super::orders::PATIENCE;
-use super::{Request, Session, Sink};
+use super::{ControlRequest, Session, Subscriber};
 use crate::failure::{Failure, Reason};
 use crate::names::{self};
 use crate::report::Report;
 
 #[expect(clippy::large_enum_variant, reason = "it is only ever returned, never kept")]
-pub(super) enum Reply {
+pub(super) enum ControlReply {
     Now(Report),
     Later(CallId, Until),
 }
@@ -21,77 +21,81 @@ impl Session {
     pub fn serve(
         &mut self,
         cx: &mut Context,
-        request: Request,
-        mut sink: Sink,
+        request: ControlRequest,
+        mut sink: Subscriber,
     ) -> Result<(), Failure> {
         self.next_review = Some(cx.now);
         let reply = match request {
-            Request::HandOver(request, _) if self.takes_over(&request) => {
+            ControlRequest::HandOver(request, _) if self.takes_over(&request) => {
                 return self.serve(cx, *request, sink);
             }
-            Request::HandOver(_, failure) => return Err(failure),
-            Request::Up => return Err(Reason::HomeInUse.because("this device is up already")),
-            Request::Call { title, ask, .. } => {
+            ControlRequest::HandOver(_, failure) => return Err(failure),
+            ControlRequest::Up => {
+                return Err(Reason::HomeInUse.because("this device is up already"));
+            }
+            ControlRequest::Call { title, ask, .. } => {
                 let call = self.start_call(cx, title, ask);
                 self.attend(cx, call);
-                Reply::Later(call, Until::Ticket(cx.now + PATIENCE))
+                ControlReply::Later(call, Until::Ticket(cx.now + PATIENCE))
             }
-            Request::Join(None) if self.stays_up => Reply::Now(self.status(cx, None)?),
-            Request::Join(ticket) => {
+            ControlRequest::Join(None) if self.stays_up => {
+                ControlReply::Now(self.status(cx, None)?)
+            }
+            ControlRequest::Join(ticket) => {
                 let ticket = ticket.ok_or(Reason::NotPossible.because("--add needs a ticket"))?;
                 let call = self.join(cx, &ticket);
                 self.once_seated(cx, call)
             }
-            Request::Channel { channel, opening } => {
+            ControlRequest::Channel { channel, opening } => {
                 let call = self.join_channel(cx, &channel, opening)?;
                 self.once_seated(cx, call)
             }
-            Request::Events => {
+            ControlRequest::Events => {
                 for view in self.open_calls(cx).into_iter().filter_map(|status| status.view) {
                     sink.send(Report::View(names::members(&view)));
                 }
                 self.audience.follow(sink);
                 return Ok(());
             }
-            Request::Dial(dial) => return self.dial(cx, dial, sink),
-            Request::Mute => {
+            ControlRequest::Dial(dial) => return self.dial(cx, dial, sink),
+            ControlRequest::Mute => {
                 self.audience.awaited(Until::Muted).into_iter().for_each(|call| self.mute(call));
                 return Ok(());
             }
-            Request::Via(addresses) => Reply::Now(self.add_typed(cx, addresses)),
-            Request::Network => Reply::Now(self.network(cx)),
-            Request::Notices(notices) => {
+            ControlRequest::Via(addresses) => ControlReply::Now(self.add_typed(cx, addresses)),
+            ControlRequest::Network => ControlReply::Now(self.network(cx)),
+            ControlRequest::Notices(notices) => {
                 cx.peer.take_notices(notices);
                 return Ok(());
             }
-            Request::Page => return Ok(()),
-            Request::Status { call } => Reply::Now(self.status(cx, call)?),
-            Request::Order { call, order } => {
+            ControlRequest::Page => return Ok(()),
+            ControlRequest::Status { call } => ControlReply::Now(self.status(cx, call)?),
+            ControlRequest::Order { call, order } => {
                 let status = self.pick(cx, call)?;
                 self.obey(cx, &status, order, &mut sink)?
             }
         };
         match reply {
-            Reply::Now(report) => drop(sink.send(report)),
-            Reply::Later(call, until) => self.audience.wait(Waiter { call, until, sink }),
+            ControlReply::Now(report) => drop(sink.send(report)),
+            ControlReply::Later(call, until) => self.audience.wait(Waiter { call, until, sink }),
         }
         Ok(())
     }
 
-    fn takes_over(&self, request: &Request) -> bool {
+    fn takes_over(&self, request: &ControlRequest) -> bool {
         self.stays_up
-            || matches!(request, Request::Dial(_))
-            || matches!(request, Request::Channel { channel, .. } if self.is_on(channel))
+            || matches!(request, ControlRequest::Dial(_))
+            || matches!(request, ControlRequest::Channel { channel, .. } if self.is_on(channel))
     }
 
     /// The reply to a request to join `call`.
-    fn once_seated(&mut self, cx: &mut Context, call: CallId) -> Reply {
+    fn once_seated(&mut self, cx: &mut Context, call: CallId) -> ControlReply {
         self.attend(cx, call);
         match self.open_calls(cx).into_iter().find(|status| status.call == call) {
             Some(CallStatus { view: Some(view), .. }) => {
-                Reply::Now(Report::View(names::members(&view)))
+                ControlReply::Now(Report::View(names::members(&view)))
             }
-            _ => Reply::Later(call, Until::Seated),
+            _ => ControlReply::Later(call, Until::Seated),
         }
     }
 
@@ -103,7 +107,7 @@ impl Session {
     ) -> CallId {
         let usual = || format!("{}'s call", self.name).parse().unwrap_or(self.name.clone());
         let call = cx.peer.start_call(cx.now, title.unwrap_or_else(usual), ask);
-        self.calls.insert(call, Call::new(Stage::Wanted));
+        self.calls.insert(call, ShownCall::new(CallStage::Wanted));
         call
     }
 
@@ -114,11 +118,11 @@ impl Session {
     }
 
     /// Notes that the person has asked to be in this call.
-    pub(super) fn want(&mut self, cx: &mut Context, id: CallId) -> &mut Call {
-        let call = self.calls.entry(id).or_insert_with(|| Call::new(Stage::Over));
+    pub(super) fn want(&mut self, cx: &mut Context, id: CallId) -> &mut ShownCall {
+        let call = self.calls.entry(id).or_insert_with(|| ShownCall::new(CallStage::Over));
         match call.stage {
-            Stage::Wanted | Stage::Spare => call.stage = Stage::Wanted,
-            _ => *call = Call::new(Stage::Joining(cx.now)),
+            CallStage::Wanted | CallStage::Spare => call.stage = CallStage::Wanted,
+            _ => *call = ShownCall::new(CallStage::Joining(cx.now)),
         }
         call
     }

@@ -10,9 +10,9 @@ use muster_node::{
 };
 
 use super::Session;
-use super::call::Call;
+use super::call::ShownCall;
 use crate::failure::Failure;
-use crate::report::{ChannelState, Place, Report};
+use crate::report::{ChannelPlace, ChannelState, Report};
 
 /// The setting that lists the channels that were left, one a line.
 const LEFT: &str = "left-channels";
@@ -103,10 +103,12 @@ impl Session {
         let state = |channel: &Channel| {
             let call = self.on(channel);
             let place = match call {
-                Some((_, call)) if call.is_waiting() => Place::Waiting,
-                Some(_) => Place::In,
-                None if self.stays_up && !self.standby.left.contains(channel) => Place::Refused,
-                None => Place::Out,
+                Some((_, call)) if call.is_waiting() => ChannelPlace::Waiting,
+                Some(_) => ChannelPlace::In,
+                None if self.stays_up && !self.standby.left.contains(channel) => {
+                    ChannelPlace::Refused
+                }
+                None => ChannelPlace::Out,
             };
             ChannelState {
                 channel: channel.to_string(),
@@ -118,7 +120,7 @@ impl Session {
     }
 }
 
-impl Call {
+impl ShownCall {
     /// Whether it is a channel's, and this peer has not been on the air there since it asked.
     pub fn is_waiting(&self) -> bool {
         self.channel.is_some() && self.views().next().is_none() && self.came_from.is_none()

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use muster_node::{CallId, Context, Phase};
 
-use super::call::{Call, Stage};
-use super::{Request, Session, Sink};
+use super::call::{CallStage, ShownCall};
+use super::{ControlRequest, Session, Subscriber};
 use crate::failure::Reason;
 use crate::report::Report;
 
@@ -20,8 +20,8 @@ impl Session {
         cx: &mut Context,
         listen: SocketAddr,
         lost: &[CallId],
-        request: Request,
-        stdout: Sink,
+        request: ControlRequest,
+        stdout: Subscriber,
     ) {
         self.listen = listen.to_string();
         self.next_review = Some(cx.now);
@@ -35,45 +35,49 @@ impl Session {
             self.audience.announce(Report::RecordLost { call: call.to_string() });
         }
         for saved in cx.peer.status(cx.now) {
-            let stage = if saved.phase == Phase::Leaving { Stage::Over } else { Stage::Spare };
-            self.calls.insert(saved.call, Call { channel: saved.channel, ..Call::new(stage) });
+            let stage =
+                if saved.phase == Phase::Leaving { CallStage::Over } else { CallStage::Spare };
+            self.calls
+                .insert(saved.call, ShownCall { channel: saved.channel, ..ShownCall::new(stage) });
         }
         let resumes = match request {
-            Request::Up => {
+            ControlRequest::Up => {
                 self.stays_up = true;
                 self.calls.values_mut().for_each(|call| call.muted = true);
                 true
             }
-            Request::Call { title, ask, new: false } if self.calls.values().any(Call::is_open) => {
+            ControlRequest::Call { title, ask, new: false }
+                if self.calls.values().any(ShownCall::is_open) =>
+            {
                 self.fallback = Some((cx.now + RESUME, title, ask));
                 true
             }
-            Request::Call { title, ask, .. } => {
+            ControlRequest::Call { title, ask, .. } => {
                 for (id, call) in &mut self.calls {
-                    call.stage = Stage::Over;
+                    call.stage = CallStage::Over;
                     let _ = cx.peer.leave(cx.now, *id);
                 }
                 self.start_call(cx, title, ask);
                 false
             }
-            Request::Join(Some(ticket)) => {
+            ControlRequest::Join(Some(ticket)) => {
                 self.join(cx, &ticket);
                 false
             }
-            Request::Channel { channel, opening } => {
+            ControlRequest::Channel { channel, opening } => {
                 self.failure = self.join_channel(cx, &channel, opening).err();
                 false
             }
-            Request::Dial(dial) => {
-                self.failure = self.dial(cx, dial, Sink::new().0).err();
+            ControlRequest::Dial(dial) => {
+                self.failure = self.dial(cx, dial, Subscriber::new().0).err();
                 false
             }
             _ => true,
         };
         if resumes {
-            self.restage(Stage::Spare, Stage::Wanted);
+            self.restage(CallStage::Spare, CallStage::Wanted);
         }
-        if !self.stays(cx) && !self.calls.values().any(Call::is_open) {
+        if !self.stays(cx) && !self.calls.values().any(ShownCall::is_open) {
             let problem = "no call is saved: give a channel or a ticket";
             self.failure.get_or_insert(Reason::NotPossible.because(problem));
         }

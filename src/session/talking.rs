@@ -4,7 +4,7 @@ use muster_node::{CallId, CallStatus, Context, Frame, Time};
 
 use super::Session;
 use super::audience::Until;
-use super::call::Call;
+use super::call::ShownCall;
 use crate::failure::{Failure, Reason};
 use crate::report::Report;
 
@@ -85,7 +85,7 @@ impl Session {
         }
     }
 
-    fn shown(&self, status: &CallStatus) -> Option<&Call> {
+    fn shown(&self, status: &CallStatus) -> Option<&ShownCall> {
         self.calls.get(&status.call).filter(|call| call.is_shown())
     }
 }

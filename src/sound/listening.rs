@@ -8,14 +8,14 @@ use muster_voice::device::Playback;
 use muster_voice::file::Writer;
 
 use super::options::is_pipe;
-use super::pace::{self, Pace};
+use super::pace::{self, Ticker};
 use super::{RETRY, Sound, lock, pipes};
-use crate::report::{Condition, Part};
+use crate::report::{Condition, SoundPart};
 
 pub fn run(sound: &Sound) {
     let fail = |name: &str, error: io::Error| {
         let message = format!("Cannot {name}: {error}. The call goes on.");
-        sound.report(Part::Speaker, Condition::Failed, message);
+        sound.report(SoundPart::Speaker, Condition::Failed, message);
     };
     if let Some(path) = &sound.options.speaker {
         let (name, result) = match is_pipe(path) {
@@ -40,7 +40,7 @@ pub fn run(sound: &Sound) {
 fn record(sound: &Sound, path: &Path) -> io::Result<()> {
     let wav = Writer::create(path, sound.options.rate)?;
     *lock(&sound.recording) = Some(wav);
-    let mut pace = Pace::new(BLOCK_TIME);
+    let mut pace = Ticker::new(BLOCK_TIME);
     loop {
         pace.wait();
         let block = sound.play();
@@ -51,8 +51,8 @@ fn record(sound: &Sound, path: &Path) -> io::Result<()> {
 
 fn play_device(sound: &Sound) -> io::Result<()> {
     let mut loudspeaker = Playback::open()?;
-    sound.report(Part::Speaker, Condition::Working, "The loudspeaker works.");
-    let mut pace = Pace::new(pace::DEVICE);
+    sound.report(SoundPart::Speaker, Condition::Working, "The loudspeaker works.");
+    let mut pace = Ticker::new(pace::DEVICE);
     while sound.wants_devices() {
         let block = sound.play();
         if let Some(echo) = &mut *lock(&sound.echo) {
@@ -67,7 +67,7 @@ fn play_device(sound: &Sound) -> io::Result<()> {
 /// With no output, plays to nobody for a while: the screens still show who speaks, and nothing
 /// stale is waiting when an output comes.
 fn idle(sound: &Sound) {
-    let mut pace = Pace::new(BLOCK_TIME);
+    let mut pace = Ticker::new(BLOCK_TIME);
     for _ in 0..RETRY.as_millis() / BLOCK_TIME.as_millis() {
         pace.wait();
         if sound.options.speaker.is_some() || !sound.is_lent() {

@@ -22,7 +22,7 @@ use muster_voice::{Block, Ears, EchoCanceller, Mouth, Spoken, Talk, Tone};
 pub use self::headset::Headset;
 use self::need::Need;
 pub use self::options::SoundOptions;
-use crate::report::{Condition, Part, Report, SoundState, Standing};
+use crate::report::{Condition, PhaseReport, Report, SoundPart, SoundState};
 use crate::session::Session;
 
 /// What may wait for the ears: a second of a full call in which everybody talks.
@@ -39,8 +39,8 @@ pub struct Sound {
     mouth: Mutex<Mouth>,
     /// For [`Mouth::cut`], in microseconds: the peer's thread must not wait for the encoder.
     mark: AtomicU64,
-    ears: Mutex<(Ears, Receiver<Heard>)>,
-    inbox: SyncSender<Heard>,
+    ears: Mutex<(Ears, Receiver<ToPlay>)>,
+    inbox: SyncSender<ToPlay>,
     /// Only while the system's microphone is open.
     echo: Mutex<Option<EchoCanceller>>,
     recording: Mutex<Option<Writer>>,
@@ -56,7 +56,7 @@ pub struct Sound {
     session: OnceLock<Handle<Session>>,
 }
 
-enum Heard {
+enum ToPlay {
     Frame(DeviceId, Frame),
     Tone(Tone),
 }
@@ -121,12 +121,12 @@ impl Sound {
     /// Plays a tone that is also for those who listen through a gateway, or to a recording.
     pub fn play_tone(&self, tone: Tone) {
         self.need.renew();
-        let _ = self.inbox.try_send(Heard::Tone(tone));
+        let _ = self.inbox.try_send(ToPlay::Tone(tone));
     }
 
     /// Queues a frame. If the output has stalled, it is dropped.
     pub fn handle_frame(&self, speaker: DeviceId, frame: Frame) {
-        let _ = self.inbox.try_send(Heard::Frame(speaker, frame));
+        let _ = self.inbox.try_send(ToPlay::Frame(speaker, frame));
     }
 
     /// Takes the mark with which the peer has refused a frame.
@@ -137,8 +137,10 @@ impl Sound {
     /// Sounds the tone that goes with `report`, if there is one.
     pub fn handle_report(&self, report: &Report) {
         self.sound(match report {
-            Report::Phase { phase: Standing::Live, .. } => Tone::OnAir,
-            Report::Phase { phase: Standing::CutOff | Standing::Returning, .. } => Tone::OffAir,
+            Report::Phase { phase: PhaseReport::Live, .. } => Tone::OnAir,
+            Report::Phase { phase: PhaseReport::CutOff | PhaseReport::Returning, .. } => {
+                Tone::OffAir
+            }
             Report::RegroupOffered { .. } => Tone::Question,
             // Each answer is reported too, and those must not sound again.
             Report::Poll(poll)
@@ -190,15 +192,15 @@ impl Sound {
 
     /// False if talking is known to send nothing, or only silence.
     pub fn has_microphone(&self) -> bool {
-        match self.lends(Part::Microphone) {
+        match self.lends(SoundPart::Microphone) {
             true => self.page_microphone.load(Ordering::Relaxed),
-            false => self.faults().iter().all(|fault| fault.part != Part::Microphone),
+            false => self.faults().iter().all(|fault| fault.part != SoundPart::Microphone),
         }
     }
 
     /// False if what is played is known to reach no page, loudspeaker or file.
     pub fn has_speaker(&self) -> bool {
-        self.faults().iter().all(|fault| fault.part != Part::Speaker)
+        self.faults().iter().all(|fault| fault.part != SoundPart::Speaker)
     }
 
     /// Whether a page has the sound.
@@ -215,8 +217,9 @@ impl Sound {
         self.is_needed() && !self.is_lent()
     }
 
-    fn lends(&self, part: Part) -> bool {
-        let file = if part == Part::Microphone { &self.options.mic } else { &self.options.speaker };
+    fn lends(&self, part: SoundPart) -> bool {
+        let file =
+            if part == SoundPart::Microphone { &self.options.mic } else { &self.options.speaker };
         file.is_none() && self.is_lent()
     }
 
@@ -239,15 +242,15 @@ impl Sound {
         let (ears, inbox) = &mut *lock(&self.ears);
         for heard in inbox.try_iter() {
             match heard {
-                Heard::Frame(speaker, frame) => ears.handle_frame(speaker, frame),
-                Heard::Tone(tone) => ears.sound(tone),
+                ToPlay::Frame(speaker, frame) => ears.handle_frame(speaker, frame),
+                ToPlay::Tone(tone) => ears.sound(tone),
             }
         }
         ears.play()
     }
 
     /// Tells the readers, if it is news. A device that works from the start is none.
-    fn report(&self, part: Part, condition: Condition, message: impl ToString) {
+    fn report(&self, part: SoundPart, condition: Condition, message: impl ToString) {
         let mut states = lock(&self.states);
         let old = states.extract_if(.., |state| state.part == part).next();
         let state = SoundState { part, condition, message: message.to_string() };

@@ -8,12 +8,12 @@ pub const DEVICE: Duration = Duration::from_micros(9_900);
 /// After a longer stall, the rest of the lost time is not made up.
 const MAX_BACKLOG: Duration = Duration::from_millis(200);
 
-pub struct Pace {
+pub struct Ticker {
     period: Duration,
     due: Instant,
 }
 
-impl Pace {
+impl Ticker {
     pub fn new(period: Duration) -> Self {
         Self { period, due: Instant::now() }
     }

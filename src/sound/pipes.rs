@@ -11,14 +11,14 @@ use muster_voice::file::{Reader, Writer};
 use muster_voice::{BLOCK_TIME, Backlog, Block, Intake};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::pace::Pace;
+use super::pace::Ticker;
 use super::{Sound, lock};
 
 /// The most blocks that are left waiting for a reader that has stalled.
 const MAX_UNREAD: usize = 70;
 
 /// What has been read from standard input.
-struct Inlet {
+struct StandardInput {
     /// And, after the last block, how the input ended.
     intake: Mutex<(Intake, Option<io::Result<()>>)>,
     stirred: Condvar,
@@ -26,14 +26,15 @@ struct Inlet {
 
 /// Sends standard input until it ends.
 pub fn send(sound: &Sound) -> io::Result<()> {
-    let inlet = Inlet { intake: Mutex::new((Intake::new(now()), None)), stirred: Condvar::new() };
+    let inlet =
+        StandardInput { intake: Mutex::new((Intake::new(now()), None)), stirred: Condvar::new() };
     thread::scope(|scope| {
         scope.spawn(|| {
             let end = inlet.fill(sound.options.rate);
             lock(&inlet.intake).1 = Some(end);
             inlet.stirred.notify_all();
         });
-        let mut pace = Pace::new(BLOCK_TIME);
+        let mut pace = Ticker::new(BLOCK_TIME);
         while let Some((captured, block)) = inlet.next(&mut pace)? {
             sound.capture(captured, &block);
         }
@@ -41,7 +42,7 @@ pub fn send(sound: &Sound) -> io::Result<()> {
     })
 }
 
-impl Inlet {
+impl StandardInput {
     fn fill(&self, rate: u32) -> io::Result<()> {
         let mut reader = Reader::pipe(io::stdin(), rate)?;
         while let Some(block) = reader.read()? {
@@ -53,7 +54,7 @@ impl Inlet {
     }
 
     /// Waits for the next block's turn. Time in which the source gave nothing is not made up.
-    fn next(&self, pace: &mut Pace) -> io::Result<Option<(Time, Block)>> {
+    fn next(&self, pace: &mut Ticker) -> io::Result<Option<(Time, Block)>> {
         pace.wait();
         let mut intake = lock(&self.intake);
         loop {
@@ -75,7 +76,7 @@ pub fn play(sound: &Sound) -> io::Result<()> {
     let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     let mut writer = Writer::pipe(stdout.try_clone()?, sound.options.rate)?;
     let block_bytes = (2.0 * f64::from(sound.options.rate) * BLOCK_TIME.as_secs_f64()) as usize;
-    let (mut pace, mut backlog) = (Pace::new(BLOCK_TIME), Backlog::default());
+    let (mut pace, mut backlog) = (Ticker::new(BLOCK_TIME), Backlog::default());
     loop {
         pace.wait();
         let block = sound.play();

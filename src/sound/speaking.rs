@@ -10,9 +10,9 @@ use muster_voice::file::Reader;
 use muster_voice::{BLOCK, BLOCK_TIME, EchoCanceller, earlier};
 
 use super::options::is_pipe;
-use super::pace::{self, Pace};
+use super::pace::{self, Ticker};
 use super::{RETRY, Sound, lock, pipes};
-use crate::report::{Condition, Part};
+use crate::report::{Condition, SoundPart};
 
 pub fn run(sound: &Sound) {
     let Some(path) = &sound.options.mic else { return watch_device(sound) };
@@ -21,7 +21,7 @@ pub fn run(sound: &Sound) {
         false => (format!("{path:?}"), send_file(sound, path)),
     };
     // Pushes the last word through the encoder, and ends on silence.
-    let mut pace = Pace::new(BLOCK_TIME);
+    let mut pace = Ticker::new(BLOCK_TIME);
     for _ in 0..if result.is_ok() { 6 } else { 0 } {
         pace.wait();
         sound.capture(now(), &[0.0; BLOCK]);
@@ -30,7 +30,7 @@ pub fn run(sound: &Sound) {
         Ok(()) => (Condition::Ended, format!("Sent all of {name}")),
         Err(error) => (Condition::Failed, format!("Cannot read {name}: {error}")),
     };
-    sound.report(Part::Microphone, condition, format!("{message}. Still listening."));
+    sound.report(SoundPart::Microphone, condition, format!("{message}. Still listening."));
 }
 
 /// A file is said as it is sent, so it waits until its first word will be heard.
@@ -39,7 +39,7 @@ fn send_file(sound: &Sound, path: &Path) -> io::Result<()> {
     while !sound.company.load(Ordering::Relaxed) {
         thread::sleep(BLOCK_TIME);
     }
-    let mut pace = Pace::new(BLOCK_TIME);
+    let mut pace = Ticker::new(BLOCK_TIME);
     while let Some(block) = reader.read()? {
         pace.wait();
         sound.capture(now(), &block);
@@ -59,7 +59,7 @@ fn watch_device(sound: &Sound) {
         *lock(&sound.echo) = None;
         if let Err(error) = result {
             let message = format!("Cannot use the microphone: {error}. The call goes on.");
-            sound.report(Part::Microphone, Condition::Failed, message);
+            sound.report(SoundPart::Microphone, Condition::Failed, message);
             thread::sleep(RETRY);
         }
     }
@@ -68,12 +68,12 @@ fn watch_device(sound: &Sound) {
 fn send_device(sound: &Sound) -> io::Result<()> {
     let mut microphone = Capture::open()?;
     *lock(&sound.echo) = Some(EchoCanceller::default());
-    let mut pace = Pace::new(pace::DEVICE);
+    let mut pace = Ticker::new(pace::DEVICE);
     let mut read = || io::Result::Ok((earlier(now(), microphone.delay()), microphone.read()?));
     let (mut captured, mut block) = read()?;
     // The echo canceller gives out the end of the block before.
     let mut before = captured;
-    sound.report(Part::Microphone, Condition::Working, "The microphone works.");
+    sound.report(SoundPart::Microphone, Condition::Working, "The microphone works.");
     while sound.wants_devices() {
         let clean = lock(&sound.echo).as_mut().map_or(block, |echo| echo.cancel(&block));
         sound.capture(std::mem::replace(&mut before, captured), &clean);

@@ -31,7 +31,7 @@ async function isHeldBackAndGetsThrough(t) {
   await hold(page);
   await Promise.all([button(page, /^Busy/).waitFor(), hearsTone(page, "busy")]);
   await sees(page, "Not heard. Wait for room");
-  await sees(page, "Channel full");
+  await sees(page, "Network full");
   await shoot(page, "busy");
 
   tc("qdisc del dev lo root\n");

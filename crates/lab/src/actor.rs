@@ -13,9 +13,11 @@ use muster_node::{
     View,
 };
 
-use self::gate::Gate;
-use self::voice::Voice;
-use crate::orders::{Briefing, News, Notice, Order, Part, Roster, Task, identity, peer_named};
+use self::gate::Freeze;
+use self::voice::SyntheticVoice;
+use crate::orders::{
+    Briefing, CallBrief, Chore, Dispatch, Lineup, News, Order, identity, peer_named,
+};
 use crate::record::{CallIndex, PeerIndex, Recorder, Sink};
 use crate::scenario::Moment;
 
@@ -29,18 +31,18 @@ pub struct Actor<S> {
     peer: PeerIndex,
     device: DeviceId,
     recorder: Recorder<S>,
-    roles: Vec<Role>,
-    gate: Option<Gate>,
+    roles: Vec<CallRole>,
+    gate: Option<Freeze>,
     new_address: Option<SocketAddr>,
-    notices: VecDeque<Notice>,
+    notices: VecDeque<Dispatch>,
 }
 
 /// The actor in one of the scenario's calls.
-struct Role {
-    part: Part,
+struct CallRole {
+    part: CallBrief,
     /// The id that the call's name means to this peer now.
     id: Option<CallId>,
-    voice: Voice,
+    voice: SyntheticVoice,
     armed: Vec<Moment>,
     /// Those that it votes against expelling.
     friends: Vec<DeviceId>,
@@ -63,9 +65,9 @@ impl<S: Sink> Actor<S> {
             roles: Vec::new(),
             gate: None,
             new_address: None,
-            notices: [Notice::Ready(briefing.life, held.clone())].into(),
+            notices: [Dispatch::Ready(briefing.life, held.clone())].into(),
         };
-        actor.notices.extend(peer.card().and(peer.addresses().first().copied()).map(Notice::At));
+        actor.notices.extend(peer.card().and(peer.addresses().first().copied()).map(Dispatch::At));
         for (role, part) in briefing.parts.iter().enumerate() {
             actor.attend(part.clone());
             actor.calls_on_channel(now, peer, role);
@@ -119,7 +121,7 @@ impl<S: Sink> Actor<S> {
     /// one would look up its own address.
     pub fn handle_moved(&mut self, address: SocketAddr) {
         self.new_address = Some(address);
-        self.notices.push_back(Notice::At(address));
+        self.notices.push_back(Dispatch::At(address));
     }
 
     /// Speaks the frames that are due.
@@ -141,17 +143,17 @@ impl<S: Sink> Actor<S> {
     /// When [`Self::handle_timeout`] is next due.
     pub fn poll_timeout(&self) -> Option<Time> {
         let frames = self.roles.iter().filter_map(|role| role.voice.poll_timeout(&self.device));
-        frames.chain(self.gate.as_ref().and_then(Gate::poll_timeout)).min()
+        frames.chain(self.gate.as_ref().and_then(Freeze::poll_timeout)).min()
     }
 
     /// The next notice for the director.
-    pub fn poll_notice(&mut self) -> Option<Notice> {
+    pub fn poll_notice(&mut self) -> Option<Dispatch> {
         self.notices.pop_front()
     }
 
     /// The only peers that its datagrams may reach, around a moment that a step awaits.
     pub fn audience(&self) -> Option<&[PeerIndex]> {
-        self.gate.as_ref().map(Gate::audience)
+        self.gate.as_ref().map(Freeze::audience)
     }
 
     /// Whether the peer may be given a datagram.
@@ -176,12 +178,12 @@ impl<S: Sink> Actor<S> {
         self.recorder.finish()
     }
 
-    fn attend(&mut self, part: Part) {
+    fn attend(&mut self, part: CallBrief) {
         for &id in &part.ids {
             self.recorder.bind(id, part.call, part.frame_bytes);
         }
         let (voice, armed, friends, next_press) = Default::default();
-        self.roles.push(Role {
+        self.roles.push(CallRole {
             part,
             id: None,
             voice,
@@ -193,28 +195,28 @@ impl<S: Sink> Actor<S> {
         });
     }
 
-    fn perform(&mut self, now: Time, peer: &mut Peer, at: usize, task: Task) {
+    fn perform(&mut self, now: Time, peer: &mut Peer, at: usize, task: Chore) {
         let role = &mut self.roles[at];
         match (task, role.id) {
-            (Task::Found(_), _) if role.part.channel => self.open_channel(now, peer, at),
-            (Task::Open, _) => self.tune_in(now, peer, at, Opening::Alone),
-            (Task::Follow(successor), _) => role.follows = Some(successor),
-            (Task::StandBy, _) => self.stand_by(now, peer, at),
-            (Task::Meet(known), _) => {
+            (Chore::Found(_), _) if role.part.channel => self.open_channel(now, peer, at),
+            (Chore::Open, _) => self.tune_in(now, peer, at, Opening::Alone),
+            (Chore::Follow(successor), _) => role.follows = Some(successor),
+            (Chore::StandBy, _) => self.stand_by(now, peer, at),
+            (Chore::Meet(known), _) => {
                 known.into_iter().for_each(|(device, address)| peer.remember(device, address));
             }
-            (Task::Found(name), _) => {
+            (Chore::Found(name), _) => {
                 let id = peer.start_call(now, name, false);
                 self.adopt(now, peer, at, id);
             }
-            (Task::Invite(guest), id) => {
+            (Chore::Invite(guest), id) => {
                 if let Some(address) = self.new_address.take() {
                     peer.set_addresses(now, vec![address]);
                 }
                 let ticket = id.and_then(|id| peer.invite(now, id).ok());
                 self.tell(at, News::Ticket(guest, ticket));
             }
-            (Task::Join(ticket), before) => {
+            (Chore::Join(ticket), before) => {
                 role.hung_up = false;
                 let id = peer.join(now, &ticket);
                 if let Some(superseded) = before.filter(|&before| before != id) {
@@ -222,21 +224,21 @@ impl<S: Sink> Actor<S> {
                 }
                 self.adopt(now, peer, at, id);
             }
-            (Task::Leave, Some(id)) => {
+            (Chore::Leave, Some(id)) => {
                 role.hung_up = true;
                 let _ = peer.leave(now, id);
                 self.leave_channel(now, peer, at);
             }
-            (Task::Talk(talking), _) => {
+            (Chore::Talk(talking), _) => {
                 let from = role.voice.set_talking(now, &self.device, talking);
                 self.recorder.talk(role.part.call, from, talking);
             }
-            (Task::Listen(speakers), _) => role.voice.listen_for(now, speakers),
-            (Task::Stance(subject, yes), _) => {
+            (Chore::Listen(speakers), _) => role.voice.listen_for(now, speakers),
+            (Chore::Stance(subject, yes), _) => {
                 role.friends.retain(|&friend| friend != subject);
                 role.friends.extend((!yes).then_some(subject));
             }
-            (Task::Expel(subject), Some(id)) => {
+            (Chore::Expel(subject), Some(id)) => {
                 // After any other error the director asks again.
                 if let Err(CommandError::TooSmallToExpel | CommandError::NoSuchMember) =
                     peer.expel(now, id, subject)
@@ -244,9 +246,9 @@ impl<S: Sink> Actor<S> {
                     self.tell(at, News::Spared(subject));
                 }
             }
-            (Task::Regroup, Some(id)) => self.regroup(now, peer, at, id),
-            (Task::Arm(moments), _) => role.armed = moments,
-            (Task::Leave | Task::Expel(_) | Task::Regroup, None) => {}
+            (Chore::Regroup, Some(id)) => self.regroup(now, peer, at, id),
+            (Chore::Arm(moments), _) => role.armed = moments,
+            (Chore::Leave | Chore::Expel(_) | Chore::Regroup, None) => {}
         }
     }
 
@@ -300,7 +302,7 @@ impl<S: Sink> Actor<S> {
         let role = &self.roles[at];
         if let Some(&moment) = moments.iter().find(|moment| role.armed.contains(moment)) {
             self.gate
-                .get_or_insert_with(|| Gate::new(now, self.peer, role.part.call, moment, view));
+                .get_or_insert_with(|| Freeze::new(now, self.peer, role.part.call, moment, view));
         }
     }
 
@@ -369,11 +371,11 @@ impl<S: Sink> Actor<S> {
         };
         let seats = view.seats.iter().filter_map(|seat| peer_named(&seat.name)).collect();
         let (id, number, barred) = (view.call(), view.number.0, view.barred.to_vec());
-        self.tell(at, News::Committed(Roster { id, number, seats, leader, barred }));
+        self.tell(at, News::Committed(Lineup { id, number, seats, leader, barred }));
     }
 
     fn tell(&mut self, role: usize, news: News) {
         let call: CallIndex = self.roles[role].part.call;
-        self.notices.push_back(Notice::Call(call, news));
+        self.notices.push_back(Dispatch::Call(call, news));
     }
 }

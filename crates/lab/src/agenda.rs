@@ -6,14 +6,14 @@ use std::collections::BinaryHeap;
 use muster_node::Time;
 
 /// The heap moves only small keys about; the events stay where they were put.
-pub(crate) struct Agenda<E> {
+pub(crate) struct Timetable<E> {
     order: BinaryHeap<Reverse<(Time, u64, usize)>>,
     slots: Vec<Option<E>>,
     free: Vec<usize>,
     pushed: u64,
 }
 
-impl<E> Agenda<E> {
+impl<E> Timetable<E> {
     pub fn push(&mut self, at: Time, event: E) {
         let slot = self.free.pop().unwrap_or_else(|| {
             self.slots.push(None);
@@ -35,7 +35,7 @@ impl<E> Agenda<E> {
     }
 }
 
-impl<E> Default for Agenda<E> {
+impl<E> Default for Timetable<E> {
     fn default() -> Self {
         Self { order: BinaryHeap::new(), slots: Vec::new(), free: Vec::new(), pushed: 0 }
     }

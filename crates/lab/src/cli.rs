@@ -9,7 +9,7 @@ use muster_node::Sabotage;
 
 use crate::out::remove_report;
 use crate::report::Report;
-use crate::run::progress::Progress;
+use crate::run::progress::ProgressPrinter;
 use crate::run::records::check_folders;
 use crate::run::{self, Places};
 use crate::scenario::Scenario;
@@ -23,7 +23,7 @@ pub enum LabCommand {
     Run {
         /// The scenario.
         #[command(flatten)]
-        play: Play,
+        play: PlayArgs,
         /// Where its peers run.
         #[command(flatten)]
         places: Places,
@@ -36,7 +36,7 @@ pub enum LabCommand {
     Sim {
         /// The scenario.
         #[command(flatten)]
-        play: Play,
+        play: PlayArgs,
         /// How to simulate it.
         #[command(flatten)]
         options: sim::Options,
@@ -59,7 +59,7 @@ pub enum LabCommand {
 
 /// What `run` and `sim` share.
 #[derive(Debug, Args)]
-pub struct Play {
+pub struct PlayArgs {
     /// The scenario, a TOML file
     file: PathBuf,
     /// Where the records and report.json go
@@ -86,15 +86,19 @@ impl LabCommand {
     }
 }
 
-impl Play {
+impl PlayArgs {
     fn scenario(&self) -> anyhow::Result<Scenario> {
         Scenario::load(&self.file, self.seed).with_context(|| self.file.display().to_string())
     }
 }
 
-fn run_processes(play: &Play, places: &Places, sabotage: Option<Sabotage>) -> anyhow::Result<u8> {
+fn run_processes(
+    play: &PlayArgs,
+    places: &Places,
+    sabotage: Option<Sabotage>,
+) -> anyhow::Result<u8> {
     let scenario = play.scenario()?;
-    let mut progress = Progress::new(&scenario);
+    let mut progress = ProgressPrinter::new(&scenario);
     let Some(report) = run::play(scenario, sabotage, &play.out, places, &mut progress)? else {
         println!("The run is over. The first host has these records too, and the report.");
         return Ok(0);
@@ -102,7 +106,7 @@ fn run_processes(play: &Play, places: &Places, sabotage: Option<Sabotage>) -> an
     Ok(show(&report))
 }
 
-fn simulate(play: &Play, options: sim::Options) -> anyhow::Result<u8> {
+fn simulate(play: &PlayArgs, options: sim::Options) -> anyhow::Result<u8> {
     let scenario = play.scenario()?;
     remove_report(&play.out)?;
     let report = sim::Sim::new(scenario, options).run().check();

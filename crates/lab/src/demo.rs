@@ -10,7 +10,7 @@ use muster_node::{Ending, Phase, Time};
 
 use crate::check::check;
 use crate::director::Stage;
-use crate::orders::{News, Notice, Roster};
+use crate::orders::{Dispatch, Lineup, News};
 use crate::record::{Applied, Deed, Log, PeerIndex};
 use crate::run::records::{self, RECORDS};
 use crate::run::{self, Places, Sight, Watcher};
@@ -36,7 +36,8 @@ pub fn play() -> Result<u8> {
         (network.delay + network.jitter).as_millis(),
         100.0 * network.loss,
     );
-    let mut narrator = Narrator { records: folder.path().join(RECORDS), ..Narrator::default() };
+    let mut narrator =
+        Storyteller { records: folder.path().join(RECORDS), ..Storyteller::default() };
     let report = run::play(scenario, None, folder.path(), &Places::default(), &mut narrator)?;
     let report = report.expect("the only host is the first");
     println!("\n{report}");
@@ -44,18 +45,18 @@ pub fn play() -> Result<u8> {
 }
 
 #[derive(Default)]
-struct Narrator {
+struct Storyteller {
     records: PathBuf,
     /// The lines of the start, before the clock runs, are at zero.
     started: Option<Time>,
-    roster: Option<Roster>,
+    lineup: Option<Lineup>,
     refused: BTreeSet<PeerIndex>,
     cut_off: BTreeSet<PeerIndex>,
     name_cut_off_at: Option<Time>,
     trial: Option<(Time, PeerIndex)>,
 }
 
-impl Watcher for Narrator {
+impl Watcher for Storyteller {
     fn see(&mut self, now: Time, log: &Log, sight: Sight) {
         match sight {
             Sight::Stage(Stage::Playing) => self.started = Some(now),
@@ -63,7 +64,7 @@ impl Watcher for Narrator {
                 self.headline(now, "The call is over. The checker reads every peer's record.");
             }
             Sight::Steps(steps) => self.tell_steps(now, steps),
-            Sight::Notice(peer, Notice::Call(_, news)) => self.tell_news(now, log, peer, news),
+            Sight::Notice(peer, Dispatch::Call(_, news)) => self.tell_news(now, log, peer, news),
             Sight::Time => {
                 if self.name_cut_off_at.take_if(|due| *due <= now).is_some() {
                     let peers = named(std::mem::take(&mut self.cut_off));
@@ -78,7 +79,7 @@ impl Watcher for Narrator {
     }
 }
 
-impl Narrator {
+impl Storyteller {
     fn tell_steps(&mut self, now: Time, steps: &[Applied]) {
         let set = |side: &Vec<PeerIndex>| Peers::from_iter(side.iter().copied());
         let line = match (&steps[0].deed, &steps[steps.len() - 1].deed) {
@@ -104,7 +105,7 @@ impl Narrator {
 
     fn tell_news(&mut self, now: Time, log: &Log, peer: PeerIndex, news: &News) {
         match news {
-            News::Committed(roster) => self.tell_view(now, log, roster),
+            News::Committed(lineup) => self.tell_view(now, log, lineup),
             News::Refused(_) if self.refused.insert(peer) => {
                 self.detail(now, &format!("peer {peer} is refused, and keeps asking"));
             }
@@ -122,13 +123,13 @@ impl Narrator {
         }
     }
 
-    fn tell_view(&mut self, now: Time, log: &Log, new: &Roster) {
-        if self.roster.as_ref().is_some_and(|old| old.number >= new.number) {
+    fn tell_view(&mut self, now: Time, log: &Log, new: &Lineup) {
+        if self.lineup.as_ref().is_some_and(|old| old.number >= new.number) {
             return;
         }
         let mut line = format!("view {} seats {}", new.number, new.seats.len());
-        if let Some(old) = self.roster.replace(new.clone()) {
-            let only_in = |a: &Roster, b: &Roster| -> BTreeSet<_> {
+        if let Some(old) = self.lineup.replace(new.clone()) {
+            let only_in = |a: &Lineup, b: &Lineup| -> BTreeSet<_> {
                 a.seats.iter().copied().filter(|peer| !b.seats.contains(peer)).collect()
             };
             let barred = |peer: &PeerIndex| new.barred.contains(&log.devices[*peer]);

@@ -18,13 +18,13 @@ use std::time::Duration;
 
 use muster_node::{CallId, Sabotage, Time};
 
-use self::cast::Cast;
+use self::cast::Troupe;
 use self::churn::Churner;
 pub use self::stages::Stage;
-use self::steps::Script;
+use self::steps::DueSteps;
 use crate::dice::{self, Dice};
-use crate::network::Change;
-use crate::orders::{Briefing, DiskSetting, Order, Task};
+use crate::network::NetworkChange;
+use crate::orders::{Briefing, Chore, DiskSetting, Order};
 use crate::record::{Applied, CallIndex, CallPlan, Deed, DiskState, Log, PeerIndex};
 use crate::scenario::{self, Peers, Scenario};
 
@@ -46,20 +46,20 @@ pub struct Director {
     progress: Time,
     /// The longest that the run has had. A wait that began under it is allowed that much longer.
     worst_round_trip: Duration,
-    cast: Cast,
-    script: Script,
+    cast: Troupe,
+    script: DueSteps,
     churners: Vec<Churner>,
     /// The serial number keeps cues of one time in the order in which they were made.
     agenda: BTreeMap<(Time, u64), Cue>,
     cues_made: u64,
     dice: Dice,
     log: Log,
-    commands: VecDeque<Command>,
+    commands: VecDeque<Directive>,
 }
 
 /// What the world must do.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub enum Command {
+pub enum Directive {
     /// Start a life of a peer that is not running, at its last address, with this disk.
     Start(Briefing, DiskState),
     /// Pass on an order. A paused peer gets its orders when it resumes.
@@ -83,7 +83,7 @@ pub enum Command {
     /// Set its wall clock off by this many seconds.
     Clock(PeerIndex, f64),
     /// Change the network.
-    Network(Change),
+    Network(NetworkChange),
     /// The run has reached this stage.
     Stage(Stage),
 }
@@ -99,7 +99,7 @@ enum Cue {
     /// Some step's `until_s`.
     Expire,
     /// One peer's share of a step with `over_s`.
-    Share(scenario::Deed, Option<CallIndex>, PeerIndex),
+    Share(scenario::StepAction, Option<CallIndex>, PeerIndex),
     Churn(usize),
     /// The end of the absence that churn began at this time.
     Return(PeerIndex, Time),
@@ -119,8 +119,8 @@ impl Director {
     /// Starts every peer.
     pub fn new(now: Time, scenario: Arc<Scenario>, sabotage: Option<Sabotage>) -> Self {
         let mut dice = dice::new(scenario.seed, "director", 0);
-        let cast = Cast::new(&scenario, &mut dice);
-        let plan = |call: &scenario::Call| CallPlan {
+        let cast = Troupe::new(&scenario, &mut dice);
+        let plan = |call: &scenario::CallSpec| CallPlan {
             name: call.name.clone(),
             group: call.group.clone(),
             channel: call.channel,
@@ -143,7 +143,7 @@ impl Director {
             progress: now,
             worst_round_trip: Duration::ZERO,
             cast,
-            script: Script::default(),
+            script: DueSteps::default(),
             churners: Vec::new(),
             agenda: BTreeMap::new(),
             cues_made: 0,
@@ -176,7 +176,7 @@ impl Director {
     }
 
     /// The next thing to do.
-    pub fn poll_command(&mut self) -> Option<Command> {
+    pub fn poll_command(&mut self) -> Option<Directive> {
         self.commands.pop_front()
     }
 
@@ -239,14 +239,14 @@ impl Director {
         self.agenda.insert((at, self.cues_made), cue);
     }
 
-    fn command(&mut self, command: Command) {
+    fn command(&mut self, command: Directive) {
         self.commands.push_back(command);
     }
 
     /// A peer that is not up is told what it needs once it is ready.
-    fn order(&mut self, call: CallIndex, peer: PeerIndex, task: Task) {
+    fn order(&mut self, call: CallIndex, peer: PeerIndex, task: Chore) {
         if self.cast.peers[peer].is_up() {
-            self.command(Command::Order(peer, Order::Call(call, task)));
+            self.command(Directive::Order(peer, Order::Call(call, task)));
         }
     }
 

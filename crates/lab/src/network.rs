@@ -24,14 +24,14 @@ const LONGEST_BURST: Duration = Duration::from_millis(200);
 /// Decides the fate of each datagram at the moment that it is sent.
 #[derive(Clone, Debug)]
 pub struct Network {
-    base: Conditions,
+    base: Impairments,
     /// Those whose conditions differ from the base, oldest change first.
     patches: Vec<(Peers, Patch)>,
     sides: Vec<Peers>,
     one_way: bool,
     cut: BTreeSet<PeerIndex>,
     uplinks: BTreeMap<PeerIndex, Queue>,
-    bursts: BTreeMap<Cause, Burst>,
+    bursts: BTreeMap<LossKey, LossSpell>,
 }
 
 /// Carries one packet at a time, first come, first served.
@@ -42,11 +42,11 @@ struct Queue {
 }
 
 /// Sender, receiver, and whether the loss is multicast's own and not the link's.
-type Cause = (PeerIndex, PeerIndex, bool);
+type LossKey = (PeerIndex, PeerIndex, bool);
 
 /// What one end does to its links. Chances are from 0 to 1.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Conditions {
+pub struct Impairments {
     /// One way.
     pub delay: Duration,
     /// The most random extra delay.
@@ -67,7 +67,7 @@ pub struct Conditions {
     pub mtu: usize,
 }
 
-/// New values for some [`Conditions`].
+/// New values for some [`Impairments`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the fields are those of `Conditions`")]
 pub struct Patch {
@@ -84,7 +84,7 @@ pub struct Patch {
 
 /// A change to the network.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Change {
+pub enum NetworkChange {
     /// Changes these peers' conditions.
     Tune(Peers, Patch),
     /// Replaces the split. With no sides, it heals.
@@ -104,7 +104,7 @@ pub enum Change {
 
 /// One copy of a datagram that gets through.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Arrival {
+pub struct Landing {
     /// When.
     pub at: Time,
     /// The bit that flips on the way.
@@ -112,14 +112,14 @@ pub struct Arrival {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Burst {
+struct LossSpell {
     last_packet: Time,
     losing_since: Option<Time>,
 }
 
 impl Network {
     /// A network whose links are all alike.
-    pub fn new(base: Conditions) -> Self {
+    pub fn new(base: Impairments) -> Self {
         Self {
             base,
             patches: Vec::new(),
@@ -132,37 +132,37 @@ impl Network {
     }
 
     /// Makes a change.
-    pub fn apply(&mut self, change: &Change) {
+    pub fn apply(&mut self, change: &NetworkChange) {
         match change {
-            Change::Tune(peers, patch) => self.patches.push((peers.clone(), *patch)),
-            Change::Split { sides, one_way } => {
+            NetworkChange::Tune(peers, patch) => self.patches.push((peers.clone(), *patch)),
+            NetworkChange::Split { sides, one_way } => {
                 (self.sides, self.one_way) = (sides.clone(), *one_way)
             }
-            Change::Cut(peer) => _ = self.cut.insert(*peer),
-            Change::Mend(peer) => _ = self.cut.remove(peer),
-            Change::Radio(..) => {}
+            NetworkChange::Cut(peer) => _ = self.cut.insert(*peer),
+            NetworkChange::Mend(peer) => _ = self.cut.remove(peer),
+            NetworkChange::Radio(..) => {}
         }
     }
 
     /// Whether every datagram of ordinary size arrives at once, intact.
     pub fn is_harmless(&self) -> bool {
         let untouched = self.patches.is_empty() && self.sides.is_empty() && self.cut.is_empty();
-        untouched && self.base == Conditions::default()
+        untouched && self.base == Impairments::default()
     }
 
     /// The conditions at one end.
-    pub fn conditions(&self, peer: PeerIndex) -> Conditions {
+    pub fn conditions(&self, peer: PeerIndex) -> Impairments {
         let own = self.patches.iter().filter(|(peers, _)| peers.contains(peer));
         own.fold(self.base, |conditions, (_, patch)| conditions.patched(patch))
     }
 
     /// The worse of each value at the two ends, with the sender's uplink.
-    pub fn link(&self, from: PeerIndex, to: PeerIndex) -> Conditions {
+    pub fn link(&self, from: PeerIndex, to: PeerIndex) -> Impairments {
         if self.patches.is_empty() {
             return self.base;
         }
         let (sender, receiver) = (self.conditions(from), self.conditions(to));
-        Conditions {
+        Impairments {
             delay: sender.delay.max(receiver.delay),
             jitter: sender.jitter.max(receiver.jitter),
             loss: sender.loss.max(receiver.loss),
@@ -199,7 +199,7 @@ impl Network {
         to: PeerIndex,
         length: usize,
         dice: &mut Dice,
-    ) -> [Option<Arrival>; 2] {
+    ) -> [Option<Landing>; 2] {
         // What is lost further on has still used the uplink.
         let Some(sent) = self.leave_uplink(now, from, length) else { return [None; 2] };
         self.cross(sent, (from, to), length, 0.0, dice)
@@ -207,7 +207,7 @@ impl Network {
 
     /// When a UDP payload of `length` bytes has left the peer, unless its uplink's queue is full.
     pub fn leave_uplink(&mut self, now: Time, from: PeerIndex, length: usize) -> Option<Time> {
-        let Conditions { uplink_kbit, queue, .. } = self.conditions(from);
+        let Impairments { uplink_kbit, queue, .. } = self.conditions(from);
         if uplink_kbit == 0.0 {
             return Some(now);
         }
@@ -222,7 +222,7 @@ impl Network {
         length: usize,
         multicast_loss: f64,
         dice: &mut Dice,
-    ) -> [Option<Arrival>; 2] {
+    ) -> [Option<Landing>; 2] {
         let link = self.link(from, to);
         if length + HEADER_BYTES > link.mtu || self.blocks(from, to) {
             return [None; 2];
@@ -233,7 +233,7 @@ impl Network {
             return [None; 2];
         }
         let twice = happens(link.duplicate, dice);
-        let mut copy = || Arrival {
+        let mut copy = || Landing {
             at: now + link.delay + micros(dice.random_range(0..=link.jitter.as_micros() as u64)),
             flipped: happens(link.corrupt, dice).then(|| dice.random_range(0..8 * length.max(1))),
         };
@@ -241,7 +241,7 @@ impl Network {
     }
 
     /// Gilbert's two states, with chances that give the stated loss and mean run.
-    fn loses(&mut self, now: Time, cause: Cause, loss: f64, burst: f64, dice: &mut Dice) -> bool {
+    fn loses(&mut self, now: Time, cause: LossKey, loss: f64, burst: f64, dice: &mut Dice) -> bool {
         if burst <= 1.0 || loss == 0.0 || loss >= 1.0 {
             return happens(loss, dice);
         }
@@ -255,7 +255,7 @@ impl Network {
         };
         let lost = happens(chance, dice);
         let losing_since = lost.then_some(since.unwrap_or(now));
-        self.bursts.insert(cause, Burst { last_packet: now, losing_since });
+        self.bursts.insert(cause, LossSpell { last_packet: now, losing_since });
         lost
     }
 }
@@ -289,7 +289,7 @@ fn micros(micros: u64) -> Duration {
     Duration::from_micros(micros)
 }
 
-impl Arrival {
+impl Landing {
     /// Does to `payload` what the network did to this copy.
     pub fn damage(&self, payload: &mut [u8]) {
         if let Some(bit) = self.flipped
@@ -300,7 +300,7 @@ impl Arrival {
     }
 }
 
-impl Conditions {
+impl Impairments {
     /// These conditions, with the values that `patch` gives.
     pub fn patched(self, patch: &Patch) -> Self {
         Self {
@@ -317,7 +317,7 @@ impl Conditions {
     }
 }
 
-impl Default for Conditions {
+impl Default for Impairments {
     fn default() -> Self {
         Self {
             delay: Duration::ZERO,

@@ -29,7 +29,7 @@ pub struct Briefing {
     /// How its disk behaves.
     pub disk: DiskSetting,
     /// The calls that its disk may hold.
-    pub parts: Vec<Part>,
+    pub parts: Vec<CallBrief>,
     /// The channels on its card. With none, it has no card.
     pub channels: Vec<CallIndex>,
 }
@@ -45,7 +45,7 @@ pub struct DiskSetting {
 
 /// What an actor must know of a call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Part {
+pub struct CallBrief {
     /// The call.
     pub call: CallIndex,
     /// Whether it is a standing channel.
@@ -60,16 +60,16 @@ pub struct Part {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
     /// Comes before any other order about a call that the briefing lacks.
-    Attend(Part),
+    Attend(CallBrief),
     /// An order about one call.
-    Call(CallIndex, Task),
+    Call(CallIndex, Chore),
     /// The step that [`News::Moment`] announced has been applied.
     Thaw,
 }
 
 /// What an actor is told to do in one call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Task {
+pub enum Chore {
     /// Start it.
     Found(Name),
     /// Make a ticket for this guest, or for the director to keep.
@@ -87,7 +87,7 @@ pub enum Task {
     /// Start or stop talking.
     Talk(bool),
     /// Report the next frame that each of these speakers gets through in time.
-    Listen(Vec<Speaker>),
+    Listen(Vec<Awaited>),
     /// From now on, vote this way on expelling the device. The default is yes.
     Stance(DeviceId, bool),
     /// Propose to expel the device.
@@ -102,7 +102,7 @@ pub enum Task {
 
 /// Somebody to listen for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Speaker {
+pub struct Awaited {
     /// Its number.
     pub peer: PeerIndex,
     /// Its device.
@@ -113,7 +113,7 @@ pub struct Speaker {
 
 /// From one actor to the director.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Notice {
+pub enum Dispatch {
     /// The first notice of each life, with its number and the calls that its disk held.
     Ready(u32, Vec<CallId>),
     /// Where a card holder is now.
@@ -132,16 +132,16 @@ pub enum News {
     /// It saved the view with this number, which seats it.
     Seated(u32),
     /// A view is committed. Only its proposer and its leader say so.
-    Committed(Roster),
+    Committed(Lineup),
     /// It goes on in this successor.
     Moved(CallId),
     /// Its request was refused.
     Refused(Refusal),
     /// The call is over for it.
     Ended(Ending),
-    /// The answer to [`Task::Invite`].
+    /// The answer to [`Chore::Invite`].
     Ticket(Option<PeerIndex>, Option<Ticket>),
-    /// An answer to [`Task::Listen`].
+    /// An answer to [`Chore::Listen`].
     Heard(PeerIndex),
     /// Whether the product holds its speech back.
     Held(bool),
@@ -153,7 +153,7 @@ pub enum News {
 
 /// What the director needs of a view.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Roster {
+pub struct Lineup {
     /// The call's id.
     pub id: CallId,
     /// The view's number.

@@ -12,12 +12,12 @@ const MARK: &str = ".muster-lab";
 const PREFIXES: [&str; 2] = ["peer-", "lab-"];
 
 /// A folder that this run alone writes to.
-pub struct Claim {
+pub struct OutFolder {
     path: PathBuf,
     _lock: File,
 }
 
-impl Claim {
+impl OutFolder {
     /// Takes a folder that is missing, empty or the lab's.
     pub fn new(path: &Path) -> Result<Self> {
         let path = std::path::absolute(path)?;
@@ -81,7 +81,7 @@ mod tests {
     #[test]
     fn only_the_labs_own_files_are_removed() {
         let folder = tempfile::tempdir().unwrap();
-        let claim = Claim::new(folder.path()).unwrap();
+        let claim = OutFolder::new(folder.path()).unwrap();
         let [record, notes, report] =
             ["peer-0.0", "notes.txt", "report.json"].map(|name| folder.path().join(name));
         for path in [&record, &notes, &report] {
@@ -96,8 +96,8 @@ mod tests {
     fn a_folder_that_is_in_use_or_somebody_elses_is_refused() {
         let folder = tempfile::tempdir().unwrap();
         let inner = folder.path().join("inner");
-        let _claim = Claim::new(&inner).unwrap();
-        let refusal = |path| Claim::new(path).err().unwrap().to_string();
+        let _claim = OutFolder::new(&inner).unwrap();
+        let refusal = |path| OutFolder::new(path).err().unwrap().to_string();
         assert!(refusal(&inner).contains("another run"));
         assert!(refusal(folder.path()).contains("did not write"));
     }

@@ -3,12 +3,12 @@
 //! On each machine a [`host::Host`] starts, stops and kills the peers' processes. The first machine
 //! also runs the director, and the others follow its commands over a [`link::Link`].
 
-mod channel;
 mod clock;
 mod conductor;
 mod disk;
 mod first;
 mod follower;
+mod framed;
 mod greeting;
 mod host;
 mod layout;
@@ -34,18 +34,18 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 
 use self::clock::Clock;
 pub use self::clock::offset_wall_clock;
-use self::conductor::Arrival;
+use self::conductor::Caller;
 use self::host::{Host, Site};
 use self::layout::Layout;
 use self::records::RECORDS;
 use self::relay::Relay;
 use self::wire::Harm;
 use crate::director::Stage;
-use crate::orders::Notice;
-use crate::out::{Claim, remove_report};
+use crate::orders::Dispatch;
+use crate::out::{OutFolder, remove_report};
 use crate::record::{Applied, Log, PeerIndex};
 use crate::report::Report;
-use crate::scenario::{Absence, Deed, Peers, Scenario};
+use crate::scenario::{Absence, Peers, Scenario, StepAction};
 
 /// How long hosts wait for each other.
 const MEETING_LIMIT: Duration = Duration::from_secs(60);
@@ -92,7 +92,7 @@ pub(crate) enum Sight<'a> {
     /// These steps have just been applied.
     Steps(&'a [Applied]),
     /// A peer says this.
-    Notice(PeerIndex, &'a Notice),
+    Notice(PeerIndex, &'a Dispatch),
     /// A host has been silent since this time.
     Lost(usize, Time),
     /// It is in touch again.
@@ -111,8 +111,8 @@ pub(crate) fn play(
 ) -> Result<Option<Report>> {
     let layout = places.layout(&scenario)?;
     relay::check_places(&scenario, &layout)?;
-    let records = Claim::new(&out.join(RECORDS))?;
-    let homes = Claim::new(&places.homes.as_deref().unwrap_or(out).join("homes"))?;
+    let records = OutFolder::new(&out.join(RECORDS))?;
+    let homes = OutFolder::new(&places.homes.as_deref().unwrap_or(out).join("homes"))?;
     remove_report(out)?;
     let run = Run {
         scenario: Arc::new(scenario),
@@ -139,8 +139,8 @@ struct Run {
     layout: Layout,
     index: usize,
     resume: bool,
-    records: Claim,
-    homes: Claim,
+    records: OutFolder,
+    homes: OutFolder,
     interrupt: Interrupt,
 }
 
@@ -155,9 +155,9 @@ impl Run {
         if self.resume { Ok(()) } else { self.records.clear().and_then(|()| self.homes.clear()) }
     }
 
-    fn arrival(&self, last_alive: Time) -> Arrival {
+    fn arrival(&self, last_alive: Time) -> Caller {
         let instance = u64::from_le_bytes(muster_node::fresh_random().bytes());
-        Arrival { host: self.index, instance, last_alive }
+        Caller { host: self.index, instance, last_alive }
     }
 
     fn host(&self, clock: Clock) -> Result<Host> {
@@ -168,7 +168,7 @@ impl Run {
             layout: self.layout.clone(),
             clock,
             harm: Harm::of(&self.scenario),
-            loses_power: steps.iter().any(|step| step.deed == Deed::PowerLoss)
+            loses_power: steps.iter().any(|step| step.deed == StepAction::PowerLoss)
                 || absences.any(|(absence, _)| *absence == Absence::PowerLoss),
             records: self.records.path().to_owned(),
             homes: self.homes.path().to_owned(),
@@ -180,7 +180,7 @@ impl Run {
 
 impl Places {
     fn layout(&self, scenario: &Scenario) -> Result<Layout> {
-        let moves = scenario.steps.iter().any(|step| step.deed == Deed::Move);
+        let moves = scenario.steps.iter().any(|step| step.deed == StepAction::Move);
         let Some(index) = self.host_index else { return Layout::loopback(scenario.peers, moves) };
         let count = self.hosts.len();
         ensure!(index < count, "--host-index counts from 0, and --hosts names only {count}");

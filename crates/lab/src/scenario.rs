@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use fields::ScenarioError;
 pub use peers::Peers;
 
-use crate::network::{Conditions, Patch, Radio, Retune};
+use crate::network::{Impairments, Patch, Radio, Retune};
 use crate::record::{CallIndex, DiskState, Expect, PeerIndex};
 
 /// A scenario that has passed every check, with its `[[calls]]` dealt.
@@ -32,13 +32,13 @@ pub struct Scenario {
     /// How many peers there are.
     pub peers: usize,
     /// Every link, until a step changes it.
-    pub network: Conditions,
+    pub network: Impairments,
     /// The channels that peers share.
     pub radios: Vec<Radio>,
     /// The `[[call]]` tables, then the calls of each `[[calls]]` table.
-    pub calls: Vec<Call>,
+    pub calls: Vec<CallSpec>,
     /// In order of time, and then of the file.
-    pub steps: Vec<Step>,
+    pub steps: Vec<TimedStep>,
     /// The sources of random steps.
     pub churn: Vec<Churn>,
     /// Bounds on the report.
@@ -47,7 +47,7 @@ pub struct Scenario {
 
 /// One call at the start of the run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Call {
+pub struct CallSpec {
     /// Such as `ops` or `team-3`.
     pub name: String,
     /// The name of its table, such as `ops` or `team`.
@@ -57,16 +57,16 @@ pub struct Call {
     /// Whether it is a standing channel, which cards open.
     pub channel: bool,
     /// What is said in it.
-    pub media: Media,
+    pub media: MediaSpec,
 }
 
 /// The synthetic audio of a call.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Media {
+pub struct MediaSpec {
     /// The size of each frame.
     pub frame_bytes: usize,
     /// Who talks.
-    pub talk: Talk,
+    pub talk: TalkSpec,
     /// With turns, how many talk at once.
     pub talkers: usize,
     /// With turns, the mean length of one.
@@ -90,7 +90,7 @@ pub enum Arrivals {
 
 /// Who talks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Talk {
+pub enum TalkSpec {
     /// Every member, always.
     All,
     /// A few at a time.
@@ -99,17 +99,17 @@ pub enum Talk {
 
 /// Something that the lab does at a set time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Step {
+pub struct TimedStep {
     /// Where the file has it.
     pub line: usize,
     /// When it runs, or is armed.
     pub at: Duration,
     /// What happens.
-    pub deed: Deed,
+    pub deed: StepAction,
     /// Present if the deed, `who` or `when` needs it.
     pub call: Option<CallIndex>,
     /// To whom it happens. Nobody, for a split or a heal.
-    pub who: Who,
+    pub who: StepTarget,
     /// The peers are spread evenly over this time.
     pub over: Duration,
     /// The moment of the protocol that it waits for.
@@ -120,7 +120,7 @@ pub struct Step {
 
 /// What a step does.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Deed {
+pub enum StepAction {
     /// Asks to join until it is in.
     Join {
         /// Who invites; by default a random member within reach.
@@ -186,7 +186,7 @@ pub enum Deed {
 
 /// Whom a step hits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Who {
+pub enum StepTarget {
     /// These peers.
     Peers(Peers),
     /// Whoever leads the step's call.
@@ -256,10 +256,10 @@ impl Scenario {
     }
 
     /// Reads one more step, from the keys of an inline table that has no `at_s`.
-    pub fn parse_step(&self, keys: &str) -> Result<Step, ScenarioError> {
+    pub fn parse_step(&self, keys: &str) -> Result<TimedStep, ScenarioError> {
         let text = format!("step = {{ at_s = 0, {keys} }}");
         let document = fields::document(&text)?;
-        let table = fields::Table::root(&text, &document).need("step")?.table("[[step]]")?;
+        let table = fields::TomlTable::root(&text, &document).need("step")?.table("[[step]]")?;
         steps::step(table, self.peers, self.duration, &self.calls, &self.radios)
     }
 
@@ -270,16 +270,16 @@ impl Scenario {
 
     /// Whether calls form slowly, and roll calls have one speaker at a time.
     pub fn is_paced(&self) -> bool {
-        let listens = |call: &Call| call.media.arrivals == Arrivals::Listen;
+        let listens = |call: &CallSpec| call.media.arrivals == Arrivals::Listen;
         !self.radios.is_empty() || self.calls.iter().any(listens)
     }
 }
 
-impl Default for Media {
+impl Default for MediaSpec {
     fn default() -> Self {
         Self {
             frame_bytes: 80,
-            talk: Talk::All,
+            talk: TalkSpec::All,
             talkers: 2,
             spurt: Duration::from_secs(3),
             late: Duration::from_millis(150),
@@ -289,7 +289,7 @@ impl Default for Media {
     }
 }
 
-impl Deed {
+impl StepAction {
     /// Whether its peers become what `"last"` means.
     pub fn sets_last(&self) -> bool {
         matches!(self, Self::Kill | Self::PowerLoss | Self::Pause | Self::Snapshot)

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::thread;
 
-pub use self::findings::{Failure, Findings};
+pub use self::findings::{FailedSeed, SearchResults};
 pub use self::invent::invent;
 use crate::scenario::Scenario;
 use crate::sim::{Options, Sim};
@@ -34,10 +34,10 @@ impl Search {
     /// Has `play` try each seed, and shows `progress` the findings after each.
     pub fn run(
         &self,
-        play: impl Fn(u64) -> Findings + Sync,
-        progress: impl Fn(u64, &Findings) + Sync,
-    ) -> Findings {
-        let shared = Mutex::new((self.seeds.clone(), Findings::default()));
+        play: impl Fn(u64) -> SearchResults + Sync,
+        progress: impl Fn(u64, &SearchResults) + Sync,
+    ) -> SearchResults {
+        let shared = Mutex::new((self.seeds.clone(), SearchResults::default()));
         let lock = || shared.lock().expect("a run panics only while the lock is free");
         let next = || {
             let (seeds, findings) = &mut *lock();
@@ -62,9 +62,9 @@ impl Search {
 }
 
 /// Plays one seed in this process.
-pub fn play(seed: u64, options: Options) -> Findings {
+pub fn play(seed: u64, options: Options) -> SearchResults {
     let outcome = Sim::new(scenario(seed), options).run();
-    Findings::of_run(seed, &outcome.log, outcome.check())
+    SearchResults::of_run(seed, &outcome.log, outcome.check())
 }
 
 fn scenario(seed: u64) -> Scenario {

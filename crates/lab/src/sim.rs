@@ -15,15 +15,15 @@ use std::time::Duration;
 
 use muster_node::{Action, Sabotage, Time, Transmit};
 
-use self::host::{Host, Input};
+use self::host::{SimHost, SimInput};
 pub use self::incident::Incident;
-use self::incident::Witness;
+use self::incident::Onlooker;
 use self::thieves::{Thieves, thief_at};
 pub use self::timeline::Detail;
 use self::timeline::Timeline;
-use crate::agenda::Agenda;
+use crate::agenda::Timetable;
 use crate::dice;
-use crate::director::{Command, Director, Stage};
+use crate::director::{Directive, Director, Stage};
 use crate::network::{Delivery, Ether, Packet};
 use crate::record::{Log, PeerIndex, Record};
 use crate::report::Report;
@@ -39,12 +39,12 @@ pub struct Sim {
     now: Time,
     director: Director,
     ether: Ether,
-    hosts: Vec<Host>,
-    agenda: Agenda<Event>,
+    hosts: Vec<SimHost>,
+    agenda: Timetable<SimEvent>,
     thieves: Thieves,
     timeline: Timeline,
     /// Present in a test.
-    witness: Option<Witness>,
+    witness: Option<Onlooker>,
 }
 
 /// How to run.
@@ -67,7 +67,7 @@ pub struct Outcome {
     pub records: Vec<Record>,
 }
 
-enum Event {
+enum SimEvent {
     Datagram { from: SocketAddr, to: SocketAddr, bytes: Vec<u8> },
     Wake(PeerIndex),
     Thieves,
@@ -77,12 +77,13 @@ impl Sim {
     /// A run that is about to start its peers.
     pub fn new(scenario: Scenario, options: Options) -> Self {
         let (now, scenario) = (Time::default(), Arc::new(scenario));
-        let host = |peer| Host::new(address(peer), dice::new(scenario.seed, "disk", peer as u64));
+        let host =
+            |peer| SimHost::new(address(peer), dice::new(scenario.seed, "disk", peer as u64));
         Self {
             now,
             ether: Ether::new(&scenario, dice::new(scenario.seed, "links", 0)),
             hosts: (0..scenario.peers).map(host).collect(),
-            agenda: Agenda::default(),
+            agenda: Timetable::default(),
             thieves: Thieves::new(&scenario),
             timeline: Timeline::new(options.timeline, scenario.clone()),
             witness: None,
@@ -119,15 +120,15 @@ impl Sim {
         }
         match event.and_then(|_| self.agenda.pop()) {
             None => self.director.handle_timeout(self.now),
-            Some(Event::Wake(peer)) if self.hosts[peer].take_alarm(self.now) => {
-                self.give(peer, Input::Alarm);
+            Some(SimEvent::Wake(peer)) if self.hosts[peer].take_alarm(self.now) => {
+                self.give(peer, SimInput::Alarm);
             }
-            Some(Event::Wake(_)) => {}
-            Some(Event::Thieves) => self.let_thieves_act(),
-            Some(Event::Datagram { from, to, mut bytes }) => {
+            Some(SimEvent::Wake(_)) => {}
+            Some(SimEvent::Thieves) => self.let_thieves_act(),
+            Some(SimEvent::Datagram { from, to, mut bytes }) => {
                 self.thieves.overhear(self.now, from, to, &mut bytes);
                 if let Some(peer) = peer_at(to).filter(|&peer| self.hosts[peer].address == to) {
-                    self.give(peer, Input::Datagram(from, bytes));
+                    self.give(peer, SimInput::Datagram(from, bytes));
                 }
             }
         }
@@ -138,45 +139,45 @@ impl Sim {
         while let Some(command) = self.director.poll_command() {
             self.timeline.command(self.now, &command, self.director.log());
             match command {
-                Command::Start(briefing, disk) => {
+                Directive::Start(briefing, disk) => {
                     self.hosts[briefing.peer].start(self.now, &briefing, disk);
                     self.ether.set_running(briefing.peer, Some(self.hosts[briefing.peer].address));
                     self.drain(briefing.peer);
                 }
-                Command::Order(peer, order) => self.give(peer, Input::Order(order)),
-                Command::Kill(peer) => {
+                Directive::Order(peer, order) => self.give(peer, SimInput::Order(order)),
+                Directive::Kill(peer) => {
                     self.hosts[peer].kill();
                     self.ether.set_running(peer, None);
                 }
-                Command::PowerLoss(peer) => {
+                Directive::PowerLoss(peer) => {
                     self.hosts[peer].lose_power();
                     self.ether.set_running(peer, None);
                 }
-                Command::Snapshot(peer) => self.hosts[peer].snapshot(),
-                Command::Steal(briefing, calls) => self.steal(&briefing, &calls),
-                Command::Pause(peer) => self.hosts[peer].pause(),
-                Command::Resume(peer) => {
+                Directive::Snapshot(peer) => self.hosts[peer].snapshot(),
+                Directive::Steal(briefing, calls) => self.steal(&briefing, &calls),
+                Directive::Pause(peer) => self.hosts[peer].pause(),
+                Directive::Resume(peer) => {
                     for input in self.hosts[peer].resume() {
                         self.give(peer, input);
                     }
                 }
-                Command::Move(peer) => {
+                Directive::Move(peer) => {
                     self.hosts[peer].relocate();
                     self.ether.relocate(peer, self.hosts[peer].address);
                 }
-                Command::Disk(peer, setting) => self.hosts[peer].set_disk(self.now, setting),
-                Command::Network(change) => self.ether.apply(self.now, &change),
-                Command::Stage(stage) => {
+                Directive::Disk(peer, setting) => self.hosts[peer].set_disk(self.now, setting),
+                Directive::Network(change) => self.ether.apply(self.now, &change),
+                Directive::Stage(stage) => {
                     self.director.log().radios.extend(self.ether.enter(self.now, stage))
                 }
                 // The state machine has no wall clock to be wrong.
-                Command::Clock(..) => {}
+                Directive::Clock(..) => {}
             }
             self.deliver();
         }
     }
 
-    fn give(&mut self, peer: PeerIndex, input: Input) {
+    fn give(&mut self, peer: PeerIndex, input: SimInput) {
         if self.hosts[peer].handle(self.now, input) {
             self.drain(peer);
         }
@@ -200,7 +201,7 @@ impl Sim {
             self.director.handle_notice(self.now, peer, notice);
         }
         if let Some(alarm) = self.hosts[peer].set_alarm(self.now) {
-            self.agenda.push(alarm, Event::Wake(peer));
+            self.agenda.push(alarm, SimEvent::Wake(peer));
         }
     }
 
@@ -211,7 +212,7 @@ impl Sim {
             let Transmit { to, bytes } = transmit;
             return self
                 .agenda
-                .push(self.now + WIRE, Event::Datagram { from: host.address, to, bytes });
+                .push(self.now + WIRE, SimEvent::Datagram { from: host.address, to, bytes });
         }
         let packet = Packet::new((sender, host.address), transmit, receiver, host.audience());
         if packet.may_reach(host.audience()) {
@@ -226,7 +227,7 @@ impl Sim {
             if !self.witness.as_mut().is_some_and(|witness| witness.drops_copy(&packet)) {
                 self.timeline.arrival(self.now, at, &packet);
                 let Packet { from, to, bytes, .. } = packet;
-                self.agenda.push(at + WIRE, Event::Datagram { from, to, bytes });
+                self.agenda.push(at + WIRE, SimEvent::Datagram { from, to, bytes });
             }
         }
     }

@@ -7,10 +7,10 @@ use std::net::SocketAddr;
 
 use muster_lab::dice;
 use muster_lab::director::Stage;
-use muster_lab::network::{Change, Delivery, Ether, HEADER_BYTES, Packet};
+use muster_lab::network::{Delivery, Ether, HEADER_BYTES, NetworkChange, Packet};
 use muster_lab::record::PeerIndex;
 use muster_lab::report::RadioUse;
-use muster_lab::scenario::{Deed, Scenario};
+use muster_lab::scenario::{Scenario, StepAction};
 use muster_node::{Time, Transmit};
 
 const GROUP: &str = "239.192.0.1:7000";
@@ -50,8 +50,8 @@ impl Field {
 
     fn step(&mut self, at: u64, keys: &str) -> &mut Self {
         let change = match self.scenario.parse_step(keys).unwrap().deed {
-            Deed::Radio(name, retune) => Change::Radio(name, retune),
-            Deed::Split { sides, one_way } => Change::Split { sides, one_way },
+            StepAction::Radio(name, retune) => NetworkChange::Radio(name, retune),
+            StepAction::Split { sides, one_way } => NetworkChange::Split { sides, one_way },
             deed => panic!("{deed:?}"),
         };
         self.ether.apply(us(at), &change);
@@ -171,7 +171,7 @@ fn a_lost_packet_uses_the_air_and_an_unanswered_one_uses_it_four_times() {
     assert_eq!(air("mtu = 100", |_| {}, 1), [1_200, 0]);
     assert_eq!(air("", |it| it.ether.set_running(1, None), 1), [4_800, 0]);
     assert_eq!(air("", |it| it.ether.relocate(1, address(99)), 1), [4_800, 0]);
-    assert_eq!(air("", |it| it.ether.apply(us(0), &Change::Cut(1)), 1), [4_800, 0]);
+    assert_eq!(air("", |it| it.ether.apply(us(0), &NetworkChange::Cut(1)), 1), [4_800, 0]);
     assert_eq!(air("", |it| _ = it.step(0, "do = 'split', sides = [0, 1]"), 1), [4_800, 0]);
     // The retries are only for a peer on the same radio.
     assert_eq!(air("", |it| it.ether.set_running(4, None), 4), [1_200, 1_200]);
@@ -201,7 +201,7 @@ fn a_split_a_cut_a_restart_or_a_moment_takes_listeners_from_a_multicast() {
         field.arrivals().into_iter().map(|(peer, _)| peer).collect::<Vec<_>>()
     };
     assert_eq!(heard(|it| _ = it.step(0, "do = 'split', sides = ['0-1', 2]"), None), [1, 3]);
-    assert_eq!(heard(|it| it.ether.apply(us(0), &Change::Cut(1)), None), [2, 3]);
+    assert_eq!(heard(|it| it.ether.apply(us(0), &NetworkChange::Cut(1)), None), [2, 3]);
     assert_eq!(heard(|it| it.ether.set_running(3, Some(address(3))), None), [1, 2]);
     assert_eq!(heard(|_| {}, Some(&[2, 5])), [2]);
 }

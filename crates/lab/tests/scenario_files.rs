@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use muster_lab::scenario::{Scenario, Talk};
+use muster_lab::scenario::{Scenario, TalkSpec};
 
 const HEAD: &str = "duration_s = 10\npeers = 6\n[[call]]\nname = 'ops'\nmembers = '0-3'\n";
 
@@ -85,7 +85,7 @@ fn the_way_that_a_file_is_typed_or_saved_makes_no_difference() {
 #[test]
 fn a_call_overrides_only_the_media_keys_that_it_names() {
     let media = parse("talk = 'turns'\n[media]\nlate_ms = 90\ntalk = 'all'").calls[0].media;
-    assert_eq!((media.talk, media.late), (Talk::Turns, Duration::from_millis(90)));
+    assert_eq!((media.talk, media.late), (TalkSpec::Turns, Duration::from_millis(90)));
 }
 
 #[test]

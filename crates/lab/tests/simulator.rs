@@ -146,7 +146,9 @@ fn a_slice_of_the_fault_search_finds_nothing() {
 /// Whether it has a radio, or a cap near what its speech needs.
 fn is_scarce(scenario: &Scenario) -> bool {
     let caps = scenario.steps.iter().filter_map(|step| match &step.deed {
-        muster_lab::scenario::Deed::Network(patch) if patch.mtu.is_none() => patch.uplink_kbit,
+        muster_lab::scenario::StepAction::Network(patch) if patch.mtu.is_none() => {
+            patch.uplink_kbit
+        }
         _ => None,
     });
     !scenario.radios.is_empty() || caps.chain([scenario.network.uplink_kbit]).any(|cap| cap > 0.0)

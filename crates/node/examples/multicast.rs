@@ -7,7 +7,7 @@ use std::error::Error;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_node::{Lanes, Network, Socket, Transmit, Udp, bind, interfaces, now};
+use muster_node::{HostAddresses, Socket, Transmit, Udp, Urgencies, bind, interfaces, now};
 
 fn main() -> Result<(), Box<dyn Error>> {
     let words: Vec<_> = std::env::args().skip(1).collect();
@@ -18,12 +18,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut socket = Udp::new(bind(listen)?);
     socket.set_groups(now(), &groups);
     loop {
-        let network = Network { interfaces: interfaces(listen.ip()), multicast: off.is_empty() };
+        let network =
+            HostAddresses { interfaces: interfaces(listen.ip()), multicast: off.is_empty() };
         socket.set_network(now(), &network);
         let say = |(n, to): (usize, &_)| Transmit { to: *to, bytes: format!("{name} {n}").into() };
         socket.send(now(), &mut groups.iter().enumerate().map(say).collect());
         std::thread::sleep(Duration::from_millis(100));
-        socket.receive(now(), Lanes { prompt: true, unhurried: true }, &mut |_, from, said| {
+        socket.receive(now(), Urgencies { prompt: true, unhurried: true }, &mut |_, from, said| {
             println!("{from} {}", String::from_utf8_lossy(said));
         });
     }

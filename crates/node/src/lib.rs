@@ -35,4 +35,4 @@ pub use peer::{
     Action, Bar, Config, DamagedRecord, Direction, Kept, Miss, Peer, Ring, RingError, RingId,
     RingState, Stale,
 };
-pub use store::{Change, Disk, Folder, Record, Store, StoreError};
+pub use store::{Disk, DiskJob, Folder, FoundRecord, Store, StoreError};

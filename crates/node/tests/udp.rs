@@ -2,7 +2,7 @@
 
 use std::net::{SocketAddr, UdpSocket};
 
-use muster_node::{Lanes, Socket, Time, Transmit, UNHURRIED, Udp, addresses, bind};
+use muster_node::{Socket, Time, Transmit, UNHURRIED, Udp, Urgencies, addresses, bind};
 
 fn open(address: &str) -> (Udp, SocketAddr) {
     let udp = Udp::new(bind(address.parse().unwrap()).unwrap());
@@ -13,7 +13,7 @@ fn open(address: &str) -> (Udp, SocketAddr) {
 fn receive(udp: &mut Udp, count: usize) -> Vec<(SocketAddr, Vec<u8>)> {
     let mut received = Vec::new();
     for _ in 0..1_000 {
-        let both = Lanes { prompt: true, unhurried: true };
+        let both = Urgencies { prompt: true, unhurried: true };
         udp.receive(Time::default(), both, &mut |_, from, bytes| {
             received.push((from, bytes.into()))
         });
@@ -78,7 +78,7 @@ fn audio_waits_in_a_lane_of_its_own() {
     for first in [UNHURRIED[0], UNHURRIED[1], 0x21] {
         sender.send_to(&[first], address).unwrap();
     }
-    let (mut prompt, lanes) = (Vec::new(), Lanes { prompt: true, unhurried: false });
+    let (mut prompt, lanes) = (Vec::new(), Urgencies { prompt: true, unhurried: false });
     for _ in 0..20 {
         std::thread::sleep(std::time::Duration::from_millis(5));
         udp.receive(Time::default(), lanes, &mut |_, _, bytes| prompt.push(bytes[0]));

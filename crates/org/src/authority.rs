@@ -9,7 +9,7 @@ use muster_link::{Digest, Identity, Name};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::card::Content;
+use crate::card::CardContent;
 use crate::{Card, Channel, Credential, Entry, Notice, OrgId, PaperError, Secret, armour};
 
 const KIND: &str = "key";
@@ -73,7 +73,7 @@ impl Authority {
         let credential = Credential::new(entry, &self.key);
         let organisation_name = self.name.clone();
         Card::new(
-            Content { seed, credential, organisation_name, secret, channel_secrets },
+            CardContent { seed, credential, organisation_name, secret, channel_secrets },
             identity,
         )
     }

@@ -16,12 +16,12 @@ const KIND: &str = "card";
 /// holds it is that person. Clones share one copy.
 #[derive(Clone)]
 pub struct Card {
-    content: Arc<Content>,
+    content: Arc<CardContent>,
     identity: Identity,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Content {
+pub(crate) struct CardContent {
     pub seed: [u8; 32],
     pub credential: Credential,
     pub organisation_name: Name,
@@ -31,7 +31,7 @@ pub(crate) struct Content {
 }
 
 impl Card {
-    pub(crate) fn new(content: Content, identity: Identity) -> Self {
+    pub(crate) fn new(content: CardContent, identity: Identity) -> Self {
         Self { content: Arc::new(content), identity }
     }
 
@@ -91,7 +91,7 @@ impl FromStr for Card {
     type Err = PaperError;
 
     fn from_str(text: &str) -> Result<Self, PaperError> {
-        let content: Content = armour::read(KIND, text)?;
+        let content: CardContent = armour::read(KIND, text)?;
         let (identity, credential) = (Identity::from_seed(&content.seed), &content.credential);
         let sound = credential.device == identity.device()
             && credential.channels.len() == content.channel_secrets.len()
@@ -100,7 +100,7 @@ impl FromStr for Card {
     }
 }
 
-impl Drop for Content {
+impl Drop for CardContent {
     fn drop(&mut self) {
         self.seed.zeroize();
     }

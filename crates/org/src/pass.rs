@@ -20,12 +20,12 @@ pub struct Pass {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Outline {
     entry: Digest,
-    channels: Vec<Tag>,
+    channels: Vec<ChannelTag>,
 }
 
 /// The start of a channel's hash. Only the organisation names channels, so two could share one only
 /// by chance: 1 in 250 million for 1,500 channels.
-type Tag = [u8; 6];
+type ChannelTag = [u8; 6];
 
 impl Pass {
     /// Whether `organisation` has signed that `device` may enter `channel`.
@@ -48,7 +48,7 @@ impl Outline {
     }
 }
 
-fn tag(organisation: OrgId, channel: &Channel) -> Tag {
+fn tag(organisation: OrgId, channel: &Channel) -> ChannelTag {
     let hash = Digest::of("muster channel tag", &(organisation, channel));
     *hash.0.first_chunk().expect("a digest is longer")
 }

@@ -37,7 +37,7 @@ impl Encoder {
 pub struct Decoder(Box<OpusDecoder>);
 
 /// What a frame's sound can be made from.
-pub enum Source<'a> {
+pub enum FrameSource<'a> {
     /// The frame itself.
     Frame(&'a [u8]),
     /// The copy in the frame after it.
@@ -52,12 +52,12 @@ impl Decoder {
     }
 
     /// Silence, if the bytes make no sense.
-    pub fn decode(&mut self, source: Source) -> [f32; FRAME] {
+    pub fn decode(&mut self, source: FrameSource) -> [f32; FRAME] {
         let mut samples = [0.0; FRAME];
         let decoded = match source {
-            Source::Frame(payload) => self.0.decode(payload, FRAME, &mut samples),
-            Source::Next(payload) => self.0.decode_fec(payload, FRAME, &mut samples),
-            Source::Nothing => self.0.decode(&[], FRAME, &mut samples),
+            FrameSource::Frame(payload) => self.0.decode(payload, FRAME, &mut samples),
+            FrameSource::Next(payload) => self.0.decode_fec(payload, FRAME, &mut samples),
+            FrameSource::Nothing => self.0.decode(&[], FRAME, &mut samples),
         };
         if decoded.is_ok() { samples } else { [0.0; FRAME] }
     }

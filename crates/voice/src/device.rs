@@ -27,12 +27,12 @@ type Complain =
     extern "C" fn(*const c_char, c_int, *const c_char, c_int, *const c_char, *mut c_void);
 
 /// The default microphone.
-pub struct Capture(Stream);
+pub struct Capture(DeviceStream);
 
 impl Capture {
     /// Opens it.
     pub fn open() -> io::Result<Self> {
-        Stream::open(CAPTURE, c"snd_pcm_readi").map(Self)
+        DeviceStream::open(CAPTURE, c"snd_pcm_readi").map(Self)
     }
 
     /// How long ago the start of the next block was captured, at most.
@@ -55,12 +55,12 @@ impl Capture {
 }
 
 /// The default loudspeaker.
-pub struct Playback(Stream);
+pub struct Playback(DeviceStream);
 
 impl Playback {
     /// Opens it.
     pub fn open() -> io::Result<Self> {
-        Stream::open(PLAYBACK, c"snd_pcm_writei").map(Self)
+        DeviceStream::open(PLAYBACK, c"snd_pcm_writei").map(Self)
     }
 
     /// Waits until there is room for `block`.
@@ -70,7 +70,7 @@ impl Playback {
 }
 
 /// An open stream of 16-bit mono samples.
-struct Stream {
+struct DeviceStream {
     pcm: Pcm,
     transfer: Transfer,
     recover: unsafe extern "C" fn(Pcm, c_int, c_int) -> c_int,
@@ -78,7 +78,7 @@ struct Stream {
     close: unsafe extern "C" fn(Pcm) -> c_int,
 }
 
-impl Stream {
+impl DeviceStream {
     fn open(direction: c_int, transfer: &CStr) -> io::Result<Self> {
         type Open = unsafe extern "C" fn(*mut Pcm, *const c_char, c_int, c_int) -> c_int;
         type Set = unsafe extern "C" fn(Pcm, c_int, c_int, c_uint, c_uint, c_int, c_uint) -> c_int;
@@ -131,7 +131,7 @@ impl Stream {
     }
 }
 
-impl Drop for Stream {
+impl Drop for DeviceStream {
     fn drop(&mut self) {
         // SAFETY: the stream is open, and is not used again.
         unsafe { (self.close)(self.pcm) };

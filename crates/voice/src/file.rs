@@ -82,12 +82,12 @@ fn checked(rate: u32) -> io::Result<u32> {
 
 /// Writes sound as 16-bit mono.
 pub struct Writer {
-    output: Output,
+    output: SoundSink,
     resampler: Resampler,
     blocks: u32,
 }
 
-enum Output {
+enum SoundSink {
     Wav(WavWriter<BufWriter<File>>),
     Raw(Box<dyn Write + Send>),
 }
@@ -99,15 +99,15 @@ impl Writer {
         let format = WavSpec { channels: 1, sample_rate, bits_per_sample: 16, sample_format };
         let mut wav = WavWriter::create(path, format).map_err(io::Error::other)?;
         wav.flush().map_err(io::Error::other)?;
-        Ok(Self::new(Output::Wav(wav), rate))
+        Ok(Self::new(SoundSink::Wav(wav), rate))
     }
 
     /// Writes raw PCM, each block at once.
     pub fn pipe(pipe: impl Write + Send + 'static, rate: u32) -> io::Result<Self> {
-        Ok(Self::new(Output::Raw(Box::new(pipe)), checked(rate)?))
+        Ok(Self::new(SoundSink::Raw(Box::new(pipe)), checked(rate)?))
     }
 
-    fn new(output: Output, rate: u32) -> Self {
+    fn new(output: SoundSink, rate: u32) -> Self {
         Self { output, resampler: Resampler::new(RATE, rate), blocks: 0 }
     }
 
@@ -115,14 +115,14 @@ impl Writer {
     pub fn write(&mut self, block: &Block) -> io::Result<()> {
         let mut samples = self.resampler.convert(block).into_iter().map(to_pcm);
         match &mut self.output {
-            Output::Raw(pipe) => {
+            SoundSink::Raw(pipe) => {
                 pipe.write_all(&samples.flat_map(i16::to_le_bytes).collect::<Vec<_>>())?;
                 pipe.flush()
             }
-            Output::Wav(wav) if wav.len() >= MAX_WAV_SAMPLES => {
+            SoundSink::Wav(wav) if wav.len() >= MAX_WAV_SAMPLES => {
                 Err(io::Error::other("a WAV file holds 4 GB at most"))
             }
-            Output::Wav(wav) => {
+            SoundSink::Wav(wav) => {
                 samples.try_for_each(|pcm| wav.write_sample(pcm)).map_err(io::Error::other)?;
                 self.blocks += 1;
                 if self.blocks.is_multiple_of(BLOCKS_PER_HEADER) { self.flush() } else { Ok(()) }
@@ -133,8 +133,8 @@ impl Writer {
     /// Leaves a complete file, to which more can be written.
     pub fn flush(&mut self) -> io::Result<()> {
         match &mut self.output {
-            Output::Wav(wav) => wav.flush().map_err(io::Error::other),
-            Output::Raw(_) => Ok(()),
+            SoundSink::Wav(wav) => wav.flush().map_err(io::Error::other),
+            SoundSink::Raw(_) => Ok(()),
         }
     }
 }

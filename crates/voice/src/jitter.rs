@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use muster_media::Frame;
 
-use crate::codec::{self, Decoder, Source};
+use crate::codec::{self, Decoder, FrameSource};
 use crate::{AUDIBLE, BLOCK, Block, FRAME, RATE, power, stretch};
 
 /// A time or a duration, in samples.
@@ -163,11 +163,11 @@ impl JitterBuffer {
         let samples = match missing {
             0 => {
                 self.reception.played += 1;
-                playing.decoder.decode(Source::Frame(&entry.remove()))
+                playing.decoder.decode(FrameSource::Frame(&entry.remove()))
             }
             1 => {
                 self.reception.recovered += 1;
-                playing.decoder.decode(Source::Next(entry.get()))
+                playing.decoder.decode(FrameSource::Next(entry.get()))
             }
             _ => {
                 self.reception.concealed += 1;
@@ -211,7 +211,7 @@ impl Playing {
         let left = (MAX_CONCEALED.saturating_sub(self.concealed) as usize * FRAME) as f32;
         self.concealed += 1;
         let gain = move |at: usize| ((left - at as f32) / (3 * FRAME) as f32).clamp(0.0, 1.0);
-        let samples = self.decoder.decode(Source::Nothing);
+        let samples = self.decoder.decode(FrameSource::Nothing);
         samples.into_iter().enumerate().map(move |(at, sample)| sample * gain(at))
     }
 }

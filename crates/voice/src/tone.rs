@@ -23,7 +23,7 @@ pub enum Tone {
     Ring,
     /// The device that this one rings is ringing: two low, level notes.
     RingBack,
-    /// The channel is full, and this device is held back: four quick, low pips.
+    /// The network is full, and this device is held back: four quick, low pips.
     Busy,
     /// An urgent press: a short siren, which is over before it can mask much of what is said.
     Urgent,

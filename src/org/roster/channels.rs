@@ -16,7 +16,7 @@ pub struct Known(BTreeSet<String>);
 
 /// A channel that has one person, and nearly the name of another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Stray {
+pub struct NearMiss {
     pub channel: String,
     pub callsign: String,
     pub resembles: String,
@@ -67,7 +67,7 @@ fn parts(cell: &str) -> Vec<String> {
 }
 
 /// The channels that are probably slips of the pen. MED-2 is no slip for MED-1, but MED1 is.
-pub fn strays(people: &[Person]) -> Vec<Stray> {
+pub fn strays(people: &[Person]) -> Vec<NearMiss> {
     let mut members = BTreeMap::<String, Vec<&Person>>::new();
     for person in people {
         person
@@ -94,7 +94,7 @@ pub fn strays(people: &[Person]) -> Vec<Stray> {
             let near = group.iter().filter(|(other, like, _)| {
                 other != channel && strsim::osa_distance(letters, like) <= slips
             });
-            strays.extend(near.max_by_key(|it| it.2).map(|(other, ..)| Stray {
+            strays.extend(near.max_by_key(|it| it.2).map(|(other, ..)| NearMiss {
                 channel: channel.to_string(),
                 callsign: members[*channel][0].callsign.to_string(),
                 resembles: other.to_string(),

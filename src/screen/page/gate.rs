@@ -18,13 +18,13 @@ use tungstenite::handshake::derive_accept_key;
 /// Browsers send the cookies of every other program on 127.0.0.1 along.
 const MAX_REQUEST: usize = 32 * 1024;
 
-pub struct Gate {
+pub struct PageGuard {
     host: String,
     key: String,
     proof: String,
 }
 
-pub enum Verdict {
+pub enum PageVerdict {
     File(String),
     /// A WebSocket, and the response that opens it.
     Socket {
@@ -34,7 +34,7 @@ pub enum Verdict {
     Refused,
 }
 
-impl Gate {
+impl PageGuard {
     pub fn new(host: SocketAddr) -> io::Result<Self> {
         Ok(Self { host: host.to_string(), key: secret()?, proof: secret()? })
     }
@@ -48,7 +48,7 @@ impl Gate {
     }
 
     /// Reads one request.
-    pub fn judge(&self, mut stream: impl Read) -> io::Result<Verdict> {
+    pub fn judge(&self, mut stream: impl Read) -> io::Result<PageVerdict> {
         let (mut bytes, mut length) = (vec![0; MAX_REQUEST], 0);
         loop {
             match stream.read(&mut bytes[length..])? {
@@ -60,26 +60,26 @@ impl Gate {
             match request.parse(&bytes[..length]) {
                 Ok(Status::Complete(_)) => return Ok(self.admit(&request)),
                 Ok(Status::Partial) => {}
-                Err(_) => return Ok(Verdict::Refused),
+                Err(_) => return Ok(PageVerdict::Refused),
             }
         }
     }
 
-    fn admit(&self, request: &Request) -> Verdict {
+    fn admit(&self, request: &Request) -> PageVerdict {
         let header = |name: &str| {
             let header = request.headers.iter().find(|one| one.name.eq_ignore_ascii_case(name));
             header.map(|header| header.value)
         };
         let path = request.path.unwrap_or_default().to_owned();
         if request.method != Some("GET") || header("Host") != Some(self.host.as_bytes()) {
-            return Verdict::Refused;
+            return PageVerdict::Refused;
         }
-        let Some(challenge) = header("Sec-WebSocket-Key") else { return Verdict::File(path) };
+        let Some(challenge) = header("Sec-WebSocket-Key") else { return PageVerdict::File(path) };
         // The only header that a page can set on a WebSocket.
         let key = header("Sec-WebSocket-Protocol").unwrap_or_default();
         let origin = format!("http://{}", self.host);
         if header("Origin") != Some(origin.as_bytes()) || key.ct_ne(self.key.as_bytes()).into() {
-            return Verdict::Refused;
+            return PageVerdict::Refused;
         }
         let response = format!(
             "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
@@ -87,7 +87,7 @@ impl Gate {
             derive_accept_key(challenge),
             self.key,
         );
-        Verdict::Socket { path, response }
+        PageVerdict::Socket { path, response }
     }
 
     /// A whole response. It lets the page load only its own files, and no other page embed it.

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 use std::time::Duration;
 
-use self::gate::{Gate, Verdict};
+use self::gate::{PageGuard, PageVerdict};
 use self::launch::Launch;
 pub use self::launch::{browser, start_browser};
 use super::Screens;
@@ -50,7 +50,7 @@ const FILES: [(&str, &str, &str); 14] = [
 
 /// The page of one peer, served until the process ends.
 pub struct Page {
-    gate: Gate,
+    gate: PageGuard,
     launch: Mutex<Option<Launch>>,
     /// The pages that are being sent scenes.
     watchers: AtomicUsize,
@@ -62,7 +62,7 @@ impl Page {
     pub fn serve(screens: Arc<Screens>) -> io::Result<Arc<Self>> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         let page = Arc::new(Self {
-            gate: Gate::new(listener.local_addr()?)?,
+            gate: PageGuard::new(listener.local_addr()?)?,
             launch: Mutex::default(),
             watchers: AtomicUsize::new(0),
             watched: AtomicBool::new(false),
@@ -97,7 +97,7 @@ impl Page {
         stream.set_read_timeout(Some(PATIENCE)).ok()?;
         stream.set_write_timeout(Some(PATIENCE)).ok()?;
         let response = match self.gate.judge(&*stream).ok()? {
-            Verdict::Socket { path, response } => {
+            PageVerdict::Socket { path, response } => {
                 (&*stream).write_all(response.as_bytes()).ok()?;
                 let socket = sockets::open(Arc::into_inner(stream)?, self.gate.proof()).ok()?;
                 return match &*path {
@@ -106,11 +106,11 @@ impl Page {
                     _ => None,
                 };
             }
-            Verdict::File(path) => match FILES.iter().find(|file| file.0 == path) {
+            PageVerdict::File(path) => match FILES.iter().find(|file| file.0 == path) {
                 Some((_, kind, text)) => self.gate.response("200 OK", kind, text),
                 None => self.gate.response("404 Not Found", "text/plain", "No such file.\n"),
             },
-            Verdict::Refused => self.gate.response("403 Forbidden", "text/plain", "Refused.\n"),
+            PageVerdict::Refused => self.gate.response("403 Forbidden", "text/plain", "Refused.\n"),
         };
         (&*stream).write_all(response.as_bytes()).ok()
     }

@@ -14,8 +14,8 @@ use tungstenite::{Error, Message, Result, WebSocket};
 use super::Page;
 use super::carrier::Carrier;
 use crate::screen::scene::Scene;
-use crate::screen::{Act, Invitation, REFRESH, Screens};
-use crate::session::Order;
+use crate::screen::{Gesture, Invitation, REFRESH, Screens};
+use crate::session::CallRequest;
 use crate::sound::Sound;
 use crate::wording::{sentence, without_commands};
 
@@ -24,19 +24,19 @@ const MAX_MESSAGE: usize = 16_384;
 /// How often an unchanged scene is repeated, so that a page can tell a quiet call from a dead peer.
 const PULSE: Duration = Duration::from_secs(1);
 
-type Socket = WebSocket<TcpStream>;
+type PageSocket = WebSocket<TcpStream>;
 
 /// What the peer tells a page.
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
-enum Word<'a> {
+enum ToPage<'a> {
     Scene(&'a Scene),
     Invitation(Invitation),
     /// Why the last act was not carried out.
     Problem(String),
 }
 
-pub fn open(stream: TcpStream, proof: &str) -> Result<Socket> {
+pub fn open(stream: TcpStream, proof: &str) -> Result<PageSocket> {
     let config = WebSocketConfig::default()
         .read_buffer_size(MAX_MESSAGE)
         .max_frame_size(Some(MAX_MESSAGE))
@@ -48,27 +48,27 @@ pub fn open(stream: TcpStream, proof: &str) -> Result<Socket> {
 
 impl Page {
     /// Sends each new scene and carries out each act, until the page or the session ends.
-    pub(super) fn watch(&self, mut socket: Socket, screens: &Screens) -> Result<()> {
+    pub(super) fn watch(&self, mut socket: PageSocket, screens: &Screens) -> Result<()> {
         self.watchers.fetch_add(1, Ordering::SeqCst);
         self.watched.store(true, Ordering::SeqCst);
         let mut talking = false;
         let result = converse(&mut socket, screens, &mut talking);
         if talking {
             // Nothing is left to show the person that the microphone is live.
-            let _ = (screens.act(Act::Mute), screens.act(Act::Release));
+            let _ = (screens.act(Gesture::Mute), screens.act(Gesture::Release));
         }
         self.watchers.fetch_sub(1, Ordering::SeqCst);
         result
     }
 }
 
-fn converse(socket: &mut Socket, screens: &Screens, talking: &mut bool) -> Result<()> {
+fn converse(socket: &mut PageSocket, screens: &Screens, talking: &mut bool) -> Result<()> {
     socket.get_ref().set_read_timeout(Some(REFRESH))?;
     let (mut shown, mut shown_at) = (None, Instant::now());
     loop {
         shown.take_if(|_| shown_at.elapsed() >= PULSE);
         if let Some(scene) = screens.scene().filter(|scene| Some(scene) != shown.as_ref()) {
-            tell(socket, &Word::Scene(&scene))?;
+            tell(socket, &ToPage::Scene(&scene))?;
             shown_at = Instant::now();
             if shown.insert(scene).ending.is_some() {
                 return socket.close(None);
@@ -77,22 +77,24 @@ fn converse(socket: &mut Socket, screens: &Screens, talking: &mut bool) -> Resul
         let Some(Message::Text(text)) = read(socket)? else { continue };
         let act = serde_json::from_str(&text).map_err(io::Error::from)?;
         match act {
-            Act::Press | Act::Open | Act::Order(_, Order::Urgent) => *talking = true,
-            Act::Release | Act::Mute => *talking = false,
+            Gesture::Press | Gesture::Open | Gesture::Order(_, CallRequest::Urgent) => {
+                *talking = true
+            }
+            Gesture::Release | Gesture::Mute => *talking = false,
             _ => {}
         }
         match screens.act(act) {
             Ok(None) => {}
-            Ok(Some(invitation)) => tell(socket, &Word::Invitation(invitation))?,
+            Ok(Some(invitation)) => tell(socket, &ToPage::Invitation(invitation))?,
             Err(failure) => {
-                tell(socket, &Word::Problem(without_commands(&sentence(&failure.message))))?
+                tell(socket, &ToPage::Problem(without_commands(&sentence(&failure.message))))?
             }
         }
     }
 }
 
 /// Answers each stretch of the page's microphone with one for its loudspeaker.
-pub fn carry_sound(mut socket: Socket, sound: &Arc<Sound>) -> Result<()> {
+pub fn carry_sound(mut socket: PageSocket, sound: &Arc<Sound>) -> Result<()> {
     socket.get_ref().set_read_timeout(None)?;
     let mut carrier = Carrier::new(sound.headset());
     loop {
@@ -102,12 +104,12 @@ pub fn carry_sound(mut socket: Socket, sound: &Arc<Sound>) -> Result<()> {
     }
 }
 
-fn tell(socket: &mut Socket, word: &Word) -> Result<()> {
+fn tell(socket: &mut PageSocket, word: &ToPage) -> Result<()> {
     socket.send(Message::text(serde_json::to_string(word).map_err(io::Error::from)?))
 }
 
 /// None if nothing came in time.
-fn read(socket: &mut Socket) -> Result<Option<Message>> {
+fn read(socket: &mut PageSocket) -> Result<Option<Message>> {
     match socket.read() {
         Err(Error::Io(error)) if matches!(error.kind(), WouldBlock | Interrupted) => Ok(None),
         other => other.map(Some),

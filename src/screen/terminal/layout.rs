@@ -5,9 +5,9 @@ use crossterm::terminal::{Clear, ClearType};
 use crossterm::{cursor::MoveTo, style::StyledContent};
 use textwrap::core::display_width;
 
-use super::view::{Sheet, View};
+use super::view::{Sheet, TerminalView};
 use crate::screen::Invitation;
-use crate::screen::call_scene::{CallScene, Person};
+use crate::screen::call_scene::{CallScene, MemberRow};
 use crate::screen::desk::{Desk, Tile};
 use crate::screen::scene::{Banner, Mood, Scene};
 
@@ -27,7 +27,7 @@ struct Rows {
 }
 
 /// What to write to redraw the whole terminal.
-pub fn frame(view: &View, (width, height): (u16, u16)) -> String {
+pub fn frame(view: &TerminalView, (width, height): (u16, u16)) -> String {
     // A serial line may not know its size.
     let (width, height) = if width == 0 { (80, 24) } else { (width.into(), usize::from(height)) };
     let [mut body, mut foot] = [(); 2].map(|()| Rows { width, rows: Vec::new() });
@@ -56,7 +56,7 @@ pub fn frame(view: &View, (width, height): (u16, u16)) -> String {
 }
 
 impl Rows {
-    fn body(&mut self, view: &View, scene: &Scene, height: usize) {
+    fn body(&mut self, view: &TerminalView, scene: &Scene, height: usize) {
         if let Some(alarm) = &scene.alarm {
             self.rows.push(fit(alarm, self.width).bold().white().on_dark_red().to_string());
         }
@@ -98,7 +98,7 @@ impl Rows {
         }
     }
 
-    fn foot(&mut self, view: &View, scene: &Scene) {
+    fn foot(&mut self, view: &TerminalView, scene: &Scene) {
         let several = if scene.calls.len() > 1 { "  Tab: next call" } else { "" };
         if !view.message.is_empty() {
             self.text(&view.message, bold());
@@ -153,7 +153,7 @@ impl Rows {
         self.gap();
     }
 
-    fn call(&mut self, view: &View, call: &CallScene, part: &str) {
+    fn call(&mut self, view: &TerminalView, call: &CallScene, part: &str) {
         self.text(&format!("{}{part}", call.name), bold());
         self.banner(&call.banner);
         call.side.iter().for_each(|side| self.text(&format!("| {side}"), bold()));
@@ -173,7 +173,7 @@ impl Rows {
     }
 
     /// In columns. Of a list that is too long, it shows the part with the picked person.
-    fn people(&mut self, call: &CallScene, picked: Option<&Person>, height: usize) {
+    fn people(&mut self, call: &CallScene, picked: Option<&MemberRow>, height: usize) {
         let columns = (self.width / CELL).max(1);
         let cell = self.width / columns;
         let mut people = &call.people[..];
@@ -267,7 +267,7 @@ fn speakers(call: &CallScene) -> String {
 }
 
 /// The marks come first and the name gives way, so that no name can hide or imitate a mark.
-fn person(person: &Person, picked: bool, width: usize) -> StyledContent<String> {
+fn person(person: &MemberRow, picked: bool, width: usize) -> StyledContent<String> {
     let pointer = if picked { '>' } else { ' ' };
     let text = format!("{pointer}{:>13}| {}", person.marks.join(", ") + " ", person.name);
     let text = fit(&text, width);

@@ -17,7 +17,7 @@ use rustix::process::getpgrp;
 use rustix::termios::tcgetpgrp;
 use signal_hook::consts::SIGINT;
 
-use self::view::View;
+use self::view::TerminalView;
 use super::{REFRESH, Screens};
 use crate::sound::lock;
 
@@ -47,7 +47,7 @@ pub fn show(screens: Arc<Screens>) {
     }));
     let _ = execute!(io::stdout(), EnterAlternateScreen, cursor::Hide, EnableFocusChange);
     thread::spawn(move || {
-        let mut view = View::new(screens);
+        let mut view = TerminalView::new(screens);
         let _ = run(&mut view);
         view.let_go();
         close();
@@ -71,7 +71,7 @@ fn restore() {
     let _ = terminal::disable_raw_mode();
 }
 
-fn run(view: &mut View) -> io::Result<()> {
+fn run(view: &mut TerminalView) -> io::Result<()> {
     let mut drawn = String::new();
     loop {
         view.refresh(Instant::now());

@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use crossterm::event::KeyCode;
 
-use crate::report::Place;
+use crate::report::ChannelPlace;
 use crate::screen::button::Switch;
-use crate::screen::call_scene::{Ask, CallScene, Person};
+use crate::screen::call_scene::{Ask, CallScene, MemberRow};
 use crate::screen::desk::RingScene;
 use crate::screen::scene::Scene;
-use crate::screen::{Act, Invitation, Screens};
-use crate::session::{Dial, Order};
+use crate::screen::{Gesture, Invitation, Screens};
+use crate::session::{CallRequest, Dial};
 use crate::wording::sentence;
 
 /// A terminal does not say when a key comes up, but a held key repeats. These are how long the
@@ -23,7 +23,7 @@ const READING: Duration = Duration::from_millis(700);
 /// More than any name, and less than a screen.
 const MAX_TYPED: usize = 200;
 
-pub struct View {
+pub struct TerminalView {
     screens: Arc<Screens>,
     pub scene: Option<Scene>,
     pub sheet: Sheet,
@@ -44,14 +44,14 @@ pub enum Sheet {
     Invitation(Invitation),
     SafetyCodes(CallScene),
     /// A question, and what `y` does.
-    Confirm(String, Act),
+    Confirm(String, Gesture),
     /// A channel that has no call: its name, and the id of the search for one.
     Channel(String, String),
     /// The name that is being typed, to ring.
     Dial(String),
 }
 
-impl View {
+impl TerminalView {
     pub fn new(screens: Arc<Screens>) -> Self {
         Self {
             screens,
@@ -78,7 +78,7 @@ impl View {
         let lonely = self.call().filter(|call| call.wants_company).map(|call| call.id.clone());
         self.first_invitation.take_if(|(call, _)| Some(&*call) != lonely.as_ref());
         if let Some(call) = lonely.filter(|_| self.first_invitation.is_none()) {
-            let invitation = self.screens.act(Act::Order(call.clone(), Order::Invite));
+            let invitation = self.screens.act(Gesture::Order(call.clone(), CallRequest::Invite));
             self.first_invitation = invitation.ok().flatten().map(|invitation| (call, invitation));
         }
     }
@@ -92,7 +92,7 @@ impl View {
                 KeyCode::Enter => {
                     let name = std::mem::take(name);
                     self.sheet = Sheet::None;
-                    self.act(Act::Ring(name));
+                    self.act(Gesture::Ring(name));
                 }
                 _ => {}
             }
@@ -103,14 +103,14 @@ impl View {
         if key == KeyCode::Char(' ') {
             let wait = if self.held_until.is_some() { NEXT_REPEAT } else { FIRST_REPEAT };
             self.held_until = Some(now + wait);
-            return self.act(Act::Press);
+            return self.act(Gesture::Press);
         }
         self.message.clear();
         match std::mem::replace(&mut self.sheet, Sheet::None) {
             Sheet::None => self.handle_desk_key(now, key),
             Sheet::Channel(name, call) => match key {
-                KeyCode::Char('y') => self.act(Act::OpenChannel(name)),
-                KeyCode::Char('h') => self.act(Act::Order(call, Order::Leave)),
+                KeyCode::Char('y') => self.act(Gesture::OpenChannel(name)),
+                KeyCode::Char('h') => self.act(Gesture::Order(call, CallRequest::Leave)),
                 _ => {}
             },
             Sheet::Confirm(_, act) if key == KeyCode::Char('y') => self.act(act),
@@ -120,7 +120,7 @@ impl View {
 
     pub fn let_go(&mut self) {
         if self.held_until.take().is_some() {
-            self.act(Act::Release);
+            self.act(Gesture::Release);
         }
     }
 
@@ -137,7 +137,7 @@ impl View {
         asks.find(|(_, ask)| ask.answerable)
     }
 
-    pub fn picked(&self) -> Option<&Person> {
+    pub fn picked(&self) -> Option<&MemberRow> {
         self.call()?.people.iter().find(|person| Some(&person.id) == self.picked.as_ref())
     }
 
@@ -155,16 +155,20 @@ impl View {
         let ring = self.ring().map(|ring| ring.id);
         match (key, desk) {
             (KeyCode::Char('a' | 'd'), _) if ring.is_some() && !self.is_read(now) => {}
-            (KeyCode::Char('a'), _) if ring.is_some() => self.act(Act::Dial(Dial::Answer(ring))),
-            (KeyCode::Char('d'), _) if ring.is_some() => self.act(Act::Dial(Dial::Decline(ring))),
-            (KeyCode::Char('d'), Some(_)) => self.act(Act::Dial(Dial::ClearMissed)),
+            (KeyCode::Char('a'), _) if ring.is_some() => {
+                self.act(Gesture::Dial(Dial::Answer(ring)))
+            }
+            (KeyCode::Char('d'), _) if ring.is_some() => {
+                self.act(Gesture::Dial(Dial::Decline(ring)))
+            }
+            (KeyCode::Char('d'), Some(_)) => self.act(Gesture::Dial(Dial::ClearMissed)),
             (KeyCode::Char('c'), Some(_)) => self.sheet = Sheet::Dial(String::new()),
             (KeyCode::Char(digit @ '1'..='9'), Some(desk)) => {
                 let Some(tile) = desk.channels.get(digit as usize - '1' as usize) else { return };
                 match (tile.place, tile.call.clone()) {
-                    (Place::In, Some(call)) => self.act(Act::Choose(call)),
+                    (ChannelPlace::In, Some(call)) => self.act(Gesture::Choose(call)),
                     (_, Some(call)) => self.sheet = Sheet::Channel(tile.name.clone(), call),
-                    (_, None) => self.act(Act::Join(tile.name.clone())),
+                    (_, None) => self.act(Gesture::Join(tile.name.clone())),
                 }
             }
             (KeyCode::Char('p'), _) => {
@@ -177,20 +181,24 @@ impl View {
 
     fn handle_command(&mut self, now: Instant, key: KeyCode) {
         let Some(call) = self.call().cloned() else { return };
-        let order = |order| Act::Order(call.id.clone(), order);
+        let order = |order| Gesture::Order(call.id.clone(), order);
         match key {
-            KeyCode::Char('o') => self.act(if self.is_open() { Act::Mute } else { Act::Open }),
+            KeyCode::Char('o') => {
+                self.act(if self.is_open() { Gesture::Mute } else { Gesture::Open })
+            }
             KeyCode::Char('u') if self.scene.as_ref().is_some_and(|it| it.button.urgent) => {
-                self.act(Act::Mute)
+                self.act(Gesture::Mute)
             }
             KeyCode::Char('u') => {
                 let question = format!("Make an urgent press on {}?", call.name);
-                self.sheet = Sheet::Confirm(question, order(Order::Urgent));
+                self.sheet = Sheet::Confirm(question, order(CallRequest::Urgent));
             }
             KeyCode::Tab => {
                 let calls = self.scene.iter().flat_map(|scene| &scene.calls);
                 let next = calls.cycle().skip_while(|other| other.id != call.id).nth(1);
-                next.map(|next| Act::Choose(next.id.clone())).into_iter().for_each(|a| self.act(a));
+                next.map(|next| Gesture::Choose(next.id.clone()))
+                    .into_iter()
+                    .for_each(|a| self.act(a));
             }
             KeyCode::Up | KeyCode::Down => {
                 let count = call.people.len().max(1);
@@ -201,26 +209,28 @@ impl View {
             }
             KeyCode::Char(answer @ ('y' | 'n')) => {
                 if let Some((call, ask)) = self.question().filter(|_| self.is_read(now)) {
-                    let vote = Order::Vote { yes: answer == 'y', about: Some(ask.id.clone()) };
-                    self.act(Act::Order(call.id.clone(), vote));
+                    let vote =
+                        CallRequest::Vote { yes: answer == 'y', about: Some(ask.id.clone()) };
+                    self.act(Gesture::Order(call.id.clone(), vote));
                 }
             }
             KeyCode::Char('x') => match self.picked() {
                 Some(person) => {
                     let question = format!("Ask the members to expel {} for good?", person.cited);
-                    self.sheet = Sheet::Confirm(question, order(Order::Expel(person.id.clone())));
+                    self.sheet =
+                        Sheet::Confirm(question, order(CallRequest::Expel(person.id.clone())));
                 }
                 None => self.message = "First pick somebody with the arrow keys.".into(),
             },
             KeyCode::Char('r') => {
                 let question = format!("Regroup {} in a new call?", call.name);
-                self.sheet = Sheet::Confirm(question, order(Order::Regroup));
+                self.sheet = Sheet::Confirm(question, order(CallRequest::Regroup));
             }
             KeyCode::Char('h') => {
                 let question = format!("{} {}?", call.leaving.verb, call.name);
-                self.sheet = Sheet::Confirm(question, order(Order::Leave));
+                self.sheet = Sheet::Confirm(question, order(CallRequest::Leave));
             }
-            KeyCode::Char('i') => self.act(order(Order::Invite)),
+            KeyCode::Char('i') => self.act(order(CallRequest::Invite)),
             KeyCode::Char('s') => self.sheet = Sheet::SafetyCodes(call),
             _ => {}
         }
@@ -230,7 +240,7 @@ impl View {
         self.scene.as_ref().is_some_and(|scene| scene.button.state == Switch::Open)
     }
 
-    fn act(&mut self, act: Act) {
+    fn act(&mut self, act: Gesture) {
         match self.screens.act(act) {
             Ok(None) => {}
             Ok(Some(invitation)) => self.sheet = Sheet::Invitation(invitation),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use muster_node::{Time, View};
 
-use crate::orders::{News, Notice, peer_named};
+use crate::orders::{Dispatch, News, peer_named};
 use crate::record::{CallIndex, PeerIndex};
 use crate::scenario::Moment;
 
@@ -12,7 +12,7 @@ use crate::scenario::Moment;
 const AJAR: Duration = Duration::from_millis(8);
 
 /// While it exists the peer hears nothing, so the ballot cannot move on.
-pub(super) struct Gate {
+pub(super) struct Freeze {
     call: CallIndex,
     moment: Moment,
     /// The members who are told.
@@ -21,7 +21,7 @@ pub(super) struct Gate {
     shuts: Option<Time>,
 }
 
-impl Gate {
+impl Freeze {
     pub fn new(now: Time, me: PeerIndex, call: CallIndex, moment: Moment, view: &View) -> Self {
         if moment == Moment::Chosen {
             return Self { call, moment, told: Vec::new(), shuts: Some(now) };
@@ -43,8 +43,8 @@ impl Gate {
         self.shuts
     }
 
-    pub fn poll_notice(&mut self, now: Time) -> Option<Notice> {
+    pub fn poll_notice(&mut self, now: Time) -> Option<Dispatch> {
         self.shuts.take_if(|shuts| *shuts <= now)?;
-        Some(Notice::Call(self.call, News::Moment(self.moment)))
+        Some(Dispatch::Call(self.call, News::Moment(self.moment)))
     }
 }

@@ -2,22 +2,22 @@
 
 use muster_node::{DeviceId, Frame, Time};
 
-use crate::orders::{Part, Speaker};
+use crate::orders::{Awaited, CallBrief};
 use crate::record::{self, PeerIndex};
 
 /// A late speaker still sends this many frames, as from a sound card's buffer. The rest are lost.
 const BUFFERED_FRAMES: u32 = 4;
 
 #[derive(Default)]
-pub(super) struct Voice {
+pub(super) struct SyntheticVoice {
     /// The next frame to send.
     next: u32,
     /// The first frame that is not due.
     end: u32,
-    awaited: Vec<(Speaker, Time)>,
+    awaited: Vec<(Awaited, Time)>,
 }
 
-impl Voice {
+impl SyntheticVoice {
     /// Gives the first frame that the change affects.
     pub fn set_talking(&mut self, now: Time, me: &DeviceId, talking: bool) -> u32 {
         let from = record::next_sequence(me, now).max(self.next);
@@ -32,7 +32,7 @@ impl Voice {
         (self.next < self.end).then(|| record::capture_time(me, self.next))
     }
 
-    pub fn poll_frame(&mut self, now: Time, me: &DeviceId, part: &Part) -> Option<Frame> {
+    pub fn poll_frame(&mut self, now: Time, me: &DeviceId, part: &CallBrief) -> Option<Frame> {
         self.poll_timeout(me).filter(|&due| due <= now)?;
         let oldest = record::next_sequence(me, now).saturating_sub(BUFFERED_FRAMES);
         let sequence = self.next.max(oldest);
@@ -40,7 +40,7 @@ impl Voice {
         (sequence < self.end).then(|| record::frame(me, part.call, sequence, part.frame_bytes))
     }
 
-    pub fn listen_for(&mut self, now: Time, speakers: Vec<Speaker>) {
+    pub fn listen_for(&mut self, now: Time, speakers: Vec<Awaited>) {
         self.awaited.retain(|(old, _)| speakers.iter().all(|new| new.peer != old.peer));
         self.awaited.extend(speakers.into_iter().map(|speaker| (speaker, now)));
     }

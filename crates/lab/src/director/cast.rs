@@ -7,27 +7,27 @@ use muster_node::{CallId, DeviceId, Phase, Ticket, Time};
 use rand::seq::SliceRandom;
 
 use super::invitations::Asking;
-use super::talk::{Turn, Wait};
+use super::talk::{Remaining, TalkTurn};
 use crate::dice::Dice;
 use crate::network::Network;
-use crate::orders::{DiskSetting, Roster, identity};
+use crate::orders::{DiskSetting, Lineup, identity};
 use crate::record::{CallIndex, PeerIndex};
 use crate::scenario::{Absence, Peers, Scenario};
 
-pub(super) struct Cast {
-    pub peers: Vec<Person>,
-    pub calls: Vec<Call>,
+pub(super) struct Troupe {
+    pub peers: Vec<CastMember>,
+    pub calls: Vec<CallCast>,
     pub network: Network,
 }
 
 /// One peer, over all its lives.
-pub(super) struct Person {
+pub(super) struct CastMember {
     pub device: DeviceId,
     /// The channels on its card, and where it last said that it was.
     pub channels: Vec<CallIndex>,
     pub address: Option<SocketAddr>,
     pub lives: u32,
-    pub process: Process,
+    pub process: ProcessState,
     pub paused: bool,
     pub cut: bool,
     pub out_of_reach: bool,
@@ -41,14 +41,14 @@ pub(super) struct Person {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Process {
+pub(super) enum ProcessState {
     Down,
     Starting,
     Up,
 }
 
 #[derive(Default)]
-pub(super) struct Call {
+pub(super) struct CallCast {
     pub members: BTreeMap<PeerIndex, Member>,
     pub card_holders: Vec<PeerIndex>,
     /// Every id that it has had, oldest first.
@@ -56,14 +56,14 @@ pub(super) struct Call {
     /// The id that its name means now.
     pub id: Option<CallId>,
     /// The newest committed view under each id.
-    pub rosters: BTreeMap<CallId, Roster>,
+    pub lineups: BTreeMap<CallId, Lineup>,
     /// Tickets from its last few views, newest first.
     pub tickets: VecDeque<Ticket>,
     /// Its first members, the most talkative first.
     pub ranking: Vec<PeerIndex>,
     /// Nobody talks before this.
     pub formed: bool,
-    pub turns: Vec<Turn>,
+    pub turns: Vec<TalkTurn>,
     /// Who last came in muted, if it has yet to be given a turn.
     pub latest_arrival: Option<PeerIndex>,
     /// Those yet to be heard by all, once a roll call has begun.
@@ -104,18 +104,18 @@ pub(super) struct Member {
     /// The product holds its speech back, in a call that allows that.
     pub held: bool,
     pub talks_until: Time,
-    pub wait: Option<Wait>,
+    pub wait: Option<Remaining>,
 }
 
-impl Cast {
+impl Troupe {
     pub fn new(scenario: &Scenario, dice: &mut Dice) -> Self {
         let cards = scenario.cards();
-        let person = |peer: PeerIndex| Person {
+        let person = |peer: PeerIndex| CastMember {
             device: identity(scenario.seed, peer, &cards[peer]).device(),
             channels: cards[peer].clone(),
             address: None,
             lives: 0,
-            process: Process::Down,
+            process: ProcessState::Down,
             paused: false,
             cut: false,
             out_of_reach: false,
@@ -128,7 +128,7 @@ impl Cast {
         let calls = scenario.calls.iter().map(|call| {
             let mut ranking = call.members.clone();
             ranking.shuffle(dice);
-            Call { ranking, ..Call::default() }
+            CallCast { ranking, ..CallCast::default() }
         });
         let mut calls: Vec<_> = calls.collect();
         for (peer, channels) in cards.iter().enumerate() {
@@ -159,7 +159,7 @@ impl Cast {
     }
 
     pub fn leader(&self, call: CallIndex) -> Option<PeerIndex> {
-        let leader = self.calls[call].roster()?.leader;
+        let leader = self.calls[call].lineup()?.leader;
         self.is(call, leader, Member::listens).then_some(leader)
     }
 
@@ -206,13 +206,13 @@ impl Cast {
     }
 }
 
-impl Person {
+impl CastMember {
     pub fn is_up(&self) -> bool {
-        self.process == Process::Up
+        self.process == ProcessState::Up
     }
 
     pub fn is_starting(&self) -> bool {
-        self.process == Process::Starting && !self.paused && !self.out_of_reach
+        self.process == ProcessState::Starting && !self.paused && !self.out_of_reach
     }
 
     pub fn can_act(&self) -> bool {
@@ -228,7 +228,7 @@ impl Person {
     }
 }
 
-impl Call {
+impl CallCast {
     /// Notes the time, if `peer` is live and about to be something else.
     pub fn leave_phase(&mut self, now: Time, peer: PeerIndex) {
         if let Some(member) = self.members.get_mut(&peer).filter(|it| it.phase == Some(Phase::Live))
@@ -238,22 +238,22 @@ impl Call {
     }
 
     /// Whether a majority of the newest view under another of its ids is there, and able to vote.
-    pub fn has_live_relative(&self, peers: &[Person]) -> bool {
-        self.rosters.values().filter(|roster| Some(roster.id) != self.id).any(|roster| {
+    pub fn has_live_relative(&self, peers: &[CastMember]) -> bool {
+        self.lineups.values().filter(|lineup| Some(lineup.id) != self.id).any(|lineup| {
             let is_there = |seat: &&PeerIndex| {
                 let member = self.members.get(seat);
-                peers[**seat].can_vote() && member.is_some_and(|it| it.id == Some(roster.id))
+                peers[**seat].can_vote() && member.is_some_and(|it| it.id == Some(lineup.id))
             };
-            2 * roster.seats.iter().filter(is_there).count() > roster.seats.len()
+            2 * lineup.seats.iter().filter(is_there).count() > lineup.seats.len()
         })
     }
 
-    pub fn roster(&self) -> Option<&Roster> {
-        self.rosters.get(&self.id?)
+    pub fn lineup(&self) -> Option<&Lineup> {
+        self.lineups.get(&self.id?)
     }
 
     pub fn seats(&self) -> &[PeerIndex] {
-        self.roster().map_or(&[], |roster| &roster.seats)
+        self.lineup().map_or(&[], |lineup| &lineup.seats)
     }
 }
 

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use muster_node::CallId;
 
-use super::cast::Call;
+use super::cast::CallCast;
 use super::{Cue, Director};
-use crate::orders::Task;
+use crate::orders::Chore;
 use crate::record::{CallIndex, PeerIndex};
 
 /// How long `muster up` lets a channel be that has ended on it.
@@ -25,7 +25,7 @@ impl Director {
         if member.wanted {
             member.asking.iter_mut().for_each(|asking| asking.handed = true);
             self.introduce(call, peer);
-            self.order(call, peer, Task::StandBy);
+            self.order(call, peer, Chore::StandBy);
         }
     }
 
@@ -41,14 +41,14 @@ impl Director {
         let others = self.cast.calls[call].card_holders.iter().filter(|&&other| other != peer);
         let others = others.map(|&other| &self.cast.peers[other]);
         let known = others.filter_map(|other| Some((other.device, other.address?))).collect();
-        self.order(call, peer, Task::Meet(known));
+        self.order(call, peer, Chore::Meet(known));
     }
 
     /// A `regroup` step has everybody in reach follow, also those who press no button.
     pub(super) fn lead_channel(&mut self, call: CallIndex, peer: PeerIndex, successor: CallId) {
         if self.uses_card(call, peer) && self.cast.member(call, peer).regrouping {
             for other in self.cast.present(call, |member| member.belongs()) {
-                self.order(call, other, Task::Follow(successor));
+                self.order(call, other, Chore::Follow(successor));
             }
         }
     }
@@ -58,9 +58,9 @@ impl Director {
         if !self.scenario.calls[call].channel {
             return;
         }
-        let Call { rosters, id, .. } = &self.cast.calls[call];
+        let CallCast { lineups, id, .. } = &self.cast.calls[call];
         let people = |of: CallId| self.cast.present(call, |it| it.listens() && it.id == Some(of));
         let rank = |&of: &CallId| (people(of).len(), Some(of) == *id);
-        self.cast.calls[call].id = rosters.keys().copied().max_by_key(rank).or(*id);
+        self.cast.calls[call].id = lineups.keys().copied().max_by_key(rank).or(*id);
     }
 }

@@ -5,11 +5,11 @@ use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::cast::{Member, Process};
+use super::cast::{Member, ProcessState};
 use super::{Cue, Director};
 use crate::dice::{self, Dice};
 use crate::record::{CallIndex, DiskState, PeerIndex};
-use crate::scenario::{Absence, Churn, Deed};
+use crate::scenario::{Absence, Churn, StepAction};
 
 /// How many calls a step tries for somebody to take, before it is skipped.
 const TRIES: usize = 8;
@@ -82,14 +82,21 @@ impl Director {
     }
 
     /// A step of the file has the last word over a peer that churn meant to bring back.
-    pub(super) fn cancel_return(&mut self, deed: &Deed, call: Option<CallIndex>, peer: PeerIndex) {
+    pub(super) fn cancel_return(
+        &mut self,
+        deed: &StepAction,
+        call: Option<CallIndex>,
+        peer: PeerIndex,
+    ) {
         let person = &mut self.cast.peers[peer];
-        let is_down = person.process == Process::Down;
+        let is_down = person.process == ProcessState::Down;
         person.absence.take_if(|(absence, left, _)| match deed {
-            Deed::Join { .. } | Deed::Leave => *absence == Absence::Leave && call == Some(*left),
-            Deed::Pause | Deed::Resume => *absence == Absence::Pause && !is_down,
-            Deed::Restart { only_dead: true, .. } if !is_down => false,
-            Deed::Kill | Deed::PowerLoss | Deed::Restart { .. } => {
+            StepAction::Join { .. } | StepAction::Leave => {
+                *absence == Absence::Leave && call == Some(*left)
+            }
+            StepAction::Pause | StepAction::Resume => *absence == Absence::Pause && !is_down,
+            StepAction::Restart { only_dead: true, .. } if !is_down => false,
+            StepAction::Kill | StepAction::PowerLoss | StepAction::Restart { .. } => {
                 matches!(absence, Absence::Kill | Absence::PowerLoss | Absence::Pause)
             }
             _ => false,
@@ -123,7 +130,7 @@ impl Director {
         if !state.members[&peer].belongs() && !state.seats().contains(&peer) {
             return true;
         }
-        if plan.spare_leader && state.roster().is_some_and(|roster| roster.leader == peer) {
+        if plan.spare_leader && state.lineup().is_some_and(|lineup| lineup.leader == peer) {
             return false;
         }
         // The view that those on their way out will leave behind must have a quorum too.

@@ -5,10 +5,10 @@ use std::time::Duration;
 use muster_node::{Phase, Time};
 use rand::seq::IndexedRandom;
 
-use super::cast::{Call, Member, Process};
-use super::{Command, Cue, Director};
-use crate::network::{Change, Patch};
-use crate::orders::{Briefing, Order, Part, Task};
+use super::cast::{CallCast, Member, ProcessState};
+use super::{Cue, Directive, Director};
+use crate::network::{NetworkChange, Patch};
+use crate::orders::{Briefing, CallBrief, Chore, Order};
 use crate::record::{CallIndex, Deed, DiskState, Link, PeerIndex};
 use crate::scenario::{self, Peers};
 
@@ -22,11 +22,11 @@ impl Director {
     /// Does to one peer what a step says. A deed that makes no difference is logged as such.
     pub(super) fn apply(
         &mut self,
-        deed: &scenario::Deed,
+        deed: &scenario::StepAction,
         call: Option<CallIndex>,
         peer: PeerIndex,
     ) {
-        use scenario::Deed::*;
+        use scenario::StepAction::*;
         self.cancel_return(deed, call, peer);
         let call = || call.expect("a step that needs a call has one");
         match deed {
@@ -41,9 +41,10 @@ impl Director {
             Snapshot => {
                 self.cast.peers[peer].snapshot_at = Some(self.now);
                 self.note(Deed::Other);
-                self.command(Command::Snapshot(peer));
+                self.command(Directive::Snapshot(peer));
             }
-            Restart { only_dead: true, .. } if self.cast.peers[peer].process != Process::Down => {}
+            Restart { only_dead: true, .. }
+                if self.cast.peers[peer].process != ProcessState::Down => {}
             Restart { disk, .. } => self.restart(peer, *disk),
             Pause => self.pause(peer),
             Resume => self.resume(peer),
@@ -54,12 +55,12 @@ impl Director {
                 }
                 self.cast.peers[peer].moved_at = Some(self.now);
                 self.note(Deed::Move(peer));
-                self.command(Command::Move(peer));
+                self.command(Directive::Move(peer));
             }
             Disk { sync, full } => self.set_disk(peer, *sync, *full),
             Clock(offset) => {
                 self.note(Deed::Other);
-                self.command(Command::Clock(peer, *offset));
+                self.command(Directive::Clock(peer, *offset));
             }
             Split { .. } | Heal | Radio(..) => unreachable!("the step hits no one peer"),
         }
@@ -71,7 +72,7 @@ impl Director {
         self.attend(call, founder).wanted = true;
         self.note(Deed::Found(founder, call));
         self.introduce(call, founder);
-        self.order(call, founder, Task::Found(name));
+        self.order(call, founder, Chore::Found(name));
     }
 
     pub(super) fn join(
@@ -110,7 +111,7 @@ impl Director {
         if can_act && std::mem::take(&mut member.owes_leave) {
             (member.asking, member.phase) = (None, member.phase.and(Some(Phase::Leaving)));
             self.note(Deed::Leave(peer, call));
-            self.order(call, peer, Task::Leave);
+            self.order(call, peer, Chore::Leave);
         }
     }
 
@@ -129,7 +130,7 @@ impl Director {
     }
 
     pub(super) fn propose_expulsion(&mut self, call: CallIndex, subject: PeerIndex) {
-        let Call { expulsions, defenders, .. } = &self.cast.calls[call];
+        let CallCast { expulsions, defenders, .. } = &self.cast.calls[call];
         if !expulsions.contains(&subject) {
             return;
         }
@@ -138,7 +139,7 @@ impl Director {
         let mut best = able.clone();
         best.retain(|peer| !expulsions.contains(peer) && self.cast.reaches_majority(call, *peer));
         if let Some(&proposer) = best.choose(&mut self.dice).or(able.first()) {
-            self.order(call, proposer, Task::Expel(self.cast.peers[subject].device));
+            self.order(call, proposer, Chore::Expel(self.cast.peers[subject].device));
         }
         self.cue(self.now + MOTION_AGAIN, Cue::Expel(call, subject));
     }
@@ -156,7 +157,7 @@ impl Director {
 
     pub(super) fn press_regroup(&mut self, call: CallIndex, peer: PeerIndex, until: Time) {
         if self.cast.is(call, peer, |member| member.regrouping && member.belongs()) {
-            self.order(call, peer, Task::Regroup);
+            self.order(call, peer, Chore::Regroup);
             if self.now < until && !self.cast.reaches_majority(call, peer) {
                 self.cue(self.now + PRESS_AGAIN, Cue::Regroup(call, peer, until));
             }
@@ -164,19 +165,19 @@ impl Director {
     }
 
     pub(super) fn kill(&mut self, peer: PeerIndex, power_loss: bool) {
-        let was_running = self.cast.peers[peer].process != Process::Down;
+        let was_running = self.cast.peers[peer].process != ProcessState::Down;
         self.note(if was_running { Deed::Kill(peer) } else { Deed::Other });
         if power_loss {
-            self.command(Command::PowerLoss(peer));
+            self.command(Directive::PowerLoss(peer));
         } else if was_running {
-            self.command(Command::Kill(peer));
+            self.command(Directive::Kill(peer));
         }
         self.died(peer);
     }
 
     fn died(&mut self, peer: PeerIndex) {
         let person = &mut self.cast.peers[peer];
-        (person.process, person.paused) = (Process::Down, false);
+        (person.process, person.paused) = (ProcessState::Down, false);
         for call in person.calls.clone() {
             self.cast.calls[call].leave_phase(self.now, peer);
             let member = self.cast.member(call, peer);
@@ -192,8 +193,8 @@ impl Director {
             return self.log.failures.push(why);
         }
         self.note(Deed::Restart(peer, disk));
-        if self.cast.peers[peer].process != Process::Down {
-            self.command(Command::Kill(peer));
+        if self.cast.peers[peer].process != ProcessState::Down {
+            self.command(Directive::Kill(peer));
             self.died(peer);
         }
         // An old disk has only the addresses of its day.
@@ -218,17 +219,17 @@ impl Director {
             parts: person.calls.iter().map(|&call| self.part(call)).collect(),
         };
         let person = &mut self.cast.peers[peer];
-        (person.process, person.lives) = (Process::Starting, person.lives + 1);
-        self.command(Command::Start(briefing, disk));
+        (person.process, person.lives) = (ProcessState::Starting, person.lives + 1);
+        self.command(Directive::Start(briefing, disk));
     }
 
     pub(super) fn pause(&mut self, peer: PeerIndex) {
         let person = &mut self.cast.peers[peer];
-        if person.process == Process::Down || std::mem::replace(&mut person.paused, true) {
+        if person.process == ProcessState::Down || std::mem::replace(&mut person.paused, true) {
             return self.note(Deed::Other);
         }
         self.note(Deed::Pause(peer));
-        self.command(Command::Pause(peer));
+        self.command(Directive::Pause(peer));
         self.went_away(peer);
     }
 
@@ -237,14 +238,14 @@ impl Director {
             return self.note(Deed::Other);
         }
         self.note(Deed::Resume(peer));
-        self.command(Command::Resume(peer));
+        self.command(Directive::Resume(peer));
         self.came_back(peer);
     }
 
     pub(super) fn set_cut(&mut self, peer: PeerIndex, cut: bool) {
         self.cast.peers[peer].cut = cut;
         self.note(if cut { Deed::Cut(peer) } else { Deed::Mend(peer) });
-        self.change_network(if cut { Change::Cut(peer) } else { Change::Mend(peer) });
+        self.change_network(if cut { NetworkChange::Cut(peer) } else { NetworkChange::Mend(peer) });
         if cut { self.went_away(peer) } else { self.came_back(peer) }
     }
 
@@ -256,16 +257,16 @@ impl Director {
         } else {
             Deed::Split { sides: listed, one_way }
         });
-        self.rewire(Change::Split { sides: sides.to_vec(), one_way });
+        self.rewire(NetworkChange::Split { sides: sides.to_vec(), one_way });
     }
 
     pub(super) fn tune(&mut self, peers: Peers, patch: Patch) {
-        self.rewire(Change::Tune(peers.clone(), patch));
+        self.rewire(NetworkChange::Tune(peers.clone(), patch));
         self.note_links(&peers);
     }
 
     /// Changes the network, and treats those whom that brings back to their calls as returners.
-    fn rewire(&mut self, change: Change) {
+    fn rewire(&mut self, change: NetworkChange) {
         let calls = 0..self.cast.calls.len();
         let stranded: Vec<_> = calls.clone().map(|call| self.stranded(call)).collect();
         self.change_network(change);
@@ -294,9 +295,9 @@ impl Director {
         stranded
     }
 
-    fn change_network(&mut self, change: Change) {
+    fn change_network(&mut self, change: NetworkChange) {
         self.cast.network.apply(&change);
-        self.command(Command::Network(change));
+        self.command(Directive::Network(change));
     }
 
     /// Logs these peers' ends of their links, in one entry for each run of like ones.
@@ -324,7 +325,7 @@ impl Director {
         (disk.sync, disk.full) = (sync.unwrap_or(disk.sync), full.unwrap_or(disk.full));
         let disk = *disk;
         self.note(Deed::Disk { peer, sync_ms: millis(disk.sync), full: disk.full });
-        self.command(Command::Disk(peer, disk));
+        self.command(Directive::Disk(peer, disk));
         if was_full && !disk.full {
             self.came_back(peer);
         }
@@ -349,8 +350,8 @@ impl Director {
         if !self.cast.peers[peer].calls.contains(&call) {
             self.cast.peers[peer].calls.push(call);
             self.cast.calls[call].members.insert(peer, Member::default());
-            if self.cast.peers[peer].process != Process::Down {
-                self.command(Command::Order(peer, Order::Attend(self.part(call))));
+            if self.cast.peers[peer].process != ProcessState::Down {
+                self.command(Directive::Order(peer, Order::Attend(self.part(call))));
             }
             self.brief(call, peer);
         }
@@ -362,20 +363,20 @@ impl Director {
         self.brief_voter(call, peer);
         let moments = self.script.moments(call);
         if !moments.is_empty() {
-            self.order(call, peer, Task::Arm(moments));
+            self.order(call, peer, Chore::Arm(moments));
         }
     }
 
     pub(super) fn brief_voter(&mut self, call: CallIndex, voter: PeerIndex) {
         for (subject, against) in self.cast.calls[call].defenders.clone() {
-            let stance = Task::Stance(self.cast.peers[subject].device, !against.contains(voter));
+            let stance = Chore::Stance(self.cast.peers[subject].device, !against.contains(voter));
             self.order(call, voter, stance);
         }
     }
 
-    fn part(&self, call: CallIndex) -> Part {
+    fn part(&self, call: CallIndex) -> CallBrief {
         let frame_bytes = self.scenario.calls[call].media.frame_bytes;
-        Part {
+        CallBrief {
             call,
             channel: self.scenario.calls[call].channel,
             frame_bytes,

@@ -1,7 +1,7 @@
 //! What is done with a device that has lost its seat.
 
-use super::{Command, Director};
-use crate::orders::{Briefing, Task};
+use super::{Directive, Director};
+use crate::orders::{Briefing, Chore};
 use crate::record::{CallIndex, Deed, PeerIndex};
 
 impl Director {
@@ -9,7 +9,7 @@ impl Director {
     pub(super) fn open(&mut self, call: CallIndex, peer: PeerIndex) {
         self.note(Deed::Other);
         if self.uses_card(call, peer) && self.cast.member(call, peer).wanted {
-            self.order(call, peer, Task::Open);
+            self.order(call, peer, Chore::Open);
         }
     }
 
@@ -17,15 +17,15 @@ impl Director {
     /// the key of one who is still a member, it would be a member that runs altered code.
     pub(super) fn steal(&mut self, call: CallIndex, peer: PeerIndex) {
         self.note(Deed::Other);
-        let rosters = self.cast.calls[call].rosters.values();
-        let left: Vec<_> = rosters.filter(|it| !it.seats.contains(&peer)).map(|it| it.id).collect();
+        let lineups = self.cast.calls[call].lineups.values();
+        let left: Vec<_> = lineups.filter(|it| !it.seats.contains(&peer)).map(|it| it.id).collect();
         let person = &self.cast.peers[peer];
         if person.snapshot_at.is_some() && !left.is_empty() {
             let (seed, channels) = (self.scenario.seed, person.channels.clone());
             // No life of the peer itself has drawn these dice.
             let life = u32::MAX - self.log.steps.len() as u32;
             let briefing = Briefing { seed, peer, life, channels, ..Briefing::default() };
-            self.command(Command::Steal(briefing, left));
+            self.command(Directive::Steal(briefing, left));
         }
     }
 }

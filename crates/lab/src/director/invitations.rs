@@ -6,9 +6,9 @@ use muster_node::{CallId, Phase, Random, Ticket, Time};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::cast::{Call, Member};
+use super::cast::{CallCast, Member};
 use super::{Cue, Director};
-use crate::orders::Task;
+use crate::orders::Chore;
 use crate::record::{CallIndex, PeerIndex};
 
 /// How soon to look again for a member who can invite.
@@ -119,7 +119,7 @@ impl Director {
     /// Has a leader make a ticket that names its newest view's members, in case nobody can later.
     pub(super) fn fetch_spare_ticket(&mut self, call: CallIndex, peer: PeerIndex) {
         if self.cast.leader(call) == Some(peer) && !self.uses_card(call, peer) {
-            self.order(call, peer, Task::Invite(None));
+            self.order(call, peer, Chore::Invite(None));
         }
     }
 
@@ -134,7 +134,7 @@ impl Director {
     pub(super) fn hand_over(&mut self, call: CallIndex, guest: PeerIndex, ticket: Option<Ticket>) {
         let is_up = self.cast.peers[guest].is_up();
         let keyless = self.cast.present(call, Member::has_key).is_empty();
-        let Call { members, tickets, id, .. } = &mut self.cast.calls[call];
+        let CallCast { members, tickets, id, .. } = &mut self.cast.calls[call];
         // A successor can vanish with the disks that held it.
         let is_held = |call| members.values().any(|m| m.id == Some(call) && m.asking.is_none());
         let named = id.filter(|id| is_held(*id));
@@ -162,7 +162,7 @@ impl Director {
             true => ticket.counterfeit(&mut Random::from_seed(self.dice.random())),
             false => ticket,
         };
-        self.order(call, guest, Task::Join(ticket));
+        self.order(call, guest, Chore::Join(ticket));
         if forgotten {
             self.ask_after(call, guest, ASK_AGAIN);
         }
@@ -176,7 +176,7 @@ impl Director {
         let host = if self.cast.peers[peer].paused { None } else { self.host(call, peer, asking) };
         self.ask_after(call, peer, if host.is_some() { ASK_AGAIN } else { SEARCH_AGAIN });
         if let Some(host) = host {
-            self.order(call, host, Task::Invite(Some(peer)));
+            self.order(call, host, Chore::Invite(Some(peer)));
         }
     }
 
@@ -214,7 +214,7 @@ impl Director {
 
 #[cfg(test)]
 mod tests {
-    use super::super::cast::Process;
+    use super::super::cast::ProcessState;
     use super::*;
     use crate::scenario::Scenario;
 
@@ -230,7 +230,7 @@ mod tests {
                 .insert(0, Member { knew: vec![0, 1, 2], ..Member::default() });
             for (index, peer) in director.cast.peers.iter_mut().enumerate() {
                 (peer.process, peer.moved_at) =
-                    (Process::Up, moved.contains(&index).then_some(now));
+                    (ProcessState::Up, moved.contains(&index).then_some(now));
             }
             director.has_lost_the_way(0, 0)
         };

@@ -5,44 +5,46 @@ use std::collections::btree_map::Entry;
 use muster_node::{CallId, Ending, Phase, Refusal, Time};
 
 use super::Director;
-use super::cast::{Member, Person, Process};
-use crate::orders::{News, Notice, Roster, Task};
+use super::cast::{CastMember, Member, ProcessState};
+use crate::orders::{Chore, Dispatch, Lineup, News};
 use crate::record::{CallIndex, PeerIndex};
 use crate::scenario::Peers;
 
 impl Director {
     /// Takes a notice. Those of one peer must come in order, over all its lives.
-    pub fn handle_notice(&mut self, now: Time, peer: PeerIndex, notice: Notice) {
+    pub fn handle_notice(&mut self, now: Time, peer: PeerIndex, notice: Dispatch) {
         (self.now, self.due) = (now, now);
-        let Person { process, lives, .. } = self.cast.peers[peer];
+        let CastMember { process, lives, .. } = self.cast.peers[peer];
         match notice {
-            Notice::Ready(life, held) if process == Process::Starting && life + 1 == lives => {
+            Dispatch::Ready(life, held)
+                if process == ProcessState::Starting && life + 1 == lives =>
+            {
                 self.ready(peer, &held)
             }
             // A view stays committed though its proposer has died since.
-            Notice::Call(call, News::Committed(roster)) => self.committed(call, roster),
-            Notice::Call(call, news) if process == Process::Up => {
+            Dispatch::Call(call, News::Committed(lineup)) => self.committed(call, lineup),
+            Dispatch::Call(call, news) if process == ProcessState::Up => {
                 let may_rename = !matches!(news, News::Heard(_));
                 self.news(call, peer, news);
                 if may_rename {
                     self.review_channel(call);
                 }
             }
-            Notice::At(address) => self.cast.peers[peer].address = Some(address),
+            Dispatch::At(address) => self.cast.peers[peer].address = Some(address),
             _ => {}
         }
         self.run_waiting_steps();
     }
 
     fn ready(&mut self, peer: PeerIndex, held: &[CallId]) {
-        self.cast.peers[peer].process = Process::Up;
+        self.cast.peers[peer].process = ProcessState::Up;
         self.progress = self.now;
         for call in self.cast.peers[peer].calls.clone() {
             self.brief(call, peer);
             let member = self.cast.member(call, peer);
             let has_record = member.id.is_some_and(|id| held.contains(&id));
             if !member.wanted {
-                self.order(call, peer, Task::Leave);
+                self.order(call, peer, Chore::Leave);
             } else if !has_record || member.asking.is_some() {
                 self.start_asking(call, peer);
             } else if self.uses_card(call, peer) {
@@ -59,8 +61,8 @@ impl Director {
                 self.fetch_spare_ticket(call, peer);
             }
             News::Seated(view) => {
-                let roster = self.cast.calls[call].roster().filter(|roster| roster.number == view);
-                let seats = roster.map(|roster| roster.seats.clone());
+                let lineup = self.cast.calls[call].lineup().filter(|lineup| lineup.number == view);
+                let seats = lineup.map(|lineup| lineup.seats.clone());
                 let member = self.cast.member(call, peer);
                 member.view = view;
                 if let Some(seats) = seats {
@@ -69,7 +71,7 @@ impl Director {
                 self.fetch_spare_ticket(call, peer);
                 self.review_silent_waits(call);
             }
-            News::Committed(roster) => self.committed(call, roster),
+            News::Committed(lineup) => self.committed(call, lineup),
             News::Moved(successor) => {
                 self.learn_id(call, successor);
                 self.cast.calls[call].id = Some(successor);
@@ -131,17 +133,17 @@ impl Director {
         self.review_talk(call);
     }
 
-    fn committed(&mut self, call: CallIndex, roster: Roster) {
-        self.learn_id(call, roster.id);
+    fn committed(&mut self, call: CallIndex, lineup: Lineup) {
+        self.learn_id(call, lineup.id);
         let state = &mut self.cast.calls[call];
         let mut newly_barred = false;
         for (peer, member) in state.members.iter_mut().filter(|(_, member)| !member.barred) {
-            member.barred = roster.barred.contains(&self.cast.peers[*peer].device);
+            member.barred = lineup.barred.contains(&self.cast.peers[*peer].device);
             newly_barred |= member.barred;
         }
-        match state.rosters.entry(roster.id) {
-            Entry::Occupied(known) if known.get().number >= roster.number => {}
-            entry => _ = entry.insert_entry(roster),
+        match state.lineups.entry(lineup.id) {
+            Entry::Occupied(known) if known.get().number >= lineup.number => {}
+            entry => _ = entry.insert_entry(lineup),
         }
         if newly_barred {
             state.expulsions.retain(|peer| !state.members[peer].barred);

@@ -6,10 +6,10 @@ use std::time::Duration;
 use muster_node::{Phase, Time};
 use serde::{Deserialize, Serialize};
 
-use super::cast::{Call, Member};
-use super::{Command, Cue, Director};
+use super::cast::{CallCast, Member};
+use super::{Cue, Directive, Director};
 use crate::record::CallIndex;
-use crate::scenario::Talk;
+use crate::scenario::TalkSpec;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(20);
 /// Calls are founded, and their members sent in, this far apart.
@@ -104,7 +104,7 @@ impl Director {
 
     fn enter(&mut self, stage: Stage) {
         (self.stage, self.progress) = (stage, self.now);
-        self.command(Command::Stage(stage));
+        self.command(Directive::Stage(stage));
     }
 
     fn form(&mut self) {
@@ -172,13 +172,13 @@ impl Director {
     /// Whether the newest view seats just those that it should, and they all have it.
     fn agrees(&self, call: CallIndex) -> bool {
         let state = &self.cast.calls[call];
-        let Some(roster) = state.roster() else { return false };
+        let Some(lineup) = state.lineup() else { return false };
         let as_it_should_be = |(&peer, member): (&_, &Member)| {
             if !self.cast.is(call, peer, Member::belongs) || !self.cast.reaches_majority(call, peer)
             {
-                return !roster.seats.contains(&peer);
+                return !lineup.seats.contains(&peer);
             }
-            let current = (Some(roster.id), roster.number, Some(Phase::Live));
+            let current = (Some(lineup.id), lineup.number, Some(Phase::Live));
             self.cast.peers[peer].disk.full || (member.id, member.view, member.phase) == current
         };
         state.expulsions.is_empty() && state.members.iter().all(as_it_should_be)
@@ -194,8 +194,8 @@ impl Director {
         let media = self.scenario.calls[call].media;
         let at_once = match media.talk {
             _ if self.paced => 1,
-            Talk::All => usize::MAX,
-            Talk::Turns => media.talkers.max(3),
+            TalkSpec::All => usize::MAX,
+            TalkSpec::Turns => media.talkers.max(3),
         };
         let roll = self.cast.calls[call].roll.get_or_insert(everybody);
         let next =
@@ -223,7 +223,7 @@ impl Director {
 
     /// Where speakers go one at a time, each has the limit of `progress`.
     fn first_roll_call_is_stuck(&self) -> bool {
-        let is_stuck = |call: &Call| {
+        let is_stuck = |call: &CallCast| {
             call.roll.is_some()
                 && self.now - call.called_at > self.promised()
                 && call.members.values().any(|member| member.wait.is_some())

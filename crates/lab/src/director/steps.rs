@@ -4,32 +4,32 @@ use std::collections::VecDeque;
 
 use muster_node::Time;
 
-use super::{Command, Cue, Director};
-use crate::network::Change;
-use crate::orders::{Order, Task};
+use super::{Cue, Directive, Director};
+use crate::network::NetworkChange;
+use crate::orders::{Chore, Order};
 use crate::record::{CallIndex, PeerIndex};
-use crate::scenario::{Deed, Moment, Step, Who};
+use crate::scenario::{Moment, StepAction, StepTarget, TimedStep};
 
 /// The steps whose time has come, but which have not run.
 #[derive(Default)]
-pub(super) struct Script {
+pub(super) struct DueSteps {
     /// Those that wait for a leader, or for a step before them. In the file's order.
-    waiting: VecDeque<Step>,
+    waiting: VecDeque<TimedStep>,
     /// Those that wait for a moment of the protocol.
-    armed: Vec<Step>,
+    armed: Vec<TimedStep>,
     /// What `"last"` means.
     last: Vec<PeerIndex>,
 }
 
 impl Director {
     /// Runs a step that the scenario does not have, as though its time had come.
-    pub fn perform(&mut self, now: Time, step: Step) {
+    pub fn perform(&mut self, now: Time, step: TimedStep) {
         (self.now, self.due) = (now, now);
         self.begin_step(step);
         self.run_waiting_steps();
     }
 
-    pub(super) fn begin_step(&mut self, step: Step) {
+    pub(super) fn begin_step(&mut self, step: TimedStep) {
         if let Some(until) = step.until {
             self.cue(self.log.started + until, Cue::Expire);
         }
@@ -47,7 +47,7 @@ impl Director {
         while let Some(step) = self.script.waiting.get(at) {
             let mut earlier = self.script.waiting.range(..at);
             let follows = earlier.any(|earlier| {
-                earlier.at == step.at || step.who == Who::Last && earlier.deed.sets_last()
+                earlier.at == step.at || step.who == StepTarget::Last && earlier.deed.sets_last()
             });
             let leader = step.call.and_then(|call| self.cast.leader(call));
             match self.targets(step, leader).filter(|_| !follows) {
@@ -63,7 +63,7 @@ impl Director {
 
     /// Runs the steps that were armed for the moment at which `proposer` now stands.
     pub(super) fn fire(&mut self, call: CallIndex, proposer: PeerIndex, moment: Moment) {
-        let awaits = |step: &mut Step| step.call == Some(call) && step.when == Some(moment);
+        let awaits = |step: &mut TimedStep| step.call == Some(call) && step.when == Some(moment);
         for step in self.script.armed.extract_if(.., awaits).collect::<Vec<_>>() {
             match self.targets(&step, Some(proposer)) {
                 Some(peers) => self.run_step(&step, peers),
@@ -72,13 +72,13 @@ impl Director {
         }
         self.rearm(call);
         if self.cast.peers[proposer].is_up() {
-            self.command(Command::Order(proposer, Order::Thaw));
+            self.command(Directive::Order(proposer, Order::Thaw));
         }
     }
 
     pub(super) fn expire_steps(&mut self) {
         let elapsed = self.now - self.log.started;
-        let is_stale = |step: &Step| step.until.is_some_and(|until| until <= elapsed);
+        let is_stale = |step: &TimedStep| step.until.is_some_and(|until| until <= elapsed);
         self.script.waiting.retain(|step| !is_stale(step));
         let stale = self.script.armed.extract_if(.., |step| is_stale(step));
         for call in stale.filter_map(|step| step.call).collect::<Vec<_>>() {
@@ -89,30 +89,30 @@ impl Director {
     fn rearm(&mut self, call: CallIndex) {
         let moments = self.script.moments(call);
         for peer in self.cast.calls[call].members.keys().copied().collect::<Vec<_>>() {
-            self.order(call, peer, Task::Arm(moments.clone()));
+            self.order(call, peer, Chore::Arm(moments.clone()));
         }
     }
 
-    fn targets(&self, step: &Step, leader: Option<PeerIndex>) -> Option<Vec<PeerIndex>> {
+    fn targets(&self, step: &TimedStep, leader: Option<PeerIndex>) -> Option<Vec<PeerIndex>> {
         match &step.who {
-            Who::Peers(peers) => Some(peers.iter().collect()),
-            Who::Leader => Some(vec![leader?]),
-            Who::Last => (!self.script.last.is_empty()).then(|| self.script.last.clone()),
+            StepTarget::Peers(peers) => Some(peers.iter().collect()),
+            StepTarget::Leader => Some(vec![leader?]),
+            StepTarget::Last => (!self.script.last.is_empty()).then(|| self.script.last.clone()),
         }
     }
 
-    fn run_step(&mut self, step: &Step, peers: Vec<PeerIndex>) {
+    fn run_step(&mut self, step: &TimedStep, peers: Vec<PeerIndex>) {
         if step.deed.sets_last() {
             self.script.last.clone_from(&peers);
         }
         match &step.deed {
-            Deed::Split { sides, one_way } => self.split(sides, *one_way),
-            Deed::Heal => self.split(&[], false),
-            Deed::Radio(name, retune) => {
+            StepAction::Split { sides, one_way } => self.split(sides, *one_way),
+            StepAction::Heal => self.split(&[], false),
+            StepAction::Radio(name, retune) => {
                 self.note(crate::record::Deed::Other);
-                self.command(Command::Network(Change::Radio(name.clone(), *retune)));
+                self.command(Directive::Network(NetworkChange::Radio(name.clone(), *retune)));
             }
-            Deed::Network(patch) if step.over.is_zero() => {
+            StepAction::Network(patch) if step.over.is_zero() => {
                 self.tune(peers.into_iter().collect(), *patch)
             }
             deed => {
@@ -129,14 +129,14 @@ impl Director {
     }
 }
 
-impl Script {
+impl DueSteps {
     /// The moments that steps are armed for in `call`.
     pub fn moments(&self, call: CallIndex) -> Vec<Moment> {
         let armed = self.armed.iter().filter(|step| step.call == Some(call));
         armed.filter_map(|step| step.when).collect()
     }
 
-    pub fn unfired(&self) -> impl Iterator<Item = &Step> {
+    pub fn unfired(&self) -> impl Iterator<Item = &TimedStep> {
         self.armed.iter().chain(&self.waiting)
     }
 }

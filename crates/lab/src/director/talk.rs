@@ -12,22 +12,22 @@ use rand::seq::IndexedRandom;
 use super::cast::Member;
 use super::{Cue, Director, Stage};
 use crate::dice;
-use crate::orders::{Speaker, Task};
+use crate::orders::{Awaited, Chore};
 use crate::record::{CallIndex, PeerIndex};
-use crate::scenario::{Arrivals, Talk};
+use crate::scenario::{Arrivals, TalkSpec};
 
 /// A peer talks this much longer than it seems to need.
 const MARGIN: Duration = Duration::from_millis(60);
 /// The longest that the hosts of a run take to find each other again.
 const NEWS_OF_A_HEAL: Duration = Duration::from_secs(1);
 
-pub(super) struct Turn {
+pub(super) struct TalkTurn {
     holder: PeerIndex,
     ends: Time,
 }
 
 /// What stands between a peer and being on the air. Those who go away or out of reach don't count.
-pub(super) struct Wait {
+pub(super) struct Remaining {
     unheard_by: BTreeSet<PeerIndex>,
     unheard: BTreeSet<PeerIndex>,
     /// It does not talk. It needs the others to hold its key, and not to hear it.
@@ -57,17 +57,17 @@ impl Director {
         others.retain(|&other| other != peer);
         for &listener in others.iter().filter(|_| !muted) {
             let speaker = self.speaker(call, peer, listener);
-            self.order(call, listener, Task::Listen(vec![speaker]));
+            self.order(call, listener, Chore::Listen(vec![speaker]));
         }
         let talks =
             |other: &PeerIndex| self.cast.is(call, *other, |member| member.talking && !member.held);
         let unheard: BTreeSet<_> = others.iter().copied().filter(talks).collect();
         let speakers = unheard.iter().map(|&other| self.speaker(call, other, peer)).collect();
-        self.order(call, peer, Task::Listen(speakers));
-        let began_in = self.cast.calls[call].roster().map(|roster| (roster.id, roster.number));
+        self.order(call, peer, Chore::Listen(speakers));
+        let began_in = self.cast.calls[call].lineup().map(|lineup| (lineup.id, lineup.number));
         let unheard_by = others.into_iter().collect();
         self.cast.member(call, peer).wait =
-            Some(Wait { unheard_by, unheard, muted, began_in, keyed_in: None });
+            Some(Remaining { unheard_by, unheard, muted, began_in, keyed_in: None });
     }
 
     /// A speaker who is held counts as not talking.
@@ -128,7 +128,7 @@ impl Director {
         let hushed = self.paced && in_roll_call || media.talkers == 0;
         if hushed {
             self.cast.calls[call].turns.clear();
-        } else if media.talk == Talk::Turns {
+        } else if media.talk == TalkSpec::Turns {
             self.deal_turns(call);
         }
         for peer in peers {
@@ -138,12 +138,14 @@ impl Director {
             let talks = match &member.wait {
                 Some(wait) => !wait.muted,
                 None => {
-                    media.talk == Talk::All && !hushed || has_turn || self.now < member.talks_until
+                    media.talk == TalkSpec::All && !hushed
+                        || has_turn
+                        || self.now < member.talks_until
                 }
             };
             let talks = talks && is_up && member.belongs();
             if std::mem::replace(&mut member.talking, talks) != talks {
-                self.order(call, peer, Task::Talk(talks));
+                self.order(call, peer, Chore::Talk(talks));
                 if !talks {
                     self.fell_silent(call, peer);
                 }
@@ -162,8 +164,8 @@ impl Director {
         self.scenario.calls[call].media.late + 2 * (link.delay + link.jitter)
     }
 
-    fn speaker(&self, call: CallIndex, peer: PeerIndex, listener: PeerIndex) -> Speaker {
-        Speaker {
+    fn speaker(&self, call: CallIndex, peer: PeerIndex, listener: PeerIndex) -> Awaited {
+        Awaited {
             peer,
             device: self.cast.peers[peer].device,
             within: self.patience(call, peer, listener),
@@ -244,7 +246,7 @@ impl Director {
             let weight = |&peer: &PeerIndex| 1.0 / (1 + rank(peer)) as f64;
             let Ok(&holder) = free.choose_weighted(&mut self.dice, weight) else { break };
             let ends = self.now + dice::exponential(&mut self.dice, media.spurt);
-            turns.push(Turn { holder, ends });
+            turns.push(TalkTurn { holder, ends });
             self.cue(ends, Cue::Talk(call));
         }
         self.cast.calls[call].turns = turns;

@@ -10,9 +10,9 @@ use std::net::SocketAddr;
 use muster_node::{Time, Transmit};
 use serde::{Deserialize, Serialize};
 
-use super::radio::{Channel, Mode};
-use super::{Change, Network};
-use crate::agenda::Agenda;
+use super::radio::{Mode, RadioQueue};
+use super::{Network, NetworkChange};
+use crate::agenda::Timetable;
 use crate::dice::Dice;
 use crate::director::Stage;
 use crate::record::PeerIndex;
@@ -25,9 +25,9 @@ use crate::scenario::Scenario;
 /// After [`Self::send`] or [`Self::handle_timeout`], take every [`Self::poll_delivery`].
 pub struct Ether {
     network: Network,
-    channels: Vec<Channel>,
+    queues: Vec<RadioQueue>,
     stations: Vec<Station>,
-    under_way: Agenda<(Leg, Packet)>,
+    under_way: Timetable<(Hop, Packet)>,
     deliveries: VecDeque<Delivery>,
     dice: Dice,
 }
@@ -64,16 +64,16 @@ pub struct Delivery {
 
 #[derive(Default)]
 struct Station {
-    channel: Option<usize>,
+    radio: Option<usize>,
     remote: bool,
     /// Where it listens, while its process exists.
     address: Option<SocketAddr>,
     groups: Vec<SocketAddr>,
 }
 
-/// What a packet does next, with the channel on which it does it.
+/// What a packet does next, with the radio on which it does it.
 #[derive(Clone, Copy)]
-enum Leg {
+enum Hop {
     Hold(usize),
     Transmit(usize),
     Spread(usize),
@@ -86,12 +86,12 @@ enum Leg {
 impl Ether {
     /// The network and radios of `scenario`, with no peer running.
     pub fn new(scenario: &Scenario, dice: Dice) -> Self {
-        let radio_of = |peer| Station { channel: scenario.radio_of(peer), ..Station::default() };
+        let radio_of = |peer| Station { radio: scenario.radio_of(peer), ..Station::default() };
         Self {
             network: Network::new(scenario.network),
-            channels: scenario.radios.iter().cloned().map(Channel::new).collect(),
+            queues: scenario.radios.iter().cloned().map(RadioQueue::new).collect(),
             stations: (0..scenario.peers).map(radio_of).collect(),
-            under_way: Agenda::default(),
+            under_way: Timetable::default(),
             deliveries: VecDeque::new(),
             dice,
         }
@@ -119,11 +119,11 @@ impl Ether {
     }
 
     /// Changes the network or a radio.
-    pub fn apply(&mut self, now: Time, change: &Change) {
+    pub fn apply(&mut self, now: Time, change: &NetworkChange) {
         self.handle_timeout(now);
         self.network.apply(change);
-        if let Change::Radio(name, retune) = change {
-            let radios = self.channels.iter_mut().map(|channel| &mut channel.radio);
+        if let NetworkChange::Radio(name, retune) = change {
+            let radios = self.queues.iter_mut().map(|queue| &mut queue.radio);
             for radio in radios.filter(|radio| radio.name == *name) {
                 radio.rates = radio.rates.retuned(retune);
             }
@@ -134,15 +134,15 @@ impl Ether {
     /// the calls never form, it gives the use since they began to.
     pub fn enter(&mut self, now: Time, stage: Stage) -> Vec<RadioUse> {
         self.handle_timeout(now);
-        let is_here = |channel: &&mut Channel| {
-            channel.radio.members.iter().all(|peer| !self.stations[peer].remote)
+        let is_here = |queue: &&mut RadioQueue| {
+            queue.radio.members.iter().all(|peer| !self.stations[peer].remote)
         };
-        let channels = self.channels.iter_mut().filter(is_here);
+        let queues = self.queues.iter_mut().filter(is_here);
         if stage <= Stage::Playing {
-            channels.for_each(|channel| channel.open_account(now));
+            queues.for_each(|queue| queue.open_account(now));
             return Vec::new();
         }
-        channels.filter_map(|channel| channel.close_account(now)).collect()
+        queues.filter_map(|queue| queue.close_account(now)).collect()
     }
 
     /// Takes a packet from its sender.
@@ -152,9 +152,9 @@ impl Ether {
         let Some(at) = self.network.leave_uplink(now, packet.sender, packet.bytes.len()) else {
             return;
         };
-        match self.stations[packet.sender].channel {
-            Some(on) if packet.multicast => self.under_way.push(at, (Leg::Hold(on), packet)),
-            Some(on) => self.under_way.push(at, (Leg::Transmit(on), packet)),
+        match self.stations[packet.sender].radio {
+            Some(on) if packet.multicast => self.under_way.push(at, (Hop::Hold(on), packet)),
+            Some(on) => self.under_way.push(at, (Hop::Transmit(on), packet)),
             None => self.cross(at, packet, 0.0),
         }
     }
@@ -162,8 +162,8 @@ impl Ether {
     /// Takes a delivery that another host's ether marked as onward.
     pub fn take_over(&mut self, now: Time, Delivery { at, packet, .. }: Delivery) {
         let station = packet.receiver.and_then(|receiver| self.stations.get(receiver));
-        if let Some(on) = station.and_then(|station| station.channel) {
-            self.under_way.push(at.max(now), (Leg::HaulIn(on), packet));
+        if let Some(on) = station.and_then(|station| station.radio) {
+            self.under_way.push(at.max(now), (Hop::HaulIn(on), packet));
         }
     }
 
@@ -185,31 +185,31 @@ impl Ether {
         self.deliveries.pop_front()
     }
 
-    fn carry(&mut self, now: Time, leg: Leg, packet: Packet) {
+    fn carry(&mut self, now: Time, leg: Hop, packet: Packet) {
         let bytes = &packet.bytes;
         let (at, next) = match leg {
-            Leg::Hold(on) => (Some(self.channels[on].release(now)), Leg::Transmit(on)),
-            Leg::Transmit(on) if packet.multicast => {
-                let channel = &mut self.channels[on];
-                let sent = channel.transmit(now, bytes, Mode::Multicast);
-                (sent.filter(|_| channel.radio.rates.multicast_kbit > 0.0), Leg::Spread(on))
+            Hop::Hold(on) => (Some(self.queues[on].release(now)), Hop::Transmit(on)),
+            Hop::Transmit(on) if packet.multicast => {
+                let queue = &mut self.queues[on];
+                let sent = queue.transmit(now, bytes, Mode::Multicast);
+                (sent.filter(|_| queue.radio.rates.multicast_kbit > 0.0), Hop::Spread(on))
             }
-            Leg::Transmit(on) => {
-                let near = packet.receiver.filter(|&to| self.stations[to].channel == Some(on));
+            Hop::Transmit(on) => {
+                let near = packet.receiver.filter(|&to| self.stations[to].radio == Some(on));
                 let unanswered = near.is_some_and(|to| {
                     self.stations[to].address != Some(packet.to)
                         || self.network.blocks(packet.sender, to)
                 });
                 let mode = if unanswered { Mode::Unanswered } else { Mode::Unicast };
-                let next = if near.is_some() { Leg::Cross } else { Leg::HaulOut(on) };
-                (self.channels[on].transmit(now, bytes, mode), next)
+                let next = if near.is_some() { Hop::Cross } else { Hop::HaulOut(on) };
+                (self.queues[on].transmit(now, bytes, mode), next)
             }
-            Leg::Spread(on) => return self.spread(now, on, packet),
-            Leg::HaulOut(on) => (self.channels[on].haul(now, bytes, false), Leg::Cross),
-            Leg::Cross => return self.cross(now, packet, 0.0),
-            Leg::HaulIn(on) => (self.channels[on].haul(now, bytes, true), Leg::Land(on)),
-            Leg::Land(on) => {
-                let sent = self.channels[on].transmit(now, bytes, Mode::Unicast);
+            Hop::Spread(on) => return self.spread(now, on, packet),
+            Hop::HaulOut(on) => (self.queues[on].haul(now, bytes, false), Hop::Cross),
+            Hop::Cross => return self.cross(now, packet, 0.0),
+            Hop::HaulIn(on) => (self.queues[on].haul(now, bytes, true), Hop::Land(on)),
+            Hop::Land(on) => {
+                let sent = self.queues[on].transmit(now, bytes, Mode::Unicast);
                 let delivery = sent.map(|at| Delivery { at, onward: false, packet });
                 return self.deliveries.extend(delivery);
             }
@@ -220,7 +220,7 @@ impl Ether {
     }
 
     fn spread(&mut self, now: Time, on: usize, mut packet: Packet) {
-        let (radio, only) = (&self.channels[on].radio, packet.only.take());
+        let (radio, only) = (&self.queues[on].radio, packet.only.take());
         let listens = |&peer: &PeerIndex| {
             peer != packet.sender
                 && self.stations[peer].groups.contains(&packet.to)
@@ -240,14 +240,14 @@ impl Ether {
         let Some(to) = packet.receiver else { return };
         let (ends, length) = ((packet.sender, to), packet.bytes.len());
         let [first, second] = self.network.cross(now, ends, length, multicast_loss, &mut self.dice);
-        let Station { channel, remote, .. } = self.stations[to];
-        let enters = channel.filter(|_| channel != self.stations[packet.sender].channel);
+        let Station { radio, remote, .. } = self.stations[to];
+        let enters = radio.filter(|_| radio != self.stations[packet.sender].radio);
         let second = second.map(|arrival| (arrival, packet.clone()));
         for (arrival, mut packet) in first.map(|it| (it, packet)).into_iter().chain(second) {
             arrival.damage(&mut packet.bytes);
             let (at, onward) = (arrival.at, enters.is_some());
             match enters {
-                Some(on) if !remote => self.under_way.push(at, (Leg::HaulIn(on), packet)),
+                Some(on) if !remote => self.under_way.push(at, (Hop::HaulIn(on), packet)),
                 _ => self.deliveries.push_back(Delivery { at, onward, packet }),
             }
         }

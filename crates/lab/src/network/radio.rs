@@ -1,4 +1,4 @@
-//! One shared channel: what a packet costs on it, and the account of its use.
+//! One shared radio: what a packet costs on it, and the account of its use.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -58,7 +58,7 @@ pub struct Retune {
 }
 
 /// A radio in use. Its methods must be called in order of time.
-pub(super) struct Channel {
+pub(super) struct RadioQueue {
     pub radio: Radio,
     air: Queue,
     outward: Queue,
@@ -86,7 +86,7 @@ struct Account {
     backhaul_drops: u64,
 }
 
-impl Channel {
+impl RadioQueue {
     pub fn new(radio: Radio) -> Self {
         let (air, outward, inward, booked, account) = Default::default();
         Self { radio, air, outward, inward, booked, account }

@@ -12,7 +12,7 @@ use super::{CallIndex, PeerIndex};
 pub(crate) const DELAY_UNIT_US: u64 = 100;
 
 /// A call id, by its position among the record's [`Entry::Bind`]s.
-pub(crate) type Slot = usize;
+pub(crate) type CallSlot = usize;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Entry<'a> {
@@ -31,7 +31,7 @@ pub(crate) enum Entry<'a> {
     /// The stream's last frame is not what its speaker said.
     Garbled { stream: usize },
     /// Opens the next lane: what this peer encrypts under one key.
-    Lane { slot: Slot, view: u32, key_id: u64 },
+    Lane { slot: CallSlot, view: u32, key_id: u64 },
     /// From now on the lane's frames are for these seats of its view.
     Audience { lane: usize, seats: &'a [u8] },
     /// A frame was encrypted. Its sequence number and counter are given as steps from the last.
@@ -43,11 +43,11 @@ pub(crate) enum Entry<'a> {
     /// Sent since the last such entry, headers included.
     Traffic { first_byte: u8, multicast: bool, packets: u64, bytes: u64 },
     /// The encoded content of a view.
-    View(Slot, &'a [u8]),
+    View(CallSlot, &'a [u8]),
     /// The encoded certificate of the view with this hash.
-    Certificate(Slot, Digest, &'a [u8]),
+    Certificate(CallSlot, Digest, &'a [u8]),
     /// Anything else about one call.
-    Note(Slot, Note),
+    Note(CallSlot, Note),
     /// A rare path ran.
     Rare(&'a str),
 }

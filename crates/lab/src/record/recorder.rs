@@ -8,7 +8,7 @@ use muster_node::{
     Trace, Transmit, View,
 };
 
-use super::entry::{DELAY_UNIT_US, Entry, Header, Note, Slot, ViewId, fingerprint};
+use super::entry::{CallSlot, DELAY_UNIT_US, Entry, Header, Note, ViewId, fingerprint};
 use super::{CallIndex, PeerIndex, Sink, capture_time, frames};
 
 /// Traffic is summed over this long, which is the most of it that a kill can hide.
@@ -26,35 +26,35 @@ const RECENT: usize = 8;
 /// Call [`Self::bind`] when the peer starts, joins or restores a call, and then pass every action
 /// to [`Self::action`] before carrying it out.
 pub struct Recorder<S> {
-    out: Output<S>,
+    out: RecordWriter<S>,
     device: DeviceId,
-    calls: Vec<Call>,
+    calls: Vec<RecordedCall>,
     streams: usize,
     lanes: usize,
     traffic: Traffic,
 }
 
-struct Output<S> {
+struct RecordWriter<S> {
     sink: S,
     clock: u64,
 }
 
-struct Call {
+struct RecordedCall {
     id: CallId,
     index: CallIndex,
     frame_bytes: usize,
-    streams: Vec<Stream>,
-    lanes: VecDeque<Lane>,
+    streams: Vec<RecordedStream>,
+    lanes: VecDeque<RecordedLane>,
     written: VecDeque<Digest>,
 }
 
-struct Stream {
+struct RecordedStream {
     speaker: DeviceId,
     id: usize,
     next: u32,
 }
 
-struct Lane {
+struct RecordedLane {
     key: (u32, u64),
     audience: Vec<u8>,
     id: usize,
@@ -73,7 +73,7 @@ struct Traffic {
 impl<S: Sink> Recorder<S> {
     /// Starts the record of a life that begins now.
     pub fn new(sink: S, now: Time, peer: PeerIndex, device: DeviceId) -> Self {
-        let mut out = Output { sink, clock: now.as_micros() };
+        let mut out = RecordWriter { sink, clock: now.as_micros() };
         out.put(&Entry::Born { peer, at: now.as_micros() });
         Self { out, device, calls: Vec::new(), streams: 0, lanes: 0, traffic: Traffic::default() }
     }
@@ -83,7 +83,7 @@ impl<S: Sink> Recorder<S> {
         if self.slot(id).is_none() {
             self.out.put(&Entry::Bind(id, index));
             let (streams, lanes, written) = Default::default();
-            self.calls.push(Call { id, index, frame_bytes, streams, lanes, written });
+            self.calls.push(RecordedCall { id, index, frame_bytes, streams, lanes, written });
         }
     }
 
@@ -165,16 +165,16 @@ impl<S: Sink> Recorder<S> {
         self.out.sink
     }
 
-    fn slot(&self, id: CallId) -> Option<Slot> {
+    fn slot(&self, id: CallId) -> Option<CallSlot> {
         self.calls.iter().rposition(|call| call.id == id)
     }
 
-    fn bind_successor(&mut self, parent: Slot, successor: CallId) {
+    fn bind_successor(&mut self, parent: CallSlot, successor: CallId) {
         self.bind(successor, self.calls[parent].index, self.calls[parent].frame_bytes);
     }
 
     /// A successor's first view may be traced before the peer says that it has moved.
-    fn bind_by_ancestors(&mut self, action: &Action) -> Option<Slot> {
+    fn bind_by_ancestors(&mut self, action: &Action) -> Option<CallSlot> {
         let Action::Trace(call, Trace::Installed(view, _) | Trace::Secret(view, _)) = action else {
             return None;
         };
@@ -183,7 +183,7 @@ impl<S: Sink> Recorder<S> {
         self.slot(*call)
     }
 
-    fn note(&mut self, now: Time, slot: Slot, note: Note) {
+    fn note(&mut self, now: Time, slot: CallSlot, note: Note) {
         self.out.put_at(now, &Entry::Note(slot, note));
     }
 
@@ -198,16 +198,17 @@ impl<S: Sink> Recorder<S> {
         *total += bytes.len() as u64 + if to.is_ipv4() { 28 } else { 48 };
     }
 
-    fn played(&mut self, now: Time, slot: Slot, speaker: &DeviceId, frame: &Frame) {
+    fn played(&mut self, now: Time, slot: CallSlot, speaker: &DeviceId, frame: &Frame) {
         let call = &mut self.calls[slot];
         let known = call.streams.binary_search_by(|stream| stream.speaker.cmp(speaker));
         let at = known.unwrap_or_else(|at| {
             self.out.put(&Entry::Stream(call.index, *speaker));
-            call.streams.insert(at, Stream { speaker: *speaker, id: self.streams, next: 0 });
+            call.streams
+                .insert(at, RecordedStream { speaker: *speaker, id: self.streams, next: 0 });
             self.streams += 1;
             at
         });
-        let Stream { id: stream, next, .. } = call.streams[at];
+        let RecordedStream { id: stream, next, .. } = call.streams[at];
         if frame.sequence != next {
             self.out.put(&Entry::Skip { stream, by: frame.sequence.wrapping_sub(next) as i32 });
         }
@@ -218,7 +219,7 @@ impl<S: Sink> Recorder<S> {
         }
     }
 
-    fn sealed(&mut self, now: Time, slot: Slot, sealed: &Sealed) {
+    fn sealed(&mut self, now: Time, slot: CallSlot, sealed: &Sealed) {
         let Some(Header { key_id, counter, .. }) = Header::parse(&sealed.sframe) else {
             return self.note(now, slot, Note::Unreadable);
         };
@@ -229,7 +230,14 @@ impl<S: Sink> Recorder<S> {
             self.out.put(&Entry::Lane { slot, view, key_id });
             lanes.truncate(RECENT - 1);
             let (audience, sequence, counter, frames) = Default::default();
-            lanes.push_front(Lane { key, id: self.lanes, audience, sequence, counter, frames });
+            lanes.push_front(RecordedLane {
+                key,
+                id: self.lanes,
+                audience,
+                sequence,
+                counter,
+                frames,
+            });
             self.lanes += 1;
             0
         });
@@ -250,7 +258,7 @@ impl<S: Sink> Recorder<S> {
         (lane.sequence, lane.counter, lane.frames) = (sealed.sequence, counter, lane.frames + 1);
     }
 
-    fn event(&mut self, now: Time, slot: Slot, event: &Event) {
+    fn event(&mut self, now: Time, slot: CallSlot, event: &Event) {
         match event {
             Event::View(view) => self.note(now, slot, Note::Saved(id(view))),
             Event::Refused(refusal) => self.note(now, slot, Note::Refused(*refusal)),
@@ -279,7 +287,7 @@ impl<S: Sink> Recorder<S> {
         }
     }
 
-    fn trace(&mut self, now: Time, slot: Slot, trace: &Trace) {
+    fn trace(&mut self, now: Time, slot: CallSlot, trace: &Trace) {
         let note = match trace {
             Trace::Proposed(view) => Note::Proposed(self.write_view(slot, view)),
             Trace::VoteSaved(view, ballot) => Note::Voted(id(view), *ballot),
@@ -300,7 +308,7 @@ impl<S: Sink> Recorder<S> {
         self.note(now, slot, note);
     }
 
-    fn certified(&mut self, slot: Slot, view: &View, certificate: &Certificate) -> u64 {
+    fn certified(&mut self, slot: CallSlot, view: &View, certificate: &Certificate) -> u64 {
         let encoded = postcard::to_stdvec(certificate).expect("a certificate has a known length");
         let witness = view.index(&self.device).is_some_and(|seat| seat < WITNESSES);
         if witness || self.calls[slot].written.contains(&view.hash()) {
@@ -310,7 +318,7 @@ impl<S: Sink> Recorder<S> {
         fingerprint(&encoded)
     }
 
-    fn write_view(&mut self, slot: Slot, view: &View) -> ViewId {
+    fn write_view(&mut self, slot: CallSlot, view: &View) -> ViewId {
         let written = &mut self.calls[slot].written;
         if !written.contains(&view.hash()) {
             written.truncate(RECENT - 1);
@@ -322,7 +330,7 @@ impl<S: Sink> Recorder<S> {
     }
 }
 
-impl<S: Sink> Output<S> {
+impl<S: Sink> RecordWriter<S> {
     fn put(&mut self, entry: &Entry) {
         // Nearly all are a frame's few bytes.
         match postcard::to_slice(entry, &mut [0; 32]) {

@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use super::host::{HostReport, addressee};
 use super::layout::Layout;
-use super::link::Outbox;
-use crate::director::{Command, Director, Stage};
-use crate::orders::{News, Notice};
+use super::link::Unacknowledged;
+use crate::director::{Directive, Director, Stage};
+use crate::orders::{Dispatch, News};
 use crate::record::{Applied, Deed, DiskState, Log, PeerIndex};
-use crate::scenario::{self, Scenario, Step, Who};
+use crate::scenario::{self, Scenario, StepTarget, TimedStep};
 
 /// Inputs in; commands out, into an outbox for each host.
 pub struct Conductor {
@@ -26,7 +26,7 @@ pub struct Conductor {
     /// Each peer's latest life, and whether it should be running.
     lives: Vec<(u32, bool)>,
     /// The commands whose effect a host that lost power must be told again.
-    lasting: Vec<Command>,
+    lasting: Vec<Directive>,
     late: BTreeMap<(PeerIndex, Time), Time>,
     abandoned: bool,
 }
@@ -35,7 +35,7 @@ pub struct Conductor {
 #[derive(Default)]
 pub struct HostState {
     /// Its commands, each with the time at which it was given.
-    pub outbox: Outbox<(Time, Command)>,
+    pub outbox: Unacknowledged<(Time, Directive)>,
     /// How many of its reports have been taken.
     pub received: u64,
     /// Names the lab process that runs there.
@@ -49,7 +49,7 @@ pub struct HostState {
 
 /// Everything that moves a run on.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Input {
+pub enum Prompt {
     /// Time has passed.
     Tick,
     /// A host's next report.
@@ -57,14 +57,14 @@ pub enum Input {
     /// A host has been silent since this time.
     Lost(usize, Time),
     /// A host is in touch.
-    Met(Arrival),
+    Met(Caller),
     /// The person has had enough.
     Interrupted,
 }
 
 /// Who has got in touch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Arrival {
+pub struct Caller {
     /// Its place in the list of hosts.
     pub host: usize,
     /// Drawn afresh by each lab process.
@@ -95,16 +95,16 @@ impl Conductor {
     }
 
     /// Takes an input.
-    pub fn handle(&mut self, now: Time, input: Input) {
+    pub fn handle(&mut self, now: Time, input: Prompt) {
         match input {
-            Input::Tick => self.director.handle_timeout(now),
-            Input::Report(host, report) => self.take_report(now, host, report),
-            Input::Lost(host, since) => {
+            Prompt::Tick => self.director.handle_timeout(now),
+            Prompt::Report(host, report) => self.take_report(now, host, report),
+            Prompt::Lost(host, since) => {
                 self.hosts[host].lost.get_or_insert(since);
                 self.director.set_out_of_reach(now, &self.layout.peers_on(host).collect(), true);
             }
-            Input::Met(arrival) => self.meet(now, arrival),
-            Input::Interrupted => self.abandon(now),
+            Prompt::Met(arrival) => self.meet(now, arrival),
+            Prompt::Interrupted => self.abandon(now),
         }
         self.post_commands(now);
     }
@@ -140,7 +140,7 @@ impl Conductor {
             HostReport::Notice(peer, life, notice) => {
                 // All that still matters of an earlier life is the views that it saw committed.
                 if life == self.lives[peer].0
-                    || matches!(notice, Notice::Call(_, News::Committed(_)))
+                    || matches!(notice, Dispatch::Call(_, News::Committed(_)))
                 {
                     self.director.handle_notice(now, peer, notice);
                 }
@@ -162,11 +162,11 @@ impl Conductor {
     fn abandon(&mut self, now: Time) {
         if !self.is_over() {
             self.abandoned = true;
-            self.post(now, Command::Stage(Stage::Finished));
+            self.post(now, Directive::Stage(Stage::Finished));
         }
     }
 
-    fn meet(&mut self, now: Time, Arrival { host, instance, last_alive }: Arrival) {
+    fn meet(&mut self, now: Time, Caller { host, instance, last_alive }: Caller) {
         let lost = self.hosts[host].lost.take();
         if self.hosts[host].instance.replace(instance).is_some_and(|before| before != instance) {
             self.hosts[host] = HostState { instance: Some(instance), ..HostState::default() };
@@ -210,9 +210,9 @@ impl Conductor {
     fn post_commands(&mut self, now: Time) {
         while let Some(command) = self.director.poll_command() {
             match &command {
-                Command::Start(briefing, _) => self.lives[briefing.peer] = (briefing.life, true),
-                Command::Kill(peer) | Command::PowerLoss(peer) => self.lives[*peer].1 = false,
-                Command::Move(_) | Command::Clock(..) | Command::Network(_) => {
+                Directive::Start(briefing, _) => self.lives[briefing.peer] = (briefing.life, true),
+                Directive::Kill(peer) | Directive::PowerLoss(peer) => self.lives[*peer].1 = false,
+                Directive::Move(_) | Directive::Clock(..) | Directive::Network(_) => {
                     self.lasting.push(command.clone());
                 }
                 _ => {}
@@ -221,7 +221,7 @@ impl Conductor {
         }
     }
 
-    fn post(&mut self, now: Time, command: Command) {
+    fn post(&mut self, now: Time, command: Directive) {
         match addressee(&command) {
             Some(peer) => self.hosts[self.layout.host(peer)].outbox.push((now, command)),
             None => self.hosts.iter_mut().for_each(|host| host.outbox.push((now, command.clone()))),
@@ -245,10 +245,10 @@ fn date_steps(steps: &mut [Applied], late: &BTreeMap<(PeerIndex, Time), Time>) {
     }
 }
 
-fn restart(peers: scenario::Peers) -> Step {
-    let deed = scenario::Deed::Restart { disk: DiskState::Intact, only_dead: false };
-    let (at, over, who) = (Duration::ZERO, Duration::ZERO, Who::Peers(peers));
-    Step { line: 0, at, deed, call: None, who, over, when: None, until: None }
+fn restart(peers: scenario::Peers) -> TimedStep {
+    let deed = scenario::StepAction::Restart { disk: DiskState::Intact, only_dead: false };
+    let (at, over, who) = (Duration::ZERO, Duration::ZERO, StepTarget::Peers(peers));
+    TimedStep { line: 0, at, deed, call: None, who, over, when: None, until: None }
 }
 
 /// The peer whose own host must carry out the deed.

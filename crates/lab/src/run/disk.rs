@@ -15,16 +15,16 @@ use muster_node::{Disk, Folder};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use super::channel::{decode, encode};
+use super::framed::{decode, encode};
 use crate::dice::Dice;
 use crate::orders::DiskSetting;
 use crate::out::unless_absent;
 
 /// Where one peer's files are.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Home(pub PathBuf);
+pub struct PeerFolder(pub PathBuf);
 
-impl Home {
+impl PeerFolder {
     /// Copies the disk, replacing the last snapshot.
     pub fn snapshot(&self) -> io::Result<()> {
         copy_folder(&self.calls(), &self.0.join("snapshot"))
@@ -104,7 +104,7 @@ struct Overwritten {
 impl FaultyDisk {
     /// Opens the disk as the last life left it, with what that life had not synced.
     pub fn open(
-        home: &Home,
+        home: &PeerFolder,
         faults: Arc<Mutex<DiskSetting>>,
         may_lose_power: bool,
     ) -> io::Result<Self> {
@@ -253,7 +253,7 @@ mod tests {
     fn outcomes(work: impl Fn(&mut FaultyDisk) -> io::Result<()>) -> BTreeSet<Vec<u8>> {
         let outcome = |seed| {
             let folder = tempfile::tempdir()?;
-            let home = Home(folder.path().to_owned());
+            let home = PeerFolder(folder.path().to_owned());
             let mut disk = FaultyDisk::open(&home, Arc::default(), true)?;
             disk.replace("a", b"old")?;
             work(&mut disk)?;

@@ -11,13 +11,13 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use muster_node::{Digest, Time};
 
-use super::channel::{decode, encode, read_one};
 use super::clock::Clock;
-use super::conductor::{Arrival, Conductor, Input};
-use super::greeting::{self, Visit};
+use super::conductor::{Caller, Conductor, Prompt};
+use super::framed::{decode, encode, read_one};
+use super::greeting::{self, Visitor};
 use super::host::{Host, HostReport};
-use super::link::Link;
-use super::records::{Account, Pulse};
+use super::link::HostConnection;
+use super::records::{HostSummary, LastSign};
 use super::{MEETING_LIMIT, Run, Sight, Watcher};
 use crate::director::Stage;
 
@@ -25,10 +25,10 @@ use crate::director::Stage;
 const JOURNAL: &str = "lab-journal";
 
 /// Plays the run to its end, and leaves no peer running.
-pub fn play(run: &Run, watcher: &mut dyn Watcher) -> Result<Account> {
+pub fn play(run: &Run, watcher: &mut dyn Watcher) -> Result<HostSummary> {
     run.clear()?;
     let (epoch_unix_s, past) = if run.resume { recall(run)? } else { (unix_s(), Vec::new()) };
-    let (pulse, last_alive) = Pulse::open(run.records.path())?;
+    let (pulse, last_alive) = LastSign::open(run.records.path())?;
     // After a power loss only the wall clock knows how long it lasted.
     let elapsed = Duration::try_from_secs_f64(unix_s() - epoch_unix_s).unwrap_or_default();
     let clock = Clock::showing(last_alive.max(Time::default() + elapsed), muster_node::now());
@@ -58,15 +58,15 @@ pub fn play(run: &Run, watcher: &mut dyn Watcher) -> Result<Account> {
     }
     match run.resume {
         true => first.catch_up(past, last_alive)?,
-        false => first.handle_at(began, Input::Tick)?,
+        false => first.handle_at(began, Prompt::Tick)?,
     }
-    first.handle(Input::Met(run.arrival(last_alive)))?;
+    first.handle(Prompt::Met(run.arrival(last_alive)))?;
     visits.into_iter().try_for_each(|visit| first.admit(visit))?;
 
     let mut ended = None;
     loop {
         if let Err(interrupted) = run.interrupt.check() {
-            first.handle(Input::Interrupted)?;
+            first.handle(Prompt::Interrupted)?;
             first.turn()?;
             return Err(interrupted);
         }
@@ -83,7 +83,7 @@ pub fn play(run: &Run, watcher: &mut dyn Watcher) -> Result<Account> {
         }
     }
     let log = first.conductor.finish(clock.now());
-    Ok(Account { log, layout: run.layout.clone(), epoch_unix_s })
+    Ok(HostSummary { log, layout: run.layout.clone(), epoch_unix_s })
 }
 
 struct First<'a> {
@@ -91,7 +91,7 @@ struct First<'a> {
     host: Host,
     clock: Clock,
     /// By host. There is none to the first.
-    links: Vec<Option<Link>>,
+    links: Vec<Option<HostConnection>>,
     journal: Option<File>,
     /// The hosts that have handed in their records.
     gathered: BTreeSet<usize>,
@@ -105,13 +105,13 @@ impl First<'_> {
         let due = self.conductor.director.poll_timeout().filter(|_| !self.conductor.is_over());
         self.host.wait(due)?;
         while let Some(report) = self.host.poll_report() {
-            self.handle(Input::Report(0, report))?;
+            self.handle(Prompt::Report(0, report))?;
         }
         for host in 1..self.links.len() {
             self.listen_to(host)?;
         }
         if due.is_some_and(|due| due <= self.clock.now()) {
-            self.handle(Input::Tick)?;
+            self.handle(Prompt::Tick)?;
         }
         let now = self.clock.now();
         for (link, state) in self.links.iter_mut().zip(&self.conductor.hosts) {
@@ -128,55 +128,55 @@ impl First<'_> {
         let (reports, open) =
             link.receive(self.clock.now(), &mut self.conductor.hosts[host].outbox);
         let heard_at = link.heard_at();
-        reports.into_iter().try_for_each(|report| self.handle(Input::Report(host, report)))?;
+        reports.into_iter().try_for_each(|report| self.handle(Prompt::Report(host, report)))?;
         if !open {
             self.links[host] = None;
             if self.conductor.hosts[host].pss_kb.is_none() {
-                self.handle(Input::Lost(host, heard_at))?;
+                self.handle(Prompt::Lost(host, heard_at))?;
             }
         }
         Ok(())
     }
 
-    fn admit(&mut self, visit: Visit) -> Result<()> {
+    fn admit(&mut self, visit: Visitor) -> Result<()> {
         match visit {
-            Visit::Records(host) => _ = self.gathered.insert(host),
-            Visit::Link(arrival, stream) => {
+            Visitor::Records(host) => _ = self.gathered.insert(host),
+            Visitor::Link(arrival, stream) => {
                 self.host.watch(&stream)?;
-                self.links[arrival.host] = Some(Link::new(stream, self.clock.now())?);
-                self.handle(Input::Met(arrival))?;
+                self.links[arrival.host] = Some(HostConnection::new(stream, self.clock.now())?);
+                self.handle(Prompt::Met(arrival))?;
             }
         }
         Ok(())
     }
 
     /// Rebuilds the conductor, and lets what fell due during the outage pass with no host in reach.
-    fn catch_up(&mut self, past: Vec<(Time, Input)>, last_alive: Time) -> Result<()> {
+    fn catch_up(&mut self, past: Vec<(Time, Prompt)>, last_alive: Time) -> Result<()> {
         for (then, input) in past {
             self.conductor.handle(then, input);
         }
         ensure!(!self.conductor.is_over(), "that run is over: `muster lab check` checks it");
         self.shown = (self.conductor.director.log().steps.len(), None);
         for host in 0..self.links.len() {
-            self.handle(Input::Lost(host, last_alive))?;
+            self.handle(Prompt::Lost(host, last_alive))?;
         }
         Ok(())
     }
 
-    fn handle(&mut self, input: Input) -> Result<()> {
+    fn handle(&mut self, input: Prompt) -> Result<()> {
         self.handle_at(self.clock.now(), input)
     }
 
-    fn handle_at(&mut self, now: Time, input: Input) -> Result<()> {
+    fn handle_at(&mut self, now: Time, input: Prompt) -> Result<()> {
         if let Some(journal) = &mut self.journal {
             journal.write_all(&encode(&(now, &input)))?;
         }
         let sight = match &input {
-            Input::Report(_, HostReport::Notice(peer, _, notice)) => {
+            Prompt::Report(_, HostReport::Notice(peer, _, notice)) => {
                 Some(Sight::Notice(*peer, notice))
             }
-            Input::Lost(host, since) => Some(Sight::Lost(*host, *since)),
-            Input::Met(Arrival { host, .. }) => {
+            Prompt::Lost(host, since) => Some(Sight::Lost(*host, *since)),
+            Prompt::Met(Caller { host, .. }) => {
                 self.conductor.hosts[*host].lost.map(|_| Sight::Back(*host))
             }
             _ => None,
@@ -216,7 +216,11 @@ impl First<'_> {
 }
 
 /// A resumed run goes on without the hosts that stay away.
-fn await_hosts(run: &Run, door: &Receiver<Visit>, watcher: &mut dyn Watcher) -> Result<Vec<Visit>> {
+fn await_hosts(
+    run: &Run,
+    door: &Receiver<Visitor>,
+    watcher: &mut dyn Watcher,
+) -> Result<Vec<Visitor>> {
     let mut missing: BTreeSet<_> = (1..run.layout.hosts()).collect();
     let mut visits = Vec::new();
     let limit = muster_node::now() + MEETING_LIMIT;
@@ -225,10 +229,10 @@ fn await_hosts(run: &Run, door: &Receiver<Visit>, watcher: &mut dyn Watcher) -> 
     }
     while !missing.is_empty() && muster_node::now() < limit {
         run.interrupt.check()?;
-        if let Ok(Visit::Link(arrival, stream)) = door.recv_timeout(Duration::from_millis(100)) {
+        if let Ok(Visitor::Link(arrival, stream)) = door.recv_timeout(Duration::from_millis(100)) {
             missing.remove(&arrival.host);
-            visits.retain(|old| !matches!(old, Visit::Link(old, _) if old.host == arrival.host));
-            visits.push(Visit::Link(arrival, stream));
+            visits.retain(|old| !matches!(old, Visitor::Link(old, _) if old.host == arrival.host));
+            visits.push(Visitor::Link(arrival, stream));
         }
     }
     ensure!(
@@ -239,7 +243,7 @@ fn await_hosts(run: &Run, door: &Receiver<Visit>, watcher: &mut dyn Watcher) -> 
 }
 
 /// The epoch of the run that was cut short, and every input that it had.
-fn recall(run: &Run) -> Result<(f64, Vec<(Time, Input)>)> {
+fn recall(run: &Run) -> Result<(f64, Vec<(Time, Prompt)>)> {
     let path = run.records.path().join(JOURNAL);
     let journal =
         fs::read(&path).with_context(|| format!("no run to resume at {}", path.display()))?;

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::conductor::Arrival;
-use super::greeting::{self, Mismatch, Welcome};
+use super::conductor::Caller;
+use super::greeting::{self, HostWelcome, Mismatch};
 use super::host::{HostReport, addressee};
-use super::link::{Link, Outbox};
-use super::records::Pulse;
+use super::link::{HostConnection, Unacknowledged};
+use super::records::LastSign;
 use super::{MEETING_LIMIT, Run};
-use crate::director::Command;
-use crate::network::Change;
+use crate::director::Directive;
+use crate::network::NetworkChange;
 
 const GREET_AGAIN: Duration = Duration::from_millis(50);
 /// A step that takes longer than this to get here is logged at the time that it did.
@@ -24,23 +24,23 @@ const CLOCK_SLIP: Duration = Duration::from_millis(50);
 
 /// Plays until the first host says that the run is over, and hands in the records.
 pub fn play(run: &Run) -> Result<()> {
-    let arrival = run.arrival(Pulse::open(run.records.path())?.1);
+    let arrival = run.arrival(LastSign::open(run.records.path())?.1);
     let welcome = meet(run, arrival)?;
     // Not before, or a forgotten `--resume` would cost the records and the homes.
     run.clear()?;
-    let (pulse, _) = Pulse::open(run.records.path())?;
+    let (pulse, _) = LastSign::open(run.records.path())?;
     let clock = welcome.clock;
     let mut host = run.host(clock)?;
     let mut welcome = Some(welcome);
-    let (mut link, mut greeting) = (None::<Link>, None::<Receiver<Result<Welcome>>>);
-    let (mut outbox, mut received) = (Outbox::default(), 0);
+    let (mut link, mut greeting) = (None::<HostConnection>, None::<Receiver<Result<HostWelcome>>>);
+    let (mut outbox, mut received) = (Unacknowledged::default(), 0);
     let (mut heard_at, mut finished) = (clock.now(), false);
 
     while !(finished && (outbox.is_empty() || link.is_none())) {
         run.interrupt.check()?;
-        if let Some(Welcome { stream, .. }) = welcome.take() {
+        if let Some(HostWelcome { stream, .. }) = welcome.take() {
             host.watch(&stream)?;
-            link = Some(Link::new(stream, clock.now())?);
+            link = Some(HostConnection::new(stream, clock.now())?);
         }
         host.wait(None)?;
         while let Some(report) = host.poll_report() {
@@ -71,7 +71,9 @@ pub fn play(run: &Run) -> Result<()> {
         for (given, command) in commands {
             received += 1;
             let subject = match command {
-                Command::Network(Change::Cut(peer) | Change::Mend(peer)) => Some(peer),
+                Directive::Network(NetworkChange::Cut(peer) | NetworkChange::Mend(peer)) => {
+                    Some(peer)
+                }
                 _ => addressee(&command),
             };
             let own = subject.filter(|&peer| run.layout.host(peer) == run.index);
@@ -92,7 +94,7 @@ pub fn play(run: &Run) -> Result<()> {
         .context("the first host did not take the records, which are still here")
 }
 
-fn meet(run: &Run, arrival: Arrival) -> Result<Welcome> {
+fn meet(run: &Run, arrival: Caller) -> Result<HostWelcome> {
     let first_host = run.layout.first_host();
     eprintln!("Waiting for the first host, at {first_host}.");
     let (answers, limit) = (keep_greeting(run, arrival), muster_node::now() + MEETING_LIMIT);
@@ -112,7 +114,7 @@ fn meet(run: &Run, arrival: Arrival) -> Result<Welcome> {
 }
 
 /// Greets the first host until it answers.
-fn keep_greeting(run: &Run, arrival: Arrival) -> Receiver<Result<Welcome>> {
+fn keep_greeting(run: &Run, arrival: Caller) -> Receiver<Result<HostWelcome>> {
     let (answer, answers) = mpsc::channel();
     let (layout, name) = (run.layout.clone(), run.name());
     thread::spawn(move || {

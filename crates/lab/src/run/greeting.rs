@@ -14,9 +14,9 @@ use anyhow::{Context, Result, ensure};
 use muster_node::{Digest, Time};
 use serde::{Deserialize, Serialize};
 
-use super::channel::{encode, read_one};
 use super::clock::Clock;
-use super::conductor::Arrival;
+use super::conductor::Caller;
+use super::framed::{encode, read_one};
 use super::host::Site;
 use super::layout::{Layout, listening};
 use super::records::{RecordName, list};
@@ -27,15 +27,15 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 const PINGS: usize = 8;
 
 /// What the first host's door lets in.
-pub enum Visit {
+pub enum Visitor {
     /// A host that is ready for commands.
-    Link(Arrival, TcpStream),
+    Link(Caller, TcpStream),
     /// All the records of this host are now in the first host's folder.
     Records(usize),
 }
 
 /// The first host's answer to a greeting.
-pub struct Welcome {
+pub struct HostWelcome {
     /// The connection, ready to become a link.
     pub stream: TcpStream,
     /// Whether the run has begun.
@@ -56,12 +56,12 @@ pub struct Mismatch;
 
 #[derive(Serialize, Deserialize)]
 enum Hello {
-    Link(Arrival),
+    Link(Caller),
     Records(usize),
 }
 
 /// Opens the first host's door, to the listed hosts only. `run` names what is played.
-pub fn open(site: &Site, run: Digest, under_way: Arc<AtomicBool>) -> Result<Receiver<Visit>> {
+pub fn open(site: &Site, run: Digest, under_way: Arc<AtomicBool>) -> Result<Receiver<Visitor>> {
     let address = listening(site.layout.first_host());
     let door = TcpListener::bind(address).with_context(|| format!("cannot listen at {address}"))?;
     let (visits, inbox) = mpsc::channel();
@@ -79,18 +79,18 @@ pub fn open(site: &Site, run: Digest, under_way: Arc<AtomicBool>) -> Result<Rece
     Ok(inbox)
 }
 
-fn answer(mut stream: TcpStream, site: &Site, run: Digest, under_way: bool) -> Result<Visit> {
+fn answer(mut stream: TcpStream, site: &Site, run: Digest, under_way: bool) -> Result<Visitor> {
     prepare(&stream)?;
     let (theirs, hello): (Digest, Hello) = read_one(&mut stream)?;
     stream.write_all(&encode(&(theirs == run).then_some(under_way)))?;
-    let (Hello::Link(Arrival { host, .. }) | Hello::Records(host)) = hello;
+    let (Hello::Link(Caller { host, .. }) | Hello::Records(host)) = hello;
     ensure!(theirs == run && (1..site.layout.hosts()).contains(&host), Mismatch);
     if let Hello::Link(arrival) = hello {
         for _ in 0..PINGS {
             read_one::<()>(&mut stream)?;
             stream.write_all(&encode(&site.clock.now()))?;
         }
-        return Ok(Visit::Link(arrival, stream));
+        return Ok(Visitor::Link(arrival, stream));
     }
     while let Some((name, length)) = read_one::<Option<(RecordName, u64)>>(&mut stream)? {
         ensure!(site.layout.host(name.peer) == host, "a record of another host's peer");
@@ -101,11 +101,11 @@ fn answer(mut stream: TcpStream, site: &Site, run: Digest, under_way: bool) -> R
         fs::rename(draft, name.path(&site.records))?;
     }
     stream.write_all(&encode(&()))?;
-    Ok(Visit::Records(host))
+    Ok(Visitor::Records(host))
 }
 
 /// Greets the first host, once.
-pub fn greet(layout: &Layout, run: Digest, arrival: Arrival) -> Result<Welcome> {
+pub fn greet(layout: &Layout, run: Digest, arrival: Caller) -> Result<HostWelcome> {
     let (mut stream, under_way) = knock(layout, run, Hello::Link(arrival))?;
     let mut ping = || -> Result<(Duration, Clock)> {
         let sent = muster_node::now();
@@ -117,7 +117,7 @@ pub fn greet(layout: &Layout, run: Digest, arrival: Arrival) -> Result<Welcome> 
     let pings: Vec<_> = (0..PINGS).map(|_| ping()).collect::<Result<_>>()?;
     let (error, clock) =
         pings.into_iter().min_by_key(|(error, _)| *error).expect("there are pings");
-    Ok(Welcome { stream, under_way, clock, error })
+    Ok(HostWelcome { stream, under_way, clock, error })
 }
 
 /// Copies this host's records to the first host.

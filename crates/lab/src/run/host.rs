@@ -14,18 +14,18 @@ use nix::errno::Errno;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use serde::{Deserialize, Serialize};
 
-use super::channel::{Channel, encode};
 use super::clock::Clock;
-use super::disk::Home;
+use super::disk::PeerFolder;
+use super::framed::{Framed, encode};
 use super::layout::Layout;
-use super::peer::{Input, Setup};
+use super::peer::{PeerInput, Setup};
 use super::processes::Processes;
 use super::records::RecordName;
 use super::relay::Relay;
 use super::wire::Harm;
 use crate::dice;
-use crate::director::{Command, Stage};
-use crate::orders::{Briefing, Notice};
+use crate::director::{Directive, Stage};
+use crate::orders::{Briefing, Dispatch};
 use crate::record::{DiskState, PeerIndex};
 use crate::report::RadioUse;
 
@@ -37,9 +37,9 @@ const NO_PEER: u64 = u64::MAX;
 /// One thread serves every peer, and does work only for those that have something to say.
 pub struct Host {
     site: Site,
-    // Before `slots`, so that the peers are killed before they see their channels close.
+    // Before `slots`, so that the peers are killed before they see their streams close.
     processes: Processes,
-    slots: BTreeMap<PeerIndex, Slot>,
+    slots: BTreeMap<PeerIndex, HostedPeer>,
     epoll: Epoll,
     changes: File,
     relay: Option<Relay>,
@@ -70,7 +70,7 @@ pub struct Site {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum HostReport {
     /// From one life of one peer.
-    Notice(PeerIndex, u32, Notice),
+    Notice(PeerIndex, u32, Dispatch),
     /// The peer's process ended unasked.
     Crashed(PeerIndex),
     /// What was commanded for this peer at the first time was done only at the second.
@@ -85,8 +85,8 @@ pub enum HostReport {
 
 /// One peer, over all its lives.
 #[derive(Default)]
-struct Slot {
-    channel: Option<Channel<UnixStream>>,
+struct HostedPeer {
+    stream: Option<Framed<UnixStream>>,
     life: u32,
     moves: usize,
     wall_offset: f64,
@@ -113,35 +113,35 @@ impl Host {
     }
 
     /// Does it, or starts to, without waiting.
-    pub fn execute(&mut self, command: Command) -> Result<()> {
+    pub fn execute(&mut self, command: Directive) -> Result<()> {
         self.tell_radios(&command);
         match command {
-            Command::Start(briefing, disk) => self.start(briefing, disk)?,
-            Command::Order(peer, order) => self.send(peer, &Input::Order(order)),
-            Command::Kill(peer) => self.kill(peer),
-            Command::PowerLoss(peer) => {
+            Directive::Start(briefing, disk) => self.start(briefing, disk)?,
+            Directive::Order(peer, order) => self.send(peer, &PeerInput::Order(order)),
+            Directive::Kill(peer) => self.kill(peer),
+            Directive::PowerLoss(peer) => {
                 self.kill(peer);
                 let life = (peer as u64) << 32 | u64::from(self.slot(peer).life);
                 let mut dice = dice::new(self.site.seed, "power loss", life);
                 self.work_on_disk(peer, move |home| home.lose_power(&mut dice));
             }
-            Command::Snapshot(peer) => self.work_on_disk(peer, Home::snapshot),
-            Command::Pause(peer) => self.processes.set_stopped(peer, true),
-            Command::Resume(peer) => self.processes.set_stopped(peer, false),
-            Command::Move(peer) => {
+            Directive::Snapshot(peer) => self.work_on_disk(peer, PeerFolder::snapshot),
+            Directive::Pause(peer) => self.processes.set_stopped(peer, true),
+            Directive::Resume(peer) => self.processes.set_stopped(peer, false),
+            Directive::Move(peer) => {
                 self.slot(peer).moves += 1;
                 let address = self.site.layout.address(peer, self.slots[&peer].moves);
-                self.send(peer, &Input::Move(address));
+                self.send(peer, &PeerInput::Move(address));
             }
-            Command::Disk(peer, setting) => self.send(peer, &Input::Disk(setting)),
-            Command::Clock(peer, offset) => {
+            Directive::Disk(peer, setting) => self.send(peer, &PeerInput::Disk(setting)),
+            Directive::Clock(peer, offset) => {
                 self.slot(peer).wall_offset = offset;
-                self.send(peer, &Input::Clock(offset));
+                self.send(peer, &PeerInput::Clock(offset));
             }
             // Each peer reads the log when it next sends, so a change wakes nobody.
-            Command::Network(change) => self.changes.write_all(&encode(&change))?,
-            Command::Steal(..) => anyhow::bail!("only `muster lab sim` can play a `steal` step"),
-            Command::Stage(stage) => self.enter(stage),
+            Directive::Network(change) => self.changes.write_all(&encode(&change))?,
+            Directive::Steal(..) => anyhow::bail!("only `muster lab sim` can play a `steal` step"),
+            Directive::Stage(stage) => self.enter(stage),
         }
         Ok(())
     }
@@ -175,18 +175,18 @@ impl Host {
         self.reports.pop_front()
     }
 
-    fn tell_radios(&mut self, command: &Command) {
+    fn tell_radios(&mut self, command: &Directive) {
         let Some(mut ether) = self.relay.as_ref().map(Relay::ether) else { return };
         let (now, layout) = (self.site.clock.now(), &self.site.layout);
         let moves = |peer| self.slots.get(peer).map_or(0, |slot| slot.moves);
         match command {
-            Command::Start(Briefing { peer, .. }, _) => {
+            Directive::Start(Briefing { peer, .. }, _) => {
                 ether.set_running(*peer, Some(layout.address(*peer, moves(peer))));
             }
-            Command::Kill(peer) | Command::PowerLoss(peer) => ether.set_running(*peer, None),
-            Command::Move(peer) => ether.relocate(*peer, layout.address(*peer, moves(peer) + 1)),
-            Command::Network(change) => ether.apply(now, change),
-            Command::Stage(stage @ (Stage::Playing | Stage::Settling)) => {
+            Directive::Kill(peer) | Directive::PowerLoss(peer) => ether.set_running(*peer, None),
+            Directive::Move(peer) => ether.relocate(*peer, layout.address(*peer, moves(peer) + 1)),
+            Directive::Network(change) => ether.apply(now, change),
+            Directive::Stage(stage @ (Stage::Playing | Stage::Settling)) => {
                 self.reports.push_back(HostReport::Radios(ether.enter(now, *stage)));
             }
             _ => {}
@@ -197,14 +197,14 @@ impl Host {
         let peer = briefing.peer;
         match disk {
             DiskState::Intact => {}
-            DiskState::Old => self.work_on_disk(peer, Home::roll_back),
-            DiskState::Empty => self.work_on_disk(peer, Home::wipe),
+            DiskState::Old => self.work_on_disk(peer, PeerFolder::roll_back),
+            DiskState::Empty => self.work_on_disk(peer, PeerFolder::wipe),
         }
-        let mut channel = Channel::new(self.processes.start(peer)?);
-        self.watch_as(channel.stream(), peer as u64)?;
+        let mut stream = Framed::new(self.processes.start(peer)?);
+        self.watch_as(stream.stream(), peer as u64)?;
         let slot = self.slots.entry(peer).or_default();
         slot.life = briefing.life;
-        channel.send(&Setup {
+        stream.send(&Setup {
             parent: std::process::id(),
             site: self.site.clone(),
             address: self.site.layout.address(peer, slot.moves),
@@ -212,14 +212,14 @@ impl Host {
             record: RecordName { peer, life: briefing.life }.path(&self.site.records),
             briefing,
         });
-        slot.channel = Some(channel);
+        slot.stream = Some(stream);
         Ok(())
     }
 
     fn kill(&mut self, peer: PeerIndex) {
         self.processes.kill(peer);
         self.listen_to(peer);
-        self.slot(peer).channel = None;
+        self.slot(peer).stream = None;
     }
 
     fn enter(&mut self, stage: Stage) {
@@ -241,31 +241,31 @@ impl Host {
 
     /// Returns false if the peer has closed its end.
     fn listen_to(&mut self, peer: PeerIndex) -> bool {
-        let Some(Slot { channel: Some(channel), life, .. }) = self.slots.get_mut(&peer) else {
+        let Some(HostedPeer { stream: Some(stream), life, .. }) = self.slots.get_mut(&peer) else {
             return true;
         };
-        channel.flush();
-        let (notices, open) = channel.receive();
+        stream.flush();
+        let (notices, open) = stream.receive();
         for notice in notices {
             match (notice, &self.relay) {
-                (Notice::Groups(groups), Some(relay)) => relay.ether().set_groups(peer, groups),
-                (Notice::Groups(_), None) => {}
+                (Dispatch::Groups(groups), Some(relay)) => relay.ether().set_groups(peer, groups),
+                (Dispatch::Groups(_), None) => {}
                 (notice, _) => self.reports.push_back(HostReport::Notice(peer, *life, notice)),
             }
         }
         open
     }
 
-    fn send(&mut self, peer: PeerIndex, input: &Input) {
-        if let Some(channel) = &mut self.slot(peer).channel {
-            channel.send(input);
+    fn send(&mut self, peer: PeerIndex, input: &PeerInput) {
+        if let Some(stream) = &mut self.slot(peer).stream {
+            stream.send(input);
         }
     }
 
     fn work_on_disk(
         &self,
         peer: PeerIndex,
-        work: impl FnOnce(&Home) -> std::io::Result<()> + Send + 'static,
+        work: impl FnOnce(&PeerFolder) -> std::io::Result<()> + Send + 'static,
     ) {
         let home = self.site.home(peer);
         let job =
@@ -278,15 +278,15 @@ impl Host {
         Ok(self.epoll.add(stream, EpollEvent::new(flags, token))?)
     }
 
-    fn slot(&mut self, peer: PeerIndex) -> &mut Slot {
+    fn slot(&mut self, peer: PeerIndex) -> &mut HostedPeer {
         self.slots.entry(peer).or_default()
     }
 }
 
 impl Site {
     /// Where `peer` keeps its files.
-    pub fn home(&self, peer: PeerIndex) -> Home {
-        Home(self.homes.join(format!("peer-{peer}")))
+    pub fn home(&self, peer: PeerIndex) -> PeerFolder {
+        PeerFolder(self.homes.join(format!("peer-{peer}")))
     }
 
     /// The log of changes to the network.
@@ -296,18 +296,18 @@ impl Site {
 }
 
 /// The one peer that a command concerns, or none if it concerns every host.
-pub fn addressee(command: &Command) -> Option<PeerIndex> {
+pub fn addressee(command: &Directive) -> Option<PeerIndex> {
     match command {
-        Command::Start(briefing, _) | Command::Steal(briefing, _) => Some(briefing.peer),
-        Command::Order(peer, _)
-        | Command::Kill(peer)
-        | Command::PowerLoss(peer)
-        | Command::Snapshot(peer)
-        | Command::Pause(peer)
-        | Command::Resume(peer)
-        | Command::Move(peer)
-        | Command::Disk(peer, _)
-        | Command::Clock(peer, _) => Some(*peer),
-        Command::Network(_) | Command::Stage(_) => None,
+        Directive::Start(briefing, _) | Directive::Steal(briefing, _) => Some(briefing.peer),
+        Directive::Order(peer, _)
+        | Directive::Kill(peer)
+        | Directive::PowerLoss(peer)
+        | Directive::Snapshot(peer)
+        | Directive::Pause(peer)
+        | Directive::Resume(peer)
+        | Directive::Move(peer)
+        | Directive::Disk(peer, _)
+        | Directive::Clock(peer, _) => Some(*peer),
+        Directive::Network(_) | Directive::Stage(_) => None,
     }
 }

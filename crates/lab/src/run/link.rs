@@ -13,14 +13,14 @@ use muster_node::Time;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::channel::Channel;
+use super::framed::Framed;
 
 const BEAT_EVERY: Duration = Duration::from_millis(20);
 const SILENCE: Duration = Duration::from_secs(1);
 
 /// One connection.
-pub struct Link {
-    channel: Channel<TcpStream>,
+pub struct HostConnection {
+    stream: Framed<TcpStream>,
     /// The number of the next message to send. The other end's first beat says where to start.
     next: Option<u64>,
     heard_at: Time,
@@ -28,24 +28,24 @@ pub struct Link {
 }
 
 /// The messages that the other end is not yet known to have.
-pub struct Outbox<T> {
+pub struct Unacknowledged<T> {
     first: u64,
     messages: VecDeque<T>,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Packet<T> {
+enum HostPacket<T> {
     Message(T),
     /// How many messages have been received.
     Beat(u64),
 }
 
-impl Link {
+impl HostConnection {
     /// Takes a connection whose greeting is over.
     pub fn new(stream: TcpStream, now: Time) -> io::Result<Self> {
         stream.set_nonblocking(true)?;
         Ok(Self {
-            channel: Channel::new(stream),
+            stream: Framed::new(stream),
             next: None,
             heard_at: now,
             beat_at: Time::default(),
@@ -61,15 +61,15 @@ impl Link {
     pub fn receive<In: DeserializeOwned, Out>(
         &mut self,
         now: Time,
-        outbox: &mut Outbox<Out>,
+        outbox: &mut Unacknowledged<Out>,
     ) -> (Vec<In>, bool) {
-        let (packets, open) = self.channel.receive();
+        let (packets, open) = self.stream.receive();
         let mut messages = Vec::new();
         for packet in packets {
             self.heard_at = now;
             match packet {
-                Packet::Message(message) => messages.push(message),
-                Packet::Beat(received) => {
+                HostPacket::Message(message) => messages.push(message),
+                HostPacket::Beat(received) => {
                     while outbox.first < received && outbox.pop().is_some() {}
                     self.next.get_or_insert(outbox.first);
                 }
@@ -79,22 +79,22 @@ impl Link {
     }
 
     /// Sends what is new in `outbox`. `received` counts the messages that this end has dealt with.
-    pub fn send<Out: Serialize>(&mut self, now: Time, outbox: &Outbox<Out>, received: u64) {
+    pub fn send<Out: Serialize>(&mut self, now: Time, outbox: &Unacknowledged<Out>, received: u64) {
         if now - self.beat_at >= BEAT_EVERY {
             self.beat_at = now;
-            self.channel.queue(&Packet::<&Out>::Beat(received));
+            self.stream.queue(&HostPacket::<&Out>::Beat(received));
         }
         if let Some(next) = &mut self.next {
             for message in outbox.messages.iter().skip(next.saturating_sub(outbox.first) as usize) {
-                self.channel.queue(&Packet::Message(message));
+                self.stream.queue(&HostPacket::Message(message));
                 *next += 1;
             }
         }
-        self.channel.flush();
+        self.stream.flush();
     }
 }
 
-impl<T> Outbox<T> {
+impl<T> Unacknowledged<T> {
     /// Adds a message.
     pub fn push(&mut self, message: T) {
         self.messages.push_back(message);
@@ -111,7 +111,7 @@ impl<T> Outbox<T> {
     }
 }
 
-impl<T> Default for Outbox<T> {
+impl<T> Default for Unacknowledged<T> {
     fn default() -> Self {
         Self { first: 0, messages: VecDeque::new() }
     }
@@ -126,12 +126,13 @@ mod tests {
     #[test]
     fn messages_arrive_once_and_in_order_across_broken_connections() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let (mut outbox, mut unused) = (Outbox::<u32>::default(), Outbox::<()>::default());
+        let (mut outbox, mut unused) =
+            (Unacknowledged::<u32>::default(), Unacknowledged::<()>::default());
         let (mut now, mut got) = (Time::default(), Vec::<u32>::new());
         for round in 0..5 {
             let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            let mut near = Link::new(near, now).unwrap();
-            let mut far = Link::new(listener.accept().unwrap().0, now).unwrap();
+            let mut near = HostConnection::new(near, now).unwrap();
+            let mut far = HostConnection::new(listener.accept().unwrap().0, now).unwrap();
             outbox.push(2 * round);
             while got.len() <= 2 * round as usize {
                 now = now + BEAT_EVERY;

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use muster_node::Time;
 use serde::Deserialize;
 
-use super::records::Account;
+use super::records::HostSummary;
 use crate::record::{Applied, Deed};
 
 /// A TOML file of `[[event]]` tables.
@@ -17,15 +17,15 @@ use crate::record::{Applied, Deed};
 #[serde(deny_unknown_fields)]
 pub struct Outside {
     #[serde(default)]
-    event: Vec<Event>,
+    event: Vec<OutsideFault>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Event {
+struct OutsideFault {
     at_s: Option<f64>,
     unix_s: Option<f64>,
-    r#do: Kind,
+    r#do: OutsideKind,
     /// Lists of places in `--hosts`.
     #[serde(default)]
     sides: Vec<Vec<usize>>,
@@ -35,7 +35,7 @@ struct Event {
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Kind {
+enum OutsideKind {
     Split,
     Heal,
 }
@@ -48,7 +48,7 @@ impl Outside {
     }
 
     /// Adds the events to the log, as if the director had made them.
-    pub fn add_to(&self, account: &mut Account) -> Result<()> {
+    pub fn add_to(&self, account: &mut HostSummary) -> Result<()> {
         for (place, event) in self.event.iter().enumerate() {
             let step =
                 event.step(account).with_context(|| format!("outside event {}", place + 1))?;
@@ -59,8 +59,8 @@ impl Outside {
     }
 }
 
-impl Event {
-    fn step(&self, Account { log, layout, epoch_unix_s }: &Account) -> Result<Applied> {
+impl OutsideFault {
+    fn step(&self, HostSummary { log, layout, epoch_unix_s }: &HostSummary) -> Result<Applied> {
         let started_s = (log.started - Time::default()).as_secs_f64();
         let at_s = match (self.at_s, self.unix_s) {
             (Some(at_s), None) => at_s,
@@ -73,7 +73,9 @@ impl Event {
             "it is at {at_s:.1} s, and the run lasted from 0 to {length_s:.1} s"
         );
         let at = log.started + Duration::from_secs_f64(at_s);
-        let Kind::Split = self.r#do else { return Ok(Applied { at, due: at, deed: Deed::Heal }) };
+        let OutsideKind::Split = self.r#do else {
+            return Ok(Applied { at, due: at, deed: Deed::Heal });
+        };
 
         ensure!(self.sides.len() >= 2, "a split needs two or more `sides`");
         let mut seen = BTreeSet::new();

@@ -18,15 +18,15 @@ use nix::sys::prctl;
 use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
 
-use super::channel::{Channel, read_one};
 use super::clock::offset_wall_clock;
 use super::disk::FaultyDisk;
+use super::framed::{Framed, read_one};
 use super::host::Site;
 use super::layout::listening;
 use super::wire::{Controls, Wire};
 use crate::actor::Actor;
 use crate::dice;
-use crate::orders::{Briefing, DiskSetting, Notice, Order};
+use crate::orders::{Briefing, DiskSetting, Dispatch, Order};
 use crate::record::RecordFile;
 
 /// The first message on a peer's standard input.
@@ -48,7 +48,7 @@ pub struct Setup {
 
 /// Every later message.
 #[derive(Serialize, Deserialize)]
-pub enum Input {
+pub enum PeerInput {
     /// For the actor.
     Order(Order),
     /// A new address.
@@ -68,10 +68,10 @@ pub fn main() -> Result<()> {
     ensure!(std::os::unix::process::parent_id() == setup.parent, "the lab has gone");
     lab.set_nonblocking(true)?;
     let peer = setup.briefing.peer;
-    live(setup, Channel::new(lab)).with_context(|| format!("peer {peer}"))
+    live(setup, Framed::new(lab)).with_context(|| format!("peer {peer}"))
 }
 
-fn live(setup: Setup, lab: Channel<UnixStream>) -> Result<()> {
+fn live(setup: Setup, lab: Framed<UnixStream>) -> Result<()> {
     let Setup { site, briefing, address, .. } = setup;
     offset_wall_clock(setup.wall_offset);
     let record = RecordFile::create(&setup.record).context("cannot start its record")?;
@@ -99,7 +99,7 @@ fn bind(address: SocketAddr) -> Result<muster_node::Port> {
 
 struct LabPeer {
     actor: Actor<RecordFile>,
-    lab: Channel<UnixStream>,
+    lab: Framed<UnixStream>,
     site: Site,
     wire: Rc<Controls>,
     disk: Arc<Mutex<DiskSetting>>,
@@ -135,7 +135,7 @@ impl App for LabPeer {
                 let transmit = Transmit { to: *to, bytes: bytes.clone() };
                 self.wire.narrowed.borrow_mut().push((transmit, audience.to_vec()));
             }
-            (Action::Groups(groups), _) => self.lab.send(&Notice::Groups(groups.clone())),
+            (Action::Groups(groups), _) => self.lab.send(&Dispatch::Groups(groups.clone())),
             _ => return true,
         }
         false
@@ -160,16 +160,16 @@ impl App for LabPeer {
         let (inputs, open) = self.lab.receive();
         for input in inputs {
             match input {
-                Input::Order(order) => self.actor.handle_order(cx.now, cx.peer, order),
-                Input::Move(address) => {
+                PeerInput::Order(order) => self.actor.handle_order(cx.now, cx.peer, order),
+                PeerInput::Move(address) => {
                     let socket = bind(address).expect("the lab's ports are free");
                     self.wire.next_socket.set(Some((socket, address)));
                     self.actor.handle_moved(address);
                 }
-                Input::Disk(setting) => {
+                PeerInput::Disk(setting) => {
                     *self.disk.lock().expect("nothing panics with it") = setting
                 }
-                Input::Clock(offset) => offset_wall_clock(offset),
+                PeerInput::Clock(offset) => offset_wall_clock(offset),
             }
         }
         self.pass_on();

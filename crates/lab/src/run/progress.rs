@@ -6,14 +6,14 @@ use muster_node::Time;
 
 use super::{Sight, Watcher};
 use crate::director::Stage;
-use crate::orders::{News, Notice};
+use crate::orders::{Dispatch, News};
 use crate::record::Log;
 use crate::scenario::Scenario;
 
 const LINES: u32 = 10;
 
 /// Prints each stage, and about ten lines while the scenario's clock runs.
-pub struct Progress {
+pub struct ProgressPrinter {
     duration: Duration,
     /// The highest view number of each call.
     views: Vec<u32>,
@@ -22,7 +22,7 @@ pub struct Progress {
     next_line: Option<Time>,
 }
 
-impl Progress {
+impl ProgressPrinter {
     /// For a run of `scenario`.
     pub fn new(scenario: &Scenario) -> Self {
         let views = vec![0; scenario.calls.len()];
@@ -34,7 +34,7 @@ impl Progress {
     }
 }
 
-impl Watcher for Progress {
+impl Watcher for ProgressPrinter {
     fn see(&mut self, now: Time, log: &Log, sight: Sight) {
         let seconds = |time: Time| (time - log.started).as_secs_f64();
         match sight {
@@ -55,8 +55,8 @@ impl Watcher for Progress {
                 eprintln!("{:8.2} s  host {host} fell silent", seconds(since))
             }
             Sight::Back(host) => eprintln!("{:8.2} s  host {host} is back", seconds(now)),
-            Sight::Notice(_, Notice::Call(call, News::Committed(roster))) => {
-                self.views[*call] = roster.number.max(self.views[*call]);
+            Sight::Notice(_, Dispatch::Call(call, News::Committed(lineup))) => {
+                self.views[*call] = lineup.number.max(self.views[*call]);
             }
             Sight::Time if self.next_line.is_some_and(|due| due <= now) => {
                 let steps = log.steps.len() - self.before.0;

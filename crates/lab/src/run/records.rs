@@ -23,7 +23,7 @@ const PULSE: &str = "lab-alive";
 
 /// What the first host leaves besides its peers' records.
 #[derive(Serialize, Deserialize)]
-pub struct Account {
+pub struct HostSummary {
     /// What the director did.
     pub log: Log,
     /// Where the peers ran.
@@ -32,7 +32,7 @@ pub struct Account {
     pub epoch_unix_s: f64,
 }
 
-impl Account {
+impl HostSummary {
     /// Writes it into a folder of records.
     pub fn write(&self, records: &Path) -> Result<()> {
         Ok(fs::write(records.join(ACCOUNT), serde_json::to_vec(self)?)?)
@@ -52,7 +52,8 @@ pub fn check_folders(folders: &[PathBuf], outside: Option<&Path>) -> Result<Repo
     ensure!(firsts.next().is_none(), "the folders are of more than one run");
     let path = first.join(RECORDS).join(ACCOUNT);
     let account = serde_json::from_slice(&fs::read(&path)?);
-    let mut account: Account = account.with_context(|| format!("{} is damaged", path.display()))?;
+    let mut account: HostSummary =
+        account.with_context(|| format!("{} is damaged", path.display()))?;
     if let Some(outside) = outside {
         Outside::load(outside)?.add_to(&mut account)?;
     }
@@ -111,9 +112,9 @@ impl RecordName {
 }
 
 /// A file that says when its host last ran, and so dates a power loss.
-pub struct Pulse(File);
+pub struct LastSign(File);
 
-impl Pulse {
+impl LastSign {
     /// Opens the file in a folder of records, and reads what the last process left there.
     pub fn open(records: &Path) -> io::Result<(Self, Time)> {
         let path = records.join(PULSE);

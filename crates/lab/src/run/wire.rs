@@ -15,18 +15,18 @@ use std::os::fd::BorrowedFd;
 use std::rc::Rc;
 use std::time::Duration;
 
-use muster_node::{Inlet, Lanes, Port, Socket, Time, Transmit, UNHURRIED, Udp};
+use muster_node::{Inlet, Port, Socket, Time, Transmit, UNHURRIED, Udp, Urgencies};
 use serde::{Deserialize, Serialize};
 
-use super::channel::decode;
 use super::clock::Clock;
+use super::framed::decode;
 use super::host::Site;
 use super::layout::Layout;
 use super::relay;
 use crate::dice::Dice;
-use crate::network::{Change, Conditions, Network, Packet};
+use crate::network::{Impairments, Network, NetworkChange, Packet};
 use crate::record::PeerIndex;
-use crate::scenario::{Absence, Deed, Scenario};
+use crate::scenario::{Absence, Scenario, StepAction};
 
 /// Held datagrams are let go no more often than this. It spares a busy listener most of its wakes,
 /// and can only make a datagram later.
@@ -35,7 +35,7 @@ const LEAST_SLEEP: Duration = Duration::from_micros(500);
 /// What a scenario can ever do to the network, so that no peer pays for the rest.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Harm {
-    base: Conditions,
+    base: Impairments,
     changes: bool,
     delays: bool,
     radios: bool,
@@ -48,7 +48,7 @@ impl Harm {
         let base = scenario.network;
         let deeds = || scenario.steps.iter().map(|step| &step.deed);
         let tuned = deeds().filter_map(|deed| match deed {
-            Deed::Network(patch) => Some(base.patched(patch)),
+            StepAction::Network(patch) => Some(base.patched(patch)),
             _ => None,
         });
         let all: Vec<_> = tuned.chain([base]).collect();
@@ -60,7 +60,8 @@ impl Harm {
         Self {
             base,
             radios: false,
-            changes: deeds().any(|deed| matches!(deed, Deed::Network(_) | Deed::Split { .. }))
+            changes: deeds()
+                .any(|deed| matches!(deed, StepAction::Network(_) | StepAction::Split { .. }))
                 || absences.any(|(absence, _)| *absence == Absence::Cut),
             delays: all.iter().any(|c| !(c.delay + c.jitter).is_zero() || c.uplink_kbit > 0.0),
             least_delay: all.iter().map(|conditions| conditions.delay).min().unwrap_or_default(),
@@ -82,14 +83,14 @@ pub struct Wire {
     /// The lab's log of changes to the network, and the start of one not yet whole.
     changes: (File, Vec<u8>),
     survivors: Vec<Transmit>,
-    held: Lanes<BinaryHeap<Reverse<Held>>>,
+    held: Urgencies<BinaryHeap<Reverse<InFlight>>>,
     received: u64,
     read_at: Time,
     released_at: Time,
 }
 
 /// A datagram on its way. They sort by time of arrival, and then in the order received.
-type Held = (Time, u64, SocketAddr, Vec<u8>);
+type InFlight = (Time, u64, SocketAddr, Vec<u8>);
 
 /// What the rest of the process does to its [`Wire`].
 #[derive(Default)]
@@ -123,7 +124,7 @@ impl Wire {
             dice,
             changes: (File::open(site.changes())?, Vec::new()),
             survivors: Vec::new(),
-            held: Lanes::default(),
+            held: Urgencies::default(),
             received: 0,
             read_at: Time::default(),
             released_at: Time::default(),
@@ -169,7 +170,7 @@ impl Wire {
         let mut buffer = [0; 1024];
         while let read @ 1.. = file.read(&mut buffer)? {
             bytes.extend_from_slice(&buffer[..read]);
-            decode::<Change>(bytes)?.iter().for_each(|change| self.network.apply(change));
+            decode::<NetworkChange>(bytes)?.iter().for_each(|change| self.network.apply(change));
         }
         Ok(())
     }
@@ -184,11 +185,11 @@ impl Wire {
 }
 
 impl Socket for Wire {
-    fn sources(&self) -> Lanes<Option<BorrowedFd<'_>>> {
-        if self.next_read().is_some() { Lanes::default() } else { self.udp.sources() }
+    fn sources(&self) -> Urgencies<Option<BorrowedFd<'_>>> {
+        if self.next_read().is_some() { Urgencies::default() } else { self.udp.sources() }
     }
 
-    fn receive(&mut self, now: Time, readable: Lanes<bool>, each: &mut Inlet) {
+    fn receive(&mut self, now: Time, readable: Urgencies<bool>, each: &mut Inlet) {
         let each = if self.controls.deaf.get() { &mut |_, _, _: &mut [u8]| {} } else { each };
         if !self.harm.delays {
             return self.udp.receive(now, readable, each);
@@ -196,7 +197,7 @@ impl Socket for Wire {
         let stale = now - self.read_at >= self.harm.least_delay / 4;
         if readable.prompt || readable.unhurried || stale {
             self.read_at = now;
-            let both = Lanes { prompt: true, unhurried: true };
+            let both = Urgencies { prompt: true, unhurried: true };
             self.udp.receive(now, both, &mut |_, from, datagram| {
                 let Some((payload, due)) = datagram.split_last_chunk() else { return };
                 let due = Time::from_micros(u64::from_le_bytes(*due));
@@ -225,7 +226,7 @@ impl Socket for Wire {
     fn send(&mut self, now: Time, batch: &mut Vec<Transmit>) {
         if let Some((socket, address)) = self.controls.next_socket.take() {
             (self.udp, self.address) = (Udp::new(socket), address);
-            self.held = Lanes::default();
+            self.held = Urgencies::default();
         }
         let narrowed = self.controls.narrowed.take();
         if batch.is_empty() && narrowed.is_empty() {
@@ -249,12 +250,12 @@ impl Socket for Wire {
         self.udp.send(now, &mut self.survivors);
     }
 
-    fn poll_timeout(&self) -> Lanes<Option<Time>> {
-        let due = |lane: &BinaryHeap<Reverse<Held>>| {
+    fn poll_timeout(&self) -> Urgencies<Option<Time>> {
+        let due = |lane: &BinaryHeap<Reverse<InFlight>>| {
             let first = lane.peek().map(|Reverse((due, ..))| *due);
             let due = first.into_iter().chain(self.next_read()).min()?;
             Some(due.max(self.released_at + LEAST_SLEEP))
         };
-        Lanes { prompt: due(&self.held.prompt), unhurried: due(&self.held.unhurried) }
+        Urgencies { prompt: due(&self.held.prompt), unhurried: due(&self.held.unhurried) }
     }
 }

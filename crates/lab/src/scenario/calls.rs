@@ -6,8 +6,8 @@ use std::collections::{BTreeSet, BinaryHeap};
 use muster_node::{MAX_FRAME, Name};
 use rand::RngExt;
 
-use super::fields::{Field, MAX_SECONDS, Result, Table, seconds};
-use super::{Arrivals, Call, CallIndex, Media, Peers, Talk};
+use super::fields::{MAX_SECONDS, Result, TomlField, TomlTable, seconds};
+use super::{Arrivals, CallIndex, CallSpec, MediaSpec, Peers, TalkSpec};
 use crate::dice::Dice;
 
 const MAX_MEMBERS: usize = 128;
@@ -16,12 +16,12 @@ const MEDIA_KEYS: &[&str] =
     &["frame_bytes", "talk", "talkers", "spurt_s", "late_ms", "arrivals", "must_carry"];
 
 /// Reads every call, dealing members where the file asks for that.
-pub(super) fn calls(root: Table, peers: usize, seed: u64) -> Result<Vec<Call>> {
-    let shared = nested_media(root, Media::default())?;
+pub(super) fn calls(root: TomlTable, peers: usize, seed: u64) -> Result<Vec<CallSpec>> {
+    let shared = nested_media(root, MediaSpec::default())?;
     let own_media = |table| media(table, nested_media(table, shared)?);
     let mut calls = Vec::new();
     let mut names = BTreeSet::new();
-    let mut claim = |field: Field, name: String| match name.parse::<Name>() {
+    let mut claim = |field: TomlField, name: String| match name.parse::<Name>() {
         Err(why) => Err(field.error(why)),
         Ok(_) if names.insert(name.clone()) => Ok(name),
         Ok(_) => Err(field.error(format_args!("two calls are named {name:?}"))),
@@ -38,7 +38,7 @@ pub(super) fn calls(root: Table, peers: usize, seed: u64) -> Result<Vec<Call>> {
         }
         members.iter().for_each(|&peer| seats[peer] += 1);
         let (channel, media) = (is_channel(table)?, own_media(table)?);
-        calls.push(Call { group: name.clone(), name, members, channel, media });
+        calls.push(CallSpec { group: name.clone(), name, members, channel, media });
     }
 
     let mut dice = crate::dice::new(seed, "deal", 0);
@@ -62,7 +62,7 @@ pub(super) fn calls(root: Table, peers: usize, seed: u64) -> Result<Vec<Call>> {
                 deck.push(ranked(peer, seats[peer], &mut dice));
             }
             let name = claim(name, format!("{group}-{number}"))?;
-            calls.push(Call { name, group: group.clone(), members, channel, media });
+            calls.push(CallSpec { name, group: group.clone(), members, channel, media });
         }
     }
     if calls.is_empty() {
@@ -72,18 +72,18 @@ pub(super) fn calls(root: Table, peers: usize, seed: u64) -> Result<Vec<Call>> {
 }
 
 /// The calls that `field` names: one call, or all of a `[[calls]]` table.
-pub(super) fn named(field: Field, calls: &[Call]) -> Result<Vec<CallIndex>> {
+pub(super) fn named(field: TomlField, calls: &[CallSpec]) -> Result<Vec<CallIndex>> {
     let name = field.text()?;
-    let fits = |(_, call): &(CallIndex, &Call)| call.name == name || call.group == name;
+    let fits = |(_, call): &(CallIndex, &CallSpec)| call.name == name || call.group == name;
     let found: Vec<_> = (0..).zip(calls).filter(fits).map(|(index, _)| index).collect();
     if found.is_empty() { Err(field.error("no call has that name")) } else { Ok(found) }
 }
 
-fn is_channel(table: Table) -> Result<bool> {
-    Ok(table.read("channel", Field::flag)?.unwrap_or(false))
+fn is_channel(table: TomlTable) -> Result<bool> {
+    Ok(table.read("channel", TomlField::flag)?.unwrap_or(false))
 }
 
-fn sizes(field: Field, available: usize) -> Result<(usize, usize)> {
+fn sizes(field: TomlField, available: usize) -> Result<(usize, usize)> {
     let (low, high) = field.span(1.0..=MAX_MEMBERS as f64)?.into_inner();
     if low.fract() != 0.0 || high.fract() != 0.0 {
         return Err(field.error("must be whole numbers"));
@@ -94,24 +94,25 @@ fn sizes(field: Field, available: usize) -> Result<(usize, usize)> {
     Ok((low as usize, high as usize))
 }
 
-fn nested_media(parent: Table, base: Media) -> Result<Media> {
+fn nested_media(parent: TomlTable, base: MediaSpec) -> Result<MediaSpec> {
     let Some(field) = parent.get("media") else { return Ok(base) };
     media(field.table("[media]")?.only(&[MEDIA_KEYS])?, base)
 }
 
-fn media(table: Table, base: Media) -> Result<Media> {
+fn media(table: TomlTable, base: MediaSpec) -> Result<MediaSpec> {
     let count =
         |key, min, max: usize| table.read(key, |field| Ok(field.whole(min..=max as u64)? as usize));
     let arrivals =
-        |field: Field| field.choice(&[("talk", Arrivals::Talk), ("listen", Arrivals::Listen)]);
-    let talk = |field: Field| field.choice(&[("all", Talk::All), ("turns", Talk::Turns)]);
-    let spurt = |field: Field| field.number(0.02..=MAX_SECONDS).map(seconds);
-    Ok(Media {
+        |field: TomlField| field.choice(&[("talk", Arrivals::Talk), ("listen", Arrivals::Listen)]);
+    let talk =
+        |field: TomlField| field.choice(&[("all", TalkSpec::All), ("turns", TalkSpec::Turns)]);
+    let spurt = |field: TomlField| field.number(0.02..=MAX_SECONDS).map(seconds);
+    Ok(MediaSpec {
         frame_bytes: count("frame_bytes", 1, MAX_FRAME)?.unwrap_or(base.frame_bytes),
         talk: table.read("talk", talk)?.unwrap_or(base.talk),
         talkers: count("talkers", 0, MAX_MEMBERS)?.unwrap_or(base.talkers),
         spurt: table.read("spurt_s", spurt)?.unwrap_or(base.spurt),
-        late: table.read("late_ms", Field::millis)?.unwrap_or(base.late),
+        late: table.read("late_ms", TomlField::millis)?.unwrap_or(base.late),
         arrivals: table.read("arrivals", arrivals)?.unwrap_or(base.arrivals),
         must_carry: count("must_carry", 0, MAX_MEMBERS)?.or(base.must_carry),
     })

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use muster_node::MAX_CHANNELS;
 
-use super::fields::{Result, Table};
-use super::{CallIndex, Deed, PeerIndex, Scenario, Who};
+use super::fields::{Result, TomlTable};
+use super::{CallIndex, PeerIndex, Scenario, StepAction, StepTarget};
 
 impl Scenario {
     /// For each peer, the channels that it starts on or that a step may make it join.
@@ -16,11 +16,13 @@ impl Scenario {
         let mut last = BTreeSet::new();
         for step in &self.steps {
             let hit = match &step.who {
-                Who::Peers(peers) => peers.iter().collect(),
-                Who::Leader => step.call.map(|call| holders[call].clone()).unwrap_or_default(),
-                Who::Last => last.clone(),
+                StepTarget::Peers(peers) => peers.iter().collect(),
+                StepTarget::Leader => {
+                    step.call.map(|call| holders[call].clone()).unwrap_or_default()
+                }
+                StepTarget::Last => last.clone(),
             };
-            if let (Deed::Join { invalid: false, .. }, Some(call)) = (&step.deed, step.call) {
+            if let (StepAction::Join { invalid: false, .. }, Some(call)) = (&step.deed, step.call) {
                 holders[call].extend(hit);
             } else if step.deed.sets_last() {
                 last.extend(hit);
@@ -34,7 +36,7 @@ impl Scenario {
         cards
     }
 
-    pub(super) fn check_cards(self, root: Table) -> Result<Self> {
+    pub(super) fn check_cards(self, root: TomlTable) -> Result<Self> {
         match self.cards().iter().position(|card| card.len() > MAX_CHANNELS) {
             None => Ok(self),
             Some(peer) => Err(root.error(format_args!(

@@ -24,7 +24,7 @@ pub(super) type Result<T> = std::result::Result<T, ScenarioError>;
 
 /// A table whose keys have been checked.
 #[derive(Clone, Copy)]
-pub(super) struct Table<'a> {
+pub(super) struct TomlTable<'a> {
     text: &'a str,
     title: &'a str,
     start: usize,
@@ -33,7 +33,7 @@ pub(super) struct Table<'a> {
 
 /// One value, and where it came from.
 #[derive(Clone, Copy)]
-pub(super) struct Field<'a> {
+pub(super) struct TomlField<'a> {
     text: &'a str,
     pub key: &'a str,
     value: &'a Spanned<DeValue<'a>>,
@@ -72,7 +72,7 @@ fn excerpt(source: &str) -> String {
     source.lines().next().unwrap_or_default().trim().chars().take(80).collect()
 }
 
-impl<'a> Table<'a> {
+impl<'a> TomlTable<'a> {
     pub fn root(text: &'a str, entries: &'a DeTable<'a>) -> Self {
         Self { text, title: "the scenario", start: 0, entries }
     }
@@ -98,19 +98,19 @@ impl<'a> Table<'a> {
         }
     }
 
-    pub fn fields(self) -> impl Iterator<Item = Field<'a>> {
-        self.entries.iter().map(move |(key, value)| Field {
+    pub fn fields(self) -> impl Iterator<Item = TomlField<'a>> {
+        self.entries.iter().map(move |(key, value)| TomlField {
             text: self.text,
             key: key.get_ref(),
             value,
         })
     }
 
-    pub fn get(self, key: &str) -> Option<Field<'a>> {
+    pub fn get(self, key: &str) -> Option<TomlField<'a>> {
         self.fields().find(|field| field.key == key)
     }
 
-    pub fn need(self, key: &str) -> Result<Field<'a>> {
+    pub fn need(self, key: &str) -> Result<TomlField<'a>> {
         self.get(key).ok_or_else(|| self.error(format_args!("{} needs `{key}`", self.title)))
     }
 
@@ -118,34 +118,34 @@ impl<'a> Table<'a> {
     pub fn read<T>(
         self,
         key: &str,
-        read: impl FnOnce(Field<'a>) -> Result<T>,
+        read: impl FnOnce(TomlField<'a>) -> Result<T>,
     ) -> Result<Option<T>> {
         self.get(key).map(read).transpose()
     }
 
     /// Every `[[key]]` table.
-    pub fn tables(self, key: &str, title: &'a str) -> Result<Vec<Table<'a>>> {
+    pub fn tables(self, key: &str, title: &'a str) -> Result<Vec<TomlTable<'a>>> {
         let Some(field) = self.get(key) else { return Ok(Vec::new()) };
         let items = field.items().map_err(|_| field.error(format_args!("write {title}")))?;
         items.map(|item| item.table(title)).collect()
     }
 }
 
-impl<'a> Field<'a> {
+impl<'a> TomlField<'a> {
     pub fn error(self, why: impl Display) -> ScenarioError {
         let span = self.value.span();
         let value = excerpt(self.text.get(span.clone()).unwrap_or_default());
         error_at(self.text, span.start, format_args!("{} = {value}: {why}", self.key))
     }
 
-    pub fn table(self, title: &'a str) -> Result<Table<'a>> {
+    pub fn table(self, title: &'a str) -> Result<TomlTable<'a>> {
         let entries = self.value.get_ref().as_table().ok_or_else(|| self.error("not a table"))?;
-        Ok(Table { text: self.text, title, start: self.value.span().start, entries })
+        Ok(TomlTable { text: self.text, title, start: self.value.span().start, entries })
     }
 
-    pub fn items(self) -> Result<impl Iterator<Item = Field<'a>>> {
+    pub fn items(self) -> Result<impl Iterator<Item = TomlField<'a>>> {
         let items = self.value.get_ref().as_array().ok_or_else(|| self.error("not a list"))?;
-        Ok(items.iter().map(move |value| Field { value, ..self }))
+        Ok(items.iter().map(move |value| TomlField { value, ..self }))
     }
 
     pub fn text(self) -> Result<&'a str> {

@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use super::fields::{self, Field, MAX_SECONDS, Result, Table, seconds};
-use super::{Absence, Call, Churn, Expect, Scenario, calls, radios, steps};
-use crate::network::{Conditions, Patch};
+use super::fields::{self, MAX_SECONDS, Result, TomlField, TomlTable, seconds};
+use super::{Absence, CallSpec, Churn, Expect, Scenario, calls, radios, steps};
+use crate::network::{Impairments, Patch};
 use crate::report::Report;
 
 const MAX_PEERS: u64 = 100_000;
@@ -32,7 +32,7 @@ const ABSENCES: [(&str, Absence); 5] = [
 
 pub(super) fn scenario(text: &str, seed: Option<u64>) -> Result<Scenario> {
     let document = fields::document(text)?;
-    let root = Table::root(text, &document).only(&[
+    let root = TomlTable::root(text, &document).only(&[
         &["seed", "duration_s", "peers"],
         &["network", "radio", "media", "call", "calls", "step", "churn", "expect"],
     ])?;
@@ -47,7 +47,7 @@ pub(super) fn scenario(text: &str, seed: Option<u64>) -> Result<Scenario> {
         seed,
         duration,
         peers,
-        network: Conditions::default().patched(&network.unwrap_or_default()),
+        network: Impairments::default().patched(&network.unwrap_or_default()),
         steps: steps::steps(root, peers, duration, &calls, &radios)?,
         churn: churns.iter().map(|&table| churn(table, duration, &calls)).collect::<Result<_>>()?,
         expect: root.read("expect", |field| expect(field, &calls))?.unwrap_or_default(),
@@ -57,27 +57,27 @@ pub(super) fn scenario(text: &str, seed: Option<u64>) -> Result<Scenario> {
     .check_cards(root)
 }
 
-pub(super) fn patch(table: Table) -> Result<Patch> {
+pub(super) fn patch(table: TomlTable) -> Result<Patch> {
     Ok(Patch {
-        delay: table.read("delay_ms", Field::millis)?,
-        jitter: table.read("jitter_ms", Field::millis)?,
-        loss: table.read("loss_percent", Field::chance)?,
+        delay: table.read("delay_ms", TomlField::millis)?,
+        jitter: table.read("jitter_ms", TomlField::millis)?,
+        loss: table.read("loss_percent", TomlField::chance)?,
         loss_burst: table.read("loss_burst", |field| field.number(1.0..=1e6))?,
-        duplicate: table.read("duplicate_percent", Field::chance)?,
-        corrupt: table.read("corrupt_percent", Field::chance)?,
+        duplicate: table.read("duplicate_percent", TomlField::chance)?,
+        corrupt: table.read("corrupt_percent", TomlField::chance)?,
         uplink_kbit: table.read("uplink_kbit", |field| field.number(0.0..=1e9))?,
-        queue: table.read("queue_ms", Field::millis)?,
+        queue: table.read("queue_ms", TomlField::millis)?,
         mtu: table.read("mtu", |field| Ok(field.whole(68..=65_536)? as usize))?,
     })
 }
 
-fn churn(table: Table, duration: Duration, calls: &[Call]) -> Result<Churn> {
+fn churn(table: TomlTable, duration: Duration, calls: &[CallSpec]) -> Result<Churn> {
     table.only(&[
         &["from_s", "to_s", "per_s", "calls", "skew", "do", "away_s"],
         &["spare_leader", "allow_minority"],
     ])?;
-    let from = table.read("from_s", Field::seconds)?.unwrap_or_default();
-    let to = table.read("to_s", Field::seconds)?.unwrap_or(duration).min(duration);
+    let from = table.read("from_s", TomlField::seconds)?.unwrap_or_default();
+    let to = table.read("to_s", TomlField::seconds)?.unwrap_or(duration).min(duration);
     if from > to {
         return Err(table.need("from_s")?.error("must not be after `to_s` or `duration_s`"));
     }
@@ -104,12 +104,12 @@ fn churn(table: Table, duration: Duration, calls: &[Call]) -> Result<Churn> {
         skew: table.read("skew", |field| field.number(0.0..=100.0))?.unwrap_or(0.0),
         weights,
         away: seconds(*away.start())..=seconds(*away.end()),
-        spare_leader: table.read("spare_leader", Field::flag)?.unwrap_or(false),
-        allow_minority: table.read("allow_minority", Field::flag)?.unwrap_or(false),
+        spare_leader: table.read("spare_leader", TomlField::flag)?.unwrap_or(false),
+        allow_minority: table.read("allow_minority", TomlField::flag)?.unwrap_or(false),
     })
 }
 
-fn expect(field: Field, calls: &[Call]) -> Result<Expect> {
+fn expect(field: TomlField, calls: &[CallSpec]) -> Result<Expect> {
     let mut expect = Expect::default();
     for side in field.table("[expect]")?.only(&[&["at_most", "at_least"]])?.fields() {
         let bounds = if side.key == "at_most" { &mut expect.at_most } else { &mut expect.at_least };

@@ -1,6 +1,6 @@
 //! `[[radio]]`.
 
-use super::fields::{Field, Result, Table, seconds};
+use super::fields::{Result, TomlField, TomlTable, seconds};
 use crate::network::{Radio, Rates, Retune};
 
 /// The keys that a step can change.
@@ -14,7 +14,7 @@ pub(super) const RATE_KEYS: &[&str] = &[
     "backhaul_kbit",
 ];
 
-pub(super) fn radios(root: Table, peers: usize) -> Result<Vec<Radio>> {
+pub(super) fn radios(root: TomlTable, peers: usize) -> Result<Vec<Radio>> {
     let mut radios: Vec<Radio> = Vec::new();
     for table in root.tables("radio", "[[radio]]")? {
         table.only(&[&["name", "members"], RATE_KEYS])?;
@@ -31,15 +31,15 @@ pub(super) fn radios(root: Table, peers: usize) -> Result<Vec<Radio>> {
     Ok(radios)
 }
 
-pub(super) fn retune(table: Table) -> Result<Retune> {
-    let rate = |field: Field| field.number(0.0..=1e9);
+pub(super) fn retune(table: TomlTable) -> Result<Retune> {
+    let rate = |field: TomlField| field.number(0.0..=1e9);
     Ok(Retune {
         kbit: table.read("kbit", |field| field.number(0.001..=1e9))?,
         packet: table.read("packet_us", |field| Ok(seconds(field.number(0.0..=1e6)? / 1e6)))?,
         multicast_kbit: table.read("multicast_kbit", rate)?,
-        multicast_loss: table.read("multicast_loss_percent", Field::chance)?,
-        multicast_delay: table.read("multicast_delay_ms", Field::millis)?,
-        queue: table.read("queue_ms", Field::millis)?,
+        multicast_loss: table.read("multicast_loss_percent", TomlField::chance)?,
+        multicast_delay: table.read("multicast_delay_ms", TomlField::millis)?,
+        queue: table.read("queue_ms", TomlField::millis)?,
         backhaul_kbit: table.read("backhaul_kbit", rate)?,
     })
 }

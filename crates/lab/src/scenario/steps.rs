@@ -2,33 +2,35 @@
 
 use std::time::Duration;
 
-use super::fields::{Field, Result, Table};
+use super::fields::{Result, TomlField, TomlTable};
 use super::parse::{NETWORK_KEYS, patch};
 use super::radios::{RATE_KEYS, retune};
-use super::{Call, CallIndex, Deed, DiskState, Moment, Peers, Radio, Step, Who, calls};
+use super::{
+    CallIndex, CallSpec, DiskState, Moment, Peers, Radio, StepAction, StepTarget, TimedStep, calls,
+};
 
 /// Reads a deed, in a scenario of so many peers.
-type ReadDeed = fn(Table, usize) -> Result<Deed>;
+type ReadDeed = fn(TomlTable, usize) -> Result<StepAction>;
 
 /// Each `do`, with the keys that only it takes.
 const DEEDS: [(&str, (&[&str], ReadDeed)); 19] = [
     ("join", (&["via", "invite"], join)),
-    ("leave", (&[], |_, _| Ok(Deed::Leave))),
+    ("leave", (&[], |_, _| Ok(StepAction::Leave))),
     ("expel", (&["vote_no"], expel)),
-    ("regroup", (&[], |_, _| Ok(Deed::Regroup))),
-    ("open", (&[], |_, _| Ok(Deed::Open))),
-    ("steal", (&[], |_, _| Ok(Deed::Steal))),
-    ("kill", (&["when"], |_, _| Ok(Deed::Kill))),
-    ("power_loss", (&["when"], |_, _| Ok(Deed::PowerLoss))),
-    ("snapshot", (&[], |_, _| Ok(Deed::Snapshot))),
+    ("regroup", (&[], |_, _| Ok(StepAction::Regroup))),
+    ("open", (&[], |_, _| Ok(StepAction::Open))),
+    ("steal", (&[], |_, _| Ok(StepAction::Steal))),
+    ("kill", (&["when"], |_, _| Ok(StepAction::Kill))),
+    ("power_loss", (&["when"], |_, _| Ok(StepAction::PowerLoss))),
+    ("snapshot", (&[], |_, _| Ok(StepAction::Snapshot))),
     ("restart", (&["disk", "only_dead"], restart)),
-    ("pause", (&["when"], |_, _| Ok(Deed::Pause))),
-    ("resume", (&[], |_, _| Ok(Deed::Resume))),
+    ("pause", (&["when"], |_, _| Ok(StepAction::Pause))),
+    ("resume", (&[], |_, _| Ok(StepAction::Resume))),
     ("split", (&["sides", "one_way", "when"], split)),
-    ("heal", (&[], |_, _| Ok(Deed::Heal))),
-    ("network", (NETWORK_KEYS, |table, _| patch(table).map(Deed::Network))),
-    ("radio", (RATE_KEYS, |table, _| Ok(Deed::Radio(String::new(), retune(table)?)))),
-    ("move", (&[], |_, _| Ok(Deed::Move))),
+    ("heal", (&[], |_, _| Ok(StepAction::Heal))),
+    ("network", (NETWORK_KEYS, |table, _| patch(table).map(StepAction::Network))),
+    ("radio", (RATE_KEYS, |table, _| Ok(StepAction::Radio(String::new(), retune(table)?)))),
+    ("move", (&[], |_, _| Ok(StepAction::Move))),
     ("disk", (&["sync_ms", "full"], disk)),
     ("clock", (&["offset_s"], clock)),
 ];
@@ -37,12 +39,12 @@ const MOMENTS: [(&str, Moment); 3] =
     [("proposed", Moment::Proposed), ("chosen", Moment::Chosen), ("announced", Moment::Announced)];
 
 pub(super) fn steps(
-    root: Table,
+    root: TomlTable,
     peers: usize,
     end: Duration,
-    calls: &[Call],
+    calls: &[CallSpec],
     radios: &[Radio],
-) -> Result<Vec<Step>> {
+) -> Result<Vec<TimedStep>> {
     let mut steps = Vec::new();
     for table in root.tables("step", "[[step]]")? {
         steps.push((step(table, peers, end, calls, radios)?, table));
@@ -50,12 +52,12 @@ pub(super) fn steps(
     steps.sort_by_key(|(step, _)| step.at);
     for (at, (step, table)) in steps.iter().enumerate() {
         let mut earlier = steps[..at].iter().map(|(step, _)| step);
-        if step.who == Who::Last && !earlier.clone().any(|step| step.deed.sets_last()) {
+        if step.who == StepTarget::Last && !earlier.clone().any(|step| step.deed.sets_last()) {
             let why = "no kill, pause, power_loss or snapshot step comes before this one";
             return Err(table.need("who")?.error(why));
         }
-        if matches!(step.deed, Deed::Restart { disk: DiskState::Old, .. })
-            && !earlier.any(|s| s.deed == Deed::Snapshot)
+        if matches!(step.deed, StepAction::Restart { disk: DiskState::Old, .. })
+            && !earlier.any(|s| s.deed == StepAction::Snapshot)
         {
             return Err(table.need("disk")?.error("no snapshot step comes before this one"));
         }
@@ -64,12 +66,12 @@ pub(super) fn steps(
 }
 
 pub(super) fn step(
-    table: Table,
+    table: TomlTable,
     peers: usize,
     end: Duration,
-    calls: &[Call],
+    calls: &[CallSpec],
     radios: &[Radio],
-) -> Result<Step> {
+) -> Result<TimedStep> {
     const COMMON: &[&str] = &["at_s", "do", "call", "until_s"];
     const TARGET: &[&str] = &["who", "over_s"];
     const RADIO: &[&str] = &["radio"];
@@ -88,7 +90,7 @@ pub(super) fn step(
     table.only(&[COMMON, subject, keys])?;
 
     let mut deed = read_deed(table, peers)?;
-    if let Deed::Radio(name, _) = &mut deed {
+    if let StepAction::Radio(name, _) = &mut deed {
         *name = one_radio(table, radios)?.name.clone();
     }
     let at = table.need("at_s")?;
@@ -96,44 +98,50 @@ pub(super) fn step(
         return Err(at.error("is after the end, which `duration_s` sets"));
     }
     let who = match table.get("who") {
-        None if !hits_peers => Who::Peers(Peers::default()),
-        None if matches!(deed, Deed::Network(_)) => Who::Peers(Peers::all(peers)),
+        None if !hits_peers => StepTarget::Peers(Peers::default()),
+        None if matches!(deed, StepAction::Network(_)) => StepTarget::Peers(Peers::all(peers)),
         _ => who(table.need("who")?, peers)?,
     };
     let when = table.read("when", |field| field.choice(&MOMENTS))?;
     let needs_call = when.is_some()
-        || who == Who::Leader
-        || matches!(deed, Deed::Join { .. } | Deed::Leave | Deed::Expel { .. } | Deed::Regroup)
-        || matches!(deed, Deed::Open | Deed::Steal);
+        || who == StepTarget::Leader
+        || matches!(
+            deed,
+            StepAction::Join { .. }
+                | StepAction::Leave
+                | StepAction::Expel { .. }
+                | StepAction::Regroup
+        )
+        || matches!(deed, StepAction::Open | StepAction::Steal);
     let call = match table.get("call") {
         None if !needs_call => None,
         None if calls.len() == 1 => Some(0),
         _ => Some(one_call(table.need("call")?, calls)?),
     };
-    let over = table.read("over_s", Field::seconds)?.unwrap_or_default();
-    let until = table.read("until_s", Field::seconds)?;
-    Ok(Step { line: table.line(), at: at.seconds()?, deed, call, who, over, when, until })
+    let over = table.read("over_s", TomlField::seconds)?.unwrap_or_default();
+    let until = table.read("until_s", TomlField::seconds)?;
+    Ok(TimedStep { line: table.line(), at: at.seconds()?, deed, call, who, over, when, until })
 }
 
-fn who(field: Field, peers: usize) -> Result<Who> {
+fn who(field: TomlField, peers: usize) -> Result<StepTarget> {
     match field.text() {
-        Ok("leader") => Ok(Who::Leader),
-        Ok("last") => Ok(Who::Last),
+        Ok("leader") => Ok(StepTarget::Leader),
+        Ok("last") => Ok(StepTarget::Last),
         Ok(text) if text.starts_with(char::is_alphabetic) => {
             Err(field.error("must be a set like \"0-9,20\", or \"leader\" or \"last\""))
         }
-        _ => field.peers(peers).map(Who::Peers),
+        _ => field.peers(peers).map(StepTarget::Peers),
     }
 }
 
-fn one_call(field: Field, calls: &[Call]) -> Result<CallIndex> {
+fn one_call(field: TomlField, calls: &[CallSpec]) -> Result<CallIndex> {
     match calls::named(field, calls)?[..] {
         [call] => Ok(call),
         _ => Err(field.error(format_args!("name one call, such as \"{}-0\"", field.text()?))),
     }
 }
 
-fn one_radio<'a>(table: Table, radios: &'a [Radio]) -> Result<&'a Radio> {
+fn one_radio<'a>(table: TomlTable, radios: &'a [Radio]) -> Result<&'a Radio> {
     if let (None, [only]) = (table.get("radio"), radios) {
         return Ok(only);
     }
@@ -145,27 +153,27 @@ fn one_radio<'a>(table: Table, radios: &'a [Radio]) -> Result<&'a Radio> {
         .ok_or_else(|| field.error("no radio has that name"))
 }
 
-fn join(table: Table, peers: usize) -> Result<Deed> {
+fn join(table: TomlTable, peers: usize) -> Result<StepAction> {
     let invalid = table.read("invite", |f| f.choice(&[("valid", false), ("invalid", true)]))?;
     let via = table.read("via", |field| field.peer(peers))?;
-    Ok(Deed::Join { via, invalid: invalid.unwrap_or(false) })
+    Ok(StepAction::Join { via, invalid: invalid.unwrap_or(false) })
 }
 
-fn expel(table: Table, peers: usize) -> Result<Deed> {
+fn expel(table: TomlTable, peers: usize) -> Result<StepAction> {
     let vote_no = table.read("vote_no", |field| field.peers(peers))?;
-    Ok(Deed::Expel { vote_no: vote_no.unwrap_or_default() })
+    Ok(StepAction::Expel { vote_no: vote_no.unwrap_or_default() })
 }
 
-fn restart(table: Table, _: usize) -> Result<Deed> {
+fn restart(table: TomlTable, _: usize) -> Result<StepAction> {
     let disks =
         [("intact", DiskState::Intact), ("old", DiskState::Old), ("empty", DiskState::Empty)];
-    Ok(Deed::Restart {
+    Ok(StepAction::Restart {
         disk: table.read("disk", |field| field.choice(&disks))?.unwrap_or(DiskState::Intact),
-        only_dead: table.read("only_dead", Field::flag)?.unwrap_or(false),
+        only_dead: table.read("only_dead", TomlField::flag)?.unwrap_or(false),
     })
 }
 
-fn split(table: Table, peers: usize) -> Result<Deed> {
+fn split(table: TomlTable, peers: usize) -> Result<StepAction> {
     let listed = table.need("sides")?;
     let mut sides: Vec<Peers> = Vec::new();
     for item in listed.items()? {
@@ -178,16 +186,19 @@ fn split(table: Table, peers: usize) -> Result<Deed> {
     if sides.len() < 2 {
         return Err(listed.error("a split needs two or more sides"));
     }
-    Ok(Deed::Split { sides, one_way: table.read("one_way", Field::flag)?.unwrap_or(false) })
+    Ok(StepAction::Split {
+        sides,
+        one_way: table.read("one_way", TomlField::flag)?.unwrap_or(false),
+    })
 }
 
-fn disk(table: Table, _: usize) -> Result<Deed> {
-    match (table.read("sync_ms", Field::millis)?, table.read("full", Field::flag)?) {
+fn disk(table: TomlTable, _: usize) -> Result<StepAction> {
+    match (table.read("sync_ms", TomlField::millis)?, table.read("full", TomlField::flag)?) {
         (None, None) => Err(table.error("a `disk` step needs `sync_ms` or `full`")),
-        (sync, full) => Ok(Deed::Disk { sync, full }),
+        (sync, full) => Ok(StepAction::Disk { sync, full }),
     }
 }
 
-fn clock(table: Table, _: usize) -> Result<Deed> {
-    table.need("offset_s")?.number(-1e11..=1e11).map(Deed::Clock)
+fn clock(table: TomlTable, _: usize) -> Result<StepAction> {
+    table.need("offset_s")?.number(-1e11..=1e11).map(StepAction::Clock)
 }

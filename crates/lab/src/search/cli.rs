@@ -9,7 +9,7 @@ use std::time::Instant;
 use anyhow::Context;
 use clap::Args;
 
-use super::{Findings, Search, invent, scenario, watchdog};
+use super::{Search, SearchResults, invent, scenario, watchdog};
 use crate::sim::{Options, Sim};
 
 const PROGRESS_EVERY: u64 = 5_000;
@@ -83,9 +83,9 @@ impl SearchArgs {
         Ok(0)
     }
 
-    fn search(&self) -> anyhow::Result<Findings> {
+    fn search(&self) -> anyhow::Result<SearchResults> {
         // A file that cannot be written should not come to light after hours.
-        self.save(&Findings::default())?;
+        self.save(&SearchResults::default())?;
         let cores = std::thread::available_parallelism()?.get();
         let (share, shares) = self.share.unwrap_or((1, 1));
         let edge = |share: u64| {
@@ -105,7 +105,7 @@ impl SearchArgs {
         let for_replay = sabotage.map(|flag| format!(" {flag}")).unwrap_or_default();
         let began = Instant::now();
         let play = |seed| watchdog::play_apart(seed, &flags);
-        let findings = search.run(play, |seed, Findings { seeds, views, failures, .. }| {
+        let findings = search.run(play, |seed, SearchResults { seeds, views, failures, .. }| {
             if let Some(failure) = failures.get(&seed) {
                 println!("seed {seed}: {failure}");
             }
@@ -114,10 +114,10 @@ impl SearchArgs {
             }
         });
         println!("took {:.0} s on {} threads", began.elapsed().as_secs_f64(), search.threads);
-        Ok(Findings { flags: for_replay, ..findings })
+        Ok(SearchResults { flags: for_replay, ..findings })
     }
 
-    fn save(&self, findings: &Findings) -> anyhow::Result<()> {
+    fn save(&self, findings: &SearchResults) -> anyhow::Result<()> {
         let Some(file) = &self.json else { return Ok(()) };
         fs::write(file, serde_json::to_string_pretty(findings)? + "\n")
             .with_context(|| format!("cannot write {}", file.display()))
@@ -129,9 +129,9 @@ fn share(text: &str) -> Result<(u64, u64), &'static str> {
     numbers.filter(|(k, n)| (1..=*n).contains(k)).ok_or("must be K/N, with K from 1 to N")
 }
 
-fn sum(files: &[PathBuf]) -> anyhow::Result<Findings> {
-    let read = |file: &Path| anyhow::Ok(serde_json::from_slice::<Findings>(&fs::read(file)?)?);
-    let mut sum = Findings::default();
+fn sum(files: &[PathBuf]) -> anyhow::Result<SearchResults> {
+    let read = |file: &Path| anyhow::Ok(serde_json::from_slice::<SearchResults>(&fs::read(file)?)?);
+    let mut sum = SearchResults::default();
     for file in files {
         let part = read(file).with_context(|| format!("cannot read {}", file.display()))?;
         let name = file.display();

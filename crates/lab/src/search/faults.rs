@@ -3,11 +3,11 @@
 
 use rand::seq::SliceRandom;
 
-use super::invent::{Draft, seconds};
+use super::invent::{Sketch, seconds};
 use super::setting::tight_cap;
 use crate::scenario::Peers;
 
-pub(super) type Fault = fn(&mut Draft);
+pub(super) type Fault = fn(&mut Sketch);
 
 /// Those that never make the call smaller than it began.
 pub(super) const STEADY: &[Fault] = &[guests, quick_restart, slow_disk, move_house, wrong_clock];
@@ -40,7 +40,7 @@ const MOMENTS: [&str; 3] = ["proposed", "chosen", "announced"];
 /// How long a step waits for its moment, in milliseconds.
 const PATIENCE: u32 = 600;
 
-pub(super) fn comings_and_goings(draft: &mut Draft) {
+pub(super) fn comings_and_goings(draft: &mut Sketch) {
     let who = draft.some(draft.peers / 2 + 1);
     if draft.chance(0.6) {
         draft.step(0, format_args!("do = 'leave', call = 'ops', who = '{who}'"));
@@ -54,26 +54,26 @@ pub(super) fn comings_and_goings(draft: &mut Draft) {
 }
 
 /// A peer that did not start in the call joins, or leaves and joins.
-fn guests(draft: &mut Draft) {
+fn guests(draft: &mut Sketch) {
     let (who, after) = (draft.range(draft.members..draft.peers), draft.range(0..200));
     draft.step(0, format_args!("do = 'leave', call = 'ops', who = {who}"));
     draft.step(after, format_args!("do = 'join', call = 'ops', who = {who}"));
 }
 
-fn intruder(draft: &mut Draft) {
+fn intruder(draft: &mut Sketch) {
     // A peer of its own, which has never had a seat to return to.
     let who = draft.peers;
     draft.step(0, format_args!("do = 'join', call = 'ops', who = {who}, invite = 'invalid'"));
 }
 
-fn expulsion(draft: &mut Draft) {
+fn expulsion(draft: &mut Sketch) {
     let who = if draft.chance(0.3) { "leader".into() } else { draft.some(1).to_string() };
     let against =
         if draft.chance(0.3) { format!(", vote_no = '{}'", draft.some(3)) } else { String::new() };
     draft.step_within(PATIENCE, format_args!("do = 'expel', who = '{who}'{against}"));
 }
 
-fn quick_restart(draft: &mut Draft) {
+fn quick_restart(draft: &mut Sketch) {
     let who = draft.some(draft.peers);
     if draft.chance(0.5) {
         draft.step(0, format_args!("do = 'power_loss', who = '{who}'"));
@@ -81,7 +81,7 @@ fn quick_restart(draft: &mut Draft) {
     draft.step(0, format_args!("do = 'restart', who = '{who}'"));
 }
 
-fn bad_disk(draft: &mut Draft) {
+fn bad_disk(draft: &mut Sketch) {
     let (who, disk) = bad_disk_of(draft);
     if disk == "old" && draft.chance(0.5) {
         draft.step(0, format_args!("do = 'snapshot', who = '{who}'"));
@@ -92,7 +92,7 @@ fn bad_disk(draft: &mut Draft) {
 }
 
 /// The disk forgets a vote that may have counted, and the leader forgets nothing but is no longer sure.
-fn bad_disk_at_a_moment(draft: &mut Draft) {
+fn bad_disk_at_a_moment(draft: &mut Sketch) {
     let ((who, disk), moment) = (bad_disk_of(draft), draft.pick(&MOMENTS));
     if disk == "old" {
         draft.step(0, format_args!("do = 'snapshot', who = '{who}'"));
@@ -105,7 +105,7 @@ fn bad_disk_at_a_moment(draft: &mut Draft) {
 }
 
 /// A few keep disks from when they were the whole call, and bring those back, cut off or not.
-fn small_beginnings(draft: &mut Draft) {
+fn small_beginnings(draft: &mut Sketch) {
     let few = draft.some(3);
     let rest: Peers = (0..=draft.peers).filter(|&peer| !few.contains(peer)).collect();
     let others: Peers = rest.iter().filter(|&peer| peer < draft.peers).collect();
@@ -127,12 +127,12 @@ fn small_beginnings(draft: &mut Draft) {
 }
 
 /// Any peers, up to all of them. An old disk is from the start, or from any snapshot since.
-fn bad_disk_of(draft: &mut Draft) -> (Peers, &'static str) {
+fn bad_disk_of(draft: &mut Sketch) -> (Peers, &'static str) {
     let most = draft.pick(&[1, draft.members / 2 + 1, draft.peers]);
     (draft.some(most), draft.pick(&["old", "old", "empty"]))
 }
 
-fn outage(draft: &mut Draft) {
+fn outage(draft: &mut Sketch) {
     let (who, (deed, undo)) = (draft.some(draft.members / 2 + 1), stoppage(draft));
     draft.step(0, format_args!("do = '{deed}', who = '{who}'"));
     let after = draft.gap() + draft.gap();
@@ -140,7 +140,7 @@ fn outage(draft: &mut Draft) {
 }
 
 /// One fault hits several neighbours at one instant.
-fn mishap_in_a_vehicle(draft: &mut Draft) {
+fn mishap_in_a_vehicle(draft: &mut Sketch) {
     let aboard = draft.range(2..=draft.peers.min(8));
     let first = draft.range(0..=draft.peers - aboard);
     let who: Peers = (first..first + aboard).collect();
@@ -156,7 +156,7 @@ fn mishap_in_a_vehicle(draft: &mut Draft) {
     draft.step(after, format_args!("{undo}, who = '{who}'"));
 }
 
-fn leader_outage(draft: &mut Draft) {
+fn leader_outage(draft: &mut Sketch) {
     let (deed, undo) = stoppage(draft);
     if draft.chance(0.25) {
         return draft.step_within(PATIENCE, format_args!("do = 'leave', who = 'leader'"));
@@ -165,7 +165,7 @@ fn leader_outage(draft: &mut Draft) {
     undo_for_all(draft, undo);
 }
 
-fn outage_at_a_moment(draft: &mut Draft) {
+fn outage_at_a_moment(draft: &mut Sketch) {
     let ((deed, undo), moment) = (stoppage(draft), draft.pick(&MOMENTS));
     let who = if draft.chance(0.7) { "leader".into() } else { draft.some(draft.peers).to_string() };
     draft.step_within(PATIENCE, format_args!("do = '{deed}', who = '{who}', when = '{moment}'"));
@@ -173,7 +173,7 @@ fn outage_at_a_moment(draft: &mut Draft) {
     undo_for_all(draft, undo);
 }
 
-fn blackout(draft: &mut Draft) {
+fn blackout(draft: &mut Sketch) {
     let (all, after, over) = (Peers::all(draft.peers), draft.gap(), draft.gap());
     draft.step(0, format_args!("do = 'power_loss', who = '{all}'"));
     draft.lasts(after + over);
@@ -184,13 +184,13 @@ fn blackout(draft: &mut Draft) {
     );
 }
 
-fn split(draft: &mut Draft) {
+fn split(draft: &mut Sketch) {
     let keys = split_keys(draft);
     draft.step(0, format_args!("{keys}"));
     heal_later(draft);
 }
 
-fn split_at_a_moment(draft: &mut Draft) {
+fn split_at_a_moment(draft: &mut Sketch) {
     let (keys, moment) = (split_keys(draft), draft.pick(&MOMENTS));
     draft.step_within(PATIENCE, format_args!("{keys}, when = '{moment}'"));
     provoke_ballot(draft);
@@ -199,7 +199,7 @@ fn split_at_a_moment(draft: &mut Draft) {
 
 /// One proposal is stranded on a side, the other side chooses another, and its proposer dies with
 /// the certificate. Whoever takes over hears of both.
-fn rival_ballots(draft: &mut Draft) {
+fn rival_ballots(draft: &mut Sketch) {
     let (keys, (deed, undo), apart) = (split_keys(draft), stoppage(draft), draft.range(500..1_400));
     draft.step(0, format_args!("{keys}"));
     comings_and_goings(draft);
@@ -211,7 +211,7 @@ fn rival_ballots(draft: &mut Draft) {
 }
 
 /// Some peers help one side to a majority, lose their disks, and then offer it to the other.
-fn shifting_majority(draft: &mut Draft) {
+fn shifting_majority(draft: &mut Sketch) {
     let (forgetful, disk) = bad_disk_of(draft);
     let mut others: Vec<_> = (0..draft.peers).filter(|&peer| !forgetful.contains(peer)).collect();
     if others.len() < 2 {
@@ -238,11 +238,11 @@ fn shifting_majority(draft: &mut Draft) {
 
 /// While one member is away, nearly all whom it knew leave, and the one who is left has joined anew
 /// and so keeps no chain that reaches back. The returner must take a view on trust.
-pub(super) fn turnover(draft: &mut Draft) {
+pub(super) fn turnover(draft: &mut Sketch) {
     let (away, link, guest) = (draft.members - 1, 0, draft.members);
     let (deed, undo) = stoppage(draft);
     let pace = draft.range(250..450);
-    let then = |draft: &mut Draft, deed: &str, who: &dyn std::fmt::Display| {
+    let then = |draft: &mut Sketch, deed: &str, who: &dyn std::fmt::Display| {
         draft.step(0, format_args!("do = '{deed}', call = 'ops', who = '{who}'"));
         draft.now += pace;
     };
@@ -261,7 +261,7 @@ pub(super) fn turnover(draft: &mut Draft) {
 }
 
 /// Sometimes the peer is in a minority and its press works, and sometimes it is refused.
-fn regroup(draft: &mut Draft) {
+fn regroup(draft: &mut Sketch) {
     let (keys, who, after) =
         (split_keys(draft), draft.range(0..draft.members), draft.range(300..2_500));
     draft.step(0, format_args!("{keys}"));
@@ -270,7 +270,7 @@ fn regroup(draft: &mut Draft) {
     heal_later(draft);
 }
 
-fn bad_links(draft: &mut Draft) {
+fn bad_links(draft: &mut Sketch) {
     let who = if draft.chance(0.5) { Peers::all(draft.peers) } else { draft.some(2) };
     let (loss, delay, jitter) = (draft.range(6..=30), draft.range(60..=250), draft.range(0..=50));
     let keys = match draft.range(0..7) {
@@ -289,31 +289,31 @@ fn bad_links(draft: &mut Draft) {
     }
 }
 
-fn slow_disk(draft: &mut Draft) {
+fn slow_disk(draft: &mut Sketch) {
     let (who, sync) = (draft.some(draft.peers), draft.pick(&[5, 30, 100, 250, 800]));
     let after = draft.range(500..3_000);
     draft.step(0, format_args!("do = 'disk', who = '{who}', sync_ms = {sync}"));
     draft.step(after, format_args!("do = 'disk', who = '{who}', sync_ms = 0"));
 }
 
-fn full_disk(draft: &mut Draft) {
+fn full_disk(draft: &mut Sketch) {
     let who = if draft.chance(0.4) { "leader".into() } else { draft.some(2).to_string() };
     draft.step_within(PATIENCE, format_args!("do = 'disk', who = '{who}', full = true"));
     provoke_ballot(draft);
     undo_for_all(draft, "do = 'disk', full = false");
 }
 
-fn move_house(draft: &mut Draft) {
+fn move_house(draft: &mut Sketch) {
     let who = draft.some(draft.members / 2 + 1);
     draft.step(0, format_args!("do = 'move', who = '{who}'"));
 }
 
-fn wrong_clock(draft: &mut Draft) {
+fn wrong_clock(draft: &mut Sketch) {
     let (who, offset) = (draft.some(2), draft.pick(&[-1_800_000_000, -600, 31_536_000]));
     draft.step(0, format_args!("do = 'clock', who = '{who}', offset_s = {offset}"));
 }
 
-fn churn(draft: &mut Draft) {
+fn churn(draft: &mut Sketch) {
     let (lasts, away) = (draft.range(500..2_500), draft.pick(&[100, 600, 2_600]));
     let (from, to) = (seconds(draft.now), seconds(draft.now + lasts));
     let (rate, minority) = (draft.range(2..10), draft.chance(0.5));
@@ -327,23 +327,23 @@ fn churn(draft: &mut Draft) {
 }
 
 /// A way to stop a peer, and the keys that undo it.
-fn stoppage(draft: &mut Draft) -> (&'static str, &'static str) {
+fn stoppage(draft: &mut Sketch) -> (&'static str, &'static str) {
     let restart = "do = 'restart', only_dead = true";
     draft.pick(&[("kill", restart), ("power_loss", restart), ("pause", "do = 'resume'")])
 }
 
 /// For a step whose victim is not known until it fires.
-fn undo_for_all(draft: &mut Draft, undo: &str) {
+fn undo_for_all(draft: &mut Sketch, undo: &str) {
     let (all, after) = (Peers::all(draft.peers), draft.gap() + draft.gap());
     draft.step(after, format_args!("{undo}, who = '{all}'"));
 }
 
-fn provoke_ballot(draft: &mut Draft) {
+fn provoke_ballot(draft: &mut Sketch) {
     if draft.chance(0.5) { guests(draft) } else { comings_and_goings(draft) }
 }
 
 /// Two or three sides. Some peers may be on none, which makes links partial.
-fn split_keys(draft: &mut Draft) -> String {
+fn split_keys(draft: &mut Sketch) -> String {
     let mut peers: Vec<_> = (0..draft.peers).collect();
     peers.shuffle(&mut draft.dice);
     if draft.chance(0.25) {
@@ -362,7 +362,7 @@ fn split_keys(draft: &mut Draft) -> String {
     format!("do = 'split', sides = [{}], one_way = {}", sides.join(","), draft.chance(0.25))
 }
 
-fn heal_later(draft: &mut Draft) {
+fn heal_later(draft: &mut Sketch) {
     let after = draft.gap() + draft.gap() + draft.pick(&[0, 2_000]);
     draft.step(after, format_args!("do = 'heal'"));
 }

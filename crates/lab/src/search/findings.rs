@@ -13,7 +13,7 @@ use crate::report::{Promise, Report};
 
 /// What a search did and found.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Findings {
+pub struct SearchResults {
     /// Seeds played.
     pub seeds: u64,
     /// The seeds that each finished search went through, those that it passed over included.
@@ -29,12 +29,12 @@ pub struct Findings {
     /// For each rare path, how many times it ran and in how many seeds.
     pub rare: BTreeMap<String, (u64, u64)>,
     /// The worst thing that went wrong in each seed that failed.
-    pub failures: BTreeMap<u64, Failure>,
+    pub failures: BTreeMap<u64, FailedSeed>,
 }
 
 /// Why one seed failed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Failure {
+pub struct FailedSeed {
     /// The promise broken, or `unchecked`, `hang` or `crash`.
     pub kind: String,
     /// Every kind that the seed showed, so that a stall hides no leak.
@@ -47,7 +47,7 @@ pub struct Failure {
     pub detail: String,
 }
 
-impl Findings {
+impl SearchResults {
     pub(super) fn of_run(seed: u64, log: &Log, mut report: Report) -> Self {
         report.violations.sort_by_key(|it| matches!(it.promise, Promise::Time | Promise::Progress));
         let broken = report.violations.into_iter().map(|it| (it.promise.to_string(), it.detail));
@@ -55,7 +55,7 @@ impl Findings {
         let (peers, regrouped) = (log.devices.len(), Some(report.rare.contains_key("regroup")));
         let wrong: Vec<(String, _)> = broken.chain(unchecked).collect();
         let kinds = wrong.iter().map(|(kind, _)| kind.clone()).collect();
-        let failure = |(kind, detail)| (seed, Failure { kind, kinds, peers, regrouped, detail });
+        let failure = |(kind, detail)| (seed, FailedSeed { kind, kinds, peers, regrouped, detail });
         Self {
             seeds: 1,
             views: report.views,
@@ -68,7 +68,7 @@ impl Findings {
 
     pub(super) fn of_unfinished(seed: u64, kind: &str, detail: String) -> Self {
         let peers = scenario(seed).peers;
-        let failure = Failure {
+        let failure = FailedSeed {
             kind: kind.into(),
             kinds: [kind.into()].into(),
             peers,
@@ -96,7 +96,7 @@ impl Findings {
     }
 }
 
-impl AddAssign for Findings {
+impl AddAssign for SearchResults {
     fn add_assign(&mut self, other: Self) {
         self.seeds += other.seeds;
         self.ranges.extend(other.ranges);
@@ -111,7 +111,7 @@ impl AddAssign for Findings {
     }
 }
 
-impl fmt::Display for Findings {
+impl fmt::Display for SearchResults {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (seeds, views, hours) = (self.seeds, self.views, self.seconds / 3600.0);
         writeln!(f, "{seeds} seeds, {views} views, {hours:.1} simulated hours")?;
@@ -127,7 +127,7 @@ impl fmt::Display for Findings {
         // Failures that differ only in their numbers are probably one bug.
         let mut kinds = BTreeMap::new();
         for (seed, failure) in &self.failures {
-            let Failure { kind, regrouped, detail, .. } = failure;
+            let FailedSeed { kind, regrouped, detail, .. } = failure;
             let words = detail.split(", though").take(1).flat_map(str::split_whitespace);
             let words: Vec<_> = words.filter(|word| !word.contains(char::is_numeric)).collect();
             kinds.entry((kind, regrouped, words)).or_insert((0, seed, failure)).0 += 1;
@@ -150,7 +150,7 @@ impl fmt::Display for Findings {
     }
 }
 
-impl fmt::Display for Failure {
+impl fmt::Display for FailedSeed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let regrouped = match self.regrouped {
             Some(true) => ", regrouped",

@@ -1,14 +1,14 @@
 //! Episodes in which a former member turns on those whom it has left.
 
 use super::faults::Fault;
-use super::invent::Draft;
+use super::invent::Sketch;
 use crate::scenario::Peers;
 
 pub(super) const ANY_CALL: &[Fault] = &[theft];
 pub(super) const ON_A_CHANNEL: &[Fault] = &[theft, lure, lure, next_morning];
 
 /// A member is cut off, and so does not learn that another has gone. A thief has that one's disk.
-fn theft(draft: &mut Draft) {
+fn theft(draft: &mut Sketch) {
     let (laggard, gone) = two_members(draft);
     let who = if draft.chance(0.5) { "leader".into() } else { gone.to_string() };
     let deed = draft.pick(&["leave", "expel"]);
@@ -27,7 +27,7 @@ fn theft(draft: &mut Draft) {
 }
 
 /// An expelled member opens a call beside one who is cut off, and who may or may not know of the bar.
-fn lure(draft: &mut Draft) {
+fn lure(draft: &mut Sketch) {
     let (laggard, barred) = two_members(draft);
     if draft.chance(0.5) {
         part(draft, &[&[laggard]]);
@@ -43,7 +43,7 @@ fn lure(draft: &mut Draft) {
 }
 
 /// Everybody hangs up after an expulsion. They come back, and anybody opens the channel.
-fn next_morning(draft: &mut Draft) {
+fn next_morning(draft: &mut Sketch) {
     let (opener, barred) = two_members(draft);
     let others: Peers = (0..draft.peers).filter(|&peer| peer != barred).collect();
     draft.step(0, format_args!("do = 'expel', call = 'ops', who = {barred}"));
@@ -60,13 +60,13 @@ fn next_morning(draft: &mut Draft) {
     draft.now += draft.range(500..3_000);
 }
 
-fn two_members(draft: &mut Draft) -> (usize, usize) {
+fn two_members(draft: &mut Sketch) -> (usize, usize) {
     let first = draft.range(0..draft.members);
     (first, (first + draft.range(1..draft.members)) % draft.members)
 }
 
 /// Splits each of these groups from the others, and from everybody else.
-fn part(draft: &mut Draft, groups: &[&[usize]]) {
+fn part(draft: &mut Sketch, groups: &[&[usize]]) {
     let rest: Vec<_> = (0..draft.peers).filter(|peer| !groups.concat().contains(peer)).collect();
     let quoted = |side: &[usize]| format!("'{}'", side.iter().copied().collect::<Peers>());
     let sides: Vec<_> = groups.iter().copied().chain([&rest[..]]).map(quoted).collect();
@@ -74,7 +74,7 @@ fn part(draft: &mut Draft, groups: &[&[usize]]) {
 }
 
 /// Half the time, other faults begin before that.
-fn heal(draft: &mut Draft) {
+fn heal(draft: &mut Sketch) {
     let after = draft.range(1_500..4_500);
     draft.step(after, format_args!("do = 'heal'"));
     draft.now += draft.pick(&[0, after]);

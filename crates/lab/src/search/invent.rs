@@ -25,7 +25,7 @@ const GAPS: [(Range<u32>, u32); 5] =
     [(0..1, 15), (1..40, 20), (40..300, 30), (300..1_500, 22), (1_500..3_200, 13)];
 
 /// A scenario in the making.
-pub(super) struct Draft {
+pub(super) struct Sketch {
     pub dice: Dice,
     /// Peers below this start in the call.
     pub members: usize,
@@ -45,7 +45,7 @@ pub(super) struct Draft {
 
 /// The scenario of `seed`, as TOML.
 pub fn invent(seed: u64) -> String {
-    let mut draft = Draft::new(seed);
+    let mut draft = Sketch::new(seed);
     let duels = dice::new(seed, "duels", 0).random_bool(0.15);
     let faults = draft.choose_faults(duels);
     draft.write_calls();
@@ -70,11 +70,11 @@ pub fn invent(seed: u64) -> String {
         let who = draft.some(1);
         draft.step(1_000, format_args!("do = 'kill', who = '{who}'"));
     }
-    let Draft { peers, end, text, .. } = draft;
+    let Sketch { peers, end, text, .. } = draft;
     format!("seed = {seed}\nduration_s = {}\npeers = {}\n{text}", seconds(end + 100), peers + 1)
 }
 
-impl Draft {
+impl Sketch {
     fn new(seed: u64) -> Self {
         let mut dice = dice::new(seed, "invent", 0);
         let members = weighted(&SIZES, &mut dice);

@@ -3,12 +3,12 @@
 //! Caps and radios come near to what the speech needs. They leave out only a load that no design
 //! could carry.
 
-use super::invent::Draft;
+use super::invent::Sketch;
 use crate::scenario::Peers;
 
 /// One talker's frames, each in a packet of its own.
 const STREAM_KBIT: usize = 52;
-/// So many streams take three quarters of a Wi-Fi channel as unicast, at 250 µs a packet.
+/// So many streams take three quarters of a Wi-Fi radio as unicast, at 250 µs a packet.
 const STREAMS_ON_WIFI: usize = 60;
 const WIFI: &str = "kbit = 24000, packet_us = 200";
 const HALOW: &str = "kbit = 2600, packet_us = 1500, multicast_kbit = 650";
@@ -23,7 +23,7 @@ pub(super) struct Setting {
 }
 
 /// Writes `network`, `media` and `radio`.
-pub(super) fn write_setting(draft: &mut Draft, has_side_call: bool) {
+pub(super) fn write_setting(draft: &mut Sketch, has_side_call: bool) {
     let on_radios = draft.chance(0.25);
     // Only an open microphone can be led astray, and it takes five to expel behind a laggard's back.
     let small = if draft.channel { 7 } else { 4 };
@@ -53,7 +53,7 @@ pub(super) fn write_setting(draft: &mut Draft, has_side_call: bool) {
     }
 }
 
-fn write_radio(draft: &mut Draft, name: &'static str, members: Peers, backhaul: usize) {
+fn write_radio(draft: &mut Sketch, name: &'static str, members: Peers, backhaul: usize) {
     let (talking, size) = (draft.setting.talking, members.iter().count());
     let rates = if talking == 1 && size <= 12 && backhaul == 0 && draft.chance(0.3) {
         HALOW.into()
@@ -70,13 +70,13 @@ fn write_radio(draft: &mut Draft, name: &'static str, members: Peers, backhaul: 
 }
 
 /// An uplink in kbit/s, from 1.4 to 3 times what a peer needs if all share the forwarding.
-pub(super) fn tight_cap(draft: &mut Draft) -> usize {
+pub(super) fn tight_cap(draft: &mut Sketch) -> usize {
     let need = (STREAM_KBIT * (draft.setting.talking + 1)).max(90 + 4 * draft.peers);
     need * draft.range(14..=30) / 10
 }
 
 /// A radio's multicast stops, is held back or is lossy for a while.
-pub(super) fn multicast_trouble(draft: &mut Draft) {
+pub(super) fn multicast_trouble(draft: &mut Sketch) {
     let radios = draft.setting.sturdy_radios.clone();
     if radios.is_empty() {
         return;

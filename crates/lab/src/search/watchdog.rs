@@ -8,15 +8,15 @@ use std::process::Command;
 use nix::sys::resource::{Resource, setrlimit};
 use nix::sys::signal::Signal;
 
-use super::Findings;
+use super::SearchResults;
 use crate::sim::Options;
 
 /// A peer that spins may also fill the machine's memory.
 const MOST_BYTES: u64 = 4 << 30;
 
 /// Has another process play `seed`. It gets `flags`, and must call [`confine`].
-pub fn play_apart(seed: u64, flags: &[String]) -> Findings {
-    let unfinished = |kind, detail| Findings::of_unfinished(seed, kind, detail);
+pub fn play_apart(seed: u64, flags: &[String]) -> SearchResults {
+    let unfinished = |kind, detail| SearchResults::of_unfinished(seed, kind, detail);
     let mut command = Command::new("/proc/self/exe");
     command.args(["lab", "search", "--confined", "--seed", &seed.to_string()]).args(flags);
     let output = match command.env("RAYON_NUM_THREADS", "1").env("RUST_BACKTRACE", "0").output() {

@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_node::{Action, Card, Change, Disk, Peer, Store, Time, Write};
+use muster_node::{Action, Card, Disk, DiskJob, Peer, Store, Time, Write};
 use rand::RngExt;
 
 use super::disk::SimDisk;
 use crate::actor::Actor;
 use crate::dice::Dice;
-use crate::orders::{Briefing, DiskSetting, Notice, Order};
+use crate::orders::{Briefing, DiskSetting, Dispatch, Order};
 use crate::record::{DiskState, PeerIndex, Record};
 
 /// A sync on a good disk, in microseconds.
@@ -24,11 +24,11 @@ const CHANGES_PER_WRITE: usize = 5;
 const SPIN: Duration = Duration::from_micros(20);
 const MAX_SPINS: u32 = 1_000;
 
-pub(super) struct Host {
+pub(super) struct SimHost {
     pub address: SocketAddr,
     /// Only in a test, since the checker knows a peer by the key that the seed gives it.
     pub card: Option<Card>,
-    process: Option<Box<Process>>,
+    process: Option<Box<SimProcess>>,
     store: Store<SimDisk>,
     sync: Duration,
     snapshot: SimDisk,
@@ -37,31 +37,31 @@ pub(super) struct Host {
     failure: Option<String>,
 }
 
-struct Process {
+struct SimProcess {
     index: PeerIndex,
     peer: Peer,
     actor: Actor<Vec<u8>>,
     /// One at a time, each with the time at which it ends.
-    writes: VecDeque<(Time, Change)>,
+    writes: VecDeque<(Time, DiskJob)>,
     alarm: Option<Time>,
     spins: u32,
     /// What waits while it is paused.
-    backlog: Option<Backlog>,
+    backlog: Option<Unread>,
 }
 
 #[derive(Default)]
-struct Backlog {
-    inputs: Vec<Input>,
+struct Unread {
+    inputs: Vec<SimInput>,
     buffered: usize,
 }
 
-pub(super) enum Input {
+pub(super) enum SimInput {
     Datagram(SocketAddr, Vec<u8>),
     Order(Order),
     Alarm,
 }
 
-impl Host {
+impl SimHost {
     pub fn new(address: SocketAddr, dice: Dice) -> Self {
         let (sync, snapshot, records, failure) = Default::default();
         let store = Store::new(SimDisk::default());
@@ -87,7 +87,7 @@ impl Host {
             self.failure =
                 Some(format!("peer {} cannot read its disk: {restored:?}", briefing.peer));
         }
-        self.process = Some(Box::new(Process {
+        self.process = Some(Box::new(SimProcess {
             index: briefing.peer,
             actor: Actor::new(now, briefing, &peer, Vec::new()),
             peer,
@@ -131,10 +131,10 @@ impl Host {
     }
 
     /// Gives what has waited. A real process may notice its timers before its socket, or after.
-    pub fn resume(&mut self) -> Vec<Input> {
+    pub fn resume(&mut self) -> Vec<SimInput> {
         let backlog = self.process.as_mut().and_then(|process| process.backlog.take());
         let mut inputs = backlog.unwrap_or_default().inputs;
-        inputs.insert(self.dice.random_range(0..=inputs.len().min(64)), Input::Alarm);
+        inputs.insert(self.dice.random_range(0..=inputs.len().min(64)), SimInput::Alarm);
         inputs
     }
 
@@ -167,23 +167,23 @@ impl Host {
     }
 
     /// Says whether the process ran.
-    pub fn handle(&mut self, now: Time, input: Input) -> bool {
+    pub fn handle(&mut self, now: Time, input: SimInput) -> bool {
         let Some(process) = &mut self.process else { return false };
-        let Process { peer, actor, writes, backlog, .. } = &mut **process;
+        let SimProcess { peer, actor, writes, backlog, .. } = &mut **process;
         if let Some(backlog) = backlog {
             backlog.push(input);
             return false;
         }
         match input {
-            Input::Datagram(from, mut bytes) if actor.lets_in() => {
+            SimInput::Datagram(from, mut bytes) if actor.lets_in() => {
                 peer.handle_datagram(now, from, &mut bytes)
             }
-            Input::Datagram(..) => {}
-            Input::Order(order) => actor.handle_order(now, peer, order),
-            Input::Alarm => {
+            SimInput::Datagram(..) => {}
+            SimInput::Order(order) => actor.handle_order(now, peer, order),
+            SimInput::Alarm => {
                 while let Some((_, write)) = writes.pop_front_if(|(ends, ..)| *ends <= now) {
                     let saved = carry_out(&mut self.store, &write);
-                    if let Change::Save(call, _) = write {
+                    if let DiskJob::Save(call, _) = write {
                         actor.handle_saved(now, call, saved);
                         peer.handle_saved(now, call, saved);
                     }
@@ -198,13 +198,13 @@ impl Host {
     }
 
     pub fn poll_action(&mut self, now: Time) -> Option<Action> {
-        let Process { peer, actor, .. } = &mut **self.process.as_mut()?;
+        let SimProcess { peer, actor, .. } = &mut **self.process.as_mut()?;
         let action = peer.poll_action(now)?;
         actor.handle_action(now, peer, &action);
         Some(action)
     }
 
-    pub fn poll_notice(&mut self) -> Option<Notice> {
+    pub fn poll_notice(&mut self) -> Option<Dispatch> {
         self.process.as_mut()?.actor.poll_notice()
     }
 
@@ -215,11 +215,11 @@ impl Host {
     /// Starts the action on the disk, if it is for the disk.
     pub fn queue_write(&mut self, now: Time, action: Action) {
         let (syncs, write) = match action {
-            Action::Save(call, write @ Write::Append(_)) => (1, Change::Save(call, write)),
-            Action::Save(call, write @ Write::Replace(_)) => (2, Change::Save(call, write)),
-            Action::Forget(call) => (1, Change::Forget(call)),
-            Action::Archive(call, pages) => (0, Change::Archive(call, pages)),
-            Action::Keep(notices) => (2, Change::Keep(notices)),
+            Action::Save(call, write @ Write::Append(_)) => (1, DiskJob::Save(call, write)),
+            Action::Save(call, write @ Write::Replace(_)) => (2, DiskJob::Save(call, write)),
+            Action::Forget(call) => (1, DiskJob::Forget(call)),
+            Action::Archive(call, pages) => (0, DiskJob::Archive(call, pages)),
+            Action::Keep(notices) => (2, DiskJob::Keep(notices)),
             _ => return,
         };
         let Some(process) = &mut self.process else { return };
@@ -263,23 +263,23 @@ impl Host {
     }
 }
 
-impl Backlog {
-    fn push(&mut self, input: Input) {
+impl Unread {
+    fn push(&mut self, input: SimInput) {
         match &input {
-            Input::Alarm => return,
-            Input::Datagram(..) if self.buffered >= SOCKET_BUFFER => return,
-            Input::Datagram(_, bytes) => self.buffered += bytes.len() + DATAGRAM_OVERHEAD,
-            Input::Order(_) => {}
+            SimInput::Alarm => return,
+            SimInput::Datagram(..) if self.buffered >= SOCKET_BUFFER => return,
+            SimInput::Datagram(_, bytes) => self.buffered += bytes.len() + DATAGRAM_OVERHEAD,
+            SimInput::Order(_) => {}
         }
         self.inputs.push(input);
     }
 }
 
-fn carry_out(store: &mut Store<SimDisk>, change: &Change) -> bool {
+fn carry_out(store: &mut Store<SimDisk>, change: &DiskJob) -> bool {
     match change {
-        Change::Save(call, write) => store.save(*call, write).is_ok(),
-        Change::Forget(call) => store.forget(*call).is_ok(),
-        Change::Archive(call, pages) => store.archive(*call, pages).is_ok(),
-        Change::Keep(notices) => store.keep(notices).is_ok(),
+        DiskJob::Save(call, write) => store.save(*call, write).is_ok(),
+        DiskJob::Forget(call) => store.forget(*call).is_ok(),
+        DiskJob::Archive(call, pages) => store.archive(*call, pages).is_ok(),
+        DiskJob::Keep(notices) => store.keep(notices).is_ok(),
     }
 }

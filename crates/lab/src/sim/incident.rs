@@ -13,8 +13,8 @@ use std::time::Duration;
 use clap::ValueEnum;
 use muster_node::{CallId, CallStatus, DeviceId, Disk, Event, Peer, Phase, Time, Trace};
 
-pub(super) use self::witness::Witness;
-use super::host::Input;
+pub(super) use self::witness::Onlooker;
+use super::host::SimInput;
 use super::{Detail, Options, Sim};
 use crate::director::Stage;
 use crate::record::PeerIndex;
@@ -57,7 +57,7 @@ impl Incident {
         let detail = std::env::var("MUSTER_TIMELINE").ok();
         let timeline = detail.map(|detail| Detail::from_str(&detail, true).unwrap());
         let mut sim = Sim::new(scenario.clone(), Options { timeline, sabotage: None });
-        sim.witness = Some(Witness::default());
+        sim.witness = Some(Onlooker::default());
         while sim.director.stage() < Stage::Playing && sim.step(None) {}
         assert_eq!(sim.director.log().failures, [""; 0]);
         Self { sim, scenario, next_frame: None }
@@ -110,7 +110,7 @@ impl Incident {
 
     /// Hands `receiver` a datagram that seems to come from `sender`'s address.
     pub fn inject(&mut self, sender: PeerIndex, receiver: PeerIndex, bytes: &[u8]) -> &mut Self {
-        self.sim.give(receiver, Input::Datagram(self.sim.hosts[sender].address, bytes.to_vec()));
+        self.sim.give(receiver, SimInput::Datagram(self.sim.hosts[sender].address, bytes.to_vec()));
         self
     }
 
@@ -240,7 +240,7 @@ impl Incident {
         self.sim.now = end;
     }
 
-    fn witness(&mut self) -> &mut Witness {
+    fn witness(&mut self) -> &mut Onlooker {
         self.sim.witness.get_or_insert_default()
     }
 }

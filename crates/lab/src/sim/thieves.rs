@@ -11,11 +11,11 @@ use muster_node::{Action, CallId, EpochSecret, Forger, Heckler, Trace, Transmit,
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::{Event, Sim};
+use super::{Sim, SimEvent};
 use crate::dice::{self, Dice};
 use crate::orders::Briefing;
 use crate::record::PeerIndex;
-use crate::scenario::{Deed, Scenario};
+use crate::scenario::{Scenario, StepAction};
 
 const LAIR: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 /// How often they act, and how long their datagrams take.
@@ -38,7 +38,7 @@ pub(super) struct Thieves {
 
 impl Thieves {
     pub fn new(scenario: &Scenario) -> Self {
-        let steals = scenario.steps.iter().any(|step| step.deed == Deed::Steal);
+        let steals = scenario.steps.iter().any(|step| step.deed == StepAction::Steal);
         let watched = (0..scenario.peers).filter(|_| steals);
         let (tapes, keys) = watched.map(|_| (Vec::new(), Vec::new())).unzip();
         let (gang, hecklers) = Default::default();
@@ -96,7 +96,7 @@ impl Sim {
         forgers.retain(|forger| calls.contains(&forger.call()));
         gang.push((briefing.peer, forgers));
         if gang.len() == 1 {
-            self.agenda.push(self.now, Event::Thieves);
+            self.agenda.push(self.now, SimEvent::Thieves);
         }
     }
 
@@ -110,12 +110,12 @@ impl Sim {
             let posed = self.hosts.choose(dice).filter(|_| dice.random());
             let from = posed.map_or(lair(*at), |host| host.address);
             for to in self.hosts.iter().map(|host| host.address) {
-                self.agenda.push(later, Event::Datagram { from, to, bytes: bytes.clone() });
+                self.agenda.push(later, SimEvent::Datagram { from, to, bytes: bytes.clone() });
             }
         }
         for (at, (peer, forgers)) in gang.iter_mut().enumerate() {
             let mut send = |from, Transmit { to, bytes }| {
-                self.agenda.push(later, Event::Datagram { from, to, bytes });
+                self.agenda.push(later, SimEvent::Datagram { from, to, bytes });
             };
             forgers.iter_mut().flat_map(|it| it.act(self.now)).for_each(|it| send(lair(at), it));
             let replay = tapes.get(*peer).and_then(|tape| tape.choose(dice));
@@ -125,7 +125,7 @@ impl Sim {
                 send(if dice.random() { *sender } else { lair(at) }, Transmit { to, bytes });
             }
         }
-        self.agenda.push(later, Event::Thieves);
+        self.agenda.push(later, SimEvent::Thieves);
     }
 }
 

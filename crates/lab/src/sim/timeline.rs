@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use muster_node::{Action, CallId, Event, Poll, Time, Trace, View, Write};
 
-use crate::director::{Command, Stage};
+use crate::director::{Directive, Stage};
 use crate::network::Packet;
-use crate::orders::{News, Notice, Order, Task, peer_named};
+use crate::orders::{Chore, Dispatch, News, Order, peer_named};
 use crate::record::{Deed, Log, PeerIndex};
 use crate::scenario::{Peers, Scenario};
 
@@ -36,11 +36,11 @@ impl Timeline {
         Self { detail, scenario, started: None, steps_told: 0 }
     }
 
-    pub fn command(&mut self, now: Time, command: &Command, log: &Log) {
+    pub fn command(&mut self, now: Time, command: &Directive, log: &Log) {
         if !self.tells(Detail::Views) {
             return;
         }
-        if matches!(command, Command::Stage(Stage::Playing)) {
+        if matches!(command, Directive::Stage(Stage::Playing)) {
             self.started = Some(now);
         }
         for step in log.steps[self.steps_told..].iter().filter(|step| step.deed != Deed::Other) {
@@ -48,27 +48,27 @@ impl Timeline {
         }
         self.steps_told = log.steps.len();
         match command {
-            Command::Stage(stage) => {
+            Directive::Stage(stage) => {
                 self.lab(now, format_args!("{stage:?}"));
             }
-            Command::Steal(thief, _) => self.lab(now, format_args!("Steal({})", thief.peer)),
-            Command::Snapshot(peer) => self.lab(now, format_args!("Snapshot({peer})")),
-            Command::PowerLoss(peer) => self.lab(now, format_args!("PowerLoss({peer})")),
-            Command::Order(peer, Order::Call(call, task)) => {
+            Directive::Steal(thief, _) => self.lab(now, format_args!("Steal({})", thief.peer)),
+            Directive::Snapshot(peer) => self.lab(now, format_args!("Snapshot({peer})")),
+            Directive::PowerLoss(peer) => self.lab(now, format_args!("PowerLoss({peer})")),
+            Directive::Order(peer, Order::Call(call, task)) => {
                 let name = &self.scenario.calls[*call].name;
                 let told =
                     |what: Arguments| self.lab(now, format_args!("p{peer} in {name}: {what}"));
                 match task {
-                    Task::Invite(Some(guest)) => told(format_args!("invite p{guest}")),
-                    Task::Join(ticket) => {
+                    Chore::Invite(Some(guest)) => told(format_args!("invite p{guest}")),
+                    Chore::Join(ticket) => {
                         let named = ticket.addresses().filter_map(super::peer_at);
                         let (id, named) = (ticket.call(), named.collect::<Vec<_>>());
                         told(format_args!("join {id:.4} through {named:?}"));
                     }
-                    Task::Expel(_) | Task::Regroup | Task::StandBy | Task::Open => {
+                    Chore::Expel(_) | Chore::Regroup | Chore::StandBy | Chore::Open => {
                         told(format_args!("{task:?}"))
                     }
-                    Task::Talk(_) if self.tells(Detail::Peers) => told(format_args!("{task:?}")),
+                    Chore::Talk(_) if self.tells(Detail::Peers) => told(format_args!("{task:?}")),
                     _ => {}
                 }
             }
@@ -76,18 +76,18 @@ impl Timeline {
         }
     }
 
-    pub fn notice(&self, now: Time, peer: PeerIndex, notice: &Notice) {
+    pub fn notice(&self, now: Time, peer: PeerIndex, notice: &Dispatch) {
         let tell = |what: Arguments| self.line(now, peer, None, what);
         match notice {
             _ if !self.tells(Detail::Views) => {}
-            Notice::Ready(_, held) if self.started.is_some() => {
+            Dispatch::Ready(_, held) if self.started.is_some() => {
                 tell(format_args!("starts with {held:?}"))
             }
-            Notice::Call(_, News::Moment(moment)) => tell(format_args!("is held at {moment:?}")),
-            Notice::Call(_, News::Ticket(Some(guest), None)) => {
+            Dispatch::Call(_, News::Moment(moment)) => tell(format_args!("is held at {moment:?}")),
+            Dispatch::Call(_, News::Ticket(Some(guest), None)) => {
                 tell(format_args!("cannot invite p{guest}"))
             }
-            Notice::Call(_, News::Heard(speaker)) if self.tells(Detail::Peers) => {
+            Dispatch::Call(_, News::Heard(speaker)) if self.tells(Detail::Peers) => {
                 tell(format_args!("hears p{speaker}"));
             }
             _ => {}

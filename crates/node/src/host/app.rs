@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use super::linux::Bell;
-use crate::{Action, CallId, Faults, Network, Peer, Time};
+use crate::{Action, CallId, Faults, HostAddresses, Peer, Time};
 
 /// The application's part of the driver's thread. Audio waits while these methods run, so they
 /// must not block. A closure that takes a context and an action is an `App`.
@@ -64,7 +64,7 @@ pub struct Context<'a> {
     /// What the system has refused to do for the socket.
     pub faults: &'a Faults,
     /// News for the socket.
-    pub(super) network: Option<Network>,
+    pub(super) network: Option<HostAddresses>,
     stopping: bool,
 }
 

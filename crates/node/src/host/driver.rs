@@ -10,8 +10,8 @@ use std::time::Duration;
 use muster_link::cache::{warm, warm_bytes};
 
 use super::app::{App, Context, Handle, Task};
-use super::linux::{Group, Ready};
-use crate::{Action, Change, Disk, Faults, Interface, Neighbours, Peer, Store, Time, Transmit};
+use super::linux::{Ready, SocketSet};
+use crate::{Action, Disk, DiskJob, Faults, Interface, Neighbours, Peer, Store, Time, Transmit};
 
 /// The datagrams that one sleep may gather. A socket buffer of the usual size holds twice as many.
 const PLENTY: u32 = 96;
@@ -27,13 +27,13 @@ pub struct Driver<S, A> {
     app: A,
     handle: Handle<A>,
     tasks: Receiver<Task<A>>,
-    writes: Sender<Change>,
+    writes: Sender<DiskJob>,
     writer: JoinHandle<()>,
     /// Where to report whom the peer has met.
     pub(super) address_book: Option<Sender<Neighbours>>,
     outgoing: Vec<Transmit>,
     /// All that may end a patient sleep early.
-    group: Group,
+    group: SocketSet,
     woke_at: Time,
     /// How long [`PLENTY`] would take to arrive, at the rate of the last wake.
     fills_in: Duration,
@@ -41,7 +41,7 @@ pub struct Driver<S, A> {
 
 /// Datagrams arrive in two lanes, so that a vote can wake the driver while audio waits for it.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Lanes<T> {
+pub struct Urgencies<T> {
     /// All but the unhurried.
     pub prompt: T,
     /// Those that start with one of [`crate::UNHURRIED`].
@@ -53,7 +53,7 @@ pub type Inlet<'a> = dyn FnMut(Time, SocketAddr, &mut [u8]) + 'a;
 
 /// Where the host is.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Network {
+pub struct HostAddresses {
     /// Those that the socket listens on, best first.
     pub interfaces: Vec<Interface>,
     /// Whether multicast may be sent and received there.
@@ -64,23 +64,23 @@ pub struct Network {
 pub trait Socket {
     /// What the driver sleeps on. It may change between wakes, if the new descriptors are opened
     /// before the old ones are closed.
-    fn sources(&self) -> Lanes<Option<BorrowedFd<'_>>>;
+    fn sources(&self) -> Urgencies<Option<BorrowedFd<'_>>>;
     /// Passes on what has arrived in the lanes that may be `readable`, without waiting. Called at
     /// the start of every wake.
-    fn receive(&mut self, now: Time, readable: Lanes<bool>, each: &mut Inlet);
+    fn receive(&mut self, now: Time, readable: Urgencies<bool>, each: &mut Inlet);
     /// Empties `batch` onto the network, without waiting. Called at the end of every wake.
     fn send(&mut self, now: Time, batch: &mut Vec<Transmit>);
     /// Takes the whole set of multicast groups to receive.
     fn set_groups(&mut self, _now: Time, _groups: &[SocketAddr]) {}
     /// Follows a change of network.
-    fn set_network(&mut self, _now: Time, _network: &Network) {}
+    fn set_network(&mut self, _now: Time, _network: &HostAddresses) {}
     /// What the system has refused to do for it, now and later.
     fn faults(&self) -> Faults {
         Faults::default()
     }
     /// When a socket that holds datagrams back needs a wake.
-    fn poll_timeout(&self) -> Lanes<Option<Time>> {
-        Lanes::default()
+    fn poll_timeout(&self) -> Urgencies<Option<Time>> {
+        Urgencies::default()
     }
 }
 
@@ -109,7 +109,7 @@ impl<S: Socket, A: App> Driver<S, A> {
             writer,
             address_book,
             outgoing,
-            group: Group::default(),
+            group: SocketSet::default(),
             woke_at,
             fills_in,
         })
@@ -203,10 +203,10 @@ impl<S: Socket, A: App> Driver<S, A> {
                 continue;
             }
             let write = match action {
-                Action::Save(call, write) => Change::Save(call, write),
-                Action::Forget(call) => Change::Forget(call),
-                Action::Archive(call, pages) => Change::Archive(call, pages),
-                Action::Keep(notices) => Change::Keep(notices),
+                Action::Save(call, write) => DiskJob::Save(call, write),
+                Action::Forget(call) => DiskJob::Forget(call),
+                Action::Archive(call, pages) => DiskJob::Archive(call, pages),
+                Action::Keep(notices) => DiskJob::Keep(notices),
                 Action::Send(transmit) => {
                     self.outgoing.push(transmit);
                     continue;
@@ -230,21 +230,21 @@ impl<S: Socket, A: App> Driver<S, A> {
     }
 }
 
-fn write_all<A: App>(mut store: Store<impl Disk>, writes: Receiver<Change>, driver: Handle<A>) {
+fn write_all<A: App>(mut store: Store<impl Disk>, writes: Receiver<DiskJob>, driver: Handle<A>) {
     for change in writes {
         let (call, result) = match change {
-            Change::Save(call, write) => (call, store.save(call, &write)),
-            Change::Archive(call, pages) => {
+            DiskJob::Save(call, write) => (call, store.save(call, &write)),
+            DiskJob::Archive(call, pages) => {
                 // Other members hand on what is lost.
                 let _ = store.archive(call, &pages);
                 continue;
             }
-            Change::Keep(notices) => {
+            DiskJob::Keep(notices) => {
                 // The peer heeds them all the same, and after a restart others give them back.
                 let _ = store.keep(&notices);
                 continue;
             }
-            Change::Forget(call) => {
+            DiskJob::Forget(call) => {
                 // A record that outlives its call is like an old disk, which is allowed for.
                 let _ = store.forget(call);
                 continue;

@@ -8,7 +8,7 @@ use crate::Time;
 
 /// The refusals of one kind.
 #[derive(Debug)]
-struct Tally {
+struct FaultCount {
     joining: bool,
     errno: nix::Error,
     count: u64,
@@ -17,7 +17,7 @@ struct Tally {
 
 /// One kind of refusal, and how often it has come.
 #[derive(Debug)]
-pub struct Fault {
+pub struct SocketFault {
     /// Whether a multicast group could not be joined. If not, a datagram could not be sent.
     pub joining: bool,
     /// What the system said.
@@ -30,12 +30,12 @@ pub struct Fault {
 
 /// A socket's refusals, for any thread to read. Clones share them.
 #[derive(Clone, Debug, Default)]
-pub struct Faults(Arc<Mutex<Vec<Tally>>>);
+pub struct Faults(Arc<Mutex<Vec<FaultCount>>>);
 
 impl Faults {
     /// Each kind, in the order in which they first came.
-    pub fn list(&self) -> Vec<Fault> {
-        let fault = |&Tally { joining, errno, count, latest }: &Tally| Fault {
+    pub fn list(&self) -> Vec<SocketFault> {
+        let fault = |&FaultCount { joining, errno, count, latest }: &FaultCount| SocketFault {
             joining,
             error: errno.into(),
             count,
@@ -48,11 +48,11 @@ impl Faults {
         let mut all = self.lock();
         match all.iter_mut().find(|one| (one.joining, one.errno) == (joining, errno)) {
             Some(tally) => (tally.count, tally.latest) = (tally.count + 1, latest),
-            None => all.push(Tally { joining, errno, count: 1, latest }),
+            None => all.push(FaultCount { joining, errno, count: 1, latest }),
         }
     }
 
-    fn lock(&self) -> MutexGuard<'_, Vec<Tally>> {
+    fn lock(&self) -> MutexGuard<'_, Vec<FaultCount>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -47,7 +47,7 @@ pub(super) struct Lan {
     closed: Arc<AtomicBool>,
     /// What is announced, and when next.
     service: Option<(Service, Time)>,
-    company: Arc<Company>,
+    company: Arc<LanCount>,
     /// The turns since the last announcement.
     skipped: usize,
 }
@@ -60,7 +60,7 @@ struct Service {
 
 /// How many peers the LAN shows.
 #[derive(Default)]
-struct Company {
+struct LanCount {
     count: AtomicUsize,
     /// Whether one has appeared since the last turn. It may not know of us.
     grown: AtomicBool,
@@ -97,7 +97,8 @@ impl Lan {
 
         let (daemon, closed) = (lan.daemon.clone(), lan.closed.clone());
         let company = lan.company.clone();
-        let mut shown = Shown { interfaces: interfaces.to_vec(), peers: BTreeMap::new(), company };
+        let mut shown =
+            LanPeers { interfaces: interfaces.to_vec(), peers: BTreeMap::new(), company };
         thread::Builder::new().name("muster-lan".into()).spawn(move || {
             let is_open = || !closed.load(Ordering::Relaxed);
             // The library ends a search whose reader falls behind.
@@ -164,13 +165,13 @@ impl Drop for Lan {
 }
 
 /// The addresses and last mark of each peer that the LAN shows, under its announcement's name.
-struct Shown {
+struct LanPeers {
     interfaces: Vec<Interface>,
     peers: BTreeMap<String, (Vec<SocketAddr>, Option<String>)>,
-    company: Arc<Company>,
+    company: Arc<LanCount>,
 }
 
-impl Shown {
+impl LanPeers {
     /// Returns whether that changes the list.
     fn handle(&mut self, event: ServiceEvent) -> bool {
         let changed = match event {

@@ -18,11 +18,11 @@ use nix::sys::eventfd::{EfdFlags, EventFd};
 use nix::sys::socket::SockaddrStorage;
 use nix::time::{ClockId, clock_gettime};
 
-pub(super) use self::group::Group;
-pub(super) use self::interfaces::{Changes, ways_in};
+pub(super) use self::group::SocketSet;
 pub use self::interfaces::{Interface, addresses, interfaces};
+pub(super) use self::interfaces::{InterfaceWatch, ways_in};
 pub use self::udp::{Port, Udp, bind};
-use crate::{Lanes, Time};
+use crate::{Time, Urgencies};
 
 /// The time since boot, suspension included. It is the same in every process of a host.
 pub fn now() -> Time {
@@ -54,7 +54,7 @@ pub(super) struct Bell(EventFd);
 #[derive(Default)]
 pub(super) struct Ready {
     pub bell: bool,
-    pub socket: Lanes<bool>,
+    pub socket: Urgencies<bool>,
     pub input: bool,
 }
 
@@ -77,7 +77,7 @@ impl Bell {
     /// Sleeps until the bell rings, a source is readable or `limit` has passed.
     pub fn sleep(
         &self,
-        socket: Lanes<Option<BorrowedFd>>,
+        socket: Urgencies<Option<BorrowedFd>>,
         input: Option<BorrowedFd>,
         limit: Option<Duration>,
     ) -> io::Result<Ready> {
@@ -95,6 +95,6 @@ impl Bell {
         if bell {
             self.0.read()?;
         }
-        Ok(Ready { bell, socket: Lanes { prompt, unhurried }, input })
+        Ok(Ready { bell, socket: Urgencies { prompt, unhurried }, input })
     }
 }

@@ -19,8 +19,8 @@ use zeroize::Zeroizing;
 
 pub use self::address_book::remembered;
 pub use self::app::{App, Context, Handle, Stopped};
-pub use self::driver::{Driver, Inlet, Lanes, Network, Socket};
-pub use self::faults::{Fault, Faults};
+pub use self::driver::{Driver, HostAddresses, Inlet, Socket, Urgencies};
+pub use self::faults::{Faults, SocketFault};
 pub use self::home::{Home, HomeError};
 pub use self::linux::{Interface, Port, Udp, addresses, bind, interfaces, now, short_path};
 pub use self::metronome::{FRAME_PERIOD, Metronome};

@@ -9,8 +9,8 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use super::lan::Lan;
-use super::linux::{Bell, Changes, addresses, interfaces, ways_in};
-use crate::{Handle, Lanes, Network};
+use super::linux::{Bell, InterfaceWatch, addresses, interfaces, ways_in};
+use crate::{Handle, HostAddresses, Urgencies};
 
 /// How often to look again where the system gives no word of changes, or the search has failed.
 const RETRY: Duration = Duration::from_secs(2);
@@ -56,12 +56,12 @@ impl Drop for Surroundings {
 }
 
 fn follow<A: 'static>(bound: SocketAddr, orders: &Orders, peer: &Handle<A>) -> io::Result<()> {
-    let changes = Changes::watch().ok();
+    let changes = InterfaceWatch::watch().ok();
     let (mut known, mut lan) = (None, None);
     while !orders.stop.load(Ordering::Relaxed) {
-        changes.iter().for_each(Changes::clear);
+        changes.iter().for_each(InterfaceWatch::clear);
         let multicast = orders.discover.load(Ordering::Relaxed);
-        let present = Network { interfaces: interfaces(bound.ip()), multicast };
+        let present = HostAddresses { interfaces: interfaces(bound.ip()), multicast };
         let moved = known.as_ref() != Some(&present);
         if moved {
             let (own, ways_in, network) = (addresses(bound), ways_in(bound), present.clone());
@@ -84,7 +84,7 @@ fn follow<A: 'static>(bound: SocketAddr, orders: &Orders, peer: &Handle<A>) -> i
         let limit = (changes.is_none() || wanted && lan.is_none()).then_some(RETRY);
         let limit =
             limit.into_iter().chain(lan.as_mut().map(|lan| lan.announce().min(CHECK))).min();
-        orders.bell.sleep(Lanes::default(), changes.as_ref().map(AsFd::as_fd), limit)?;
+        orders.bell.sleep(Urgencies::default(), changes.as_ref().map(AsFd::as_fd), limit)?;
     }
     Ok(())
 }

@@ -14,7 +14,7 @@ use muster_org::{Card, Channel, Notice, Notices};
 
 use self::client::Client;
 use self::directory::Directory;
-use self::session::{Envelope, Question, Tag};
+use self::session::{Envelope, ListingTag, Lookup};
 use super::{Action, Peer, RingState, ringing};
 
 /// How many of those who ask us are asked in turn. With that it does not matter which of two
@@ -34,7 +34,7 @@ pub(super) struct Introducing {
     requests: u32,
     /// What [`Self::question`] was made from.
     interest: (Vec<Channel>, Option<Name>),
-    question: Question,
+    question: Lookup,
     /// Whether the people who were found may have changed.
     stirred: bool,
 }
@@ -46,7 +46,7 @@ impl Introducing {
         links.set_gates(&[gate]);
         let handles = ringing::handles(card.credential());
         let names = handles.iter().map(|handle| name_tag(&card, handle)).collect();
-        let question = Question { names, ..Question::default() };
+        let question = Lookup { names, ..Lookup::default() };
         let (directory, clients, requests, interest, stirred) = Default::default();
         Self {
             card,
@@ -98,7 +98,7 @@ impl Introducing {
             let secret = self.card.channel_secret(channel)?;
             Some(session::prefix(secret.derive("muster introduction", channel)))
         };
-        let mut tags: Vec<Tag> = channels.iter().filter_map(tag).collect();
+        let mut tags: Vec<ListingTag> = channels.iter().filter_map(tag).collect();
         tags.sort();
         tags.dedup();
         let sought = rung.as_ref().map(|name| name_tag(&self.card, &Name::plain(name.as_str())));
@@ -239,6 +239,6 @@ impl Peer {
     }
 }
 
-fn name_tag(card: &Card, handle: &str) -> Tag {
+fn name_tag(card: &Card, handle: &str) -> ListingTag {
     session::prefix(card.secret().derive("muster introduction", &handle))
 }

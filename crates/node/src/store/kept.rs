@@ -2,14 +2,14 @@
 
 use std::io;
 
-use super::ledger::Ledger;
+use super::ledger::MirroredList;
 use super::{Disk, Store};
 use crate::{Bar, Kept, Notice};
 
-pub(crate) const NOTICES: Ledger<Notice> =
-    Ledger { files: ["notices.copy", "notices"], first_format: lines };
-pub(super) const BARS: Ledger<Bar> =
-    Ledger { files: ["bars.copy", "bars"], first_format: |_| None };
+pub(crate) const NOTICES: MirroredList<Notice> =
+    MirroredList { files: ["notices.copy", "notices"], first_format: lines };
+pub(super) const BARS: MirroredList<Bar> =
+    MirroredList { files: ["bars.copy", "bars"], first_format: |_| None };
 
 impl<D: Disk> Store<D> {
     /// Makes these durable, and any that an earlier call could not.

@@ -14,7 +14,7 @@ use super::{Disk, StoreError};
 use crate::{CallId, Digest};
 
 /// A list of `T` in two files.
-pub(crate) struct Ledger<T> {
+pub(crate) struct MirroredList<T> {
     /// The spare comes first, and is written first. So the other never has today's format alone.
     pub files: [&'static str; 2],
     /// Reads the other as format 1 wrote it, if there is no spare.
@@ -24,7 +24,7 @@ pub(crate) struct Ledger<T> {
 /// For each file that holds the whole list, where its next append goes.
 type Tails = [Option<Tail>; 2];
 
-impl<T: Serialize + DeserializeOwned + Clone> Ledger<T> {
+impl<T: Serialize + DeserializeOwned + Clone> MirroredList<T> {
     /// The list, from files that `read` gives. It changes nothing, so a peer may be running.
     pub fn peek(
         &self,

@@ -33,7 +33,7 @@ pub struct Store<D> {
 
 /// One call's record, as it was found.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Record {
+pub struct FoundRecord {
     /// The call.
     pub call: CallId,
     /// Its entries, oldest first, or none if the record was damaged.
@@ -44,7 +44,7 @@ pub struct Record {
 
 /// What a driver queues for the disk.
 #[derive(Debug)]
-pub enum Change {
+pub enum DiskJob {
     /// From [`crate::Action::Save`].
     Save(CallId, Write),
     /// From [`crate::Action::Forget`].
@@ -101,7 +101,7 @@ impl<D: Disk> Store<D> {
         peer.restore_notices(kept::NOTICES.load(&mut self.disk)?);
         peer.restore_bars(kept::BARS.load(&mut self.disk)?);
         let (mut lost, mut old) = (Vec::new(), Vec::new());
-        for Record { call, entries, outdated } in self.load()? {
+        for FoundRecord { call, entries, outdated } in self.load()? {
             let restored = entries.and_then(|entries| match outdated {
                 true => SavedCall::read(&entries).map(|saved| old.push(saved)),
                 false => peer.restore(now, call, &entries).ok(),
@@ -118,7 +118,7 @@ impl<D: Disk> Store<D> {
     }
 
     /// Reads every record, in order of call id.
-    pub fn load(&mut self) -> Result<Vec<Record>, StoreError> {
+    pub fn load(&mut self) -> Result<Vec<FoundRecord>, StoreError> {
         let mut calls: Vec<_> = self.disk.list()?.iter().filter_map(|name| call_of(name)).collect();
         calls.sort();
         // A killed process may have left writes that are readable but not yet durable.
@@ -137,7 +137,7 @@ impl<D: Disk> Store<D> {
                 Err(Unreadable::Damaged) => (None, false),
                 Err(Unreadable::Version(found)) => return Err(StoreError::Version { file, found }),
             };
-            records.push(Record { call, entries, outdated });
+            records.push(FoundRecord { call, entries, outdated });
         }
         Ok(records)
     }

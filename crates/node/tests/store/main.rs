@@ -5,7 +5,7 @@ mod saved;
 use std::collections::BTreeMap;
 use std::io;
 
-use muster_node::{CallId, Disk, Folder, Random, Record, Store, StoreError, Write};
+use muster_node::{CallId, Disk, Folder, FoundRecord, Random, Store, StoreError, Write};
 
 const CALL: CallId = CallId([7; 16]);
 
@@ -107,7 +107,7 @@ fn a_record_under_another_calls_name_is_damaged() {
     disk.replace(&format!("{other}.call"), &sample().1).unwrap();
     assert_eq!(
         Store::new(disk).load().unwrap(),
-        [Record { call: other, entries: None, outdated: false }]
+        [FoundRecord { call: other, entries: None, outdated: false }]
     );
 }
 

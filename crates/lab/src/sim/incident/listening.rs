@@ -5,10 +5,10 @@ use std::time::Duration;
 use muster_node::CallId;
 
 use super::Incident;
-use crate::orders::{Order, Task};
+use crate::orders::{Chore, Order};
 use crate::record::PeerIndex;
 use crate::scenario::Peers;
-use crate::sim::host::Input;
+use crate::sim::host::SimInput;
 
 /// How long [`Incident::hears`] and [`Incident::speaks`] look back.
 const LATELY: Duration = Duration::from_millis(200);
@@ -85,7 +85,7 @@ impl Incident {
     /// Has these peers start or stop talking, whatever the scenario says.
     pub fn talk(&mut self, peers: &str, talking: bool) -> &mut Self {
         for peer in parse(peers).iter() {
-            self.sim.give(peer, Input::Order(Order::Call(0, Task::Talk(talking))));
+            self.sim.give(peer, SimInput::Order(Order::Call(0, Chore::Talk(talking))));
         }
         self
     }

@@ -11,9 +11,9 @@ use crate::sim::peer_at;
 type Filter = Box<dyn FnMut(PeerIndex, PeerIndex, &[u8]) -> bool>;
 
 #[derive(Default)]
-pub(in crate::sim) struct Witness {
+pub(in crate::sim) struct Onlooker {
     /// By listener and speaker.
-    pub(super) heard: BTreeMap<(PeerIndex, DeviceId), Hearing>,
+    pub(super) heard: BTreeMap<(PeerIndex, DeviceId), PairHearing>,
     /// Gaps are measured from here.
     pub(super) listening_since: Time,
     /// When each peer last sealed a frame in each call.
@@ -27,14 +27,14 @@ pub(in crate::sim) struct Witness {
 }
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct Hearing {
+pub(super) struct PairHearing {
     pub last: Time,
     pub longest_gap: Duration,
     /// How many frames came together each of the last few times, newest first.
     bundles: [u32; 4],
 }
 
-impl Witness {
+impl Onlooker {
     /// Whether one listener's copy of a multicast is to be lost.
     pub(in crate::sim) fn drops_copy(&mut self, copy: &crate::network::Packet) -> bool {
         let ends = self.drops.as_mut().zip(copy.receiver).filter(|_| copy.multicast);
@@ -57,7 +57,7 @@ impl Witness {
                     bundles[0] = 0;
                 }
                 bundles[0] += 1;
-                *hearing = Hearing { last: now, longest_gap, bundles };
+                *hearing = PairHearing { last: now, longest_gap, bundles };
             }
             Action::Sealed(call, _) => _ = self.spoke.entry(peer).or_default().insert(*call, now),
             Action::Event(_, event) => self.events.push((peer, event.clone())),
@@ -87,7 +87,7 @@ impl Witness {
     }
 }
 
-impl Hearing {
+impl PairHearing {
     /// The longest time without a frame between `since` and `now`. Frames that come in bundles
     /// last until the next bundle, so that wait is no gap.
     pub fn gap(&self, now: Time, since: Time) -> Duration {

@@ -24,8 +24,8 @@ pub const BATCH: usize = 32;
 /// No datagram of ours is longer. A longer one is cut short, and so fails its seal.
 const MAX_DATAGRAM: usize = 1_280;
 
-pub struct Batch {
-    envelopes: Vec<Envelope>,
+pub struct DatagramBatch {
+    envelopes: Vec<HeaderData>,
     headers: Vec<mmsghdr>,
     /// Allocated as zeros, so the slots that no burst has reached take no memory.
     slots: Vec<u8>,
@@ -43,16 +43,16 @@ pub struct Received<'a> {
 
 /// Where a datagram leaves from. Interface 0 is whichever its route takes.
 #[derive(Clone, Copy)]
-pub struct Source {
+pub struct SendFrom {
     pub ip: IpAddr,
     pub interface: u32,
 }
 
 /// A datagram to send, with its source unless the kernel is to choose that.
-pub type Letter = (Transmit, Option<Source>);
+pub type Letter = (Transmit, Option<SendFrom>);
 
 /// All that one header points to.
-struct Envelope {
+struct HeaderData {
     address: SockaddrStorage,
     bytes: iovec,
     control: Control,
@@ -61,16 +61,16 @@ struct Envelope {
 /// The control messages that the sockets ask for, in the kernel's order. Only the second is sent.
 #[repr(C)]
 struct Control {
-    stamp: Stamp,
-    place: Place,
+    stamp: KernelStamp,
+    place: OwnEnd,
 }
 
 #[repr(C)]
-struct Stamp(cmsghdr, timespec);
+struct KernelStamp(cmsghdr, timespec);
 
 /// Our own end of a datagram's path. The header's level says which version it is in.
 #[repr(C)]
-struct Place(cmsghdr, Info);
+struct OwnEnd(cmsghdr, Info);
 
 #[repr(C)]
 union Info {
@@ -78,7 +78,7 @@ union Info {
     v6: in6_pktinfo,
 }
 
-impl Batch {
+impl DatagramBatch {
     pub fn new() -> Self {
         let (envelopes, headers) = (Vec::with_capacity(BATCH), Vec::with_capacity(BATCH));
         Self { envelopes, headers, slots: vec![0; BATCH * MAX_DATAGRAM] }
@@ -99,11 +99,11 @@ impl Batch {
             warm_bytes(slot.as_ptr(), 192);
             // The longest kind of address, to be written over.
             let anybody = SocketAddr::from(([0; 16], 0));
-            self.envelopes.push(Envelope::new(anybody, slot.as_mut_ptr(), slot.len()));
+            self.envelopes.push(HeaderData::new(anybody, slot.as_mut_ptr(), slot.len()));
         }
         let count = exchange(&mut self.envelopes, &mut self.headers, fd, true).unwrap_or(0);
         let filled = self.headers[..count].iter().zip(&self.envelopes);
-        for ((header, Envelope { address, control, .. }), slot) in filled.zip(slots) {
+        for ((header, HeaderData { address, control, .. }), slot) in filled.zip(slots) {
             let Some(from) = from_kernel(address) else { continue };
             let Control { stamp, place } = control;
             let dated = stamp.0.cmsg_type == libc::SCM_TIMESTAMPNS;
@@ -123,7 +123,7 @@ impl Batch {
     pub fn send(&mut self, fd: BorrowedFd, all: &[Letter]) -> nix::Result<usize> {
         // Linux takes an IPv4 destination on an IPv6 socket as it is.
         let wrap = |(Transmit { to, bytes }, source): &Letter| {
-            let mut envelope = Envelope::new(*to, bytes.as_ptr().cast_mut(), bytes.len());
+            let mut envelope = HeaderData::new(*to, bytes.as_ptr().cast_mut(), bytes.len());
             source.inspect(|source| envelope.control.place.set(source));
             envelope
         };
@@ -133,7 +133,7 @@ impl Batch {
     }
 }
 
-impl Envelope {
+impl HeaderData {
     #[allow(unsafe_code)]
     fn new(address: SocketAddr, start: *mut u8, length: usize) -> Self {
         let bytes = iovec { iov_base: start.cast(), iov_len: length };
@@ -142,7 +142,7 @@ impl Envelope {
     }
 }
 
-impl Place {
+impl OwnEnd {
     #[allow(unsafe_code)]
     fn ip(&self) -> Option<IpAddr> {
         // SAFETY: the whole union began as zeros, and both of its forms hold only numbers.
@@ -156,7 +156,7 @@ impl Place {
         }
     }
 
-    fn set(&mut self, &Source { ip, interface }: &Source) {
+    fn set(&mut self, &SendFrom { ip, interface }: &SendFrom) {
         let (level, kind, length) = match ip {
             IpAddr::V4(ip) => {
                 let ip = libc::in_addr { s_addr: u32::from_ne_bytes(ip.octets()) };
@@ -178,7 +178,7 @@ impl Place {
 /// Makes the system call. The envelopes' bytes must be alive, and writable if they are `incoming`.
 #[allow(unsafe_code)]
 fn exchange(
-    envelopes: &mut [Envelope],
+    envelopes: &mut [HeaderData],
     headers: &mut Vec<mmsghdr>,
     fd: BorrowedFd,
     incoming: bool,

@@ -12,18 +12,18 @@ use nix::libc::{SYS_epoll_pwait2, c_long, syscall};
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 
-type Members<'a> = [Option<BorrowedFd<'a>>; 3];
+type SocketFds<'a> = [Option<BorrowedFd<'a>>; 3];
 
 #[derive(Default)]
-pub struct Group {
+pub struct SocketSet {
     numbers: [Option<RawFd>; 3],
     /// `None` if a member cannot be watched in this way, as a plain file cannot.
     epoll: Option<Epoll>,
 }
 
-impl Group {
+impl SocketSet {
     /// Starts again if the members are not those of the last time.
-    pub fn follow(&mut self, members: Members) {
+    pub fn follow(&mut self, members: SocketFds) {
         let numbers = members.map(|member| member.map(|fd| fd.as_raw_fd()));
         if numbers != self.numbers {
             *self = Self { numbers, epoll: gather(members).ok() };
@@ -56,7 +56,7 @@ fn wait(epoll: &Epoll, limit: Option<Duration>) -> nix::Result<c_long> {
     })
 }
 
-fn gather(members: Members) -> io::Result<Epoll> {
+fn gather(members: SocketFds) -> io::Result<Epoll> {
     let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
     for member in members.into_iter().flatten() {
         epoll.add(member, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
@@ -73,7 +73,7 @@ mod tests {
     #[test]
     fn it_is_quiet_only_while_every_present_member_is() {
         let [old, new] = [(); 2].map(|()| EventFd::new().unwrap());
-        let mut group = Group::default();
+        let mut group = SocketSet::default();
         let mut is_quiet = |member: BorrowedFd| {
             group.follow([None, Some(member), None]);
             group.is_quiet_for(Some(Duration::ZERO))
@@ -90,7 +90,7 @@ mod tests {
 
     #[test]
     fn a_quiet_sleep_lasts_for_all_of_a_limit_that_is_no_whole_millisecond() {
-        let (member, mut group) = (EventFd::new().unwrap(), Group::default());
+        let (member, mut group) = (EventFd::new().unwrap(), SocketSet::default());
         group.follow([Some(member.as_fd()), None, None]);
         let (start, limit) = (std::time::Instant::now(), Duration::from_micros(2_900));
         assert!(group.is_quiet_for(Some(limit)));

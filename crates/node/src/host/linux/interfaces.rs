@@ -94,9 +94,9 @@ pub(in crate::host) fn ways_in(bound: SocketAddr) -> Vec<SocketAddr> {
 }
 
 /// Becomes readable when an interface or an address comes or goes.
-pub(in crate::host) struct Changes(OwnedFd);
+pub(in crate::host) struct InterfaceWatch(OwnedFd);
 
-impl Changes {
+impl InterfaceWatch {
     pub fn watch() -> io::Result<Self> {
         let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
         let fd = socket::socket(
@@ -116,7 +116,7 @@ impl Changes {
     }
 }
 
-impl AsFd for Changes {
+impl AsFd for InterfaceWatch {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()
     }

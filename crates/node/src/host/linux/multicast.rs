@@ -13,7 +13,7 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTime
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 
 use super::Interface;
-use super::batch::Source;
+use super::batch::SendFrom;
 use super::udp::SOCKET_BUFFER;
 use crate::{Faults, Time};
 
@@ -27,7 +27,7 @@ const MAX_READY: usize = 64;
 pub(super) struct Multicast {
     groups: Vec<SocketAddrV4>,
     /// The best address of each version on each interface, IPv4 first.
-    sources: Vec<Source>,
+    sources: Vec<SendFrom>,
     /// Every address from which our own datagrams may come back.
     own: Vec<IpAddr>,
     /// One for each group as it is on the wire, and each interface. The kernel limits how many
@@ -46,7 +46,7 @@ impl Multicast {
     pub fn set_interfaces(&mut self, interfaces: &[Interface]) {
         self.own = interfaces.iter().map(|one| one.ip).collect();
         let shared = interfaces.iter().filter(|one| one.shared);
-        self.sources = shared.map(|one| Source { ip: one.ip, interface: one.index }).collect();
+        self.sources = shared.map(|one| SendFrom { ip: one.ip, interface: one.index }).collect();
         self.sources.sort_by_key(|source| (source.interface, source.ip.is_ipv6()));
         self.sources.dedup_by_key(|source| (source.interface, source.ip.is_ipv6()));
     }
@@ -73,7 +73,7 @@ impl Multicast {
     }
 
     /// Where a datagram for `group` goes, and from where: once on each network.
-    pub fn copies(&self, group: SocketAddr) -> impl Iterator<Item = (SocketAddr, Source)> {
+    pub fn copies(&self, group: SocketAddr) -> impl Iterator<Item = (SocketAddr, SendFrom)> {
         let networks = self.sources.chunk_by(|one, other| one.interface == other.interface);
         networks.filter_map(move |both| Some((on_wire(as_group(group)?, &both[0]), both[0])))
     }
@@ -148,7 +148,7 @@ fn as_group(address: SocketAddr) -> Option<SocketAddrV4> {
 }
 
 /// In IPv6 a group is `ff12::6d75:7374:` and its four bytes.
-fn on_wire(group: SocketAddrV4, source: &Source) -> SocketAddr {
+fn on_wire(group: SocketAddrV4, source: &SendFrom) -> SocketAddr {
     if source.ip.is_ipv4() {
         return group.into();
     }

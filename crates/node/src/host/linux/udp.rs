@@ -10,11 +10,11 @@ use nix::libc::{BPF_ABS, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, sock_filter, 
 use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, SockaddrStorage, sockopt};
 use socket2::SockRef;
 
-use super::batch::{BATCH, Batch, Letter, Received, Source};
+use super::batch::{BATCH, DatagramBatch, Letter, Received, SendFrom};
 use super::multicast::Multicast;
 use crate::host::scopes::Scopes;
 use crate::host::sources::Sources;
-use crate::{Faults, Inlet, Lanes, Network, Socket, Time, Transmit, UNHURRIED};
+use crate::{Faults, HostAddresses, Inlet, Socket, Time, Transmit, UNHURRIED, Urgencies};
 
 /// Batches read in one wake. A backlog is read before the timers judge anybody silent, but a flood
 /// cannot keep them from running.
@@ -31,7 +31,7 @@ pub struct Udp {
     port: Port,
     /// The socket that sends, and when it was opened, once the port's own has filled up.
     outlet: Option<(UdpSocket, Time)>,
-    reader: Reader,
+    reader: SocketReader,
     /// Reused for each batch that is sent.
     letters: Vec<Letter>,
     multicast: Multicast,
@@ -39,8 +39,8 @@ pub struct Udp {
 }
 
 /// Reads any of the sockets, and learns from that how to answer.
-struct Reader {
-    batch: Batch,
+struct SocketReader {
+    batch: DatagramBatch,
     /// How many datagrams the last read found.
     found: usize,
     scopes: Scopes,
@@ -54,7 +54,7 @@ impl Udp {
     /// Takes a port from [`bind`].
     pub fn new(port: Port) -> Self {
         let (outlet, letters, multicast, faults, scopes, sources) = Default::default();
-        let reader = Reader { batch: Batch::new(), found: 0, scopes, sources };
+        let reader = SocketReader { batch: DatagramBatch::new(), found: 0, scopes, sources };
         Self { port, outlet, reader, letters, multicast, faults }
     }
 
@@ -72,7 +72,7 @@ impl Udp {
                 self.letters.extend(self.multicast.copies(one.to).map(copy));
             } else {
                 let source = self.reader.sources.toward(one.to);
-                self.letters.push((one, source.map(|ip| Source { ip, interface: 0 })));
+                self.letters.push((one, source.map(|ip| SendFrom { ip, interface: 0 })));
             }
         }
     }
@@ -99,7 +99,7 @@ impl Udp {
     }
 }
 
-impl Reader {
+impl SocketReader {
     /// Passes on what waits in `socket`. `unhurried` datagrams are dated by when they arrived.
     fn read(&mut self, now: Time, socket: BorrowedFd, unhurried: bool, each: &mut Inlet) {
         for _ in 0..MAX_BATCHES {
@@ -123,13 +123,13 @@ impl Reader {
 }
 
 impl Socket for Udp {
-    fn sources(&self) -> Lanes<Option<BorrowedFd<'_>>> {
-        let Lanes { prompt, unhurried } = &self.port.lanes;
+    fn sources(&self) -> Urgencies<Option<BorrowedFd<'_>>> {
+        let Urgencies { prompt, unhurried } = &self.port.lanes;
         let prompt = self.multicast.source().unwrap_or(prompt.as_fd());
-        Lanes { prompt: Some(prompt), unhurried: Some(unhurried.as_fd()) }
+        Urgencies { prompt: Some(prompt), unhurried: Some(unhurried.as_fd()) }
     }
 
-    fn receive(&mut self, now: Time, readable: Lanes<bool>, each: &mut Inlet) {
+    fn receive(&mut self, now: Time, readable: Urgencies<bool>, each: &mut Inlet) {
         let Self { port, reader, multicast, .. } = self;
         if readable.unhurried {
             reader.read(now, port.lanes.unhurried.as_fd(), true, each);
@@ -174,7 +174,7 @@ impl Socket for Udp {
         self.multicast.follow(now, self.port.lanes.prompt.as_fd(), &self.faults);
     }
 
-    fn set_network(&mut self, now: Time, Network { interfaces, multicast }: &Network) {
+    fn set_network(&mut self, now: Time, HostAddresses { interfaces, multicast }: &HostAddresses) {
         self.reader.sources.keep_to(interfaces);
         self.multicast.set_interfaces(if *multicast { interfaces } else { &[] });
         self.multicast.follow(now, self.port.lanes.prompt.as_fd(), &self.faults);
@@ -183,7 +183,7 @@ impl Socket for Udp {
 
 /// A peer's port: a socket for each lane, between which the kernel sorts what arrives.
 pub struct Port {
-    lanes: Lanes<UdpSocket>,
+    lanes: Urgencies<UdpSocket>,
     address: SocketAddr,
 }
 
@@ -214,7 +214,7 @@ pub fn bind(address: SocketAddr) -> io::Result<Port> {
     ];
     let program = sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
     socket::setsockopt(&prompt, sockopt::AttachReusePortCbpf, &program)?;
-    Ok(Port { lanes: Lanes { prompt, unhurried }, address })
+    Ok(Port { lanes: Urgencies { prompt, unhurried }, address })
 }
 
 fn bind_lane(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {

@@ -7,7 +7,9 @@ use muster_link::{DeviceId, Digest, Random, Time, Transmit, ms, wire};
 use muster_org::{Card, Notice, Notices, Summary};
 
 use super::directory::{MAX_FOUND, SHORTEST_TURN};
-use super::session::{End, Envelope, Gossip, Question, Reply, Request, Session};
+use super::session::{
+    End, Envelope, Gossip, IntroSession, IntroducerReply, IntroducerRequest, Lookup,
+};
 
 /// The first wait for a reply. That after a knock grows to a third of the silence so far.
 const RETRY: Duration = ms(400);
@@ -23,14 +25,14 @@ pub struct Client {
     /// What it last said.
     pub found: Vec<SocketAddr>,
     shares_channel: Option<bool>,
-    line: Option<Line>,
+    line: Option<Introducer>,
     due: Time,
     waiting_since: Option<Time>,
     turn: Duration,
 }
 
-struct Line {
-    session: Session,
+struct Introducer {
+    session: IntroSession,
     /// Once it has proved that.
     introducer: Option<DeviceId>,
     theirs: Summary,
@@ -93,7 +95,7 @@ impl Client {
         &mut self,
         now: Time,
         number: u32,
-        question: &Question,
+        question: &Lookup,
         card: &Card,
         notices: &Notices,
         random: &mut Random,
@@ -103,8 +105,10 @@ impl Client {
         self.line.take_if(|line| line.unanswered == TRIES);
         let line = self.line.as_mut()?;
         let request = match line.introducer {
-            None => Request::Prove(line.session.prove(card)),
-            Some(_) => Request::Ask(question.clone(), Gossip::new(notices, line.theirs, random)),
+            None => IntroducerRequest::Prove(line.session.prove(card)),
+            Some(_) => {
+                IntroducerRequest::Ask(question.clone(), Gossip::new(notices, line.theirs, random))
+            }
         };
         let bytes = line.session.seal(number, &request);
         (line.next, line.unanswered) = (number + 1, line.unanswered + 1);
@@ -115,9 +119,9 @@ impl Client {
     /// Takes the answer to a knock.
     pub fn handle_offer(&mut self, now: Time, binding: Digest, payload: &[u8]) -> Option<()> {
         let offer = wire::decode(payload).filter(|_| self.line.is_none())?;
-        let session = Session::new(End::Client, &offer, binding);
+        let session = IntroSession::new(End::Client, &offer, binding);
         let (introducer, theirs, next, open_from, unanswered) = Default::default();
-        self.line = Some(Line { session, introducer, theirs, next, open_from, unanswered });
+        self.line = Some(Introducer { session, introducer, theirs, next, open_from, unanswered });
         self.due = now;
         Some(())
     }
@@ -134,15 +138,16 @@ impl Client {
         let line =
             self.line.as_mut().filter(|it| (it.open_from..it.next).contains(&envelope.number))?;
         let (wait, notice) = match (line.session.open(envelope)?, line.introducer) {
-            (Reply::Prove(proof), None) => {
+            (IntroducerReply::Prove(proof), None) => {
                 // One check for each request that we have sent.
                 line.open_from = line.next;
                 line.introducer = Some(line.session.check(&proof, card, notices)?);
                 (Duration::ZERO, None)
             }
-            (Reply::Found { addresses, shares_channel, again_in_s, gossip }, Some(device))
-                if !notices.revokes(&device) =>
-            {
+            (
+                IntroducerReply::Found { addresses, shares_channel, again_in_s, gossip },
+                Some(device),
+            ) if !notices.revokes(&device) => {
                 self.found = addresses.into_iter().take(MAX_FOUND).collect();
                 self.turn = Duration::from_secs(again_in_s.into()).max(SHORTEST_TURN);
                 (line.theirs, self.shares_channel) = (gossip.held, Some(shares_channel));

@@ -9,7 +9,8 @@ use muster_link::{DeviceId, Digest, Knock, Random, Time, Transmit, ms};
 use muster_org::{Card, Notice, Notices};
 
 use super::session::{
-    End, Envelope, Gossip, Offer, Question, Reply, Request, Session, SessionId, Tag,
+    End, Envelope, Gossip, IntroSession, IntroducerReply, IntroducerRequest, ListingTag, Lookup,
+    SessionId, SessionOffer,
 };
 
 /// Clients are told to come back so seldom that all of them together ask this often a second.
@@ -29,16 +30,16 @@ const OF_A_NAME: usize = 8;
 
 #[derive(Default)]
 pub struct Directory {
-    strangers: VecDeque<(SocketAddr, Digest, Offer)>,
-    clients: BTreeMap<SessionId, Entry>,
+    strangers: VecDeque<(SocketAddr, Digest, SessionOffer)>,
+    clients: BTreeMap<SessionId, Listing>,
     sessions: BTreeMap<DeviceId, SessionId>,
     /// Under each tag, whoever has asked last comes first.
-    index: BTreeSet<(Tag, Reverse<Time>, SessionId)>,
+    index: BTreeSet<(ListingTag, Reverse<Time>, SessionId)>,
     sweep_at: Time,
 }
 
-struct Entry {
-    session: Session,
+struct Listing {
+    session: IntroSession,
     device: DeviceId,
     /// Where its knock came from. Only somebody there can have the key.
     address: SocketAddr,
@@ -46,13 +47,13 @@ struct Entry {
     number: u32,
     asked_at: Time,
     until: Time,
-    tags: Vec<Tag>,
+    tags: Vec<ListingTag>,
 }
 
 impl Directory {
     /// The answer to a knock. A stranger gives way first of all to its own host, so that one host
     /// cannot fill the table.
-    pub fn greet(&mut self, knock: &Knock, random: &mut Random) -> &Offer {
+    pub fn greet(&mut self, knock: &Knock, random: &mut Random) -> &SessionOffer {
         let same =
             |(from, binding, _): &(_, _, _)| (*from, *binding) == (knock.from, knock.binding);
         if let Some(at) = self.strangers.iter().position(same) {
@@ -62,7 +63,7 @@ impl Directory {
             let own = self.strangers.iter().position(|(from, ..)| from.ip() == knock.from.ip());
             self.strangers.remove(own.unwrap_or(0));
         }
-        let offer = Offer { id: random.bytes(), key: random.bytes() };
+        let offer = SessionOffer { id: random.bytes(), key: random.bytes() };
         self.strangers.push_back((knock.from, knock.binding, offer));
         &self.strangers[self.strangers.len() - 1].2
     }
@@ -73,7 +74,7 @@ impl Directory {
         now: Time,
         from: SocketAddr,
         envelope: &Envelope,
-        (card, own): (&Card, &Question),
+        (card, own): (&Card, &Lookup),
         notices: &Notices,
         random: &mut Random,
     ) -> Option<(Transmit, Option<Notice>)> {
@@ -86,15 +87,17 @@ impl Directory {
         }
         let entry = self.clients.get(&id).filter(|entry| !notices.revokes(&entry.device))?;
         let (reply, notice) = match entry.session.open(envelope)? {
-            Request::Prove(_) => (Reply::Prove(entry.session.prove(card)), None),
-            Request::Ask(question, gossip) => {
+            IntroducerRequest::Prove(_) => {
+                (IntroducerReply::Prove(entry.session.prove(card)), None)
+            }
+            IntroducerRequest::Ask(question, gossip) => {
                 let addresses = self.find(now, &question, Some(id), notices);
                 let shares_channel = question.shares_channel(own);
                 self.list(now, id, [question.channels, question.names].concat())?;
                 let (again_in_s, ours) =
                     (self.turn().as_secs() as u16, Gossip::new(notices, gossip.held, random));
                 (
-                    Reply::Found { addresses, shares_channel, again_in_s, gossip: ours },
+                    IntroducerReply::Found { addresses, shares_channel, again_in_s, gossip: ours },
                     gossip.notice,
                 )
             }
@@ -108,11 +111,11 @@ impl Directory {
     pub fn find(
         &self,
         now: Time,
-        question: &Question,
+        question: &Lookup,
         asker: Option<SessionId>,
         notices: &Notices,
     ) -> Vec<SocketAddr> {
-        let under = |tag: &Tag, most| {
+        let under = |tag: &ListingTag, most| {
             let first = (*tag, Reverse(now), SessionId::default());
             let ids = self.index.range(first..).take_while(|(other, ..)| other == tag);
             let others =
@@ -140,13 +143,13 @@ impl Directory {
     ) -> Option<()> {
         let at = self.strangers.iter().position(|it| (it.0, it.2.id) == (from, envelope.id))?;
         let (_, binding, offer) = &self.strangers[at];
-        let session = Session::new(End::Introducer, offer, *binding);
-        let Request::Prove(proof) = session.open(envelope)? else { return None };
+        let session = IntroSession::new(End::Introducer, offer, *binding);
+        let IntroducerRequest::Prove(proof) = session.open(envelope)? else { return None };
         self.strangers.remove(at);
         let device = session.check(&proof, card, notices)?;
         self.sessions.get(&device).copied().and_then(|old| self.forget(old));
         let (number, until, tags) = (envelope.number, now + self.turn() * TURNS, Vec::new());
-        let entry = Entry { session, device, address: from, number, asked_at: now, until, tags };
+        let entry = Listing { session, device, address: from, number, asked_at: now, until, tags };
         (self.clients.len() < MAX_CLIENTS).then(|| {
             self.sessions.insert(device, envelope.id);
             self.clients.insert(envelope.id, entry);
@@ -154,7 +157,7 @@ impl Directory {
     }
 
     /// Replaces the tags that a client is listed under.
-    fn list(&mut self, now: Time, id: SessionId, mut tags: Vec<Tag>) -> Option<()> {
+    fn list(&mut self, now: Time, id: SessionId, mut tags: Vec<ListingTag>) -> Option<()> {
         let until = now + self.turn() * TURNS;
         let entry = self.clients.get_mut(&id)?;
         entry

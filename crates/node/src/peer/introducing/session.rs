@@ -16,37 +16,37 @@ const KIND: u8 = 0x2b;
 const PURPOSE: &str = "muster introduction";
 
 /// Stands for a channel or a name. Only those who have a channel's secret can work out its tag.
-pub type Tag = [u8; 8];
+pub type ListingTag = [u8; 8];
 pub type SessionId = [u8; 8];
 
 /// The answer to a knock.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Offer {
+pub struct SessionOffer {
     pub id: SessionId,
     pub key: [u8; 16],
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Request {
-    Prove(Proof),
-    Ask(Question, Gossip),
+pub enum IntroducerRequest {
+    Prove(CardProof),
+    Ask(Lookup, Gossip),
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Reply {
-    Prove(Proof),
+pub enum IntroducerReply {
+    Prove(CardProof),
     Found { addresses: Vec<SocketAddr>, shares_channel: bool, again_in_s: u16, gossip: Gossip },
 }
 
 /// Under what a device wants to be listed, and whom it wants to find.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Question {
-    pub channels: Vec<Tag>,
-    pub names: Vec<Tag>,
-    pub sought: Option<Tag>,
+pub struct Lookup {
+    pub channels: Vec<ListingTag>,
+    pub names: Vec<ListingTag>,
+    pub sought: Option<ListingTag>,
 }
 
-impl Question {
+impl Lookup {
     pub fn shares_channel(&self, other: &Self) -> bool {
         self.channels.iter().any(|tag| other.channels.contains(tag))
     }
@@ -60,7 +60,7 @@ pub enum End {
 
 /// Shows that one end of a session holds a card, and not whose.
 #[derive(Serialize, Deserialize)]
-pub struct Proof {
+pub struct CardProof {
     device: DeviceId,
     pass: Pass,
     signature: Signature,
@@ -74,7 +74,7 @@ pub struct Gossip {
 }
 
 /// One end of a session. A request bears a new number, and its reply the same.
-pub struct Session {
+pub struct IntroSession {
     pub id: SessionId,
     end: End,
     key: Aead,
@@ -89,8 +89,8 @@ pub struct Envelope<'a> {
     sealed: &'a [u8],
 }
 
-impl Session {
-    pub fn new(end: End, offer: &Offer, binding: Digest) -> Self {
+impl IntroSession {
+    pub fn new(end: End, offer: &SessionOffer, binding: Digest) -> Self {
         Self { id: offer.id, end, key: Aead::new(&offer.key), binding }
     }
 
@@ -108,14 +108,14 @@ impl Session {
         opened.then(|| wire::decode(&plain))?
     }
 
-    pub fn prove(&self, card: &Card) -> Proof {
+    pub fn prove(&self, card: &Card) -> CardProof {
         let signature = card.identity().sign(PURPOSE, &(self.end, self.binding, self.id));
-        Proof { device: card.identity().device(), pass: card.credential().pass(), signature }
+        CardProof { device: card.identity().device(), pass: card.credential().pass(), signature }
     }
 
     /// The device at the other end, if it is of our organisation and not revoked.
-    pub fn check(&self, proof: &Proof, card: &Card, notices: &Notices) -> Option<DeviceId> {
-        let Proof { device, pass, signature } = proof;
+    pub fn check(&self, proof: &CardProof, card: &Card, notices: &Notices) -> Option<DeviceId> {
+        let CardProof { device, pass, signature } = proof;
         let proven = !notices.revokes(device)
             && pass.is_signed(card.organisation(), device)
             && device.signed(PURPOSE, &(self.other_end(), self.binding, self.id), signature);
@@ -164,20 +164,13 @@ fn nonce(sender: End, number: u32) -> [u8; 12] {
 
 #[cfg(test)]
 mod tests {
-    use muster_org::{Authority, Person};
-
     use super::*;
-
-    fn card(organisation: u8, callsign: &str) -> Card {
-        let name: muster_link::Name = callsign.parse().unwrap();
-        let person = Person { name: name.clone(), callsign: name.clone(), channels: Vec::new() };
-        Authority::new(name, &[organisation; 32]).card(&person, 0)
-    }
+    use crate::peer::notices::sample_card as card;
 
     #[test]
     fn a_proof_holds_for_one_card_one_knock_and_one_direction() {
         let session = |end, knock| {
-            Session::new(end, &Offer { id: [0; 8], key: [0; 16] }, Digest([knock; 32]))
+            IntroSession::new(end, &SessionOffer { id: [0; 8], key: [0; 16] }, Digest([knock; 32]))
         };
         let (ana, ben, eve, foreign) =
             (card(1, "Ana"), card(1, "Ben"), card(1, "Eve"), card(2, "Ana"));
@@ -185,7 +178,7 @@ mod tests {
         let honest = |card| session(End::Client, 0).prove(card);
         assert_eq!(check(honest(&ana)), Some(ana.identity().device()));
         assert_eq!(check(honest(&foreign)), None);
-        assert_eq!(check(Proof { signature: honest(&eve).signature, ..honest(&ana) }), None);
+        assert_eq!(check(CardProof { signature: honest(&eve).signature, ..honest(&ana) }), None);
         assert_eq!(
             check(session(End::Client, 1).prove(&ana)),
             None,

@@ -1,7 +1,7 @@
 //! Sealed lines to devices that are in no call with us, on which both ends prove who they are.
 //!
 //! A knock and its answer carry only the two incarnations and the callee's nonce. All else passes
-//! over the link between those. Each end repeats its latest [`Word`], with its credential and its
+//! over the link between those. Each end repeats its latest [`LineState`], with its credential and its
 //! signature of that line, so no message depends on another. The caller speaks first.
 
 use std::net::SocketAddr;
@@ -22,11 +22,11 @@ const SILENCE: Duration = ms(5_000);
 const LINGER: Duration = ms(2_000);
 const MAX_LINES: usize = 16;
 
-type Nonce = [u8; 16];
+type LineNonce = [u8; 16];
 
 /// How one end stands. It only ever moves down this list.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Word {
+pub enum LineState {
     Here,
     /// From the caller, with the address at which it reaches the callee.
     Ring(SocketAddr),
@@ -36,10 +36,10 @@ pub enum Word {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Message {
+struct LineMessage {
     credential: Credential,
     signature: Signature,
-    word: Word,
+    word: LineState,
 }
 
 /// The lines that were placed from one incarnation, or to one.
@@ -57,9 +57,9 @@ pub struct Line {
     pub address: SocketAddr,
     /// None until the other end has proved it.
     pub who: Option<Credential>,
-    pub heard: Word,
-    said: Word,
-    nonce: Nonce,
+    pub heard: LineState,
+    said: LineState,
+    nonce: LineNonce,
     signature: Option<Signature>,
     say_at: Time,
     closes_at: Time,
@@ -115,7 +115,7 @@ impl Lines {
                 continue;
             }
             let sign = || self.card.identity().sign(PURPOSE, &(me, line.peer, line.nonce));
-            let message = Message {
+            let message = LineMessage {
                 credential: self.card.credential().clone(),
                 signature: *line.signature.get_or_insert_with(sign),
                 word: line.said.clone(),
@@ -150,7 +150,13 @@ impl Lines {
 
     /// A line that is not in use gives way, first of all to its own host, so that one host cannot
     /// fill the table. The callee sends nothing to a knock's address but the answer.
-    fn open(&mut self, now: Time, peer: Incarnation, nonce: Nonce, at: SocketAddr) -> Option<()> {
+    fn open(
+        &mut self,
+        now: Time,
+        peer: Incarnation,
+        nonce: LineNonce,
+        at: SocketAddr,
+    ) -> Option<()> {
         if let Some(line) = self.lines.iter_mut().find(|line| line.peer == peer) {
             if line.who.is_none() && line.nonce != nonce {
                 (line.nonce, line.signature, line.say_at) = (nonce, None, now);
@@ -168,8 +174,8 @@ impl Lines {
             peer,
             address: at,
             who: None,
-            heard: Word::Here,
-            said: Word::Here,
+            heard: LineState::Here,
+            said: LineState::Here,
             nonce,
             signature: None,
             say_at: now,
@@ -182,7 +188,7 @@ impl Lines {
     fn handle_message(&mut self, now: Time, peer: Incarnation, bytes: &[u8]) -> Option<()> {
         let (me, card) = (self.links.incarnation(), self.card.clone());
         let line = self.get(&peer)?;
-        let Message { credential, signature, word } = wire::decode(bytes)?;
+        let LineMessage { credential, signature, word } = wire::decode(bytes)?;
         if line.who.is_none() {
             let proven = card.recognises(&credential)
                 && credential.device.signed(PURPOSE, &(peer, me, line.nonce), &signature);
@@ -202,7 +208,7 @@ impl Lines {
 }
 
 impl Line {
-    pub fn say(&mut self, now: Time, word: Word) {
+    pub fn say(&mut self, now: Time, word: LineState) {
         if word.rank() > self.said.rank() {
             (self.said, self.say_at) = (word, now);
         }
@@ -212,12 +218,12 @@ impl Line {
     pub fn end(&mut self, now: Time, miss: Option<Miss>) {
         if !std::mem::replace(&mut self.ended, true) {
             self.closes_at = now + LINGER;
-            miss.into_iter().for_each(|miss| self.say(now, Word::Over(miss)));
+            miss.into_iter().for_each(|miss| self.say(now, LineState::Over(miss)));
         }
     }
 }
 
-impl Word {
+impl LineState {
     fn rank(&self) -> u8 {
         match self {
             Self::Here => 0,
@@ -230,15 +236,8 @@ impl Word {
 
 #[cfg(test)]
 mod tests {
-    use muster_org::{Authority, Person};
-
     use super::*;
-
-    fn card(organisation: u8, callsign: &str) -> Card {
-        let name: muster_link::Name = callsign.parse().unwrap();
-        let person = Person { name: name.clone(), callsign: name.clone(), channels: Vec::new() };
-        Authority::new(name, &[organisation; 32]).card(&person, 0)
-    }
+    use crate::peer::notices::sample_card as card;
 
     /// Whether Ben believes a caller who has got through his gate, shows `shown`, and signs the
     /// line with `signer`'s key and with this change to the nonce.
@@ -250,7 +249,7 @@ mod tests {
         let line = (caller, doorbell.links.incarnation(), [change; 16]);
         let (credential, signature) =
             (shown.credential().clone(), signer.identity().sign(PURPOSE, &line));
-        let message = wire::encode(&Message { credential, signature, word: Word::Here });
+        let message = wire::encode(&LineMessage { credential, signature, word: LineState::Here });
         doorbell.handle_message(now, caller, &message);
         doorbell.proven().count() == 1
     }

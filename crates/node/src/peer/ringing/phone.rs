@@ -7,9 +7,9 @@ use muster_link::{CallId, DeviceId, Incarnation, Name, Random, Time, ms};
 use muster_org::{Card, Credential};
 
 use super::Direction::{self, Incoming, Outgoing};
-use super::lines::{Line, Lines, Word, gate};
+use super::lines::{Line, LineState, Lines, gate};
 use super::naming::{Fit, fit, handles};
-use super::search::Search;
+use super::search::CalleeSearch;
 use super::{Miss, Ring, RingError, RingId, RingState};
 use crate::{Action, Peer, Phase};
 
@@ -41,7 +41,7 @@ struct Current {
 }
 
 enum With {
-    Nobody(Search),
+    Nobody(CalleeSearch),
     Callee(Incarnation),
     Caller(Incarnation),
 }
@@ -87,7 +87,7 @@ impl Phone {
         let ring = self.new_ring(Outgoing, name, None, RingState::Looking);
         let id = ring.id;
         peer.actions.push_back(Action::Ring(ring.clone().into()));
-        let with = With::Nobody(Search::default());
+        let with = With::Nobody(CalleeSearch::default());
         self.current = Some(Current { ring, until: now + LOOK_FOR, with });
         Ok(id)
     }
@@ -125,7 +125,7 @@ impl Phone {
         while let Some(state) = self.next_state(now, peer) {
             self.enter(now, peer, state);
         }
-        let rings = |(line, _): &(&Line, _)| matches!(line.heard, Word::Ring(_));
+        let rings = |(line, _): &(&Line, _)| matches!(line.heard, LineState::Ring(_));
         let callers = self.doorbell.proven().filter(rings);
         for (line, who) in callers.map(|(line, who)| (line.peer, who.clone())).collect::<Vec<_>>() {
             self.take_ring(now, peer, line, who);
@@ -189,9 +189,9 @@ impl Phone {
         }
         Some(match (heard, &ring.state) {
             (None, _) => Missed(Miss::Lost),
-            (Some(Word::Over(miss)), _) => Missed(miss),
-            (Some(Word::Ringing), Looking) if placed_here => Ringing,
-            (Some(Word::Answered(ticket)), Looking | Ringing) if placed_here => {
+            (Some(LineState::Over(miss)), _) => Missed(miss),
+            (Some(LineState::Ringing), Looking) if placed_here => Ringing,
+            (Some(LineState::Answered(ticket)), Looking | Ringing) if placed_here => {
                 // A real answer starts a new call. To give up on one of ours would hang that up.
                 match peer.calls.iter().any(|held| held.answers_to(ticket.call())) {
                     true => Missed(Miss::Lost),
@@ -262,11 +262,11 @@ impl Phone {
         let (state, placed_here) = (ring.state.clone(), matches!(with, With::Callee(_)));
         let Some(line) = self.line() else { return };
         let word = match (state, &line.heard) {
-            _ if placed_here => Some(Word::Ring(line.address)),
-            (RingState::Connecting(call), Word::Ring(here)) => {
-                peer.invite_to(call, *here).map(Word::Answered)
+            _ if placed_here => Some(LineState::Ring(line.address)),
+            (RingState::Connecting(call), LineState::Ring(here)) => {
+                peer.invite_to(call, *here).map(LineState::Answered)
             }
-            _ => Some(Word::Ringing),
+            _ => Some(LineState::Ringing),
         };
         word.into_iter().for_each(|word| line.say(now, word));
     }

@@ -23,7 +23,7 @@ const ANSWER: Duration = ms(400);
 const EASING: u32 = 3;
 
 #[derive(Default)]
-pub struct Search {
+pub struct CalleeSearch {
     /// How often each address has been asked, and when last.
     asked: BTreeMap<SocketAddr, (u32, Time)>,
     /// When the wait for each address's answer ends.
@@ -31,7 +31,7 @@ pub struct Search {
     next_at: Time,
 }
 
-impl Search {
+impl CalleeSearch {
     /// Whom to ask now: those who have been asked least often, in the order of `addresses`.
     pub fn due(
         &mut self,

@@ -76,7 +76,7 @@ fn an_answer_cannot_name_a_call_that_the_caller_is_in() {
 
     let ticket = pair.peers[CALLER].invite(pair.now, group).unwrap();
     let phone = pair.peers[CALLEE].ringing.phone.as_mut().unwrap();
-    phone.line().unwrap().say(pair.now, Word::Answered(ticket));
+    phone.line().unwrap().say(pair.now, LineState::Answered(ticket));
     pair.advance(15_000);
     let calls = pair.peers[CALLER].status(pair.now);
     assert_eq!(Vec::from_iter(calls.iter().map(|it| (it.call, it.phase))), [(group, Phase::Live)]);

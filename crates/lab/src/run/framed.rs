@@ -10,13 +10,13 @@ const MAX_MESSAGE: usize = 16 << 20;
 
 /// One end of a stream of length-prefixed messages. It never blocks, so a stopped process at the
 /// other end cannot hold up this one.
-pub struct Channel<S> {
+pub struct Framed<S> {
     stream: S,
     unsent: Vec<u8>,
     unread: Vec<u8>,
 }
 
-impl<S: Read + Write> Channel<S> {
+impl<S: Read + Write> Framed<S> {
     /// `stream` must be non-blocking.
     pub fn new(stream: S) -> Self {
         Self { stream, unsent: Vec::new(), unread: Vec::new() }
@@ -105,7 +105,7 @@ mod tests {
         let (a, b) = UnixStream::pair().unwrap();
         a.set_nonblocking(true).unwrap();
         b.set_nonblocking(true).unwrap();
-        let (mut a, mut b) = (Channel::new(a), Channel::new(b));
+        let (mut a, mut b) = (Framed::new(a), Framed::new(b));
         let sent = ["x".repeat(1 << 20), "after".to_owned()];
         sent.iter().for_each(|message| a.send(message));
         assert!(!a.unsent.is_empty());
