@@ -1,7 +1,7 @@
 # The rivals on one channel
 
 The earlier comparison counted CPU with everybody talking, on a network where packets are free. On a
-radio the question is how many people fit. [Performance](../docs/performance.md#the-largest-call-on-one-channel)
+radio the question is how many people fit. [Performance](../docs/performance.md#the-largest-call-on-one-radio)
 has the method and the table.
 
 ## Making it fair

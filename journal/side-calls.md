@@ -63,7 +63,29 @@ Six seeds had somebody talk under a view that seats a barred device. One was a l
   It also counted speech from after the move, or from before a hang-up. Whoever hangs up and asks for the channel
   again has acted, and is a newcomer.
 
+## Time and progress inside one
+
+At first only `mute_ms` showed a slow side call, and nothing failed if none opened. The checker's model of the world
+could have been run again for each, but it takes who wants a seat from the scenario's steps, and no step names a side
+call. So a small check of its own takes that from each peer's keys. It found nothing in the search's seeds 0 to 2,999
+with up to 10 peers. It did show that side calls' views had been adding samples of 0 ms to `rekey_ms`.
+
+Playing `teams_adrift` on more seeds than the first found two faults beside them.
+
+| Seen | Cause | Now |
+| --- | --- | --- |
+| Gaps of 540 ms on seeds 1 and 2. The guess had been a false cap | A dropped member found a closing's successor at the channel's gate, where a knock names nobody and is shown no trail. It listened there, and was unheard until its next press | It asks for the trail at once. The longest gaps are 220 and 20 ms |
+| 6.2 s mute on seed 4 | A member woke, answered with the quorum that it had before it slept, and so looked after the other's request. The answer had taken seconds, so it was trusted for 4.8 s | Its own word that it has no quorum ends that. 3.0 s |
+
+Two wrong tries at the second: having a peer that has just woken deny its quorum, which it went on believing in for
+1.7 s; and timing only first answers, which made `restarts` 400 ms slower.
+
+| `teams_adrift`, 84 real processes, on an overloaded machine | `mute_ms` p50 | p99 | max | `mute_percent` | `gap_ms` max |
+| --- | --- | --- | --- | --- | --- |
+| Seed 1 | 180 | 2,040 | 3,020 | 0.81 | 240 |
+| Seed 2 | 180 | 1,780 | 3,200 | 0.79 | 80 |
+| Seed 3 | 180 | 2,080 | 2,440 | 0.80 | 80 |
+
 ## Not done
 
-`time` and `progress` are not judged inside a side call, so only `mute_ms` shows a slow one. Side calls are not in
-the log's member lists. A guest is left out of one whose opener never knew them.
+Side calls are not in the log's member lists. A guest is left out of one whose opener never knew them.
