@@ -50,11 +50,12 @@ whole documents. The RFCs were read in their working groups' own source files, a
 
 ## Dependencies
 
-These come from a separate check, against a copy of the RustSec database of 2026-08-20. Later advisories are not covered.
+These come from `cargo audit` 0.22, against a copy of the RustSec database of 2026-08-21 (`bf5c0d245`), from
+`cargo machete`, and from `cargo tree`. Later advisories are not covered.
 
 - **Shipped code has one advisory,** RUSTSEC-2026-0253, for `lru` 0.7.8 through `reed-solomon-erasure`. It needs
   a key whose `Drop` panics, and unwinding. Neither is there, so it does not apply.
 - **Tests alone** use two more that have one: `lru` 0.16.4 and `proc-macro-error2`.
-- **Licences.** The 190 shipped crates are permissive, except `option-ext` (MPL-2.0, through `dirs`).
-- **No dependency is unused.**
+- **Licences.** All shipped crates are permissive. `dirs` brought in the one that was not, for one call, and gave way to `etcetera`.
+- **No dependency is unused,** now that two have been removed.
 - `mls-rs` says that it has had no full audit, and `snow` that it has had none.

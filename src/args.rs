@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
+use etcetera::base_strategy::{BaseStrategy, Xdg};
 use muster_lab::cli::LabCommand;
 use muster_node::{Kind, Name};
 
@@ -210,7 +211,8 @@ impl From<CallArgs> for Target {
 
 impl HomeArgs {
     pub fn home(&self) -> Result<PathBuf, Failure> {
-        let home = self.home.clone().or_else(|| Some(dirs::data_local_dir()?.join("muster")));
+        let usual = || Some(Xdg::new().ok()?.data_dir().join("muster"));
+        let home = self.home.clone().or_else(usual);
         home.ok_or(Reason::BadHome.because("there is no usual home: give --home"))
     }
 }
