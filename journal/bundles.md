@@ -33,3 +33,24 @@ Small calls on a radio began with two frames. The 13 talkers of `camp` then left
 - A newcomer would wait for the next bundle, so it is sent the newest frame at once.
 - The jitter buffer began to play at a talk's first frame, and then made up 20 to 40 ms of sound while it waited for
   the first full bundle. Only a run with real sound showed that. It now starts at the second frame.
+
+## Bundles off the radio
+
+A packet also costs its listener a wake, which is most of what a peer costs its machine. Two rules came with
+`b11a66a`. Figures are from the simulator, on each file's own seed, unless they say otherwise.
+
+| Rule | Scenario | Before | After |
+| --- | --- | --- | --- |
+| Two frames, not one, where every round trip is 40 ms or more and the call sends over 200 packets a second | `fleet_600`, cut to 30 s: packets a frame | 1.12 | 0.73 |
+| | its median frame delay, and wait to be on the air, ms | 31, 194 | 45, 192 |
+| | `small_calls`: packets a second | 21,600 | 13,800 |
+| | its wait to be on the air, p50 and p99 | 178, 996 | 186, 926 |
+| Three, not four, where even four would fill any radio and there is no queue | `full_call`, real processes: frame delay p99 | 79 | 55 |
+| | its packets a frame | 0.26 | 0.345 |
+| | `rekey_storm`: gap p99 | 80 | 60 |
+
+The second rule at first held on any path. `satellite` then had gaps of 160 to 220 ms on three seeds of four, against
+one before, so it stops at round trips of 200 ms, where nobody would notice the wait. The cause of those gaps was not traced.
+
+`busy_call` keeps its bundles, and a frame delay of about 110 ms at p99 where the release had 65. Its bound is 120. Its
+talkers send as many packets as those of `no_multicast`, and nothing tells them that they are on a wire.

@@ -158,3 +158,42 @@ where the run before read 1.0%, on a busy machine. Two cures were set aside:
   175 wakes a second. But pulses carry a member's flags and the replies to probes, which would then
   wait for a timer. The simulator has no lanes and no lab scenario is silent, so nothing would have
   tested that. It is the next thing to try.
+
+## After the redesign for radios
+
+### The roster ended patience
+
+`full_call` had gone from 0.97 floors to 1.12, and `fleet` no longer formed. The guess was the new signatures.
+A profile of `fleet_600` put BLS, Ed25519, X25519 and MLS at a few percent each or less, and the disk at 1%.
+The cost was wakes. A talker in fours woke about 175 times a second, not 50, and its median frame delay was 1 ms, not 10.
+
+Any control message counted as a change of the call, and a changing call is not patient for 400 ms. The hub's
+roster is a control message, and comes every 500 or 750 ms. The simulator has no lanes, so no test could show it.
+Now only messages that membership has to answer count (`b11a66a`). With that:
+
+- A speaker reads on its own beat if it hears anybody, and a listener to four or more once in a period.
+- In a crowd everybody reads twice in a period. With one read, three frames to a bundle gave a delay of 60.0 ms at
+  p99 on a busy machine, against a bound of 60. With two it is 55.
+- [Bundles follow the path](bundles.md#bundles-off-the-radio).
+
+Run at once on a busy machine, before and after, 25 calls of four cost 127 and 74 µs a frame.
+
+### Prefetching goes
+
+`b11a66a` has the prefetching, the unsafe AEAD and our own SFrame. It took turns on an idle machine with the same
+code on `aws-lc-rs` and the `sframe` crate, with no prefetch. Runs were 7 s, each followed by the floor.
+
+| | `b11a66a` | The libraries | At the median |
+| --- | --- | --- | --- |
+| `fleet_600`, µs a frame | 68.8, 75.7, 68.7 | 71.5, 73.6, 67.6 | +4% |
+| `many_small_calls`, floors | 2.38, 2.52, 2.49 | 2.57, 2.71, 2.57 | +3% |
+| `full_call`, floors | 1.08, 1.14, 1.09 | 1.21, 1.20, 1.09 | +9% |
+| `full_call`, µs a frame | 6.13, 6.99, 6.60 | 7.71, 7.66, 7.21 | +16% |
+
+Run at once on a busy machine, the libraries cost 7%, 7% and 11% more at 60. So the three bought about a tenth when
+sixty people talk at once, and less than the noise on the mix that responders really have. That does not pay for
+unsafe calls into a cipher, a framing of our own and hints in twenty files, so they are gone. The price is a
+figure at 60 that is further from its target.
+
+Leaving out only the fetch of each link and its keys cost 8% and 15% at 60, which is all of the gain. So there was no
+cheap half to keep.

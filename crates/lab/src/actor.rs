@@ -7,7 +7,6 @@ mod voice;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use muster_node::cache::warm;
 use muster_node::{
     Action, CallId, CommandError, DeviceId, Event, Motion, Opening, Peer, Phase, Poll, Time, Trace,
     View,
@@ -159,13 +158,6 @@ impl<S: Sink> Actor<S> {
     /// Whether the peer may be given a datagram.
     pub fn lets_in(&self) -> bool {
         self.gate.is_none()
-    }
-
-    /// Starts to fetch what each frame reads.
-    pub fn warm(&self) {
-        warm(&*self.roles);
-        self.recorder.warm();
-        self.roles.iter().for_each(|role| warm(&*role.part.ids));
     }
 
     /// The record.

@@ -41,9 +41,6 @@ impl From<Vec<u8>> for Record {
 pub trait Sink {
     /// Adds one entry, which must outlive the process from the moment that this returns.
     fn append(&mut self, entry: &[u8]);
-
-    /// Starts to fetch the place of the next entries.
-    fn warm(&self) {}
 }
 
 impl Sink for Vec<u8> {

@@ -2,7 +2,6 @@
 
 mod aead;
 mod bucket;
-pub mod cache;
 mod coding;
 mod datagram;
 mod frame;

@@ -239,7 +239,6 @@ impl Links {
     /// Sends `payload` once, ahead of all messages.
     pub fn send_media(&mut self, now: Time, to: &Incarnation, payload: &[u8]) {
         let Some(slot) = self.table.find(to).filter(|_| payload.len() <= MAX_MEDIA) else { return };
-        self.table.note_media(now, slot);
         let paths = &self.table[slot].paths;
         for path in paths.route().into_iter().chain(paths.trials(now)) {
             let sealed = self.table[slot].compose_media(now, path, payload, &mut self.common);
@@ -283,11 +282,6 @@ impl Links {
         {
             self.ready.push_back(transmit);
         }
-    }
-
-    /// Starts to fetch what the media that is flowing will need: see [`crate::cache`].
-    pub fn warm(&self, now: Time) {
-        self.table.warm_streams(now);
     }
 
     /// The next arrival.

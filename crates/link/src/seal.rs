@@ -87,11 +87,6 @@ impl Seal {
         let nonce = nonce(sealed.counter.to_be_bytes());
         self.inward.key.open(&nonce, sealed.header, sealed.body, buffer).then_some(buffer)
     }
-
-    pub fn warm(&self) {
-        self.outward.key.warm();
-        self.inward.key.warm();
-    }
 }
 
 /// A datagram that looks sealed.

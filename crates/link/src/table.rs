@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
-use crate::cache::{FlatMap, warm};
+use litemap::LiteMap;
+
+use crate::Incarnation;
 use crate::frame::Prefix;
-use crate::link::{Link, STALL};
+use crate::link::Link;
 use crate::seal::Tag;
-use crate::{Incarnation, Time};
 
 /// Closed links whose replay floor is kept.
 const MAX_CLOSED: usize = 256;
@@ -18,9 +19,7 @@ pub(crate) type Slot = usize;
 #[derive(Default)]
 pub(crate) struct Table {
     slots: Vec<Option<Box<Link>>>,
-    /// When each slot last carried media.
-    streamed_at: Vec<Time>,
-    by_peer: FlatMap<Incarnation, Slot>,
+    by_peer: LiteMap<Incarnation, Slot>,
     /// Sorted. Tags are short, so two links may share one.
     by_tag: Vec<(Tag, Slot)>,
     /// Above every counter and message id that a closed link used.
@@ -38,7 +37,6 @@ impl Table {
     pub fn insert(&mut self, link: Link) -> Slot {
         let slot = self.slots.iter().position(Option::is_none).unwrap_or_else(|| {
             self.slots.push(None);
-            self.streamed_at.push(Time::default());
             self.slots.len() - 1
         });
         self.by_peer.insert(link.peer, slot);
@@ -92,28 +90,6 @@ impl Table {
     /// Every slot is below this.
     pub fn bound(&self) -> Slot {
         self.slots.len()
-    }
-
-    /// Notes that `slot` carries media, and so is likely to be needed in the next wake too.
-    pub fn note_media(&mut self, now: Time, slot: Slot) {
-        self.streamed_at[slot] = now;
-    }
-
-    /// Starts to fetch the indexes, and the links that carry media.
-    pub fn warm_streams(&self, now: Time) {
-        warm(&*self.slots);
-        warm(&*self.streamed_at);
-        warm(&*self.by_tag);
-        warm(self.by_peer.as_slice());
-        let links = self.slots.iter().zip(&self.streamed_at).filter(|(_, at)| now - **at < STALL);
-        let links = links.filter_map(|(link, _)| link.as_deref());
-        links.clone().for_each(warm);
-        links.for_each(|link| link.seal.warm());
-    }
-
-    /// Starts to fetch every link, without its keys.
-    pub fn warm_all(&self) {
-        self.slots.iter().filter_map(Option::as_deref).for_each(warm);
     }
 
     pub fn get(&self, slot: Slot) -> Option<&Link> {

@@ -9,15 +9,21 @@ use muster_keys::EpochSecret;
 use muster_link::{Digest, Window};
 use muster_membership::{SeatIndex, View, ViewNumber};
 use serde::{Deserialize, Serialize};
+use sframe::frame::{EncryptedFrameView, MediaFrameView, SingleUseCounter};
+use sframe::header::SframeHeader;
+use sframe::key::{GenericDecryptionKey, GenericEncryptionKey};
 use zeroize::Zeroizing;
 
-use crate::cipher::{self, Ciphertext, SenderKey};
+use crate::cipher::{self, Cipher, SUITE};
 
 /// The longest frame.
 pub const MAX_FRAME: usize = 1_000;
 /// The time from one frame to the next.
 pub(crate) const PERIOD: Duration = Duration::from_millis(20);
 pub(crate) const PER_SECOND: usize = 50;
+
+/// Opens the frames of one key id.
+pub(crate) type Opener = GenericDecryptionKey<Cipher, Cipher>;
 
 /// 20 ms of one speaker's sound.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,12 +39,12 @@ pub struct FrameKey {
     view: ViewNumber,
     base: Zeroizing<[u8; 32]>,
     /// By seat. Derived on first use: most members say nothing in most views.
-    speakers: Vec<Option<SenderKey>>,
+    speakers: Vec<Option<Opener>>,
 }
 
 /// One speaker's key in one view, and the counters that it has spent.
 pub struct Sealer {
-    key: SenderKey,
+    key: GenericEncryptionKey<Cipher, Cipher>,
     spent: Window,
 }
 
@@ -68,18 +74,16 @@ impl FrameKey {
 
     /// The sealer for the speaker in `seat`. Make only one: two could spend the same counter.
     pub fn sealer(&self, seat: SeatIndex) -> Sealer {
-        let id = KeyId { view: self.view, seat, draw: 0 };
-        Sealer::new(SenderKey::derive(&*self.base, id.into()))
+        KeyId { view: self.view, seat, draw: 0 }.sealer(&self.base)
     }
 
     /// Decrypts a frame of any speaker in this view.
     pub fn open(&mut self, sframe: &[u8]) -> Option<Frame> {
-        let text = Ciphertext::parse(sframe)?;
-        let id = Header::of(&text)?.key;
+        let id = Header::read(sframe)?.key;
         let seat = usize::from((id.view == self.view && id.draw == 0).then_some(id.seat)?);
         self.speakers.resize_with(self.speakers.len().max(seat + 1), || None);
         let key = &mut self.speakers[seat];
-        open(key.get_or_insert_with(|| SenderKey::derive(&*self.base, text.key_id)), sframe)
+        open(key.get_or_insert_with(|| id.opener(&self.base)), sframe)
     }
 
     /// Frees the speakers' keys, which can be derived again.
@@ -89,10 +93,6 @@ impl FrameKey {
 }
 
 impl Sealer {
-    pub(crate) fn new(key: SenderKey) -> Self {
-        Self { key, spent: Window::new(0) }
-    }
-
     /// `None` if the frame is too long, or its sequence number may have been used already.
     pub fn seal(&mut self, frame: &Frame) -> Option<Vec<u8>> {
         if frame.payload.len() > MAX_FRAME || self.spent.has_seen(frame.sequence.into()) {
@@ -108,26 +108,32 @@ impl Sealer {
 
     /// Seals under any counter, spent or not.
     pub(crate) fn seal_unchecked(&self, counter: u32, payload: &[u8]) -> Vec<u8> {
-        self.key.seal(counter.into(), payload)
+        let mut sframe = Vec::new();
+        MediaFrameView::try_new(&mut SingleUseCounter::new(counter.into()), payload)
+            .and_then(|frame| frame.encrypt_into(&self.key, &mut sframe))
+            .expect("a new counter and a growable buffer cannot fail");
+        sframe
     }
 }
 
 impl Header {
     pub fn read(sframe: &[u8]) -> Option<Self> {
-        Self::of(&Ciphertext::parse(sframe)?)
-    }
-
-    fn of(text: &Ciphertext) -> Option<Self> {
-        let (view, seat) = (ViewNumber((text.key_id >> 8) as u32), text.key_id as SeatIndex);
-        let key = KeyId { view, seat, draw: (text.key_id >> 40).try_into().ok()? };
-        Some(Self { key, sequence: text.counter.try_into().ok()? })
+        let header = SframeHeader::deserialize(sframe).ok()?;
+        let id = header.key_id();
+        let (view, seat) = (ViewNumber((id >> 8) as u32), id as SeatIndex);
+        let key = KeyId { view, seat, draw: (id >> 40).try_into().ok()? };
+        Some(Self { key, sequence: header.counter().try_into().ok()? })
     }
 }
 
 impl KeyId {
-    /// The key with this id, from a `secret` of the view with this `hash`.
-    pub(crate) fn derive(self, hash: Digest, secret: &EpochSecret) -> SenderKey {
-        SenderKey::derive(&*base_key(hash, secret), self.into())
+    pub(crate) fn sealer(self, base: &[u8; 32]) -> Sealer {
+        let key = GenericEncryptionKey::derive_from(SUITE, self, base);
+        Sealer { key: key.expect("the backend has this suite"), spent: Window::new(0) }
+    }
+
+    pub(crate) fn opener(self, base: &[u8; 32]) -> Opener {
+        Opener::derive_from(SUITE, self, base).expect("the backend has this suite")
     }
 }
 
@@ -138,12 +144,13 @@ impl From<KeyId> for u64 {
 }
 
 /// Decrypts a frame that is under `key`.
-pub(crate) fn open(key: &SenderKey, sframe: &[u8]) -> Option<Frame> {
-    let text = Ciphertext::parse(sframe)?;
-    let (sequence, payload) = (text.counter.try_into().ok()?, key.open(&text)?);
+pub(crate) fn open(key: &Opener, sframe: &[u8]) -> Option<Frame> {
+    let (sealed, mut payload) = (EncryptedFrameView::try_new(sframe).ok()?, Vec::new());
+    let sequence = sealed.decrypt_into(key, &mut payload).ok()?.counter().try_into().ok()?;
     (payload.len() <= MAX_FRAME).then_some(Frame { sequence, payload })
 }
 
-fn base_key(view: Digest, secret: &EpochSecret) -> Zeroizing<[u8; 32]> {
+/// What all the keys of a `secret` derive from, in the view with this hash.
+pub(crate) fn base_key(view: Digest, secret: &EpochSecret) -> Zeroizing<[u8; 32]> {
     cipher::derive(&view.0, &*secret.0, b"muster frames")
 }

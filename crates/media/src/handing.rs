@@ -10,8 +10,7 @@ use std::time::Duration;
 use muster_keys::{Borrower, EpochSecret, Lender};
 use muster_link::{Digest, Incarnation, Random, Time, ms};
 
-use crate::cipher::SenderKey;
-use crate::frame::{self, Frame, KeyId};
+use crate::frame::{self, Frame, KeyId, Opener, base_key};
 use crate::lanes::Lane;
 
 /// How long a handed key, or the key pair that we ask with, outlives its last use.
@@ -33,7 +32,7 @@ pub struct Handing {
 struct Handed {
     speaker: Incarnation,
     id: KeyId,
-    key: SenderKey,
+    key: Opener,
     used_at: Time,
 }
 
@@ -68,7 +67,8 @@ impl Handing {
         if self.keys.iter().filter(|key| theirs(key)).count() >= KEYS_OF_ONE {
             self.keys.remove(self.keys.iter().position(theirs)?);
         }
-        self.keys.push_back(Handed { speaker, id, key: id.derive(view, &secret), used_at: now });
+        let key = id.opener(&base_key(view, &secret));
+        self.keys.push_back(Handed { speaker, id, key, used_at: now });
         Some(secret)
     }
 

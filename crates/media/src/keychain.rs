@@ -5,8 +5,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use litemap::LiteMap;
 use muster_keys::{EpochSecret, Holder};
-use muster_link::cache::FlatMap;
 use muster_link::{DeviceId, Incarnation, Links, Time, ms};
 use muster_membership::{View, ViewNumber};
 
@@ -25,7 +25,7 @@ pub struct Keychain {
     pub companions: Companions,
     certified: Option<Arc<View>>,
     /// Who is seated in `certified`.
-    members: FlatMap<Incarnation, DeviceId>,
+    members: LiteMap<Incarnation, DeviceId>,
     /// The newest certified view whose key we were ever given. It only rises.
     adopted: ViewNumber,
     adopted_at: Option<Time>,

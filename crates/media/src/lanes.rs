@@ -14,7 +14,7 @@ use muster_keys::EpochSecret;
 use muster_link::{Incarnation, Random, Time, ms};
 use muster_membership::{View, ViewNumber};
 
-use crate::frame::{KeyId, Sealer};
+use crate::frame::{KeyId, Sealer, base_key};
 use crate::seats::Seats;
 
 /// How long a closed lane's secret is kept, for listeners who have its frames and lack its key.
@@ -101,7 +101,7 @@ impl Lanes {
     fn push(&mut self, view: Arc<View>, me: &Incarnation, draw: u16, secret: EpochSecret) {
         let Some(seat) = Seats::index_of(&view, me) else { return };
         let id = KeyId { view: view.number, seat, draw };
-        let state = State::Open(Box::new(Sealer::new(id.derive(view.hash(), &secret))));
+        let state = State::Open(Box::new(id.sealer(&base_key(view.hash(), &secret))));
         self.lanes.push(Lane { id, view, secret, listeners: Seats::default(), state });
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use muster_link::cache::FlatMap;
+use litemap::LiteMap;
 use muster_link::{Incarnation, Time, ms};
 
 /// A forwarder's word may take this much longer than a round trip.
@@ -27,7 +27,7 @@ const HELLO_GAPS: [Duration; 2] = [ms(80), ms(2_560)];
 /// Every listener of whom anything is known.
 #[derive(Default)]
 pub struct Listeners {
-    all: FlatMap<Incarnation, Listener>,
+    all: LiteMap<Incarnation, Listener>,
     /// When several last said that our bundles are late.
     queued_at: Option<Time>,
 }

@@ -4,7 +4,7 @@ mod complaining;
 
 use std::time::Duration;
 
-use muster_link::cache::FlatMap;
+use litemap::LiteMap;
 use muster_link::{Cargo, DeviceId, Digest, Incarnation, Signature, Time, ms, wire};
 use muster_membership::View;
 
@@ -31,7 +31,7 @@ const HURRY_FOR: Duration = ms(500);
 pub struct Listening {
     /// Nobody listens here, though frames are still passed on.
     pub on_hook: bool,
-    streams: FlatMap<Incarnation, Stream>,
+    streams: LiteMap<Incarnation, Stream>,
     early: Early,
     /// How many streams were talking at the last [`Self::survey`].
     talkers: usize,

@@ -18,7 +18,7 @@ pub use host::*;
 pub use muster_keys::EpochSecret;
 pub use muster_link::{
     CallId, DeviceId, Digest, Health, Identity, Incarnation, Random, Time, Transmit, UNHURRIED,
-    WIRE_VERSION, cache,
+    WIRE_VERSION,
 };
 pub use muster_media::{Frame, MAX_FRAME, Sealed};
 pub use muster_membership::{

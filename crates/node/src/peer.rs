@@ -351,15 +351,6 @@ impl Peer {
         least.filter(|_| now >= self.wary_until).unwrap_or_default()
     }
 
-    /// Starts to fetch what a wake will need: see [`crate::cache`]. One that was `put_off` within
-    /// [`Self::patience`] has a frame from nearly every talker to handle.
-    pub fn warm(&mut self, now: Time, put_off: bool) {
-        muster_link::cache::warm(&*self.calls);
-        if put_off {
-            self.calls.iter_mut().for_each(|call| call.warm(now));
-        }
-    }
-
     /// The next thing to do.
     pub fn poll_action(&mut self, now: Time) -> Option<Action> {
         loop {

@@ -10,7 +10,6 @@ use std::path::Path;
 use std::sync::atomic::{Ordering, compiler_fence};
 
 use memmap2::MmapMut;
-use muster_node::cache::warm;
 
 use super::{Record, Sink};
 
@@ -73,11 +72,6 @@ impl Sink for RecordFile {
         // A kill may fall between any two instructions, so the length must follow the bytes.
         compiler_fence(Ordering::Release);
         self.head[..LENGTH].copy_from_slice(&(self.length as u64).to_le_bytes());
-    }
-
-    fn warm(&self) {
-        warm(&self.head[0]);
-        warm(&self.head[LENGTH + self.length % CHUNK]);
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use muster_node::cache::warm;
 use muster_node::{
     Action, CallId, Certificate, DeviceId, Digest, Event, Frame, Motion, Phase, Sealed, Time,
     Trace, Transmit, View,
@@ -141,16 +140,6 @@ impl<S: Sink> Recorder<S> {
         let Traffic { last, kinds } = &mut self.traffic;
         while let Some(((first_byte, multicast), (packets, bytes))) = kinds.pop_first() {
             self.out.put_at(*last, &Entry::Traffic { first_byte, multicast, packets, bytes });
-        }
-    }
-
-    /// Starts to fetch what the record of each frame needs.
-    pub fn warm(&self) {
-        warm(&*self.calls);
-        self.out.sink.warm();
-        for call in &self.calls {
-            warm(&*call.streams);
-            call.lanes.front().inspect(|lane| warm(*lane));
         }
     }
 

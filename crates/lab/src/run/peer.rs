@@ -122,10 +122,6 @@ impl App for LabPeer {
         self.site.clock.now()
     }
 
-    fn warm(&self) {
-        self.actor.warm();
-    }
-
     fn permits(&mut self, cx: &mut Context, action: &Action) -> bool {
         self.actor.handle_action(cx.now, cx.peer, action);
         self.pass_on();

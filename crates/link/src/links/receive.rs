@@ -58,7 +58,6 @@ impl Links {
             let frames = &buffer[..length];
             let effects = self.table[slot].receive(arrival, frames, &mut self.common);
             if effects.media {
-                self.table.note_media(now, slot);
                 self.sweep_in_passing(now);
             }
             if effects.control {

@@ -38,7 +38,6 @@ impl Links {
 
     fn sweep(&mut self, now: Time) {
         self.wake_at = None;
-        self.table.warm_all();
         self.strays.expire(now);
         self.knocks.expire(now);
         self.survey_whereabouts(now);

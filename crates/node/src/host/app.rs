@@ -25,9 +25,6 @@ pub trait App: 'static {
         crate::now()
     }
 
-    /// Starts to fetch what it reads in every wake, with [`crate::cache`].
-    fn warm(&self) {}
-
     /// When [`Self::handle_timeout`] is next due.
     fn poll_timeout(&self) -> Option<Time> {
         None

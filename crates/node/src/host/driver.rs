@@ -7,16 +7,12 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use muster_link::cache::{warm, warm_bytes};
-
 use super::app::{App, Context, Handle, Task};
 use super::linux::{Ready, SocketSet};
 use crate::{Action, Disk, DiskJob, Faults, Interface, Neighbours, Peer, Store, Time, Transmit};
 
 /// The datagrams that one sleep may gather. A socket buffer of the usual size holds twice as many.
 const PLENTY: u32 = 96;
-/// How many bytes of stack the handling of a frame takes.
-const STACK: usize = 3_072;
 
 /// Runs a peer and its application on one thread. A second thread writes to disk, so audio never
 /// waits for a sync. [`crate::Node`] sets one up in the usual way.
@@ -153,20 +149,10 @@ impl<S: Socket, A: App> Driver<S, A> {
         Ok(ready)
     }
 
-    /// Starts to fetch what every wake reads: see [`muster_link::cache`].
-    fn warm(&mut self, put_off: bool) {
-        let top = 0_u8;
-        warm(self);
-        warm_bytes((&raw const top).wrapping_sub(STACK), STACK);
-        self.app.warm();
-        self.peer.warm(self.woke_at, put_off);
-    }
-
     /// Sleeps once, and does all that is then due. Returns whether to go on.
     fn wake(&mut self) -> io::Result<bool> {
         let patience = self.peer.patience(self.woke_at).min(self.fills_in);
         let ready = self.sleep(patience)?;
-        self.warm(!patience.is_zero());
         let now = self.app.now();
         let slept = now - std::mem::replace(&mut self.woke_at, now);
         let is_due = |timer: Option<Time>| timer.is_some_and(|due| due <= now);

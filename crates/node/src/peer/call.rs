@@ -142,10 +142,6 @@ impl Call {
         }
     }
 
-    pub fn warm(&mut self, now: Time) {
-        self.membership.links().warm(now);
-    }
-
     /// Lets the three layers work until all are idle. Datagrams come last, so that a trace always
     /// precedes what it announces.
     pub fn pump(&mut self, now: Time, actions: &mut VecDeque<Action>) {

@@ -8,7 +8,6 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::ptr::{from_mut, null_mut};
 use std::time::Duration;
 
-use muster_link::cache::{warm_bytes, warm_start};
 use nix::errno::Errno;
 use nix::libc::{
     self, MSG_DONTWAIT, c_long, cmsghdr, in_pktinfo, in6_pktinfo, iovec, mmsghdr, timespec,
@@ -91,12 +90,9 @@ impl DatagramBatch {
         room: usize,
         mut each: impl FnMut(Received),
     ) -> usize {
-        warm_start(&self.envelopes, room);
-        warm_start(&self.headers, room);
         let (slots, _) = self.slots.as_chunks_mut::<MAX_DATAGRAM>();
         self.envelopes.clear();
         for slot in slots.iter_mut().take(room) {
-            warm_bytes(slot.as_ptr(), 192);
             // The longest kind of address, to be written over.
             let anybody = SocketAddr::from(([0; 16], 0));
             self.envelopes.push(HeaderData::new(anybody, slot.as_mut_ptr(), slot.len()));
