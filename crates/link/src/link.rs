@@ -132,6 +132,8 @@ pub(crate) struct Link {
     tried_aside_at: Time,
     /// Where the peer says that it reaches us, since it last challenged us.
     known_at: Option<SocketAddr>,
+    /// The challenge by which it last showed that we have moved, and when that first came.
+    told_of_move: Option<(Nonce, Time)>,
     punching: Option<Punching>,
     /// When the latest fresh datagram came, by any path.
     seen_at: Option<Time>,
@@ -176,6 +178,7 @@ impl Link {
             asked_at: None,
             tried_aside_at: now,
             known_at: None,
+            told_of_move: None,
             punching: None,
             seen_at: None,
             passed_blindly: (0, now),
@@ -298,6 +301,7 @@ impl Link {
         let poor =
             common.uplink.inward_loss.share() > POOR_LOSS || common.round_trip().is_erratic();
         poor && self.paths.direct().is_some()
+            && self.doubt.as_ref().is_none_or(|doubt| !doubt.moved)
             && self.vitals.in_touch_at.is_some_and(|at| now - at < POOR_PATIENCE)
     }
 
@@ -349,6 +353,12 @@ impl Link {
         }
         self.await_reply(now, common).renew(now);
         self.ask_again(now);
+    }
+
+    /// Shows the peer our new address.
+    pub fn announce_move(&mut self, now: Time, common: &Common) {
+        self.probe(now, common);
+        self.doubt.iter_mut().for_each(|doubt| doubt.moved = true);
     }
 
     fn await_reply(&mut self, now: Time, common: &Common) -> &mut Doubt {

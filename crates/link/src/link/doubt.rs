@@ -29,6 +29,8 @@ pub(crate) struct Doubt {
     search_from: Time,
     search_at: Time,
     search_until: Time,
+    /// We have moved, which explains the silence better than a poor network does.
+    pub moved: bool,
 }
 
 impl Doubt {
@@ -44,6 +46,7 @@ impl Doubt {
             search_from: failing_at,
             search_at: failing_at,
             search_until: failing_at + PERSIST,
+            moved: false,
         }
     }
 

@@ -37,6 +37,8 @@ pub(crate) struct Effects {
     pub control: bool,
     /// The peer sees us at a new address.
     pub moved: bool,
+    /// When it last said so of another address.
+    pub moved_before: Option<Time>,
 }
 
 impl Link {
@@ -81,6 +83,10 @@ impl Link {
                     if matches!(path, Path::Relay(_)) && common.uplink.is_congested(now) => {}
                 Frame::Challenge { nonce, moved, worry } => {
                     effects.moved = moved && trusted;
+                    if effects.moved && self.told_of_move.is_none_or(|(old, _)| old != nonce) {
+                        effects.moved_before =
+                            self.told_of_move.replace((nonce, now)).map(|it| it.1);
+                    }
                     self.known_at.take_if(|_| matches!(path, Path::Direct(_)));
                     let believed = trusted || self.trusted.is_none();
                     let lost = worry == Worry::Failing

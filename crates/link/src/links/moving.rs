@@ -41,15 +41,20 @@ impl Links {
         if self.moved_at.is_none_or(|at| now - at > MOVE_SPACING) {
             self.moved_at = Some(now);
             self.group.iter_mut().for_each(|group| group.camping.leave(now));
-            for peer in self.peers().collect::<Vec<_>>() {
-                self.probe(now, &peer);
+            for slot in 0..self.table.bound() {
+                if let Some(link) = self.table.get_mut(slot) {
+                    link.announce_move(now, &self.common);
+                    self.settle(now, slot);
+                }
             }
         }
     }
 
     /// The member in `witness` sees us at a new address. Whoever we talk to and have just stopped
     /// hearing may have moved with us, and can then be reached only through a third.
-    pub(super) fn handle_move(&mut self, now: Time, witness: Slot) {
+    pub(super) fn handle_move(&mut self, now: Time, witness: Slot, before: Option<Time>) {
+        // One who has seen the last move, and then another address, shows a second move.
+        self.moved_at.take_if(|at| before >= Some(*at) && now - *at > MOVE_SPACING / 5);
         self.announce_move(now);
         if !self.table[witness].is_member() || self.table.len() > FEW && self.moved_at != Some(now)
         {

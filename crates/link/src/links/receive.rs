@@ -71,7 +71,7 @@ impl Links {
                 self.handle_relayed(now, slot, frames);
             }
             if effects.moved {
-                self.handle_move(now, slot);
+                self.handle_move(now, slot, effects.moved_before);
             }
         }
         self.buffer = buffer;
