@@ -87,3 +87,31 @@ fn a_ticket_to_a_successor_that_is_only_listened_to_shows_it_as_the_persons_call
     let shows = |event: &Event| matches!(event, Event::View(view) if view.call() == successor);
     assert!(events.iter().any(|(peer, event)| *peer == 1 && shows(event)));
 }
+
+#[test]
+fn a_thief_with_the_disk_of_a_tickets_issuer_cannot_keep_the_newcomer_from_the_others() {
+    holds(
+        "duration_s = 7\npeers = 5\nnetwork = { delay_ms = 70 }",
+        "members = '0-3'",
+        &[
+            "0, do = 'split', sides = ['3', '0-2']",
+            "0, do = 'snapshot', who = 0",
+            "2, do = 'expel', who = 0",
+            "3.5, do = 'steal', who = 0",
+            "5.6, do = 'heal'",
+            "5.6, do = 'join', who = 4, via = 3",
+        ],
+    );
+}
+
+#[test]
+fn two_who_move_together_twice_find_each_other_again_at_once() {
+    for second in [1.3, 1.45, 1.8] {
+        holds(
+            "duration_s = 3\npeers = 8\nnetwork = { delay_ms = 10 }\n\
+             media = { talk = 'turns', talkers = 3, spurt_s = 1 }",
+            "members = '0-7'",
+            &["1, do = 'move', who = '3-6'", &format!("{second}, do = 'move', who = '3-6'")],
+        );
+    }
+}

@@ -67,10 +67,6 @@ impl Membership {
         }
         if answer.call == self.call {
             // Our own call may have gone on among people, or at addresses, that we never knew.
-            // A newcomer may also have been led here by somebody who can show it no view.
-            if self.view().is_none() {
-                self.seeker.handle_heard(now, from, self.number(), answer.quorate);
-            }
             if answer.quorate && self.is_stranded(now) {
                 let ticket = self.ticket_to(from, answer);
                 self.rejoin(now, &ticket);

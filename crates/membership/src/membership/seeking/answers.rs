@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use muster_link::{Digest, Time, wire};
 
-use super::Membership;
+use super::{EMPTY_PROMISE, Membership};
 use crate::message::{Answer, Application, Flag, Message, Verdict};
 use crate::presence::Reach;
 use crate::tuning::{FEW, REPEAT_EVERY};
@@ -95,6 +95,7 @@ impl Membership {
                 self.seeker.outrun.filter(|it| it.0 == number).or(Some((number, now)));
         }
         let unproven = self.is_unproven(now);
+        let shows_nothing = answer.view > number && self.has_waited_for_a_view(now);
         let Some(bout) = &mut self.seeker.bout else { return };
         let (proceeds, sponsored) = (answer.verdict == Verdict::Proceed, bout.is_sponsored(now));
         let rests = match (proceeds, answer.quorate) {
@@ -128,9 +129,10 @@ impl Membership {
             Verdict::Proceed | Verdict::Wait if unproven => {}
             Verdict::Proceed | Verdict::Wait if answer.quorate => {
                 // A leaver passes on its own wish, and so must go on until it has met a quorum.
-                // Nor can the subject of our vote to expel lead, so the others must be found.
-                let can_lead = !self.voter.acceptor().doubted().contains(&answer.device);
-                let believed = self.seeker.let_down_at != Some(number);
+                // Nor can one whom we have expelled, or voted to, lead, so the others must be found.
+                let is_out = view.is_some_and(|it| it.barred.contains(&answer.device));
+                let can_lead = !is_out && !self.voter.acceptor().doubted().contains(&answer.device);
+                let believed = self.seeker.let_down_at != Some(number) && !shows_nothing;
                 let looked_after = proceeds && self.intent.is_in() && can_lead && believed;
                 let promised = self.seeker.promised.filter(|it| it.0 == number);
                 self.seeker.promised = promised.or(looked_after.then_some((number, now)));
@@ -156,6 +158,14 @@ impl Membership {
             }
             _ => {}
         }
+    }
+
+    /// Whether a sponsor took our request long ago, and not a piece of a view has come since. It may
+    /// be a thief with the disk of our ticket's issuer, and must not keep us from asking the others.
+    fn has_waited_for_a_view(&self, now: Time) -> bool {
+        let promised = self.seeker.promised.filter(|(at, _)| *at == self.number());
+        let since = promised.map(|(_, since)| since.max(self.downloading_at().unwrap_or_default()));
+        since.is_some_and(|since| now - since > 2 * EMPTY_PROMISE + 4 * self.fetch_trip(now))
     }
 
     /// Tells those who are cut off with us where we have found the call.
