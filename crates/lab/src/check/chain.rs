@@ -159,9 +159,10 @@ impl Chain {
         notes: &[(Who, &Noted)],
     ) {
         for (voter, noted) in notes {
-            let Note::Voted(id, _) = noted.note else { continue };
+            // A proposer that is killed may have written its vote, and not lived to note that.
+            let (Note::Voted(id, _) | Note::Proposed(id)) = noted.note else { continue };
             let Some(view) = contents.get(&id.hash) else { continue };
-            let before = contents.get(&view.previous);
+            let before = contents.get(&view.previous).filter(|_| noted.note != Note::Proposed(id));
             let list = view.seats.iter().filter_map(|seat| cast.who(&seat.device)).collect();
             let intent = Intent { at: noted.at, voter: *voter, list };
             self.intents.entry(view.previous).or_default().push(intent);

@@ -97,7 +97,8 @@ fn shut_out(case: &Case, out: Who, other: Who) -> Spans {
     let learned = witness.notes.iter().filter_map(|noted| {
         Some((noted.at, case.chain.get(noted.call, noted.note.committed()?.number)?))
     });
-    let learned: Vec<_> = learned.collect();
+    // A seat in a side call is no way back into the call itself.
+    let learned: Vec<_> = learned.filter(|(_, view)| !view.view.charter.side).collect();
     let ends = learned.iter().skip(1).map(|(at, _)| *at).chain([NEVER]);
     let omitting = learned
         .iter()
