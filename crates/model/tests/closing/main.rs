@@ -10,9 +10,14 @@ use self::papers::{Change, Papers};
 use self::state::Disk::{self, Empty, Intact, Old};
 use self::state::{Fault, Lapse, Model};
 
+/// Modest members multiply the states, so in a call of three they are left to the long test.
 fn faults(disks: &[Disk], change: Change, lapse: Option<Lapse>) -> Vec<Fault> {
+    faults_with(disks, change, lapse, disks.len() < 3)
+}
+
+fn faults_with(disks: &[Disk], change: Change, lapse: Option<Lapse>, modest: bool) -> Vec<Fault> {
     let restarts = if disks.len() + usize::from(change == Change::Admit) < 3 { 2 } else { 1 };
-    let report = Model { disks: disks.to_vec(), restarts, lapse }
+    let report = Model { disks: disks.to_vec(), restarts, lapse, modest }
         .check(&mut Papers::new(disks.len(), change));
     println!("{disks:?} {change:?} {lapse:?}: {report:?}");
     assert!(report.closes && report.goes_on, "safe in vain");
@@ -54,7 +59,7 @@ fn each_safeguard_is_needed() {
 fn larger_calls_hold_too() {
     for disks in [[Intact; 3], [Old, Intact, Intact], [Intact, Intact, Old], [Empty; 3]] {
         for change in [Change::Reseat, Change::Admit, Change::Release, Change::Expel] {
-            assert_eq!(faults(&disks, change, None), []);
+            assert_eq!(faults_with(&disks, change, None, true), []);
         }
     }
 }

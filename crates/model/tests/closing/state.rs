@@ -39,6 +39,9 @@ pub struct Model {
     /// The most of each device.
     pub restarts: u8,
     pub lapse: Option<Lapse>,
+    /// Whether a sure member may claim only a record, as it does when it sees that others have
+    /// retired. Here it may at any time, and need not say the same when it signs.
+    pub modest: bool,
 }
 
 #[derive(Debug, Default)]
@@ -105,7 +108,9 @@ impl Model {
             for who in 0..papers.devices() {
                 let mut next = self.restarts(&state, who);
                 next.extend(self.vote(papers, &state, who));
-                next.extend(self.close(papers, &state, who));
+                for modest in [false].into_iter().chain(self.modest.then_some(true)) {
+                    next.extend(self.close(papers, &state, who, modest));
+                }
                 next.extend(chosen[0].then(|| state.learn(papers, who)));
                 open.extend(next.into_iter().filter(|next| seen.insert(next.clone())));
             }
@@ -153,11 +158,11 @@ impl Model {
     }
 
     /// Offers an entry, or else signs the roll of all entries so far. The first signature fixes it.
-    fn close(&self, papers: &mut Papers, state: &State, who: usize) -> Option<State> {
+    fn close(&self, papers: &mut Papers, state: &State, who: usize, modest: bool) -> Option<State> {
         let (mut next, device, life) = (state.clone(), &state.devices[who], state.lives[who]);
         let now = Line {
             life,
-            sure: life == 0 && who < papers.members,
+            sure: life == 0 && who < papers.members && !modest,
             has_record: device.has_record || self.lapse == Some(Lapse::ClaimsARecord),
             has_voted: device.stage == Stage::Voted && self.lapse != Some(Lapse::HidesItsVote),
         };
