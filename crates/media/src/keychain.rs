@@ -180,6 +180,10 @@ impl Keychain {
             || self.keys.iter().any(|key| Seats::index_of(&key.view, peer).is_some())
     }
 
+    pub fn lists_as_dropped(&self, device: &DeviceId) -> bool {
+        self.certified.as_ref().is_some_and(|view| view.dropped(device))
+    }
+
     /// Opens a frame under a view's own key, and says whose name it bears.
     pub fn open(&mut self, id: KeyId, sframe: &[u8]) -> Option<(Incarnation, Frame)> {
         let end = self.keys.partition_point(|key| key.view.number <= id.view);

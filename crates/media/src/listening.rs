@@ -261,8 +261,11 @@ impl Listening {
     /// Forgets stale packets, and speakers none of whose frames could be opened again.
     pub fn expire(&mut self, now: Time, keys: &Keychain) {
         self.early.expire(now);
-        // A waiting packet may have been played in part, which only its stream remembers.
-        self.streams.retain(|peer, it| keys.knows(peer) || now - it.heard_at < early::KEEP);
+        // Only a stream remembers what was played of a packet that waits, here or in a speaker who
+        // was dropped for stalling.
+        self.streams.retain(|peer, it| {
+            keys.knows(peer) || now - it.heard_at < early::KEEP || keys.lists_as_dropped(&it.device)
+        });
     }
 }
 

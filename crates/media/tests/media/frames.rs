@@ -7,9 +7,16 @@ use crate::call::Change::*;
 use crate::call::{Call, Keyed, frame};
 
 /// A packet with one frame, sealed in the name of `seat`.
-pub fn packet(Keyed(view, secret): &Keyed, seat: u8, frame: &Frame) -> Vec<u8> {
-    let sframe = FrameKey::new(view, secret).sealer(seat).seal(frame).unwrap();
-    wire::encode(&(0_u8, vec![sframe], [0_u8; 9]))
+pub fn packet(key: &Keyed, seat: u8, frame: &Frame) -> Vec<u8> {
+    bundle(&[(key, seat, frame)])
+}
+
+/// The same with several, each under a key of its own.
+pub fn bundle(frames: &[(&Keyed, u8, &Frame)]) -> Vec<u8> {
+    let seal = |(Keyed(view, secret), seat, frame): &(&Keyed, u8, &Frame)| {
+        FrameKey::new(view, secret).sealer(*seat).seal(frame).unwrap()
+    };
+    wire::encode(&(0_u8, Vec::from_iter(frames.iter().map(seal)), [0_u8; 9]))
 }
 
 #[test]

@@ -5,7 +5,7 @@ use muster_membership::KeyEvent;
 
 use crate::call::Change::*;
 use crate::call::{Call, Keyed, frame};
-use crate::frames::packet;
+use crate::frames::{bundle, packet};
 
 #[test]
 fn a_switch_waits_for_nobody_and_loses_nothing() {
@@ -219,4 +219,41 @@ fn members_without_a_quorum_talk_on_when_nobody_has_the_newest_key() {
     (0..2).for_each(|at| call.peers[at].media.set_quorate(call.now, false));
     let frozen = call.listen(10_000);
     assert_eq!((call.gap_ms(0..2, &frozen), call.heard(0, 2, &frozen)), (0, 0));
+}
+
+/// The speaker leaves and returns while the packet waits, and no key in hand lists it meanwhile.
+#[test]
+fn a_packet_that_was_played_in_part_is_not_played_again_after_a_jump() {
+    let mut call = Call::new(3, 3);
+    call.talk([1]);
+    let handed = call.decide([]);
+    call.install(1..3, &handed);
+    call.tell(0, KeyEvent::Certified(handed.0.clone()));
+    call.run(3_500);
+    call.talk([]);
+    let unspoken = call.run(200);
+
+    let (without, back) = (call.decide([Leave(1)]), call.decide([Join(1)]));
+    let (first, second) = (frame(1, unspoken.end - 2), frame(1, unspoken.end - 1));
+    call.deliver(1, 0, &bundle(&[(&handed, 1, &first), (&back, 2, &second)]));
+    call.run(1);
+    assert_eq!(call.heard(1, 0, &unspoken), 1);
+    call.tell(0, KeyEvent::Certified(without.0));
+    call.tell(0, KeyEvent::Certified(back.0));
+    call.run(100);
+    assert_eq!(call.heard(1, 0, &unspoken), 1);
+}
+
+#[test]
+fn a_speaker_that_was_dropped_while_it_stalled_is_not_played_again() {
+    let mut call = Call::new(3, 3);
+    call.talk([2]);
+    let spoken = call.listen(200);
+    call.talk([]);
+    call.commit([Drop(2)]);
+    call.run(8_000);
+    let back = call.commit([Join(2)]);
+    call.deliver(2, 0, &packet(&back, 2, &frame(2, spoken.end - 1)));
+    call.run(1);
+    assert_eq!(call.heard(2, 0, &spoken), spoken.len());
 }
