@@ -57,3 +57,17 @@ fn a_closing_gives_no_seat_to_somebody_whom_its_founder_knows_to_be_barred() {
     });
     assert_eq!(first.unwrap().seats.len(), 1);
 }
+
+/// It learns of the bar and of its own leave at once.
+#[test]
+fn a_bar_is_kept_though_it_comes_with_the_view_that_ends_the_call() {
+    let mut call = call_by_hand(7);
+    move_to_expel(&mut call, 0, 6);
+    call.drop_datagrams(|_, to, _| to == 5);
+    call.vote("1-3", true).within(500, |call| bars(call, 0, 6));
+    call.command(5, |peer, now, id| peer.leave(now, id)).unwrap();
+    call.within(500, |call| call.members(0) == [0, 1, 2, 3, 4]);
+    call.drop_nothing().within(5_000, |call| call.calls(5).is_empty());
+    let barred = call.advance(500).device(6);
+    assert!(call.has_on_disk(5, &barred.0));
+}

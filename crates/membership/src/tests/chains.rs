@@ -4,14 +4,17 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use muster_consensus::{MAX_BARRED, MAX_TICKETS};
+use muster_consensus::{Certified, MAX_BARRED, MAX_TICKETS, Step};
 use muster_link::{DeviceId, Digest, wire};
 
 use super::room::{Room, identity};
+use crate::archive::{Archive, Pages};
 use crate::changes::Changes;
-use crate::history::{Chain, Leg};
+use crate::history::{Chain, History, Leg};
 use crate::message::Message;
 use crate::{Content, Refusal, View, ViewNumber};
+
+const MB: usize = 1024 * 1024;
 
 /// Each way to offer `base` without a vote, to a peer that has `known`.
 fn offers(known: &View, base: View) -> [Message; 2] {
@@ -228,4 +231,38 @@ fn no_first_view_aborts_a_newcomer() {
         }
         room.advance(500);
     }
+}
+
+#[test]
+fn past_8_mb_the_oldest_of_the_chain_goes_and_is_not_fetched_again() {
+    let mut room = Room::of(3);
+    cancel_tickets(&mut room, 0, 1);
+    let mut view = room.at(0).view().unwrap().clone();
+    let certificate = room.peers[&0].certificate.clone().unwrap();
+    let step = Step { changes: vec![], leader: view.leader, ticket: None, keying: Digest([0; 32]) };
+    let certified = Arc::new(Certified { step: Arc::new(step), certificate });
+    let views = (20 * MB / wire::encode(&certified).len()) as u32;
+
+    let (mut archive, mut file) = (Archive::default(), Vec::new());
+    archive.resume(&History::new(view.clone()));
+    for _ in 0..views {
+        let next = Arc::new(certified.step.apply(&view).unwrap());
+        let previous = std::mem::replace(&mut view, next.clone());
+        archive.push(&previous, &next, certified.clone());
+        if let Some(Pages { offset, bytes }) = archive.poll_write() {
+            file.splice(offset as usize.., bytes);
+        }
+        assert!(file.len() < 17 * MB);
+    }
+    let mut restored = Archive::default();
+    restored.restore(&file);
+    restored.resume(&History::new(view.clone()));
+    for archive in [&archive, &restored] {
+        let holds = |megabytes: u32| {
+            let from = ViewNumber(view.number.0 - views / 20 * megabytes);
+            archive.read(from, 300).is_some_and(|read| read.view().number.0 == from.0 + 300)
+        };
+        assert!(holds(1) && holds(7) && !holds(9));
+    }
+    assert_eq!(archive.gap(), None);
 }

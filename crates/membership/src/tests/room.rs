@@ -52,6 +52,8 @@ pub struct Peer {
     pub secrets: Vec<Vec<u8>>,
     /// Each fork that it has told of, with those who signed twice.
     pub forks: Vec<(ViewNumber, Vec<muster_link::DeviceId>)>,
+    /// That of its newest view.
+    pub certificate: Option<crate::Certificate>,
     /// Its newest certified key.
     key: Option<(ViewNumber, Vec<u8>)>,
 }
@@ -213,8 +215,11 @@ impl Room {
     }
 
     fn add(&mut self, peer: usize, membership: Membership) {
-        let (disk, archive, votes, secrets, forks, key) = Default::default();
-        self.peers.insert(peer, Peer { membership, disk, archive, votes, secrets, forks, key });
+        let (disk, archive, votes, secrets, forks, certificate, key) = Default::default();
+        self.peers.insert(
+            peer,
+            Peer { membership, disk, archive, votes, secrets, forks, certificate, key },
+        );
         self.pump(peer);
     }
 
@@ -269,6 +274,7 @@ impl Room {
             }
             Output::Trace(Trace::VoteSaved(view, _)) => peer.votes.push(view.hash()),
             Output::Trace(Trace::Installed(view, certificate)) => {
+                peer.certificate.clone_from(&certificate);
                 if let Some(certificate) =
                     certificate.filter(|_| !self.views.contains_key(&view.number))
                 {

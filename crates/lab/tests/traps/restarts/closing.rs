@@ -133,3 +133,26 @@ fn a_ticket_outlasts_more_blackouts_than_a_call_has_ancestors() {
     (0..6).for_each(|_| black_out(call.advance(200), "0-2"));
     call.join("3", &ticket).becomes_call_of("0-3", 1_000);
 }
+
+/// To begin the successor again would be to forget its votes there.
+#[test]
+fn a_signer_that_has_entered_the_successor_by_ticket_stays_when_the_roll_comes() {
+    let mut rehearsal = call_by_hand(3);
+    let id = rehearsal.calls(0);
+    let closes_at = rehearsal.restart("0-2", "intact").within(2_000, |call| call.calls(0) != id);
+    for late in (0..1_000).step_by(100) {
+        let mut call = call_by_hand(3);
+        call.restart("0-2", "intact").advance(closes_at.as_millis() as u64 - 3);
+        call.split(&["0,1", "2"]).advance(100 + late).take_traces();
+        let ticket = call.heal().invite(0);
+        let mut newest = 0;
+        for (peer, trace) in call.join("2", &ticket).advance(5_000).take_traces() {
+            if let (2, Trace::Installed(view, _)) = (peer, trace)
+                && view.call() == ticket.call()
+            {
+                assert!(view.number.0 >= std::mem::replace(&mut newest, view.number.0));
+            }
+        }
+        assert!(newest > 0 && call.hears(2, 0) && call.hears(0, 2));
+    }
+}
