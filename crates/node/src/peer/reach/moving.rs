@@ -80,9 +80,6 @@ impl Peer {
         own.needs_ticket = None;
         if own.membership.has_quorum() {
             own.membership.keep_for_merge(ticket);
-            if own.moves_to(to) {
-                self.enter(now, ticket);
-            }
         } else {
             self.try_out(now, call, ticket, Cause::Person);
         }
@@ -95,7 +92,11 @@ impl Peer {
         self.report_refusal(now, at, into, leads_others);
         // The microphone may have opened since.
         let wanted = cause != Cause::Drift || self.calls[at].membership.follows_any_call();
-        let Some(trial) = self.position(into).filter(|_| now < until && wanted) else {
+        let is_proven = |trial: &usize| {
+            self.calls[*trial].membership.status(now).refusal != Some(Refusal::Unproven)
+        };
+        let Some(trial) = self.position(into).filter(|_| now < until && wanted).filter(is_proven)
+        else {
             self.calls[at].membership.renew_offer();
             let rest = if leads_others { REST } else { Duration::ZERO };
             self.calls[at].part = Part::Own { merge_after: now + rest };
