@@ -126,7 +126,7 @@ impl Sim {
             Some(SimEvent::Wake(_)) => {}
             Some(SimEvent::Thieves) => self.let_thieves_act(),
             Some(SimEvent::Datagram { from, to, mut bytes }) => {
-                self.thieves.overhear(self.now, from, to, &mut bytes);
+                self.overhear(from, to, &mut bytes);
                 if let Some(peer) = peer_at(to).filter(|&peer| self.hosts[peer].address == to) {
                     self.give(peer, SimInput::Datagram(from, bytes));
                 }

@@ -135,10 +135,6 @@ impl Ticket {
         }
     }
 
-    pub(crate) fn print_for(view: &View) -> Print {
-        view.print()
-    }
-
     /// The same way in, for one who believes only what follows from this view, and no issuer's word.
     pub(crate) fn proven_from(self, issued: ViewNumber, view: Print) -> Self {
         Self { issued, view, incarnation: Print::default(), ..self }

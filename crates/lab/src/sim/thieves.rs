@@ -53,32 +53,30 @@ impl Thieves {
             keys.push((view.clone(), secret.clone()));
         }
     }
+}
 
+impl Sim {
     /// Sees a datagram as it arrives, and takes it if it is for a thief.
-    pub fn overhear(
-        &mut self,
-        now: muster_node::Time,
-        from: SocketAddr,
-        to: SocketAddr,
-        bytes: &mut [u8],
-    ) {
-        if let Some((_, forgers)) = thief_at(to).and_then(|at| self.gang.get_mut(at)) {
-            return forgers.iter_mut().for_each(|forger| forger.handle_datagram(now, from, bytes));
+    pub(super) fn overhear(&mut self, from: SocketAddr, to: SocketAddr, bytes: &mut [u8]) {
+        let (Thieves { gang, tapes, dice, .. }, now) = (&mut self.thieves, self.now);
+        if let Some((_, forgers)) = thief_at(to).and_then(|at| gang.get_mut(at)) {
+            let sender = super::peer_at(from).and_then(|at| self.hosts[at].peer());
+            let calls = sender.into_iter().flat_map(|peer| peer.status(now));
+            let views = Vec::from_iter(calls.filter_map(|call| call.view));
+            return forgers.iter_mut().for_each(|it| it.handle_datagram(now, from, &views, bytes));
         }
         for end in [from, to].into_iter().filter_map(super::peer_at) {
-            let Some(tape) = self.tapes.get_mut(end) else { continue };
+            let Some(tape) = tapes.get_mut(end) else { continue };
             // The start is kept for long, since first contact is the most worth replaying.
-            if tape.len() == TAPE_LENGTH && self.dice.random_bool(0.05) {
-                tape.swap_remove(self.dice.random_range(0..TAPE_LENGTH));
+            if tape.len() == TAPE_LENGTH && dice.random_bool(0.05) {
+                tape.swap_remove(dice.random_range(0..TAPE_LENGTH));
             }
             if tape.len() < TAPE_LENGTH {
                 tape.push((from, Transmit { to, bytes: bytes.to_vec() }));
             }
         }
     }
-}
 
-impl Sim {
     /// Gives a thief the peer's snapshot, to use against these calls.
     pub(super) fn steal(&mut self, briefing: &Briefing, calls: &[CallId]) {
         let Thieves { gang, keys, hecklers, .. } = &mut self.thieves;

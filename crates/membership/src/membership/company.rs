@@ -150,7 +150,7 @@ impl Membership {
         let door = |view: &View| Door {
             call: self.call,
             incarnation: self.me.1,
-            view: (view.number, Ticket::print_for(view)),
+            view: (view.number, view.print()),
         };
         Side {
             call: self.call,

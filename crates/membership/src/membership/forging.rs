@@ -23,6 +23,8 @@ pub struct Forger {
     /// The votes for its proposal, if the disk has let it sign one.
     tally: Tally,
     victims: BTreeSet<Incarnation>,
+    /// Where those are who have a view to check its word against.
+    informed: BTreeSet<SocketAddr>,
     due: Time,
 }
 
@@ -59,8 +61,8 @@ impl Forger {
         let (proposal, vote) = propose(&mut stolen.voter, &view, &step).unzip();
         lies.extend(proposal.map(|proposal| Message::Paxos(view.number, proposal)));
         let tally = Tally::new(view.clone(), Ballot::zero(view.index(&leader)?), step)?;
-        let (victims, due) = Default::default();
-        let mut forger = Self { stolen, view, lies, tally, victims, due };
+        let (victims, informed, due) = Default::default();
+        let mut forger = Self { stolen, view, lies, tally, victims, informed, due };
         vote.into_iter().for_each(|vote| forger.count(vote));
         Some(forger)
     }
@@ -70,8 +72,22 @@ impl Forger {
         self.stolen.call
     }
 
-    /// Takes a UDP payload.
-    pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) {
+    /// Takes a UDP payload from a peer that has these `views`. With none of this call or of a
+    /// successor, it is a newcomer, whose first view no design can keep from being its inviter's word.
+    pub fn handle_datagram(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        views: &[Arc<View>],
+        datagram: &mut [u8],
+    ) {
+        let mut calls = views.iter().flat_map(|view| {
+            view.charter.ancestors.iter().map(|(call, _)| *call).chain([view.call()])
+        });
+        match calls.any(|call| call == self.call()) {
+            true => self.informed.insert(from),
+            false => self.informed.remove(&from),
+        };
         self.stolen.links.handle_datagram(now, from, datagram);
     }
 
@@ -103,8 +119,10 @@ impl Forger {
                 }
             }
             LinkEvent::Knock(knock) => {
-                // A newcomer answers no knock, but shows itself by its own.
-                if let Some(Some(Application { request, .. })) = wire::decode(&knock.payload) {
+                // One with no view answers no knock, but shows itself by its own.
+                if let Some(Some(Application { request, .. })) = wire::decode(&knock.payload)
+                    && self.informed.contains(&knock.from)
+                {
                     let victim = request.claim.incarnation;
                     self.stolen.links.open(now, victim, Role::Guest, Some(knock.from));
                     self.victims.insert(victim);
