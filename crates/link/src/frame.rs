@@ -14,7 +14,13 @@ pub(crate) type Prefix = [u8; 8];
 /// One item of a sealed datagram. The order of the variants is part of the wire format.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Frame<'a> {
-    Media(#[serde(with = "serde_bytes")] &'a [u8]),
+    Media {
+        sent: Stamp,
+        /// If it waits for more milliseconds than this, its sender wants to know. 0: never.
+        patience: u8,
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
     Pulse(#[serde(borrow)] Pulse<'a>),
     /// Asks for an echo by the same path. `moved`: the sender knew us at another address.
     Challenge {
@@ -57,6 +63,7 @@ pub(crate) enum Frame<'a> {
     /// Asks when this came, to measure the sender's uplink.
     Mark(u16),
     Marked(Marked),
+    Late(Late),
 }
 
 /// The reply to a mark. Times are in microseconds.
@@ -68,6 +75,15 @@ pub(crate) struct Marked {
     pub came: u32,
     pub held: u32,
     /// The sender has lately sent enough for this to wait in its own queue.
+    pub loaded: bool,
+}
+
+/// Media has outwaited its sender's patience.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Late {
+    pub sent: Stamp,
+    pub wait_ms: u16,
+    /// As in [`Marked`].
     pub loaded: bool,
 }
 

@@ -6,7 +6,6 @@
 
 mod camp;
 mod forging;
-mod lateness;
 mod trial;
 
 use std::collections::VecDeque;
@@ -20,10 +19,10 @@ use zeroize::Zeroizing;
 pub use self::camp::Camp;
 pub(crate) use self::camp::Camping;
 pub use self::forging::Forgery;
-use self::lateness::Lateness;
-pub use self::lateness::{Quickest, Stamp, stamp};
 pub(crate) use self::trial::{Reception, Trial};
 use crate::datagram::{Kind, MAX_DATAGRAM};
+use crate::frame::Stamp;
+use crate::lateness::Lateness;
 use crate::loss::Loss;
 use crate::seal::{COUNTER_LIMIT, nonce};
 use crate::{Aead, CallId, DeviceId, Digest, Identity, Incarnation, Random, Signature};
@@ -185,7 +184,7 @@ impl Group {
         let nonce_bytes = self.nonce_base.wrapping_add(counter).to_be_bytes();
         let camp = self.camping.camp().0;
         let mut datagram = [&[Kind::Group as u8], &self.tag[..], &camp, &nonce_bytes].concat();
-        let body = Body { seat: key.seat?, counter, sent: stamp(now), cargo, payload };
+        let body = Body { seat: key.seat?, counter, sent: Stamp::of(now), cargo, payload };
         let signature = self.identity.sign("muster multicast", &(key.hash, camp, &body));
         let plain = [&signature.0[..], &wire::encode(&body)].concat();
         key.aead.seal(&nonce(nonce_bytes), &plain, &mut datagram);

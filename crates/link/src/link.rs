@@ -26,6 +26,7 @@ use self::vitals::{RoundTrip, Vitals};
 use crate::coding::Body;
 use crate::frame::{Nonce, Prefix, Pulse, Stamp};
 use crate::group::Reception;
+use crate::lateness::Waits;
 use crate::seal::Seal;
 use crate::uplink::Uplink;
 use crate::window::Window;
@@ -39,7 +40,7 @@ const THIN_PROBE_SPACING: Duration = ms(150);
 /// The other probes leave time for this many bytes a link, so they take a fifth of the uplink at most.
 const PROBE_ROOM: usize = 400;
 /// With this much loss over all links, or erratic round trips, the network itself is poor.
-const POOR_LOSS: f32 = 0.15;
+pub(crate) const POOR_LOSS: f32 = 0.15;
 /// On a poor network, a link that was in touch this lately is no worse than a relay would be.
 const POOR_PATIENCE: Duration = ms(1_200);
 /// With this few links, all may look for a dead member and it still costs little.
@@ -96,6 +97,7 @@ pub(crate) struct Link {
     pub seal: Seal,
     pub paths: Paths,
     pub reception: Reception,
+    pub waits: Waits,
     pub present_since: Option<Time>,
     pub voice: Voice,
     /// Whether it waits in the table's queue of signals, and of bulk.
@@ -156,6 +158,7 @@ impl Link {
             seal,
             paths: Paths::new(&mut common.random),
             reception: Reception::default(),
+            waits: Waits::default(),
             present_since: Some(now),
             voice: Voice::default(),
             queued: [false; 2],
@@ -278,6 +281,7 @@ impl Link {
             present_since: self.present_since,
             receiving_at: self.inbox.grew_at(),
             voice: self.voice,
+            wait: self.waits.latest(),
         }
     }
 
@@ -289,6 +293,11 @@ impl Link {
     /// Whether this is a member whom somebody is in touch with. No relay is sought to any other.
     fn is_sought(&self) -> bool {
         self.is_member() && self.present_since.is_some()
+    }
+
+    /// Whether so much is lost on its way to us that a queue may be overflowing.
+    pub fn is_lossy(&self) -> bool {
+        self.vitals.inward_loss.share() > POOR_LOSS
     }
 
     pub fn heard_at(&self) -> Option<Time> {

@@ -11,6 +11,7 @@ mod spread;
 mod timers;
 mod transmit;
 mod voices;
+mod watching;
 mod witnesses;
 
 use std::collections::VecDeque;
@@ -117,6 +118,8 @@ pub struct Health {
     pub present_since: Option<Time>,
     /// What [`Links::set_voice_of`] last said.
     pub voice: Voice,
+    /// How much longer than its quickest the latest media or multicast took.
+    pub wait: Duration,
 }
 
 /// Something that arrived.
@@ -241,7 +244,9 @@ impl Links {
         let Some(slot) = self.table.find(to).filter(|_| payload.len() <= MAX_MEDIA) else { return };
         let paths = &self.table[slot].paths;
         for path in paths.route().into_iter().chain(paths.trials(now)) {
-            let sealed = self.table[slot].compose_media(now, path, payload, &mut self.common);
+            let patience = self.watch(now, slot, path, payload.len());
+            let sealed =
+                self.table[slot].compose_media(now, path, (payload, patience), &mut self.common);
             let transmit = sealed.and_then(|bytes| self.address(now, slot, path, bytes));
             transmit.iter().for_each(|transmit| self.sent_media(now, transmit.bytes.len()));
             self.ready.extend(transmit);

@@ -12,8 +12,12 @@ pub const BULK_QUEUE: Duration = ms(10);
 pub const TRAIN_QUEUE: Duration = ms(30);
 /// The same, for votes and other small control.
 pub const SIGNAL_QUEUE: Duration = ms(45);
-/// A radio is not thought to queue more than this, unless a mark has waited longer.
+/// A radio is not thought to queue more than this, or the second once a datagram has waited longer.
 pub const FULL_QUEUE: Duration = ms(230);
+pub const DEEP_QUEUE: Duration = ms(1_500);
+/// Behind a longer backlog a frame would come too late, and would only delay the next. A backlog that
+/// was not foreseen is then left to drain.
+pub const OVERLOADED: Duration = ms(120);
 /// A talker whose bursts are too short to measure sends a lone mark at most this often.
 pub const LONE_MARKS: Duration = ms(800);
 /// Others' queue is taken to stand for this long after it was seen.
@@ -26,6 +30,10 @@ pub const TRAIN_SPACING: Duration = ms(18);
 pub const ALARMS: Duration = ms(2_000);
 /// A wait that lasts this long with no growth and no loss is a longer route.
 pub const DETOUR: Duration = ms(1_200);
+/// A receiver tells of a wait that does not grow at most this often.
+pub const RETELL: Duration = ms(250);
+/// The waits of datagrams that were sent further apart are of different queues.
+pub const WAITS_LAST: Duration = ms(600);
 /// Two clocks take longer than this to drift apart by a millisecond.
 pub const CLOCK_DRIFT: Duration = ms(4_000);
 /// A witness that is silent for this long, and two round trips, is replaced.

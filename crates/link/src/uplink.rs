@@ -10,6 +10,7 @@ mod ledger;
 mod queue;
 mod rate;
 mod trains;
+mod watch;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -18,12 +19,16 @@ use self::ledger::{Ledger, Meter};
 use self::queue::Verdict;
 pub(crate) use self::trains::{Delays, MarkId, Sample};
 use self::trains::{Train, Trains};
+pub(crate) use self::watch::Place;
+use self::watch::Watch;
+use crate::bucket::Bucket;
+use crate::frame::Stamp;
 use crate::loss::Loss;
 use crate::timers::{
-    ALARMS, BULK_QUEUE, CROWDING_LASTS, FULL_QUEUE, GUESS_LASTS, LONE_MARKS, SIGNAL_QUEUE,
-    TRAIN_QUEUE, TRAIN_SPACING,
+    ALARMS, BULK_QUEUE, CROWDING_LASTS, DEEP_QUEUE, FULL_QUEUE, GUESS_LASTS, LONE_MARKS,
+    OVERLOADED, SIGNAL_QUEUE, TRAIN_QUEUE, TRAIN_SPACING,
 };
-use crate::{Time, ms};
+use crate::{Incarnation, Time, ms};
 
 /// The share of the cap that pacing uses, in percent, because the estimate may be high.
 const USE: u64 = 94;
@@ -56,6 +61,8 @@ const DATAGRAMS_A_STOP: usize = 12;
 /// With no cap, the spacing of a shorter burst tells nothing, and with one, that of a quicker.
 const LEAST_BURST: usize = 900;
 const LEAST_SPREAD: Duration = ms(7);
+/// What IP, UDP and the link add to a payload of media, in bytes.
+const MEDIA_OVERHEAD: usize = 56;
 /// With no cap, less control than this is not worth a train.
 const LEAST_CONTROL: usize = 3_000;
 
@@ -96,7 +103,18 @@ pub(crate) struct Burst {
 pub(crate) struct Device {
     /// In bits a second, and when it is forgotten.
     cap: Option<(u32, Time)>,
+    /// Whether it is only what others have.
+    hearsay: bool,
     ledger: Ledger,
+    /// The bytes of media that are sealed, and not yet in the ledger.
+    pending: usize,
+    watch: Watch,
+    /// Limits our own word of others' waits, since on a full channel all of them wait.
+    tellings: Bucket<8, 6>,
+    /// Until then a queue that took us by surprise is left to drain.
+    drained_at: Time,
+    /// Whether the uplink has been seen to queue more than a radio usually does.
+    deep: bool,
     media: Meter,
     /// Others' multicast.
     heard: Meter,
@@ -160,17 +178,15 @@ impl Uplink {
             > SIGNAL_QUEUE + BULK_QUEUE
     }
 
-    pub fn backlog(&self, now: Time) -> Duration {
-        self.device().backlog(now)
-    }
-
     pub fn time_to_send(&self, bytes: usize) -> Duration {
         self.device().time_to_send(bytes)
     }
 
     pub fn sent_media(&mut self, now: Time, bytes: usize) {
         self.media.add(now, bytes);
-        self.device().media.add(now, bytes);
+        let mut device = self.device();
+        device.media.add(now, bytes);
+        device.pending += bytes;
     }
 }
 
@@ -182,6 +198,18 @@ impl Device {
     /// How long what has been sent will keep a capped uplink busy.
     pub fn backlog(&self, now: Time) -> Duration {
         self.idle_at - now
+    }
+
+    pub fn is_measured(&self) -> bool {
+        !self.hearsay
+    }
+
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        self.backlog(now) > OVERLOADED || now < self.drained_at
+    }
+
+    fn depth(&self) -> Duration {
+        if self.deep { DEEP_QUEUE } else { FULL_QUEUE }
     }
 
     /// Others' queue, however briefly it has stood.
@@ -242,7 +270,8 @@ impl Device {
         self.owed = (MAX_MARKS - self.credit(now) - earned).max(0.0);
         self.cap.take_if(|(_, until)| now >= *until);
         self.ledger.add(now, bytes);
-        let full_at = self.idle_at.max(now + FULL_QUEUE);
+        self.pending = self.pending.saturating_sub(bytes);
+        let full_at = self.idle_at.max(now + self.depth());
         self.idle_at = full_at.min(self.idle_at.max(now) + self.time_to_send(bytes));
     }
 
@@ -295,17 +324,75 @@ impl Device {
         self.trains.sent_at(id)
     }
 
+    /// Notes a datagram of media that is about to leave, and gives the milliseconds that it may wait.
+    pub fn watch(&mut self, now: Time, peer: Incarnation, payload: usize) -> u8 {
+        let ahead = self.pending + payload + MEDIA_OVERHEAD;
+        self.watch.add(Place { peer, at: now, total: self.ledger.total() + ahead as u64 });
+        let foreseen = (self.backlog(now) + self.time_to_send(ahead)).as_secs_f32() * 1e3;
+        (foreseen + queue::LATE + 3.0 * self.trains.noise()) as u8
+    }
+
+    pub fn take_watched(&mut self, peer: Incarnation, sent: Stamp) -> Option<Place> {
+        self.watch.take(peer, sent)
+    }
+
+    /// Whether another sender may be told that its media waits.
+    pub fn may_tell(&mut self, now: Time) -> bool {
+        self.crowding(now).is_zero() && self.tellings.take(now, 1)
+    }
+
+    /// Takes the wait of a datagram that came later than was foreseen, in a call with so many `links`.
+    pub fn handle_wait(&mut self, now: Time, place: Place, wait: Duration, links: usize) {
+        self.watch.add_wait(place, wait);
+        if !self.crowding(now).is_zero() || !self.watch.is_ours(links) {
+            return;
+        }
+        self.grant_marks(now);
+        let found = self.watch.rate(self.trains.queue_from, self.trains.noise());
+        if found.is_some_and(|found| found < self.cap().unwrap_or(u32::MAX) / 5 * 4) {
+            self.guess(now, found.max(Some(queue::LEAST_CAP)));
+        }
+        // Waits that have never grown may be a longer route's.
+        if self.watch.rate(Time::default(), self.trains.noise()).is_some() {
+            self.anchor(now, place, wait);
+        }
+    }
+
+    /// Recounts the backlog from a datagram whose wait is known.
+    fn anchor(&mut self, now: Time, place: Place, wait: Duration) {
+        if self.cap.is_some() {
+            self.deep |= wait > FULL_QUEUE + SIGNAL_QUEUE;
+            let known = (place.total, place.at + wait);
+            let idle_at = self.ledger.drained_at(known, self.depth(), |it| self.time_to_send(it));
+            self.expect_idle_at(now, idle_at.max(self.idle_at));
+        }
+    }
+
+    fn expect_idle_at(&mut self, now: Time, idle_at: Time) {
+        if idle_at - now > OVERLOADED.max(self.backlog(now) + SIGNAL_QUEUE) || now < self.drained_at
+        {
+            self.drained_at = now + (idle_at - now).saturating_sub(TRAIN_QUEUE);
+        }
+        self.idle_at = idle_at;
+    }
+
+    fn grant_marks(&mut self, now: Time) {
+        if now >= self.granted_until {
+            (self.owed, self.granted_until) = (self.owed.min(MAX_MARKS / 3.0), now + ALARMS);
+        }
+    }
+
     /// Returns whether no queue stands, so that a link that waits has only a longer route.
     pub fn handle_sample(&mut self, now: Time, id: MarkId, sample: Sample) -> bool {
         let is_head = self.trains.handle_sample(id, sample);
         if let Some(finding) = rate::judge(&self.trains, self.cap()) {
-            self.trains.fit_from = finding.since;
+            (self.trains.fit_from, self.hearsay) = (finding.since, false);
             self.set_cap(now, finding.cap);
         }
         let verdict = queue::judge(&self.trains, self.cap());
         (self.alarmed, self.sampled_at) = (verdict != Verdict::Clear, now);
-        if self.alarmed && now >= self.granted_until {
-            (self.owed, self.granted_until) = (self.owed.min(MAX_MARKS / 3.0), now + ALARMS);
+        if self.alarmed {
+            self.grant_marks(now);
         }
         match verdict {
             Verdict::Clear => self.crowding.0 = Duration::ZERO,
@@ -314,24 +401,32 @@ impl Device {
             Verdict::Standing { cap, crowding, since } => {
                 crowding.inspect(|wait| self.crowding = (*wait, now));
                 if cap.is_some() {
-                    self.set_cap(now, cap);
+                    self.guess(now, cap);
                     if crowding.is_some() {
                         self.cap = cap.map(|cap| (cap, now + GUESS_LASTS));
                     }
                     (self.trains.fit_from, self.trains.queue_from) = (since, now);
-                    self.idle_at = self.idle_at.max(now + self.trains.latest_wait());
+                    self.expect_idle_at(now, self.idle_at.max(now + self.trains.latest_wait()));
                 }
             }
         }
         verdict == Verdict::Detour || (is_head && sample.waits.out < queue::LATE && !self.alarmed)
     }
 
-    /// Trains from before the suspicion cannot refute it.
-    pub fn suspect(&mut self, now: Time, cap: u32) {
-        if self.cap.is_none() {
-            self.trains.fit_from = now;
+    pub fn begin_talk(&mut self, now: Time, likely_cap: Option<u32>) {
+        if self.cap.is_none() && likely_cap.is_some() {
+            self.guess(now, likely_cap);
+            self.hearsay = true;
+        } else if self.cap.is_none() && !self.shares_air(now) {
+            self.grant_marks(now);
         }
-        self.set_cap(now, self.cap().or(Some(cap)));
+    }
+
+    /// Trains from before a guess cannot refute it.
+    fn guess(&mut self, now: Time, cap: Option<u32>) {
+        (self.trains.fit_from, self.hearsay) = (now, false);
+        self.set_cap(now, cap);
+        self.grant_marks(now);
     }
 
     fn set_cap(&mut self, now: Time, cap: Option<u32>) {
@@ -341,8 +436,9 @@ impl Device {
         self.cap.iter_mut().for_each(|(_, until)| *until = now + lasts);
         // What showed the cap is a round trip old, and the queue has changed since.
         if cap.is_none_or(|cap| cap.abs_diff(before) > before / 6) {
-            let drained_at = self.ledger.drained_at(|bytes| self.time_to_send(bytes));
-            (self.idle_at, self.trains.queue_from) = (drained_at, now);
+            let takes = |bytes| self.time_to_send(bytes);
+            self.expect_idle_at(now, self.ledger.drained_at(Default::default(), FULL_QUEUE, takes));
+            self.trains.queue_from = now;
         }
     }
 }

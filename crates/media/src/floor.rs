@@ -63,7 +63,7 @@ impl Floor {
         let waits = self.held && !me.urgent;
         let ahead = others.iter().filter(|other| waits || other.goes_before(&me));
         let free = room.saturating_sub(ahead.clone().count());
-        let nearly = room > SLACK.0 && ahead.clone().count() < room.saturating_add(SLACK.0);
+        let nearly = ahead.clone().count() < room.saturating_add(SLACK.0);
         let last_urgent = ahead.filter(|other| other.urgent).map(|other| other.began).max();
         self.free_since = (free > 0).then(|| self.free_since.unwrap_or(now));
         let just_pressed = me.urgent && self.changed_at.is_some_and(|at| at < me.began);

@@ -6,8 +6,7 @@
 
 use std::time::Duration;
 
-pub use muster_link::stamp as clock;
-use muster_link::{Quickest, Stamp, Time, ms};
+use muster_link::{Time, ms};
 
 /// Talkers are shed each time that the queue has stood for this long. A first limit takes the second,
 /// which outlasts the finding of a thin uplink.
@@ -21,15 +20,6 @@ const CAUTIOUS: u32 = 7;
 const PROVEN: [Duration; 2] = [ms(2_500), ms(250)];
 /// Nobody is held back for fewer: two must be able to answer each other.
 const LEAST: usize = 2;
-
-/// Bundles that come this many milliseconds later than they can have met a queue.
-const LONG_LAG: i16 = 70;
-/// A lag is news between these ages. A briefer one is jitter, and a longer one is the route's.
-const NEW_LAG: std::ops::Range<Duration> = ms(50)..ms(1_200);
-/// A lag that falls by so many milliseconds a bundle is jitter, however long.
-const ERRATIC: f32 = 8.0;
-/// The least delay rises by a millisecond this often, so that a longer route is learnt.
-const DRIFT: Duration = ms(200);
 
 #[derive(Default)]
 pub struct Limit {
@@ -45,18 +35,6 @@ pub struct Limit {
     /// How many are known to fit; and the fewest that have talked since some time, with no queue.
     carried: usize,
     trial: (usize, Time),
-}
-
-/// How much later than they can one speaker's bundles come.
-#[derive(Default)]
-pub struct Lag {
-    quickest: Quickest,
-    drifted_at: Time,
-    latest: i16,
-    /// By how much it has lately fallen from one bundle to the next, on average.
-    falls: f32,
-    /// When it became long, and how long it was then.
-    long_since: Option<(Time, i16)>,
 }
 
 impl Limit {
@@ -109,38 +87,6 @@ impl Limit {
             }
         };
         (self.since, self.steps) = (now, if crowded { 0 } else { self.steps + 1 });
-    }
-}
-
-impl Lag {
-    pub fn follow(&mut self, now: Time, sent: Stamp) {
-        if now - self.drifted_at >= DRIFT {
-            self.quickest.lengthen(ms(1));
-            self.drifted_at = now;
-        }
-        let latest = self.quickest.wait(now, sent).as_millis() as i16;
-        self.falls += (f32::from(self.latest.saturating_sub(latest).max(0)) - self.falls) / 16.0;
-        self.latest = latest;
-        self.long_since = self.is_long().then(|| self.long_since.unwrap_or((now, self.latest)));
-    }
-
-    /// Whether it has risen since it became long, as a longer route does not.
-    pub fn has_grown(&self) -> bool {
-        self.long_since.is_some_and(|(_, first)| self.latest.saturating_sub(first) > LONG_LAG / 3)
-    }
-
-    /// Whether a queue seems to have formed just now.
-    pub fn is_new(&self, now: Time) -> bool {
-        self.falls < ERRATIC
-            && self.long_since.is_some_and(|(since, _)| NEW_LAG.contains(&(now - since)))
-    }
-
-    pub fn get(&self) -> Duration {
-        ms(self.latest.unsigned_abs().into())
-    }
-
-    pub fn is_long(&self) -> bool {
-        self.latest > LONG_LAG
     }
 }
 

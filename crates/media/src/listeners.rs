@@ -15,9 +15,6 @@ const SAME_STALL: Duration = ms(110);
 const MENDED_STALL: Duration = ms(300);
 /// How long a listener that cannot follow counts as such. It says so again sooner.
 const POOR_FOR: Duration = ms(2_500);
-/// Listeners who say within the first time that we are late have met one queue, and it is expected back
-/// for the second.
-const LATE: [Duration; 2] = [ms(400), ms(3_000)];
 /// How often a doubtful listener that answers is asked again, and how long its answer holds.
 const HELLO_EVERY: Duration = ms(300);
 const ANSWER_HOLDS: Duration = ms(1_000);
@@ -28,8 +25,6 @@ const HELLO_GAPS: [Duration; 2] = [ms(80), ms(2_560)];
 #[derive(Default)]
 pub struct Listeners {
     all: LiteMap<Incarnation, Listener>,
-    /// When several last said that our bundles are late.
-    queued_at: Option<Time>,
 }
 
 /// One listener.
@@ -41,8 +36,6 @@ pub struct Listener {
     stalled_at: Option<Time>,
     /// When it last said that it cannot follow us.
     pub poor_at: Option<Time>,
-    /// When it last said that our bundles are late (true), or hardly come.
-    choked: Option<(Time, bool)>,
     /// When it was last handed our keys.
     pub handed_at: Option<Time>,
     /// When it was asked to forward, if it has not said since that it does.
@@ -75,35 +68,12 @@ impl Listeners {
         repeated
     }
 
-    /// Notes that `peer`, one of so many `listeners`, gets our bundles `late`, or else hardly at all.
-    /// Returns whether so many do that their own links do not explain it.
-    pub fn note_queue(
-        &mut self,
-        now: Time,
-        peer: Incarnation,
-        late: bool,
-        listeners: usize,
-    ) -> bool {
-        self.entry(peer).choked = Some((now, late));
-        let lately = self.all.values().filter_map(|it| it.choked.filter(|it| now - it.0 < LATE[0]));
-        // Only a few listeners are asked to tell of lateness.
-        let many = lately.clone().filter(|(_, late)| *late).count() >= listeners.clamp(1, 2)
-            || lately.count() >= (listeners / 5).max(2);
-        self.queued_at = many.then_some(now).or(self.queued_at);
-        many
-    }
-
     /// How many have lately missed a bundle.
     pub fn stalled(&self, now: Time) -> usize {
         self.all
             .values()
             .filter(|it| it.stalled_at.is_some_and(|at| now - at < 2 * SAME_STALL))
             .count()
-    }
-
-    /// Whether a queue has lately stood between us and several listeners, so that it is likely ours.
-    pub fn are_behind_a_queue(&self, now: Time) -> bool {
-        self.queued_at.is_some_and(|at| now - at < LATE[1])
     }
 
     /// A new talk begins, and all who are in doubt must be asked at once.

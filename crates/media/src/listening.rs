@@ -8,7 +8,7 @@ use litemap::LiteMap;
 use muster_link::{Cargo, DeviceId, Digest, Incarnation, Signature, Time, ms, wire};
 use muster_membership::View;
 
-use self::complaining::{LATE_CALL, LEAVE_TO_SENTINELS, ROLL_CALL, patience, share};
+use self::complaining::{LEAVE_TO_SENTINELS, ROLL_CALL, patience, share};
 use crate::early::{self, Early};
 use crate::frame::{Frame, Header, KeyId, PERIOD};
 use crate::keychain::Keychain;
@@ -25,6 +25,9 @@ const CROWD: usize = 12;
 const SEVERAL: usize = 4;
 /// How long after passing a bundle on a forwarder expects another.
 const HURRY_FOR: Duration = ms(500);
+
+/// For how long another talker's cap is a guide to ours.
+const RECENT: Duration = ms(60_000);
 
 /// What we hear.
 #[derive(Default)]
@@ -132,6 +135,7 @@ impl Listening {
 
         let stream = self.streams.entry(speaker).or_insert_with(|| Stream::new(device));
         let (talk, was_urgent) = (bundle.talk, stream.is_talking(came.at) && stream.talk.urgent);
+        stream.wait = cx.links.health(&came.from).map_or(Duration::ZERO, |link| link.wait);
         let mut hole = false;
         if matches!(item, Item::Repair(_)) {
             stream.follow_repair(cx.now, talk);
@@ -158,12 +162,7 @@ impl Listening {
         cx.events.extend(fresh.map(|frame| MediaEvent::Play(device, frame)));
         self.stall_due = self.stall_due.into_iter().chain(stream.stall_due()).min();
         let unreported = cx.now - stream.reported_at;
-        let late = unreported > LATE_CALL
-            && stream.is_late(cx.now)
-            && matches!(item, Item::Own(_))
-            && !came.multicast
-            && patience(cx, id).is_zero();
-        if hole || late || (stream.is_poor() && unreported > ROLL_CALL) {
+        if hole || (stream.is_poor() && unreported > ROLL_CALL) {
             let report = stream.report(cx.now, false);
             self.complain(cx, &speaker, report);
         }
@@ -216,10 +215,15 @@ impl Listening {
         self.streams.iter().filter(move |(_, stream)| stream.is_talking(now))
     }
 
-    /// The cap of those talkers, in bits a second, unless few have one. Radios are mostly alike.
+    /// The cap of those who have lately talked, in bits a second, if most have one. Radios are mostly alike.
     pub fn usual_cap(&self, now: Time) -> Option<u32> {
-        let caps = || self.talkers(now).map(|(_, it)| u32::from(it.talk.uplink) * 8_000);
-        caps().max().filter(|_| 4 * caps().filter(|cap| *cap > 0).count() >= caps().count())
+        let recent = self.streams.values().filter(|it| now - it.heard_at < RECENT);
+        let mut caps: Vec<_> = recent.map(|it| (it.talk.uplink, it.heard_at)).collect();
+        caps.sort_unstable_by_key(|(_, at)| std::cmp::Reverse(*at));
+        caps.truncate(SEVERAL);
+        let capped: Vec<_> =
+            caps.iter().map(|it| u32::from(it.0) * 8_000).filter(|cap| *cap > 0).collect();
+        capped.iter().copied().max().filter(|_| 2 * capped.len() >= caps.len())
     }
 
     /// Whether several talk, and most cannot be followed.

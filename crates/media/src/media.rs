@@ -19,8 +19,6 @@ use crate::routes::Load;
 use crate::seats::Seats;
 use crate::speaking::{PAUSE, Speaking};
 
-/// With a longer backlog a frame would come too late, and would only delay the next.
-const OVERLOADED: Duration = ms(120);
 /// With a longer standing queue, a channel is crowded.
 const CROWDED: Duration = ms(60);
 
@@ -210,6 +208,9 @@ impl Media {
         let pressed = self.speaking.pressed.filter(|_| now - self.offered.1 <= PAUSE);
         self.speaking.pressed =
             self.speaking.urgent.then(|| pressed.unwrap_or((now, frame.sequence)));
+        if now - self.offered.1 > PAUSE {
+            links.begin_talk(now, self.listening.usual_cap(now));
+        }
         self.offered = (frame.payload.len(), now);
         let load = self.load(now, links);
         let news = self.review_floor(now, links, load);
@@ -242,7 +243,9 @@ impl Media {
         let mut room = limits.get(load.talkers / 2).copied().unwrap_or(usize::MAX);
         if load.capped_talkers * 4 > load.talkers * 3 {
             let talkers = self.listening.talkers(now);
-            let caps = talkers.map(|(_, it)| u32::from(it.talk.uplink) * 8_000).chain(load.uplink);
+            let caps = talkers
+                .map(|(_, it)| u32::from(it.talk.uplink) * 8_000)
+                .chain(links.measured_uplink());
             let mut caps: Vec<_> = caps.filter(|cap| *cap > 0).collect();
             caps.sort_unstable();
             room = room.min(load.room(caps[caps.len() * 2 / 3], view.seats.len() - 1));
@@ -267,17 +270,14 @@ impl Media {
     fn load(&self, now: Time, links: &Links) -> Load {
         let (uplink, mut talkers) = (links.uplink(), 1);
         let mut limited = 0;
-        let mut capped_talkers = usize::from(uplink.is_some());
+        let mut capped_talkers = usize::from(links.measured_uplink().is_some());
         for (_, stream) in self.listening.talkers(now) {
             talkers += 1;
             limited += usize::from(stream.talk.limit > 0);
             capped_talkers += usize::from(stream.talk.uplink > 0);
         }
         limited += usize::from(self.speaking.limit.get().is_some());
-        // Single frames to a few listeners are too short a burst to show a cap. Full bundles both
-        // show it and drain its queue.
-        let queued = uplink.is_none() && self.speaking.listeners.are_behind_a_queue(now);
-        let crowded = queued || links.overload(now) > CROWDED || 2 * limited > talkers;
+        let crowded = links.overload(now) > CROWDED || 2 * limited > talkers;
         Load { payload: self.offered.0, talkers, capped_talkers, uplink, crowded }
     }
 
@@ -421,7 +421,7 @@ impl Shared {
 impl Context<'_> {
     /// Whether our uplink is so far behind that frames and reports are better dropped here.
     pub fn is_overloaded(&self) -> bool {
-        self.links.backlog(self.now) > OVERLOADED
+        self.links.is_overloaded(self.now)
     }
 
     pub fn send(&mut self, to: &Incarnation, item: &Item) {

@@ -53,14 +53,12 @@ pub struct Talk {
     pub urgent: bool,
     /// For how long it has talked, in frames.
     pub lasted: u32,
-    /// Its uplink in units of 8 kbit/s, or 0 if that is no limit.
+    /// Its uplink in units of 8 kbit/s, or 0 unless that is measured to be a limit.
     pub uplink: u16,
     /// How many talkers it thinks that a crowded channel carries, or 0 for any number.
     pub limit: u8,
     /// It sees the signs of a full channel.
     pub troubled: bool,
-    /// Milliseconds on its clock, wrapping.
-    pub clock: [u8; 2],
 }
 
 /// To whom the recipient is to pass a bundle.
@@ -83,10 +81,6 @@ pub struct Report {
     pub stalled: bool,
     /// Too few frames come for anybody to follow.
     pub poor: bool,
-    /// Bundles have begun to come through a queue.
-    pub late: bool,
-    /// And later still since then.
-    pub later: bool,
 }
 
 impl Report {

@@ -108,7 +108,7 @@ impl Load {
         let (uplink, frames) = (uplink as usize, self.max_frames());
         match listeners * self.stream(frames, false) <= uplink {
             true => usize::MAX,
-            false => (uplink * 48 / 100 / self.stream(frames.min(3), true)).max(1),
+            false => (uplink * 48 / 100 / (self.stream(frames.min(3), true) / 2) + 3) / 2,
         }
     }
 
@@ -123,14 +123,24 @@ impl Load {
         if let Some(frames) = (least.min(most)..=most).find(fits) {
             return (frames, None);
         }
-        let frames = (2 + usize::from(self.capped_talkers > 2)).min(most);
         // Talkers forward for each other only when too few others are left to do it.
         // Those beyond the room are about to be held.
         let talkers = self.talkers.min(self.room(uplink, listeners));
-        let duties = if 2 * talkers > listeners { self.capped_talkers.min(talkers) - 1 } else { 0 };
-        let affordable = (budget + uplink as usize * TREE_SHARE / 100) / self.stream(frames, true);
-        let width = affordable.saturating_sub(duties).max(affordable / 2);
-        let width = width.clamp(1, listeners.isqrt().max(1));
+        let duties =
+            if 2 * talkers > listeners { self.capped_talkers.clamp(1, talkers) - 1 } else { 0 };
+        let budget = budget + uplink as usize * TREE_SHARE / 100;
+        let tree = |frames: usize| {
+            let stream = self.stream(frames, true);
+            let affordable = (budget / stream).max((uplink as usize * 85 / 100 / stream).min(2));
+            let width = affordable.saturating_sub(duties).max(affordable / 2);
+            let width = width.clamp(1, listeners.isqrt().max(1));
+            // In thousandths of a frame, if the forwarders' uplinks are like ours.
+            let copies = width / 2 + listeners.div_ceil(width);
+            let delay = frames * (1_000 + copies * stream * 1_000 / uplink as usize);
+            (delay, frames, width)
+        };
+        let fewest = (2 + usize::from(self.capped_talkers > 2)).min(most);
+        let (_, frames, width) = (fewest..=most).map(tree).min().expect("one frame fits");
         let tree = (width + duties) * self.stream(frames, true);
         match tree < listeners * self.stream(most, false) && listeners > 2 {
             true => (frames, Some(width)),
@@ -225,7 +235,11 @@ impl Planner<'_> {
         let judged = seats.of(self.view).filter_map(|(index, seat)| {
             Some((index, flaws(&seat.incarnation, seat.device == self.view.leader)?))
         });
-        let sound: Vec<_> = judged.filter(|(_, (failed, _))| !failed).collect();
+        let mut sound: Vec<_> = judged.collect();
+        // When most have failed, the fault is not theirs, and there is no better way.
+        if 4 * sound.iter().filter(|(_, (failed, _))| !failed).count() >= sound.len() {
+            sound.retain(|(_, (failed, _))| !failed);
+        }
         let idle = sound.iter().filter(|(_, (_, busy))| !busy).count();
         let able = sound.iter().filter(|(_, (_, busy))| !busy || idle * 2 < sound.len());
         able.map(|(index, _)| *index).collect()

@@ -13,7 +13,7 @@ use crate::frame::{Frame, KeyId, PERIOD};
 use crate::handing::SMALL_CALL;
 use crate::history::History;
 use crate::keychain::Keychain;
-use crate::limit::{self, Limit};
+use crate::limit::Limit;
 use crate::listeners::Listeners;
 use crate::media::Context;
 use crate::packet::{Bundle, Item, Onward, SIGNED_FOR, Talk};
@@ -68,8 +68,6 @@ pub struct Speaking {
     /// The view of the last frame, if that was too old for the seats given since.
     late: Option<ViewNumber>,
     turn: usize,
-    /// When a listener last lacked several bundles in a row.
-    starved_at: Option<Time>,
     /// Whether some listeners got the last bundle by multicast.
     multicasts: bool,
     /// The repairs that we have sent, less those earned.
@@ -289,9 +287,8 @@ impl Speaking {
             let mut peers: Vec<_> = routes.direct.of(view).map(|it| it.1.incarnation).collect();
             // A full queue passes only the start of a burst, which must not always be the same few.
             // One who has heard nothing of a talk cannot say so, so a new talk is treated alike.
-            let since = cx.now - self.starved_at.unwrap_or_default().max(self.began.0);
-            let queued = self.troubled || self.listeners.are_behind_a_queue(cx.now);
-            if cx.links.uplink().is_none() && (queued || since < PAUSE) {
+            let queued = self.troubled || self.listeners.stalled(cx.now) > 1;
+            if cx.links.uplink().is_none() && (queued || cx.now - self.began.0 < PAUSE) {
                 let first = self.turn * (peers.len() * 3 / 8) % peers.len();
                 peers.rotate_left(first);
             }
@@ -310,8 +307,10 @@ impl Speaking {
             lasted: newest.saturating_sub(self.pressed.unwrap_or(self.began).1),
             limit: self.limit.get().map_or(0, |talkers| talkers.min(255) as u8),
             troubled: self.troubled,
-            clock: limit::clock(cx.now).to_le_bytes(),
-            uplink: cx.links.uplink().map_or(0, |bits| (bits / 8_000).clamp(1, 60_000) as u16),
+            uplink: cx
+                .links
+                .measured_uplink()
+                .map_or(0, |bits| (bits / 8_000).clamp(1, 60_000) as u16),
         }
     }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 use muster_link::{DeviceId, Incarnation, Time, Window, ms};
 
 use crate::frame::PERIOD;
-use crate::limit::Lag;
 use crate::packet::{Report, Talk};
 
 /// A bundle is overdue this long after the latest that its like have come.
@@ -30,6 +29,10 @@ const LAPSE: u32 = 6;
 /// Below this a stream is choked: if it is prompt, and if it is late.
 const CHOKED: [f32; 2] = [0.4, 0.9];
 
+/// Bundles that have waited this long have met a queue.
+const LONG_WAIT: Duration = ms(70);
+const DRAIN: Duration = ms(300);
+
 /// The frames of one speaker.
 pub struct Stream {
     pub device: DeviceId,
@@ -48,7 +51,8 @@ pub struct Stream {
     /// When to report a stall, and how often this one has been.
     stall: Option<(Time, u32)>,
     quality: f32,
-    lag: Lag,
+    /// How long the latest bundle waited on its last hop.
+    pub wait: Duration,
 }
 
 impl Stream {
@@ -67,7 +71,7 @@ impl Stream {
             jitter,
             stall,
             quality,
-            lag: Lag::default(),
+            wait: Duration::ZERO,
         }
     }
 
@@ -89,12 +93,11 @@ impl Stream {
         if newest < last || (newest == last && talk.next > 0) {
             return false;
         }
-        self.lag.follow(came_at, u16::from_le_bytes(talk.clock));
         let goes_on = self.is_talking(came_at);
         let frames = if goes_on { (newest - last).min(100) } else { 0 };
         let spoken = if goes_on { frames } else { (newest - last).min(talk.lasted).min(100) };
         // One outage, as in a split, must not pass for a full channel once frames come promptly.
-        let spoken = if self.lag.is_long() { spoken } else { spoken.min(OUTAGE) };
+        let spoken = if self.wait > LONG_WAIT { spoken } else { spoken.min(OUTAGE) };
         // Nor may it alone make every listener say that it cannot follow.
         let spoken = if self.quality > SOUND { spoken.min(LAPSE) } else { spoken };
         self.quality *= FADE.powi(spoken as i32);
@@ -105,11 +108,13 @@ impl Stream {
             self.jitter = (self.jitter * 63 / 64).max(came_at - soonest).min(JITTER[1]);
         }
         let next = PERIOD * u32::from(talk.next) * (1 + u32::from(talk.repeats));
+        // What is missed behind a queue is still in it, or its sender is letting it drain.
+        let patience = if self.wait > LONG_WAIT { patience.max(DRAIN) } else { patience };
         let overdue_at = (soonest + self.jitter).max(came_at) + next + MARGIN + patience;
         // On a full channel everybody misses everything, and saying so would make it fuller.
         self.stall = (talk.next > 0 && !talk.troubled).then_some((overdue_at, 0));
         // Behind a queue, everybody else would seem to have begun later than we did.
-        let ago = PERIOD * talk.lasted + self.lag.get().max(came_at - soonest);
+        let ago = PERIOD * talk.lasted + self.wait.max(came_at - soonest);
         self.began = Time::from_micros(came_at.as_micros().saturating_sub(ago.as_micros() as u64));
         (self.beat, self.talk, self.heard_at) = ((newest, soonest), talk, came_at);
         true
@@ -155,12 +160,8 @@ impl Stream {
     /// Whether its bundles come as through a full queue: late and with many missing, or hardly at all.
     /// Where a queue is `expected`, being late is enough.
     pub fn is_choked(&self, expected: bool) -> bool {
-        let late = self.lag.is_long();
+        let late = self.wait > LONG_WAIT;
         self.quality < CHOKED[usize::from(late)] || (late && expected)
-    }
-
-    pub fn is_late(&self, now: Time) -> bool {
-        self.lag.is_new(now)
     }
 
     pub fn is_poor(&self) -> bool {
@@ -172,8 +173,6 @@ impl Stream {
         let newest = self.played.next().saturating_sub(1) as u32;
         let lacks = |age: &u32| !self.played.has_seen(newest.saturating_sub(*age).into());
         let missing = (1..u16::BITS).filter(lacks).map(|age| 1 << age).sum();
-        let late = self.is_late(now);
-        let later = late && self.lag.has_grown();
-        Report { newest, missing, stalled, poor: self.is_poor(), late, later }
+        Report { newest, missing, stalled, poor: self.is_poor() }
     }
 }

@@ -7,7 +7,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::lateness::Quickest;
 use crate::{Camp, Time, Window, ms};
 
 /// A multicast may come this much later than a unicast would have.
@@ -47,7 +46,6 @@ pub(crate) struct Trial {
 pub(crate) struct Reception {
     pub camp: Option<Camp>,
     pub heard: Window,
-    pub quickest: Quickest,
     /// It has lately not had ours, and is out of earshot until then.
     pub deaf_until: Time,
     /// It has complained, and is to be asked.
@@ -140,7 +138,7 @@ impl Trial {
 
 impl Default for Reception {
     fn default() -> Self {
-        let (camp, quickest, deaf_until, complained) = Default::default();
-        Self { camp, heard: Window::new(0), quickest, deaf_until, complained }
+        let (camp, deaf_until, complained) = Default::default();
+        Self { camp, heard: Window::new(0), deaf_until, complained }
     }
 }

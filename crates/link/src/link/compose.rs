@@ -17,11 +17,12 @@ impl Link {
         &mut self,
         now: Time,
         path: Path,
-        payload: &[u8],
+        (payload, patience): (&[u8], u8),
         common: &mut Common,
     ) -> Option<Vec<u8>> {
+        let frame = Frame::Media { sent: Stamp::of(now), patience, payload };
         if self.says_in_passing(now, path, payload.len(), common) {
-            Frame::Media(payload).append(&mut common.frames, MAX_FRAMES);
+            frame.append(&mut common.frames, MAX_FRAMES);
             return self.finish(now, path, Kind::Media, common);
         }
         self.media_sent_at = Some(now);
@@ -32,8 +33,8 @@ impl Link {
         if self.paths.room(now, path) < payload.len() {
             return None;
         }
-        self.begin_unreliable(now, path, payload.len() + 3, common);
-        Frame::Media(payload).append(&mut common.frames, MAX_FRAMES);
+        self.begin_unreliable(now, path, payload.len() + 6, common);
+        frame.append(&mut common.frames, MAX_FRAMES);
         self.finish(now, path, Kind::Media, common)
     }
 

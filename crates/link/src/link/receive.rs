@@ -6,7 +6,7 @@
 
 use super::vitals::RoundTrip;
 use super::{Common, Link, Path, STALL};
-use crate::frame::{Frame, Nonce, Pulse, Worry};
+use crate::frame::{Frame, Nonce, Pulse, Stamp, Worry};
 use crate::{LinkEvent, MAX_STATUS, Time, ms};
 
 /// A run of datagrams that is lost in a silence this long was taken by an outage.
@@ -35,6 +35,8 @@ pub(crate) struct Effects {
     pub media: bool,
     /// It carried anything else, or was the first after a silence: timers and queues may differ.
     pub control: bool,
+    /// That media came later than its sender expected, and has this stamp.
+    pub late: Option<Stamp>,
     /// The peer sees us at a new address.
     pub moved: bool,
     /// When it last said so of another address.
@@ -75,7 +77,7 @@ impl Link {
         }
         effects.control |= self.has_errands();
         for frame in frames {
-            effects.control |= !matches!(frame, Frame::Media(_));
+            effects.control |= !matches!(frame, Frame::Media { .. });
             match frame {
                 Frame::Pulse(pulse) => self.handle_pulse(arrival, trusted, &pulse, common),
                 // A relay is no way around our own queue, and would only add to it.
@@ -96,7 +98,12 @@ impl Link {
                 Frame::Echo(_) => {}
                 Frame::Forward { .. } | Frame::Forwarded(_) => effects.relayed = true,
                 _ if !fresh => {}
-                Frame::Media(payload) => {
+                Frame::Media { sent, patience, payload } => {
+                    if self.paths.address().map(Path::Direct) == Some(path) {
+                        let wait = self.waits.add(now, sent, self.is_lossy());
+                        let late = patience > 0 && wait > ms(patience.into());
+                        effects.late = (late && self.waits.take_news(now)).then_some(sent);
+                    }
                     effects.media = true;
                     common.events.push_back(LinkEvent::Media(self.peer, payload.to_vec()));
                 }
@@ -109,6 +116,7 @@ impl Link {
                 | Frame::WantShards { .. }
                 | Frame::Mark(_)
                 | Frame::Marked(_)
+                | Frame::Late(_)
                 | Frame::HasMulticast(_)
                 | Frame::HadMulticast(_) => effects.shards = true,
                 Frame::SentTo(address) => self.known_at = Some(address),

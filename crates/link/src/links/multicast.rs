@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::Links;
 use crate::frame::Frame;
 use crate::group::{Cargo, Group, GroupKey, MAX_MULTICAST};
+use crate::link::POOR_LOSS;
 use crate::table::Slot;
 use crate::{CallId, Camp, Identity, Incarnation, LinkEvent, Time, Transmit, ms, wire};
 
@@ -184,7 +185,8 @@ impl Links {
         group.loss.count(if advance > 4 || link.reception.heard.next() == 0 { 1 } else { advance });
         link.reception.heard.insert(body.counter);
         link.reception.camp = camp;
-        let queue = group.lateness.add(at, link.reception.quickest.wait(at, body.sent));
+        let lossy = group.loss.share() > POOR_LOSS;
+        let queue = group.lateness.add(at, link.waits.add(at, body.sent, lossy));
         self.common.uplink.device().heard_queue(at, queue);
         link.hear_multicast(at, from, &mut self.common);
         if link.has_errands() {
@@ -211,6 +213,7 @@ impl Links {
                 }
                 (Frame::Mark(id), _) => self.handle_mark(now, slot, id),
                 (Frame::Marked(reply), _) => self.handle_marked(now, slot, reply),
+                (Frame::Late(late), _) => self.handle_late(now, slot, late),
                 (Frame::HasMulticast(counter), _) => {
                     let link = &self.table[slot];
                     let has = link.reception.heard.next() > counter

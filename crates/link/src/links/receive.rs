@@ -60,6 +60,9 @@ impl Links {
             if effects.media {
                 self.sweep_in_passing(now);
             }
+            if let Some(sent) = effects.late {
+                self.tell_late(now, slot, sent);
+            }
             if effects.control {
                 self.note_relay(now, slot);
                 self.settle(now, slot);

@@ -37,14 +37,19 @@ impl Links {
         self.common.uplink.share()
     }
 
-    /// Assumes a cap, unless one is known. It is then tested and corrected like any other.
-    pub fn suspect_uplink(&mut self, now: Time, bits_a_second: u32) {
-        self.common.uplink.device().suspect(now, bits_a_second);
+    /// Has the first bursts of a talk measured. Until then `likely_cap` is assumed, unless one is known.
+    pub fn begin_talk(&mut self, now: Time, likely_cap: Option<u32>) {
+        self.common.uplink.device().begin_talk(now, likely_cap);
     }
 
-    /// How long a datagram sent now would wait behind the device's own. Zero with no cap seen.
-    pub fn backlog(&self, now: Time) -> Duration {
-        self.common.uplink.backlog(now)
+    /// [`Self::uplink`], unless it is only assumed. That is no reason to hold anybody back.
+    pub fn measured_uplink(&self) -> Option<u32> {
+        self.uplink().filter(|_| self.common.uplink.device().is_measured())
+    }
+
+    /// Whether the uplink is so far behind that media is better dropped here.
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        self.common.uplink.device().is_overloaded(now)
     }
 
     /// Whether a long queue stands, or may, so that nothing should be sent again.
@@ -89,14 +94,6 @@ impl Links {
                 device.sent_control(now, length(&transmit));
                 self.leaving.push_back(transmit);
             }
-        }
-        if self.has_media
-            && self.leaving.len() > 1
-            && !self.common.uplink.device().unexplained(now).is_zero()
-        {
-            // A full queue passes only the start of a burst, which must not always be the same few.
-            let first = self.common.random.below(self.leaving.len());
-            self.leaving.rotate_left(first);
         }
         if !self.leaving.is_empty() {
             (burst.datagrams, burst.bytes) =

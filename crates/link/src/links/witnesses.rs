@@ -158,7 +158,12 @@ impl Links {
         }
     }
 
-    fn seal_alone(&mut self, now: Time, peer: &Incarnation, frame: Frame) -> Option<Transmit> {
+    pub(super) fn seal_alone(
+        &mut self,
+        now: Time,
+        peer: &Incarnation,
+        frame: Frame,
+    ) -> Option<Transmit> {
         let slot = self.table.find(peer)?;
         let (path, bytes) = self.table[slot].compose_mark(now, frame, &mut self.common)?;
         self.address(now, slot, path, bytes)

@@ -3,12 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::timers::FULL_QUEUE;
 use crate::{Time, ms};
 
 /// There is an entry for each step in which anything was sent.
 const STEP: Duration = ms(4);
-const MEMORY: Duration = ms(600);
+const MEMORY: Duration = ms(1_000);
 
 #[derive(Default)]
 pub(super) struct Ledger {
@@ -49,12 +48,19 @@ impl Ledger {
         self.meter.rate(now)
     }
 
-    /// When all of it will have left a queue that drops what does not fit.
-    pub fn drained_at(&self, takes: impl Fn(usize) -> Duration) -> Time {
-        let join = |idle_at: Time, &(at, bytes): &(Time, usize)| {
-            (idle_at.max(at) + takes(bytes)).min(at + FULL_QUEUE)
-        };
-        self.steps.iter().fold(Time::default(), join)
+    /// When all of it will have left a queue of this `depth`, if `known` is a total and when that left.
+    pub fn drained_at(
+        &self,
+        known: (u64, Time),
+        depth: Duration,
+        takes: impl Fn(usize) -> Duration,
+    ) -> Time {
+        let mut total = self.total - self.steps.iter().map(|step| step.1 as u64).sum::<u64>();
+        self.steps.iter().fold(known.1, |idle_at, &(at, bytes)| {
+            total += bytes as u64;
+            let bytes = bytes.min(total.saturating_sub(known.0) as usize);
+            (idle_at.max(at) + takes(bytes)).min(at + depth).max(idle_at)
+        })
     }
 }
 

@@ -29,13 +29,10 @@ const SEARCHERS: usize = 16;
 /// How often the roster is searched for talkers whom we do not hear, and how often a speaker is told
 /// that we cannot follow.
 pub(super) const ROLL_CALL: Duration = ms(700);
-/// How often a speaker is told that its bundles have begun to come late.
-pub(super) const LATE_CALL: Duration = ms(200);
 /// A roster may go on saying for this long that somebody talks who has stopped.
 const STALE_WORD: Duration = ms(1_500);
 /// The report of a listener that has had no frame.
-const NOTHING: Report =
-    Report { newest: 0, missing: 0, stalled: true, poor: false, late: false, later: false };
+const NOTHING: Report = Report { newest: 0, missing: 0, stalled: true, poor: false };
 
 impl Listening {
     /// Answers a speaker who doubts that we listen.

@@ -13,57 +13,15 @@ use crate::history::Spoken;
 use crate::listening::Listening;
 use crate::media::Context;
 use crate::packet::{Bundle, Item, Report};
-use crate::routes::MAX_FRAMES;
 use crate::seats::Seats;
 
 /// A frame is worth sending again for this long, plus half a round trip.
 const RESEND_WITHIN: Duration = ms(150);
-/// A listener that is so far behind has lost more than one bundle.
-const STARVED: Duration = ms(100);
-/// With no other talker's cap to go by, this many bits a second are tried, in a call of over so many.
-/// In a smaller one, full bundles need no more than that.
-const GUESS: (u32, usize) = (1_000_000, 16);
 /// Each listener of each bundle earns this share of a repair, and so many may be saved up for each.
 pub(super) const REPAIR_SHARE: f32 = 0.15;
 const MAX_REPAIRS: f32 = 3.0;
 
 impl Speaking {
-    /// Looks in a report for signs of a queue of our own. A long one makes bundles ever later, and a
-    /// short one drops the end of every burst. Either drops the marks that would measure it.
-    fn check_queue(
-        &mut self,
-        cx: &mut Context,
-        peer: Incarnation,
-        report: Report,
-        heard: &Listening,
-    ) {
-        let link = cx.links.health(&peer).filter(|_| cx.keys.is_member(&peer));
-        let Some((link, last)) = link.zip(self.history.last()) else { return };
-        let lacking = last.frame.sequence.saturating_sub(report.newest.max(self.began.1));
-        let flowing = self.promised > 0 && !self.multicasts;
-        let starved = flowing && report.stalled && PERIOD * lacking > link.round_trip + STARVED;
-        self.starved_at = starved.then_some(cx.now).or(self.starved_at);
-        let of_this_talk = report.newest.saturating_sub(self.began.1).min(u16::BITS);
-        // What a newcomer lacks from before its first frame is no hole.
-        let lacks = (1..of_this_talk).rev().map(|age| report.lacks(report.newest - age));
-        let holes = lacks.skip_while(|lacks| *lacks).filter(|lacks| *lacks).count();
-        let usual = heard.usual_cap(cx.now);
-        // A stall alone may be a route that has just become longer.
-        let choked = (flowing && holes > MAX_FRAMES) || (starved && usual.is_some());
-        if !((report.later || choked)
-            && self.listeners.note_queue(cx.now, peer, report.later, cx.keys.members() - 1))
-        {
-            return;
-        }
-        // Whoever hears everybody badly too has a bad link or a full channel instead.
-        let ours = !(heard.is_poor(cx.now) || self.troubled || self.multicasts)
-            && cx.links.crowding(cx.now).is_zero();
-        let guess = usual.or((ours && cx.keys.members() > GUESS.1).then_some(GUESS.0));
-        if let Some(cap) = guess.filter(|_| cx.links.uplink().is_none()) {
-            cx.links.suspect_uplink(cx.now, cap);
-        }
-    }
-
     /// Sends again what `peer` lacks.
     pub fn handle_report(
         &mut self,
@@ -72,7 +30,6 @@ impl Speaking {
         report: Report,
         heard: &Listening,
     ) {
-        self.check_queue(cx, peer, report, heard);
         let Some(device) = cx.keys.with(ViewNumber::default(), &peer) else { return };
         let Some(link) = cx.links.health(&peer) else { return };
         let listener = self.listeners.entry(peer);
@@ -92,8 +49,7 @@ impl Speaking {
         // badly too has a bad link, where they help.
         let many =
             !self.multicasts && self.listeners.stalled(cx.now) > (cx.keys.members() / 4).max(FEW);
-        let futile =
-            (many && !heard.is_poor(cx.now)) || report.late || cx.links.is_congested(cx.now);
+        let futile = (many && !heard.is_poor(cx.now)) || cx.links.is_congested(cx.now);
         if spent || futile || self.excluded.contains(&device) {
             return;
         }

@@ -28,7 +28,7 @@ fn thin_unawares() -> Call {
 /// The same, and the links have been told, as a leader tells them.
 fn thin() -> Call {
     let mut call = thin_unawares();
-    call.peers.iter_mut().for_each(|peer| peer.links.suspect_uplink(call.now, 700_000));
+    call.peers.iter_mut().for_each(|peer| peer.links.begin_talk(call.now, Some(700_000)));
     call
 }
 
@@ -284,7 +284,7 @@ fn a_listener_whose_last_direct_frame_was_long_delayed_still_hears_the_forwarded
 fn members_take_turns_to_forward_where_no_uplink_carries_a_column() {
     let mut call = Call::silent(60, 60);
     call.network.ports.iter_mut().for_each(|port| port.uplink_kbit = Some(500));
-    call.peers.iter_mut().for_each(|peer| peer.links.suspect_uplink(call.now, 500_000));
+    call.peers.iter_mut().for_each(|peer| peer.links.begin_talk(call.now, Some(500_000)));
     call.talk([1]);
     call.run(1_000);
     let frames = call.listen(1_000);

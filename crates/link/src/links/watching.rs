@@ -1,0 +1,47 @@
+//! Asking listeners to say if our media comes late, and saying so to others.
+
+use super::Links;
+use crate::frame::{Frame, Late, Stamp};
+use crate::link::Path;
+use crate::table::Slot;
+use crate::uplink::Place;
+use crate::{Time, ms};
+
+/// A shorter payload holds no audio.
+const LEAST_PAYLOAD: usize = 24;
+
+impl Links {
+    /// The patience to send with the next datagram of this burst. The start of a burst is watched
+    /// most closely, since a full queue passes nothing else.
+    pub(super) fn watch(&mut self, now: Time, slot: Slot, path: Path, payload: usize) -> u8 {
+        let link = &self.table[slot];
+        let watched = (self.ready.len() + 1).is_power_of_two()
+            && payload >= LEAST_PAYLOAD
+            && link.is_member()
+            && link.paths.address().map(Path::Direct) == Some(path);
+        if watched { self.common.uplink.device().watch(now, link.peer, payload) } else { 0 }
+    }
+
+    pub(super) fn tell_late(&mut self, now: Time, slot: Slot, sent: Stamp) {
+        let (peer, wait) = (self.table[slot].peer, self.table[slot].waits.latest());
+        let mut device = self.common.uplink.device();
+        let late = Late { sent, wait_ms: wait.as_millis() as u16, loaded: device.is_loaded(now) };
+        if device.may_tell(now) {
+            drop(device);
+            let transmit = self.seal_alone(now, &peer, Frame::Late(late));
+            self.ready.extend(transmit);
+        }
+    }
+
+    pub(super) fn handle_late(&mut self, now: Time, slot: Slot, late: Late) {
+        let (link, mut device) = (&self.table[slot], self.common.uplink.device());
+        let found = device.take_watched(link.peer, late.sent).filter(|_| link.is_member());
+        let Some(place @ Place { at, .. }) = found else { return };
+        let wait = ms(late.wait_ms.into()).min(now - at);
+        let back = (now - at).saturating_sub(wait + link.health(&self.common).round_trip);
+        // If the answer has waited too, the queue is the channel's.
+        if late.loaded || back < wait / 2 {
+            device.handle_wait(now, place, wait, self.common.uplink.links);
+        }
+    }
+}
