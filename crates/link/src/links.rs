@@ -76,7 +76,7 @@ pub struct Links {
     paced_until: Option<Time>,
     moved_at: Option<Time>,
     witnesses: Witnesses,
-    /// Whether some of `ready` is media.
+    /// Whether some of `ready` is audio.
     has_media: bool,
     /// The bytes of signals that have passed waiting bulk since it last had a turn.
     overtaken: usize,
@@ -242,6 +242,7 @@ impl Links {
     /// Sends `payload` once, ahead of all messages.
     pub fn send_media(&mut self, now: Time, to: &Incarnation, payload: &[u8]) {
         let Some(slot) = self.table.find(to).filter(|_| payload.len() <= MAX_MEDIA) else { return };
+        self.has_media |= payload.len() >= watching::LEAST_PAYLOAD;
         let paths = &self.table[slot].paths;
         for path in paths.route().into_iter().chain(paths.trials(now)) {
             let patience = self.watch(now, slot, path, payload.len());

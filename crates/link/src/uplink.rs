@@ -103,7 +103,7 @@ pub(crate) struct Burst {
 pub(crate) struct Device {
     /// In bits a second, and when it is forgotten.
     cap: Option<(u32, Time)>,
-    /// Whether it is only what others have.
+    /// Whether it is only what others have, or a first impression.
     hearsay: bool,
     ledger: Ledger,
     /// The bytes of media that are sealed, and not yet in the ledger.
@@ -371,7 +371,7 @@ impl Device {
     fn expect_idle_at(&mut self, now: Time, idle_at: Time) {
         if idle_at - now > OVERLOADED.max(self.backlog(now) + SIGNAL_QUEUE) || now < self.drained_at
         {
-            self.drained_at = now + (idle_at - now).saturating_sub(TRAIN_QUEUE);
+            self.drained_at = now + (idle_at - now).saturating_sub(OVERLOADED / 2);
         }
         self.idle_at = idle_at;
     }
@@ -386,8 +386,10 @@ impl Device {
     pub fn handle_sample(&mut self, now: Time, id: MarkId, sample: Sample) -> bool {
         let is_head = self.trains.handle_sample(id, sample);
         if let Some(finding) = rate::judge(&self.trains, self.cap()) {
+            // Far above what was assumed, it would never have been taken for a limit.
+            let refuted = |cap: &u32| self.hearsay && Some(cap / 3) > self.cap();
+            self.set_cap(now, finding.cap.filter(|cap| !refuted(cap)));
             (self.trains.fit_from, self.hearsay) = (finding.since, false);
-            self.set_cap(now, finding.cap);
         }
         let verdict = queue::judge(&self.trains, self.cap());
         (self.alarmed, self.sampled_at) = (verdict != Verdict::Clear, now);
@@ -419,6 +421,20 @@ impl Device {
             self.hearsay = true;
         } else if self.cap.is_none() && !self.shares_air(now) {
             self.grant_marks(now);
+        }
+    }
+
+    /// Whether the burst at `at` may yet turn out to have filled the uplink.
+    pub fn is_measuring(&self, at: Time) -> bool {
+        self.cap.is_none() && self.trains.awaits(at)
+    }
+
+    pub fn stop_measuring(&mut self, now: Time, at: Time) {
+        if self.cap.is_none()
+            && let Some(cap) = rate::first_impression(&self.trains, at, now)
+        {
+            self.guess(now, Some(cap.max(queue::LEAST_CAP)));
+            (self.trains.fit_from, self.hearsay) = (at, true);
         }
     }
 

@@ -99,7 +99,7 @@ impl Load {
         (bytes + frames * (self.payload + FRAME_BYTES)) * 8 * PER_SECOND / frames
     }
 
-    fn max_frames(&self) -> usize {
+    pub fn max_frames(&self) -> usize {
         (MAX_BUNDLE / (self.payload + FRAME_BYTES)).clamp(1, MAX_FRAMES)
     }
 

@@ -61,6 +61,8 @@ pub struct Speaking {
     sent_last: usize,
     /// How many frames the next bundle was promised within. 0 once listeners know that we stopped.
     promised: usize,
+    /// When the talk's first bundle left, while the next waits for word of how it fared.
+    opened_at: Option<Time>,
     /// When to say that we have stopped, and how often.
     stop: Option<(Time, u8)>,
     /// Those seated after this view are greeted with so many more frames.
@@ -151,7 +153,9 @@ impl Speaking {
             self.greeting.1 = 0;
         }
         let newcomers = self.newcomers(cx);
-        if self.unsent >= self.promised || newcomers.is_none() {
+        let due = self.unsent >= self.promised || newcomers.is_none();
+        let fared = self.opened_at.take_if(|at| !cx.links.awaits_word(cx.now, *at, due));
+        if due || fared.is_some() {
             self.send(cx, load, false);
         }
         self.greet(cx, newcomers.unwrap_or_default());
@@ -222,6 +226,10 @@ impl Speaking {
         let least = if self.excluded.is_empty() { 1 } else { self.promised };
         let frames = routes.frames.max(1 + others / 8).max(least);
         self.promised = if stops { 0 } else { frames.min(count + GROWTH).min(MAX_FRAMES) };
+        // On an uplink that turns out thin, a few more bundles for a large mesh would fill the queue.
+        let opens = !stops && self.sent_last == 0 && cx.links.uplink().is_none();
+        self.opened_at = (opens && routes.direct.len() > SMALL_CALL).then_some(cx.now);
+        self.promised = self.opened_at.map_or(self.promised, |_| load.max_frames());
         let talk = self.talk(cx);
         if again {
             (routes.direct, routes.forwarders) = Default::default();

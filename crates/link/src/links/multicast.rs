@@ -101,6 +101,7 @@ impl Links {
         }
         let to = group.address;
         if cargo == Cargo::Media {
+            self.has_media = true;
             self.sent_media(now, bytes.len());
         }
         self.ready.push_back(Transmit { to, bytes });

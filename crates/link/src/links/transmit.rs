@@ -42,6 +42,17 @@ impl Links {
         self.common.uplink.device().begin_talk(now, likely_cap);
     }
 
+    /// Whether more should wait for word of how the burst that was sent at `at` has fared. If not, or
+    /// if it is `overdue`, the uplink is judged by what is known so far.
+    pub fn awaits_word(&mut self, now: Time, at: Time, overdue: bool) -> bool {
+        let mut device = self.common.uplink.device();
+        let waits = !overdue && device.is_measuring(at);
+        if !waits {
+            device.stop_measuring(now, at);
+        }
+        waits
+    }
+
     /// [`Self::uplink`], unless it is only assumed. That is no reason to hold anybody back.
     pub fn measured_uplink(&self) -> Option<u32> {
         self.uplink().filter(|_| self.common.uplink.device().is_measured())
@@ -68,7 +79,6 @@ impl Links {
     }
 
     pub(super) fn sent_media(&mut self, now: Time, length: usize) {
-        self.has_media = true;
         self.common.uplink.sent_media(now, length + IP_OVERHEAD);
     }
 

@@ -8,7 +8,7 @@ use crate::uplink::Place;
 use crate::{Time, ms};
 
 /// A shorter payload holds no audio.
-const LEAST_PAYLOAD: usize = 24;
+pub(super) const LEAST_PAYLOAD: usize = 24;
 
 impl Links {
     /// The patience to send with the next datagram of this burst. The start of a burst is watched

@@ -71,6 +71,26 @@ pub(super) fn judge(trains: &Trains, cap: Option<u32>) -> Option<Finding> {
     found.or(cap).map(|_| Finding { cap: found, since: fit.since })
 }
 
+/// What the trains of one burst at `at` show by `now`, in bits a second, if that is a limit. A mark
+/// that has not been answered has taken at least until now.
+pub(super) fn first_impression(trains: &Trains, at: Time, now: Time) -> Option<u32> {
+    let trains_of_burst = || trains.since(at).filter(|train| train.at == at);
+    let stops = trains_of_burst().filter_map(|train| Some((train.head()?, &train.marks[1..])));
+    let stops = stops.flat_map(|(head, stops)| {
+        let overdue = (now - at).as_secs_f32() * 1e3 - head.delays.out - head.delays.back;
+        stops.iter().map(move |(bytes, sample)| match sample {
+            Some(sample) => (*bytes as i32, *bytes, sample.delays.out - head.delays.out),
+            None => (-(*bytes as i32), *bytes, overdue),
+        })
+    });
+    // The furthest that was answered, or else the nearest.
+    let (_, bytes, spread) = stops.max_by_key(|stop| stop.0)?;
+    let marks = trains_of_burst().flat_map(|train| &train.marks);
+    let whole = marks.map(|mark| mark.0).fold(bytes, f32::max);
+    let tells = spread > 3.0 * trains.noise() && spread * whole / bytes >= LEAST_SPREAD;
+    tells.then_some((bytes * 8_000.0 / spread) as u32)
+}
+
 impl Fit {
     /// Returns whether the train tells anything.
     fn add(&mut self, train: &Train, late: bool) -> bool {

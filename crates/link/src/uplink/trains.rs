@@ -124,6 +124,12 @@ impl Trains {
         self.all.iter().rev().take_while(move |train| train.at >= time)
     }
 
+    /// Whether the last mark of a burst at `at` is still awaited.
+    pub fn awaits(&self, at: Time) -> bool {
+        let marks = self.since(at).filter(|train| train.at == at).flat_map(|train| &train.marks);
+        marks.max_by_key(|mark| mark.0 as u32).is_some_and(|(_, sample)| sample.is_none())
+    }
+
     /// That of the newest head that has been answered.
     pub fn latest_wait(&self) -> Duration {
         let wait = self.all.iter().rev().find_map(Train::head).map_or(0.0, |head| head.waits.out);

@@ -143,11 +143,10 @@ fn a_thin_uplink_that_is_known_loses_no_frame() {
 }
 
 #[test]
-fn a_thin_uplink_that_is_not_known_costs_only_part_of_the_first_word() {
+fn a_thin_uplink_that_is_not_known_loses_no_frame() {
     let mut call = thin_unawares();
     let (first, frames) = (call.run(400), call.listen(2_600));
-    assert!(call.gap_ms(0..MEMBERS, &first) <= 200);
-    assert_eq!(call.gap_ms(0..MEMBERS, &frames), 0);
+    assert_eq!(call.gap_ms(0..MEMBERS, &(first.start..frames.end)), 0);
     assert!(served_directly(&call, 1, &frames).len() <= 8);
 }
 
