@@ -211,6 +211,7 @@ impl Media {
         if now - self.offered.1 > PAUSE {
             links.begin_talk(now, self.listening.usual_cap(now));
         }
+        self.speaking.review_opening(now, links);
         self.offered = (frame.payload.len(), now);
         let load = self.load(now, links);
         let news = self.review_floor(now, links, load);

@@ -5,7 +5,7 @@ mod mending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_link::{Cargo, DeviceId, Incarnation, Time, ms, wire};
+use muster_link::{Cargo, DeviceId, Incarnation, Links, Time, ms, wire};
 use muster_membership::{View, ViewNumber};
 
 use self::mending::REPAIR_SHARE;
@@ -82,6 +82,14 @@ impl Speaking {
         self.seal_waiting(cx, load);
     }
 
+    /// Call before the routes for a frame are planned, since word of the first bundle may change them.
+    pub fn review_opening(&mut self, now: Time, links: &mut Links) {
+        let overdue = self.unsent + 1 >= self.promised;
+        if self.opened_at.take_if(|at| !links.awaits_word(now, *at, overdue)).is_some() {
+            self.promised = self.promised.min(self.unsent + 1);
+        }
+    }
+
     /// Sends a frame to those alone who had their seats in `view`.
     pub fn speak_late(&mut self, cx: &mut Context, load: Load, frame: &Frame, view: ViewNumber) {
         let Some(key) = cx.lanes.lingering(view) else { return };
@@ -153,9 +161,7 @@ impl Speaking {
             self.greeting.1 = 0;
         }
         let newcomers = self.newcomers(cx);
-        let due = self.unsent >= self.promised || newcomers.is_none();
-        let fared = self.opened_at.take_if(|at| !cx.links.awaits_word(cx.now, *at, due));
-        if due || fared.is_some() {
+        if self.unsent >= self.promised || newcomers.is_none() {
             self.send(cx, load, false);
         }
         self.greet(cx, newcomers.unwrap_or_default());
