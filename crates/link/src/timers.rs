@@ -22,8 +22,6 @@ pub const OVERLOADED: Duration = ms(120);
 pub const LONE_MARKS: Duration = ms(800);
 /// Others' queue is taken to stand for this long after it was seen.
 pub const CROWDING_LASTS: Duration = ms(900);
-/// A cap that was guessed from a queue which may be the channel's lapses, unless it is confirmed.
-pub const GUESS_LASTS: Duration = ms(1_000);
 /// Bursts with marks are this far apart at least.
 pub const TRAIN_SPACING: Duration = ms(18);
 /// A suspected queue earns extra marks at most this often.

@@ -25,13 +25,15 @@ use crate::bucket::Bucket;
 use crate::frame::Stamp;
 use crate::loss::Loss;
 use crate::timers::{
-    ALARMS, BULK_QUEUE, CROWDING_LASTS, DEEP_QUEUE, FULL_QUEUE, GUESS_LASTS, LONE_MARKS,
-    OVERLOADED, SIGNAL_QUEUE, TRAIN_QUEUE, TRAIN_SPACING,
+    ALARMS, BULK_QUEUE, CROWDING_LASTS, DEEP_QUEUE, FULL_QUEUE, LONE_MARKS, OVERLOADED,
+    SIGNAL_QUEUE, TRAIN_QUEUE, TRAIN_SPACING,
 };
 use crate::{Incarnation, Time, ms};
 
 /// The share of the cap that pacing uses, in percent, because the estimate may be high.
 const USE: u64 = 94;
+/// No lower cap is guessed, in bits a second. Whoever sends less is not the cause of a queue.
+const LEAST_CAP: u32 = 120_000;
 /// Control gets one part in this many of the cap, however much media there is.
 const CONTROL_PARTS: u32 = 5;
 /// On a crowded channel we keep so many control datagrams in its queue, after a burst of the second.
@@ -240,7 +242,7 @@ impl Device {
 
     /// Whether we have lately sent enough to have a queue of our own, seen or not.
     pub fn is_loaded(&self, now: Time) -> bool {
-        self.ledger.rate(now) > queue::LEAST_CAP
+        self.ledger.rate(now) > LEAST_CAP
     }
 
     /// At the pace that is kept. Zero with no cap.
@@ -315,8 +317,7 @@ impl Device {
         let watched = self.shares_air(now) && self.cap.is_none();
         let price = if watched { WATCHED } else { 1.0 } + self.heard.rate(now) as f32 / COMPANY;
         (self.owed, self.marked_at) = (self.owed + price * offsets.len() as f32, Some(now));
-        let total = self.ledger.total() - burst.bytes as u64;
-        self.trains.add(Train::new(now, total, burst.behind, offsets))
+        self.trains.add(Train::new(now, burst.behind, offsets))
     }
 
     /// When the mark was sent, if it is still awaited.
@@ -350,7 +351,7 @@ impl Device {
         self.grant_marks(now);
         let found = self.watch.rate(self.trains.queue_from, self.trains.noise());
         if found.is_some_and(|found| found < self.cap().unwrap_or(u32::MAX) / 5 * 4) {
-            self.guess(now, found.max(Some(queue::LEAST_CAP)));
+            self.guess(now, found.max(Some(LEAST_CAP)));
         }
         // Waits that have never grown may be a longer route's.
         if self.watch.rate(Time::default(), self.trains.noise()).is_some() {
@@ -384,14 +385,18 @@ impl Device {
 
     /// Returns whether no queue stands, so that a link that waits has only a longer route.
     pub fn handle_sample(&mut self, now: Time, id: MarkId, sample: Sample) -> bool {
+        let sent_at = self.sent_at(id);
         let is_head = self.trains.handle_sample(id, sample);
+        if let Some(at) = sent_at.filter(|_| is_head && sample.waits.out < queue::LATE / 2.0) {
+            self.watch.clear(at);
+        }
         if let Some(finding) = rate::judge(&self.trains, self.cap()) {
             // Far above what was assumed, it would never have been taken for a limit.
             let refuted = |cap: &u32| self.hearsay && Some(cap / 3) > self.cap();
             self.set_cap(now, finding.cap.filter(|cap| !refuted(cap)));
             (self.trains.fit_from, self.hearsay) = (finding.since, false);
         }
-        let verdict = queue::judge(&self.trains, self.cap());
+        let verdict = queue::judge(&self.trains);
         (self.alarmed, self.sampled_at) = (verdict != Verdict::Clear, now);
         if self.alarmed {
             self.grant_marks(now);
@@ -400,17 +405,7 @@ impl Device {
             Verdict::Clear => self.crowding.0 = Duration::ZERO,
             Verdict::Unsure => self.crowding.0 = self.crowding.0.min(self.trains.latest_wait()),
             Verdict::Detour => self.trains.queue_from = now,
-            Verdict::Standing { cap, crowding, since } => {
-                crowding.inspect(|wait| self.crowding = (*wait, now));
-                if cap.is_some() {
-                    self.guess(now, cap);
-                    if crowding.is_some() {
-                        self.cap = cap.map(|cap| (cap, now + GUESS_LASTS));
-                    }
-                    (self.trains.fit_from, self.trains.queue_from) = (since, now);
-                    self.expect_idle_at(now, self.idle_at.max(now + self.trains.latest_wait()));
-                }
-            }
+            Verdict::Crowded(wait) => self.crowding = (wait, now),
         }
         verdict == Verdict::Detour || (is_head && sample.waits.out < queue::LATE && !self.alarmed)
     }
@@ -433,7 +428,7 @@ impl Device {
         if self.cap.is_none()
             && let Some(cap) = rate::first_impression(&self.trains, at, now)
         {
-            self.guess(now, Some(cap.max(queue::LEAST_CAP)));
+            self.guess(now, Some(cap.max(LEAST_CAP)));
             (self.trains.fit_from, self.hearsay) = (at, true);
         }
     }

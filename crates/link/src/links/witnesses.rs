@@ -15,8 +15,7 @@ const WITNESSES: usize = 2;
 const UNANSWERED: u8 = 4;
 /// No mark but a head goes this near the start of a burst, in bytes.
 const LEAST_OFFSET: usize = 500;
-/// In milliseconds: the round trip that is expected of a first witness, and a wait that is no jitter.
-const USUAL_TRIP: f32 = 100.0;
+/// In milliseconds, a wait that is no jitter.
 const LONG: f32 = 40.0;
 const MAX_REPLIES: usize = 64;
 
@@ -71,7 +70,8 @@ impl Links {
         let (Some(witness), Some(sent_at)) = (witness, device.sent_at(reply.id)) else { return };
         let (delays, least) = witness.measure(now, sent_at, reply);
         let mut waits = Delays { out: delays.out - least.out, back: delays.back - least.back };
-        let hidden = least.out + least.back - usual_trip.unwrap_or(USUAL_TRIP);
+        let hidden = least.out + least.back
+            - usual_trip.unwrap_or(self.common.round_trip().mean.as_secs_f32() * 1e3);
         if witness.at_rest {
             *usual_trip = Some(least.out + least.back);
             *outward = (waits.out > LONG).then(|| waits.out / (waits.out + waits.back));

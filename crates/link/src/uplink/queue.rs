@@ -1,19 +1,14 @@
-//! The queue that stands before our bursts, and whose it is.
+//! The queue that stands before our bursts, if it is the channel's.
 //!
 //! Heads that come late may have met a queue, or only a longer route. A queue that is overfed either
 //! grows, or is full and drops. A route does neither. If the replies come late as well, the queue is
-//! the channel's. If they do not, it is our own uplink's.
+//! the channel's. If they do not, it is our own uplink's, which [`super::watch`] measures.
 
 use std::time::Duration;
 
 use super::trains::{Delays, Sample, Train, Trains};
-use crate::Time;
 use crate::timers::DETOUR;
 
-/// No lower cap is guessed, in bits a second. Whoever sends less is not the cause of a queue.
-pub(super) const LEAST_CAP: u32 = 120_000;
-/// A full queue hides its rate. This is tried first, because too high a cap is the worse mistake.
-const MOST_GUESSED: u32 = 1_000_000;
 /// A head is late if it waits this many milliseconds longer than the backlog and jitter explain.
 pub(super) const LATE: f32 = 30.0;
 /// No more late heads in a row are looked at.
@@ -30,16 +25,11 @@ pub(super) enum Verdict {
     Unsure,
     /// Heads have long been late, with no sign of a queue.
     Detour,
-    Standing {
-        /// A lower one to try, if the queue may be ours.
-        cap: Option<u32>,
-        /// Its length, if it may be others'.
-        crowding: Option<Duration>,
-        since: Time,
-    },
+    /// The channel has a queue of this length.
+    Crowded(Duration),
 }
 
-pub(super) fn judge(trains: &Trains, cap: Option<u32>) -> Verdict {
+pub(super) fn judge(trains: &Trains) -> Verdict {
     let recent = trains.since(trains.queue_from).skip_while(|train| train.head().is_none());
     let run = recent.take_while(|train| train.head().is_none() || trains.is_late(train));
     let heads: Vec<(&Train, Sample)> =
@@ -64,28 +54,13 @@ pub(super) fn judge(trains: &Trains, cap: Option<u32>) -> Verdict {
     let passed = run.filter(|train| (oldest.at..newest.at).contains(&train.at));
     let marks = passed.flat_map(|train| &train.marks);
     let lost = marks.clone().filter(|(_, sample)| sample.is_none()).count();
-    // Only a queue holds datagrams up for long, and one way, so less proves that one.
-    let one_way = heads.iter().all(|(_, it)| it.waits.out > 3.0 * LATE.max(it.waits.back));
-    let steady = noise < STEADY && rise > -2.0 * LATE;
-    let full = steady && ((one_way && lost > 0) || (lost >= LOST && 3 * lost >= marks.count()));
-    // A reply that waited for its sender's uplink would be late in any case.
-    let ours = heads.iter().all(|(_, it)| it.loaded || it.waits.back < it.waits.out / 3.0);
+    let full = noise < STEADY && rise > -2.0 * LATE && lost >= LOST && 3 * lost >= marks.count();
     let alike = |waits: Delays| (waits.back - waits.out).abs() < waits.out / 3.0;
     let others = 3 * heads.iter().filter(|(_, it)| alike(it.waits)).count() > 2 * heads.len();
-    if !((grows || full) && (ours || others)) {
-        return if lasted > DETOUR { Verdict::Detour } else { Verdict::Unsure };
-    }
-    let passing = ((newest.total - oldest.total) as f32 * 8_000.0 / (span + rise.max(0.0))) as u32;
-    let lower = match full {
-        true => (passing.min(cap.unwrap_or(u32::MAX)) / 5 * 3).min(MOST_GUESSED),
-        false => passing.min(cap.map_or(u32::MAX, |cap| cap / 10 * 9)),
-    };
-    // If it may as well be the channel's, one guess is enough: fewer talkers will show whose it is.
-    let ours = ours && (!others || cap.is_none_or(|cap| cap > 2 * MOST_GUESSED));
     let wait = last.waits.back.min(newest.excess().unwrap_or(0.0)).max(0.0);
-    Verdict::Standing {
-        cap: (ours && lower >= LEAST_CAP).then_some(lower),
-        crowding: others.then(|| Duration::from_secs_f32(wait / 1e3)),
-        since: oldest.at,
+    match grows || full {
+        true if others => Verdict::Crowded(Duration::from_secs_f32(wait / 1e3)),
+        false if lasted > DETOUR => Verdict::Detour,
+        _ => Verdict::Unsure,
     }
 }

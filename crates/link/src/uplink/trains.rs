@@ -33,8 +33,6 @@ pub(crate) struct Sample {
 /// The marks that went to one link among the datagrams of one burst. The first is its *head*.
 pub(super) struct Train {
     pub at: Time,
-    /// The bytes that had ever been sent before it.
-    pub total: u64,
     /// How long the head would wait if the cap were right.
     foreseen: f32,
     first_id: MarkId,
@@ -55,9 +53,9 @@ pub(super) struct Trains {
 }
 
 impl Train {
-    pub fn new(at: Time, total: u64, foreseen: Duration, offsets: &[usize]) -> Self {
+    pub fn new(at: Time, foreseen: Duration, offsets: &[usize]) -> Self {
         let marks = offsets.iter().map(|&offset| (offset as f32, None)).collect();
-        Self { at, total, foreseen: foreseen.as_secs_f32() * 1e3, first_id: 0, marks }
+        Self { at, foreseen: foreseen.as_secs_f32() * 1e3, first_id: 0, marks }
     }
 
     pub fn head(&self) -> Option<Sample> {

@@ -34,6 +34,8 @@ pub(super) struct Watch {
     watched: VecDeque<Place>,
     /// Those that came late, in the order sent, with their waits in milliseconds.
     late: Vec<(Place, f32)>,
+    /// When the uplink was last seen to have no queue.
+    clear_at: Time,
 }
 
 impl Watch {
@@ -50,16 +52,22 @@ impl Watch {
     }
 
     pub fn add_wait(&mut self, place: Place, wait: Duration) {
-        self.late.retain(|(it, _)| place.at - it.at < WAITS_LAST);
         self.late.drain(..(self.late.len() + 1).saturating_sub(MAX_WAITS));
         let index = self.late.partition_point(|(it, _)| it.total < place.total);
         self.late.insert(index, (place, wait.as_secs_f32() * 1e3));
+        self.late.retain(|(it, _)| it.at >= self.clear_at && place.at - it.at < WAITS_LAST);
     }
 
-    /// Whether more of so many `links` tell of waits than one's own troubles explain.
+    /// What was sent at `at` met no queue, so earlier waits are past, or were their receivers' own.
+    pub fn clear(&mut self, at: Time) {
+        self.clear_at = self.clear_at.max(at);
+    }
+
+    /// Whether more of so many `links` tell of waits than their own troubles explain. A receiver that
+    /// has been paused tells of one.
     pub fn is_ours(&self, links: usize) -> bool {
-        let mut peers = self.late.iter().map(|(place, _)| place.peer);
-        peers.next().is_some_and(|first| links <= 1 || peers.any(|peer| peer != first))
+        let several = self.late.windows(2).any(|two| two[0].0.peer != two[1].0.peer);
+        self.late.len() > 2 && (several || links <= 1)
     }
 
     /// In bits a second, by the datagrams sent since `since`, whose jitter has the deviation `noise`.
