@@ -82,14 +82,15 @@ impl Companions {
         let kept = next.seat_of(me).is_some_and(|seat| seat.since <= last.number);
         let seated = next.seat_of(me).is_some();
         // A member of the majority has no more to say to those whom it drops.
-        let of_minority = self.cut_off || self.changed_at.is_some_and(|at| now - at < CATCHING_UP);
-        if last.seat_of(me).is_some() && (!kept || of_minority) {
+        let back_at = self.changed_at.filter(|at| !self.cut_off && now - *at < CATCHING_UP);
+        if last.seat_of(me).is_some() && (!kept || self.cut_off || back_at.is_some()) {
             let others = last.seats.iter().filter(|seat| seat.device != me.0);
             let beside = others.clone().map(|seat| seat.incarnation);
+            // Those whom we met again with the majority were never on our side.
             let mut beside: Vec<_> =
-                beside.filter(|peer| is_on_our_side(now, links, peer)).collect();
+                beside.filter(|peer| is_on_our_side(back_at.unwrap_or(now), links, peer)).collect();
             // A majority is no side. It has only not been missed yet, and is too many to send to.
-            let stale = !kept && last.seats.len() > SMALL_CALL && beside.len() >= last.majority();
+            let stale = last.seats.len() > SMALL_CALL && beside.len() >= last.majority();
             if stale {
                 beside.clear();
             }

@@ -133,7 +133,9 @@ impl Listening {
         self.early.check_lag(cx, speaker, id.view);
         self.complaints = (self.complaints - share(cx, came.multicast)).max(0.0);
 
-        let stream = self.streams.entry(speaker).or_insert_with(|| Stream::new(device));
+        let first = if id.view <= cx.keys.seated_since().next() { frames[0].sequence } else { 0 };
+        let stream =
+            self.streams.entry(speaker).or_insert_with(|| Stream::new(device).joined_at(first));
         let (talk, was_urgent) = (bundle.talk, stream.is_talking(came.at) && stream.talk.urgent);
         stream.wait = cx.links.health(&came.from).map_or(Duration::ZERO, |link| link.wait);
         let mut hole = false;

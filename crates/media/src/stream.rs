@@ -75,6 +75,11 @@ impl Stream {
         }
     }
 
+    /// A stream of which we had no right to anything before frame `first`.
+    pub fn joined_at(self, first: u32) -> Self {
+        Self { beat: (first.saturating_sub(1), self.beat.1), ..self }
+    }
+
     /// Takes a frame, and returns whether it is to be played.
     pub fn play(&mut self, sequence: u32) -> bool {
         let fresh = !self.played.has_seen(sequence.into());

@@ -34,6 +34,8 @@ struct Pending {
     /// We had it first-hand, so we pass it on.
     sponsored: bool,
     passed: Option<(Incarnation, Time)>,
+    /// Who has had a spare copy.
+    copied: Option<Incarnation>,
 }
 
 /// The changes of one view, as they are gathered.
@@ -71,8 +73,14 @@ impl Agenda {
             }
             None if !room => return false,
             _ => {
-                let pending =
-                    Pending { wish, came_at: now, renewed_at: now, sponsored, passed: None };
+                let pending = Pending {
+                    wish,
+                    came_at: now,
+                    renewed_at: now,
+                    sponsored,
+                    passed: None,
+                    copied: None,
+                };
                 self.0.insert(key(&pending.wish), pending);
             }
         }
@@ -103,11 +111,23 @@ impl Agenda {
         .collect()
     }
 
+    /// The wishes that we sponsor, and of which `heir` has yet to have a copy.
+    pub fn copy_to(&mut self, heir: Incarnation) -> Vec<Wish> {
+        let ours = self.0.values_mut().filter(|pending| pending.sponsored);
+        ours.filter_map(|it| (it.copied.replace(heir) != Some(heir)).then(|| it.wish.clone()))
+            .collect()
+    }
+
     pub fn applications(&self) -> impl Iterator<Item = &Application> {
         self.0.values().filter_map(|pending| match &pending.wish {
             Wish::Seat(application, _) => Some(application),
             Wish::Notice(_) => None,
         })
+    }
+
+    /// When the request of `device` for a seat came.
+    pub fn applied_at(&self, device: DeviceId) -> Option<Time> {
+        Some(self.0.get(&(device, Kind::Seat))?.came_at)
     }
 
     /// The device, other than `me`, whose request for a seat we have sponsored for longest, and since when.

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use muster_consensus::MAX_MEMBERS;
 use muster_keys::Holder;
-use muster_link::{DeviceId, Health, Incarnation, Links, Role, Time};
+use muster_link::{Camp, DeviceId, Health, Incarnation, Links, Role, Time};
 
 use self::chasing::Chase;
 use self::hub::Hub;
@@ -28,7 +28,9 @@ pub(crate) use self::roster::Roster;
 use self::roster::{Publisher, Word};
 use crate::limits::{GUESTS_OF_ONE_DEVICE, MAX_GUESTS};
 use crate::message::{Flag, Status};
-use crate::tuning::{BEAT, DROP_AFTER, GUEST_LIFE, OVERDUE, PATIENCE, PROBE_EVERY, beat, slack};
+use crate::tuning::{
+    BEAT, DROP_AFTER, FEW, GUEST_LIFE, OVERDUE, PATIENCE, PROBE_EVERY, beat, slack,
+};
 use crate::{SeatIndex, Standing, View, ViewNumber, Voice, is_quorum};
 
 #[derive(Default)]
@@ -73,6 +75,10 @@ pub(crate) struct Contact {
     pub may_be_deaf: bool,
     /// When it and we last came to be seated together. Nobody is expected to be heard before.
     seated_at: Option<Time>,
+    /// When it last answered a ballot of ours, which shows as much as a beat.
+    answered_at: Option<Time>,
+    /// When it was last given up as the hub, for a stand-in.
+    deposed_at: Option<Time>,
     used_at: Time,
     chase: Chase,
     role: Role,
@@ -93,6 +99,8 @@ pub(crate) struct Reach {
     /// The same for our own link alone.
     own_silence: Duration,
     pub in_touch: bool,
+    /// A stand-in has taken its place, and it has not been in touch since. It is most likely dead.
+    pub deposed: bool,
     /// It is sent audio. That outlasts being in touch, and the loss of a hub.
     present: bool,
     /// It is heard again after a break, and has yet to show whether it hears us.
@@ -101,6 +109,11 @@ pub(crate) struct Reach {
 }
 
 impl Presence {
+    /// Starts with what a relative has measured.
+    pub fn inherit(&mut self, relative: &Self) {
+        self.round_trip = relative.round_trip;
+    }
+
     /// Opens a link to an incarnation of a device, or keeps it open. False if there is no room.
     pub fn meet(
         &mut self,
@@ -157,6 +170,7 @@ impl Presence {
     ) {
         let me = links.incarnation();
         let fresh = std::mem::replace(&mut self.own_since, own_since) != own_since;
+        let camp = links.camp().filter(|camp| self.is_home_of_most(Some(*camp)));
         for seat in view.seats.iter().filter(|seat| seat.incarnation != me) {
             let contact =
                 self.contacts.entry(seat.incarnation).or_insert(Contact::new(now, seat.device));
@@ -171,12 +185,22 @@ impl Presence {
                     contact.role,
                     addresses.get(&seat.device).copied(),
                 );
+                if links.camp_of(&seat.incarnation).is_none() {
+                    links.set_camp(&seat.incarnation, camp);
+                }
             }
         }
         if fresh {
             self.hub.forget_leader();
             self.presume_camp(links);
         }
+    }
+
+    /// Whether a crowd is in `camp`, and few are elsewhere. An entrant is then taken to be there too
+    /// until the hub denies it, or every talker would send it a copy of its own.
+    fn is_home_of_most(&self, camp: Option<Camp>) -> bool {
+        let there = self.seats.iter().filter(|seat| camp.is_some() && seat.status.camp == camp);
+        there.count() > FEW.max(self.seats.len() * 3 / 4)
     }
 
     /// Our first words cannot wait for a roster, and would go to each member separately. So if one
@@ -251,6 +275,11 @@ impl Presence {
             || status.news() != before.news()
             || status.is(Flag::Adrift)
             || status.is(Flag::Uninformed)
+    }
+
+    /// Notes that `peer` has answered a ballot of ours.
+    pub fn handle_answer(&mut self, now: Time, peer: &Incarnation) {
+        self.contacts.entry(*peer).and_modify(|contact| contact.answered_at = Some(now));
     }
 
     /// Whether the members in touch that pass `counts` are a quorum.
@@ -387,6 +416,8 @@ impl Contact {
             met_at: now,
             may_be_deaf: false,
             seated_at: None,
+            answered_at: None,
+            deposed_at: None,
             used_at: now,
             status_at: None,
             chase: Chase::default(),

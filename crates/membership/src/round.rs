@@ -36,8 +36,6 @@ pub(crate) struct Round {
     pub offered_to: Option<(Incarnation, Time)>,
     /// Since when we have been ready to found a new MLS group.
     pub founding_since: Option<Time>,
-    /// Since when a returner has waited for those who were dropped with it.
-    pub returning_since: Option<Time>,
     /// The highest first phase that we have yet to agree to, and when it came.
     pub prepare: Option<(Ballot, Time)>,
     pub proposals: Vec<(Arc<View>, Arc<Step>)>,
@@ -65,7 +63,6 @@ impl Round {
             tie_breakers: BTreeMap::new(),
             offered_to: None,
             founding_since: None,
-            returning_since: None,
             prepare: None,
             proposals: Vec::new(),
             recount: None,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use muster_consensus::MAX_TICKETS;
-use muster_link::{DeviceId, Identity, Random, Time};
+use muster_link::{DeviceId, Identity, Random, Retry, Time};
 
 use crate::View;
 use crate::ticket::TicketSecret;
@@ -16,7 +16,7 @@ pub(crate) struct TicketBook {
     /// Those of our proposals for the next view.
     proposed: Vec<TicketSecret>,
     /// When to ask a member for a secret, and how often we have.
-    asking: (Time, usize),
+    asking: Option<(Time, usize)>,
 }
 
 impl TicketBook {
@@ -24,10 +24,10 @@ impl TicketBook {
         if secret == TicketSecret::default() {
             return;
         }
+        self.asking.take_if(|_| self.held.iter().all(|(held, _)| *held != secret));
         self.held.retain(|(held, _)| *held != secret);
         self.held.drain(..self.held.len().saturating_sub(MAX_TICKETS));
         self.held.push((secret.clone(), secret.key()));
-        self.asking = Default::default();
     }
 
     pub fn learn_if_open(&mut self, secret: TicketSecret, view: &View) {
@@ -76,11 +76,12 @@ impl TicketBook {
         self.held.last().map(|(_, key)| key)
     }
 
-    /// If it is time to ask for a secret again, how often we have before.
-    pub fn ask(&mut self, now: Time, round_trip: Duration) -> Option<usize> {
-        let (due, tries) = self.asking;
+    /// If it is time to ask for a secret, how often we have before. The first time is after `wait`.
+    pub fn ask(&mut self, now: Time, wait: Duration, round_trip: Duration) -> Option<usize> {
+        let (due, tries) = *self.asking.get_or_insert((now + wait, 0));
         (now >= due).then(|| {
-            self.asking = (now + round_trip + PROBE_EVERY, tries + 1);
+            let again = Retry::wait(round_trip + PROBE_EVERY, tries.min(4) as u32);
+            self.asking = Some((now + again, tries + 1));
             tries
         })
     }

@@ -14,6 +14,9 @@ const MAX_TIMEOUT: Duration = ms(1_500);
 const BREAK: Duration = ms(1_500);
 /// The longest round trip that is believed with nothing to compare it to.
 const MAX_FIRST_TRIP: Duration = ms(700);
+/// A quiet link has few samples, and would remember a queue for minutes. So an estimate of this age
+/// gives way to a much shorter trip.
+const STALE: Duration = ms(2_000);
 const ERRATIC: Duration = ms(40);
 
 pub(crate) struct Vitals {
@@ -28,6 +31,7 @@ pub(crate) struct Vitals {
     surprised_at: Option<Time>,
     /// The pulse of ours that gave the last sample.
     sampled: Option<Stamp>,
+    measured_at: Time,
     /// The newest pulse's counter, stamp and arrival.
     newest: Option<(u64, Stamp, Time)>,
     pub inward_loss: Loss,
@@ -44,6 +48,7 @@ impl Vitals {
             round_trip: None,
             surprised_at: None,
             sampled: None,
+            measured_at: Time::default(),
             newest: None,
             inward_loss: Loss::default(),
             outward_loss: 0.0,
@@ -133,6 +138,8 @@ impl Vitals {
             return None;
         }
         self.surprised_at = (sample > credible).then_some(now);
+        let stale = now - std::mem::replace(&mut self.measured_at, now) > STALE;
+        self.round_trip.take_if(|old| stale && sample < old.mean * 3 / 4);
         RoundTrip::update(&mut self.round_trip, sample);
         Some(sample)
     }

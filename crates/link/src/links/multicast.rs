@@ -204,6 +204,7 @@ impl Links {
 
     /// Takes the frames that concern more than one link.
     pub(super) fn handle_frames(&mut self, now: Time, slot: Slot, frames: &[u8]) {
+        let queued = self.is_queued(now);
         for frame in Frame::parse(frames) {
             match (frame, &mut self.group) {
                 (Frame::Shard(shard), _) => self.handle_shard(now, slot, shard),
@@ -223,9 +224,7 @@ impl Links {
                     self.send_frame(now, slot, Frame::HadMulticast(has));
                 }
                 // A full queue drops unicast as well, and more of that would only fill it further.
-                (Frame::HadMulticast(yes), Some(group))
-                    if yes || !self.common.uplink.is_congested(now) =>
-                {
+                (Frame::HadMulticast(yes), Some(group)) if yes || !queued => {
                     group.trial.handle_answer(now, &mut self.table[slot].reception, yes)
                 }
                 _ => {}
@@ -255,7 +254,7 @@ impl Links {
             self.multicast(now, Cargo::Frames, &[]);
         }
         // Behind a queue, a no would prove nothing.
-        let question = question.filter(|_| !self.common.uplink.is_congested(now));
+        let question = question.filter(|_| !self.is_queued(now));
         let Some((count, counter)) = question else { return };
         mates.retain(|&slot| self.table[slot].present_since.is_some());
         self.common.random.shuffle(&mut mates);
@@ -264,6 +263,12 @@ impl Links {
             self.table[slot].reception.complained = false;
             self.send_frame(now, slot, Frame::HasMulticast(counter));
         }
+    }
+
+    /// Whether a multicast may be late, or lost, only because of a queue.
+    fn is_queued(&self, now: Time) -> bool {
+        self.common.uplink.is_congested(now)
+            || (self.hears_multicast(now) && self.crowding(now) > JUST_NOW / 2)
     }
 
     pub(super) fn group_timeout(&self) -> Option<Time> {

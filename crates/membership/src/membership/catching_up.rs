@@ -14,10 +14,10 @@ use super::Membership;
 use super::alarm::mark;
 use super::guiding::Wards;
 use crate::limits::MAX_EARLY;
-use crate::message::{Fetch, Flag, Message};
+use crate::message::{Fetch, Flag, Message, Paxos};
 use crate::presence::{Contact, Reach};
 use crate::tuning::{BUSY_TICK, DROP_AFTER, FEW, KEYING_LIFE, REPEAT_EVERY, UNPROVEN_AFTER};
-use crate::{Seat, ViewNumber};
+use crate::{Seat, View, ViewNumber};
 
 /// A newcomer whose ticket is more than this many views old had better hear from its issuer.
 const FRESH_TICKET: u32 = 4;
@@ -130,6 +130,15 @@ impl Membership {
         if let Some(address) = self.links.overheard(now) {
             self.handle_overheard(now, address);
         }
+        // A leaver may see nothing after the view that records its leave.
+        let is_out =
+            |view: &Arc<View>| view.seat(&self.me.0).is_none() && !view.dropped(&self.me.0);
+        if !self.intent.wants_in()
+            && self.seeker.outstanding.is_none()
+            && self.view().is_some_and(is_out)
+        {
+            return;
+        }
         // One who has given up on the key goes on asking until its new seat comes, which takes a quorum.
         let lacks_key =
             self.key.wanted_since.is_some() && !(self.key.lost && self.presence.is_quorate());
@@ -232,6 +241,12 @@ impl Membership {
         (*fetched_at, *tries) = (Some(now), *tries + 1);
         (self.catch_up.source, self.catch_up.referred) = (Some(source), false);
         self.wake_by(now + BUSY_TICK);
+        // Half a call may have missed one certificate, which is a packet to ask for and one to give.
+        let has_voted = seated && !lacks_key && self.round.answered_at.is_some();
+        if has_voted && newest == have.next() && self.catch_up.tries == 1 && !is_called {
+            let overdue = Message::Paxos(have, Paxos::Overdue(None, None));
+            return self.links.post(now, &source, &wire::encode(&overdue));
+        }
         self.send(now, source, Message::Fetch(self.next_fetch(&source)));
     }
 

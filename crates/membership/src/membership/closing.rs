@@ -82,6 +82,13 @@ pub(super) struct Closings {
     stragglers: BTreeMap<Incarnation, DeviceId>,
 }
 
+impl Closings {
+    /// Whether everybody has signed.
+    pub fn is_done(&self) -> bool {
+        self.done.is_some()
+    }
+}
+
 struct Signed {
     view: Arc<View>,
     roll: Arc<Roll>,
@@ -106,11 +113,13 @@ impl Membership {
                 }
             }
             _ if self.retired => {}
-            Close::Ask(number, _) if number > view.number => self.handle_sign(from.1, number),
+            Close::Ask(number, _) if number > view.number => {
+                self.park(now, from, number, Message::Close(close))
+            }
             // The reply shows it our view.
             Close::Ask(number, _) if number < view.number => self.links.probe(now, &from.1),
             Close::Ask(_, place) if view.seat(&from.0).is_some() => {
-                self.send_offer(now, view, from.0);
+                self.send_offer(now, view, from);
                 place.into_iter().for_each(|place| self.take_place(now, from, place));
             }
             Close::Below if view.seat(&from.0).is_some() => self.links.add_below(from.1),
@@ -147,9 +156,9 @@ impl Membership {
         }
     }
 
-    fn send_offer(&mut self, now: Time, view: &View, founder: DeviceId) {
-        let offer = Arc::new(self.offer(now, view, founder));
-        self.send_close(now, &founder, Close::Offer(view.hash(), offer));
+    fn send_offer(&mut self, now: Time, view: &View, founder: Holder) {
+        let offer = Arc::new(self.offer(now, view, founder.0));
+        self.send(now, founder.1, Message::Close(Close::Offer(view.hash(), offer)));
     }
 
     fn offer(&mut self, now: Time, view: &View, founder: DeviceId) -> Offer {
@@ -189,7 +198,8 @@ impl Membership {
         let entry = self.offer(now, view, founder).entry;
         let Some(signature) = self.closings.signer.sign(view, closing, &entry, &self.who.identity)
         else {
-            return self.send_offer(now, view, founder);
+            let voice = self.voice_of(&founder);
+            return voice.into_iter().for_each(|it| self.send_offer(now, view, (founder, it)));
         };
         self.note_addresses(view, &roll.addresses);
         let (view, hash) = (view.clone(), closing.hash());

@@ -11,7 +11,7 @@ use super::Membership;
 use crate::message::{Flag, Message};
 use crate::presence::Reach;
 use crate::ticket::TicketSecret;
-use crate::tuning::FEW;
+use crate::tuning::{BUSY_TICK, FEW, PROBE_EVERY};
 use crate::{CommandError, Event, Name, PollId, Ticket, View};
 
 impl Membership {
@@ -134,7 +134,15 @@ impl Membership {
         if self.tickets.open(view).is_some() || view.seat_of(self.me).is_none() {
             return;
         }
-        let Some(tries) = self.tickets.ask(now, self.presence.round_trip()) else { return };
+        // All lack a new ticket at once, so in a large call they take turns.
+        let place = view.index(&self.me.0).map_or(0, usize::from).saturating_sub(FEW);
+        let enters =
+            view.number.0 > 1 && view.seat(&self.me.0).is_some_and(|it| it.since == view.number);
+        let place = if enters { 0 } else { place };
+        let (wait, trip) = (BUSY_TICK * place as u32, self.presence.round_trip());
+        let Some(tries) = self.tickets.ask(now, wait, trip) else {
+            return self.wake_by(now + PROBE_EVERY);
+        };
         let others =
             self.presence.seats().iter().filter(|seat| seat.in_touch && seat.device != self.me.0);
         let mut holders: Vec<_> = others.filter(|seat| !seat.status.is(Flag::NoTicket)).collect();

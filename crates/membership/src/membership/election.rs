@@ -86,7 +86,7 @@ impl Membership {
         let (hub, informed) = (self.presence.hub(), self.presence.is_informed(now));
         let present = |seat: &SeatIndex| {
             let reach = self.presence.reach(*seat);
-            let heard = !(replaced && informed)
+            let heard = !(reach.deposed || (replaced && informed))
                 || *seat == me
                 || hub == Some(reach.device)
                 || self.presence.is_prompt(reach);

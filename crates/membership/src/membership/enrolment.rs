@@ -78,8 +78,10 @@ impl Membership {
                     self.exchange_papers(now, view);
                 }
             }
-            // Otherwise beats and rosters wake us often enough.
-            if self.enrolment.due < now + SHOW_AFTER / 2 {
+            // In a settled call, beats and rosters wake us often enough.
+            if self.enrolment.due < now + SHOW_AFTER / 2
+                || now - self.round.began_at < 2 * SHOW_AFTER
+            {
                 self.wake_by(self.enrolment.due);
             }
         }

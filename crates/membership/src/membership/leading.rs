@@ -184,5 +184,14 @@ impl Membership {
                 self.send(now, proposer, Message::Wish(wish));
             }
         }
+        // Whoever would take over from a leader that is late then watches it too, and has what waits.
+        let heir = election.candidates.get(1).map(|seat| self.presence.reach(*seat).voice);
+        let heir =
+            heir.filter(|_| worthwhile && !election.contested && self.presence.is_hub_late(now));
+        if let Some(heir) = heir.filter(|heir| *heir != self.me.1) {
+            for wish in self.agenda.copy_to(heir) {
+                self.send(now, heir, Message::Wish(wish));
+            }
+        }
     }
 }

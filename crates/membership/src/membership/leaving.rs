@@ -6,7 +6,7 @@ use muster_link::{Time, ms};
 use super::Membership;
 use crate::message::Flag;
 use crate::presence::Reach;
-use crate::tuning::{FEW, LEAVE_FOR, LINGER_FOR, PROBE_EVERY, UNSHOWN_AFTER, WISH_LIFE};
+use crate::tuning::{BEAT, FEW, LEAVE_FOR, LINGER_FOR, PROBE_EVERY, UNSHOWN_AFTER, WISH_LIFE};
 use crate::{Ending, Refusal, View};
 
 /// What the person wants.
@@ -142,10 +142,14 @@ impl Membership {
             |seat: &Reach| seat.status.view == view.number && seat.status.is(Flag::Settled);
         let known = self.is_settled()
             || seats.iter().any(|seat| vouches(seat) || seat.status.view > view.number);
-        // The leader hears from all, so the rest are asked only if they are few or it does not say.
-        let all = seats.len() <= FEW || waited > self.presence.patience();
+        // The leader hears from all within a beat, so the rest are asked only if they are few or it
+        // does not say.
+        let few = seats.len() <= FEW;
+        let all = few || waited > self.presence.patience();
         let asked = |seat: &Reach| seat.device == view.leader || (all && !has_saved(seat, view));
-        self.presence.probe_seats(now, &mut self.links, self.round.began_at, asked);
+        if !known && (few || waited > BEAT) {
+            self.presence.probe_seats(now, &mut self.links, self.round.began_at, asked);
+        }
         let was_voter = view
             .absentee(&self.me.0)
             .is_some_and(|gone| !gone.dropped && gone.since == view.number);

@@ -127,6 +127,7 @@ impl Membership {
     /// again and be let in by them.
     pub fn inherit(&mut self, relative: &Self) {
         self.tickets.inherit(&relative.tickets);
+        self.presence.inherit(&relative.presence);
         relative.notes.vouchers.all().iter().for_each(|it| self.notes.vouchers.add(*it));
         for (device, address) in &relative.notes.addresses {
             self.notes.addresses.entry(*device).or_insert(*address);

@@ -150,6 +150,7 @@ impl Membership {
         let pace = Pace {
             busy: now - self.round.began_at < BUSY_FOR || self.round.is_unsettled(),
             awaited: !self.agenda.is_empty(),
+            over: self.closings.is_done(),
         };
         let (next, changed) = self.presence.tend(now, &mut self.links, &view, self.me.0, pace);
         if changed {

@@ -25,7 +25,7 @@ impl Membership {
             self.compare_views(now, asker, fetch.have, theirs);
         }
         if self.links.congestion() > CONGESTED {
-            return self.refer(now, view, asker, false);
+            return self.refer(now, view, asker, None);
         }
         let fetch = self.certify_staged(now, view, asker, fetch).unwrap_or(fetch);
         self.serve(now, view, asker, fetch);
@@ -82,7 +82,7 @@ impl Membership {
             // The asker's view is beyond us. A few certificates may hold its majority all the same.
             let history = self.history.as_ref().filter(|history| have < history.first())?;
             let guess = history.plan_whole(false, needed, until?).filter(|_| !whole);
-            self.refer(now, view, asker, true);
+            self.refer(now, view, asker, Some(have));
             Some(Vec::from_iter(guess.map(Leg::Chain)))
         });
         let reached = legs.as_ref().map_or(Some(have), |legs| legs.last().map(Leg::last));
@@ -148,13 +148,16 @@ impl Membership {
         Some(legs).filter(|legs| !legs.is_empty())
     }
 
-    /// Tells `asker` of another member at random, if it may see the list. For a `far` fetch that is
-    /// a keeper, unless we are one and have failed: then anybody may have what we lack.
-    fn refer(&mut self, now: Time, view: &View, asker: Holder, far: bool) {
-        let keeper_wanted = far && self.keeper.archive.gap().is_some();
+    /// Tells `asker` of another member at random, if it may see the list. For a fetch from a `far`
+    /// view that is a keeper, or one who was seated by then. If we are a keeper and have failed,
+    /// anybody may have what we lack.
+    fn refer(&mut self, now: Time, view: &View, asker: Holder, far: Option<ViewNumber>) {
+        let keeper_wanted = far.is_some() && self.keeper.archive.gap().is_some();
         let able = self.presence.seats().iter().filter(|seat| {
             let idle = seat.device != view.leader && seat.holds_key();
-            seat.in_touch && if far { seat.status.is(Flag::Keeper) || !keeper_wanted } else { idle }
+            let was_there = view.seat(&seat.device).is_some_and(|it| Some(it.since) <= far);
+            let knows = seat.status.is(Flag::Keeper) || was_there || !keeper_wanted;
+            seat.in_touch && if far.is_some() { knows } else { idle }
         });
         let addresses: Vec<_> = able.filter_map(|seat| self.address_of(&seat.voice)).collect();
         if self.horizon(now, view, asker) == Some(view.number) && !addresses.is_empty() {

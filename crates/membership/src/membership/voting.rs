@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use muster_consensus::{Chosen, Step, Warranted};
 use muster_keys::Holder;
-use muster_link::{Incarnation, Time};
+use muster_link::{Incarnation, Time, wire};
 
 use super::Membership;
 use super::election::Election;
@@ -25,6 +25,9 @@ impl Membership {
         number: ViewNumber,
         paxos: Paxos,
     ) {
+        if self.is_answer_to_us(number, &paxos) {
+            self.presence.handle_answer(now, &sender.1);
+        }
         let view = match self.view() {
             Some(view) if view.number == number => view.clone(),
             Some(view) if view.number > number => {
@@ -75,17 +78,35 @@ impl Membership {
         }
     }
 
+    /// Whether `paxos` shows that its sender has just heard a ballot of ours, which may have been won.
+    fn is_answer_to_us(&self, number: ViewNumber, paxos: &Paxos) -> bool {
+        let (Paxos::Promise(ballot, ..) | Paxos::Vote(ballot, _)) = paxos else { return false };
+        let view = self.history.as_ref().and_then(|history| history.at(number));
+        let proposer = view.and_then(|view| view.at(ballot.proposer));
+        proposer.is_some_and(|seat| seat.incarnation == self.me.1)
+    }
+
     /// The sender is behind, or its proposal was overtaken by the certificate.
     fn handle_late(&mut self, now: Time, sender: Holder, number: ViewNumber, paxos: Paxos) {
         match paxos {
             Paxos::Propose(proposal) if self.key.keyed() <= number => {
                 self.shelve_keying(now, number, &proposal)
             }
+            Paxos::Overdue(..) if let Some(next) = self.certificate_after(number, sender) => {
+                self.links.post(now, &sender.1, &wire::encode(&Message::Paxos(number, next)))
+            }
             Paxos::Propose(_) | Paxos::Prepare(_) | Paxos::Busy(_) | Paxos::Overdue(..) => {
                 self.links.send_status(now, &sender.1)
             }
             _ => {}
         }
+    }
+
+    /// The end of the vote in view `number`, for a member who is still seated.
+    fn certificate_after(&self, number: ViewNumber, asker: Holder) -> Option<Paxos> {
+        let history = self.history.as_ref().filter(|it| it.view().seat_of(asker).is_some())?;
+        let (next, chain) = (history.at(number.next())?, history.between(number, number.next())?);
+        Some(Paxos::Certified(next.hash(), chain.steps.first()?.certificate.clone()))
     }
 
     /// Promises only if we agree that a takeover is called for. So the first phase is also the

@@ -147,7 +147,7 @@ impl Presence {
 
     /// Whether `seat` has missed neither a beat nor a probe, as far as the hub has said.
     pub fn is_prompt(&self, seat: &Reach) -> bool {
-        seat.silence < self.lately() + PROBE_EVERY
+        !seat.deposed && seat.silence < self.lately() + PROBE_EVERY
     }
 
     /// Whether `seat` is silent, and has been for `rounds` of probes while we had a quorum.

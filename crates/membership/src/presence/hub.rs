@@ -23,6 +23,8 @@ pub(crate) struct Pace {
     pub busy: bool,
     /// We know of a change that waits.
     pub awaited: bool,
+    /// All members have closed the call, and nobody is left to keep in touch with.
+    pub over: bool,
 }
 
 #[derive(Default)]
@@ -127,6 +129,13 @@ impl Presence {
         self.hub.adrift.is_some()
     }
 
+    /// Whether the hub has left a probe unanswered for longer than a round trip.
+    pub fn is_hub_late(&self, now: Time) -> bool {
+        let contact = self.hub.holder.and_then(|hub| self.contacts.get(&hub.1));
+        self.is_adrift()
+            || contact.is_some_and(|it| it.chase.unanswered(now) > self.round_trip() * 5 / 4)
+    }
+
     /// Whether a roster is overdue.
     pub fn is_uninformed(&self) -> bool {
         self.hub.uninformed
@@ -157,7 +166,7 @@ impl Presence {
         pace: Pace,
     ) -> (Time, bool) {
         let before = self.hub.holder;
-        self.hub.me = view.seat(&me).map(|_| me);
+        self.hub.me = view.seat(&me).map(|_| me).filter(|_| !pace.over);
         let Some(own) = self.seat_of(me).filter(|_| self.hub.me.is_some()) else {
             self.follow(now, links, None);
             self.hub.leader = None;
@@ -200,14 +209,16 @@ impl Presence {
         if before.is_none() && holder.is_none() {
             return;
         }
-        (self.hub.since, self.hub.adrift, self.hub.heard_us_at) = (now, None, None);
-        self.hub.uninformed = false;
+        (self.hub.since, self.hub.adrift, self.hub.uninformed) = (now, None, false);
         let stands_in = holder != self.hub.leader;
         self.hub.stand_ins =
             if stands_in { self.hub.stand_ins + u32::from(holder.is_some()) } else { 0 };
         if before != holder {
+            self.hub.heard_us_at = None;
             self.beat_briskly(now, links, Vec::new());
             before.iter().for_each(|hub| links.set_beat(now, &hub.1, None));
+            let deposed = before.filter(|_| stands_in).and_then(|it| self.contacts.get_mut(&it.1));
+            deposed.into_iter().for_each(|contact| contact.deposed_at = Some(now));
         }
         if let Some(hub) = holder {
             self.contacts.entry(hub.1).and_modify(|contact| contact.chase.end());
@@ -254,7 +265,10 @@ impl Presence {
         let claims = |seat: &&Reach| {
             // One that is ahead of us may have dropped us.
             let is_hub = |status: Status| status.is(Flag::Hub) && status.view <= view.number.next();
+            // A stand-in's followers do not look for the hub that it replaced.
+            let spoke = || self.contacts.get(&seat.voice).and_then(|contact| contact.status_at);
             Some(seat.device) != self.hub()
+                && (ours.is_none() || spoke() > Some(self.hub.since))
                 && self.told(now, seat).is_some_and(is_hub)
                 && ours.is_none_or(|ours| self.rank(seat) < self.rank(&ours))
         };
@@ -270,7 +284,10 @@ impl Presence {
     /// The most senior members beside the hub, who would stand in for it.
     fn watchers(&self) -> Vec<Incarnation> {
         let able = |seat: &&Reach| {
-            seat.in_touch && seat.standing == Standing::Sure && Some(seat.device) != self.hub()
+            !seat.deposed
+                && seat.in_touch
+                && seat.standing == Standing::Sure
+                && Some(seat.device) != self.hub()
         };
         self.seats.iter().filter(able).take(WATCHERS).map(|seat| seat.voice).collect()
     }
@@ -296,12 +313,14 @@ impl Presence {
         let (since, trip) = (self.hub.since, self.round_trip);
         let watcher = self.watchers().contains(&own.voice);
         let prompted = self.seconders(now).next().is_some();
-        let eager = prompted || pace.awaited || (watcher && pace.busy && self.can_be_brisk());
+        let watched = pace.busy && self.can_be_brisk();
+        let eager = prompted || pace.awaited || (watcher && watched);
         // A new hub gets a round trip to send its first roster.
         let informed_at = self.hub.heard_us_at.unwrap_or_default();
         let expected = self.beat() + if watcher { OVERDUE } else { UNWATCHED } + trip / 4;
         let roster_due = (informed_at + expected).max(since + trip + 2 * PROBE_EVERY);
-        let word_due = hub.heard_at.unwrap_or(since) + LULL.max(self.round_trip() / 2);
+        let lull = if watched && !watcher && !prompted { UNWATCHED } else { LULL };
+        let word_due = hub.heard_at.unwrap_or(since) + lull.max(self.round_trip() / 2);
         let late_at = if eager { roster_due.min(word_due) } else { roster_due };
         self.hub.uninformed = now >= roster_due;
 

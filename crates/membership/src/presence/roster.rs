@@ -152,8 +152,13 @@ impl Presence {
             .max(4 * links.crowding(now))
             .min(BEAT)
             .max(self.round_trip / 2 + 2 * self.slack());
+        let presumed = status.camp.filter(|camp| self.is_home_of_most(Some(*camp)));
         let is_news = |(seat, (voice, (entry, late))): (&Reach, &(Incarnation, (Entry, bool)))| {
             let Some((old, was_late)) = said.get(voice) else { return false };
+            // All have taken an entrant to be where most are.
+            if old.status == Status::default() && presumed.is_some() && !was_late {
+                return seat.status != Status::default() && seat.status.camp != presumed;
+            }
             let fitness = seat.device == me || seat.device == view.leader;
             let begins = |flag| entry.status.is(flag) && !old.status.is(flag);
             (*was_late && !late)
@@ -193,8 +198,10 @@ impl Presence {
             publisher.served_at = now;
         }
         if now < due {
-            told.into_iter()
-                .for_each(|(voice, entry)| _ = publisher.said.entry(voice).or_insert(entry));
+            for (voice, (mut entry, late)) in told {
+                entry.status = presumed.map_or(entry.status, |_| Status::default());
+                publisher.said.entry(voice).or_insert((entry, late));
+            }
             return Some(due);
         }
         (publisher.sent_at, publisher.said) = (Some(now), told.into_iter().collect());

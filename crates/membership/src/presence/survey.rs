@@ -97,7 +97,7 @@ impl Presence {
         let both_ways =
             health.and_then(|it| it.heard_at.min(it.in_touch_at.map(|at| at + lag(it))));
         let touched_at = both_ways
-            .max(contact.and_then(|contact| contact.seated_at))
+            .max(contact.and_then(|contact| contact.seated_at.max(contact.answered_at)))
             .max(word.and_then(|word| word.touched_at));
         let age = |at: Option<Time>| at.map_or(Duration::MAX, |at| now - at);
         let told = contact.and_then(Contact::told);
@@ -113,6 +113,7 @@ impl Presence {
             silence: age(touched_at),
             own_silence: age(both_ways),
             in_touch: age(touched_at) < self.patience() && !status.is(Flag::Retired),
+            deposed: contact.is_some_and(|it| it.deposed_at > touched_at),
             present: false,
             stirring: health.is_some_and(|it| {
                 it.heard_at.is_some()
@@ -188,6 +189,7 @@ impl Reach {
             silence: Duration::ZERO,
             own_silence: Duration::ZERO,
             in_touch: !status.is(Flag::Retired),
+            deposed: false,
             present: true,
             stirring: false,
             loss: 0.0,

@@ -196,7 +196,13 @@ impl Links {
     pub(in crate::links) fn ask_for_shards(&mut self, now: Time) {
         let patience = self.common.round_trip().timeout();
         while let Some((sender, cut, held)) = self.spreading.gathering.poll_ask(now, patience) {
-            if let Some(slot) = self.table.find(&sender) {
+            // Whoever has had the message can stand in for a sender that has died.
+            let heard_at = |slot: &Slot| self.table.get(*slot)?.heard_at();
+            let sender = self.table.find(&sender);
+            let silent = sender.as_ref().and_then(heard_at).is_some_and(|at| now - at > patience);
+            let others = (0..self.table.bound())
+                .filter(|it| silent && self.table.get(*it).is_some_and(|it| it.can_relay(now)));
+            if let Some(slot) = others.max_by_key(heard_at).or(sender) {
                 let copies = 1 + u32::from(held.count_ones() + 1 == cut.count.into());
                 (0..copies)
                     .for_each(|_| self.send_frame(now, slot, Frame::WantShards { cut, held }));

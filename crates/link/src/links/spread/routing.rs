@@ -165,6 +165,12 @@ impl Links {
             to
         } else {
             self.multicast_shards(now, cut, message, listeners.len());
+            // Where most are known to listen, the rest have likely only not said so. They can ask.
+            if let Some(body) = cut.body(message).filter(|_| listeners.len() > rest.len()) {
+                let shard = cut.shard(&body, 0, body.shape.count);
+                rest.iter().for_each(|&slot| self.queue_shard(now, slot, shard, &[]));
+                return Reliance::default();
+            }
             rest
         };
         let bytes = message.len() * rest.len();

@@ -20,6 +20,8 @@ const FIRST_FEW: usize = 8;
 const LONGEST_REST: Duration = ms(300);
 /// The most that returners wait for each other. Those of one side knock within this time.
 const LONGEST_WAIT: Duration = ms(120);
+/// Fewer than one for each so many members were more likely dropped together by chance.
+const SIDE: usize = 8;
 
 impl Membership {
     /// When the leader may propose a view of ordinary changes, which `seats` somebody or not.
@@ -33,22 +35,17 @@ impl Membership {
         }
     }
 
-    /// Until when returners wait for those who were dropped with them. One heal brings them all back,
+    /// Until when returners wait for a side that was dropped with them. One heal brings them all back,
     /// and whoever just missed this view would wait a whole round trip for the next.
-    pub(super) fn companions_due(
-        &mut self,
-        now: Time,
-        view: &View,
-        entrants: &[Application],
-    ) -> Time {
+    pub(super) fn companions_due(&self, now: Time, view: &View, entrants: &[Application]) -> Time {
         let enters = |device| entrants.iter().any(|it| it.request.claim.device == device);
         let dropped = || view.absent.iter().filter(|gone| gone.dropped);
-        let is_awaited = |since| dropped().any(|it| it.since == since && !enters(it.device));
-        if !dropped().any(|gone| enters(gone.device) && is_awaited(gone.since)) {
-            return now;
-        }
-        *self.round.returning_since.get_or_insert(now)
-            + LONGEST_WAIT.min(self.presence.round_trip() * 3 / 4)
+        let awaited =
+            |since| dropped().filter(|it| it.since == since && !enters(it.device)).count();
+        let of_a_side =
+            dropped().filter(|it| enters(it.device) && awaited(it.since) * SIDE > view.seats.len());
+        let came_at = of_a_side.filter_map(|it| self.agenda.applied_at(it.device));
+        came_at.min().map_or(now, |at| at + LONGEST_WAIT.min(self.presence.round_trip() * 3 / 4))
     }
 
     /// The most seats that one view gives. Each entrant has a download to make.
