@@ -107,6 +107,11 @@ impl Ticket {
     }
 
     /// Adds those that are new, until one would make it longer than `limit`.
+    /// Whether a chain that fails to prove itself by one would fail by the `other`.
+    pub(crate) fn vouches_like(&self, other: &Self) -> bool {
+        (self.issued, self.view, self.incarnation) == (other.issued, other.view, other.incarnation)
+    }
+
     fn lead_to(&mut self, addresses: impl IntoIterator<Item = SocketAddr>, limit: usize) {
         for address in addresses {
             if self.addresses().any(|named| named == address) {

@@ -159,7 +159,7 @@ impl Membership {
         let old = self.seeker.ticket.replace(ticket.clone());
         if old.as_ref() != Some(ticket) {
             self.seeker.by_hand = false;
-            if self.record.is_none() {
+            if self.record.is_none() && old.as_ref().is_none_or(|old| !old.vouches_like(ticket)) {
                 self.catch_up.forget_unproven();
             }
         }
