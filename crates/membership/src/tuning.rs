@@ -31,7 +31,7 @@ pub const PROBE_EVERY: Duration = ms(60);
 /// In a call this small, all members look for a silent one, and not only the hub.
 pub const FEW: usize = 8;
 /// The silence after which the leader asks whether to drop a member.
-pub const DROP_AFTER: Duration = ms(2_200);
+pub const DROP_AFTER: Duration = ms(2_000);
 /// Those who have been silent this long go in the same view.
 pub const DROP_TOGETHER: Duration = ms(1_500);
 /// How long a link to a peer without a seat outlives its last use.
