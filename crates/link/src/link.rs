@@ -277,6 +277,7 @@ impl Link {
             loss: self.vitals.loss(),
             direct: self.paths.relay().is_none(),
             address: self.paths.address(),
+            counts_us: self.counts_us(),
             hidden: self.vitals.flags & Pulse::HIDDEN != 0,
             present_since: self.present_since,
             receiving_at: self.inbox.grew_at(),

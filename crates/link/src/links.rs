@@ -112,6 +112,8 @@ pub struct Health {
     pub direct: bool,
     /// The proven address, or else the last hint.
     pub address: Option<SocketAddr>,
+    /// Whether the peer takes us for a fellow member, unless it has said otherwise.
+    pub counts_us: bool,
     /// Whether the peer says that it is behind a NAT.
     pub hidden: bool,
     /// Since when [`Links::set_present`] has said that it is in touch.

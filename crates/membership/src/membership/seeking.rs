@@ -46,7 +46,7 @@ pub(super) struct Seeker {
     bout: Option<Bout>,
     /// Which neighbours have been asked, and when.
     around: Lookout,
-    /// We slept, and knock until then although nothing seems wrong.
+    /// We slept, or the hub disowns us, and knock until then although we seem to have a quorum.
     doubt_until: Time,
     seeking_since: Option<Time>,
     /// Where the call was last said, or overheard, to be.
@@ -180,6 +180,9 @@ impl Membership {
         }
         let view = self.view().cloned();
         let seated = view.as_ref().is_some_and(|view| view.seat_of(self.me).is_some());
+        if seated && self.presence.is_disowned(now, &self.links, self.number()) {
+            self.seeker.doubt_until = now + REPEAT_EVERY;
+        }
         // Members who have dropped us still answer on their links, so to reach them proves little.
         let level = |seat: &Reach| seat.status.view <= self.number();
         let back = self.seeker.bout.is_none() || self.presence.has_quorum(level);

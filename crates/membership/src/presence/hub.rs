@@ -14,7 +14,7 @@ use crate::message::{Flag, Status};
 use crate::tuning::{
     BEAT, BRISK, BUSY_TICK, FEW, LULL, OVERDUE, PROBE_EVERY, UNWATCHED, WATCHERS, lost_tries,
 };
-use crate::{Standing, View};
+use crate::{Standing, View, ViewNumber};
 
 /// How much depends on the hub just now.
 #[derive(Clone, Copy)]
@@ -134,6 +134,15 @@ impl Presence {
         let contact = self.hub.holder.and_then(|hub| self.contacts.get(&hub.1));
         self.is_adrift()
             || contact.is_some_and(|it| it.chase.unanswered(now) > self.round_trip() * 5 / 4)
+    }
+
+    /// Whether the hub has just answered from a view after `ours`, and takes us for a guest.
+    pub fn is_disowned(&self, now: Time, links: &Links, ours: ViewNumber) -> bool {
+        let hub = self.hub().and_then(|hub| self.seat_of(hub));
+        hub.is_some_and(|hub| {
+            self.told(now, &hub).is_some_and(|status| status.view > ours)
+                && links.health(&hub.voice).is_some_and(|link| !link.counts_us)
+        })
     }
 
     /// Whether a roster is overdue.
