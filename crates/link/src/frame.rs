@@ -37,9 +37,11 @@ pub(crate) enum Frame<'a> {
         #[serde(with = "serde_bytes")]
         held: &'a [u8],
     },
-    /// To a relay: a datagram sealed for one of its members.
+    /// To a relay: a datagram sealed for one of its members. `if_talking`: only if the relay hears
+    /// that member steadily.
     Forward {
         to: Prefix,
+        if_talking: bool,
         #[serde(with = "serde_bytes")]
         datagram: &'a [u8],
     },
@@ -64,6 +66,13 @@ pub(crate) enum Frame<'a> {
     Mark(u16),
     Marked(Marked),
     Late(Late),
+    /// A multicast from another camp, which proves its own origin. `onward`: the receiver is to
+    /// say it again.
+    Abroad {
+        onward: bool,
+        #[serde(with = "serde_bytes")]
+        datagram: &'a [u8],
+    },
 }
 
 /// The reply to a mark. Times are in microseconds.

@@ -79,13 +79,13 @@ pub(crate) struct Group {
     /// The newest certified view.
     newest: u32,
     /// Counts what we send.
-    counter: u64,
+    pub counter: u64,
     /// Added to that for a nonce. All members seal under one key, and a seat in the clear would
     /// tell an eavesdropper who is senior.
     nonce_base: u64,
     /// Oldest first.
     pub lateness: Lateness,
-    early: VecDeque<(Time, SocketAddr, Vec<u8>)>,
+    early: VecDeque<(Time, Option<SocketAddr>, Vec<u8>)>,
     /// The source of the latest of those, until it is asked for.
     pub overheard: Option<(Time, SocketAddr)>,
 }
@@ -147,7 +147,7 @@ impl Group {
         now: Time,
         me: Incarnation,
         GroupKey { view, hash, secret, seats, certified }: GroupKey,
-    ) -> VecDeque<(Time, SocketAddr, Vec<u8>)> {
+    ) -> VecDeque<(Time, Option<SocketAddr>, Vec<u8>)> {
         let mut bytes = Zeroizing::new([0; 32]);
         let extracted = Salt::new(HKDF_SHA256, &hash.0).extract(secret);
         let expanded = extracted.expand(&[b"muster group"], HKDF_SHA256);
@@ -189,8 +189,6 @@ impl Group {
         let plain = [&signature.0[..], &wire::encode(&body)].concat();
         key.aead.seal(&nonce(nonce_bytes), &plain, &mut datagram);
         self.counter = counter;
-        self.camping.handle_sent(now);
-        self.trial.handle_sent(now, counter);
         Some(datagram)
     }
 
@@ -235,7 +233,7 @@ impl Group {
     }
 
     /// Keeps a datagram that no key opens, in case its key is about to come.
-    pub fn keep(&mut self, at: Time, from: SocketAddr, datagram: Vec<u8>) {
+    pub fn keep(&mut self, at: Time, from: Option<SocketAddr>, datagram: Vec<u8>) {
         self.expire(at);
         self.early.drain(..self.early.len().saturating_sub(MAX_EARLY - 1));
         self.early.push_back((at, from, datagram));
@@ -243,7 +241,7 @@ impl Group {
 
     /// When a datagram that is being kept last came from `address`.
     pub fn kept_from(&self, address: SocketAddr) -> Option<Time> {
-        self.early.iter().rfind(|(_, from, _)| *from == address).map(|(at, ..)| *at)
+        self.early.iter().rfind(|(_, from, _)| *from == Some(address)).map(|(at, ..)| *at)
     }
 
     pub fn expire(&mut self, now: Time) {

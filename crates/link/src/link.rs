@@ -45,6 +45,10 @@ pub(crate) const POOR_LOSS: f32 = 0.15;
 const POOR_PATIENCE: Duration = ms(1_200);
 /// With this few links, all may look for a dead member and it still costs little.
 pub(crate) const FEW: usize = 12;
+/// With fewer links, every listener looks for another way to a speaker whom it misses.
+pub(crate) const SEARCHERS: usize = 16;
+/// A talker is heard steadily if no pause was longer than the first, for as long as the second.
+const STEADY: [Duration; 2] = [ms(130), ms(300)];
 const MAX_ERRANDS: usize = 8;
 /// So many members may each have a datagram for one silent peer in a channel's queue.
 const ASKERS: u32 = 6;
@@ -139,6 +143,8 @@ pub(crate) struct Link {
     punching: Option<Punching>,
     /// When the latest fresh datagram came, by any path.
     seen_at: Option<Time>,
+    /// Since when, and until when, datagrams and multicasts have come with no pause.
+    steady: (Time, Time),
     /// How many datagrams we have passed on to it since we last heard it, and when the latest.
     pub passed_blindly: (u8, Time),
     /// How often it beats, and when next.
@@ -184,6 +190,7 @@ impl Link {
             told_of_move: None,
             punching: None,
             seen_at: None,
+            steady: Default::default(),
             passed_blindly: (0, now),
             beat: None,
             beat_at: None,
@@ -303,6 +310,15 @@ impl Link {
 
     pub fn heard_at(&self) -> Option<Time> {
         self.vitals.heard_at
+    }
+
+    /// Whether it talks, and nothing such as a full queue has just held that up.
+    pub fn is_steady(&self, now: Time) -> bool {
+        now - self.steady.1 < STEADY[0] && now - self.steady.0 >= STEADY[1]
+    }
+
+    fn keep_steady(&mut self, now: Time) {
+        self.steady = (if now - self.steady.1 < STEADY[0] { self.steady.0 } else { now }, now);
     }
 
     /// Whether its troubles are only those of every path. A relay would double its packets, and

@@ -1,5 +1,6 @@
 //! All the links of one incarnation in one call.
 
+mod backhaul;
 mod beats;
 #[cfg(test)]
 mod fuzz;
@@ -19,6 +20,7 @@ use std::net::SocketAddr;
 
 use std::time::Duration;
 
+use self::backhaul::Backhaul;
 use self::relay::Search;
 use self::spread::Spreading;
 pub use self::spread::{BRANCHES, MAX_POST};
@@ -60,6 +62,7 @@ pub struct Links {
     strays: Strays,
     solitude: Solitude,
     search: Search,
+    backhaul: Backhaul,
     spreading: Spreading,
     group: Option<Box<Group>>,
     voice: Voice,
@@ -173,6 +176,7 @@ impl Links {
             strays: Strays::default(),
             solitude: Solitude::default(),
             search: Search::default(),
+            backhaul: Backhaul::default(),
             spreading: Spreading::default(),
             group: None,
             voice: Voice::default(),
@@ -255,14 +259,6 @@ impl Links {
             self.ready.extend(transmit);
         }
         if self.table[slot].has_errands() || self.table[slot].heard_at().is_none() {
-            self.settle(now, slot);
-        }
-    }
-
-    /// The peer's media has stopped without a word, so the path may have broken.
-    pub fn handle_stall(&mut self, now: Time, peer: &Incarnation) {
-        if let Some(slot) = self.table.find(peer) {
-            self.table[slot].handle_stall(now, &self.common);
             self.settle(now, slot);
         }
     }

@@ -67,7 +67,7 @@ impl Listening {
             self.early.report_behind(cx, arrival.from, id.view);
         }
         // Whoever could open a multicast has the newest key. All would ask for an older one at once.
-        if lacks_key && !self.on_hook && !arrival.multicast {
+        if lacks_key && !self.on_hook && (!arrival.multicast || id.draw > 0) {
             let suspects = self.talkers(cx.now).map(|(peer, _)| *peer).chain([arrival.from]);
             self.early.ask_for_key(cx, id, suspects.collect());
         }
@@ -151,6 +151,7 @@ impl Listening {
             };
             if stream.follow(came.at, newest.sequence, talk, patience) {
                 stream.multicast_by = came.multicast.then_some(came.from);
+                stream.first_hand = came.from == speaker;
                 let lasted = talk
                     .lasted
                     .saturating_sub(newest.sequence - frames[0].sequence.min(newest.sequence));

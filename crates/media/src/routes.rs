@@ -30,6 +30,9 @@ const WIRED: (usize, Duration) = (24_000, ms(200));
 /// Each packet wakes its listener, which costs more than all else. Where round trips take the second
 /// anyway, a call of more packets than the first halves them.
 const FAR: (usize, Duration) = (200, ms(40));
+/// Whoever talks alone to a large call must leave room for its changes, and for a second talker. So
+/// a bundle also grows by a frame for each so many listeners who get a packet of their own.
+const LISTENERS_A_FRAME: usize = 20;
 /// The share of a capped uplink that routes are planned for, in percent. Repairs and votes come on top.
 const PLANNED_SHARE: usize = 66;
 /// A tree may take this much more, since each forwarder fewer makes all the others later.
@@ -63,8 +66,10 @@ pub struct Planner<'a> {
     pub links: &'a Links,
     pub listeners: &'a Listeners,
     pub view: &'a View,
-    /// Whether the frames are under the view's own key, and for all who have it.
-    pub may_multicast: bool,
+    /// Whether the frames are under a key that we have drawn, for want of the view's own.
+    pub keyless: bool,
+    /// Whether they are for all members.
+    pub for_all: bool,
     pub load: Load,
     /// Counts our bundles, so that forwarders take turns.
     pub turn: usize,
@@ -154,14 +159,18 @@ impl Planner<'_> {
         let mut routes = Routes::default();
         let mut camps: BTreeMap<Camp, Seats> = BTreeMap::new();
         let (own, mut mates) = (self.links.camp(), 0);
+        // Without the view's key we cannot multicast, but a member who has it can do that for us.
+        let by_envoy = self.keyless && self.for_all && self.links.hears_multicast(self.now);
         for (index, seat) in audience.of(self.view) {
-            let camp = self.links.camp_of(&seat.incarnation);
+            let (peer, camp) = (&seat.incarnation, self.links.camp_of(&seat.incarnation));
             mates += usize::from(camp.is_some() && camp == own);
-            match camp.filter(|_| self.may_multicast) {
-                Some(_) if camp == own && self.links.in_earshot(self.now, &seat.incarnation) => {
+            match camp {
+                _ if !self.keyless && self.for_all && self.links.in_earshot(self.now, peer) => {
                     routes.multicast.insert(index)
                 }
-                Some(other) if camp != own => camps.entry(other).or_default().insert(index),
+                Some(other) if camp != own || by_envoy => {
+                    camps.entry(other).or_default().insert(index)
+                }
                 _ => routes.direct.insert(index),
             }
         }
@@ -180,6 +189,7 @@ impl Planner<'_> {
         let packets = routes.direct.len() + multicasts * WORTH_MULTICAST + routes.envoys.len();
         let packets = packets * self.load.talkers * PER_SECOND;
         let least = 1 + PACKETS.iter().filter(|most| packets > **most).count();
+        let least = least.max(1 + routes.direct.len() / LISTENERS_A_FRAME);
         // Whoever hears multicast shares the air, and with other calls too.
         let shared = mates > 1 || multicasts > 0;
         // A bundle that the next repeats waits twice, so it is kept shorter.

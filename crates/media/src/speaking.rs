@@ -278,7 +278,8 @@ impl Speaking {
             let copies = if first_word { 3 } else { 1 };
             (0..copies).for_each(|_| cx.links.multicast(cx.now, Cargo::Media, &packet));
         }
-        let envoys = routes.envoys.iter().map(|&(seat, seats)| (seat, seats, true));
+        let envoys =
+            routes.envoys.iter().map(|&(seat, seats)| (seat, seats, self.excluded.is_empty()));
         let forwarders = routes.forwarders.iter().map(|&(seat, seats)| (seat, seats, false));
         let mut signed = [None, None];
         for (seat, seats, may_multicast) in envoys.chain(forwarders) {
@@ -341,13 +342,13 @@ impl Speaking {
     /// The routes to the members. A packet for one who is out of touch costs a radio four times as
     /// much, so it is sent only if that member answers.
     fn plan(&mut self, cx: &mut Context, view: &View, load: Load) -> Routes {
-        let own_key = cx.lanes.of(view.number).is_some_and(|key| key.draw == 0);
-        let may_multicast = own_key && self.excluded.is_empty();
+        let keyless = cx.lanes.of(view.number).is_none_or(|key| key.draw > 0);
+        let for_all = self.excluded.is_empty();
         let mut audience = Seats::default();
         for (index, seat) in self.members(cx, view).of(view) {
             let peer = &seat.incarnation;
             let present = cx.links.health(peer).is_some_and(|link| link.present_since.is_some());
-            let free = || may_multicast && cx.links.in_earshot(cx.now, peer);
+            let free = || !keyless && for_all && cx.links.in_earshot(cx.now, peer);
             if present || free() {
                 self.listeners.trust(peer);
                 audience.insert(index);
@@ -356,7 +357,7 @@ impl Speaking {
             }
         }
         let (now, links, listeners, turn) = (cx.now, &*cx.links, &self.listeners, self.turn);
-        Planner { now, links, listeners, view, may_multicast, load, turn }.plan(audience)
+        Planner { now, links, listeners, view, keyless, for_all, load, turn }.plan(audience)
     }
 
     /// The companions who get the next bundle, with a view that seats them and us.

@@ -41,6 +41,8 @@ pub struct Stream {
     pub began: Time,
     /// Whose multicast last brought its frames, if anybody's did.
     pub multicast_by: Option<Incarnation>,
+    /// Whether they came from the speaker itself.
+    pub first_hand: bool,
     pub heard_at: Time,
     pub reported_at: Time,
     played: Window,
@@ -64,6 +66,7 @@ impl Stream {
             talk,
             began,
             multicast_by,
+            first_hand: true,
             heard_at,
             reported_at,
             played,

@@ -7,6 +7,7 @@
 mod alarm;
 mod believing;
 mod borrowing;
+mod camps;
 mod catching_up;
 mod channel;
 mod closing;

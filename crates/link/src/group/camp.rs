@@ -90,8 +90,9 @@ impl Camping {
         self.beacon_at = now + QUIET + ms(100 + spread);
     }
 
-    pub fn handle_sent(&mut self, now: Time) {
-        if self.has_mates {
+    /// Notes a multicast of ours, and whether such are believed to `arrive`.
+    pub fn handle_sent(&mut self, now: Time, arrive: bool) {
+        if self.has_mates && arrive {
             self.company_at = Some(now);
         }
         self.beacon_at = self.beacon_at.max(now + self.company_at.map_or(self.gap, |_| QUIET));

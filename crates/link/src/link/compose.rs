@@ -1,9 +1,10 @@
 //! Fills and seals the datagrams that one link sends.
 
-use super::{Common, Link, Path};
-use crate::Time;
+use super::{Common, Link, Path, SEARCHERS};
 use crate::datagram::{Kind, MAX_DATAGRAM, MAX_FRAMES};
 use crate::frame::{Frame, Nonce, Pulse, Stamp, Worry};
+use crate::table::Slot;
+use crate::{Time, wire};
 
 /// A round with no more fragments left than this is finished before another link gets a turn.
 const SHORT_ROUND: usize = 16;
@@ -26,8 +27,10 @@ impl Link {
             return self.finish(now, path, Kind::Media, common);
         }
         self.media_sent_at = Some(now);
-        // Media carries the link's first challenges, so it needs no others.
-        if self.trusted.is_none() && self.doubt.is_none() {
+        // Media carries the link's first challenges, so it needs no others. But when a large call's
+        // listeners all complain, their replies are late, and they must not all look for relays.
+        let complains = payload.len() <= IN_PASSING.1 && common.uplink.links >= SEARCHERS;
+        if self.trusted.is_none() && self.doubt.is_none() && !complains {
             self.await_reply(now, common).forgo_retries();
         }
         if self.paths.room(now, path) < payload.len() {
@@ -82,6 +85,12 @@ impl Link {
         let bytes = self.seal.seal(kind, &common.frames);
         let allowed = self.paths.spend(now, Path::Direct(to), bytes.len());
         (allowed && bytes.len() <= MAX_DATAGRAM).then_some(crate::Transmit { to, bytes })
+    }
+
+    /// Seals word that we do not hear the peer, and that `relay` is a way to us.
+    pub fn compose_plea(&mut self, relay: Slot) -> Option<Vec<u8>> {
+        let challenge = self.paths.challenge(Path::Relay(relay), Worry::Failing)?;
+        Some(self.seal.seal(Kind::Control, &wire::encode(&challenge)))
     }
 
     /// Whether anything small is owed.

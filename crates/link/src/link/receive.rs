@@ -113,6 +113,7 @@ impl Link {
                 }
                 Frame::Shard(_)
                 | Frame::Post(_)
+                | Frame::Abroad { .. }
                 | Frame::WantShards { .. }
                 | Frame::Mark(_)
                 | Frame::Marked(_)
@@ -142,6 +143,7 @@ impl Link {
     /// A fresh multicast of the peer's has come. From anywhere but its address it may be a copy, and
     /// is at most a hint, which must not pass for its address.
     pub fn hear_multicast(&mut self, now: Time, from: std::net::SocketAddr, common: &mut Common) {
+        self.keep_steady(now);
         match self.paths.address() == Some(from) {
             true => self.vitals.hear(now),
             false if self.paths.proven().is_some() => {
@@ -164,6 +166,7 @@ impl Link {
         self.vitals.inward_loss.count(advance);
         common.uplink.inward_loss.count(advance);
         self.window.insert(counter);
+        self.keep_steady(now);
         (self.seen_at, self.passed_blindly.0) = (Some(now), 0);
         // A datagram older than one from the proven address is a straggler from before a move.
         let newest = self.trusted.as_ref().is_none_or(|trusted| counter >= trusted.end);

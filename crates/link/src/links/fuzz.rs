@@ -164,7 +164,8 @@ impl Trio {
             4 => Frame::Ack { id: id % 100, held: short },
             5 => {
                 let to = self.peers[self.random.below(3)].incarnation();
-                Frame::Forward { to: *to.0.first_chunk().unwrap(), datagram: &sample }
+                let (to, if_talking) = (*to.0.first_chunk().unwrap(), d % 2 == 0);
+                Frame::Forward { to, if_talking, datagram: &sample }
             }
             6 => Frame::Forwarded(&sample),
             11 => Frame::SentTo((self.random.bytes::<16>(), c).into()),

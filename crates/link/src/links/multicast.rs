@@ -27,9 +27,7 @@ impl Links {
     /// Starts in the camp of `elder`, which are the links of the call that this one succeeds.
     pub fn share_camp(&mut self, now: Time, elder: &Self) {
         if let Some((ours, theirs)) = self.group.as_mut().zip(elder.group.as_ref())
-            && (theirs.camping.heard_at.is_some()
-                || (0..elder.table.bound())
-                    .any(|it| elder.table.get(it).is_some() && elder.is_camp_mate(it)))
+            && (theirs.camping.heard_at.is_some() || !elder.camp_mates().is_empty())
         {
             match theirs.camping.is_unproven() {
                 true => ours.camping.handle_hearsay(now, theirs.camping.camp(), true),
@@ -89,18 +87,32 @@ impl Links {
 
     /// Sends one datagram to the group, if we have the newest view's key.
     pub fn multicast(&mut self, now: Time, cargo: Cargo, payload: &[u8]) {
-        let others_heard = self.hears_multicast(now);
-        let Some(group) = self.group.as_mut().filter(|_| payload.len() <= MAX_MULTICAST) else {
-            return;
-        };
-        let Some(bytes) = group.seal(now, cargo, payload) else { return };
-        if !payload.is_empty() {
-            let media = cargo == Cargo::Media;
+        if let Some(bytes) = self.seal_multicast(now, cargo, payload) {
+            self.put_on_air(now, (!payload.is_empty()).then_some(cargo), bytes);
+        }
+    }
+
+    pub(super) fn seal_multicast(
+        &mut self,
+        now: Time,
+        cargo: Cargo,
+        payload: &[u8],
+    ) -> Option<Vec<u8>> {
+        self.group.as_mut().filter(|_| payload.len() <= MAX_MULTICAST)?.seal(now, cargo, payload)
+    }
+
+    /// Sends what was sealed last. A beacon has no `cargo`.
+    pub(super) fn put_on_air(&mut self, now: Time, cargo: Option<Cargo>, bytes: Vec<u8>) {
+        let (others_heard, media) = (self.hears_multicast(now), cargo == Some(Cargo::Media));
+        let Some(group) = &mut self.group else { return };
+        if cargo.is_some() {
             let begins = media && group.media_at.replace(now).is_none_or(|at| now - at > PAUSE);
             group.trial.handle_use(now, begins, others_heard);
         }
+        group.camping.handle_sent(now, group.trial.works());
+        group.trial.handle_sent(now, group.counter);
         let to = group.address;
-        if cargo == Cargo::Media {
+        if media {
             self.has_media = true;
             self.sent_media(now, bytes.len());
         }
@@ -157,7 +169,8 @@ impl Links {
         let Some(camp) = group.recognise(datagram) else { return false };
         group.camping.handle_hearsay(now, camp, outside);
         self.common.uplink.device().heard_multicast(now, datagram.len());
-        let opened = self.open_in_circle(now, datagram) || self.open_multicast(now, from, datagram);
+        let opened =
+            self.open_in_circle(now, datagram) || self.open_multicast(now, Some(from), datagram);
         if let Some(group) = self.group.as_mut().filter(|_| !opened) {
             let news = group.overheard.replace((now, from)).is_none_or(|it| now - it.0 >= PAUSE);
             self.common.events.extend(news.then_some(LinkEvent::Overheard));
@@ -165,8 +178,13 @@ impl Links {
         opened
     }
 
-    /// False if no key opens it yet.
-    fn open_multicast(&mut self, at: Time, from: SocketAddr, datagram: &[u8]) -> bool {
+    /// False if no key opens it yet. One that an envoy has brought is `from` nowhere.
+    pub(super) fn open_multicast(
+        &mut self,
+        at: Time,
+        from: Option<SocketAddr>,
+        datagram: &[u8],
+    ) -> bool {
         let Some(group) = &mut self.group else { return false };
         let (table, mut plain) = (&self.table, Vec::new());
         let is_fresh = |sender: &Incarnation, counter| {
@@ -178,20 +196,23 @@ impl Links {
         };
         let Some((sender, body)) = proven else { return true };
         let (slot, camp) = (table.find(&sender).expect("it is fresh"), group.recognise(datagram));
-        // A former member's key is still good for what was under way, but not for this.
-        camp.filter(|_| group.seats(&sender)).inspect(|camp| group.camping.handle_heard(at, *camp));
         let link = &mut self.table[slot];
-        // A longer gap is most likely of a time when one of us was away.
         let advance = (body.counter + 1).saturating_sub(link.reception.heard.next());
-        group.loss.count(if advance > 4 || link.reception.heard.next() == 0 { 1 } else { advance });
+        let first = link.reception.heard.next() == 0;
         link.reception.heard.insert(body.counter);
         link.reception.camp = camp;
-        let lossy = group.loss.share() > POOR_LOSS;
-        let queue = group.lateness.add(at, link.waits.add(at, body.sent, lossy));
-        self.common.uplink.device().heard_queue(at, queue);
-        link.hear_multicast(at, from, &mut self.common);
-        if link.has_errands() {
-            self.settle(at, slot);
+        if let Some(from) = from {
+            // A former member's key is still good for what was under way, but not for this.
+            camp.filter(|_| group.seats(&sender)).inspect(|it| group.camping.handle_heard(at, *it));
+            // A longer gap is most likely of a time when one of us was away.
+            group.loss.count(if advance > 4 || first { 1 } else { advance });
+            let lossy = group.loss.share() > POOR_LOSS;
+            let queue = group.lateness.add(at, link.waits.add(at, body.sent, lossy));
+            self.common.uplink.device().heard_queue(at, queue);
+            link.hear_multicast(at, from, &mut self.common);
+            if link.has_errands() {
+                self.settle(at, slot);
+            }
         }
         match body.cargo {
             Cargo::Media => {
@@ -212,6 +233,9 @@ impl Links {
                 (Frame::Post(message), _) => {
                     let event = LinkEvent::Message(self.table[slot].peer, message.to_vec());
                     self.common.events.push_back(event);
+                }
+                (Frame::Abroad { onward, datagram }, _) => {
+                    self.handle_abroad(now, slot, onward, datagram)
                 }
                 (Frame::Mark(id), _) => self.handle_mark(now, slot, id),
                 (Frame::Marked(reply), _) => self.handle_marked(now, slot, reply),
@@ -242,8 +266,7 @@ impl Links {
         if self.group_timeout().is_none_or(|at| now < at) {
             return;
         }
-        let usable = |&slot: &Slot| self.table.get(slot).is_some() && self.is_camp_mate(slot);
-        let mut mates: Vec<_> = (0..self.table.bound()).filter(usable).collect();
+        let mut mates = self.camp_mates();
         let Some(group) = &mut self.group else { return };
         group.camping.has_mates = !mates.is_empty();
         let senior = group.seat().is_some_and(|(seat, _)| seat == 0);
@@ -284,7 +307,12 @@ impl Links {
             || links.filter(|link| link.is_member()).all(|link| link.present_since.is_none())
     }
 
-    fn is_camp_mate(&self, slot: Slot) -> bool {
+    pub(super) fn camp_mates(&self) -> Vec<Slot> {
+        let is_mate = |&slot: &Slot| self.table.get(slot).is_some() && self.is_camp_mate(slot);
+        (0..self.table.bound()).filter(is_mate).collect()
+    }
+
+    pub(super) fn is_camp_mate(&self, slot: Slot) -> bool {
         let link = &self.table[slot];
         link.is_member() && link.reception.camp == self.camp() && link.paths.relay().is_none()
     }

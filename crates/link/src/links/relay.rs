@@ -7,10 +7,10 @@ use super::Links;
 use crate::bucket::Bucket;
 use crate::datagram::Kind;
 use crate::frame::Frame;
-use crate::link::{FEW, Link, Path};
+use crate::link::{FEW, Link, Path, SEARCHERS};
 use crate::slices::NARROW;
 use crate::table::Slot;
-use crate::{Time, is_media, ms};
+use crate::{Incarnation, Time, is_media, ms};
 
 const THIN_OPENING: std::time::Duration = ms(1_000);
 const CROWDED: std::time::Duration = ms(60);
@@ -40,10 +40,11 @@ impl Links {
         }
         for frame in Frame::parse(frames) {
             match frame {
-                Frame::Forward { to, datagram } => {
+                Frame::Forward { to, if_talking, datagram } => {
                     // Media is for a route in use, which our own doubts must not break.
                     let will_do = |link: &Link| {
-                        link.can_relay(now) || (link.is_member() && is_media(datagram))
+                        (link.can_relay(now) || (link.is_member() && is_media(datagram)))
+                            && (!if_talking || link.is_steady(now))
                     };
                     let target = self.table.with_prefix(&to).find(|&s| will_do(&self.table[s]));
                     if let (Some(target), Some(kind)) = (target, Kind::of(datagram)) {
@@ -74,25 +75,59 @@ impl Links {
         }
     }
 
+    /// The peer's media has stopped without a word, so the path may have broken. But it may have
+    /// died, and then a large call's listeners must not all search for it. There each tells it so
+    /// through one member, who passes that on only if it has heard the talk without a break.
+    pub fn handle_stall(&mut self, now: Time, peer: &Incarnation) {
+        let Some(slot) = self.table.find(peer) else { return };
+        if self.table.len() < SEARCHERS || self.table[slot].paths.relay().is_some() {
+            return self.seek_path(now, peer);
+        }
+        let mut relays = self.relays_to(now, slot);
+        if relays.is_empty() || self.is_full(now) {
+            return;
+        }
+        self.common.random.shuffle(&mut relays);
+        let relay = relays.iter().copied().find(|&it| self.is_camp_mate(it)).unwrap_or(relays[0]);
+        let (to, plea) = (self.table[slot].prefix(), self.table[slot].compose_plea(relay));
+        let Some(datagram) = plea.filter(|_| self.search.tries.take(now, 1)) else { return };
+        let frame = Frame::Forward { to, if_talking: true, datagram: &datagram };
+        let sealed = self.table[relay].compose_relayed(now, frame, Kind::Control, &mut self.common);
+        self.ready.extend(sealed);
+    }
+
+    /// The peer is known to talk, and is not heard.
+    pub fn seek_path(&mut self, now: Time, peer: &Incarnation) {
+        if let Some(slot) = self.table.find(peer) {
+            self.table[slot].handle_stall(now, &self.common);
+            self.settle(now, slot);
+        }
+    }
+
+    fn relays_to(&self, now: Time, slot: Slot) -> Vec<Slot> {
+        let usable = |&relay: &Slot| self.table.get(relay).is_some_and(|it| it.can_relay(now));
+        (0..self.table.bound()).filter(usable).filter(|&relay| relay != slot).collect()
+    }
+
+    /// On a full channel a relay is no way round anything.
+    fn is_full(&self, now: Time) -> bool {
+        self.common.uplink.is_congested(now) || self.crowding(now) > CROWDED
+    }
+
     /// Challenges the peer in `slot` through the favourite, or else whom we heard last, and through
     /// the next `count` members.
     pub(super) fn search(&mut self, now: Time, slot: Slot, count: usize) {
         // On thin uplinks the other end of a new link is often opened much later.
         let health = self.table[slot].health(&self.common);
         let opening = health.heard_at.is_none() && now - health.opened_at < THIN_OPENING;
-        // On a full channel a relay is no way round anything.
-        let full = self.common.uplink.is_congested(now) || self.crowding(now) > CROWDED;
-        if full || (opening && self.common.uplink.is_thin()) {
+        if self.is_full(now) || (opening && self.common.uplink.is_thin()) {
             return;
         }
-        let usable = |&relay: &Slot| {
-            relay != slot && self.table.get(relay).is_some_and(|link| link.can_relay(now))
-        };
-        let relays: Vec<_> = (0..self.table.bound()).filter(usable).collect();
+        let relays = self.relays_to(now, slot);
         let latest = relays.iter().copied().max_by_key(|&relay| self.table[relay].heard_at());
         // Of links that fail together, one tries that guess, and the rest spread out.
         let guess = latest.filter(|_| now - self.search.guessed_at >= GUESS_EVERY);
-        let favourite = self.search.favourite.filter(usable).or(guess);
+        let favourite = self.search.favourite.filter(|it| relays.contains(it)).or(guess);
         let count = count.max(usize::from(favourite.is_none()));
         // When many links fail at once, each gets a little of what is left.
         let least = usize::from(favourite != self.search.favourite);

@@ -8,6 +8,7 @@ mod carrying;
 mod circle;
 mod gathering;
 mod routing;
+mod telling;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use super::Links;
 use crate::coding::{Body, Shape};
 use crate::frame::{Cut, Frame, Shard};
 use crate::table::Slot;
-use crate::{Cargo, Digest, Incarnation, MAX_MESSAGE, Time, wire};
+use crate::{Digest, Incarnation, MAX_MESSAGE, Time};
 
 /// The longest message of [`Links::post`] and [`Links::tell`].
 pub const MAX_POST: usize = 1_100;
@@ -75,7 +76,7 @@ impl Links {
         }
     }
 
-    /// Like [`Self::post`] to each, with one datagram for all who are in earshot. Other members may
+    /// Like [`Self::post`] to each, with one datagram for all who share a camp. Other members may
     /// overhear that.
     pub fn tell(&mut self, _now: Time, to: &[Incarnation], message: &[u8]) {
         if message.len() <= MAX_POST {
@@ -116,11 +117,7 @@ impl Links {
         // Word of a view must not overtake that view.
         self.route_broadcasts(now);
         for (to, message) in std::mem::take(&mut self.spreading.told) {
-            let (mut slots, frame) = (self.slots(&to), Frame::Post(&message));
-            if !self.take_listeners(now, &mut slots).is_empty() {
-                self.multicast(now, Cargo::Frames, &wire::encode(&frame));
-            }
-            slots.into_iter().for_each(|slot| self.send_frame(now, slot, frame));
+            self.route_post(now, self.slots(&to), Frame::Post(&message));
         }
     }
 

@@ -185,7 +185,7 @@ impl Links {
             Path::Direct(to) => Some(Transmit { to, bytes }),
             Path::Relay(relay) => {
                 let to = self.table[slot].prefix();
-                let frame = Frame::Forward { to, datagram: &bytes };
+                let frame = Frame::Forward { to, if_talking: false, datagram: &bytes };
                 self.table.get_mut(relay)?.compose_relayed(
                     now,
                     frame,
@@ -198,8 +198,9 @@ impl Links {
 
     fn next_signal(&mut self, now: Time) -> Option<Transmit> {
         loop {
-            let slot = self.dequeue(SIGNALS)?;
-            let link = &mut self.table[slot];
+            let slot = self.queues[SIGNALS].pop_front()?;
+            let Some(link) = self.table.get_mut(slot) else { continue };
+            link.queued[SIGNALS] = false;
             if link.has_signal(now) {
                 let composed = link.compose_signal(now, &mut self.common);
                 let may = self.solitude.may_signal(now, link.signalled_at);
@@ -216,16 +217,19 @@ impl Links {
 
     fn next_bulk(&mut self, now: Time) -> Option<Transmit> {
         loop {
+            let blocked_until = self.backhaul.blocked_until(now);
+            let mut free = (self.queues[BULK].iter().copied().enumerate())
+                .filter(|(_, slot)| blocked_until.is_none() || !self.crosses(*slot));
             // On a capped uplink, guests wait for members.
-            let is_member = |&slot: &Slot| self.table.get(slot).is_some_and(Link::is_member);
-            let queue = &mut self.queues[BULK];
-            let member =
-                self.common.uplink.capacity().and_then(|_| queue.iter().position(is_member));
-            if let Some(slot) = member.and_then(|place| queue.remove(place)) {
-                queue.push_front(slot);
-            }
-            let slot = self.dequeue(BULK)?;
-            let link = &mut self.table[slot];
+            let is_member = |it: &(_, Slot)| self.table.get(it.1).is_some_and(Link::is_member);
+            let member = self.common.uplink.capacity().and_then(|_| free.clone().find(is_member));
+            let Some((place, slot)) = member.or_else(|| free.next()) else {
+                self.paced_until = blocked_until.filter(|_| !self.queues[BULK].is_empty());
+                return None;
+            };
+            self.queues[BULK].remove(place);
+            let Some(link) = self.table.get_mut(slot) else { continue };
+            link.queued[BULK] = false;
             if link.has_fragment(now, true)
                 && let Some((path, bytes, keep_turn)) = link.compose_bulk(now, &mut self.common)
             {
@@ -233,20 +237,13 @@ impl Links {
                     link.queued[BULK] = true;
                     self.queues[BULK].push_front(slot);
                 }
+                if self.crosses(slot) {
+                    self.backhaul.sent(now, bytes.len());
+                }
                 self.settle(now, slot);
                 if let Some(transmit) = self.address(now, slot, path, bytes) {
                     return Some(transmit);
                 }
-            }
-        }
-    }
-
-    fn dequeue(&mut self, queue: usize) -> Option<Slot> {
-        loop {
-            let slot = self.queues[queue].pop_front()?;
-            if let Some(link) = self.table.get_mut(slot) {
-                link.queued[queue] = false;
-                return Some(slot);
             }
         }
     }

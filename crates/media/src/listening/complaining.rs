@@ -24,8 +24,6 @@ const COMPLAINT_SHARE: f32 = 0.15;
 const MAX_COMPLAINTS: f32 = 24.0;
 /// A multicast bundle earns so many complaints among all its listeners.
 const MULTICAST_SHARE: f32 = 0.8;
-/// In a call of up to this many, every listener looks for another way to a speaker who has stalled.
-const SEARCHERS: usize = 16;
 /// How often the roster is searched for talkers whom we do not hear, and how often a speaker is told
 /// that we cannot follow.
 pub(super) const ROLL_CALL: Duration = ms(700);
@@ -66,10 +64,15 @@ impl Listening {
         let now = cx.now;
         let stalled = self.streams.iter_mut().filter_map(|(speaker, stream)| {
             let before = stream.poll_stall(now)?;
-            let answered = stream.heard_at > stream.reported_at;
-            Some((*speaker, stream.multicast_by, before, answered, stream.report(now, true)))
+            let (answered, way) = (
+                stream.heard_at > stream.reported_at,
+                (stream.multicast_by, stream.first_hand, stream.talk.repeats),
+            );
+            Some((*speaker, way, before, answered, stream.report(now, true)))
         });
-        for (speaker, envoy, before, answered, report) in stalled.collect::<Vec<_>>() {
+        for (speaker, (envoy, first_hand, repeats), before, answered, report) in
+            stalled.collect::<Vec<_>>()
+        {
             let link = cx
                 .links
                 .health(&speaker)
@@ -78,10 +81,17 @@ impl Listening {
                 continue;
             }
             let locked_out = cx.links.is_locked_out(now, &envoy.unwrap_or(speaker));
-            // A talker that has died would get every repeat from every listener, four times over.
-            // So most go on only while it lives, and once more if they may be deaf to all multicast.
-            let goes_on = answered || locked_out || (before == 2 && !cx.links.hears_multicast(now));
-            if envoy.is_some() && before > 0 && !goes_on && !is_sentinel(cx, &speaker) {
+            // The path itself may have broken. Two tries are made, once no lost packet explains it.
+            let first = u32::from(envoy.is_none() || is_sentinel(cx, &speaker));
+            let unexplained = (first..first + 2).contains(&before) && (before == 0 || !answered);
+            if unexplained && !self.on_hook && !locked_out && first_hand {
+                cx.links.handle_stall(now, &speaker);
+            }
+            // A talker that has died would get every report from every listener, four times over.
+            // So most speak up only while it lives, or if they may be deaf to all multicast.
+            let deaf = matches!(before, 0 | 2) && !cx.links.hears_multicast(now);
+            let lives = locked_out || if before == 0 { !repeats } else { answered };
+            if envoy.is_some() && !(lives || deaf || is_sentinel(cx, &speaker)) {
                 continue;
             }
             // A few talkers can hand us their keys. The view itself comes sooner than a crowd's.
@@ -90,14 +100,8 @@ impl Listening {
             }
             self.complain(cx, &speaker, report);
             envoy.filter(|envoy| *envoy != speaker).inspect(|it| self.complain(cx, it, report));
-            // The path itself may have broken. But if a large call's speaker has died, all its
-            // listeners must not search for it: they wait for the roster's word.
-            let ours = cx.keys.members() <= SEARCHERS || link.is_some_and(|link| !link.direct);
             if before == 1 && !self.on_hook && !locked_out {
                 envoy.inspect(|envoy| cx.links.doubt_multicast(now, envoy));
-                if ours && envoy.is_none_or(|envoy| envoy == speaker) {
-                    cx.links.handle_stall(now, &speaker);
-                }
             }
         }
         self.survey(now);
@@ -117,7 +121,7 @@ impl Listening {
         for speaker in still.collect::<Vec<_>>() {
             self.complain(cx, speaker, Report { poor: true, ..NOTHING });
             if !cx.links.is_locked_out(cx.now, speaker) {
-                cx.links.handle_stall(cx.now, speaker);
+                cx.links.seek_path(cx.now, speaker);
             }
         }
         self.complaints = (self.complaints - 2.0).max(0.0);

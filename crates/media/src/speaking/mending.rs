@@ -47,8 +47,11 @@ impl Speaking {
         // What is missed behind a queue is mostly still in it, and a repair would keep it full.
         // So would repairs for the many whose packets a short queue has dropped. But one who hears
         // badly too has a bad link, where they help.
-        let many =
-            !self.multicasts && self.listeners.stalled(cx.now) > (cx.keys.members() / 4).max(FEW);
+        // A whole camp misses what its backhaul holds up.
+        let many = match self.listeners.stalled(cx.now) {
+            stalled if cx.links.is_abroad(&peer) => stalled > 2,
+            stalled => !self.multicasts && stalled > (cx.keys.members() / 4).max(FEW),
+        };
         let futile = (many && !heard.is_poor(cx.now)) || cx.links.is_congested(cx.now);
         if spent || futile || self.excluded.contains(&device) {
             return;

@@ -39,6 +39,8 @@ pub(super) struct CatchUp {
     busy: BTreeMap<Incarnation, Time>,
     /// Paces the fetches that a multicast under an unknown key prompts.
     overheard: Retry,
+    /// Whom we have referred to its own camp, and when.
+    pub sent_home: BTreeMap<Incarnation, Time>,
     /// Those whom we guide.
     pub wards: Wards,
     /// How often we have asked since we last got further.
@@ -174,7 +176,8 @@ impl Membership {
                 let spared = Some(contact.device) == spared || self.catch_up.is_busy(now, peer);
                 let unheard = age(health.in_touch_at);
                 let deaf = unheard >= self.presence.patience() && said(peer).is_none();
-                let rank = ((deaf, is_far(peer, contact.view), doubtful(contact)), spared, unheard);
+                let flaws = (deaf, is_far(peer, contact.view), doubtful(contact));
+                let rank = (flaws, !self.links.is_near(peer), spared, unheard);
                 (age(health.heard_at) < self.presence.patience() || said(peer).is_some())
                     .then_some((rank, *peer, contact.view))
             })
@@ -192,7 +195,7 @@ impl Membership {
         if tries > 0 && tries.is_multiple_of(2) && sources.iter().any(|it| is_listed(&it.1)) {
             sources.retain(|it| is_listed(&it.1));
         }
-        let ((_, far, _), spared, _) = sources[0].0;
+        let ((_, far, _), _, spared, _) = sources[0].0;
         let seated = self.view().is_some_and(|view| view.seat_of(self.me).is_some());
         let guided = !seated
             && self.seeker.is_sponsored(now)
@@ -201,7 +204,7 @@ impl Membership {
         // A second guide would send everything a second time.
         let guide =
             self.catch_up.served.map(|it| it.0).filter(|_| guided && tries == 0 && !is_called);
-        let downloading_at = self.downloading_at();
+        let (downloading_at, elder) = (self.downloading_at(), self.elder().filter(|_| seated));
         let CatchUp { behind_since, fetched_at, tries, referred, asked, .. } = &mut self.catch_up;
         let grace = match () {
             // Our guide sends all we need, unasked, while the members vote on our seat.
@@ -236,7 +239,7 @@ impl Membership {
             asked.clear();
             &sources[0]
         });
-        let source = guide.unwrap_or(source);
+        let source = guide.or(elder.filter(|_| !self.links.is_near(&source))).unwrap_or(source);
         asked.push(source);
         (*fetched_at, *tries) = (Some(now), *tries + 1);
         (self.catch_up.source, self.catch_up.referred) = (Some(source), false);

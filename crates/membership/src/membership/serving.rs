@@ -26,6 +26,8 @@ impl Membership {
         }
         if self.links.congestion() > CONGESTED {
             return self.refer(now, view, asker, None);
+        } else if self.send_home(now, view, asker) {
+            return;
         }
         let fetch = self.certify_staged(now, view, asker, fetch).unwrap_or(fetch);
         self.serve(now, view, asker, fetch);
@@ -57,7 +59,7 @@ impl Membership {
     }
 
     /// The newest view that `asker` may see.
-    fn horizon(&self, now: Time, view: &View, asker: Holder) -> Option<ViewNumber> {
+    pub(super) fn horizon(&self, now: Time, view: &View, asker: Holder) -> Option<ViewNumber> {
         let admitted = !view.barred.contains(&asker.0)
             && self.presence.contact(&asker.1).is_some_and(|it| now < it.admitted_until);
         if admitted { Some(view.number) } else { self.history.as_ref()?.departure(&asker.0) }

@@ -126,8 +126,12 @@ impl Links {
             match queued.to.map(|to| self.table.find(&to)) {
                 _ if now - queued.at > LIFETIME => {}
                 None => self.send_multicast(now, queued.broadcast.0, &queued.frame),
-                Some(slot) => {
-                    slot.into_iter().for_each(|it| self.send_encoded(now, it, &queued.frame))
+                Some(None) => {}
+                Some(Some(slot)) => {
+                    if self.crosses(slot) {
+                        self.backhaul.sent(now, queued.frame.len());
+                    }
+                    self.send_encoded(now, slot, &queued.frame)
                 }
             }
         }

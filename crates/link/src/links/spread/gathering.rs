@@ -213,22 +213,27 @@ impl Links {
     /// Sends what the asker lacks of a message that we have, and one spare.
     pub(in crate::links) fn serve_shards(&mut self, now: Time, slot: Slot, cut: Cut, held: u128) {
         let (peer, trip) = (self.table[slot].peer, self.common.round_trip().mean);
+        // What a backhaul has lost, the whole camp lacks. One who asks from there passes it on.
+        let mut camp = self.camp_abroad(slot);
+        let askers: Vec<_> = camp.iter().map(|&slot| self.table[slot].peer).chain([peer]).collect();
+        camp.retain(|&other| self.table[other].present_since.is_some());
         let super::Spreading { gathering, waiting, .. } = &mut self.spreading;
         let mut whole = gathering.whole.iter_mut();
         let Some(whole) = whole.find(|it| it.cut.broadcast() == cut.broadcast()) else { return };
-        let served = || whole.served.iter().filter(|(asker, _)| *asker == peer);
+        let served = || whole.served.iter().filter(|(asker, _)| askers.contains(asker));
         if waiting.is_full()
             || served().count() >= MAX_ASKS
-            || served().any(|it| now - it.1 < trip / 2)
+            || served().any(|it| now - it.1 < if camp.is_empty() { trip / 2 } else { trip })
         {
             return;
         }
         whole.served.push((peer, now));
         let Some(body) = cut.body(&whole.message) else { return };
         let wanted = (body.shape.count + 1).saturating_sub(held.count_ones() as usize);
+        camp.truncate(super::MAX_SHARD.saturating_sub(body.shape.size) / 2);
         let lacking = (0..body.shape.total).filter(|index| held >> index & 1 == 0);
         for index in lacking.take(wanted) {
-            self.queue_shard(now, slot, cut.shard(&body, index, 0), &[]);
+            self.queue_shard(now, slot, cut.shard(&body, index, 0), &camp);
         }
     }
 }

@@ -193,7 +193,7 @@ impl Links {
     }
 
     /// Those of `slots` who share a camp that is not ours, camp by camp.
-    fn other_camps(&self, slots: &[Slot]) -> Vec<Vec<Slot>> {
+    pub(super) fn other_camps(&self, slots: &[Slot]) -> Vec<Vec<Slot>> {
         let mut camps = BTreeMap::<_, Vec<_>>::new();
         for &slot in slots {
             if let Some(camp) =
@@ -238,9 +238,12 @@ impl Links {
         let Some(body) = cut.body(message).filter(|_| carriers.len() >= MIN_CARRIERS) else {
             return false;
         };
-        let onward = if crew == 1 { LEAST_LOSS[1] } else { self.usual_loss(to) };
-        let loss = 2.0 * self.usual_loss(to) + onward + CARRIER_LOSS;
-        let shards = enough(body.shape, loss, to.len(), to.len());
+        let shards = match crew {
+            // What is lost on the way to a camp is lost once, and not by each listener.
+            1 => enough(body.shape, LEAST_LOSS[1], to.len(), to.len()) + 1,
+            _ => enough(body.shape, 3.0 * self.usual_loss(to) + CARRIER_LOSS, to.len(), to.len()),
+        };
+        let shards = shards.min(body.shape.total);
         let mut turns = carriers.iter().copied().cycle();
         for index in 0..shards {
             let crew: Vec<_> = turns.by_ref().take(crew.min(carriers.len())).collect();
@@ -253,7 +256,7 @@ impl Links {
     }
 
     /// Those of `slots` who may be relied on, in a random order. The busy are spared if they can be.
-    fn carriers(&mut self, now: Time, slots: &[Slot]) -> Vec<Slot> {
+    pub(super) fn carriers(&mut self, now: Time, slots: &[Slot]) -> Vec<Slot> {
         let mut carriers = slots.to_vec();
         carriers.retain(|&slot| self.table[slot].can_carry(now));
         self.common.random.shuffle(&mut carriers);

@@ -1,0 +1,48 @@
+//! Calls on radios, where one multicast does not reach everybody.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use muster_lab::sim::Incident;
+
+use crate::PROMISED_GAP;
+
+const WIFI: &str = "kbit = 24000, packet_us = 200, multicast_loss_percent = 5";
+
+/// A silent call on these radios.
+fn call_on(members: usize, radios: &str) -> Incident {
+    let media = "media = { talk = 'turns', talkers = 0, arrivals = 'listen' }";
+    Incident::with_settings(members, &format!("{media}\nradio = [{radios}]"))
+}
+
+#[test]
+fn two_of_a_large_call_who_lose_only_each_other_keep_hearing() {
+    for multicast in [6_000, 0] {
+        let radio =
+            format!("{{ name = 'r', members = '0-19', {WIFI}, multicast_kbit = {multicast} }}");
+        let mut call = call_on(20, &radio);
+        call.talk("3,15", true).advance(2_000).listen().split(&["3", "15"]).advance(4_000);
+        let gap = call.longest_gap("3,15");
+        assert!(gap <= PROMISED_GAP, "{gap} ms with {multicast} kbit/s of multicast");
+    }
+}
+
+#[test]
+fn one_copy_of_a_talk_and_two_of_a_roster_cross_to_another_camp() {
+    let radio = |name, members| {
+        format!("{{ name = '{name}', members = '{members}', {WIFI}, multicast_kbit = 6000 }}")
+    };
+    let mut call = call_on(24, &[radio("north", "0-11"), radio("south", "12-23")].join(","));
+    call.talk("3", true).advance(3_000);
+    let (north, crossed) = (call.leader() < Some(12), Rc::new(Cell::new(0)));
+    assert!(north);
+    let count = crossed.clone();
+    call.drop_datagrams(move |from, to, _| {
+        count.set(count.get() + usize::from(from < 12 && to >= 12));
+        false
+    });
+    call.advance(4_000);
+    assert!(call.hears(20, 3));
+    // A second has 25 bundles and two rosters. To each member by itself, the rosters would take 24.
+    assert!(crossed.get() / 4 < 25 + 20, "{} a second", crossed.get() / 4);
+}

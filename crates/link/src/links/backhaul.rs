@@ -1,0 +1,62 @@
+//! The link between two camps, which all their members share.
+//!
+//! It is often a twentieth as wide as their radios, and one download fills its queue for longer than
+//! voice can wait. Nobody sends over it often enough to measure it. So downloads cross at a pace
+//! that a thin one bears, which costs a wide one little: most are served within the camp.
+
+use std::time::Duration;
+
+use super::Links;
+use crate::table::Slot;
+use crate::{Incarnation, Time, ms};
+
+/// In bits a second.
+const PACE: u64 = 600_000;
+/// So much of that leaves at once.
+const BURST: Duration = ms(70);
+
+#[derive(Default)]
+pub(super) struct Backhaul {
+    /// When all that we have sent would have crossed at that pace.
+    idle_at: Time,
+}
+
+impl Backhaul {
+    pub fn sent(&mut self, now: Time, bytes: usize) {
+        let takes = Duration::from_micros(bytes as u64 * 8_000_000 / PACE);
+        self.idle_at = (self.idle_at.max(now) + takes).min(now + 3 * BURST);
+    }
+
+    /// When bulk may next cross, if not now.
+    pub fn blocked_until(&self, now: Time) -> Option<Time> {
+        Some((self.idle_at - now).saturating_sub(BURST))
+            .filter(|it| !it.is_zero())
+            .map(|it| now + it)
+    }
+}
+
+impl Links {
+    /// Whether `peer` shares our camp, so that what passes between us crosses no backhaul.
+    pub fn is_near(&self, peer: &Incarnation) -> bool {
+        self.camp_of(peer).is_some_and(|camp| Some(camp) == self.camp())
+    }
+
+    /// Whether `peer` shares a camp with other members, and not with us.
+    pub fn is_abroad(&self, peer: &Incarnation) -> bool {
+        self.table.find(peer).is_some_and(|slot| self.crosses(slot))
+    }
+
+    pub(super) fn crosses(&self, slot: Slot) -> bool {
+        !self.camp_abroad(slot).is_empty()
+    }
+
+    /// The other members in the camp of `slot`, unless that is ours.
+    pub(super) fn camp_abroad(&self, slot: Slot) -> Vec<Slot> {
+        let camp = self.table.get(slot).and_then(|link| link.reception.camp);
+        let slots = if camp.is_some() && camp != self.camp() { self.table.bound() } else { 0 };
+        let shares = |other: &Slot| {
+            self.table.get(*other).is_some_and(|it| it.is_member() && it.reception.camp == camp)
+        };
+        (0..slots).filter(|other| *other != slot).filter(shares).collect()
+    }
+}

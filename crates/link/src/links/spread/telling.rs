@@ -1,0 +1,59 @@
+//! Short messages for many. One copy crosses to each other camp, and a member there says it again.
+//!
+//! What crosses is a signed multicast, so its envoy can drop it, but not change or replay it.
+
+use crate::frame::Frame;
+use crate::table::Slot;
+use crate::{Cargo, Links, Time, wire};
+
+/// So many say it again, so that one death or loss does not cost a whole camp the message.
+const ENVOYS: usize = 2;
+/// A longer message would not fit inside two multicasts.
+const LONGEST: usize = 900;
+
+impl Links {
+    pub(super) fn route_post(&mut self, now: Time, mut slots: Vec<Slot>, post: Frame) {
+        let payload = wire::encode(&post);
+        let is_heard = !self.take_listeners(now, &mut slots).is_empty();
+        let mut keyed = slots.clone();
+        let seats =
+            |slot: &Slot| self.group.as_ref().is_some_and(|it| it.seats(&self.table[*slot].peer));
+        keyed.retain(|slot| payload.len() <= LONGEST && seats(slot));
+        let camps = self.other_camps(&keyed);
+        if (is_heard || !camps.is_empty())
+            && let Some(datagram) = self.seal_multicast(now, Cargo::Frames, &payload)
+        {
+            for camp in camps {
+                if let Some(envoys) = self.carriers(now, &camp).get(..ENVOYS) {
+                    let frame = Frame::Abroad { onward: true, datagram: &datagram };
+                    envoys.iter().for_each(|&envoy| self.send_frame(now, envoy, frame));
+                    slots.retain(|slot| !camp.contains(slot));
+                }
+            }
+            if is_heard {
+                self.put_on_air(now, Some(Cargo::Frames), datagram);
+            }
+        }
+        slots.into_iter().for_each(|slot| self.send_frame(now, slot, post));
+    }
+
+    /// Takes what the member in `from` has brought. An envoy passes it on even if it lacks the key.
+    pub(in crate::links) fn handle_abroad(
+        &mut self,
+        now: Time,
+        from: Slot,
+        onward: bool,
+        datagram: &[u8],
+    ) {
+        if onward && self.table[from].is_member() {
+            let frame = Frame::Abroad { onward: false, datagram };
+            let mut mates = self.camp_mates();
+            mates.retain(|&slot| self.table[slot].present_since.is_some());
+            if !self.take_listeners(now, &mut mates).is_empty() {
+                self.multicast(now, Cargo::Frames, &wire::encode(&frame));
+            }
+            mates.into_iter().for_each(|slot| self.send_frame(now, slot, frame));
+        }
+        self.open_multicast(now, None, datagram);
+    }
+}
