@@ -2,7 +2,8 @@
 //!
 //! It has no pair's seal. It is sealed under the newest view's key, and signed by its sender's
 //! device, because every holder of that key could seal it. In the clear there are only two bytes
-//! that tell calls apart, as the group's address does, and the sender's [`Camp`].
+//! that tell calls apart, as the group's address does, the sender's [`Camp`], and the queue that it
+//! sees, for those who have no key yet.
 
 mod camp;
 mod forging;
@@ -28,8 +29,10 @@ use crate::seal::{COUNTER_LIMIT, nonce};
 use crate::{Aead, CallId, DeviceId, Digest, Identity, Incarnation, Random, Signature};
 use crate::{Time, ms, wire};
 
-/// The kind, the call's tag, the camp and the nonce.
-const HEADER: usize = 1 + 2 + 2 + 8;
+/// The kind, the call's tag, the camp, the queue and the nonce.
+const HEADER: usize = 1 + 2 + 2 + 1 + 8;
+/// The queue is given in these.
+const QUEUE_UNIT: Duration = ms(4);
 /// The longest payload of [`crate::Links::multicast`]. Beside it go a seat, a counter, the cargo's
 /// kind and length, a signature and the seal.
 pub const MAX_MULTICAST: usize = MAX_DATAGRAM - HEADER - (1 + 6 + 1 + 2 + 64) - Aead::TAG;
@@ -179,11 +182,18 @@ impl Group {
         self.keys.iter().find(|key| key.view == self.newest && key.seat.is_some())
     }
 
-    pub fn seal(&mut self, now: Time, cargo: Cargo, payload: &[u8]) -> Option<Vec<u8>> {
+    pub fn seal(
+        &mut self,
+        now: Time,
+        queue: Duration,
+        cargo: Cargo,
+        payload: &[u8],
+    ) -> Option<Vec<u8>> {
         let (key, counter) = (self.current()?, self.counter + 1);
         let nonce_bytes = self.nonce_base.wrapping_add(counter).to_be_bytes();
-        let camp = self.camping.camp().0;
-        let mut datagram = [&[Kind::Group as u8], &self.tag[..], &camp, &nonce_bytes].concat();
+        let (camp, queue) = (self.camping.camp().0, queue.div_duration_f32(QUEUE_UNIT) as u8);
+        let mut datagram =
+            [&[Kind::Group as u8], &self.tag[..], &camp, &[queue], &nonce_bytes].concat();
         let body = Body { seat: key.seat?, counter, sent: Stamp::of(now), cargo, payload };
         let signature = self.identity.sign("muster multicast", &(key.hash, camp, &body));
         let plain = [&signature.0[..], &wire::encode(&body)].concat();
@@ -197,7 +207,8 @@ impl Group {
         self.counter += 1;
         let nonce_bytes = self.nonce_base.wrapping_add(self.counter).to_be_bytes();
         let mut datagram =
-            [&[Kind::Group as u8], &self.tag[..], &self.camping.camp().0, &nonce_bytes].concat();
+            [&[Kind::Group as u8], &self.tag[..], &self.camping.camp().0, &[0], &nonce_bytes]
+                .concat();
         aead.seal(&nonce(nonce_bytes), payload, &mut datagram);
         datagram
     }
@@ -248,6 +259,11 @@ impl Group {
         self.keys.retain(|key| key.outdated_at.is_none_or(|at| now - at < KEEP_OUTDATED));
         while self.early.pop_front_if(|(at, ..)| now - *at > KEEP_EARLY).is_some() {}
     }
+}
+
+/// The queue that the sender of a recognised datagram claims to see.
+pub(crate) fn claimed_queue(datagram: &[u8]) -> Duration {
+    QUEUE_UNIT * datagram[5].into()
 }
 
 /// The inverse of [`Group::seal_under`].

@@ -62,13 +62,14 @@ impl Knocks {
         Self { gates, stuck: None, attempts, answers, limits: None, random }
     }
 
-    /// The knock, or its slices.
+    /// The knock, or its slices. Unless the network is `calm`, no answer is no sign of a narrow path.
     pub fn knock(
         &mut self,
         now: Time,
         gate: CallId,
         to: SocketAddr,
         payload: &[u8],
+        calm: bool,
     ) -> Vec<Transmit> {
         self.expire(now);
         let same = |attempt: &&mut Attempt| {
@@ -77,7 +78,7 @@ impl Knocks {
                 && now - attempt.began_at < REUSE
         };
         if let Some(attempt) = self.attempts.iter_mut().find(same) {
-            return attempt.repeat(now);
+            return attempt.repeat(now, calm);
         }
         let seed = Seed::new(self.random.bytes());
         let (_, datagram) = begin(&gate, &seed, payload);
@@ -188,10 +189,12 @@ struct Attempt {
 }
 
 impl Attempt {
-    fn repeat(&mut self, now: Time) -> Vec<Transmit> {
+    fn repeat(&mut self, now: Time, calm: bool) -> Vec<Transmit> {
         let whole = Transmit { to: self.to, bytes: self.datagram.clone() };
-        let suspect =
-            whole.bytes.len() > NARROW && self.last.is_none() && now - self.began_at >= SLICE_AFTER;
+        let suspect = calm
+            && whole.bytes.len() > NARROW
+            && self.last.is_none()
+            && now - self.began_at >= SLICE_AFTER;
         self.vain += u32::from(suspect);
         if suspect && self.vain % SLICE_EVERY == 1 { cut(&whole).collect() } else { vec![whole] }
     }

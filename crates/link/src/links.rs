@@ -271,7 +271,8 @@ impl Links {
     /// Sends one knock. The caller repeats it, which is cheap while the payload stays the same.
     pub fn knock(&mut self, now: Time, gate: CallId, to: SocketAddr, payload: &[u8]) {
         if payload.len() <= MAX_KNOCK && self.solitude.may_knock(now) {
-            for transmit in self.knocks.knock(now, gate, to, payload) {
+            for transmit in self.knocks.knock(now, gate, to, payload, self.crowding(now).is_zero())
+            {
                 self.ready.push_back(transmit);
             }
         }
@@ -279,9 +280,10 @@ impl Links {
 
     /// Answers a knock, once.
     pub fn answer(&mut self, now: Time, knock: Knock, payload: &[u8]) {
-        // Answers are not paced, and a knock is soon repeated.
+        // Answers are not paced, and a knock is soon repeated. But on a shared radio it is the answer
+        // that stops the repeats.
         if payload.len() <= MAX_ANSWER
-            && !self.common.uplink.is_congested(now)
+            && (!self.is_congested(now) || self.common.uplink.device().shares_air(now))
             && let Some(transmit) = self.knocks.answer(now, knock, payload)
         {
             self.ready.push_back(transmit);

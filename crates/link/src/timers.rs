@@ -18,6 +18,12 @@ pub const DEEP_QUEUE: Duration = ms(1_500);
 /// Behind a longer backlog a frame would come too late, and would only delay the next. A backlog that
 /// was not foreseen is then left to drain.
 pub const OVERLOADED: Duration = ms(120);
+/// A shared queue of this length stands.
+pub const STANDING_QUEUE: Duration = ms(60);
+/// One view may make it stand for this long.
+pub const PASSING_QUEUE: Duration = ms(300);
+/// It is feared no more for having stood this much longer.
+pub const UTMOST_STRAIN: Duration = ms(800);
 /// A talker whose bursts are too short to measure sends a lone mark at most this often.
 pub const LONE_MARKS: Duration = ms(800);
 /// Others' queue is taken to stand for this long after it was seen.

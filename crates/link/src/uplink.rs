@@ -9,6 +9,7 @@
 mod ledger;
 mod queue;
 mod rate;
+mod strain;
 mod trains;
 mod watch;
 
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use self::ledger::{Ledger, Meter};
 use self::queue::Verdict;
+use self::strain::Strain;
 pub(crate) use self::trains::{Delays, MarkId, Sample};
 use self::trains::{Train, Trains};
 pub(crate) use self::watch::Place;
@@ -120,8 +122,8 @@ pub(crate) struct Device {
     media: Meter,
     /// Others' multicast.
     heard: Meter,
-    /// The queue that it last showed, and when.
-    heard_queue: (Duration, Time),
+    /// The queue that it shows.
+    strain: Strain,
     trains: Trains,
     /// When the uplink will have sent all that it was given.
     idle_at: Time,
@@ -216,17 +218,21 @@ impl Device {
 
     /// Others' queue, however briefly it has stood.
     pub fn crowding(&self, now: Time) -> Duration {
-        let (queue, at) = self.heard_queue;
-        self.overload(now).max(queue.saturating_sub((now - at).saturating_sub(FULL_QUEUE)))
+        self.overload(now).max(self.strain.get(now))
     }
 
     /// Whether a member's multicast has lately been heard.
     pub fn shares_air(&self, now: Time) -> bool {
-        self.heard_queue.1 > Time::default() && now - self.heard_queue.1 < ALARMS
+        self.strain.seen_at.is_some_and(|at| now - at < ALARMS)
     }
 
     pub fn heard_queue(&mut self, now: Time, queue: Duration) {
-        self.heard_queue = (queue, now);
+        self.strain.add(now, queue);
+    }
+
+    /// The same as [`Self::crowding`], with nothing added for how long it has stood.
+    pub fn shared_queue(&self, now: Time) -> Duration {
+        self.overload(now).max(self.strain.queue(now))
     }
 
     /// Others' queue, once marks have shown that it stands.
@@ -259,7 +265,7 @@ impl Device {
             Class::Bulk if self.credit(now) >= 3.0 => (TRAIN_QUEUE, CROWDED_BURST / 2),
             Class::Bulk => (BULK_QUEUE, CROWDED_BURST / 2),
         };
-        let queue = self.crowding(now);
+        let queue = self.shared_queue(now);
         let turn = (self.turn_at - now).saturating_sub(queue * saved / CROWDED_WINDOW).min(queue);
         let wait = self.backlog(now).saturating_sub(allowed).min(self.control_at - now).max(turn);
         (!wait.is_zero()).then(|| now + wait)
@@ -284,7 +290,7 @@ impl Device {
     pub fn sent_control(&mut self, now: Time, bytes: usize) {
         self.sent(now, 1, bytes);
         self.control_at = now + self.time_to_send(bytes) * CONTROL_PARTS;
-        let queue = self.crowding(now);
+        let queue = self.shared_queue(now);
         let latest = now + queue * (CROWDED_BURST + 1) / CROWDED_WINDOW;
         self.turn_at = latest.min(self.turn_at.max(now) + queue / CROWDED_WINDOW);
     }

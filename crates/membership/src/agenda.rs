@@ -97,10 +97,16 @@ impl Agenda {
 
     /// The wishes that are due to be sent to `proposer`: those that we sponsor, or `all`. One goes
     /// again only if its owner has repeated it, and less often the longer it waits.
-    pub fn pass_on(&mut self, now: Time, proposer: Incarnation, all: bool) -> Vec<Wish> {
+    pub fn pass_on(
+        &mut self,
+        now: Time,
+        proposer: Incarnation,
+        all: bool,
+        queue: Duration,
+    ) -> Vec<Wish> {
         let due = self.0.values_mut().filter(|pending| {
             let every = ((now - pending.came_at) / 2).clamp(REPEAT_EVERY, WISH_LIFE / 2);
-            let stale = |at| pending.renewed_at > at && now - at >= every;
+            let stale = |at| pending.renewed_at > at && now - at >= every.max(4 * queue);
             (all || pending.sponsored)
                 && pending.passed.is_none_or(|(to, at)| to != proposer || stale(at))
         });

@@ -33,6 +33,8 @@ pub(crate) struct Bout {
     held_until: Time,
     signs: Retry,
     roused_at: Option<Time>,
+    /// When a multicast of the call last came.
+    overheard_at: Option<Time>,
     /// Who has answered, and when to knock there again.
     answered: BTreeMap<SocketAddr, Time>,
     answered_at: Option<Time>,
@@ -78,6 +80,7 @@ impl Bout {
             held_until: now + wait * random.below(64) as u32 / 64,
             signs: Retry::default(),
             roused_at: None,
+            overheard_at: None,
             answered: BTreeMap::new(),
             answered_at: None,
             host: None,
@@ -121,6 +124,11 @@ impl Bout {
     /// Whether we have lately had a sign, which those beside us are likely to have had too.
     pub fn was_roused(&self, now: Time) -> bool {
         self.roused_at.is_some_and(|at| now - at < 2 * REPEAT_EVERY)
+    }
+
+    /// Notes a multicast of the call, and returns whether it is the first for a while.
+    pub fn overhear(&mut self, now: Time) -> bool {
+        self.overheard_at.replace(now).is_none_or(|at| now - at > TURNS[1])
     }
 
     /// Takes a sign that the call is within reach, unless we know what it has to say.
@@ -212,7 +220,9 @@ impl Bout {
                 doors.chain(other(others.len() / 2).filter(|_| side <= 2)).take(2).collect()
             }
             // A ticket may name several addresses of which only one is in reach.
-            1 if self.answered.is_empty() && likely.len() > 1 => likely,
+            1 if self.answered.is_empty() && likely.len() > 1 && self.overheard_at.is_none() => {
+                likely
+            }
             turn if turn % 2 == 1 && !likely.is_empty() => vec![likely[turn / 2 % likely.len()]],
             turn => Vec::from_iter(
                 other(if likely.is_empty() { turn } else { turn / 2 })

@@ -33,7 +33,9 @@ impl Forgery {
         group.add_key(now, Incarnation([0; 32]), GroupKey { certified: true, ..key });
         (group.keys[0].seat, group.counter) = (Some(self.seat), self.counter - 1);
         group.camping.handle_heard(now, self.camp);
-        group.seal(now, self.cargo, &self.payload).expect("it has a key and a seat")
+        group
+            .seal(now, Default::default(), self.cargo, &self.payload)
+            .expect("it has a key and a seat")
     }
 
     /// A payload of [`Cargo::Frames`]: a shard of a broadcast that nobody made, or word that

@@ -31,6 +31,8 @@ pub(crate) struct Effects {
     pub relayed: bool,
     /// It has shards, or other frames that concern more than this link.
     pub shards: bool,
+    /// It carried a pulse with this stamp.
+    pub pulse: Option<Stamp>,
     /// It carried media.
     pub media: bool,
     /// It carried anything else, or was the first after a silence: timers and queues may differ.
@@ -79,7 +81,10 @@ impl Link {
         for frame in frames {
             effects.control |= !matches!(frame, Frame::Media { .. });
             match frame {
-                Frame::Pulse(pulse) => self.handle_pulse(arrival, trusted, &pulse, common),
+                Frame::Pulse(pulse) => {
+                    effects.pulse = (fresh && trusted).then_some(pulse.stamp);
+                    self.handle_pulse(arrival, trusted, &pulse, common)
+                }
                 // A relay is no way around our own queue, and would only add to it.
                 Frame::Challenge { .. }
                     if matches!(path, Path::Relay(_)) && common.uplink.is_congested(now) => {}

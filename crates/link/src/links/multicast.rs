@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::Links;
-use crate::frame::Frame;
-use crate::group::{Cargo, Group, GroupKey, MAX_MULTICAST};
+use crate::frame::{Frame, Stamp};
+use crate::group::{Cargo, Group, GroupKey, MAX_MULTICAST, claimed_queue};
 use crate::link::POOR_LOSS;
 use crate::table::Slot;
 use crate::{CallId, Camp, Identity, Incarnation, LinkEvent, Time, Transmit, ms, wire};
@@ -98,7 +98,11 @@ impl Links {
         cargo: Cargo,
         payload: &[u8],
     ) -> Option<Vec<u8>> {
-        self.group.as_mut().filter(|_| payload.len() <= MAX_MULTICAST)?.seal(now, cargo, payload)
+        let queue = self.common.uplink.device().shared_queue(now);
+        self.group
+            .as_mut()
+            .filter(|_| payload.len() <= MAX_MULTICAST)?
+            .seal(now, queue, cargo, payload)
     }
 
     /// Sends what was sealed last. A beacon has no `cargo`.
@@ -171,6 +175,10 @@ impl Links {
         self.common.uplink.device().heard_multicast(now, datagram.len());
         let opened =
             self.open_in_circle(now, datagram) || self.open_multicast(now, Some(from), datagram);
+        if outside && !opened {
+            // Whoever can forge this can as well fill the radio.
+            self.common.uplink.device().heard_queue(now, claimed_queue(datagram));
+        }
         if let Some(group) = self.group.as_mut().filter(|_| !opened) {
             let news = group.overheard.replace((now, from)).is_none_or(|it| now - it.0 >= PAUSE);
             self.common.events.extend(news.then_some(LinkEvent::Overheard));
@@ -206,13 +214,11 @@ impl Links {
             camp.filter(|_| group.seats(&sender)).inspect(|it| group.camping.handle_heard(at, *it));
             // A longer gap is most likely of a time when one of us was away.
             group.loss.count(if advance > 4 || first { 1 } else { advance });
-            let lossy = group.loss.share() > POOR_LOSS;
-            let queue = group.lateness.add(at, link.waits.add(at, body.sent, lossy));
-            self.common.uplink.device().heard_queue(at, queue);
             link.hear_multicast(at, from, &mut self.common);
             if link.has_errands() {
                 self.settle(at, slot);
             }
+            self.watch_queue(at, slot, body.sent);
         }
         match body.cargo {
             Cargo::Media => {
@@ -221,6 +227,17 @@ impl Links {
             Cargo::Frames => self.handle_frames(at, slot, body.payload),
         }
         true
+    }
+
+    /// Reads the radio's queue from a datagram that was stamped `sent`, if its sender shares the radio.
+    /// Beats count as well as multicast, since a hub may hear nothing else.
+    pub(super) fn watch_queue(&mut self, now: Time, slot: Slot, sent: Stamp) {
+        let shares = self.table[slot].reception.camp == self.camp();
+        if let Some(group) = self.group.as_mut().filter(|_| shares) {
+            let lossy = group.loss.share().max(self.common.uplink.inward_loss.share()) > POOR_LOSS;
+            let queue = group.lateness.add(now, self.table[slot].waits.add(now, sent, lossy));
+            self.common.uplink.device().heard_queue(now, queue);
+        }
     }
 
     /// Takes the frames that concern more than one link.

@@ -67,6 +67,9 @@ impl Links {
                 self.note_relay(now, slot);
                 self.settle(now, slot);
             }
+            if let Some(sent) = effects.pulse.filter(|_| matches!(path, Path::Direct(_))) {
+                self.watch_queue(now, slot, sent);
+            }
             if effects.shards {
                 self.handle_frames(now, slot, frames);
             }

@@ -275,7 +275,7 @@ impl Membership {
     /// A multicast of this call has come under a key that we lack: we are behind, or a cut has
     /// healed. A seeker knocks. One who has a seat asks its sender, or else the leader, at once.
     fn handle_overheard(&mut self, now: Time, address: SocketAddr) {
-        self.seeker.handle_rumour(now, address);
+        self.seeker.handle_overheard(now, address);
         let Some(view) = self.view().filter(|view| view.seat_of(self.me).is_some()) else { return };
         // A whole side would swamp one talker, and has the members at whom it knocks to ask.
         let company = self.presence.seats().iter().filter(|seat| seat.in_touch).count();

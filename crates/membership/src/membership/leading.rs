@@ -12,6 +12,7 @@ pub(super) mod renewing;
 mod tie_breaking;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use muster_consensus::{Handover, Warrant};
 use muster_link::{DeviceId, Time};
@@ -154,7 +155,7 @@ impl Membership {
         let voice = self.presence.reach(heir).voice;
         self.trace(Trace::Rare("handover"));
         self.round.campaign = Campaign::HandedOver(voice, now + self.ballot_patience());
-        for wish in self.agenda.pass_on(now, voice, true) {
+        for wish in self.agenda.pass_on(now, voice, true, Duration::ZERO) {
             self.send(now, voice, Message::Wish(wish));
         }
         self.send(now, voice, Message::Paxos(view.number, Paxos::Handover(handover)));
@@ -180,7 +181,7 @@ impl Membership {
         let worthwhile = self.presence.is_quorate() || self.presence.seats().iter().any(quorate);
         if proposer != self.me.1 && worthwhile {
             self.report_overdue(now, proposer);
-            for wish in self.agenda.pass_on(now, proposer, false) {
+            for wish in self.agenda.pass_on(now, proposer, false, self.links.crowding(now)) {
                 self.send(now, proposer, Message::Wish(wish));
             }
         }

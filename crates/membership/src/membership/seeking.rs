@@ -141,6 +141,14 @@ impl Seeker {
         self.bout.iter_mut().for_each(|bout| bout.handle_no_quorum(now, from));
     }
 
+    /// The same, for a multicast. One that follows many others is no reason to hurry.
+    pub fn handle_overheard(&mut self, now: Time, address: SocketAddr) {
+        match self.bout.as_mut().is_some_and(|bout| bout.overhear(now)) {
+            true => self.handle_rumour(now, address),
+            false => self.rumour = self.bout.as_ref().map(|_| address),
+        }
+    }
+
     pub fn handle_sleep(&mut self, now: Time) {
         self.doubt_until = now + REPEAT_EVERY;
         self.start_over();

@@ -1,0 +1,49 @@
+//! The queue on a shared radio, as its users should fear it.
+//!
+//! A radio's queue is short, so it looks the same whether it is a little overfull or tenfold. Every
+//! retry waits for a multiple of it, which is enough only in the first case. So the longer it stands,
+//! the longer it is taken to be, until all have slowed down by as much as the radio needs.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::timers::{FULL_QUEUE, PASSING_QUEUE, STANDING_QUEUE, UTMOST_STRAIN};
+
+#[derive(Default)]
+pub(super) struct Strain {
+    /// The last that was seen, and when.
+    queue: Duration,
+    pub seen_at: Option<Time>,
+    /// For how long it has stood, less the time since in which it has not.
+    stood: Duration,
+}
+
+impl Strain {
+    pub fn add(&mut self, now: Time, queue: Duration) {
+        let age = now - self.seen_at.unwrap_or(now);
+        self.stood = match queue >= STANDING_QUEUE {
+            true => (self.stood(now) + age.min(FULL_QUEUE)).min(PASSING_QUEUE + UTMOST_STRAIN),
+            false => self.stood.saturating_sub(age),
+        };
+        (self.queue, self.seen_at) = (queue, Some(now));
+    }
+
+    /// The queue itself.
+    pub fn queue(&self, now: Time) -> Duration {
+        self.queue.saturating_sub(self.unseen(now))
+    }
+
+    /// What to go by.
+    pub fn get(&self, now: Time) -> Duration {
+        self.queue(now) + self.stood(now).saturating_sub(PASSING_QUEUE) / 2
+    }
+
+    fn stood(&self, now: Time) -> Duration {
+        self.stood.saturating_sub(self.unseen(now))
+    }
+
+    /// For how long the queue may have been gone.
+    fn unseen(&self, now: Time) -> Duration {
+        (now - self.seen_at.unwrap_or(now)).saturating_sub(FULL_QUEUE)
+    }
+}
