@@ -427,8 +427,10 @@ impl Link {
         let waiting = self.outbox.handle_timeout(now, conditions);
         let retry = self.doubt.as_mut().is_some_and(|doubt| doubt.poll_retry(now));
         // On a full channel most replies are only late.
-        let retry =
-            retry && (common.uplink.links <= FEW || common.uplink.device().crowding(now) < STALL);
+        let device = common.uplink.device();
+        let few = common.uplink.links <= FEW && !device.shares_air(now);
+        let retry = retry && (few || device.crowding(now) < STALL);
+        drop(device);
         let rested = |doubt: &Doubt| self.asked_at.is_none_or(|at| now - at >= doubt.gap(now));
         if retry || (waiting && self.doubt.as_ref().is_none_or(rested)) {
             self.await_reply(now, common);
@@ -482,7 +484,8 @@ impl Link {
     }
 
     fn conditions(&self, common: &Common) -> Conditions {
-        let round_trip = self.round_trip(common);
+        let queue = common.uplink.last_crowding();
+        let round_trip = self.round_trip(common).behind(queue / 2);
         Conditions {
             round_trip: round_trip.mean,
             timeout: round_trip.timeout(),

@@ -41,6 +41,8 @@ const CONTROL_PARTS: u32 = 5;
 /// On a crowded channel we keep so many control datagrams in its queue, after a burst of the second.
 /// The longer the queue, the less everybody adds to it.
 const CROWDED_WINDOW: u32 = 3;
+/// A hub answers everybody, and all that it holds back is asked for again.
+const HUB_WINDOW: u32 = 12;
 const CROWDED_BURST: u32 = 16;
 /// Whoever sends more control than this, in bits a second, watches the queue as a talker does.
 const LOUD: u32 = 30_000;
@@ -80,6 +82,8 @@ pub(crate) struct Uplink {
     pub controller: Controller,
     /// How many links the call has.
     pub links: usize,
+    /// Whether the others beat to us.
+    pub is_hub: bool,
     /// Over all of them.
     pub inward_loss: Loss,
     media: Meter,
@@ -166,6 +170,12 @@ impl Uplink {
     pub fn is_thin(&self) -> bool {
         let device = self.device();
         device.cap.is_some() || !device.unexplained(device.ledger.last_at()).is_zero()
+    }
+
+    /// Others' queue, as of when we last sent anything.
+    pub fn last_crowding(&self) -> Duration {
+        let device = self.device();
+        device.crowding(device.ledger.last_at())
     }
 
     /// Whether media leaves little room for others' shards.
@@ -258,15 +268,15 @@ impl Device {
     }
 
     /// When a datagram of this class may next leave, if not now.
-    pub fn blocked_until(&self, now: Time, class: Class) -> Option<Time> {
+    pub fn blocked_until(&self, now: Time, class: Class, hub: bool) -> Option<Time> {
         let (allowed, saved) = match class {
             Class::Signal => (SIGNAL_QUEUE, CROWDED_BURST),
             // Evenly paced datagrams would never show that the cap has lifted.
             Class::Bulk if self.credit(now) >= 3.0 => (TRAIN_QUEUE, CROWDED_BURST / 2),
             Class::Bulk => (BULK_QUEUE, CROWDED_BURST / 2),
         };
-        let queue = self.shared_queue(now);
-        let turn = (self.turn_at - now).saturating_sub(queue * saved / CROWDED_WINDOW).min(queue);
+        let pace = self.pace(now, hub);
+        let turn = (self.turn_at - now).saturating_sub(pace * saved).min(pace * CROWDED_WINDOW);
         let wait = self.backlog(now).saturating_sub(allowed).min(self.control_at - now).max(turn);
         (!wait.is_zero()).then(|| now + wait)
     }
@@ -287,12 +297,16 @@ impl Device {
         self.heard.add(now, bytes);
     }
 
-    pub fn sent_control(&mut self, now: Time, bytes: usize) {
+    pub fn sent_control(&mut self, now: Time, bytes: usize, hub: bool) {
         self.sent(now, 1, bytes);
         self.control_at = now + self.time_to_send(bytes) * CONTROL_PARTS;
-        let queue = self.shared_queue(now);
-        let latest = now + queue * (CROWDED_BURST + 1) / CROWDED_WINDOW;
-        self.turn_at = latest.min(self.turn_at.max(now) + queue / CROWDED_WINDOW);
+        let pace = self.pace(now, hub);
+        self.turn_at = (now + pace * (CROWDED_BURST + 1)).min(self.turn_at.max(now) + pace);
+    }
+
+    /// The time between control datagrams that a crowded channel calls for.
+    fn pace(&self, now: Time, hub: bool) -> Duration {
+        if hub { self.shared_queue(now) / HUB_WINDOW } else { self.crowding(now) / CROWDED_WINDOW }
     }
 
     fn credit(&self, now: Time) -> f32 {

@@ -4,16 +4,18 @@
 //! wherever it came from. Is it *trusted*, new on a proven path? Only then is it a sign of life.
 //! So a copy that outruns its original neither counts as life nor stops the original from counting.
 
+use std::time::Duration;
+
 use super::vitals::RoundTrip;
 use super::{Common, Link, Path, STALL};
 use crate::frame::{Frame, Nonce, Pulse, Stamp, Worry};
 use crate::{LinkEvent, MAX_STATUS, Time, ms};
 
 /// A run of datagrams that is lost in a silence this long was taken by an outage.
-const OUTAGE: std::time::Duration = ms(400);
+const OUTAGE: Duration = ms(400);
 
 /// One challenge is echoed twice at most within this long.
-const ECHO_SPACING: std::time::Duration = crate::ms(55);
+const ECHO_SPACING: Duration = crate::ms(55);
 
 /// How a datagram came.
 #[derive(Clone, Copy)]
@@ -98,7 +100,8 @@ impl Link {
                     let believed = trusted || self.trusted.is_none();
                     let lost = worry == Worry::Failing
                         || (worry == Worry::Waiting && self.is_talking(now));
-                    self.handle_challenge(arrival, believed && lost, nonce);
+                    let queue = common.uplink.device().crowding(now);
+                    self.handle_challenge(arrival, believed && lost, nonce, queue);
                 }
                 Frame::Echo(_) => {}
                 Frame::Forward { .. } | Frame::Forwarded(_) => effects.relayed = true,
@@ -211,7 +214,7 @@ impl Link {
         }
     }
 
-    fn handle_challenge(&mut self, arrival: Arrival, lost: bool, nonce: Nonce) {
+    fn handle_challenge(&mut self, arrival: Arrival, lost: bool, nonce: Nonce, queue: Duration) {
         // The peer has lost the direct path, perhaps only from us to it, which we could not see.
         if let Path::Relay(slot) = arrival.path
             && lost
@@ -222,7 +225,7 @@ impl Link {
         }
         // Every packet of a first word holds the challenge, until our echo gets back.
         let same = |(path, last, at, _): &(Path, Nonce, Time, u8)| {
-            (*path, *last) == (arrival.path, nonce) && arrival.now - *at < ECHO_SPACING
+            (*path, *last) == (arrival.path, nonce) && arrival.now - *at < ECHO_SPACING + 2 * queue
         };
         let (.., at, echoes) =
             self.echoed.filter(same).unwrap_or((arrival.path, nonce, arrival.now, 0));

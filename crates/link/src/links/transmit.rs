@@ -101,7 +101,7 @@ impl Links {
                 self.leaving.append(&mut self.ready);
             }
             if let Some(transmit) = control {
-                device.sent_control(now, length(&transmit));
+                device.sent_control(now, length(&transmit), self.common.uplink.is_hub);
                 self.leaving.push_back(transmit);
             }
         }
@@ -151,7 +151,8 @@ impl Links {
 
     /// `None` if the uplink has no room yet. A timer then runs until it has.
     fn wait_for_room(&mut self, now: Time, class: Class) -> Option<()> {
-        self.paced_until = self.common.uplink.device().blocked_until(now, class);
+        let uplink = &self.common.uplink;
+        self.paced_until = uplink.device().blocked_until(now, class, uplink.is_hub);
         self.paced_until.is_none().then_some(())
     }
 

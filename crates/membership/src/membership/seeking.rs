@@ -283,9 +283,10 @@ impl Membership {
                     self.seeker.application.as_ref().map(|sent| (sent.request.clone(), now));
             }
         }
+        let patience = UNREACHABLE_AFTER + 8 * self.links.crowding(now);
         let bout = self.seeker.bout.insert(bout);
-        let (next_at, unheard) = (bout.next_at(), bout.unanswered_for(now) > UNREACHABLE_AFTER);
-        let in_vain = bout.unsponsored_for(now) > UNREACHABLE_AFTER
+        let (next_at, unheard) = (bout.next_at(), bout.unanswered_for(now) > patience);
+        let in_vain = bout.unsponsored_for(now) > patience
             && !self.presence.is_quorate()
             && self.seeker.ticket.is_some();
         self.wake_by(next_at);

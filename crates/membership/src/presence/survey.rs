@@ -151,6 +151,7 @@ impl Presence {
                 links.set_present(now, &reach.voice, reach.present);
             }
         }
+        links.set_hub(self.is_hub());
         links.set_nat_about(now, self.seats.iter().any(|seat| seat.status.is(Flag::Hidden)));
     }
 

@@ -12,7 +12,10 @@ impl Membership {
     /// Who could lead much faster than we, whose uplink is thin: a member whose own is
     /// wide, or else, once there is work, one who is not talking while we are.
     pub(super) fn relief(&self, now: Time, view: &View, election: &Election) -> Option<SeatIndex> {
-        let worthwhile = view.seats.len() > MIN_WELCOMERS && self.presence.slack() >= WORTH_RELIEF;
+        // What one multicast serves costs little, and the limit is likely the radio's own.
+        let far = self.presence.seats().iter().filter(|it| !self.links.in_earshot(now, &it.voice));
+        let worthwhile = self.presence.slack() >= WORTH_RELIEF
+            && far.count() > MIN_WELCOMERS.max(view.seats.len() / 3);
         let thin_for = now - self.presence.thin_since.filter(|_| worthwhile)?;
         let expelled = self.being_expelled(view);
         let able = |seat: &&SeatIndex| {
