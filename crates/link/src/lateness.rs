@@ -69,6 +69,18 @@ impl Waits {
         self.latest()
     }
 
+    /// Takes a sender's first datagram to have met `queue`. Or a link that is opened behind one would
+    /// never see it.
+    pub fn begin(&mut self, now: Time, sent: Stamp, queue: Duration) {
+        let age = Stamp::of(now).0.wrapping_sub(sent.0);
+        self.least.get_or_insert((age.wrapping_sub(queue.as_millis() as u16), now));
+    }
+
+    /// Takes back what was put down to a longer route.
+    pub fn forget_detour(&mut self) {
+        self.detour = 0.0;
+    }
+
     pub fn latest(&self) -> Duration {
         Duration::from_secs_f32(self.latest / 1e3)
     }

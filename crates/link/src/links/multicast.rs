@@ -235,8 +235,12 @@ impl Links {
         let shares = self.table[slot].reception.camp == self.camp();
         if let Some(group) = self.group.as_mut().filter(|_| shares) {
             let lossy = group.loss.share().max(self.common.uplink.inward_loss.share()) > POOR_LOSS;
-            let queue = group.lateness.add(now, self.table[slot].waits.add(now, sent, lossy));
-            self.common.uplink.device().heard_queue(now, queue);
+            let (waits, mut device) = (&mut self.table[slot].waits, self.common.uplink.device());
+            waits.begin(now, sent, device.shared_queue(now));
+            if lossy {
+                waits.forget_detour();
+            }
+            device.heard_queue(now, group.lateness.add(now, waits.add(now, sent, lossy)));
         }
     }
 

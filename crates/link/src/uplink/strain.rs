@@ -22,7 +22,7 @@ impl Strain {
     pub fn add(&mut self, now: Time, queue: Duration) {
         let age = now - self.seen_at.unwrap_or(now);
         self.stood = match queue >= STANDING_QUEUE {
-            true => (self.stood(now) + age.min(FULL_QUEUE)).min(PASSING_QUEUE + UTMOST_STRAIN),
+            true => (self.stood(now) + age.min(self.memory())).min(PASSING_QUEUE + UTMOST_STRAIN),
             false => self.stood.saturating_sub(age),
         };
         (self.queue, self.seen_at) = (queue, Some(now));
@@ -44,6 +44,11 @@ impl Strain {
 
     /// For how long the queue may have been gone.
     fn unseen(&self, now: Time) -> Duration {
-        (now - self.seen_at.unwrap_or(now)).saturating_sub(FULL_QUEUE)
+        (now - self.seen_at.unwrap_or(now)).saturating_sub(self.memory())
+    }
+
+    /// How long it is believed with no news. A full queue drops the news too.
+    fn memory(&self) -> Duration {
+        FULL_QUEUE + self.stood
     }
 }
