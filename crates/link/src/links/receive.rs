@@ -26,7 +26,7 @@ impl Links {
             None => None,
             Some(Kind::Group) => return self.handle_multicast(now, from, datagram),
             Some(Kind::Knock) => {
-                self.knocks.handle_knock(now, from, datagram, self.common.uplink.is_thin())
+                self.knocks.handle_knock(now, from, datagram, self.uplink().is_some())
             }
             Some(Kind::Answer) => self.knocks.handle_answer(now, datagram).map(Some),
             Some(Kind::Media | Kind::Control | Kind::Pulse) => {
