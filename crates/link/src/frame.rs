@@ -53,7 +53,8 @@ pub(crate) enum Frame<'a> {
     /// Through a relay: an address at which the sender may be reached directly.
     TryAt(SocketAddr),
     /// Has the receiver had the sender's multicast with this counter, or a later one?
-    HasMulticast(u64),
+    /// It was sealed for the view with this number.
+    HasMulticast(u64, u32),
     HadMulticast(bool),
     /// A whole message, which is not acknowledged.
     Post(#[serde(with = "serde_bytes")] &'a [u8]),

@@ -80,7 +80,7 @@ pub(crate) struct Group {
     identity: Identity,
     keys: Vec<Key>,
     /// The newest certified view.
-    newest: u32,
+    pub newest: u32,
     /// Counts what we send.
     pub counter: u64,
     /// Added to that for a nonce. All members seal under one key, and a seat in the clear would
@@ -211,6 +211,10 @@ impl Group {
                 .concat();
         aead.seal(&nonce(nonce_bytes), payload, &mut datagram);
         datagram
+    }
+
+    pub fn has_key_of(&self, view: u32) -> bool {
+        self.keys.iter().any(|key| key.view == view)
     }
 
     /// The camp that `datagram` claims, if it seems to be for this call.

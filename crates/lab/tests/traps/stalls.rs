@@ -115,3 +115,19 @@ fn two_who_move_together_twice_find_each_other_again_at_once() {
         );
     }
 }
+
+#[test]
+fn a_former_members_multicast_does_not_hide_that_the_members_own_has_stopped() {
+    holds(
+        "duration_s = 12\npeers = 8\nnetwork = { delay_ms = 40 }\n\
+         media = { talk = 'turns', talkers = 2, spurt_s = 1, arrivals = 'listen' }\n\
+         radio = [{ name = 'camp', members = '0-7', kbit = 24000, packet_us = 200, multicast_kbit = 6000 }]",
+        "members = '0-7'",
+        &[
+            "0, do = 'snapshot', who = 0",
+            "0.5, do = 'leave', who = 0",
+            "1.3, do = 'steal', who = 0",
+            "3.3, do = 'radio', radio = 'camp', multicast_kbit = 0",
+        ],
+    );
+}

@@ -126,7 +126,7 @@ impl Link {
                 | Frame::Mark(_)
                 | Frame::Marked(_)
                 | Frame::Late(_)
-                | Frame::HasMulticast(_)
+                | Frame::HasMulticast(..)
                 | Frame::HadMulticast(_) => effects.shards = true,
                 Frame::SentTo(address) => self.known_at = Some(address),
                 Frame::TryAt(address) => self.handle_address(address, common),

@@ -261,10 +261,12 @@ impl Links {
                 (Frame::Mark(id), _) => self.handle_mark(now, slot, id),
                 (Frame::Marked(reply), _) => self.handle_marked(now, slot, reply),
                 (Frame::Late(late), _) => self.handle_late(now, slot, late),
-                (Frame::HasMulticast(counter), _) => {
+                (Frame::HasMulticast(counter, view), group) => {
+                    // Anybody can send what we cannot open, so that counts only if we do lack the key.
+                    let lacks_key = group.as_ref().is_some_and(|it| !it.has_key_of(view));
                     let link = &self.table[slot];
                     let has = link.reception.heard.next() > counter
-                        || self.is_locked_out(now, &link.peer);
+                        || (lacks_key && self.is_locked_out(now, &link.peer));
                     self.group.iter_mut().filter(|_| !has).for_each(|it| it.trial.doubt(now));
                     self.send_frame(now, slot, Frame::HadMulticast(has));
                 }
@@ -291,7 +293,7 @@ impl Links {
         let Some(group) = &mut self.group else { return };
         group.camping.has_mates = !mates.is_empty();
         let senior = group.seat().is_some_and(|(seat, _)| seat == 0);
-        let question = group.trial.poll_question(now);
+        let (question, view) = (group.trial.poll_question(now), group.newest);
         let retry = group.trial.poll_beacon(now, !mates.is_empty());
         let beacon = group.camping.poll_beacon(now, senior);
         if beacon || retry {
@@ -305,7 +307,7 @@ impl Links {
         mates.sort_by_key(|&slot| !self.table[slot].reception.complained);
         for slot in mates.into_iter().take(count) {
             self.table[slot].reception.complained = false;
-            self.send_frame(now, slot, Frame::HasMulticast(counter));
+            self.send_frame(now, slot, Frame::HasMulticast(counter, view));
         }
     }
 

@@ -129,8 +129,10 @@ impl Membership {
             Verdict::Proceed | Verdict::Wait if unproven => {}
             Verdict::Proceed | Verdict::Wait if answer.quorate => {
                 // A leaver passes on its own wish, and so must go on until it has met a quorum.
-                // Nor can one whom we have expelled, or voted to, lead, so the others must be found.
-                let is_out = view.is_some_and(|it| it.barred.contains(&answer.device));
+                // Nor can one lead who is out, or whom we have voted to expel, so the others must be found.
+                let is_out = view.is_some_and(|it| {
+                    it.number >= answer.view && it.seat(&answer.device).is_none()
+                });
                 let can_lead = !is_out && !self.voter.acceptor().doubted().contains(&answer.device);
                 let believed = self.seeker.let_down_at != Some(number) && !shows_nothing;
                 let looked_after = proceeds && self.intent.is_in() && can_lead && believed;
