@@ -31,7 +31,9 @@ impl Membership {
         let Some(view) = self.view().cloned() else { return };
         let mut to = Vec::new();
         for (index, (reach, seat)) in self.presence.seats().iter().zip(&view.seats).enumerate() {
-            if answered >> index & 1 == 0 && reach.voice != self.me.1 {
+            // A stand-in still sends audio to those whom it has yet to hear, and may have lost half.
+            let may_hear = reach.in_touch || view.seats.len() <= 2 * FEW;
+            if answered >> index & 1 == 0 && reach.voice != self.me.1 && may_hear {
                 to.push(reach.voice);
                 // An entrant's key is on its way, and it keeps what comes before that.
                 if reach.status.is(Flag::Keyless) && reach.status.view > seat.since {
