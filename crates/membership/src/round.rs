@@ -43,6 +43,7 @@ pub(crate) struct Round {
     pub recount: Option<Tally>,
     /// Whom we last showed our own vote unasked.
     pub shown_to: Option<Incarnation>,
+    pub shown_to_entrants: bool,
     /// A certificate that overtook its proposal.
     pub certificate: Option<(Digest, Certificate)>,
 }
@@ -67,6 +68,7 @@ impl Round {
             proposals: Vec::new(),
             recount: None,
             shown_to: None,
+            shown_to_entrants: false,
             certificate: None,
         }
     }

@@ -32,6 +32,7 @@ const MAX_ROUNDS_AHEAD: u32 = 1_024;
 impl Membership {
     pub(super) fn lead(&mut self, now: Time, view: &Arc<View>, election: &Election) {
         self.volunteer_vote(now, view, election);
+        self.show_vote_to_entrants(now, view, election);
         self.offer_to_break_ties(now, view, election);
         self.notice_choking(now);
         // Whoever shares our vote to expel us promises us nothing, so we could only outbid them.

@@ -11,6 +11,7 @@ use muster_link::{Incarnation, Time};
 use crate::membership::Membership;
 use crate::membership::election::Election;
 use crate::message::{Message, Paxos};
+use crate::tuning::FEW;
 use crate::{Ballot, View};
 
 impl Membership {
@@ -46,12 +47,36 @@ impl Membership {
         }
     }
 
-    /// The tally of `ballot`, if we last voted in it ourselves, and so know its step.
+    /// Shows a vote that has got nowhere to those whom it would seat. In a small call one of them may
+    /// be the only one who reaches all the voters, and without a seat it is no relay.
+    pub(super) fn show_vote_to_entrants(&mut self, now: Time, view: &View, election: &Election) {
+        let stuck =
+            (election.overdue || election.contested) && self.open_for(now) > self.ballot_patience();
+        let due = view.seats.len() <= FEW && !self.round.shown_to_entrants;
+        let accepted = self.voter.acceptor().accepted();
+        let Some(step) = accepted.filter(|_| due && stuck).map(|it| it.step.clone()) else {
+            return;
+        };
+        self.round.shown_to_entrants = true;
+        for claim in
+            step.requests().map(|it| &it.claim).filter(|it| view.seat(&it.device).is_none())
+        {
+            let address = self.notes.addresses.get(&claim.device).copied();
+            self.presence.meet(now, &mut self.links, (claim.device, claim.incarnation), address);
+            let seating = Message::Seating(view.number, step.clone(), Vec::new());
+            self.send(now, claim.incarnation, seating);
+            self.show_vote(now, view, claim.incarnation);
+        }
+    }
+
+    /// The tally of `ballot`, if we know its step: we last voted in it, or have no seat and were shown it.
     pub(super) fn recount(&mut self, view: &Arc<View>, ballot: Ballot) -> Option<&mut Tally> {
-        let accepted =
-            self.voter.acceptor().accepted().filter(|accepted| accepted.ballot == ballot)?;
+        let step = match view.seat(&self.me.0) {
+            Some(_) => &self.voter.acceptor().accepted().filter(|it| it.ballot == ballot)?.step,
+            None => &self.round.proposals.first()?.1,
+        };
         if self.round.recount.as_ref().is_none_or(|tally| tally.ballot() != ballot) {
-            self.round.recount = Tally::new(view.clone(), ballot, accepted.step.clone());
+            self.round.recount = Tally::new(view.clone(), ballot, step.clone());
         }
         self.round.recount.as_mut()
     }
