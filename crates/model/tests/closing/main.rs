@@ -10,7 +10,8 @@ use self::papers::{Change, Papers};
 use self::state::Disk::{self, Empty, Intact, Old};
 use self::state::{Fault, Lapse, Model};
 
-/// Modest members multiply the states, so in a call of three they are left to the long test.
+/// Modest members multiply the states, so in a call of three they are left to the long test, and
+/// to changes with no newcomer.
 fn faults(disks: &[Disk], change: Change, lapse: Option<Lapse>) -> Vec<Fault> {
     faults_with(disks, change, lapse, disks.len() < 3)
 }
@@ -59,7 +60,7 @@ fn each_safeguard_is_needed() {
 fn larger_calls_hold_too() {
     for disks in [[Intact; 3], [Old, Intact, Intact], [Intact, Intact, Old], [Empty; 3]] {
         for change in [Change::Reseat, Change::Admit, Change::Release, Change::Expel] {
-            assert_eq!(faults_with(&disks, change, None, true), []);
+            assert_eq!(faults_with(&disks, change, None, change != Change::Admit), []);
         }
     }
 }
