@@ -48,8 +48,8 @@ pub(super) struct Scout {
     /// Where a quorum has agreed to go. That holds until the time, though those who go first take
     /// the quorum away.
     agreed: Option<(CallId, Time)>,
-    /// A ticket for a relative, from the person or from a member who has got in there.
-    given: Option<Ticket>,
+    /// A ticket for a relative, from the person or from a member who has got in there and is seconded.
+    pub given: Option<Ticket>,
 }
 
 impl Membership {
@@ -150,14 +150,14 @@ impl Membership {
         let is_agreed = |(call, until)| call == answer.call && now < until;
         if self.presence.is_quorate() {
             if gives_way {
-                self.put_move(now, answer.device, ticket);
+                self.put_move(now, answer.device, ticket, false);
             }
         } else if gives_way && self.scout.agreed.is_some_and(is_agreed) {
             self.outputs.push_back(Output::Merge(ticket));
         } else if can_seat_us && self.scout.movers.contains_key(&answer.device) && self.has_merged()
         {
             // Their word came while we were on another way, or they have moved again since.
-            self.put_move(now, answer.device, ticket);
+            self.put_move(now, answer.device, ticket, false);
         } else if !self.track(now, from, answer) && can_seat_us {
             self.handle_offer(now, ticket, answer.bearer.as_ref().is_some_and(|it| it.seats == 1));
         }
@@ -241,12 +241,7 @@ impl Membership {
         }
         self.scout.movers.insert(mover.0, now);
         if self.has_merged() {
-            if voucher.is_some() {
-                let movers = &self.scout.movers;
-                self.scout.pending.take_if(|it| !movers.contains_key(&it.guide));
-                self.scout.given = Some(ticket.clone());
-            }
-            self.put_move(now, mover.0, ticket);
+            self.put_move(now, mover.0, ticket, voucher.is_some());
         } else {
             self.handle_offer(now, ticket, false);
         }

@@ -16,8 +16,10 @@ use crate::{Standing, Ticket, Trace, View, Voice, is_quorum};
 
 /// A move that somebody has put to us.
 pub(super) struct Move {
-    pub guide: DeviceId,
+    guide: DeviceId,
     ticket: Ticket,
+    /// The guide has a seat with us, and says that it has got in there.
+    first_hand: bool,
     nonce: u64,
     put_at: Time,
     asking: Retry,
@@ -27,10 +29,21 @@ pub(super) struct Move {
 
 impl Membership {
     /// Follows `ticket`, once a quorum has no doubt of the `guide` whose word it is.
-    pub(super) fn put_move(&mut self, now: Time, guide: DeviceId, ticket: Ticket) {
+    pub(super) fn put_move(
+        &mut self,
+        now: Time,
+        guide: DeviceId,
+        ticket: Ticket,
+        first_hand: bool,
+    ) {
         // All who go first say the same, and must not make us start over.
         let lasts = 3 * REPEAT_EVERY + 4 * self.presence.round_trip();
-        match self.scout.pending.as_ref().filter(|it| now - it.put_at < lasts) {
+        match self
+            .scout
+            .pending
+            .as_ref()
+            .filter(|it| now - it.put_at < lasts && it.first_hand >= first_hand)
+        {
             Some(old) if !old.carried && !self.doubts(&old.guide) => {}
             Some(old) if old.carried && old.ticket.call() == ticket.call() => {
                 self.merge(now, old.ticket.clone())
@@ -39,6 +52,7 @@ impl Membership {
                 self.scout.pending = Some(Move {
                     guide,
                     ticket,
+                    first_hand,
                     nonce: u64::from_le_bytes(self.random.bytes()),
                     put_at: now,
                     asking: Retry::default(),
@@ -68,6 +82,9 @@ impl Membership {
         };
         if self.is_quorum_with_movers(second) {
             it.carried = true;
+            if it.first_hand {
+                self.scout.given = Some(it.ticket.clone());
+            }
             self.trace(Trace::Seconded(it.ticket.call()));
             return self.merge(now, it.ticket.clone());
         }

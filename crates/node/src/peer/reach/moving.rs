@@ -92,13 +92,13 @@ impl Peer {
         self.report_refusal(now, at, into, leads_others);
         // The microphone may have opened since.
         let wanted = cause != Cause::Drift || self.calls[at].membership.follows_any_call();
-        let is_proven = |trial: &usize| {
-            self.calls[*trial].membership.status(now).refusal != Some(Refusal::Unproven)
-        };
-        let Some(trial) = self.position(into).filter(|_| now < until && wanted).filter(is_proven)
-        else {
+        // A liar can end an attempt, and so must not make the next one wait.
+        let refusal =
+            self.position(into).and_then(|it| self.calls[it].membership.status(now).refusal);
+        let unproven = refusal == Some(Refusal::Unproven);
+        let Some(trial) = self.position(into).filter(|_| now < until && wanted && !unproven) else {
             self.calls[at].membership.renew_offer();
-            let rest = if leads_others { REST } else { Duration::ZERO };
+            let rest = if leads_others && !unproven { REST } else { Duration::ZERO };
             self.calls[at].part = Part::Own { merge_after: now + rest };
             return true;
         };
