@@ -17,3 +17,10 @@ departure that a leaf sees, and a call that nobody leaves makes no views.
 
 That gives up healing from a thief who read a member's memory once and only listens. Such a thief
 also has that incarnation's link and seat keys, which no commit replaces.
+
+## Link keys are not renewed
+
+The plan was to renew them with the leaves, when frames for laggards were to go under a key of the pair. They never do.
+A frame is sealed under a view's key or a drawn one, and a key that is handed or lent is sealed to a key pair that is soon
+wiped. So a stolen link key and a tape give past lists and tickets, and no audio. Renewal would need a handshake, or a new
+seat, to hide lists that the stolen device has on its disk anyway.

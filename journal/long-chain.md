@@ -50,7 +50,7 @@ except the row of 814:
 
 From 814 views on, the two returners missed some of each other's audio (240 ms at 814), because one was
 back before the other. An hour at seven changes a second is 25,000 views. That run did not finish, and by
-size it should outgrow the 8 MB.
+size it should outgrow the 8 MB. A unit test pushes 20 MB of steps through the archive and its file instead.
 
 ## What failed
 

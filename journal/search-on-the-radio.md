@@ -24,17 +24,53 @@ about one in a thousand or rarer.
   last events were read, so the bar had no family to be kept under.
 - **Audio sealed in an old call for a barred device's key.** See [side calls](side-calls.md).
 
-The first has a test of its own. The next three were checked only by replaying their seeds.
+- **A frame played twice, after a stall** (6002458). A speaker was dropped while it was suspended, and sent its last
+  frames again on waking. A listener now keeps its stream for as long as the view lists it as dropped.
 
-## Open
+Each has a test that fails with its fix taken out.
 
-- **A thief's word** (2037757, 2045162, 2045200 and 2082437 at `3251a1a`; 3005873 and 3006511 at `a47e4f3` also have a thief, and were not traced). In each a disk was stolen, and a peer with no
-  record of the call, which had already believed one true view, then believed a later one that seats only the thief. The likely way in is
-  `may_jump`, where a ticket's issuer is believed. A newcomer has nothing but its inviter's word, but this peer had a view to check
-  against. Refusing tickets in a call that was left behind was tried, and changed nothing for the first seed, so that guess is not confirmed.
-- **A move with no press** (2075575 at `a47e4f3`, and 2038045 and 2038454 at `3251a1a`). A peer talks in a relative that
-  seats a barred device. Earlier cases like it were errors of the checker. These were not judged.
-- **Talk to one known to be barred** (2088111 at `3251a1a`). It no longer fails, perhaps because of the lost bar above, and perhaps
-  because the seed has shifted.
-- **A successor without a known bar** (3013377 and 3014518 at `a47e4f3`). In the first, a peer learns a bar in a relative, and then
-  closes its own call, whose first view copies only that call's bars. In the second it regroups a call that never seated it.
+## The thief's word
+
+Six seeds (2037757, 2045162, 2045200 and 2082437 at `3251a1a`; 3005873 and 3006511 at `a47e4f3`) had a peer with no record
+take a false view that seated only a thief. We first blamed a ticket left over in the retired call. It was a merge.
+The successor still listed the thief's device, so its answer for the original was seconded, and became a ticket with
+the thief as its issuer. A record refused that ticket, and nothing else did.
+
+The seeds showed the lesser case. Three seconds after any move the old call is closed, so *every* member of a successor
+was a newcomer to the original, and believed whoever the original had expelled since. The search missed that because its
+thief lied only to peers that answered its knocks, and a peer with no view answers none.
+
+| Option | Verdict |
+| --- | --- |
+| A passed-on ticket gives only a first view | Needed for the lesser case, which a test now replays. It leaves the greater |
+| Each device remembers its last view of each relative | Whoever joined the successor later, or lost its disk, has none, and may be the first to move |
+| A call's id is the hash of its first view | It would cover every relative, but each entrant must fetch the whole chain |
+| **The successor's charter names the view that it parted at** | Chosen. 10 bytes an ancestor, which every member has |
+
+Only the last was built, with the first. The print is packed above the view's number, so a charter without one is encoded as
+before, and saved calls keep their hashes. The first mover fetches the chain that a dropped member would. The rest take its
+word, since it has a seat and its key. With no chain left, one person is asked for a ticket. A channel skips the check:
+it has no tickets to fall back on, and believes any card holder anyway.
+
+Once the thief lied to every knocker, it fooled a newcomer that it had itself invited (6002259). That is an inviter's word,
+which no design can check. So the thief now lies to whoever has a view of its call or of a successor. A relative that
+is no ancestor is still taken on the word of one of our own list.
+
+Our first version reported a merge that nobody could prove again after each ticket, and a simulated person answered at once,
+for ever (6002153). The attempt now ends.
+
+## Moves with no press, and lost bars
+
+All five seeds were errors of the checker, but reading them showed three gaps in the system.
+
+| Seeds | What happened | The checker now |
+| --- | --- | --- |
+| 2075575 at `a47e4f3`; 2038045 and 2038454 at `3251a1a` | The move was agreed while there was a quorum, or followed a majority that had gone. It ended over 500 ms later | Looks for the quorum when that very move was seconded |
+| 3013377 at `a47e4f3` | A closing's founder knew a bar from a relative. A roll holds only what its call has voted | Asks a closing for the closed view's bars |
+| 3014518 at `a47e4f3` | A view still listed an incarnation that had hung up, and its bars were only somebody's word | Compares incarnations |
+
+- For 15 s after a move was agreed, a peer with no quorum followed *any* winning call. Now it follows only that one.
+- A plain majority could second a move, though a member with an old disk has forgotten its vote to expel. It now takes a quorum.
+- A founder seated somebody whom it knew to be barred, and in a call of two was then silent for good. It now withholds the seat.
+
+The first two are from reading, and have no test of their own.
