@@ -54,3 +54,20 @@ landed between the two builds, so that is not all from these. Of the 67 old seed
 - That no wait for those who were dropped together could mend
   `nobody_is_dropped_once_they_are_heard_again`. A first try of 60 ms mended a split of 2,220 ms and not
   one of 2,260 ms, and was removed. The wait above mends both; why the first did not was not traced.
+
+## A returner who backed off
+
+The slowest waits of `fleet_600` were as slow in the simulator, so they were not the hosts' load. Most were of one kind: a
+member of a small call restarts or is dropped while its region is cut off. With no seat it backed off to one knock in
+600 to 750 ms, at one door, and so found the heal up to a second late. Only a member who still had its seat kept watch.
+
+Now, in a call of up to 16 where no multicast would bring the news, nobody backs off beyond a round trip for the first
+minute. Forty calls of four or five, with churn and a split of 10 s, were simulated on four seeds. About 100 waits each:
+
+| | p99, ms | Longest |
+| --- | --- | --- |
+| Before | 607, 988, 509, 2,132 | 1,159, 993, 705, 2,132 |
+| After | 388, 590, 390, 1,253 | 628, 617, 1,186, 1,253 |
+
+Other changes came between the two builds. Two kinds of wait remain. In one, everybody whom the returner knew has
+left, and it is found by one who came back. In the other, half of the call dies just as it returns.

@@ -50,6 +50,8 @@ pub(crate) struct Bout {
     sponsor: Option<SocketAddr>,
     /// No multicast would tell us of a heal, so only knocks can.
     pub watches: bool,
+    /// The same for one with no seat, in a call so small that its knocks need not back off.
+    pub persists: bool,
     /// Whether the next turn goes to everybody. That is for once in a bout.
     sweep: Option<bool>,
     random: Random,
@@ -90,6 +92,7 @@ impl Bout {
             sponsored_until: Time::default(),
             sponsor: None,
             watches: false,
+            persists: false,
             sweep: None,
             random,
         }
@@ -237,6 +240,7 @@ impl Bout {
         let hopeful = self.roused_at.is_some() && self.turns.tries() < HOPEFUL_TURNS;
         let brisk = knock_every(self.age(now));
         let [first, most] = if self.watches && !hopeful { [brisk; 2] } else { TURNS };
+        let most = if self.persists { brisk } else { most };
         let round_trip = round_trip.max(self.round_trip);
         // Queues lengthen the round trip, and knocks must not feed them.
         let first = first.max(if self.watches { round_trip / 4 } else { round_trip });
