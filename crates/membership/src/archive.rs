@@ -99,9 +99,14 @@ impl Archive {
         }
     }
 
+    /// The view from which all are held.
+    pub fn first(&self) -> Option<ViewNumber> {
+        Some(self.held_since(self.open.as_ref()?.0.after))
+    }
+
     /// The newest gap above the floor: the last view held before it, if any, and the first after it.
     pub fn gap(&self) -> Option<(ViewNumber, ViewNumber)> {
-        let end = self.held_since(self.open.as_ref()?.0.after);
+        let end = self.first()?;
         let before = self.pages.keys().map(|(_, last)| *last).filter(|last| *last < end).max();
         (end > self.floor.max(ViewNumber(1))).then_some((before.unwrap_or_default(), end))
     }

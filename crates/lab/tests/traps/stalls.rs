@@ -131,3 +131,22 @@ fn a_former_members_multicast_does_not_hide_that_the_members_own_has_stopped() {
         ],
     );
 }
+
+#[test]
+fn a_returner_that_can_be_shown_no_chain_takes_no_silent_seat_to_freeze_the_call_with() {
+    holds(
+        "duration_s = 11\npeers = 5\nnetwork = { delay_ms = 40, jitter_ms = 25 }",
+        "members = '0-3'",
+        &[
+            "0, do = 'power_loss', who = 3",
+            "0.25, do = 'join', who = 4",
+            "0.5, do = 'leave', who = '1-2'",
+            "2.3, do = 'leave', who = 0",
+            "6.58, do = 'join', who = 0",
+            "6.83, do = 'restart', who = 4, disk = 'empty'",
+            "7.08, do = 'restart', who = 3",
+            "8.6, do = 'leave', who = 4",
+            "9.1, do = 'restart', who = 0",
+        ],
+    );
+}

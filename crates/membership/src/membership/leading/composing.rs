@@ -13,7 +13,7 @@ use crate::agenda::Draft;
 use crate::campaign::Campaign;
 use crate::message::Flag;
 use crate::presence::Reach;
-use crate::tuning::{BEAT, PROBE_EVERY};
+use crate::tuning::{BEAT, FEW, PROBE_EVERY};
 use crate::{KeyEvent, Trace, View};
 
 impl Membership {
@@ -157,7 +157,18 @@ impl Membership {
         let in_touch_at = self.links.health(peer).and_then(|health| health.in_touch_at);
         let wary = view.seats.len() == 1
             || self.presence.contact(peer).is_some_and(|contact| contact.may_be_deaf);
-        !wary || in_touch_at.is_some_and(|at| now - at <= self.presence.lately())
+        (!wary || in_touch_at.is_some_and(|at| now - at <= self.presence.lately()))
+            && (view.seats.len() > FEW || self.can_prove_to(peer))
+    }
+
+    /// Whether our chain reaches back to a view that `peer` has. If nobody's does, its seat would be
+    /// a silent one, which could freeze a small call. So it must catch up first.
+    fn can_prove_to(&self, peer: &Incarnation) -> bool {
+        let recent = self.history.as_ref().map(|history| history.first());
+        let first = recent.into_iter().chain(self.keeper.archive.first()).min();
+        let claims = self.agenda.applications().map(|it| &it.request.claim);
+        let basis = claims.filter(|claim| claim.incarnation == *peer).map(|claim| claim.basis);
+        basis.chain(self.presence.contact(peer).map(|contact| contact.view)).max() >= first
     }
 
     /// Ourselves, unless somebody who stays is fitter.

@@ -95,7 +95,7 @@ impl Membership {
                 self.seeker.outrun.filter(|it| it.0 == number).or(Some((number, now)));
         }
         let unproven = self.is_unproven(now);
-        let shows_nothing = answer.view > number && self.has_waited_for_a_view(now);
+        let shows_nothing = answer.view != number && self.has_waited_for_a_view(now);
         let Some(bout) = &mut self.seeker.bout else { return };
         let (proceeds, sponsored) = (answer.verdict == Verdict::Proceed, bout.is_sponsored(now));
         let rests = match (proceeds, answer.quorate) {
