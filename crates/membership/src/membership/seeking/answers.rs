@@ -140,7 +140,7 @@ impl Membership {
                 self.seeker.promised = promised.or(looked_after.then_some((number, now)));
                 self.seeker.sponsor_at = answer.view;
                 bout.set_sponsor(now, looked_after.then_some(from));
-                self.refusal.take_if(|_| self.intent.is_in());
+                self.refusal.take_if(|_| self.intent.is_in() && believed);
                 if is_news && looked_after {
                     self.tell_side(now, from);
                 }
