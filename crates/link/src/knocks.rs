@@ -94,6 +94,7 @@ impl Knocks {
             seed,
             datagram,
             began_at: now,
+            sent_at: now,
             answers,
             vain: 0,
             last: None,
@@ -167,6 +168,10 @@ impl Knocks {
         Some(LinkEvent::Answer { from: attempt.to, binding, payload })
     }
 
+    pub fn knocked_at(&self, to: SocketAddr) -> Option<Time> {
+        self.attempts.iter().filter(|it| it.to == to).map(|it| it.sent_at).max()
+    }
+
     pub fn expire(&mut self, now: Time) {
         while self.attempts.pop_front_if(|attempt| now - attempt.began_at > 2 * REUSE).is_some() {}
         while self.answers.pop_front_if(|(_, at, _)| now - *at > REUSE).is_some() {}
@@ -181,6 +186,7 @@ struct Attempt {
     seed: Seed,
     datagram: Vec<u8>,
     began_at: Time,
+    sent_at: Time,
     /// Anybody who saw the knock can make us try a key agreement.
     answers: Bucket<32, 200>,
     /// How many repeats have left since it might have been too long for its path.
@@ -190,6 +196,7 @@ struct Attempt {
 
 impl Attempt {
     fn repeat(&mut self, now: Time, calm: bool) -> Vec<Transmit> {
+        self.sent_at = now;
         let whole = Transmit { to: self.to, bytes: self.datagram.clone() };
         let suspect = calm
             && whole.bytes.len() > NARROW

@@ -28,7 +28,7 @@ pub use self::voices::Voice;
 use self::witnesses::Witnesses;
 use crate::group::Group;
 use crate::knocks::{Knock, Knocks};
-use crate::link::{Common, Link, Path};
+use crate::link::{Common, FEW, Link, Path};
 use crate::seal::{Seal, Secret};
 use crate::solitude::Solitude;
 use crate::strays::Strays;
@@ -270,12 +270,17 @@ impl Links {
 
     /// Sends one knock. The caller repeats it, which is cheap while the payload stays the same.
     pub fn knock(&mut self, now: Time, gate: CallId, to: SocketAddr, payload: &[u8]) {
-        if payload.len() <= MAX_KNOCK && self.solitude.may_knock(now) {
-            for transmit in self.knocks.knock(now, gate, to, payload, self.crowding(now).is_zero())
-            {
+        if payload.len() <= MAX_KNOCK && self.solitude.may_knock(now, self.table.len() <= FEW) {
+            let calm = self.crowding(now).is_zero() && !self.solitude.is_alone(now);
+            for transmit in self.knocks.knock(now, gate, to, payload, calm) {
                 self.ready.push_back(transmit);
             }
         }
+    }
+
+    /// When a knock last left for `to`, if that was lately.
+    pub fn knocked_at(&self, to: SocketAddr) -> Option<Time> {
+        self.knocks.knocked_at(to)
     }
 
     /// Answers a knock, once.

@@ -44,15 +44,16 @@ impl Solitude {
         may
     }
 
-    /// Whether a knock may leave.
-    pub fn may_knock(&mut self, now: Time) -> bool {
-        let gap = if self.is_alone(now) { LONE_KNOCKS } else { Duration::ZERO };
+    /// Whether a knock may leave. A call of a `few` that lacks us may multicast hardly anything.
+    pub fn may_knock(&mut self, now: Time, few: bool) -> bool {
+        let gap = if self.is_alone(now) { LONE_KNOCKS[usize::from(few)] } else { Duration::ZERO };
         let may = now - self.knocked_at.max(self.heard_at + gap) >= gap;
         self.knocked_at = if may { now } else { self.knocked_at };
         may
     }
 
-    fn is_alone(&self, now: Time) -> bool {
+    /// Whether nothing comes, where multicast used to.
+    pub fn is_alone(&self, now: Time) -> bool {
         let shared = self.multicast_at.is_some_and(|at| self.heard_at - at < SOLITUDE);
         shared && now - self.heard_at > SOLITUDE
     }

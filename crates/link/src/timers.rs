@@ -49,5 +49,5 @@ pub const WITNESS_SILENCE: Duration = ms(400);
 pub const SOLITUDE: Duration = ms(900);
 /// It then leaves this long between signals.
 pub const LONE_SIGNALS: Duration = ms(350);
-/// And this long between knocks.
-pub const LONE_KNOCKS: Duration = ms(1_000);
+/// And this long between knocks: in a large call, and in a small one.
+pub const LONE_KNOCKS: [Duration; 2] = [ms(1_000), ms(180)];

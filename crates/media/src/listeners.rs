@@ -13,6 +13,8 @@ const SHUN: Duration = ms(2_500);
 const SAME_STALL: Duration = ms(110);
 /// Or within this, if repairs come between.
 const MENDED_STALL: Duration = ms(300);
+/// So many stalls, of one listener in a row or of several at once, cast doubt on our multicast.
+const TELLING_STALLS: usize = 3;
 /// How long a listener that cannot follow counts as such. It says so again sooner.
 const POOR_FOR: Duration = ms(2_500);
 /// How often a doubtful listener that answers is asked again, and how long its answer holds.
@@ -34,6 +36,8 @@ pub struct Listener {
     pub reported_at: Option<Time>,
     /// When it last said that a bundle is overdue.
     stalled_at: Option<Time>,
+    /// How often in a row.
+    stalls: u8,
     /// When it last said that it cannot follow us.
     pub poor_at: Option<Time>,
     /// When it was last handed our keys.
@@ -57,15 +61,14 @@ impl Listeners {
         self.all.get_mut(peer).into_iter().for_each(|listener| listener.doubt = None);
     }
 
-    /// Notes that `peer` misses a bundle. Returns whether that is more than one lost packet explains.
+    /// Notes that `peer` misses a bundle. Returns whether that is more than chance explains.
     pub fn note_stall(&mut self, now: Time, peer: Incarnation) -> bool {
-        let since =
-            |other: &Incarnation| if *other == peer { MENDED_STALL } else { SAME_STALL / 3 };
-        let lately =
-            |(other, it): (_, &Listener)| it.stalled_at.is_some_and(|at| now - at < since(other));
-        let repeated = self.all.iter().any(lately);
-        self.entry(peer).stalled_at = Some(now);
-        repeated
+        let together = |it: &&Listener| it.stalled_at.is_some_and(|at| now - at < SAME_STALL / 3);
+        let others = self.all.values().filter(together).count();
+        let listener = self.entry(peer);
+        let again = listener.stalled_at.replace(now).is_some_and(|at| now - at < MENDED_STALL);
+        listener.stalls = if again { listener.stalls.saturating_add(1) } else { 1 };
+        others + usize::from(listener.stalls) >= TELLING_STALLS
     }
 
     /// How many have lately missed a bundle.

@@ -4,16 +4,18 @@
 //! can serve the list meanwhile. After that each turn tries one more, and the turns back off, since
 //! on a radio a knock at the absent costs four. A sign that the call is there starts them afresh.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use muster_link::{Random, Retry, Time, ms};
 
-use crate::tuning::{REPEAT_EVERY, knock_every};
+use crate::tuning::{FEW, REPEAT_EVERY, knock_every};
 
 /// The time between turns, at first and in the end.
 const TURNS: [Duration; 2] = [ms(90), ms(600)];
+/// In a small call they are at most so many times as far apart as those of one who watches.
+const FEW_TURNS: u32 = 10;
 /// The time between turns while a member looks after us.
 const SPONSORED: Duration = ms(400);
 /// How often a sign may start the turns afresh, at first and in the end. Anybody can forge one.
@@ -41,8 +43,8 @@ pub(crate) struct Bout {
     /// Where the last answer came from, until we knock there again.
     host: Option<SocketAddr>,
     followed_at: Time,
-    /// When we last knocked at each door.
-    tried: BTreeMap<SocketAddr, Time>,
+    /// The doors at which we have knocked.
+    tried: BTreeSet<SocketAddr>,
     /// The longest that an answer has lately taken.
     pub round_trip: Duration,
     /// Until when a member with a quorum is looking after us, so that others need not be asked.
@@ -87,7 +89,7 @@ impl Bout {
             answered_at: None,
             host: None,
             followed_at: now,
-            tried: BTreeMap::new(),
+            tried: BTreeSet::new(),
             round_trip: Duration::ZERO,
             sponsored_until: Time::default(),
             sponsor: None,
@@ -148,8 +150,8 @@ impl Bout {
     }
 
     /// Whether `door` has yet to be knocked at in this bout. It then counts as tried.
-    pub fn try_new(&mut self, now: Time, door: SocketAddr) -> bool {
-        !self.tried.contains_key(&door) && self.tried.insert(door, now).is_none()
+    pub fn try_new(&mut self, door: SocketAddr) -> bool {
+        self.tried.insert(door)
     }
 
     /// Leaves it to the member who has just answered, and to whom all others will come, to say when
@@ -175,11 +177,14 @@ impl Bout {
         due
     }
 
+    /// Notes how long an answer `took`.
+    pub fn time_answer(&mut self, took: Duration) {
+        self.round_trip = took.min(SLOWEST).max(self.round_trip * 3 / 4);
+    }
+
     /// Notes an answer, after which `from` is left alone for `rest`.
     pub fn handle_answer(&mut self, now: Time, from: SocketAddr, rest: Duration) {
         self.answered_at = Some(now);
-        let took = self.tried.get(&from).map_or(Duration::ZERO, |at| now - *at);
-        self.round_trip = took.min(SLOWEST).max(self.round_trip * 3 / 4);
         self.answered.insert(from, now + rest);
         if !self.is_sponsored(now) {
             self.host = Some(from);
@@ -206,6 +211,7 @@ impl Bout {
     /// The addresses to knock at now.
     pub fn take_turn(&mut self, now: Time, doors: Doors, round_trip: Duration) -> Vec<SocketAddr> {
         let Doors { mut likely, mut others, side, offset, crowding, insists } = doors;
+        let few = likely.len() + others.len() <= FEW;
         let first_door = likely.first().copied();
         let first_door = first_door.filter(|door| insists && !self.answered.contains_key(door));
         let due = |door: &SocketAddr| self.answered.get(door).is_none_or(|again| now >= *again);
@@ -234,12 +240,14 @@ impl Bout {
         };
         targets.extend(first_door.filter(|door| !targets.contains(door)));
         targets.extend(host.filter(|host| !targets.contains(host)));
-        self.tried.extend(targets.iter().map(|door| (*door, now)));
+        self.tried.extend(&targets);
         self.sweep = self.sweep.map(|_| false);
 
         let hopeful = self.roused_at.is_some() && self.turns.tries() < HOPEFUL_TURNS;
         let brisk = knock_every(self.age(now));
-        let [first, most] = if self.watches && !hopeful { [brisk; 2] } else { TURNS };
+        // Few doors mean few members, whose multicast is too sparse to wait for.
+        let slowest = if few { TURNS[1].min(FEW_TURNS * brisk) } else { TURNS[1] };
+        let [first, most] = if self.watches && !hopeful { [brisk; 2] } else { [TURNS[0], slowest] };
         let most = if self.persists { brisk } else { most };
         let round_trip = round_trip.max(self.round_trip);
         // Queues lengthen the round trip, and knocks must not feed them.
@@ -262,7 +270,7 @@ mod tests {
         let at = |millis| Time::default() + ms(millis);
         let [sleeper, other] = [1, 2].map(|port| SocketAddr::from(([192, 0, 2, 1], port)));
         let mut bout = Bout::new(at(0), Duration::ZERO, Random::from_seed([1; 32]));
-        bout.try_new(at(0), sleeper);
+        bout.time_answer(ms(9_000));
         bout.handle_answer(at(9_000), sleeper, REPEAT_EVERY);
         bout.set_sponsor(at(9_000), Some(sleeper));
         bout.handle_no_quorum(at(10_000), other);

@@ -6,7 +6,7 @@ use super::regrouping::Offer;
 use crate::CallStatus;
 use crate::message::{Flag, Status};
 use crate::presence::{Pace, Roster};
-use crate::tuning::{BEAT, BUSY_FOR};
+use crate::tuning::{BEAT, BUSY_FOR, FEW};
 use crate::{Event, Phase};
 use muster_link::{Incarnation, Time, wire};
 
@@ -148,7 +148,9 @@ impl Membership {
     pub(super) fn keep_in_touch(&mut self, now: Time) {
         let Some(view) = self.view().cloned() else { return self.wake_by(now + BEAT) };
         let pace = Pace {
-            busy: now - self.round.began_at < BUSY_FOR || self.round.is_unsettled(),
+            // In a small call whoever has work that waits can watch the hub itself.
+            busy: (view.seats.len() > FEW && now - self.round.began_at < BUSY_FOR)
+                || self.round.is_unsettled(),
             awaited: !self.agenda.is_empty(),
             over: self.closings.is_done(),
         };

@@ -23,6 +23,9 @@ impl Membership {
         else {
             return;
         };
+        if let Some((bout, at)) = self.seeker.bout.as_mut().zip(self.links.knocked_at(from)) {
+            bout.time_answer(now - at);
+        }
         if let Some(notice) = answer.notice {
             return self.handle_own_notice(notice);
         }
@@ -113,7 +116,7 @@ impl Membership {
             }
             let hub = answer.hub.filter(|_| answer.view == number).and_then(|hub| view.at(hub));
             let hub = hub.and_then(|hub| self.notes.addresses.get(&hub.device));
-            if let Some(hub) = hub.filter(|hub| bout.try_new(now, **hub)) {
+            if let Some(hub) = hub.filter(|hub| bout.try_new(**hub)) {
                 self.links.knock(now, self.call, *hub, &wire::encode(&self.seeker.application));
             }
         }
