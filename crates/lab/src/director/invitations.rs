@@ -70,7 +70,7 @@ impl Director {
     }
 
     /// Whether, since `peer` was last in touch, it has moved and so has every running peer that it
-    /// knew and that is not barred. Then nobody has an address that works, and only a person with a ticket can help.
+    /// knew and that still belongs. Then nobody has an address that works, and only a person with a ticket can help.
     pub(super) fn has_lost_the_way(&self, call: CallIndex, peer: PeerIndex) -> bool {
         let members = &self.cast.calls[call].members;
         let moved = |who: &PeerIndex| {
@@ -78,8 +78,8 @@ impl Director {
                 .moved_at
                 .is_some_and(|at| at + NOTICES_A_CUT > members[&peer].lost_at)
         };
-        let is_barred = |who: &PeerIndex| members.get(who).is_some_and(|member| member.barred);
-        let lost = |who: &PeerIndex| moved(who) || !self.cast.peers[*who].is_up() || is_barred(who);
+        let is_out = |who: &PeerIndex| members.get(who).is_some_and(|member| !member.belongs());
+        let lost = |who: &PeerIndex| moved(who) || !self.cast.peers[*who].is_up() || is_out(who);
         moved(&peer) && members[&peer].knew.iter().all(lost)
     }
 
