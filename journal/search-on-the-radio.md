@@ -73,4 +73,4 @@ All five seeds were errors of the checker, but reading them showed three gaps in
 - A plain majority could second a move, though a member with an old disk has forgotten its vote to expel. It now takes a quorum.
 - A founder seated somebody whom it knew to be barred, and in a call of two was then silent for good. It now withholds the seat.
 
-The first two are from reading, and have no test of their own.
+No seed showed the first two, but a test of each fails without its fix.

@@ -69,7 +69,7 @@ impl Membership {
         }
     }
 
-    pub(super) fn plain_answer(&self, verdict: Verdict) -> Answer {
+    pub(crate) fn plain_answer(&self, verdict: Verdict) -> Answer {
         Answer {
             call: self.call,
             device: self.me.0,

@@ -4,11 +4,11 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use muster_consensus::Legacy;
-use muster_link::{LinkEvent, wire};
+use muster_link::{CallId, Digest, LinkEvent, wire};
 
 use super::dice;
 use super::room::{Room, address, identity, who};
-use crate::message::Message;
+use crate::message::{Answer, Message, Verdict};
 use crate::{Estate, Membership, Output, Ticket};
 
 /// Five members of a call that has relatives, and the founder of some other call.
@@ -55,6 +55,49 @@ fn a_laggard_that_missed_an_expulsion_does_not_follow_the_expelled() {
     room.at(4).handle_link(now, LinkEvent::Message(expelled, merge));
     room.advance(6_000);
     assert_eq!(room.merges, []);
+}
+
+/// With the mover and the laggard it is a majority, but has forgotten its vote.
+#[test]
+fn a_voter_with_an_old_disk_seconds_no_move_of_the_expelled() {
+    let (mut room, other) = successor();
+    let merge = Message::Merge(other.invite(&[address(3)]).unwrap(), None);
+    let (expelled, before) = (room.incarnation(3), room.newest().number);
+    let old_disk = room.peers[&2].disk.clone();
+    room.move_to_expel(0, 3);
+    let laggard = room.peers.remove(&4).unwrap();
+    room.within(100, |room| room.newest().number > before);
+    room.peers = [(4, laggard)].into();
+    assert!(room.restart(2, &old_disk));
+    room.advance(3_000);
+    room.tell(expelled, 4, &merge);
+    room.advance(3_000);
+    assert_eq!(room.merges, []);
+}
+
+#[test]
+fn a_move_that_was_agreed_leads_to_no_other_call_once_the_quorum_has_gone() {
+    let (mut room, other) = successor();
+    let mover = room.incarnation(3);
+    room.tell(mover, 4, &Message::Merge(other.invite(&[address(3)]).unwrap(), None));
+    room.within(100, |room| room.merges == [4]);
+    room.peers.retain(|peer, _| *peer == 4);
+    room.advance(3_000);
+
+    let follows = [CallId([7; 16]), other.call()].map(|call| {
+        let answer = Answer {
+            call,
+            device: identity(1).device(),
+            quorate: true,
+            ..other.plain_answer(Verdict::Wait)
+        };
+        let (now, binding) = (room.now, Digest([0; 32]));
+        let payload = answer.seal(binding, &identity(1));
+        room.at(4).handle_link(now, LinkEvent::Answer { from: address(1), binding, payload });
+        let mut outputs = std::iter::from_fn(|| room.at(4).poll_output(now));
+        outputs.any(|output| matches!(output, Output::Merge(_)))
+    });
+    assert_eq!(follows, [false, true]);
 }
 
 #[test]
