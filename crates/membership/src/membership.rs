@@ -355,6 +355,7 @@ impl Membership {
             self.pursue_move(now, &view);
             self.keep_chain(now, &view);
             self.pursue_closing(now, &view);
+            self.await_certificate(now, &view);
             if view.seat(&self.me.0).is_some() {
                 self.take_part(now, &view);
             }

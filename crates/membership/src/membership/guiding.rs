@@ -9,13 +9,16 @@ use std::sync::Arc;
 
 use muster_consensus::Step;
 use muster_keys::Holder;
-use muster_link::{Digest, Time};
+use muster_link::{Digest, Time, wire};
 
 use super::Membership;
 use crate::limits::MAX_GUESTS;
 use crate::message::{Addresses, Fetch, Message, Paxos};
 use crate::tuning::GUEST_LIFE;
 use crate::{View, ViewNumber};
+
+/// After so many, an entrant leaves it to its knocks to find out what became of its seat.
+const MAX_REMINDERS: usize = 3;
 
 /// Those who have fetched from us, and wait for a seat.
 #[derive(Default)]
@@ -127,5 +130,28 @@ impl Membership {
             self.note_proposal(&Arc::new(next), &step);
             self.try_certificate(now, &view);
         }
+    }
+
+    /// Asks the other members whom we have met for the certificate of a step that would seat us, if
+    /// it is late. Our guide may have been the leader, and have died.
+    pub(super) fn await_certificate(&mut self, now: Time, view: &View) {
+        if self.round.proposals.is_empty() || view.seat(&self.me.0).is_some() {
+            return;
+        }
+        let (first, tries) = (2 * self.fetch_trip(now), self.round.complaint.tries() as usize);
+        if tries > MAX_REMINDERS {
+            return;
+        }
+        if self.round.complaint.poll(now, first, GUEST_LIFE, &mut self.random) && tries > 0 {
+            let others = self.presence.contacts().filter(|(_, contact)| {
+                contact.view > ViewNumber::default()
+                    && view.seat(&contact.device).is_some_and(|it| it.device != view.leader)
+            });
+            let other =
+                others.map(|(peer, _)| *peer).collect::<Vec<_>>().into_iter().cycle().nth(tries);
+            let overdue = wire::encode(&Message::Paxos(view.number, Paxos::Overdue(None, None)));
+            other.iter().for_each(|peer| self.links.post(now, peer, &overdue));
+        }
+        self.wake_by(self.round.complaint.due_at());
     }
 }

@@ -199,9 +199,14 @@ impl Links {
             // Whoever has had the message can stand in for a sender that has died.
             let heard_at = |slot: &Slot| self.table.get(*slot)?.heard_at();
             let sender = self.table.find(&sender);
-            let silent = sender.as_ref().and_then(heard_at).is_some_and(|at| now - at > patience);
-            let others = (0..self.table.bound())
-                .filter(|it| silent && self.table.get(*it).is_some_and(|it| it.can_relay(now)));
+            let again = self.spreading.gathering.partial.iter().any(|it| it.cut == cut && it.asks > 1);
+            let lull = if again { patience / 2 } else { patience };
+            let silent = sender.as_ref().and_then(heard_at).is_some_and(|at| now - at > lull);
+            let others = (0..self.table.bound()).filter(|it| {
+                silent
+                    && Some(*it) != sender
+                    && self.table.get(*it).is_some_and(|it| it.can_relay(now))
+            });
             if let Some(slot) = others.max_by_key(heard_at).or(sender) {
                 let copies = 1 + u32::from(held.count_ones() + 1 == cut.count.into());
                 (0..copies)
