@@ -96,8 +96,10 @@ impl Presence {
         let lag = |health: &Health| if ignored { Duration::ZERO } else { beat + health.round_trip };
         let both_ways =
             health.and_then(|it| it.heard_at.min(it.in_touch_at.map(|at| at + lag(it))));
+        // Our own new seat says nothing of an older one that the hub has spoken of, and we do not hear.
+        let judged = seat.since < self.own_since && word.is_some() && heard_at.is_none();
         let touched_at = both_ways
-            .max(contact.and_then(|contact| contact.seated_at.max(contact.answered_at)))
+            .max(contact.and_then(|it| it.seated_at.filter(|_| !judged).max(it.answered_at)))
             .max(word.and_then(|word| word.touched_at));
         let age = |at: Option<Time>| at.map_or(Duration::MAX, |at| now - at);
         let told = contact.and_then(Contact::told);

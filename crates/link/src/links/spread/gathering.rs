@@ -199,7 +199,8 @@ impl Links {
             // Whoever has had the message can stand in for a sender that has died.
             let heard_at = |slot: &Slot| self.table.get(*slot)?.heard_at();
             let sender = self.table.find(&sender);
-            let again = self.spreading.gathering.partial.iter().any(|it| it.cut == cut && it.asks > 1);
+            let again =
+                self.spreading.gathering.partial.iter().any(|it| it.cut == cut && it.asks > 1);
             let lull = if again { patience / 2 } else { patience };
             let silent = sender.as_ref().and_then(heard_at).is_some_and(|at| now - at > lull);
             let others = (0..self.table.bound()).filter(|it| {
