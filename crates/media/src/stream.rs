@@ -26,6 +26,8 @@ const OUTAGE: u32 = 25;
 /// Above this share, no more than so many do.
 const SOUND: f32 = 0.92;
 const LAPSE: u32 = 6;
+/// Outages that come closer together than this are hard to listen through.
+const ALONE: Duration = ms(2_500);
 /// Below this a stream is choked: if it is prompt, and if it is late.
 const CHOKED: [f32; 2] = [0.4, 0.9];
 
@@ -53,6 +55,10 @@ pub struct Stream {
     /// When to report a stall, and how often this one has been.
     stall: Option<(Time, u32)>,
     quality: f32,
+    /// The same for a person, who is not helped by its recovering between outages.
+    share: f32,
+    /// When the last outage ended.
+    lapsed_at: Option<Time>,
     /// How long the latest bundle waited on its last hop.
     pub wait: Duration,
 }
@@ -74,6 +80,8 @@ impl Stream {
             jitter,
             stall,
             quality,
+            share: quality,
+            lapsed_at: None,
             wait: Duration::ZERO,
         }
     }
@@ -88,7 +96,9 @@ impl Stream {
         let fresh = !self.played.has_seen(sequence.into());
         if fresh {
             self.played.insert(sequence.into());
-            self.quality = (self.quality + (1.0 - FADE)).min(1.0);
+            for played in [&mut self.quality, &mut self.share] {
+                *played = (*played + (1.0 - FADE)).min(1.0);
+            }
         }
         fresh
     }
@@ -107,6 +117,9 @@ impl Stream {
         // One outage, as in a split, must not pass for a full channel once frames come promptly.
         let spoken = if self.wait > LONG_WAIT { spoken } else { spoken.min(OUTAGE) };
         // Nor may it alone make every listener say that it cannot follow.
+        let is_alone = self.lapsed_at.is_none_or(|at| came_at - at > ALONE);
+        self.lapsed_at = (spoken > LAPSE).then_some(came_at).or(self.lapsed_at);
+        self.share *= FADE.powi(if is_alone { spoken.min(LAPSE) } else { spoken } as i32);
         let spoken = if self.quality > SOUND { spoken.min(LAPSE) } else { spoken };
         self.quality *= FADE.powi(spoken as i32);
         // The soonest drifts later, so that a slower path or clock is followed.
@@ -181,6 +194,6 @@ impl Stream {
         let newest = self.played.next().saturating_sub(1) as u32;
         let lacks = |age: &u32| !self.played.has_seen(newest.saturating_sub(*age).into());
         let missing = (1..u16::BITS).filter(lacks).map(|age| 1 << age).sum();
-        Report { newest, missing, stalled, poor: self.is_poor() }
+        Report { newest, missing, stalled, poor: self.is_poor() || self.share < POOR }
     }
 }

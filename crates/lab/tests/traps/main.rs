@@ -7,6 +7,7 @@ mod clocks;
 mod doors;
 mod endurance;
 mod former;
+mod heard_by;
 mod keys;
 mod late_sound;
 mod leaders;

@@ -1,0 +1,35 @@
+//! Whom a speaker is shown as hearing it.
+
+use muster_lab::sim::Incident;
+
+/// The first byte of a datagram that carries sound.
+const MEDIA: u8 = 0x20;
+
+/// Those whom peer 0 is told cannot follow it, and how many it is told can.
+fn shown(call: &mut Incident) -> (Vec<usize>, Option<usize>) {
+    let deaf = call.command(0, |peer, now, id| peer.not_following(now, id));
+    let deaf = (0..8).filter(|&peer| deaf.contains(&call.device(peer))).collect();
+    (deaf, call.status(0).unwrap().heard_by)
+}
+
+#[test]
+fn listeners_who_get_half_of_the_frames_are_marked_and_not_counted() {
+    for seed in 0..4 {
+        let mut call = Incident::with_settings(8, &format!("seed = {seed}"));
+        call.talk("1-7", false).advance(1_000);
+        assert_eq!(shown(&mut call), (vec![], Some(7)));
+
+        // Every other half second is lost, repairs included.
+        let mut count = 0;
+        call.drop_datagrams(move |from, to, bytes| {
+            let is_sound = bytes[0] == MEDIA;
+            count += usize::from(from == 0 && to == 1 && is_sound);
+            to >= 6 && is_sound && count % 50 < 25
+        });
+        call.advance(4_000);
+        for _ in 0..10 {
+            assert_eq!(shown(call.advance(300)), (vec![6, 7], Some(5)));
+        }
+        call.drop_nothing().within(6_000, |call| shown(call) == (vec![], Some(7)));
+    }
+}
