@@ -91,9 +91,11 @@ impl Companions {
                 beside.filter(|peer| is_on_our_side(back_at.unwrap_or(now), links, peer)).collect();
             // A majority is no side. It has only not been missed yet, and is too many to send to.
             let stale = last.seats.len() > SMALL_CALL && beside.len() >= last.majority();
-            if stale {
-                beside.clear();
-            }
+            // But across a one-way cut, those who are dropped with us are ours.
+            let with_us = |peer: &Incarnation| {
+                !kept && next.number == last.number.next() && Seats::index_of(next, peer).is_none()
+            };
+            beside.retain(|peer| !stale || with_us(peer));
             let peers =
                 others.filter(|seat| !(kept || stale) || beside.contains(&seat.incarnation));
             let peers = peers.map(|seat| (seat.incarnation, seat.device)).collect();

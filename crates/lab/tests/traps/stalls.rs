@@ -150,3 +150,12 @@ fn a_returner_that_can_be_shown_no_chain_takes_no_silent_seat_to_freeze_the_call
         ],
     );
 }
+
+#[test]
+fn two_who_hear_a_majority_that_cannot_hear_them_talk_on_when_it_drops_both() {
+    holds(
+        "duration_s = 6\npeers = 9\nnetwork = { delay_ms = 5 }\nmedia = { talk = 'turns', talkers = 0 }",
+        "members = '0-8'",
+        &["0.2, do = 'split', sides = ['5,8', '0-4,6-7'], one_way = true"],
+    );
+}
