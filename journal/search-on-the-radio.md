@@ -56,6 +56,9 @@ Once the thief lied to every knocker, it fooled a newcomer that it had itself in
 which no design can check. So the thief now lies to whoever has a view of its call or of a successor. A relative that
 is no ancestor is still taken on the word of one of our own list.
 
+In 5050694 a peer set out for such a relative on the thief's word, and learned of the thief's bar before the view came.
+A known bar now voids an issuer's word, and the thief judges a knocker by what it knew when it set out.
+
 Our first version reported a merge that nobody could prove again after each ticket, and a simulated person answered at once,
 for ever (6002153). The attempt now ends.
 

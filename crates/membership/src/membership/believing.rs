@@ -102,7 +102,9 @@ impl Membership {
     /// Whether to believe in `base`, which does not follow from our own view step by step. `voters`
     /// are the seats of our view that have voted on top of it.
     fn may_jump(&mut self, sender: Holder, base: &View, voters: u128) -> bool {
-        let given = self.anchor().is_some_and(|it| it.is_from(&sender.1) || it.names(base));
+        // We may have learned of the issuer's bar since we set out.
+        let is_issuer = |it: &Ticket| it.is_from(&sender.1) && !self.shuts_out(&sender.0);
+        let given = self.anchor().is_some_and(|it| is_issuer(it) || it.names(base));
         let Some(view) = self.view() else { return given };
         let continues = base.charter == view.charter && base.barred.starts_with(&view.barred);
         let endorsed = continues && view.is_majority(voters);

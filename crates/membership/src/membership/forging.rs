@@ -2,7 +2,7 @@
 //!
 //! It has all that a restart would have, and tells every lie that this lets it sign.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -25,6 +25,8 @@ pub struct Forger {
     victims: BTreeSet<Incarnation>,
     /// Where those are who have a view to check its word against.
     informed: BTreeSet<SocketAddr>,
+    /// Whether each was one of those when it set out.
+    knockers: BTreeMap<Incarnation, bool>,
     due: Time,
 }
 
@@ -61,8 +63,8 @@ impl Forger {
         let (proposal, vote) = propose(&mut stolen.voter, &view, &step).unzip();
         lies.extend(proposal.map(|proposal| Message::Paxos(view.number, proposal)));
         let tally = Tally::new(view.clone(), Ballot::zero(view.index(&leader)?), step)?;
-        let (victims, informed, due) = Default::default();
-        let mut forger = Self { stolen, view, lies, tally, victims, informed, due };
+        let (victims, informed, knockers, due) = Default::default();
+        let mut forger = Self { stolen, view, lies, tally, victims, informed, knockers, due };
         vote.into_iter().for_each(|vote| forger.count(vote));
         Some(forger)
     }
@@ -121,9 +123,9 @@ impl Forger {
             LinkEvent::Knock(knock) => {
                 // One with no view answers no knock, but shows itself by its own.
                 if let Some(Some(Application { request, .. })) = wire::decode(&knock.payload)
-                    && self.informed.contains(&knock.from)
+                    && let victim = request.claim.incarnation
+                    && *self.knockers.entry(victim).or_insert(self.informed.contains(&knock.from))
                 {
-                    let victim = request.claim.incarnation;
                     self.stolen.links.open(now, victim, Role::Guest, Some(knock.from));
                     self.victims.insert(victim);
                 }
