@@ -14,7 +14,9 @@ const SAME_STALL: Duration = ms(110);
 /// Or within this, if repairs come between.
 const MENDED_STALL: Duration = ms(300);
 /// So many stalls, of one listener in a row or of several at once, cast doubt on our multicast.
-const TELLING_STALLS: usize = 3;
+/// It takes one more if there was another this long before, since the radio then loses some anyway.
+const TELLING_STALLS: usize = 2;
+const LOSSY: std::ops::Range<Duration> = MENDED_STALL..ms(3_000);
 /// How long a listener that cannot follow counts as such. It says so again sooner.
 const POOR_FOR: Duration = ms(2_500);
 /// How often a doubtful listener that answers is asked again, and how long its answer holds.
@@ -65,10 +67,12 @@ impl Listeners {
     pub fn note_stall(&mut self, now: Time, peer: Incarnation) -> bool {
         let together = |it: &&Listener| it.stalled_at.is_some_and(|at| now - at < SAME_STALL / 3);
         let others = self.all.values().filter(together).count();
+        let earlier = |it: &Listener| it.stalled_at.is_some_and(|at| LOSSY.contains(&(now - at)));
+        let telling = TELLING_STALLS + usize::from(self.all.values().any(earlier));
         let listener = self.entry(peer);
         let again = listener.stalled_at.replace(now).is_some_and(|at| now - at < MENDED_STALL);
         listener.stalls = if again { listener.stalls.saturating_add(1) } else { 1 };
-        others + usize::from(listener.stalls) >= TELLING_STALLS
+        others + usize::from(listener.stalls) >= telling
     }
 
     /// How many have lately missed a bundle.

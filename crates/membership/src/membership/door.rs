@@ -7,7 +7,7 @@ use muster_consensus::{
     Admission, MAX_MEMBERS, Objection, OpenTickets, Question, Request, key_package_digest,
 };
 use muster_keys::Holder;
-use muster_link::{Knock, Time, ms, wire};
+use muster_link::{DeviceId, Knock, Time, ms, wire};
 
 use super::Membership;
 use crate::message::{Answer, Application, Message, Verdict, Wish};
@@ -39,6 +39,10 @@ impl Membership {
             request.is_some_and(|it| self.meet_straggler(now, knock.gate, it, knock.from));
         // One who has no chain asks for no seat.
         let lags = ancestor.is_none() && application.iter().any(|it| it.key_package.is_empty());
+        // We could only guess at its way here, and a wrong guess is a whole download.
+        let was_ours = |it: &DeviceId| view.seat(it).is_some() || view.dropped(it);
+        let is_beyond =
+            request.is_some_and(|it| was_ours(&it.claim.device) && !self.remembers(it.claim.basis));
         let verdict = match (ancestor, application) {
             // Somebody who has hung up leads nobody here.
             (Some(_), _) if !self.intent.wants_in() => None,
@@ -60,6 +64,7 @@ impl Membership {
                 misses_you: must_sign
                     || self.misses_caller(&view, knock.from)
                     || seat.is_some_and(|seat| !self.presence.reach(seat).in_touch),
+                busy: is_beyond || self.is_too_busy_to_serve(),
                 has_trail,
                 bearer,
                 notice,

@@ -41,10 +41,12 @@ impl Membership {
     /// one behind a NAT, and then the leader. Next come we, at the first of `addresses`, and one who
     /// can be reached by the other version of IP.
     pub(super) fn contacts(&self, view: &View, addresses: &[SocketAddr]) -> Vec<SocketAddr> {
-        let staying = |seat: &&Reach| seat.in_touch && !seat.status.is(Flag::Leaving);
+        // One who has only just come back is in touch with nobody yet.
+        let likely = |seat: &Reach| seat.in_touch || seat.device == view.leader;
+        let staying = |seat: &&Reach| likely(seat) && !seat.status.is(Flag::Leaving);
         let staying = self.presence.seats().iter().filter(staying);
         let mut others: Vec<_> = staying.filter_map(|seat| self.route(seat)).collect();
-        others.sort_by_key(|route| (route.health.hidden, route.device != view.leader));
+        others.sort_by_key(|route| (!route.in_touch, route.health.hidden, route.device != view.leader));
         let mut others = others.iter().filter_map(|one| one.health.address);
         // A NAT may forward our port.
         let ours = addresses.iter().chain(self.links.mapped().first());

@@ -58,6 +58,12 @@ impl Membership {
         (leads && self.links.uplink().is_some()) || self.links.congestion() > CONGESTED / 2
     }
 
+    /// Whether we can show the way from view `number`.
+    pub(super) fn remembers(&self, number: ViewNumber) -> bool {
+        self.history.as_ref().is_some_and(|it| it.first() <= number)
+            || self.keeper.archive.gap().is_none_or(|(_, last)| last <= number)
+    }
+
     /// The newest view that `asker` may see.
     pub(super) fn horizon(&self, now: Time, view: &View, asker: Holder) -> Option<ViewNumber> {
         let admitted = !view.barred.contains(&asker.0)

@@ -64,6 +64,9 @@ impl Membership {
         }
         let due = self.batch_due(now, view, !entrants.is_empty());
         let due = due.max(self.companions_due(now, view, &entrants));
+        // Whoever is held back may be free to go at the next word from the others.
+        let due =
+            due.max(self.round.held_since.map_or(now, |at| at + self.presence.round_trip() / 3));
         if routine && now < due {
             return self.wake_by(due);
         }
