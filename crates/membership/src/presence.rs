@@ -296,6 +296,12 @@ impl Presence {
         self.quorate_since.is_some()
     }
 
+    /// Whether most of our links lose most of their packets, so that the fault is our own.
+    pub fn is_badly_linked(&self) -> bool {
+        let lossy = self.seats.iter().filter(|seat| seat.loss > 0.5).count();
+        lossy > 1 && 2 * lossy >= self.seats.len()
+    }
+
     /// For how long we have had a quorum.
     pub fn quorate_for(&self, now: Time) -> Duration {
         now - self.quorate_since.unwrap_or(now)

@@ -46,7 +46,9 @@ impl Membership {
         let staying = |seat: &&Reach| likely(seat) && !seat.status.is(Flag::Leaving);
         let staying = self.presence.seats().iter().filter(staying);
         let mut others: Vec<_> = staying.filter_map(|seat| self.route(seat)).collect();
-        others.sort_by_key(|route| (!route.in_touch, route.health.hidden, route.device != view.leader));
+        others.sort_by_key(|route| {
+            (!route.in_touch, route.health.hidden, route.device != view.leader)
+        });
         let mut others = others.iter().filter_map(|one| one.health.address);
         // A NAT may forward our port.
         let ours = addresses.iter().chain(self.links.mapped().first());

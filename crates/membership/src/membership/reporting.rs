@@ -99,7 +99,7 @@ impl Membership {
             (Flag::Campaigning, self.round.campaign.is_takeover()),
             (Flag::Keeper, self.keeper.archive.gap().is_none()),
             (Flag::OldLeaf, self.has_old_leaf(now)),
-            (Flag::Choked, self.round.choked),
+            (Flag::Choked, self.round.choked || self.presence.is_badly_linked()),
             (Flag::Hub, self.presence.is_hub()),
             (Flag::Adrift, self.presence.is_adrift()),
             (Flag::Uninformed, self.presence.is_uninformed()),
