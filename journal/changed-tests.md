@@ -190,7 +190,7 @@ the result. `scenarios/` holds the required files byte for byte.
 | --- | --- | --- | --- |
 | A call was unhealthy while any newcomer of an unfinished vote was gone (`bbbdff9`) | The contract calls it healthy. Only if the missing and the blank are a majority of that list can it have gone on unseen | Only that case is excused (`0d0a771`) | **A fault of the product:** three who black out while a fourth joins stay frozen. It has an ignored trap. No seed below failed by it |
 | A member for which nobody has a chain was handed a ticket (`2b35386`) | The contract hands one only to a disk that lacks the call, and the sides must merge unaided | It gets none | **A fault of the product:** 5 of 2,672 seeds never merge, one of them after only 25 views. They are 600280, 602246, 602354, 603485 and 603743, at `983e8bf` |
-| One flag of bridges for all relatives (`fa5d2c3`) | A split in one excused a bridged split in another | Each call has its own. It still has no test of its own | Nothing |
+| One flag of bridges for all relatives (`fa5d2c3`) | A split in one excused a bridged split in another | Each call has its own. A test fails without that | Nothing |
 | From outside: a full disk was a disturbance, and its member had to be unheard | It demanded a fault that is mended | It must be heard, with no gap. Only its `view` lines are excused | Nothing |
 | From outside: any two on one side of a split could play any number of each other's frames | No bound, and no need to have shared a view | They must have shared one since the split, and the count is bounded | Nothing |
 | From outside: the forgery of early frames altered every line (`9f4be98`) | It hid that the judge was blind whenever the first line listed nobody | The judge takes the first line that lists anybody, and the forgery alters only that | Nothing |

@@ -204,3 +204,22 @@ fn a_channel_owes_one_to_those_who_have_no_quorum() {
     assert!(!waits(11_000));
     assert!(waits(14_000));
 }
+
+#[test]
+fn a_split_in_one_relative_does_not_excuse_a_bridged_pair_in_another() {
+    let mut story = Story::new(3, 14_000);
+    let draft = story.draft(&change(1500, &[3], &[3, 4]));
+    let ancestors = vec![(CALL, story.last().number.into())];
+    let charter = Arc::new(Charter { call: SIDE, ancestors, ..Charter::clone(&draft.charter) });
+    let relative = as_first(Content { charter, ..Content::clone(&draft) });
+    for peer in [3, 4] {
+        story.deed(1400, Deed::Join(peer, 0));
+        story.act(1500, peer, Action::Trace(SIDE, Trace::Installed(relative.clone(), None)));
+    }
+    // Peer 2 is on no side, and could relay between 0 and 1. Nobody could between 3 and 4.
+    story.deed(2000, split(&[0, 3], &[1, 4]));
+    let violations = story.check().violations;
+    let is_deaf =
+        |detail: &str| detail.starts_with("peer 1 missed") && detail.contains("of peer 0");
+    assert!(violations.iter().any(|it| it.promise == Promise::Progress && is_deaf(&it.detail)));
+}
