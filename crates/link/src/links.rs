@@ -23,7 +23,7 @@ use std::time::Duration;
 use self::backhaul::Backhaul;
 use self::relay::Search;
 use self::spread::Spreading;
-pub use self::spread::{BRANCHES, MAX_POST};
+pub use self::spread::{BRANCHES, MAX_POST, WIDEST_FOR_TREES};
 pub use self::voices::Voice;
 use self::witnesses::Witnesses;
 use crate::group::Group;

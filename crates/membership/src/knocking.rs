@@ -33,6 +33,7 @@ pub(crate) struct Bout {
     turns: Retry,
     /// No turn comes before then, however due.
     held_until: Time,
+    standing_by_until: Time,
     signs: Retry,
     roused_at: Option<Time>,
     /// When a multicast of the call last came.
@@ -82,6 +83,7 @@ impl Bout {
             began_at: now,
             turns: Retry::default(),
             held_until: now + wait * random.below(64) as u32 / 64,
+            standing_by_until: now,
             signs: Retry::default(),
             roused_at: None,
             overheard_at: None,
@@ -101,7 +103,7 @@ impl Bout {
     }
 
     pub fn next_at(&self) -> Time {
-        self.turns.due_at().max(self.held_until)
+        self.turns.due_at().max(self.held_until).max(self.standing_by_until)
     }
 
     pub fn age(&self, now: Time) -> Duration {
@@ -158,6 +160,11 @@ impl Bout {
     /// there is news. A `side` of so many knocks as one meanwhile.
     pub fn settle(&mut self, now: Time, side: usize) {
         self.held_until = now + (knock_every(Duration::ZERO) * side as u32).min(SLOWEST / 2);
+    }
+
+    /// Leaves the air to a closing that has asked for our signature.
+    pub fn stand_by(&mut self, now: Time) {
+        self.standing_by_until = now + SLOWEST;
     }
 
     /// Makes the next turn go to everybody, and at once.

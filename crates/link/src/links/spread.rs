@@ -18,6 +18,7 @@ pub use self::circle::BRANCHES;
 use self::circle::Circle;
 use self::gathering::Gathering;
 use self::routing::Broadcast;
+pub use self::routing::WIDEST_FOR_TREES;
 use super::Links;
 use crate::coding::{Body, Shape};
 use crate::frame::{Cut, Frame, Shard};
@@ -46,6 +47,8 @@ pub(super) struct Spreading {
     circle: Option<Box<Circle>>,
     /// Who has asked for a circle's shards. That may come before we have joined it.
     below: Vec<Incarnation>,
+    /// The last message that we passed down to them.
+    cascaded: Option<[u8; 8]>,
 }
 
 impl Spreading {

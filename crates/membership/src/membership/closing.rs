@@ -12,7 +12,9 @@ use std::sync::Arc;
 
 use muster_consensus::{Closing, Deed, Entry, Memory, Place, Signer, Step};
 use muster_keys::{Epoch, Holder, Keying};
-use muster_link::{CallId, DeviceId, Digest, Incarnation, Retry, Signature, Time};
+use muster_link::{
+    CallId, DeviceId, Digest, Incarnation, Retry, Signature, Time, WIDEST_FOR_TREES,
+};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -22,7 +24,7 @@ use self::trail::Tracking;
 use super::Membership;
 use crate::message::{Addresses, Flag, Message};
 use crate::record::Trail;
-use crate::tuning::{FEW, REPEAT_EVERY};
+use crate::tuning::{BUSY_TICK, FEW, REPEAT_EVERY};
 use crate::{Ending, Output, Trace, View, ViewNumber};
 
 /// The messages of a closing, in the order in which they are sent.
@@ -75,6 +77,8 @@ pub(super) struct Closings {
     done: Option<(Digest, Vec<Signature>)>,
     /// Until when that is still on its way to all.
     spreads_until: Time,
+    /// Since when our own copy of that has waited for the others' to leave a thin uplink.
+    held_done: Option<(Time, Message)>,
     gathering: Option<Gathering>,
     tracking: Option<Tracking>,
     above: Option<Above>,
@@ -136,6 +140,13 @@ impl Membership {
 
     /// Does what is due as a signer and as a founder.
     pub(super) fn pursue_closing(&mut self, now: Time, view: &Arc<View>) {
+        let clear = self.links.congestion().is_zero();
+        let has_left = |(at, _): &mut (Time, _)| (now > *at && clear) || now - *at > REPEAT_EVERY;
+        if let Some((_, done)) = self.closings.held_done.take_if(has_left) {
+            self.send(now, self.me.1, done);
+        } else if self.closings.held_done.is_some() {
+            self.wake_by(now + BUSY_TICK);
+        }
         self.gather(now, view);
         self.meet_above(now);
         self.closings.tracking.take_if(|_| self.presence.is_quorate());
@@ -202,6 +213,9 @@ impl Membership {
             return voice.into_iter().for_each(|it| self.send_offer(now, view, (founder, it)));
         };
         self.note_addresses(view, &roll.addresses);
+        if view.seats.len() > FEW + 1 {
+            self.seeker.stand_by(now);
+        }
         let (view, hash) = (view.clone(), closing.hash());
         self.closings
             .signed
@@ -247,6 +261,12 @@ impl Membership {
         let Some((mut heir, _)) = self.closings.heir.take() else { return };
         (heir.call, heir.wake_at, heir.post) = (first.call(), now, self.post.clone());
         heir.links.join_group(now, first.call(), self.who.identity.clone());
+        // Nobody has talked since the blackout, so the founder's cap is the only one that is known.
+        let founder = self.presence.seats().iter().find(|it| it.device == roll.closing.founder);
+        let cap = founder.map(|it| u32::from(it.status.thin_kbit) * 1_000);
+        if let Some(cap) = cap.filter(|cap| (1..=WIDEST_FOR_TREES).contains(cap)) {
+            self.links.begin_talk(now, Some(cap));
+        }
         // Its first words cannot wait to learn who is in earshot.
         let camp_of = |device: &DeviceId| self.links.camp_of(&self.voice_of(device)?);
         heir.links.share_camp(now, &self.links);

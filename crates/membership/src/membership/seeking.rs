@@ -81,6 +81,10 @@ impl Seeker {
         self.bout.is_some()
     }
 
+    pub fn stand_by(&mut self, now: Time) {
+        self.bout.iter_mut().for_each(|bout| bout.stand_by(now));
+    }
+
     /// Knocks afresh, with no regard to who has answered so far.
     pub fn start_over(&mut self) {
         self.bout = None;

@@ -99,7 +99,8 @@ impl Links {
         let has_tree = !self.spreading.below.is_empty();
         let Some(body) = cut.body(message).filter(|_| has_tree) else { return false };
         let shards = enough(body.shape, TREE_LOSS, receivers, receivers / 4);
-        (0..shards).for_each(|index| self.pass_down(now, cut.shard(&body, index, shards)));
+        (0..shards)
+            .for_each(|index| self.pass_down(now, cut.shard(&body, index, shards - 1 - index)));
         true
     }
 
@@ -111,7 +112,18 @@ impl Links {
         }
     }
 
+    /// Queues a shard that `asker` lacks, if it is below us. All who are below it lack the same.
+    pub(super) fn mend_branch(&mut self, now: Time, asker: Incarnation, shard: Shard) -> bool {
+        let is_branch =
+            self.spreading.cascaded == Some(shard.cut.id) && self.spreading.below.contains(&asker);
+        if is_branch {
+            self.spreading.waiting.push(now, 0, Some(asker), Shard { share: ONWARD, ..shard });
+        }
+        is_branch
+    }
+
     fn pass_down(&mut self, now: Time, shard: Shard) {
+        self.spreading.cascaded = Some(shard.cut.id);
         let super::Spreading { below, waiting, .. } = &mut self.spreading;
         for peer in below.iter() {
             if !waiting.is_full() {

@@ -115,6 +115,7 @@ impl Gathering {
         let alone = self.rebuild(cut, Some(from));
         let pooled =
             (alone.is_none() && !self.partial[at].spoiled).then(|| self.rebuild(cut, None));
+        let held = self.indexes(cut, None).count_ones().max(1);
         let partial = &mut self.partial[at];
         match alone.or(pooled.flatten()) {
             Some(message) if id_of(&message) == cut.id => {
@@ -126,7 +127,8 @@ impl Gathering {
         }
         partial.left = partial.left.min(left);
         // Shards that trickle in are behind a queue, and so are the rest.
-        let due_at = now + pace * (1 + u32::from(partial.left)) + (now - partial.began_at) / 2;
+        let (left, so_far) = (u32::from(partial.left), now - partial.began_at);
+        let due_at = now + pace * (1 + left) + (so_far / 2).min(so_far * (left + 2) / held);
         partial.due_at = if partial.asks == 0 { due_at } else { due_at.max(partial.due_at) };
         None
     }
@@ -239,7 +241,10 @@ impl Links {
         camp.truncate(super::MAX_SHARD.saturating_sub(body.shape.size) / 2);
         let lacking = (0..body.shape.total).filter(|index| held >> index & 1 == 0);
         for index in lacking.take(wanted) {
-            self.queue_shard(now, slot, cut.shard(&body, index, 0), &camp);
+            let shard = cut.shard(&body, index, 0);
+            if !self.mend_branch(now, peer, shard) {
+                self.queue_shard(now, slot, shard, &camp);
+            }
         }
     }
 }

@@ -23,7 +23,7 @@ use crate::{Incarnation, Links, Time, ms};
 /// parity does make up for a dead carrier, a third of it is enough.
 const TREES_ABOVE: Duration = ms(150);
 /// A limit of more bits a second is likely a shared channel's, where a tree only adds packets.
-pub(super) const WIDEST_FOR_TREES: u32 = 4_500_000;
+pub const WIDEST_FOR_TREES: u32 = 4_500_000;
 const MIN_CARRIERS: usize = 3;
 /// The share of shards that dead and slow carriers are assumed to cost.
 const CARRIER_LOSS: f32 = 0.03;

@@ -50,6 +50,7 @@ impl Membership {
 
     pub(super) fn take_place(&mut self, now: Time, founder: Holder, Place { key, above }: Place) {
         self.links.join_circle(founder.1, key);
+        self.seeker.stand_by(now);
         let address = self.address_of(&founder.1);
         let above = above.or(address.map(|address| (founder.0, address)));
         self.closings.above = above.map(|(device, at)| Above(device, at, Retry::default()));

@@ -253,8 +253,13 @@ impl Membership {
     fn tell_signers(&mut self, now: Time, voices: &[Incarnation], close: Close) {
         let message = Message::Close(close);
         self.links.broadcast_in_circle(now, voices, &wire::encode(&message));
-        if voices.contains(&self.me.1) {
-            self.send(now, self.me.1, message);
+        match message {
+            _ if !voices.contains(&self.me.1) => {}
+            // Once we are in the successor our voice goes first, to people who are not there yet.
+            Message::Close(Close::Done(..)) if self.links.uplink().is_some() => {
+                self.closings.held_done = Some((now, message))
+            }
+            _ => self.send(now, self.me.1, message),
         }
     }
 }
