@@ -43,7 +43,8 @@ impl Membership {
         }
         let at = placed.iter().position(|it| *it == signer).unwrap_or(placed.len());
         placed.extend((at == placed.len() && view.seat(&signer).is_some()).then_some(signer));
-        let above = (at / BRANCHES).checked_sub(1).map(|at| placed[at]);
+        // The founder has everybody to answer, and so sends only one copy.
+        let above = at.checked_sub(1).map(|at| placed[at / BRANCHES]);
         let above = above.and_then(|it| Some((it, self.address_of(&self.voice_of(&it)?)?)));
         Some(Place { key: self.links.convene(now), above })
     }
