@@ -197,3 +197,17 @@ figure at 60 that is further from its target.
 
 Leaving out only the fetch of each link and its keys cost 8% and 15% at 60, which is all of the gain. So there was no
 cheap half to keep.
+
+### Where it stands
+
+At `339444e`, in turn with the release on an idle machine, `full_call` took 1.25 to 1.33 floors against 0.93 to 0.99,
+and fours took 2.6 to 2.8 against 2.0 to 2.1. That is worse at 60 than before any of this, when it took 1.12 and missed
+its delay. Three frames to a packet in place of four send a third more packets, the second read is a wake, and the
+libraries cost their tenth. The links also came to stamp all media in between, and what that costs was not measured.
+
+The kernel has 40 to 45% of both profiles, which in fours is about a floor by itself. The rest is flat: at 60 no function
+of ours has over 2.2%. So neither target is within reach of tuning. The release's grid sent fewer packets at a lower
+delay, but a forwarded frame now has to be signed.
+
+A silent leader of 60 wakes for each of its 80 beats a second, and the kernel has about 40% of its time, and the survey of the
+members 10%. It cannot put those wakes off, since a first word comes in the same lane.
