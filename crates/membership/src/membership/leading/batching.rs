@@ -44,7 +44,11 @@ impl Membership {
             |since| dropped().filter(|it| it.since == since && !enters(it.device)).count();
         let of_a_side =
             dropped().filter(|it| enters(it.device) && awaited(it.since) * SIDE > view.seats.len());
-        let came_at = of_a_side.filter_map(|it| self.agenda.applied_at(it.device));
+        // Those who healed as they were dropped have had no reason to ask until now.
+        let floor =
+            |since| if since == view.number { self.round.began_at } else { Time::default() };
+        let came_at = of_a_side
+            .filter_map(|it| Some(self.agenda.applied_at(it.device)?.max(floor(it.since))));
         came_at.min().map_or(now, |at| at + LONGEST_WAIT.min(self.presence.round_trip() * 3 / 4))
     }
 
