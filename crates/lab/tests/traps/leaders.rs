@@ -239,3 +239,19 @@ fn the_last_member_who_hangs_up_and_thinks_better_of_it_is_not_put_out_later() {
     call.make("4", "join").advance(4_000);
     assert_eq!(seat(&mut call), before);
 }
+
+#[test]
+fn a_leader_who_dies_as_it_announces_on_a_quiet_radio_holds_up_no_join_for_long() {
+    for seed in 1..=3 {
+        let mut call = Incident::from_scenario(&format!(
+            "seed = {seed}\npeers = 31\nnetwork = {{ delay_ms = 25, jitter_ms = 10 }}\n\
+             media = {{ talk = 'turns', talkers = 0, arrivals = 'listen' }}\n\
+             radio = [{{ name = 'camp', members = '0-30', kbit = 24000, packet_us = 200, multicast_kbit = 6000 }}]\n\
+             call = [{{ name = 'call', members = '0-29' }}]\n\
+             step = [{{ at_s = 2, do = 'kill', who = 'leader', when = 'announced' }}, {{ at_s = 2.1, do = 'join', who = 30 }}]\n\
+             expect.at_most = {{ 'join_ms.max' = 900, 'drop_ms.max' = 2600 }}"
+        ));
+        call.advance(6_000);
+        call.finish();
+    }
+}

@@ -116,7 +116,7 @@ impl Membership {
     }
 
     /// Sends messages as one where they fit, so that they share its parity and its ack.
-    fn send_parcel(&mut self, now: Time, to: Incarnation, messages: &[Message]) {
+    pub(super) fn send_parcel(&mut self, now: Time, to: Incarnation, messages: &[Message]) {
         let mut parts: Vec<_> = messages.iter().map(|it| ByteBuf::from(wire::encode(it))).collect();
         while !parts.is_empty() {
             let mut bytes = 0;

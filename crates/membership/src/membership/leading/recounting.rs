@@ -22,14 +22,14 @@ impl Membership {
         view: &View,
         to: Incarnation,
     ) -> bool {
+        self.saved_vote(view).map(|vote| self.send(now, to, vote)).is_some()
+    }
+
+    fn saved_vote(&self, view: &View) -> Option<Message> {
         let is_vote = |held: &Message| matches!(held, Message::Paxos(_, Paxos::Vote(..)));
         let saved = self.record.as_ref().is_some_and(|record| !record.holds_answer(is_vote));
-        let Some(accepted) = self.voter.acceptor().accepted().filter(|_| saved) else {
-            return false;
-        };
-        let vote = Paxos::Vote(accepted.ballot, accepted.vote);
-        self.send(now, to, Message::Paxos(view.number, vote));
-        true
+        let accepted = self.voter.acceptor().accepted().filter(|_| saved)?;
+        Some(Message::Paxos(view.number, Paxos::Vote(accepted.ballot, accepted.vote)))
     }
 
     /// Shows our vote to whoever should take over, who may lack the quorum to ask for it.
@@ -64,8 +64,9 @@ impl Membership {
             let address = self.notes.addresses.get(&claim.device).copied();
             self.presence.meet(now, &mut self.links, (claim.device, claim.incarnation), address);
             let seating = Message::Seating(view.number, step.clone(), Vec::new());
-            self.send(now, claim.incarnation, seating);
-            self.show_vote(now, view, claim.incarnation);
+            // A vote that overtook its step could not be counted.
+            let both = Vec::from_iter([seating].into_iter().chain(self.saved_vote(view)));
+            self.send_parcel(now, claim.incarnation, &both);
         }
     }
 
