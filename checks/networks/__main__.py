@@ -43,14 +43,16 @@ SHARING: list[Story] = [
     finding.mixed,
     finding.silence,
 ]
-ALONE: list[Story] = [hazards.out_of_crowds, finding.crowd, hazards.dead_neighbours]
-ON_REQUEST: list[Story] = [
-    finding.idle_crowd,
+ALONE: list[Story] = [
+    hazards.out_of_crowds,
+    finding.crowd,
+    hazards.dead_neighbours,
     radio.airtime_ipv4,
     radio.airtime_ipv6,
     radio.airtime_snooping,
     radio.airtime_no_multicast,
 ]
+ON_REQUEST: list[Story] = [finding.idle_crowd]
 STORIES = {story.__name__: story for story in SHARING + ALONE + ON_REQUEST}
 
 # A story gets a network, a /run and processes of its own, so it can reach nothing outside, and

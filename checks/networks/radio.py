@@ -14,6 +14,8 @@ MEMBERS = 30
 SILENT = 150
 ONE_TALKER = 300
 """Packets a second, for the whole call."""
+SETTLE, COUNT = 4, 10
+"""Seconds."""
 GROUPS = 40
 """Twice as many as the kernel lets one socket join."""
 
@@ -94,9 +96,10 @@ def count_packets(scene: Scene, world: World, address: str, talking: int = ONE_T
     members = [world.host(f"host{n}", "lan", address % n) for n in range(1, MEMBERS + 1)]
     if talking != ONE_TALKER:
         world.drop_multicast(*members)
-    for peer in members:
-        peer.audio = "none"
     founder, *rest, talker = members
+    for peer in (founder, *rest):
+        peer.audio = "none"
+    talker.audio = "synthetic"
     ticket = scene.found(founder)
     for peer in (*rest, talker):
         peer.start("join", ticket)
@@ -109,21 +112,21 @@ def count_packets(scene: Scene, world: World, address: str, talking: int = ONE_T
 
     def measure(text: str, limit: int) -> None:
         scene.soon("progress", "all are in", formed, 30)
-        time.sleep(10)
+        time.sleep(SETTLE)
         since, before = time.monotonic(), sent()
-        time.sleep(20)
+        time.sleep(COUNT)
         rate = round((sent() - before) / (time.monotonic() - since))
         scene.figure(f"{text}, packets a second", rate)
         scene.claim("airtime", f"{text}: {limit} at most", rate <= limit and formed(), rate)
 
-    measure("silent", SILENT)
-    talker.audio = "synthetic"
-    talker.start("join")
     measure("one talker", talking)
     for peer in (founder, *rest):
-        reports = [entry.data for entry in peer.events if entry.what == "hearing"][-15:]
+        reports = [entry.data for entry in peer.events if entry.what == "hearing"][-COUNT:]
         frames = sum(one["recent"] for report in reports for one in report["speakers"])
-        scene.claim("airtime", "97% of the talker is heard", frames >= 0.97 * 15 * 50, frames)
+        scene.claim("airtime", "97% of the talker is heard", frames >= 0.97 * COUNT * 50, frames)
+    talker.audio = "none"
+    talker.start("join")
+    measure("silent", SILENT)
 
 
 def airtime_ipv4(scene: Scene) -> None:

@@ -110,9 +110,11 @@ class World:
         self.switches.add(switch)
         times = {"query": every * 100, "startup_query": every * 100, "membership": every * 200}
         options = " ".join(f"mcast_{name}_interval {time}" for name, time in times.items())
-        options += f" mcast_query_response_interval {every * 50} mcast_querier 1"
+        # Until that first second is over it floods reports, and hosts who hear one withhold theirs.
+        options += " mcast_query_response_interval 100 mcast_querier 1"
         lines = [f"link add name {switch} type bridge mcast_snooping 1 {options}"]
         ip(None, [*lines, f"addr add fe80::ffff/64 dev {switch} nodad", f"link set {switch} up"])
+        time.sleep(1)
 
     def packets(self, name: str) -> tuple[int, int]:
         """How many a host has sent and been sent, as the kernel counts them at the switch."""
