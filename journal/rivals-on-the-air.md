@@ -45,3 +45,22 @@ call forms. The search assumes that a smaller call fits if a larger one does, so
 Without multicast Muster sends about 40 packets a second for each member at 54, against Mumble's 34, and
 takes 68% of the air where Mumble would take 54%. Past 58 it sends more and plays less. So the gap to
 Mumble's 100 is partly bytes, and partly that Muster cannot use the last quarter of the channel.
+
+## From 58 to 81 with no multicast
+
+Voice alone took 67% of the air at 64 members, with three frames to a packet. The rest was trouble that fed itself.
+A talker's burst makes a radio look like an uplink of 4 to 11 Mbit/s. So it planted a tree, whose bundles of two frames
+doubled the packets. Every forwarder then used new links, whose first replies came late, and each pair
+looked for a relay: 2,000 relayed packets a second at 80 members, ten seconds later.
+
+| Step | Two talk for 12 s |
+| --- | --- |
+| Three frames, as before | 64 played 89% |
+| Four frames from 60 listeners | 70 played 99.7%, and 80 played 27% |
+| Five and six frames; trees of a huge call keep full bundles | 80 did not form on three seeds of three |
+| A mesh while it fits the whole cap, trees of two frames again | 80 played 99% and 10% |
+| Both, and only a stream waits for a link's first reply | 80 (five frames) played 63 to 98%; 86 (six) 97 to 99% |
+
+Six frames therefore begin at 72 listeners. The script then gave 81: 82 broke promise 5 on one seed, 84 played 96.1%, and
+92 played 84%. Voice would fill the radio at 140, so what is left is again the last quarter of the air. Mumble's 100 is
+priced at a radio that is 100% full; at Muster's 74% it would fit 74.

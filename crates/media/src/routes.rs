@@ -19,7 +19,7 @@ use crate::seats::Seats;
 pub const WORTH_MULTICAST: usize = 3;
 /// With this many listeners, repeating every bundle costs less air than mending their losses.
 const WORTH_REPEATING: usize = 6;
-/// The most frames in a packet. The first of them waits 60 ms for the last.
+/// The most frames in a packet of a call of 60. The first of them waits 60 ms for the last.
 pub const MAX_FRAMES: usize = 4;
 /// A call's packets a second, if all talkers do as we do, beyond which a bundle grows by a frame.
 /// Wi-Fi carries about 4,000 in all.
@@ -30,9 +30,9 @@ const WIRED: (usize, Duration) = (24_000, ms(200));
 /// Each packet wakes its listener, which costs more than all else. Where round trips take the second
 /// anyway, a call of more packets than the first halves them.
 const FAR: (usize, Duration) = (200, ms(40));
-/// Whoever talks alone to a large call must leave room for its changes, and for a second talker. So
-/// a bundle also grows by a frame for each so many listeners who get a packet of their own.
-const LISTENERS_A_FRAME: usize = 20;
+/// Whoever talks to a large call must leave room for its changes, and for a second talker. So a bundle
+/// also grows by a frame when so many listeners get a packet of their own, and past [`MAX_FRAMES`].
+const LISTENERS: [usize; 5] = [20, 40, 60, 66, 72];
 /// The share of a capped uplink that routes are planned for, in percent. Repairs and votes come on top.
 const PLANNED_SHARE: usize = 66;
 /// A tree may take this much more, since each forwarder fewer makes all the others later.
@@ -104,13 +104,13 @@ impl Load {
         (bytes + frames * (self.payload + FRAME_BYTES)) * 8 * PER_SECOND / frames
     }
 
-    pub fn max_frames(&self) -> usize {
-        (MAX_BUNDLE / (self.payload + FRAME_BYTES)).clamp(1, MAX_FRAMES)
+    pub fn max_frames(&self, listeners: usize) -> usize {
+        (MAX_BUNDLE / (self.payload + FRAME_BYTES)).clamp(1, frames_for(listeners).max(MAX_FRAMES))
     }
 
     /// How many talkers fit, if all their listeners have uplinks of this many bits a second.
     pub fn room(&self, uplink: u32, listeners: usize) -> usize {
-        let (uplink, frames) = (uplink as usize, self.max_frames());
+        let (uplink, frames) = (uplink as usize, self.max_frames(listeners));
         match listeners * self.stream(frames, false) <= uplink {
             true => usize::MAX,
             false => (uplink * 48 / 100 / (self.stream(frames.min(3), true) / 2) + 3) / 2,
@@ -120,13 +120,19 @@ impl Load {
     /// The frames to a packet, and how many forwarders to use if a mesh of `listeners` does not fit
     /// beside `streams` others. Waiting for a frame costs less time than a second hop does.
     fn shape(&self, listeners: usize, streams: usize, least: usize) -> (usize, Option<usize>) {
-        let most = self.max_frames();
+        let most = self.max_frames(listeners);
         let Some(uplink) = self.uplink else { return (least.min(most), None) };
         let budget = uplink as usize * PLANNED_SHARE / 100;
         let budget = budget.saturating_sub(streams * self.stream(2, true));
         let fits = |frames: &usize| listeners * self.stream(*frames, false) <= budget;
         if let Some(frames) = (least.min(most)..=most).find(fits) {
             return (frames, None);
+        }
+        // So many packets make a radio look like a cap. A tree would only fill that further, and the
+        // more so with short bundles.
+        let huge = frames_for(listeners) >= MAX_FRAMES;
+        if huge && listeners * self.stream(most, false) <= uplink as usize {
+            return (most, None);
         }
         // Talkers forward for each other only when too few others are left to do it.
         // Those beyond the room are about to be held.
@@ -144,7 +150,8 @@ impl Load {
             let delay = frames * (1_000 + copies * stream * 1_000 / uplink as usize);
             (delay, frames, width)
         };
-        let fewest = (2 + usize::from(self.capped_talkers > 2)).min(most);
+        let fewest = 2 + usize::from(self.capped_talkers > 2);
+        let fewest = if huge { most } else { fewest.min(most) };
         let (_, frames, width) = (fewest..=most).map(tree).min().expect("one frame fits");
         let tree = (width + duties) * self.stream(frames, true);
         match tree < listeners * self.stream(most, false) && listeners > 2 {
@@ -152,6 +159,10 @@ impl Load {
             false => (most, None),
         }
     }
+}
+
+fn frames_for(listeners: usize) -> usize {
+    1 + LISTENERS.iter().filter(|many| listeners >= **many).count()
 }
 
 impl Planner<'_> {
@@ -189,7 +200,6 @@ impl Planner<'_> {
         let packets = routes.direct.len() + multicasts * WORTH_MULTICAST + routes.envoys.len();
         let packets = packets * self.load.talkers * PER_SECOND;
         let least = 1 + PACKETS.iter().filter(|most| packets > **most).count();
-        let least = least.max(1 + routes.direct.len() / LISTENERS_A_FRAME);
         // Whoever hears multicast shares the air, and with other calls too.
         let shared = mates > 1 || multicasts > 0;
         // A bundle that the next repeats waits twice, so it is kept shorter.
@@ -202,6 +212,7 @@ impl Planner<'_> {
             (true, _) => (least + 1).max(3),
         };
         let least = if self.load.crowded { MAX_FRAMES } else { least };
+        let least = least.max(frames_for(routes.direct.len()));
         let (frames, width) = self.load.shape(routes.direct.len(), multicasts, least);
         routes.frames = frames;
         width.inspect(|width| self.plant(&mut routes, *width));

@@ -230,12 +230,13 @@ impl Speaking {
         let others = companions.iter().map(|(_, seats)| seats.len()).sum::<usize>();
         // Those whom we leave to another call get that call's bundles next, which are as long as ours were.
         let least = if self.excluded.is_empty() { 1 } else { self.promised };
-        let frames = routes.frames.max(1 + others / 8).max(least);
-        self.promised = if stops { 0 } else { frames.min(count + GROWTH).min(MAX_FRAMES) };
+        let frames = routes.frames.max((1 + others / 8).min(MAX_FRAMES)).max(least);
+        self.promised = if stops { 0 } else { frames.min(count + GROWTH) };
         // On an uplink that turns out thin, a few more bundles for a large mesh would fill the queue.
         let opens = !stops && self.sent_last == 0 && cx.links.uplink().is_none();
         self.opened_at = (opens && routes.direct.len() > SMALL_CALL).then_some(cx.now);
-        self.promised = self.opened_at.map_or(self.promised, |_| load.max_frames());
+        self.promised =
+            self.opened_at.map_or(self.promised, |_| load.max_frames(routes.direct.len()));
         let talk = self.talk(cx);
         if again {
             (routes.direct, routes.forwarders) = Default::default();

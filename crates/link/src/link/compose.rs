@@ -26,11 +26,15 @@ impl Link {
             frame.append(&mut common.frames, MAX_FRAMES);
             return self.finish(now, path, Kind::Media, common);
         }
+        // Media carries the link's first challenges, so it needs no others. In a large call only a
+        // stream waits for the reply. Else one queue would send every pair that has traded a report,
+        // or a forwarded bundle, in search of a relay.
+        let streams = self.is_talking(now) && payload.len() > IN_PASSING.1;
         self.media_sent_at = Some(now);
-        // Media carries the link's first challenges, so it needs no others. But when a large call's
-        // listeners all complain, their replies are late, and they must not all look for relays.
-        let complains = payload.len() <= IN_PASSING.1 && common.uplink.links >= SEARCHERS;
-        if self.trusted.is_none() && self.doubt.is_none() && !complains {
+        if self.trusted.is_none()
+            && self.doubt.is_none()
+            && (streams || common.uplink.links < SEARCHERS)
+        {
             self.await_reply(now, common).forgo_retries();
         }
         if self.paths.room(now, path) < payload.len() {

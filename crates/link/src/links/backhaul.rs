@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::Links;
 use crate::table::Slot;
-use crate::{Incarnation, Time, ms};
+use crate::{Camp, Incarnation, Time, ms};
 
 /// In bits a second.
 const PACE: u64 = 600_000;
@@ -44,6 +44,17 @@ impl Links {
     /// Whether `peer` shares a camp with other members, and not with us.
     pub fn is_abroad(&self, peer: &Incarnation) -> bool {
         self.table.find(peer).is_some_and(|slot| self.crosses(slot))
+    }
+
+    /// Our camp, if there is another. Only its members then tell of our uplink: a backhaul's queue
+    /// must not pass for a cap, which would slow all that we say within the camp.
+    pub(super) fn uplink_camp(&self) -> Option<Camp> {
+        let links = (0..self.table.bound()).filter_map(|slot| self.table.get(slot));
+        let camps = links.filter(|link| link.is_member()).filter_map(|link| link.reception.camp);
+        let own = self.camp().filter(|own| camps.clone().any(|camp| camp == *own))?;
+        let mut others: Vec<_> = camps.filter(|camp| *camp != own).collect();
+        others.sort_unstable();
+        others.windows(2).any(|two| two[0] == two[1]).then_some(own)
     }
 
     pub(super) fn crosses(&self, slot: Slot) -> bool {

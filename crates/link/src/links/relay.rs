@@ -130,7 +130,6 @@ impl Links {
         let favourite = self.search.favourite.filter(|it| relays.contains(it)).or(guess);
         let count = count.max(usize::from(favourite.is_none()));
         // When many links fail at once, each gets a little of what is left.
-        let least = usize::from(favourite != self.search.favourite);
         let few = self.table.len() <= FEW;
         // Hearing nobody, we are most likely cut off, and a radio tries each packet four times.
         let heard_at = self.table.peers().filter_map(|it| self.health(&it)?.heard_at).max();
@@ -139,7 +138,7 @@ impl Links {
         }
         let most = if few { count } else { self.search.tries.level(now) / 6 };
         let count = count.min(relays.len()).min(most);
-        if relays.is_empty() || !(few || self.search.tries.take(now, count.max(least))) {
+        if relays.is_empty() || !(few || self.search.tries.take(now, count.max(1))) {
             return;
         }
         let first = self.search.turn + usize::from(self.incarnation().0[0]);

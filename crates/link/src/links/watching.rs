@@ -18,7 +18,8 @@ impl Links {
         let watched = (self.ready.len() + 1).is_power_of_two()
             && payload >= LEAST_PAYLOAD
             && link.is_member()
-            && link.paths.address().map(Path::Direct) == Some(path);
+            && link.paths.address().map(Path::Direct) == Some(path)
+            && self.uplink_camp().is_none_or(|camp| link.reception.camp == Some(camp));
         if watched { self.common.uplink.device().watch(now, link.peer, payload) } else { 0 }
     }
 

@@ -134,8 +134,12 @@ impl Links {
 
     /// Keeps those who answer, and fills the places of the rest: by members, if there are any.
     fn choose_witnesses(&mut self, now: Time) {
+        let only = self.uplink_camp();
         let (serving, table) = (&mut self.witnesses.serving, &self.table);
-        let can_serve = |link: &Link| matches!(link.paths.route(), Some(Path::Direct(_)));
+        let can_serve = |link: &Link| {
+            matches!(link.paths.route(), Some(Path::Direct(_)))
+                && (only.is_none() || link.reception.camp == only)
+        };
         let patience = WITNESS_SILENCE + 2 * self.common.round_trip().mean;
         serving.retain(|witness| {
             let silent = |(count, since)| count >= UNANSWERED && now - since > patience;
