@@ -179,7 +179,9 @@ impl Planner<'_> {
                 _ if !self.keyless && self.for_all && self.links.in_earshot(self.now, peer) => {
                     routes.multicast.insert(index)
                 }
-                Some(other) if camp != own || by_envoy => {
+                Some(other)
+                    if (camp != own || by_envoy) && self.links.is_sound(self.now, other) =>
+                {
                     camps.entry(other).or_default().insert(index)
                 }
                 _ => routes.direct.insert(index),

@@ -35,6 +35,8 @@ pub(crate) struct Camping {
     pub beacon_at: Time,
     /// Until when we keep a label that anybody could have forged.
     hearsay_until: Option<Time>,
+    /// The label that we have lost for want of multicast, and until when others may only be slower.
+    lost: Option<(Camp, Time)>,
     gap: Duration,
     random: Random,
 }
@@ -42,9 +44,9 @@ pub(crate) struct Camping {
 impl Camping {
     pub fn new(now: Time, mut random: Random) -> Self {
         let (camp, gap) = (Camp(random.bytes()), ALONE[0]);
-        let (company_at, has_mates, heard_at, hearsay_until) = Default::default();
+        let (company_at, has_mates, heard_at, hearsay_until, lost) = Default::default();
         let beacon_at = now + gap;
-        Self { camp, company_at, has_mates, heard_at, beacon_at, hearsay_until, gap, random }
+        Self { camp, company_at, has_mates, heard_at, beacon_at, hearsay_until, lost, gap, random }
     }
 
     pub fn camp(&self) -> Camp {
@@ -68,6 +70,12 @@ impl Camping {
         } else if camp == self.camp && self.company_at.is_some() {
             self.take(now, camp);
         }
+    }
+
+    /// Whether `camp` is the one that has just fallen silent. Those who still bear its label are not
+    /// elsewhere, and an envoy would not reach them.
+    pub fn is_lost(&self, now: Time, camp: Camp) -> bool {
+        camp != self.camp && self.lost.is_some_and(|(lost, until)| lost == camp && now < until)
     }
 
     /// Whether our label is only hearsay.
@@ -101,7 +109,9 @@ impl Camping {
     /// Whether a beacon is due.
     pub fn poll_beacon(&mut self, now: Time, senior: bool) -> bool {
         if self.company_at.is_some_and(|at| now - at > LOST) {
+            let lost = (self.camp, now + LOST);
             self.leave(now);
+            self.lost = Some(lost);
         }
         let due = now >= self.beacon_at;
         if due {

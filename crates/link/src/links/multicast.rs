@@ -70,6 +70,11 @@ impl Links {
         self.table[self.table.find(peer)?].reception.camp
     }
 
+    /// Whether multicast in `camp` may be expected to work, as far as we can tell.
+    pub fn is_sound(&self, now: Time, camp: Camp) -> bool {
+        self.group.as_ref().is_none_or(|group| !group.camping.is_lost(now, camp))
+    }
+
     /// Takes what `peer`, or a roster, says of its camp.
     pub fn set_camp(&mut self, peer: &Incarnation, camp: Option<Camp>) {
         if let Some(slot) = self.table.find(peer) {

@@ -118,7 +118,7 @@ impl Links {
         }
         // The radio tries four times over to reach the dead.
         rest.retain(|&slot| few || self.table[slot].present_since.is_some());
-        for camp in self.other_camps(&rest) {
+        for camp in self.other_camps(now, &rest) {
             let cut = cut(MAX_SHARD, camp.len()).expect("it fits with all the names");
             if self.hand_out(now, cut, message, &camp, 1) {
                 rest.retain(|slot| !camp.contains(slot));
@@ -193,11 +193,13 @@ impl Links {
     }
 
     /// Those of `slots` who share a camp that is not ours, camp by camp.
-    pub(super) fn other_camps(&self, slots: &[Slot]) -> Vec<Vec<Slot>> {
+    pub(super) fn other_camps(&self, now: Time, slots: &[Slot]) -> Vec<Vec<Slot>> {
         let mut camps = BTreeMap::<_, Vec<_>>::new();
         for &slot in slots {
-            if let Some(camp) =
-                self.table[slot].reception.camp.filter(|it| Some(*it) != self.camp())
+            if let Some(camp) = self.table[slot]
+                .reception
+                .camp
+                .filter(|it| Some(*it) != self.camp() && self.is_sound(now, *it))
             {
                 camps.entry(camp).or_default().push(slot);
             }

@@ -19,7 +19,7 @@ impl Links {
         let seats =
             |slot: &Slot| self.group.as_ref().is_some_and(|it| it.seats(&self.table[*slot].peer));
         keyed.retain(|slot| payload.len() <= LONGEST && seats(slot));
-        let camps = self.other_camps(&keyed);
+        let camps = self.other_camps(now, &keyed);
         if (is_heard || !camps.is_empty())
             && let Some(datagram) = self.seal_multicast(now, Cargo::Frames, &payload)
         {
