@@ -111,8 +111,10 @@ class World:
         times = {"query": every * 100, "startup_query": every * 100, "membership": every * 200}
         options = " ".join(f"mcast_{name}_interval {time}" for name, time in times.items())
         # Until that first second is over it floods reports, and hosts who hear one withhold theirs.
-        options += " mcast_query_response_interval 100 mcast_querier 1"
+        options += " mcast_query_response_interval 100"
         lines = [f"link add name {switch} type bridge mcast_snooping 1 {options}"]
+        # In one command, the querier would start before those times are set.
+        lines += [f"link set {switch} type bridge mcast_querier 1"]
         ip(None, [*lines, f"addr add fe80::ffff/64 dev {switch} nodad", f"link set {switch} up"])
         time.sleep(1)
 

@@ -7,6 +7,7 @@ use muster_lab::sim::Incident;
 
 use crate::PROMISED_GAP;
 
+const MULTICAST: u8 = 0x25;
 const WIFI: &str = "kbit = 24000, packet_us = 200, multicast_loss_percent = 5";
 
 /// A silent call on these radios.
@@ -45,4 +46,16 @@ fn one_copy_of_a_talk_and_two_of_a_roster_cross_to_another_camp() {
     assert!(call.hears(20, 3));
     // A second has 25 bundles and two rosters. To each member by itself, the rosters would take 24.
     assert!(crossed.get() / 4 < 25 + 20, "{} a second", crossed.get() / 4);
+}
+
+#[test]
+fn half_of_a_large_call_who_stop_getting_multicast_keep_hearing() {
+    let radio = format!("{{ name = 'r', members = '0-29', {WIFI}, multicast_kbit = 6000 }}");
+    let mut call = call_on(30, &radio);
+    call.talk("3", true).advance(2_000).listen();
+    // As when a switch begins to snoop. Those who would complain at once are spared.
+    call.drop_datagrams(|_, to, bytes| (10..28).contains(&to) && bytes[0] == MULTICAST);
+    call.advance(5_000);
+    let gaps = Vec::from_iter((10..28).map(|listener| call.gap(listener, 3)));
+    assert!(gaps.iter().all(|gap| *gap <= PROMISED_GAP), "{gaps:?}");
 }

@@ -74,8 +74,8 @@ impl Trial {
     /// Somebody's multicast has been missed, which may well be the fate of ours.
     pub fn doubt(&mut self, now: Time) {
         let in_use = self.used_at.is_some_and(|at| now - at < IN_USE);
-        if in_use && self.works() && self.asked_at.is_none_or(|at| now - at > SPAN) {
-            self.ask(now, STRIKES.into());
+        if in_use && self.works() {
+            self.ask(self.asked_at.map_or(now, |at| now.max(at + SPAN)), STRIKES.into());
         }
     }
 

@@ -310,7 +310,9 @@ impl Links {
         mates.retain(|&slot| self.table[slot].present_since.is_some());
         self.common.random.shuffle(&mut mates);
         mates.sort_by_key(|&slot| !self.table[slot].reception.complained);
-        for slot in mates.into_iter().take(count) {
+        // Whoever has complained will not do so for long.
+        let complained = mates.partition_point(|&slot| self.table[slot].reception.complained);
+        for slot in mates.into_iter().take(count.max(complained)) {
             self.table[slot].reception.complained = false;
             self.send_frame(now, slot, Frame::HasMulticast(counter, view));
         }

@@ -74,12 +74,16 @@ impl Incident {
     /// The longest that one of these peers has gone without a frame of another since
     /// [`Self::listen`], in milliseconds. Unbroken audio gives 20.
     pub fn longest_gap(&mut self, peers: &str) -> u128 {
+        let gaps =
+            pairs(peers, peers).into_iter().map(|(listener, speaker)| self.gap(listener, speaker));
+        gaps.max().expect("two peers or more")
+    }
+
+    /// The same, for one listener of one speaker.
+    pub fn gap(&mut self, listener: PeerIndex, speaker: PeerIndex) -> u128 {
         let (now, since) = (self.sim.now, self.witness().listening_since);
-        let gaps = pairs(peers, peers).into_iter().map(|(listener, speaker)| {
-            let pair = (listener, self.device(speaker));
-            self.witness().heard.get(&pair).copied().unwrap_or_default().gap(now, since)
-        });
-        gaps.max().expect("two peers or more").as_millis()
+        let pair = (listener, self.device(speaker));
+        self.witness().heard.get(&pair).copied().unwrap_or_default().gap(now, since).as_millis()
     }
 
     /// Has these peers start or stop talking, whatever the scenario says.
