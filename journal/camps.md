@@ -30,6 +30,9 @@ The last row's leader had taken the backhaul for its own uplink. It paced its mu
 A roster crosses as the signed multicast itself, inside an envoy's. So it needs no signature or replay check of its own.
 Votes still cross one by one: gathering them would add a hop and a member who can die, to save 4% of a second.
 
+One seed collapsed while the call formed. The far camp's first seven members bore three labels, so none counted as a camp, and
+each got its own shards. Small camps now share their carriers, and a download that loses packets crosses more slowly.
+
 **Not mended.** Of 101 seeds of the search with a backhaul and up to 16 peers, 12 broke a promise of time or progress. About half of those
 overflow a backhaul of 390 to 750 kbit/s with knocks and downloads, mostly where one side has no multicast, and so is no camp.
 
@@ -53,3 +56,6 @@ and doubled its packets: a gap of 2.8 s in `no_multicast`. The member must now h
 With IGMP snooping, a call of 30 sent 620 packets a second for its first 20 s. The test's switch had only just started. It flooded
 the hosts' reports, so ten hosts withheld theirs, and it then forwarded to the other twenty. Muster rightly gave those ten
 unicast. The story now lets the switch start first.
+
+Another run of that fault cut off 18 hosts at once, and most heard nothing for 2.7 s. The talker asked three of those who
+had complained, and asked again only while complaints kept coming. It now asks all of them.

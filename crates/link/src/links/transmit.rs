@@ -239,7 +239,9 @@ impl Links {
                     self.queues[BULK].push_front(slot);
                 }
                 if self.crosses(slot) {
-                    self.backhaul.sent(now, bytes.len());
+                    // Several may be sending at that pace, which only loss shows.
+                    let loss = self.table[slot].health(&self.common).loss;
+                    self.backhaul.sent(now, (bytes.len() as f32 * (1.0 + 12.0 * loss)) as usize);
                 }
                 self.settle(now, slot);
                 if let Some(transmit) = self.address(now, slot, path, bytes) {

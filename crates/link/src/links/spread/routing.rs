@@ -204,7 +204,11 @@ impl Links {
                 camps.entry(camp).or_default().push(slot);
             }
         }
-        camps.into_values().filter(|camp| camp.len() > MIN_LISTENERS).collect()
+        // A young camp has several labels for a while, so the small ones share their carriers.
+        let shared = camps.into_values().filter(|camp| self.crosses(camp[0]));
+        let (mut camps, small): (Vec<_>, Vec<_>) = shared.partition(|it| it.len() > MIN_LISTENERS);
+        camps.extend(Some(small.concat()).filter(|small| small.len() >= MIN_CARRIERS));
+        camps
     }
 
     fn multicast_shards(&mut self, now: Time, cut: Cut, message: &[u8], listeners: usize) {

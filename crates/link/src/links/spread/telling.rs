@@ -23,8 +23,9 @@ impl Links {
         if (is_heard || !camps.is_empty())
             && let Some(datagram) = self.seal_multicast(now, Cargo::Frames, &payload)
         {
-            for camp in camps {
-                if let Some(envoys) = self.carriers(now, &camp).get(..ENVOYS) {
+            // An envoy reaches only those who bear its label.
+            for camp in camps.iter().filter(|it| self.is_one_camp(it)).collect::<Vec<_>>() {
+                if let Some(envoys) = self.carriers(now, camp).get(..ENVOYS) {
                     let frame = Frame::Abroad { onward: true, datagram: &datagram };
                     envoys.iter().for_each(|&envoy| self.send_frame(now, envoy, frame));
                     slots.retain(|slot| !camp.contains(slot));
@@ -35,6 +36,12 @@ impl Links {
             }
         }
         slots.into_iter().for_each(|slot| self.send_frame(now, slot, post));
+    }
+
+    fn is_one_camp(&self, slots: &[Slot]) -> bool {
+        slots
+            .windows(2)
+            .all(|two| self.table[two[0]].reception.camp == self.table[two[1]].reception.camp)
     }
 
     /// Takes what the member in `from` has brought. An envoy passes it on even if it lacks the key.
