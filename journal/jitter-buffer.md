@@ -50,3 +50,25 @@ The first measure of a break looked for speech that came out 20 dB too low. It r
 in runs with almost no frame missing, most likely because the delay had changed inside the half
 second that was aligned as a whole. The benchmark now reports the time between real frames. STOI has
 the same weakness, so it understates the quality where the delay changes often.
+
+## After bundles
+
+The same speech and links as in [the first measurement](earlier-figures.md#voice), at `5cedd41`.
+
+| | Mouth to ear p50, ms | Before | STOI | Before |
+| --- | --- | --- | --- | --- |
+| 2 people | 89 | 86 | 0.985 | 0.985 |
+| 60 people | 133 | 130 | 0.977 | 0.986 |
+| 10% loss | 173 | 86 | 0.969 | 0.972 |
+| 10% loss in runs of 3 | 166 | 194 | 0.919 | 0.949 |
+| 20% loss | 179 | 95 | 0.950 | 0.942 |
+| 80 ms of jitter | 178 | 154 | 0.980 | 0.984 |
+| Real processes on loopback, 2 | 69 and 83 | 48 to 51 | | |
+| The same, 60 | 98 and 138 | 52 to 61 | | |
+
+The last two rows are two runs on an overloaded machine, the first at `ea814e1`. Under loss the delay has doubled, for no
+gain in STOI. That was not traced. A lost bundle takes Opus's copy with it, so the buffer probably waits for repairs.
+
+A steady tone that starts after digital silence can have a hole of up to 30 ms just after its start. A head start for a
+pipe that had paused did not remove it. It comes with a file too, and depends on where in a frame the tone begins, so it
+is the speech codec's.

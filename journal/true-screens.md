@@ -45,3 +45,16 @@ Spaces parted channels in the first release, so refusing them all would break go
 do where every word is numbered or is a channel elsewhere in the file. A near miss is only pointed out,
 since a channel of one can be meant, and names with different numbers are never near: MED-2 is no slip
 for MED-1.
+
+## Heard by, through outages
+
+A listener forgives one outage, or a split would make sixty complain at once. But it forgave every outage from which it
+had recovered, so somebody who lost every other half second was counted as hearing. No test had tried a poor listener.
+Forgiving less in the figure that the protocol acts on, or sending reports for it, made the median time to be on the air
+in `lossy_members` 2.1 to 3.7 s, against 1.2 to 2.5. So a second figure only sets a flag in reports that are sent anyway.
+
+## One name for each thing
+
+158 of 676 type names were defined twice or more, outside tests. Seven still are, each for one thing: the checker's own
+copies of four formats, a set of seats, an overwritten range, and `Result`. The hub's roster became its *bulletin*, and a
+radio is no longer called a channel.
