@@ -80,4 +80,5 @@ test("a page that outlives its peer sends nothing to whoever takes the port", as
   const CLOSE = 8;
   assert.deepEqual(new Set(opcodes), new Set([CLOSE]));
   await sees(page, "Muster is not answering");
+  await sees(page, "For a new page, open Muster");
 });
