@@ -93,8 +93,6 @@ pub(crate) struct Marked {
 pub(crate) struct Late {
     pub sent: Stamp,
     pub wait_ms: u16,
-    /// As in [`Marked`].
-    pub loaded: bool,
 }
 
 /// What a challenge's sender thinks of the link.

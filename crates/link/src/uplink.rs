@@ -27,7 +27,7 @@ use crate::bucket::Bucket;
 use crate::frame::Stamp;
 use crate::loss::Loss;
 use crate::timers::{
-    ALARMS, BULK_QUEUE, CROWDING_LASTS, DEEP_QUEUE, FULL_QUEUE, LONE_MARKS, OVERLOADED,
+    ALARMS, BULK_QUEUE, CROWDING_LASTS, DEEP_QUEUE, FULL_QUEUE, LONE_MARKS, OVERLOADED, RETELL,
     SIGNAL_QUEUE, TRAIN_QUEUE, TRAIN_SPACING,
 };
 use crate::{Incarnation, Time, ms};
@@ -113,6 +113,8 @@ pub(crate) struct Device {
     cap: Option<(u32, Time)>,
     /// Whether it is only what others have, or a first impression.
     hearsay: bool,
+    /// When it was first believed, if the weather then seemed steady.
+    found_at: Option<Time>,
     ledger: Ledger,
     /// The bytes of media that are sealed, and not yet in the ledger.
     pending: usize,
@@ -121,6 +123,8 @@ pub(crate) struct Device {
     tellings: Bucket<8, 6>,
     /// Until then a queue that took us by surprise is left to drain.
     drained_at: Time,
+    /// Until then, several listeners have just told of waits.
+    waited_until: Time,
     /// Whether the uplink has been seen to queue more than a radio usually does.
     deep: bool,
     media: Meter,
@@ -190,6 +194,7 @@ impl Uplink {
         let device = self.device();
         device.backlog(now).max(device.unexplained(now)).max(device.crowding(now))
             > SIGNAL_QUEUE + BULK_QUEUE
+            || (device.cap.is_none() && now < device.waited_until)
     }
 
     pub fn time_to_send(&self, bytes: usize) -> Duration {
@@ -324,7 +329,7 @@ impl Device {
         let (wanted, credit) = (2 + burst.datagrams / DATAGRAMS_A_STOP, self.credit(now) as usize);
         let loud = burst.has_media || self.ledger.rate(now) > LOUD + 32 * burst.bytes as u32;
         let rested = |gap| self.marked_at.is_none_or(|at| now - at >= gap);
-        let tells = (tells || (self.alarmed && loud)) && rested(TRAIN_SPACING);
+        let tells = (tells || (self.alarmed && burst.has_media)) && rested(TRAIN_SPACING);
         match (tells, loud && rested(LONE_MARKS)) {
             (true, _) if credit >= wanted.min(3) => wanted.min(credit),
             (false, true) => credit.min(1),
@@ -348,7 +353,12 @@ impl Device {
     /// Notes a datagram of media that is about to leave, and gives the milliseconds that it may wait.
     pub fn watch(&mut self, now: Time, peer: Incarnation, payload: usize) -> u8 {
         let ahead = self.pending + payload + MEDIA_OVERHEAD;
-        self.watch.add(Place { peer, at: now, total: self.ledger.total() + ahead as u64 });
+        self.watch.add(Place {
+            peer,
+            at: now,
+            total: self.ledger.total() + ahead as u64,
+            doubtful: false,
+        });
         let foreseen = (self.backlog(now) + self.time_to_send(ahead)).as_secs_f32() * 1e3;
         (foreseen + queue::LATE + 3.0 * self.trains.noise()) as u8
     }
@@ -365,13 +375,20 @@ impl Device {
     /// Takes the wait of a datagram that came later than was foreseen, in a call with so many `links`.
     pub fn handle_wait(&mut self, now: Time, place: Place, wait: Duration, links: usize) {
         self.watch.add_wait(place, wait);
-        if !self.crowding(now).is_zero() || !self.watch.is_ours(links) {
+        if !self.crowding(now).is_zero() || !self.watch.is_ours(links) || self.trains.is_rough() {
             return;
         }
         self.grant_marks(now);
+        self.waited_until = now + RETELL;
         let found = self.watch.rate(self.trains.queue_from, self.trains.noise());
         if found.is_some_and(|found| found < self.cap().unwrap_or(u32::MAX) / 5 * 4) {
             self.guess(now, found.max(Some(LEAST_CAP)));
+        }
+        // A short queue is full before its waits can grow, and passes less than we send.
+        let overflows = self.trains.lose_their_ends(self.trains.queue_from..place.at);
+        if self.cap.is_none() && overflows && !place.doubtful {
+            self.begin_talk(now, Some((self.ledger.rate(now) / 3).max(LEAST_CAP)));
+            self.expect_idle_at(now, now + wait);
         }
         // Waits that have never grown may be a longer route's.
         if self.watch.rate(Time::default(), self.trains.noise()).is_some() {
@@ -410,11 +427,16 @@ impl Device {
         if let Some(at) = sent_at.filter(|_| is_head && sample.waits.out < queue::LATE / 2.0) {
             self.watch.clear(at);
         }
-        if let Some(finding) = rate::judge(&self.trains, self.cap()) {
+        if let Some(finding) = rate::judge(&self.trains, self.cap(), self.ledger.rate(now)) {
             // Far above what was assumed, it would never have been taken for a limit.
             let refuted = |cap: &u32| self.hearsay && Some(cap / 3) > self.cap();
             self.set_cap(now, finding.cap.filter(|cap| !refuted(cap)));
             (self.trains.fit_from, self.hearsay) = (finding.since, false);
+        }
+        // The first of rough weather looks like anything.
+        if self.trains.is_rough() && self.found_at.take().is_some_and(|at| now - at < ALARMS) {
+            self.trains.fit_from = now;
+            self.set_cap(now, None);
         }
         let verdict = queue::judge(&self.trains);
         (self.alarmed, self.sampled_at) = (verdict != Verdict::Clear, now);
@@ -462,6 +484,9 @@ impl Device {
 
     fn set_cap(&mut self, now: Time, cap: Option<u32>) {
         let before = self.cap().unwrap_or(u32::MAX);
+        if self.cap.is_none() {
+            self.found_at = (!self.trains.is_rough()).then_some(now);
+        }
         self.cap = cap.map(|cap| (cap, now));
         let lasts = self.time_to_send(LASTS_BYTES);
         self.cap.iter_mut().for_each(|(_, until)| *until = now + lasts);

@@ -19,7 +19,8 @@ const TURN: Duration = ms(90);
 /// With the floor empty, nobody waits for more turns than this.
 const IDLE_TURNS: u32 = 3;
 
-/// So many talkers beyond the room are borne for this long, as when several answer briefly.
+/// So many talkers beyond the room are borne for this long, as when several answer briefly,
+/// unless the channel is full.
 const SLACK: (usize, Duration) = (3, ms(700));
 
 /// One talker's place in the order.
@@ -58,12 +59,19 @@ impl Floor {
     }
 
     /// Decides whether we may talk beside `others`, and says if that is news.
-    pub fn review(&mut self, now: Time, me: Claim, others: &[Claim], room: usize) -> Option<bool> {
+    pub fn review(
+        &mut self,
+        now: Time,
+        me: Claim,
+        others: &[Claim],
+        room: usize,
+        crowded: bool,
+    ) -> Option<bool> {
         // Ordinary talk that has been held interrupts nobody.
         let waits = self.held && !me.urgent;
         let ahead = others.iter().filter(|other| waits || other.goes_before(&me));
         let free = room.saturating_sub(ahead.clone().count());
-        let nearly = ahead.clone().count() < room.saturating_add(SLACK.0);
+        let nearly = !crowded && ahead.clone().count() < room.saturating_add(SLACK.0);
         let last_urgent = ahead.filter(|other| other.urgent).map(|other| other.began).max();
         self.free_since = (free > 0).then(|| self.free_since.unwrap_or(now));
         let just_pressed = me.urgent && self.changed_at.is_some_and(|at| at < me.began);

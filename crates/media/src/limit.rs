@@ -1,5 +1,5 @@
-//! How many talkers a crowded channel carries. Only trying tells: fewer while its queue stands, and
-//! more, slowly at first, once it has gone.
+//! How many talkers a crowded channel carries: somewhat fewer than get through while it is full, and
+//! more, slowly at first, once its queue has gone.
 //!
 //! A full channel loses questions and answers alike, so each talker judges it by the streams that it
 //! hears anyway. One bad radio shows its owner the same signs, so it takes most talkers to agree.
@@ -8,16 +8,22 @@ use std::time::Duration;
 
 use muster_link::{Time, ms};
 
-/// Talkers are shed each time that the queue has stood for this long. A first limit takes the second,
-/// which outlasts the finding of a thin uplink.
-const SHED: [Duration; 2] = [ms(200), ms(600)];
+use crate::frame::PERIOD;
+use crate::routes::MAX_FRAMES;
+
+/// Talkers are shed once each has lost this much speech to the queue, so the worse it is the sooner. Under
+/// a limit, being late counts as the second's share of a loss. With none, it may be a longer route.
+const SHED: (Duration, f32) = (ms(280), 0.25);
+/// The share of what a full channel passes that is left to talkers.
+const SHARE: f32 = 0.75;
 /// One more is let in after this long with no queue, or the second if so many last filled it.
-const ADMIT: [Duration; 2] = [ms(1_300), ms(8_000)];
+const ADMIT: [Duration; 2] = [ms(1_600), ms(15_000)];
 /// After so many such steps the channel has evidently grown, and each step is half as many again.
 const CAUTIOUS: u32 = 7;
-/// So many talkers fit if there was no queue for this long. Up to that many, the limit doubles at the
-/// pace of the second, since the queue may have been a passing storm of control.
-const PROVEN: [Duration; 2] = [ms(2_500), ms(250)];
+/// So many talkers fit if there was no queue for this long, or the second under a limit.
+const PROVEN: [Duration; 2] = [ms(500), ms(2_500)];
+/// Up to that many the limit doubles at this pace, since the queue may have been a storm of control.
+const REGAIN: Duration = ms(250);
 /// Nobody is held back for fewer: two must be able to answer each other.
 const LEAST: usize = 2;
 
@@ -30,11 +36,31 @@ pub struct Limit {
     /// How often it has been raised since the channel was crowded.
     steps: u32,
     cleared_at: Time,
-    /// How many were talking when it last became so.
+    /// The limit that last let one too many in.
     too_many: usize,
     /// How many are known to fit; and the fewest that have talked since some time, with no queue.
     carried: usize,
     trial: (usize, Time),
+    /// Since when the channel has seemed full, and what had come by then.
+    full: Option<(Time, Passed)>,
+}
+
+/// What one talker sees of the channel.
+#[derive(Clone, Copy)]
+pub struct Signs {
+    /// It seems full to us; and to most talkers as well.
+    pub troubled: bool,
+    pub crowded: bool,
+    /// Ourselves included.
+    pub talkers: usize,
+    pub passed: Passed,
+}
+
+/// All of others' speech that has ever come.
+#[derive(Clone, Copy, Default)]
+pub struct Passed {
+    pub bundles: u64,
+    pub frames: u64,
 }
 
 impl Limit {
@@ -42,51 +68,59 @@ impl Limit {
         self.talkers
     }
 
-    /// Follows the state of a channel on which `talkers` are heard.
-    pub fn follow(&mut self, now: Time, crowded: bool, talkers: usize) {
+    /// Follows the state of the channel.
+    pub fn follow(&mut self, now: Time, signs: Signs) {
+        let Signs { troubled, crowded, talkers, passed } = signs;
+        self.full = troubled.then(|| self.full.unwrap_or((now, passed)));
         if self.crowded != crowded {
             // A queue that has only paused says nothing new.
             if crowded && now - self.cleared_at > ADMIT[0] {
-                self.too_many = talkers;
                 if self.talkers.is_some() && talkers <= self.carried {
                     self.carried = (self.carried * 3 / 4).min(2 * talkers);
                 }
+                // The last to be let in was one too many.
+                let fewer = self.talkers.filter(|_| self.steps > 0).map(|it| it.min(talkers) - 1);
+                self.too_many = fewer.map_or(0, |fewer| fewer + 1);
+                self.talkers = fewer.map(|fewer| fewer.max(LEAST)).or(self.talkers);
+                self.carried = self.carried.min(fewer.unwrap_or(usize::MAX));
             }
             (self.crowded, self.since, self.cleared_at, self.steps) = (crowded, now, now, 0);
         }
         self.trial =
             if crowded { (usize::MAX, now) } else { (self.trial.0.min(talkers), self.trial.1) };
-        if now - self.trial.1 >= PROVEN[0] {
+        if now - self.trial.1 >= PROVEN[usize::from(self.talkers.is_some())] {
             (self.carried, self.trial) = (self.carried.max(self.trial.0), (talkers, now));
         }
-        let regains = self.talkers.filter(|limit| !crowded && *limit < self.carried);
-        if let Some(limit) = regains {
-            if now - self.since >= PROVEN[1] {
-                (self.talkers, self.since) = (Some(self.carried.min(2 * limit)), now);
-            }
-            return;
+        if crowded { self.shed(now, talkers, passed) } else { self.admit(now, talkers) }
+    }
+
+    fn shed(&mut self, now: Time, talkers: usize, passed: Passed) {
+        let Some((since, before)) = self.full.filter(|(since, _)| now > *since) else { return };
+        let due = (now - since).div_duration_f32(PERIOD) * (talkers - 1).max(1) as f32;
+        let lost = 1.0 - (passed.frames - before.frames) as f32 / due;
+        let lost = lost.max(self.talkers.map_or(0.0, |_| SHED.1));
+        // Two who talk, and a third who takes over, are no crowd.
+        let few = self.talkers.is_none() && talkers <= LEAST + 1;
+        if (now - since).mul_f32(lost) >= SHED.0 && !few {
+            // A radio counts packets, and those who go on will fill theirs.
+            let through = (passed.bundles - before.bundles) as f32 * MAX_FRAMES as f32 / due;
+            let fit = (talkers as f32 * through.min(1.0) * SHARE).round() as usize;
+            self.talkers = Some(fit.min(self.talkers.unwrap_or(fit)).max(LEAST));
+            (self.since, self.full) = (now, Some((now, passed)));
         }
+    }
+
+    fn admit(&mut self, now: Time, talkers: usize) {
+        let Some(limit) = self.talkers else { return };
         let near =
-            self.talkers.is_some_and(|it| (it + 1..=it + 2).contains(&self.too_many) && it < 12);
-        let admit = ADMIT[usize::from(near && self.talkers <= Some(talkers))];
-        if now - self.since
-            < if crowded { SHED[usize::from(self.talkers.is_none())] } else { admit }
-        {
-            return;
+            (limit + 1..=limit + 2).contains(&self.too_many) && limit < 12 && limit <= talkers;
+        if limit < self.carried && now - self.since >= REGAIN {
+            (self.talkers, self.since) = (Some(self.carried.min(2 * limit)), now);
+        } else if now - self.since >= ADMIT[usize::from(near)] {
+            let more = limit + 1 + limit / if self.steps >= CAUTIOUS { 2 } else { 12 };
+            self.talkers = Some(more).filter(|more| *more < 2 * talkers + LEAST);
+            (self.since, self.steps) = (now, self.steps + 1);
         }
-        self.talkers = match (crowded, self.talkers) {
-            // Two who talk, and a third who takes over, are no crowd.
-            (true, None) if talkers <= LEAST + 1 => None,
-            (true, limit) => {
-                let talkers = talkers.min(limit.unwrap_or(talkers));
-                Some((talkers * 3 / if talkers > 12 { 6 } else { 4 }).max(LEAST))
-            }
-            (false, limit) => {
-                let more = limit.map(|it| it + 1 + it / if self.steps >= CAUTIOUS { 2 } else { 8 });
-                more.filter(|more| *more < 2 * talkers + LEAST)
-            }
-        };
-        (self.since, self.steps) = (now, if crowded { 0 } else { self.steps + 1 });
     }
 }
 
@@ -95,16 +129,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_crowd_is_shed_within_two_seconds_and_the_limit_ends_with_the_need() {
-        let mut limit = Limit::default();
-        let mut run = |span: std::ops::Range<u64>, crowded, talkers| {
-            span.step_by(20)
-                .for_each(|at| limit.follow(Time::default() + ms(at), crowded, talkers));
+    fn a_crowd_is_shed_to_what_gets_through_and_the_limit_ends_with_the_need() {
+        let (mut limit, mut passed) = (Limit::default(), Passed::default());
+        let mut run = |span: std::ops::Range<u64>, talkers: usize| {
+            let (troubled, crowded) = (talkers > 9, talkers > 9);
+            for at in span.step_by(20) {
+                passed.frames += talkers.min(9) as u64 - 1;
+                passed.bundles = passed.frames / 4;
+                limit
+                    .follow(Time::default() + ms(at), Signs { troubled, crowded, talkers, passed });
+            }
             limit.get()
         };
-        assert_eq!(run(0..1_000, false, 60), None);
-        assert_eq!(run(1_000..3_000, true, 60), Some(2));
-        assert_eq!(run(3_000..4_000, false, 2), Some(2));
-        assert_eq!(run(4_000..12_000, false, 2), None);
+        assert_eq!(run(0..1_000, 2), None);
+        assert_eq!(run(1_000..1_400, 60), Some(6));
+        assert_eq!(run(1_400..2_400, 6), Some(6));
+        assert_eq!(run(2_400..12_000, 2), None);
     }
 }

@@ -12,6 +12,7 @@ use self::complaining::{LEAVE_TO_SENTINELS, ROLL_CALL, patience, share};
 use crate::early::{self, Early};
 use crate::frame::{Frame, Header, KeyId, PERIOD};
 use crate::keychain::Keychain;
+use crate::limit::Passed;
 use crate::media::{Arrival, Context, MediaEvent};
 use crate::packet::{Bundle, Item, Onward, SIGNED_FOR};
 use crate::routes::WORTH_MULTICAST;
@@ -29,11 +30,17 @@ const HURRY_FOR: Duration = ms(500);
 /// For how long another talker's cap is a guide to ours.
 const RECENT: Duration = ms(60_000);
 
+/// The channel seems full if, of about so many bundles, this share is choked.
+const CHOKING: (f32, f32) = (4.0, 0.7);
+
 /// What we hear.
 #[derive(Default)]
 pub struct Listening {
     /// Nobody listens here, though frames are still passed on.
     pub on_hook: bool,
+    pub passed: Passed,
+    /// The share of the latest bundles that were of choked streams.
+    choked: f32,
     streams: LiteMap<Incarnation, Stream>,
     early: Early,
     /// How many streams were talking at the last [`Self::survey`].
@@ -150,6 +157,9 @@ impl Listening {
                 false => LEAVE_TO_SENTINELS * u32::from(by_tree),
             };
             if stream.follow(came.at, newest.sequence, talk, patience) {
+                self.passed.bundles += 1;
+                self.passed.frames += u64::from(talk.next);
+                self.choked += (f32::from(stream.is_choked()) - self.choked) / CHOKING.0;
                 stream.multicast_by = came.multicast.then_some(came.from);
                 stream.first_hand = came.from == speaker;
                 let lasted = talk
@@ -216,6 +226,16 @@ impl Listening {
     /// Who is being heard.
     pub fn talkers(&self, now: Time) -> impl Iterator<Item = (&Incarnation, &Stream)> {
         self.streams.iter().filter(move |(_, stream)| stream.is_talking(now))
+    }
+
+    /// Whether nearly all that comes is choked, and one talker's troubles do not explain it.
+    pub fn is_choked(&self, now: Time) -> bool {
+        self.choked > CHOKING.1 && self.rivals(now, true).count() > 1
+    }
+
+    /// Those who talk, and if the channel seems `full`, those too who have fallen silent without a word.
+    pub fn rivals(&self, now: Time, full: bool) -> impl Iterator<Item = (&Incarnation, &Stream)> {
+        self.streams.iter().filter(move |(_, it)| it.is_talking(now) || (full && it.may_talk(now)))
     }
 
     /// The cap of those who have lately talked, in bits a second, if most have one. Radios are mostly alike.

@@ -13,6 +13,7 @@ use crate::frame::{Frame, PERIOD};
 use crate::handing::Handing;
 use crate::keychain::Keychain;
 use crate::lanes::Lanes;
+use crate::limit::Signs;
 use crate::listening::Listening;
 use crate::packet::Item;
 use crate::routes::Load;
@@ -228,20 +229,25 @@ impl Media {
     /// Whether there is room for us, by what the talkers' uplinks and the channel carry.
     fn review_floor(&mut self, now: Time, links: &Links, load: Load) -> Option<bool> {
         let view = self.shared.keys.seated_in()?;
-        let (mut choked, mut troubled, mut limits) = (0, 0, Vec::new());
-        for (_, stream) in self.listening.talkers(now) {
-            choked += usize::from(stream.is_choked(self.speaking.limit.get().is_some()));
-            troubled += usize::from(stream.talk.troubled);
-            limits.extend(Some(usize::from(stream.talk.limit)).filter(|limit| *limit > 0));
+        let troubled = self.listening.is_choked(now) || links.overload(now) > CROWDED;
+        let (mut talkers, mut votes, mut limits) = (1, 0, Vec::new());
+        for (_, stream) in self.listening.rivals(now, troubled) {
+            talkers += 1;
+            // A full channel may have lost a talker's word that it has stopped.
+            if now - stream.heard_at < PAUSE {
+                votes += if stream.talk.troubled { 1 } else { -1 };
+                limits.push(Some(usize::from(stream.talk.limit)).filter(|limit| *limit > 0));
+            }
         }
-        self.speaking.troubled = 2 * choked >= load.talkers.max(3) || links.overload(now) > CROWDED;
-        troubled += usize::from(self.speaking.troubled);
-        let crowded = 2 * troubled > load.talkers;
-        self.speaking.limit.follow(now, crowded, load.talkers);
-        // One who has only just pressed knows the channel from those who were talking.
-        limits.extend(self.speaking.limit.get());
-        limits.sort_unstable();
-        let mut room = limits.get(load.talkers / 2).copied().unwrap_or(usize::MAX);
+        let (crowded, passed) = (troubled && votes >= 0, self.listening.passed);
+        self.speaking.troubled = troubled;
+        self.speaking.limit.follow(now, Signs { troubled, crowded, talkers, passed });
+        // Those who talk agree on the room, unless a full channel keeps their word from us.
+        let own = self.speaking.limit.get();
+        limits.extend((!self.floor.is_held()).then_some(own));
+        limits.sort_unstable_by_key(|limit| limit.unwrap_or(usize::MAX));
+        let agreed = limits.get(limits.len() / 2).copied().flatten();
+        let mut room = own.filter(|_| crowded).or(agreed).or(own).unwrap_or(usize::MAX);
         if load.capped_talkers * 4 > load.talkers * 3 {
             let talkers = self.listening.talkers(now);
             let caps = talkers
@@ -252,7 +258,7 @@ impl Media {
             room = room.min(load.room(caps[caps.len() * 2 / 3], view.seats.len() - 1));
         }
         // One who hears nobody on a full channel has not found it empty.
-        if (load.talkers <= room && !self.floor.is_held())
+        if (talkers <= room && !self.floor.is_held())
             || (self.floor.is_held() && crowded && !self.speaking.urgent)
         {
             return None;
@@ -260,12 +266,12 @@ impl Media {
         let claim = |peer: &Incarnation, urgent, began| {
             Some(Claim { urgent, began, seat: Seats::index_of(view, peer)? })
         };
-        let others = self.listening.talkers(now);
+        let others = self.listening.rivals(now, troubled);
         let others = others.filter_map(|(peer, it)| claim(peer, it.talk.urgent, it.began));
         let began =
             self.speaking.pressed.map(|it| it.0).or(self.speaking.began(now)).unwrap_or(now);
         let me = claim(&self.shared.keys.me.1, self.speaking.urgent, began)?;
-        self.floor.review(now, me, &others.collect::<Vec<_>>(), room)
+        self.floor.review(now, me, &others.collect::<Vec<_>>(), room, crowded)
     }
 
     fn load(&self, now: Time, links: &Links) -> Load {
@@ -278,7 +284,7 @@ impl Media {
             capped_talkers += usize::from(stream.talk.uplink > 0);
         }
         limited += usize::from(self.speaking.limit.get().is_some());
-        let crowded = links.overload(now) > CROWDED || 2 * limited > talkers;
+        let crowded = self.speaking.troubled || 2 * limited > talkers;
         Load { payload: self.offered.0, talkers, capped_talkers, uplink, crowded }
     }
 

@@ -39,6 +39,9 @@ const FEW: usize = 4;
 /// With more talking on one radio, a newcomer waits for their next multicast.
 const CHORUS: usize = 8;
 
+/// A bad link loses this share of its packets, and has a longer round trip than this.
+const BAD: (f32, Duration) = (0.15, ms(150));
+
 /// What we say.
 #[derive(Default)]
 pub struct Speaking {
@@ -303,13 +306,25 @@ impl Speaking {
             let mut peers: Vec<_> = routes.direct.of(view).map(|it| it.1.incarnation).collect();
             // A full queue passes only the start of a burst, which must not always be the same few.
             // One who has heard nothing of a talk cannot say so, so a new talk is treated alike.
-            let queued = self.troubled || self.listeners.stalled(cx.now) > 1;
-            if cx.links.uplink().is_none() && (queued || cx.now - self.began.0 < PAUSE) {
+            let queued = self.troubled
+                || self.listeners.stalled(cx.now) > 1
+                || cx.links.is_congested(cx.now);
+            if cx.links.uplink().is_none() && (queued || cx.now - self.began.0 < 2 * PAUSE) {
                 let first = self.turn * (peers.len() * 3 / 8) % peers.len();
                 peers.rotate_left(first);
             }
+            // On a bad link a repair comes too late, so each bundle goes twice.
+            let has_room = cx.links.uplink().is_none() && !cx.links.is_congested(cx.now);
+            let mut repeating = None;
             for peer in (0..copies).flat_map(|_| &peers) {
-                cx.links.send_media(cx.now, peer, &packet);
+                let bad = || {
+                    cx.links.health(peer).is_some_and(|it| it.loss > BAD.0 && it.round_trip > BAD.1)
+                };
+                let packet = match has_room && self.limit.get().is_none() && bad() {
+                    true => repeating.get_or_insert_with(|| wire::encode(&Item::Own(bundle(true)))),
+                    false => &packet,
+                };
+                cx.links.send_media(cx.now, peer, packet);
             }
         }
     }

@@ -28,8 +28,8 @@ const SOUND: f32 = 0.92;
 const LAPSE: u32 = 6;
 /// Outages that come closer together than this are hard to listen through.
 const ALONE: Duration = ms(2_500);
-/// Below this a stream is choked: if it is prompt, and if it is late.
-const CHOKED: [f32; 2] = [0.4, 0.9];
+/// Below this a stream is choked, even if it is prompt.
+const CHOKED: f32 = 0.4;
 
 /// Bundles that have waited this long have met a queue.
 const LONG_WAIT: Duration = ms(70);
@@ -178,11 +178,14 @@ impl Stream {
         Some(reports)
     }
 
-    /// Whether its bundles come as through a full queue: late and with many missing, or hardly at all.
-    /// Where a queue is `expected`, being late is enough.
-    pub fn is_choked(&self, expected: bool) -> bool {
-        let late = self.wait > LONG_WAIT;
-        self.quality < CHOKED[usize::from(late)] || (late && expected)
+    /// Whether its bundles come as through a full queue: late, or hardly at all.
+    pub fn is_choked(&self) -> bool {
+        self.wait > LONG_WAIT || self.quality < CHOKED
+    }
+
+    /// Whether it may be talking unheard, if the channel is full.
+    pub fn may_talk(&self, now: Time) -> bool {
+        self.talk.next > 0 && now - self.heard_at < QUIET[1]
     }
 
     pub fn is_poor(&self) -> bool {

@@ -141,9 +141,7 @@ impl Trio {
         let sample = self.samples[self.random.below(2)].clone();
         let peer = self.peers[self.random.below(3)].incarnation();
         let frame = match self.random.below(15) {
-            0 if d % 8 == 0 => {
-                Frame::Late(crate::frame::Late { sent: Stamp(a), wait_ms: c, loaded: false })
-            }
+            0 if d % 8 == 0 => Frame::Late(crate::frame::Late { sent: Stamp(a), wait_ms: c }),
             0 => Frame::Media { sent: Stamp(a), patience: c as u8, payload: short },
             13 => Frame::Mark(c),
             14 => {

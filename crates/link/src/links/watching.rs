@@ -1,5 +1,7 @@
 //! Asking listeners to say if our media comes late, and saying so to others.
 
+use std::time::Duration;
+
 use super::Links;
 use crate::frame::{Frame, Late, Stamp};
 use crate::link::Path;
@@ -9,6 +11,9 @@ use crate::{Time, ms};
 
 /// A shorter payload holds no audio.
 pub(super) const LEAST_PAYLOAD: usize = 24;
+
+/// By how much a round trip may exceed the least with no queue on its way.
+const JITTER: Duration = ms(20);
 
 impl Links {
     /// The patience to send with the next datagram of this burst. The start of a burst is watched
@@ -25,10 +30,8 @@ impl Links {
 
     pub(super) fn tell_late(&mut self, now: Time, slot: Slot, sent: Stamp) {
         let (peer, wait) = (self.table[slot].peer, self.table[slot].waits.latest());
-        let mut device = self.common.uplink.device();
-        let late = Late { sent, wait_ms: wait.as_millis() as u16, loaded: device.is_loaded(now) };
-        if device.may_tell(now) {
-            drop(device);
+        if self.common.uplink.device().may_tell(now) {
+            let late = Late { sent, wait_ms: wait.as_millis() as u16 };
             let transmit = self.seal_alone(now, &peer, Frame::Late(late));
             self.ready.extend(transmit);
         }
@@ -39,10 +42,13 @@ impl Links {
         let found = device.take_watched(link.peer, late.sent).filter(|_| link.is_member());
         let Some(place @ Place { at, .. }) = found else { return };
         let wait = ms(late.wait_ms.into()).min(now - at);
-        let back = (now - at).saturating_sub(wait + link.health(&self.common).round_trip);
-        // If the answer has waited too, the queue is the channel's.
-        if late.loaded || back < wait / 2 {
-            device.handle_wait(now, place, wait, self.common.uplink.links);
-        }
+        // A link's own estimate may have been made behind a queue.
+        let trip = link
+            .health(&self.common)
+            .round_trip
+            .min(self.witnesses.least_trip().saturating_add(JITTER));
+        // If the answer has waited too, the queue is the channel's, or both uplinks have one.
+        let doubtful = (now - at).saturating_sub(wait + trip) >= wait * 2 / 3;
+        device.handle_wait(now, Place { doubtful, ..place }, wait, self.common.uplink.links);
     }
 }

@@ -1,5 +1,7 @@
 //! The links that are sent the controller's marks, and the replies to others' marks.
 
+use std::time::Duration;
+
 use super::Links;
 use crate::datagram::IP_OVERHEAD;
 use crate::frame::{Frame, Marked};
@@ -171,6 +173,13 @@ impl Links {
         let slot = self.table.find(peer)?;
         let (path, bytes) = self.table[slot].compose_mark(now, frame, &mut self.common)?;
         self.address(now, slot, path, bytes)
+    }
+}
+
+impl Witnesses {
+    /// The round trip with no queue about, if one has been seen.
+    pub fn least_trip(&self) -> Duration {
+        self.usual_trip.map_or(Duration::MAX, |trip| Duration::from_secs_f32(trip.max(0.0) / 1e3))
     }
 }
 

@@ -13,7 +13,7 @@ use crate::Time;
 const WIDE: f32 = 25e6;
 const SLOWEST: f32 = 32e3;
 /// A burst that leaves in fewer milliseconds shows no cap. A radio spreads every burst a little.
-const LEAST_SPREAD: f32 = 30.0;
+pub(super) const LEAST_SPREAD: f32 = 30.0;
 /// The standard errors by which a slope must differ to overturn what we believe, and more for few
 /// trains, which may be the first of rough weather.
 const SURE: f32 = 4.5;
@@ -47,13 +47,15 @@ struct Fit {
     since: Time,
 }
 
-pub(super) fn judge(trains: &Trains, cap: Option<u32>) -> Option<Finding> {
+pub(super) fn judge(trains: &Trains, cap: Option<u32>, sending: u32) -> Option<Finding> {
     let believed = cap.map_or(0.0, |cap| 8_000.0 / cap as f32);
     let (mut fit, mut boldest) = (Fit::default(), None::<(f32, Fit)>);
     for train in trains.since(trains.fit_from) {
         if fit.add(train, trains.is_late(train)) {
             let surprise = (fit.slope() - believed).abs() / fit.error(trains.noise());
-            let matters = cap.is_some() || fit.slope() * fit.longest >= LEAST_SPREAD || fit.late;
+            // A rate far above what we send does not explain a queue: that one is others' doing.
+            let explains = fit.late && fit.slope() * sending as f32 > 8_000.0 / 2.0;
+            let matters = cap.is_some() || fit.slope() * fit.longest >= LEAST_SPREAD || explains;
             let sure = surprise > SURE + HASTY / fit.witnesses.powi(2);
             let steady = fit.freedom >= MANY && fit.slope() * SLOWEST < 8_000.0;
             let tells = cap.is_some() || fit.longest >= LEAST_BURST as f32 || steady;

@@ -1,11 +1,16 @@
 //! The marks that were lately sent, and what became of them. Delays are in milliseconds.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::Time;
 
 const MAX_TRAINS: usize = 40;
+/// So many late trains in a row seldom lose their last mark by chance.
+const OVERFLOWS: usize = 2;
+/// The weather is rough if, in so many trains, a mark overtakes another by so many milliseconds.
+const ROUGH: (usize, f32) = (24, 25.0);
 /// The jitter of one datagram, as a deviation: at first, and at least.
 const USUAL_NOISE: f32 = 4.0;
 const LEAST_NOISE: f32 = 2.5;
@@ -126,6 +131,23 @@ impl Trains {
     pub fn awaits(&self, at: Time) -> bool {
         let marks = self.since(at).filter(|train| train.at == at).flat_map(|train| &train.marks);
         marks.max_by_key(|mark| mark.0 as u32).is_some_and(|(_, sample)| sample.is_none())
+    }
+
+    /// Whether the latest bursts in `span` have all lost their ends, as in a queue that is full.
+    pub fn lose_their_ends(&self, span: Range<Time>) -> bool {
+        let trains = self.since(span.start).filter(|it| it.at < span.end);
+        let ends = trains.filter_map(|train| train.marks.last());
+        let ends = ends.filter(|end| end.0 >= super::LEAST_BURST as f32).take(OVERFLOWS);
+        ends.filter(|(_, sample)| sample.is_none()).count() == OVERFLOWS
+    }
+
+    /// Whether a mark has lately overtaken another by far, which no queue explains.
+    pub fn is_rough(&self) -> bool {
+        self.all.iter().rev().take(ROUGH.0).any(|train| {
+            let delays =
+                train.marks.iter().filter_map(|(_, sample)| Some(sample.as_ref()?.delays.out));
+            delays.clone().zip(delays.skip(1)).any(|(first, second)| first - second > ROUGH.1)
+        })
     }
 
     /// That of the newest head that has been answered.

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::rate::LEAST_SPREAD;
 use crate::frame::Stamp;
 use crate::timers::WAITS_LAST;
 use crate::{Incarnation, Time};
@@ -26,6 +27,8 @@ pub(crate) struct Place {
     pub at: Time,
     /// The bytes that had ever been sent, with it.
     pub total: u64,
+    /// Word of its wait has waited too, so the queue may be the channel's.
+    pub doubtful: bool,
 }
 
 #[derive(Default)]
@@ -79,7 +82,10 @@ impl Watch {
                 let apart = (second.at - first.at).as_secs_f32() * 1e3 + rise;
                 // A queue keeps the order.
                 proof -= PROOF[1] * f32::from(apart < -4.0 * noise);
-                if rise > least {
+                // Others' traffic cannot get between the datagrams of one burst.
+                let alone = !(first.doubtful || second.doubtful)
+                    || (first.at == second.at && rise > LEAST_SPREAD);
+                if rise > least && alone {
                     proof += rise / least;
                     rates.push(((second.total - first.total) as f32 * 8_000.0 / apart) as u32);
                 }
