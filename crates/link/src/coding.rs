@@ -15,7 +15,9 @@ const MAX_CODED: usize = 32;
 pub const MAX_CODED_MESSAGE: usize = (MAX_CODED - 1) * MAX_FRAGMENT;
 /// The chance of needing a resend that parity aims for. All 59 listeners must get a proposal, so
 /// this makes about one view in a hundred wait.
-const ACCEPTED_RISK: f32 = 2e-4;
+pub(crate) const ACCEPTED_RISK: f32 = 2e-4;
+/// The same on a shared radio, where a spare makes everybody else wait.
+pub(crate) const RISK_ON_RADIO: f32 = 6e-3;
 /// Loss is assumed to be at least this: a link's short history can't tell it from none.
 const ASSUMED_LOSS: f32 = 0.01;
 
@@ -44,12 +46,12 @@ impl Shape {
     }
 
     /// How many fragments to add to `needed` so that enough very likely arrive.
-    pub fn spares(&self, needed: usize, loss: f32) -> usize {
+    pub fn spares(&self, needed: usize, loss: f32, risk: f32) -> usize {
         let loss = loss.clamp(ASSUMED_LOSS, 0.5);
         // `exactly` is the chance that the last needed fragment arrives after `spares` losses.
         let mut exactly = (1.0 - loss).powi(needed as i32);
         let (mut spares, mut enough) = (0, exactly);
-        while 1.0 - enough > ACCEPTED_RISK && spares < (self.total - self.count).min(needed + 2) {
+        while 1.0 - enough > risk && spares < (self.total - self.count).min(needed + 2) {
             exactly *= loss * (needed + spares) as f32 / (spares + 1) as f32;
             enough += exactly;
             spares += 1;
@@ -184,7 +186,8 @@ mod tests {
 
     #[test]
     fn spares_grow_with_length_and_loss() {
-        let spares = |count, loss| Shape::of(count * MAX_FRAGMENT).spares(count, loss);
+        let spares =
+            |count, loss| Shape::of(count * MAX_FRAGMENT).spares(count, loss, ACCEPTED_RISK);
         assert_eq!([1, 3, 9].map(|count| spares(count, 0.0)), [1, 2, 2]);
         assert_eq!([1, 3, 9].map(|count| spares(count, 0.1)), [3, 4, 6]);
     }

@@ -23,7 +23,7 @@ use self::paths::Paths;
 use self::punching::{Punching, Whereabouts};
 pub(crate) use self::receive::Arrival;
 use self::vitals::{RoundTrip, Vitals};
-use crate::coding::Body;
+use crate::coding::{ACCEPTED_RISK, Body, RISK_ON_RADIO};
 use crate::frame::{Nonce, Prefix, Pulse, Stamp};
 use crate::group::Reception;
 use crate::lateness::Waits;
@@ -108,7 +108,7 @@ pub(crate) struct Link {
     pub queued: [bool; 2],
     /// Whether we have passed on a long datagram to it for another.
     pub relayed_long: bool,
-    /// When a signal last left for it.
+    /// When anything but voice last left for it.
     pub signalled_at: Time,
     /// When a datagram was last spent on it though it was silent: on its route, and on another path.
     ventured_at: [Time; 2],
@@ -490,6 +490,7 @@ impl Link {
             round_trip: round_trip.mean,
             timeout: round_trip.timeout(),
             loss: self.vitals.loss(),
+            risk: if common.uplink.is_on_radio() { RISK_ON_RADIO } else { ACCEPTED_RISK },
             thin: common.uplink.is_thin(),
             in_touch_at: self.vitals.in_touch_at,
         }

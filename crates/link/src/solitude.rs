@@ -9,15 +9,17 @@ use std::time::Duration;
 use crate::Time;
 use crate::timers::{LONE_KNOCKS, LONE_SIGNALS, SOLITUDE};
 
-/// So many signals leave freely. One answer ends the solitude, as when only the hub has died.
-const FREE: u32 = 3;
+/// So many peers are tried freely. One answer ends the solitude, as when only the hub has died.
+const FREE: u8 = 4;
 
 /// What has been heard, and what has been sent since.
 #[derive(Default)]
 pub(crate) struct Solitude {
     heard_at: Time,
     multicast_at: Option<Time>,
-    signals: u32,
+    tried: u8,
+    /// When the last of the free ones should have answered.
+    overdue_at: Option<Time>,
     signalled_at: Time,
     knocked_at: Time,
 }
@@ -25,22 +27,22 @@ pub(crate) struct Solitude {
 impl Solitude {
     /// Notes any datagram of the call, whether or not it could be opened.
     pub fn hear(&mut self, now: Time, multicast: bool) {
-        (self.heard_at, self.signals) = (now, 0);
+        (self.heard_at, self.tried, self.overdue_at) = (now, 0, None);
         self.multicast_at = multicast.then_some(now).or(self.multicast_at);
     }
 
-    /// Whether a signal may leave for a peer that last got one at `tried_at`. Those who have not been
-    /// tried go first.
-    pub fn may_signal(&mut self, now: Time, tried_at: Time) -> bool {
-        if !self.is_alone(now) {
-            return true;
-        }
-        let again = tried_at > self.heard_at + SOLITUDE;
+    /// Whether anything but voice may leave for a peer that last got some at `tried_at`, and should
+    /// answer within `timeout`. Those who have not been tried go first.
+    pub fn may_signal(&mut self, now: Time, tried_at: Time, timeout: Duration) -> bool {
+        let again = tried_at > self.heard_at;
         let gap = if again { 2 * LONE_SIGNALS } else { LONE_SIGNALS };
-        let may = (self.signals < FREE && !again) || now - self.signalled_at >= gap;
-        if may {
-            (self.signals, self.signalled_at) = (self.signals + 1, now);
+        let free = !again && self.tried < FREE;
+        let may = free || !self.is_alone(now) || now - self.signalled_at >= gap;
+        self.tried += u8::from(free);
+        if self.tried == FREE {
+            self.overdue_at.get_or_insert(now + timeout);
         }
+        self.signalled_at = if may { now } else { self.signalled_at };
         may
     }
 
@@ -55,6 +57,6 @@ impl Solitude {
     /// Whether nothing comes, where multicast used to.
     pub fn is_alone(&self, now: Time) -> bool {
         let shared = self.multicast_at.is_some_and(|at| self.heard_at - at < SOLITUDE);
-        shared && now - self.heard_at > SOLITUDE
+        shared && (now - self.heard_at > SOLITUDE || self.overdue_at.is_some_and(|at| now >= at))
     }
 }

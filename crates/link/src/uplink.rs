@@ -182,6 +182,12 @@ impl Uplink {
         device.crowding(device.ledger.last_at())
     }
 
+    /// Whether we then shared the air.
+    pub fn is_on_radio(&self) -> bool {
+        let device = self.device();
+        device.shares_air(device.ledger.last_at())
+    }
+
     /// Whether media leaves little room for others' shards.
     pub fn is_busy(&self, now: Time) -> bool {
         let device = self.device();

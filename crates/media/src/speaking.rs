@@ -164,10 +164,17 @@ impl Speaking {
             self.greeting.1 = 0;
         }
         let newcomers = self.newcomers(cx);
-        if self.unsent >= self.promised || newcomers.is_none() {
+        // One multicast greets all who are in earshot, and draws no answers.
+        let far = |view| {
+            newcomers
+                .map(|new| new.filter(view, |it| !cx.links.in_earshot(cx.now, &it.incarnation)))
+        };
+        let far = cx.keys.seated_in().filter(|_| self.multicasts).map_or(newcomers, |it| far(it));
+        let hurries = far.is_none() || (far != newcomers && self.greeting.1 == GREETINGS);
+        if self.unsent >= self.promised || hurries {
             self.send(cx, load, false);
         }
-        self.greet(cx, newcomers.unwrap_or_default());
+        self.greet(cx, far.unwrap_or_default());
     }
 
     /// Those who are still to be greeted, or `None` if they are too many to single out.

@@ -28,6 +28,8 @@ pub(crate) struct Conditions {
     /// How long a reply may take.
     pub timeout: Duration,
     pub loss: f32,
+    /// The chance of needing a resend that parity aims for.
+    pub risk: f32,
     /// Whether the uplink is too thin, or the channel too full, to spend on parity.
     pub thin: bool,
     /// When the peer was last known to hear us.
@@ -200,7 +202,7 @@ impl Outgoing {
         let worth =
             shape.length <= SMALL || needed > 1 + usize::from(link.thin) || link.loss > LOSSY;
         let most = if link.thin { 1 } else { usize::MAX };
-        let spares = shape.spares(needed, link.loss).min(most) * usize::from(worth);
+        let spares = shape.spares(needed, link.loss, link.risk).min(most) * usize::from(worth);
         self.schedule(0, needed + spares);
     }
 

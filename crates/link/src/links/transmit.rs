@@ -9,13 +9,15 @@ use crate::frame::Frame;
 use crate::link::{Link, Path};
 use crate::table::Slot;
 use crate::uplink::{Burst, Class};
-use crate::{Controller, Time, Transmit};
+use crate::{Controller, Time, Transmit, is_media};
 
 const SIGNALS: usize = 0;
 const BULK: usize = 1;
 /// Bulk gets a turn after this many bytes of signals. Members who wait for a view probe and ask,
 /// and the replies alone can fill a thin uplink.
 const MAX_OVERTAKEN: usize = 700;
+/// A longer datagram of media holds a frame.
+const LONGEST_REPORT: usize = 48;
 
 impl Links {
     /// The next datagram that may leave at `now`.
@@ -181,8 +183,10 @@ impl Links {
         path: Path,
         bytes: Vec<u8>,
     ) -> Option<Transmit> {
+        if !self.is_worth_air(now, slot, path, &bytes) {
+            return None;
+        }
         match path {
-            _ if !self.table[slot].is_worth_air(now, path, &self.common) => None,
             Path::Direct(to) => Some(Transmit { to, bytes }),
             Path::Relay(relay) => {
                 let to = self.table[slot].prefix();
@@ -197,6 +201,18 @@ impl Links {
         }
     }
 
+    /// A radio tries each datagram for the unreachable four times.
+    fn is_worth_air(&mut self, now: Time, slot: Slot, path: Path, datagram: &[u8]) -> bool {
+        let (link, timeout) = (&mut self.table[slot], self.common.round_trip().timeout());
+        if !link.is_worth_air(now, path, &self.common) {
+            return false;
+        }
+        let is_voice = is_media(datagram) && datagram.len() > LONGEST_REPORT;
+        let may = is_voice || self.solitude.may_signal(now, link.signalled_at, 2 * timeout);
+        link.signalled_at = if may && !is_voice { now } else { link.signalled_at };
+        may
+    }
+
     fn next_signal(&mut self, now: Time) -> Option<Transmit> {
         loop {
             let slot = self.queues[SIGNALS].pop_front()?;
@@ -204,11 +220,9 @@ impl Links {
             link.queued[SIGNALS] = false;
             if link.has_signal(now) {
                 let composed = link.compose_signal(now, &mut self.common);
-                let may = self.solitude.may_signal(now, link.signalled_at);
-                link.signalled_at = if may { now } else { link.signalled_at };
                 self.settle(now, slot);
                 if let Some(transmit) =
-                    composed.filter(|_| may).and_then(|(path, b)| self.address(now, slot, path, b))
+                    composed.and_then(|(path, b)| self.address(now, slot, path, b))
                 {
                     return Some(transmit);
                 }

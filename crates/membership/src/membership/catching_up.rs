@@ -283,6 +283,8 @@ impl Membership {
         let (sender, leader) = (view.seats.iter().find(at_address), view.seat(&view.leader));
         // In a call that works, it is more likely the sender who is behind, and all have heard it.
         let source = match self.presence.is_quorate() {
+            // One who is about to be removed cannot open the certificate, and is sent a copy.
+            true if self.round.proposals.iter().any(|it| it.0.seat_of(self.me).is_none()) => None,
             true => leader.filter(at_address),
             false if company > 2 => None,
             // In a large call talkers come and go, and only the leader is sure to have every commit.

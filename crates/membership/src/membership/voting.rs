@@ -9,13 +9,17 @@ use muster_link::{Incarnation, Time, wire};
 use super::Membership;
 use super::election::Election;
 use crate::history::Certified;
-use crate::message::{Message, Paxos, Proposed};
+use crate::message::{Flag, Message, Paxos, Proposed};
 use crate::record::{Held, Item};
-use crate::tuning::PROBE_EVERY;
+use crate::tuning::{FEW, PROBE_EVERY};
 use crate::{Ballot, View, ViewNumber};
 
 /// How many different proposals for one view are remembered.
 const MAX_PROPOSALS: usize = 8;
+/// Those who need not vote are so many seats further on in each view.
+const TURN: usize = 17;
+/// The share of members in touch who may have just died, or missed the proposal.
+const UNCOUNTED: f32 = 0.3;
 
 impl Membership {
     pub(super) fn handle_paxos(
@@ -141,8 +145,11 @@ impl Membership {
         let (ballot, step) = (proposed.proposal.ballot(), proposed.proposal.step());
         let next = warranted.next();
         self.round.highest = self.round.highest.max(ballot.round);
+        let is_repeat = self.round.proposals.iter().any(|it| it.0.hash() == next.hash());
         self.note_proposal(next, step);
-        self.vote(now, view, ballot, &warranted);
+        if is_repeat || ballot.round > 0 || !self.is_spare_voter(now, view) {
+            self.vote(now, view, ballot, &warranted);
+        }
 
         // By the time of the certificate the key is ready, and the newcomers would be heard. Their
         // addresses are not tried, which would cost each member three packets.
@@ -154,6 +161,22 @@ impl Membership {
         self.stage(now, next, step);
         self.welcome(now, next, step);
         self.try_certificate(now, view);
+    }
+
+    /// Whether enough others will vote that ours would only take air. The members take turns at this,
+    /// and all vote if the proposer has to ask again.
+    fn is_spare_voter(&self, now: Time, view: &View) -> bool {
+        let seats = self.presence.seats();
+        let first = view.number.0 as usize * TURN % seats.len().max(1);
+        let before_us = seats.iter().cycle().skip(first).take(seats.len());
+        let expected: f32 = (before_us.take_while(|seat| seat.device != self.me.0))
+            .filter(|seat| seat.holds_key() && !seat.status.is(Flag::DiskTrouble))
+            .map(|seat| 1.0 - UNCOUNTED - seat.loss)
+            .sum();
+        let leader = view.seat(&view.leader).filter(|it| it.device != self.me.0);
+        leader.is_some_and(|it| self.links.in_earshot(now, &it.incarnation))
+            && seats.len() > 2 * FEW
+            && expected >= view.majority() as f32
     }
 
     /// Remembers what a certificate may name.
