@@ -136,6 +136,12 @@ impl Agenda {
         Some(self.0.get(&(device, Kind::Seat))?.came_at)
     }
 
+    /// When the oldest wish came that is no request for a seat.
+    pub fn noticed_at(&self) -> Option<Time> {
+        let notices = self.0.values().filter(|it| matches!(it.wish, Wish::Notice(_)));
+        notices.map(|it| it.came_at).min()
+    }
+
     /// The device, other than `me`, whose request for a seat we have sponsored for longest, and since when.
     pub fn oldest_applicant(&self, me: &DeviceId) -> Option<(Time, DeviceId)> {
         let ours = self

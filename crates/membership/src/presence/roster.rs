@@ -165,6 +165,7 @@ impl Presence {
                 || (entry.present, entry.restarted) != (old.present, old.restarted)
                 || (fitness && entry.status.fitness() != old.status.fitness())
                 || entry.status.camp != old.status.camp
+                || (*late && old.status.is(Flag::Talking))
                 || begins(Flag::Hidden)
         };
         let news = self.seats.iter().zip(&told).any(is_news);
@@ -221,6 +222,8 @@ impl Presence {
                 status.set(flag, false);
             }
         }
+        // Or every listener would look for a talker who is out of reach.
+        status.set(Flag::Talking, status.is(Flag::Talking) && self.is_prompt(seat));
         let restarted = seat.standing != Standing::Sure;
         (Entry { status, restarted, present: seat.present }, !self.is_prompt(seat))
     }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use muster_consensus::Change;
 use muster_link::{Time, ms};
 
 use crate::View;
@@ -16,6 +17,8 @@ use crate::tuning::{PROBE_EVERY, THIN_ENTRANTS, WISH_LIFE};
 /// asks for a seat. Those are what people wait for, and they then find no other view in their way.
 const REST_PER_MEMBER: Duration = ms(3);
 const FIRST_FEW: usize = 8;
+/// On a radio, leaves wait this long themselves.
+const LEAVE_WAIT: Duration = ms(210);
 /// The most that a full channel adds.
 const LONGEST_REST: Duration = ms(300);
 /// The most that returners wait for each other. Those of one side knock within this time.
@@ -33,6 +36,20 @@ impl Membership {
             true => (self.round.began_at + WISH_LIFE).min(now + PROBE_EVERY),
             false => self.round.began_at + rest,
         }
+    }
+
+    /// Until when mere leaves wait for a view that is needed anyway. That pays where views come thick
+    /// and fast, and the air is shared.
+    pub(super) fn leaves_due(&self, now: Time, view: &View, changes: &[Change]) -> Time {
+        let in_earshot =
+            self.presence.seats().iter().filter(|it| self.links.in_earshot(now, &it.voice));
+        let only_leaves = changes.iter().all(|it| matches!(it, Change::Notice(_)));
+        let soon_after = |at: &Time| *at - self.round.began_at < LEAVE_WAIT;
+        let pays = only_leaves && in_earshot.count() > (view.seats.len() / 2).max(2 * FIRST_FEW);
+        self.agenda
+            .noticed_at()
+            .filter(|at| pays && soon_after(at))
+            .map_or(now, |at| at + LEAVE_WAIT)
     }
 
     /// Until when returners wait for a side that was dropped with them. One heal brings them all back,

@@ -63,6 +63,7 @@ impl Membership {
             return;
         }
         let due = self.batch_due(now, view, !entrants.is_empty());
+        let due = due.max(self.leaves_due(now, view, &changes));
         let due = due.max(self.companions_due(now, view, &entrants));
         // Whoever is held back may be free to go at the next word from the others.
         let due =
