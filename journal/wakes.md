@@ -168,7 +168,7 @@ A profile of `fleet_600` put BLS, Ed25519, X25519 and MLS at a few percent each 
 The cost was wakes. A talker in fours woke about 175 times a second, not 50, and its median frame delay was 1 ms, not 10.
 
 Any control message counted as a change of the call, and a changing call is not patient for 400 ms. The hub's
-roster is a control message, and comes every 500 or 750 ms. The simulator has no lanes, so no test could show it.
+roster is a control message, and comes every 500 or 750 ms. The simulator has no lanes, and no test asked.
 Now only messages that membership has to answer count (`b11a66a`). With that:
 
 - A speaker reads on its own beat if it hears anybody, and a listener to four or more once in a period.
@@ -205,7 +205,7 @@ and fours took 2.6 to 2.8 against 2.0 to 2.1. That is worse at 60 than before an
 its delay. Three frames to a packet in place of four send a third more packets, the second read is a wake, and the
 libraries cost their tenth. The links also came to stamp all media in between, and what that costs was not measured.
 
-The kernel has 40 to 45% of both profiles, which in fours is about a floor by itself. The rest is flat: at 60 no function
+The kernel has about 40% of both profiles, which in fours is about a floor by itself. The rest is flat: at 60 no function
 of ours has over 2.2%. So neither target is within reach of tuning. The release's grid sent fewer packets at a lower
 delay, but a forwarded frame now has to be signed.
 

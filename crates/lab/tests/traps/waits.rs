@@ -38,3 +38,27 @@ fn votes_are_counted_by_the_time_that_a_dead_leader_is_suspected() {
     call.becomes_call_of("1-7", 3_000);
     call.finish();
 }
+
+#[test]
+fn talkers_in_a_settled_call_may_always_sleep_until_their_next_frame() {
+    let mut call = Incident::with_members(4);
+    call.talk("0-3", true).advance(3_000);
+    for _ in 0..100 {
+        call.advance(20);
+        for member in 0..4 {
+            let patience = call.operate(member, |peer, now| peer.patience(now));
+            assert!(patience.as_millis() >= 20, "peer {member} may sleep for {patience:?}");
+        }
+    }
+    call.finish();
+}
+
+#[test]
+fn a_member_who_restarted_in_a_split_is_back_soon_after_the_heal() {
+    for split_ms in [4_000, 4_200, 4_400, 4_600] {
+        let mut call = Incident::with_members(4);
+        call.split(&["0-2", "3"]).advance(3_000).restart("3", "intact").advance(split_ms);
+        call.heal().within(400, |call| call.is_call_of("0-3"));
+        call.finish();
+    }
+}
