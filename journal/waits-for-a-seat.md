@@ -61,13 +61,17 @@ The slowest waits of `fleet_600` were as slow in the simulator, so they were not
 member of a small call restarts or is dropped while its region is cut off. With no seat it backed off to one knock in
 600 to 750 ms, at one door, and so found the heal up to a second late. Only a member who still had its seat kept watch.
 
-Now, in a call of up to 16 where no multicast would bring the news, nobody backs off beyond a round trip for the first
-minute. Forty calls of four or five, with churn and a split of 10 s, were simulated on four seeds. About 100 waits each:
+At `6285368`, in a call of up to 16 where no multicast would bring the news, nobody backed off beyond a round trip for
+the first minute. Forty calls of four or five were simulated with churn and a split of 10 s, for about 100 waits on each seed.
+The p99 fell from 607, 988, 509 and 2,132 ms to 388, 590, 390 and 1,253, and the rule got the credit.
 
-| | p99, ms | Longest |
-| --- | --- | --- |
-| Before | 607, 988, 509, 2,132 | 1,159, 993, 705, 2,132 |
-| After | 388, 590, 390, 1,253 | 628, 617, 1,186, 1,253 |
+That was wrong: other work on returns had come between the two builds. A test for the rule passed without it, so the two were
+compared again on six seeds, and the rule was removed.
 
-Other changes came between the two builds. Two kinds of wait remain. In one, everybody whom the returner knew has
-left, and it is found by one who came back. In the other, half of the call dies just as it returns.
+| | p99, ms |
+| --- | --- |
+| Without | 406, 528, 427, 1,061, 621, 622 |
+| With | 441, 544, 374, 1,253, 637, 621 |
+
+Of the long waits that remain, two were traced. In one, everybody whom the returner knew has left, and it is found by one
+who came back. In the other, half of the call dies just as it returns.

@@ -53,8 +53,6 @@ pub(crate) struct Bout {
     sponsor: Option<SocketAddr>,
     /// No multicast would tell us of a heal, so only knocks can.
     pub watches: bool,
-    /// The same for one with no seat, in a call so small that its knocks need not back off.
-    pub persists: bool,
     /// Whether the next turn goes to everybody. That is for once in a bout.
     sweep: Option<bool>,
     random: Random,
@@ -96,7 +94,6 @@ impl Bout {
             sponsored_until: Time::default(),
             sponsor: None,
             watches: false,
-            persists: false,
             sweep: None,
             random,
         }
@@ -255,7 +252,6 @@ impl Bout {
         // Few doors mean few members, whose multicast is too sparse to wait for.
         let slowest = if few { TURNS[1].min(FEW_TURNS * brisk) } else { TURNS[1] };
         let [first, most] = if self.watches && !hopeful { [brisk; 2] } else { [TURNS[0], slowest] };
-        let most = if self.persists { brisk } else { most };
         let round_trip = round_trip.max(self.round_trip);
         // Queues lengthen the round trip, and knocks must not feed them.
         let first = first.max(if self.watches { round_trip / 4 } else { round_trip });

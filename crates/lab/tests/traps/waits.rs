@@ -52,13 +52,3 @@ fn talkers_in_a_settled_call_may_always_sleep_until_their_next_frame() {
     }
     call.finish();
 }
-
-#[test]
-fn a_member_who_restarted_in_a_split_is_back_soon_after_the_heal() {
-    for split_ms in [4_000, 4_200, 4_400, 4_600] {
-        let mut call = Incident::with_members(4);
-        call.split(&["0-2", "3"]).advance(3_000).restart("3", "intact").advance(split_ms);
-        call.heal().within(400, |call| call.is_call_of("0-3"));
-        call.finish();
-    }
-}

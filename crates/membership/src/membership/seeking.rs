@@ -317,9 +317,7 @@ impl Membership {
         let camp = self.links.camp();
         let would_be_overheard =
             |seat: &Reach| !seat.in_touch && self.links.camp_of(&seat.voice) == camp;
-        let unaided = camp.is_none() || !seats.iter().any(would_be_overheard);
-        bout.watches = seated && unaided;
-        bout.persists = !seated && unaided && (1..=2 * FEW).contains(&seats.len());
+        bout.watches = seated && (camp.is_none() || !seats.iter().any(would_be_overheard));
         bout
     }
 
