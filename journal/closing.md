@@ -109,5 +109,11 @@ failed and N had died. One old disk in two has made a second call, with no bar.
 | Option | Verdict |
 | --- | --- |
 | A majority of the old list must save the new one before it decides anything | Closes always. But A and N are a majority, and freeze if B dies just after its vote |
-| Count a missing newcomer as a wiped disk | Closes nearly always, and is what the lab's `progress` asks. But one old disk in two or three is then enough |
+| Count a missing newcomer as a wiped disk | Closes nearly always, and is what the lab's `progress` first asked. But one old disk in two or three is then enough |
 | Spare only those whose word is covered; a side call for the rest | Built. The side call does not wait for a closing that lacks its newcomer |
+
+We looked at it again when it was a cause of the search's stalls, and kept the rule: a wait is a cost, and a second call
+that lacks a bar is a wrong answer. The checker now asks for a closing only where no minority of old disks could hide a
+list that went on. It works that out by itself, for every list that was voted for, also one that only loses members.
+A planted bug that refuses every closing with a newcomer in its roll shows whether the rest are still demanded
+([stalls](stalls.md#is-the-search-still-sharp)).
