@@ -166,7 +166,14 @@ impl Director {
             self.cast.peers[seat].is_present() && self.cast.reaches_majority(call, seat)
         });
         is_frozen && !self.cast.calls[call].has_live_relative(&self.cast.peers)
-            || self.agrees(call) && self.call_roll(call)
+            || self.agrees(call) && !self.has_leaver_in_a_relative(call) && self.call_roll(call)
+    }
+
+    /// The call's own list does not show that such a leave has yet to be recorded.
+    fn has_leaver_in_a_relative(&self, call: CallIndex) -> bool {
+        let id = self.cast.calls[call].id;
+        let leaves = |member: &Member| member.phase == Some(Phase::Leaving) && member.id != id;
+        !self.cast.present(call, leaves).is_empty()
     }
 
     /// Whether the newest view seats just those that it should, and they all have it.
