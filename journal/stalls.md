@@ -12,7 +12,7 @@ Sorting failures by their message says little: "missed 600 ms" has twenty causes
 - **A print of each member's state,** and of every frame as it arrived, patched in and never committed.
 
 A shrunk seed makes a poor test as it stands, since any change of timing passes it. Each trap that is a scenario was
-rewritten by hand, and run on the program from before its fix. Four of our first six rewrites passed there, and so tested nothing.
+rewritten by hand, and run on the program from before its fix. Half of our first rewrites passed there, and so tested nothing.
 
 ## Faults of the product
 
@@ -67,11 +67,21 @@ The older bugs of safety were not planted again.
 
 ## Result
 
-RESULT
+Both programs played the same seeds, none of which had been looked at. The later one also has that day's other work on radios and caps.
+
+| Seeds | Before | After |
+| --- | --- | --- |
+| 1,644 with up to 16 peers, from 5,100,000 | 77 | 50 |
+| Of those failures, with no radio or cap | 14 | 7 |
+| With a backhaul | 35 | 27 |
+| 400 of every size, from 5,200,000 | 43 | 31 |
+
+So 3% of small seeds still fail, and 8% of all. Of the 31, 21 have over 16 peers, and 27 a radio. None ran out of
+processor time. One was unchecked: the lab had ended the run while a leave waited in a relative. It now goes on, and that seed fails `progress`.
 
 ## What is left
 
-- **Two camps on a thin backhaul** are half of the failures: gaps of 0.5 to 1.6 s, often while several join.
+- **Two camps on a thin backhaul** are about half of the failures: gaps of 0.5 to 1.6 s, often while several join.
 - **Mass returns on long-range radio** take over 10 s with nine to twelve peers.
 - **A member for which nobody has a chain** still hears nothing until its person presses. To listen unverified it would
   have to hold one call twice, and take a seat there that it cannot vote with.
