@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::joint::{Joint, Pool, each, set_of};
 use crate::seat_key::{Share, SingleKey};
-use crate::{SeatIndex, Seats, Standing, View, Voice, is_quorum};
+use crate::{Say, SeatIndex, Seats, Standing, View, is_quorum};
 
 /// One attempt to decide the next view. Ballots are ordered by their fields, in this order.
 #[derive(
@@ -34,7 +34,7 @@ pub struct TieBreaker {
 
 /// What one member says in one phase of a ballot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Answer<T> {
+pub(crate) enum BallotAnswer<T> {
     Sure(SeatIndex, T, Share),
     /// Its memory counts for nothing, so it signs the default.
     Tie(TieBreaker, Signature),
@@ -102,17 +102,17 @@ fn breaks_tie<T: Default + Serialize>(
 /// Whether these are a quorum, if the `expelled` count for nothing.
 fn suffice(view: &View, sure: Seats, tie: Option<SeatIndex>, expelled: Seats) -> bool {
     let voices = |seats: Seats, standing| {
-        each(seats & !expelled).map(move |_| Voice { standing, doubted: false })
+        each(seats & !expelled).map(move |_| Say { standing, doubted: false })
     };
     let tie = voices(set_of(tie) & !sure, Standing::Restarted);
     is_quorum(view.seats.len(), voices(sure, Standing::Sure).chain(tie))
 }
 
-impl<T> Answer<T> {
+impl<T> BallotAnswer<T> {
     pub fn seat(&self) -> SeatIndex {
         match self {
-            Answer::Sure(seat, ..) => *seat,
-            Answer::Tie(who, _) => who.seat,
+            BallotAnswer::Sure(seat, ..) => *seat,
+            BallotAnswer::Tie(who, _) => who.seat,
         }
     }
 }
@@ -123,10 +123,10 @@ impl<T: Clone + Default + Ord + Serialize> Answers<T> {
     }
 
     /// False if it is known, or known to be forged.
-    pub fn add(&mut self, view: &View, answer: Answer<T>) -> bool {
+    pub fn add(&mut self, view: &View, answer: BallotAnswer<T>) -> bool {
         match answer {
-            Answer::Sure(seat, says, share) => self.sure.add(view, seat, says, share),
-            Answer::Tie(who, signature) => {
+            BallotAnswer::Sure(seat, says, share) => self.sure.add(view, seat, says, share),
+            BallotAnswer::Tie(who, signature) => {
                 let tie = (who, signature);
                 let good =
                     self.tie.is_none() && breaks_tie::<T>(view, self.ballot, self.sure.topic, &tie);

@@ -6,27 +6,27 @@ use std::sync::Arc;
 use muster_link::{DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
-use crate::ballot::{Answer, Answers, Quorum};
+use crate::ballot::{Answers, BallotAnswer, Quorum};
 use crate::certificate::expelled;
 use crate::joint::{Pool, set_of};
 use crate::{Ballot, SeatIndex, Seats, Step, View};
 
 /// A member's last vote: the ballot, and the hash of the view voted for.
-pub(crate) type Report = Option<(Ballot, Digest)>;
+pub(crate) type LastVote = Option<(Ballot, Digest)>;
 
 /// A member will vote in no lower ballot, and reports its last vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Promise(pub(crate) Answer<Report>);
+pub struct BallotPromise(pub(crate) BallotAnswer<LastVote>);
 
 /// A quorum's promises.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Promises(Box<Quorum<Report>>);
+pub struct Promises(Box<Quorum<LastVote>>);
 
 /// The promises so far in one ballot.
 #[derive(Clone, Debug)]
 pub struct Canvass {
     view: Arc<View>,
-    promises: Answers<Report>,
+    promises: Answers<LastVote>,
     /// The steps that they report, by the hash of their view.
     reported: BTreeMap<Digest, Arc<Step>>,
 }
@@ -35,11 +35,11 @@ pub(crate) fn promise_topic(view: &View, ballot: Ballot) -> Digest {
     Digest::of("muster promise", &(view.hash(), ballot))
 }
 
-fn value(report: Report) -> Option<Digest> {
+fn value(report: LastVote) -> Option<Digest> {
     report.map(|(_, hash)| hash)
 }
 
-impl Promise {
+impl BallotPromise {
     /// The member's seat in the deciding view.
     pub fn seat(&self) -> SeatIndex {
         self.0.seat()
@@ -47,7 +47,7 @@ impl Promise {
 
     /// The hash of the view that it last voted for. A tie-breaker reports none.
     pub fn reported(&self) -> Option<Digest> {
-        if let Answer::Sure(_, report, _) = self.0 { value(report) } else { None }
+        if let BallotAnswer::Sure(_, report, _) = self.0 { value(report) } else { None }
     }
 }
 
@@ -89,7 +89,7 @@ impl Canvass {
     }
 
     /// Takes a promise, which must come with the step that it reports. False if it is no news.
-    pub fn add(&mut self, promise: Promise, step: Option<Arc<Step>>) -> bool {
+    pub fn add(&mut self, promise: BallotPromise, step: Option<Arc<Step>>) -> bool {
         let view = &self.view;
         let Some(hash) = promise.reported().filter(|hash| !self.reported.contains_key(hash)) else {
             return self.promises.add(view, promise.0);
@@ -112,7 +112,7 @@ impl Canvass {
     pub fn conclude(&mut self, without: &[DeviceId]) -> Option<(Promises, Option<Arc<Step>>)> {
         let without = set_of(without.iter().filter_map(|device| self.view.index(device)));
         let left_out =
-            |pool: &Pool<Report>| without | unfit(&self.view, pool, without, &self.reported);
+            |pool: &Pool<LastVote>| without | unfit(&self.view, pool, without, &self.reported);
         let promises = Promises(Box::new(self.promises.seal(&self.view, left_out)?));
         let step = promises.may_be_chosen().map(|hash| self.reported[&hash].clone());
         Some((promises, step))
@@ -126,7 +126,7 @@ impl Canvass {
 /// them counts on it. Claiming a higher vote would, so the others must be a quorum without them.
 fn unfit(
     view: &View,
-    pool: &Pool<Report>,
+    pool: &Pool<LastVote>,
     without: Seats,
     steps: &BTreeMap<Digest, Arc<Step>>,
 ) -> Seats {
@@ -144,7 +144,7 @@ fn unfit(
         }
     }
     let trusted = reports.iter().rfind(|(_, seat)| !among(doubted, *seat)).and_then(|it| it.0);
-    let overrules = |report: Report| report > trusted && value(report) != value(trusted);
+    let overrules = |report: LastVote| report > trusted && value(report) != value(trusted);
     set_of(reports.iter().filter(|(report, _)| overrules(*report)).map(|(_, seat)| *seat))
         | value(trusted).map_or(0, expels)
 }

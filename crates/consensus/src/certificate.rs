@@ -5,7 +5,7 @@ use std::sync::Arc;
 use muster_link::{DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
-use crate::ballot::{Answer, Answers, Quorum};
+use crate::ballot::{Answers, BallotAnswer, Quorum};
 use crate::joint::{each, set_of};
 use crate::{Ballot, SeatIndex, Seats, Step, View};
 
@@ -34,7 +34,7 @@ pub struct Certificate {
 
 /// A member's vote for a view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Vote(pub(crate) Answer<()>);
+pub struct Vote(pub(crate) BallotAnswer<()>);
 
 /// The votes so far for one step in one ballot. Anybody who is shown them can count them.
 #[derive(Clone, Debug)]

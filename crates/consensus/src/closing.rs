@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::step::forget_oldest;
 use crate::{
-    Absentee, Change, Content, Legacy, MAX_LEFT, Seat, Standing, Step, View, ViewNumber, Voice,
+    Absentee, Change, Content, Legacy, MAX_LEFT, Say, Seat, Standing, Step, View, ViewNumber,
     is_quorum,
 };
 
@@ -25,7 +25,7 @@ pub struct Closing {
     /// The hash of the view that is closed.
     pub view: Digest,
     /// One entry for each of [`Closing::signers`], in that order.
-    pub roll: Vec<Entry>,
+    pub roll: Vec<RollEntry>,
     /// The steps of the unfinished votes in the roll. Any of them may have been chosen.
     pub steps: Vec<Arc<Step>>,
     /// Who makes the successor's first key, and leads it.
@@ -38,11 +38,11 @@ pub struct Closing {
 
 /// One signer's line in the roll.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
+pub struct RollEntry {
     /// Its seat in the successor, under an incarnation that it has drawn for that.
     pub seat: Arc<Seat>,
     /// Whether it is to have that seat.
-    pub place: Place,
+    pub place: SignerSeat,
     /// What its word is worth.
     pub memory: Memory,
     /// The hash of the view that it has voted for, and does not know the fate of.
@@ -51,7 +51,7 @@ pub struct Entry {
 
 /// What the successor's first view says of a member who signs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Place {
+pub enum SignerSeat {
     /// It is seated.
     Seated,
     /// The founder withholds its seat, and it must ask like anybody who was dropped.
@@ -73,7 +73,7 @@ pub enum Memory {
 
 /// A closing and every signer's signature, in the order of its roll: the link to the successor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Deed {
+pub struct SignedClosing {
     /// What was signed.
     pub closing: Arc<Closing>,
     /// For the purpose `muster closing`, over the closing's hash.
@@ -99,7 +99,7 @@ impl Signer {
         &mut self,
         view: &View,
         closing: &Closing,
-        now: &Entry,
+        now: &RollEntry,
         identity: &Identity,
     ) -> Option<Signature> {
         let listed = closing.roll.iter().find(|entry| entry.seat.device == identity.device())?;
@@ -107,7 +107,7 @@ impl Signer {
         let has_retired = (listed.memory, now.memory) == (Memory::Sure, Memory::Record);
         let is_true = (&listed.seat, listed.vote) == (&now.seat, now.vote)
             && (listed.memory == now.memory || has_retired)
-            && (listed.place == now.place || listed.place == Place::Withheld);
+            && (listed.place == now.place || listed.place == SignerSeat::Withheld);
         (is_true && closing.is_valid(view)).then(|| {
             self.closed = self.closed.max(Some(view.number));
             identity.sign("muster closing", &closing.hash())
@@ -150,7 +150,7 @@ impl Closing {
         let expelled = self.expelled();
         let may_stay =
             |seat: &Seat| view.seat(&seat.device).is_some() && !expelled.contains(&seat.device);
-        let voice = |entry: &Entry| Voice {
+        let voice = |entry: &RollEntry| Say {
             standing: if entry.memory == Memory::Sure {
                 Standing::Sure
             } else {
@@ -160,11 +160,11 @@ impl Closing {
         };
         // Every majority of such a list then has a member who would remember its part in a decision.
         let remembers = |list: &View| {
-            let has_forgotten = |entry: &&Entry| match (entry.memory, list.seat(&entry.seat.device))
-            {
-                (Memory::Blank(life), Some(seat)) => seat.incarnation != life,
-                _ => false,
-            };
+            let has_forgotten =
+                |entry: &&RollEntry| match (entry.memory, list.seat(&entry.seat.device)) {
+                    (Memory::Blank(life), Some(seat)) => seat.incarnation != life,
+                    _ => false,
+                };
             self.roll.iter().filter(has_forgotten).count() < list.majority()
         };
         self.view == view.hash()
@@ -191,7 +191,7 @@ impl Closing {
     }
 
     fn seats(&self) -> impl Iterator<Item = &Arc<Seat>> {
-        self.roll.iter().filter(|entry| entry.place == Place::Seated).map(|entry| &entry.seat)
+        self.roll.iter().filter(|entry| entry.place == SignerSeat::Seated).map(|entry| &entry.seat)
     }
 
     /// The successor's first view. Somebody must be seated.
@@ -207,7 +207,7 @@ impl Closing {
         };
         let expelled = self.expelled();
         first.absent.retain(|gone| !expelled.contains(&gone.device));
-        let left = self.roll.iter().filter(|entry| entry.place == Place::Left);
+        let left = self.roll.iter().filter(|entry| entry.place == SignerSeat::Left);
         for gone in first
             .absent
             .iter_mut()
@@ -226,7 +226,7 @@ impl Closing {
     }
 }
 
-impl Deed {
+impl SignedClosing {
     /// The successor's first view, if this closes `view`.
     pub fn verify(&self, view: &View) -> Option<View> {
         let (roll, hash) = (&self.closing.roll, self.closing.hash());

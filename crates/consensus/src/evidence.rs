@@ -136,7 +136,7 @@ pub enum Act {
 
 /// An act, signed by the member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Notice {
+pub struct SignedAct {
     /// Who signs.
     pub device: DeviceId,
     /// What it does.
@@ -144,7 +144,7 @@ pub struct Notice {
     signature: Signature,
 }
 
-impl Notice {
+impl SignedAct {
     /// Signs `act`.
     pub fn new(call: CallId, act: Act, identity: &Identity) -> Self {
         Self {

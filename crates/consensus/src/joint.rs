@@ -41,11 +41,11 @@ enum Proof {
 #[derive(Clone, Debug)]
 pub(crate) struct Pool<T> {
     pub topic: Digest,
-    entries: BTreeMap<SeatIndex, Entry<T>>,
+    entries: BTreeMap<SeatIndex, ShareEntry<T>>,
 }
 
 #[derive(Clone, Debug)]
-struct Entry<T> {
+struct ShareEntry<T> {
     says: T,
     share: Share,
     checked: bool,
@@ -139,7 +139,7 @@ impl<T: Clone + Ord + Serialize> Pool<T> {
         {
             return false;
         }
-        let entry = Entry { says, share, checked: !summable || held.is_some() };
+        let entry = ShareEntry { says, share, checked: !summable || held.is_some() };
         let good = !entry.checked || entry.is_signed(view, seat, self.topic);
         if good {
             self.entries.insert(seat, entry);
@@ -198,7 +198,7 @@ impl<T: Clone + Ord + Serialize> Pool<T> {
     }
 }
 
-impl<T: Serialize> Entry<T> {
+impl<T: Serialize> ShareEntry<T> {
     fn is_signed(&self, view: &View, seat: SeatIndex, topic: Digest) -> bool {
         let (key, statement) = (&view.seats[usize::from(seat)].key, (topic, &self.says));
         match self.share {

@@ -25,7 +25,7 @@ mod voucher;
 
 pub use acceptor::*;
 pub use ballot::{Ballot, TieBreaker};
-pub use canvass::{Canvass, Promise, Promises};
+pub use canvass::{BallotPromise, Canvass, Promises};
 pub use certificate::{Certificate, Certified, Chosen, Tally, Vote};
 pub use closing::*;
 pub use descent::*;

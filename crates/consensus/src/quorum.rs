@@ -15,7 +15,7 @@ pub enum Standing {
 
 /// One member's voice in a phase of a ballot.
 #[derive(Clone, Copy, Debug)]
-pub struct Voice {
+pub struct Say {
     /// How far its memory can be trusted.
     pub standing: Standing,
     /// It is being expelled: it counts toward no majority.
@@ -23,7 +23,7 @@ pub struct Voice {
 }
 
 /// Whether these voices, each from a different seat, are a quorum of a view of `members`.
-pub fn is_quorum(members: usize, voices: impl IntoIterator<Item = Voice>) -> bool {
+pub fn is_quorum(members: usize, voices: impl IntoIterator<Item = Say>) -> bool {
     let (mut trusted, mut sure) = (0, 0);
     for voice in voices.into_iter().filter(|voice| !voice.doubted) {
         trusted += 1;

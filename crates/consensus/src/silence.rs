@@ -37,7 +37,7 @@ pub struct Silence {
 }
 
 /// The answers so far. They outlive the view, in which seats have their numbers.
-pub struct Hearing {
+pub struct SilenceAnswers {
     query: Query,
     answers: BTreeMap<SingleKey, Testimony>,
     /// What they prove in the view with this hash.
@@ -76,7 +76,7 @@ impl Silence {
     }
 }
 
-impl Hearing {
+impl SilenceAnswers {
     /// No answers yet.
     pub fn new(query: Query) -> Self {
         Self { query, answers: BTreeMap::new(), finding: None, news: false }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use muster_link::{DeviceId, Digest};
 use serde::{Deserialize, Serialize};
 
-use crate::evidence::{Act, Admission, Mandate, Notice, Question, Request};
+use crate::evidence::{Act, Admission, Mandate, Question, Request, SignedAct};
 use crate::limits::{MAX_DROPPED, MAX_LEFT};
 use crate::{Absentee, Content, Motion, Seat, Silence, View};
 
@@ -31,7 +31,7 @@ pub enum Change {
     /// The mandate is for a newcomer to a call that asks its people.
     Seat(Arc<Request>, Option<Mandate>),
     /// A leave, or the end of the open tickets.
-    Notice(Notice),
+    Notice(SignedAct),
     /// The silent lose their seats.
     Drop(Silence),
     /// A device is barred.
@@ -101,7 +101,7 @@ impl Change {
     pub fn subjects(&self, view: &View) -> Vec<DeviceId> {
         match self {
             Change::Seat(request, _) => vec![request.claim.device],
-            Change::Notice(Notice { device, act: Act::Leave(_), .. }) => vec![*device],
+            Change::Notice(SignedAct { device, act: Act::Leave(_), .. }) => vec![*device],
             Change::Notice(_) => vec![],
             Change::Drop(silence) => silence.dropped(view),
             Change::Expel(mandate) => vec![mandate.question.subject],
@@ -110,7 +110,10 @@ impl Change {
 
     /// Whether it closes every open ticket.
     pub fn cancels_tickets(&self) -> bool {
-        matches!(self, Change::Expel(_) | Change::Notice(Notice { act: Act::CancelTickets(_), .. }))
+        matches!(
+            self,
+            Change::Expel(_) | Change::Notice(SignedAct { act: Act::CancelTickets(_), .. })
+        )
     }
 
     fn apply(&self, view: &View, next: &mut Content) -> Option<()> {

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use muster_link::{CallId, Digest, Identity, Random};
 use serde::Serialize;
 
-use crate::ballot::Answer;
+use crate::ballot::BallotAnswer;
 use crate::canvass::promise_topic;
 use crate::certificate::vote_topic;
 use crate::seat_key::SeatSecret;
 use crate::{
-    Accepted, Acceptor, Ballot, Handover, Promise, Proposal, Query, SeatIndex, SeatKey, Step,
+    Accepted, Acceptor, Ballot, BallotPromise, Handover, Proposal, Query, SeatIndex, SeatKey, Step,
     Testimony, TieBreaker, View, ViewNumber, Vote, Warrant, Warranted,
 };
 
@@ -93,17 +93,17 @@ impl Voter {
         ballot: Ballot,
         topic: Digest,
         says: T,
-    ) -> Option<Answer<T>> {
+    ) -> Option<BallotAnswer<T>> {
         if let (view, seat, true) = self.place()? {
             let share = self.secret.share(view, (topic, &says));
-            return Some(Answer::Sure(seat, says, share));
+            return Some(BallotAnswer::Sure(seat, says, share));
         }
         let me = self.tie_breaker().filter(|me| ballot.tie_breaker == Some(me.name()))?;
-        Some(Answer::Tie(me, self.secret.sign((topic, &T::default()))))
+        Some(BallotAnswer::Tie(me, self.secret.sign((topic, &T::default()))))
     }
 
     /// Promises `ballot`, if it may.
-    pub fn promise(&mut self, ballot: Ballot) -> Option<Promise> {
+    pub fn promise(&mut self, ballot: Ballot) -> Option<BallotPromise> {
         let (view, ..) = self.place()?;
         // So a member whose expulsion is chosen never gets a quorum's promises to misreport.
         if ballot.round == 0 || self.acceptor.doubted().contains(&view.at(ballot.proposer)?.device)
@@ -111,7 +111,7 @@ impl Voter {
             return None;
         }
         let report = self.acceptor.accepted().map(|accepted| (accepted.ballot, accepted.view));
-        let promise = Promise(self.answer(ballot, promise_topic(view, ballot), report)?);
+        let promise = BallotPromise(self.answer(ballot, promise_topic(view, ballot), report)?);
         self.acceptor.promise(ballot).then_some(promise)
     }
 

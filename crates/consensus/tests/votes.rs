@@ -53,7 +53,7 @@ fn a_takeover_that_drops_a_member_of_sixty_takes_a_few_hundred_bytes() {
         Query { nonce: u64::MAX, basis: view.number, suspects: vec![view.seats[59].device] };
     let ballot = Ballot { round: 1, ..Ballot::zero(1) };
     let (mut hearing, mut canvass) =
-        (Hearing::new(query.clone()), Canvass::new(view.clone(), ballot));
+        (SilenceAnswers::new(query.clone()), Canvass::new(view.clone(), ballot));
     for (voter, seat) in voters[..31].iter_mut().zip(&view.seats) {
         assert!(hearing.finding(&view).is_none() && canvass.conclude(&[]).is_none());
         hearing.add(&view, &seat.device, voter.testify(&query, 1).unwrap());

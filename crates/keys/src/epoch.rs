@@ -6,7 +6,7 @@ use muster_link::DeviceId;
 use zeroize::Zeroizing;
 
 use crate::credential::Credentials;
-use crate::keyring::Config;
+use crate::keyring::MlsConfig;
 use crate::{EpochSecret, Holder, KeyError, Keying, decode_message, frozen_time};
 
 /// The exporter label of RFC 9605, section 5.2.
@@ -15,12 +15,12 @@ const SFRAME_LABEL: &[u8] = b"SFrame 1.0 Base Key";
 /// The group in one epoch.
 pub struct Epoch {
     /// Never changed in place: each step works on a copy.
-    group: Box<Group<Config>>,
+    group: Box<Group<MlsConfig>>,
     credentials: Credentials,
 }
 
 impl Epoch {
-    pub(crate) fn new(group: Group<Config>, credentials: Credentials) -> Self {
+    pub(crate) fn new(group: Group<MlsConfig>, credentials: Credentials) -> Self {
         Self { group: Box::new(group), credentials }
     }
 

@@ -23,7 +23,7 @@ use crate::{Epoch, Holder, KeyError, Keying, decode, decode_message, frozen_time
 const PACKAGE_LIFETIME: Duration = Duration::from_secs(1 << 40);
 
 /// How our MLS clients are put together.
-pub(crate) type Config = WithKeyPackageRepo<
+pub(crate) type MlsConfig = WithKeyPackageRepo<
     Packages,
     WithMlsRules<
         DefaultMlsRules,
@@ -33,7 +33,7 @@ pub(crate) type Config = WithKeyPackageRepo<
 
 /// One incarnation's MLS client.
 pub struct Keyring {
-    client: Client<Config>,
+    client: Client<MlsConfig>,
     pub(crate) suite: Suite,
     credentials: Credentials,
     packages: Packages,

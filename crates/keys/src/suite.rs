@@ -22,7 +22,7 @@ use zeroize::Zeroizing;
 pub(crate) const CIPHER_SUITE: CipherSuite = CipherSuite::CURVE25519_AES128;
 
 type Result<T> = std::result::Result<T, AwsLcCryptoError>;
-type Secret = Zeroizing<Vec<u8>>;
+type SecretBytes = Zeroizing<Vec<u8>>;
 
 /// Clones share one generator, so two commits from copies of one group never draw the same bytes.
 #[derive(Clone)]
@@ -135,20 +135,20 @@ impl CipherSuiteProvider for Suite {
         fn hash(data: &[u8]) -> Result<Vec<u8>>;
         fn mac(key: &[u8], data: &[u8]) -> Result<Vec<u8>>;
         fn aead_seal(key: &[u8], data: &[u8], aad: Option<&[u8]>, nonce: &[u8]) -> Result<Vec<u8>>;
-        fn aead_open(key: &[u8], data: &[u8], aad: Option<&[u8]>, nonce: &[u8]) -> Result<Secret>;
+        fn aead_open(key: &[u8], data: &[u8], aad: Option<&[u8]>, nonce: &[u8]) -> Result<SecretBytes>;
         fn aead_key_size() -> usize;
         fn aead_nonce_size() -> usize;
-        fn kdf_extract(salt: &[u8], ikm: &[u8]) -> Result<Secret>;
-        fn kdf_expand(prk: &[u8], info: &[u8], len: usize) -> Result<Secret>;
+        fn kdf_extract(salt: &[u8], ikm: &[u8]) -> Result<SecretBytes>;
+        fn kdf_expand(prk: &[u8], info: &[u8], len: usize) -> Result<SecretBytes>;
         fn kdf_extract_size() -> usize;
         fn hpke_open(
             sealed: &HpkeCiphertext, secret: &HpkeSecretKey, public: &HpkePublicKey, info: &[u8],
             aad: Option<&[u8]>
-        ) -> Result<Secret>;
+        ) -> Result<SecretBytes>;
         fn hpke_open_psk(
             sealed: &HpkeCiphertext, secret: &HpkeSecretKey, public: &HpkePublicKey, info: &[u8],
             aad: Option<&[u8]>, psk: HpkePsk<'_>
-        ) -> Result<Secret>;
+        ) -> Result<SecretBytes>;
         fn hpke_setup_r(
             kem_output: &[u8], secret: &HpkeSecretKey, public: &HpkePublicKey, info: &[u8]
         ) -> Result<Self::HpkeContextR>;

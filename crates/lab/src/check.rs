@@ -33,13 +33,13 @@ mod world;
 use rayon::prelude::*;
 
 use self::air::Air;
-use self::chain::Chain;
+use self::chain::Commits;
 use self::findings::Findings;
 use self::script::Script;
 use self::witness::{Cast, Life};
 use self::world::World;
-use crate::record::{CallIndex, Log, Record};
-use crate::report::Report;
+use crate::record::{CallIndex, LifeRecord, Log};
+use crate::report::RunReport;
 
 /// A time on the director's clock, or a length of time.
 type Micros = i64;
@@ -50,7 +50,7 @@ const SECOND: Micros = 1_000_000;
 const NEVER: Micros = Micros::MAX / 4;
 
 /// Judges a run by the director's log and the record of every life of every peer, in any order.
-pub fn check(log: &Log, records: &[Record]) -> Report {
+pub fn check(log: &Log, records: &[LifeRecord]) -> RunReport {
     let script = Script::new(log);
     let lives = Life::by_peer(&script, records);
     let calls = (0..log.calls.len()).into_par_iter();
@@ -62,14 +62,14 @@ pub fn check(log: &Log, records: &[Record]) -> Report {
 struct Case<'a> {
     script: &'a Script<'a>,
     cast: &'a Cast<'a>,
-    chain: &'a Chain,
+    chain: &'a Commits,
     world: &'a World,
 }
 
 fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex) -> Findings {
     let mut findings = Findings::default();
     let mut cast = Cast::read(script, lives, call);
-    let chain = &Chain::new(script, &cast, &mut findings);
+    let chain = &Commits::new(script, &cast, &mut findings);
     let world = &World::new(script, &cast, chain);
     let excused = holds::excused(script, &cast, world, &mut findings);
     cast.excuse(excused);

@@ -8,7 +8,7 @@ use clap::{Args, Subcommand};
 use muster_node::Sabotage;
 
 use crate::out::remove_report;
-use crate::report::Report;
+use crate::report::RunReport;
 use crate::run::progress::ProgressPrinter;
 use crate::run::records::check_folders;
 use crate::run::{self, Places};
@@ -114,7 +114,7 @@ fn simulate(play: &PlayArgs, options: sim::Options) -> anyhow::Result<u8> {
     Ok(show(&report))
 }
 
-fn show(report: &Report) -> u8 {
+fn show(report: &RunReport) -> u8 {
     println!("{report}");
     report.exit_status()
 }

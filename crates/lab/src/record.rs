@@ -1,6 +1,6 @@
 //! What a run leaves behind, which is all that the checker sees.
 //!
-//! The director keeps one [`Log`] of what it did. Each life of each peer keeps one [`Record`] of
+//! The director keeps one [`Log`] of what it did. Each life of each peer keeps one [`LifeRecord`] of
 //! what it saw, through a [`Recorder`]. Every time is on the lab's clock, which all peers share.
 
 mod arrivals;
@@ -13,7 +13,7 @@ mod recorder;
 pub use file::RecordFile;
 pub(crate) use frames::is_intact;
 pub use frames::{FRAME_US, capture_time, frame, next_sequence};
-pub use log::{Applied, CallPlan, Deed, DiskState, Expect, Link, Log};
+pub use log::{Applied, CallPlan, Deed, DiskState, Expect, LinkSetting, Log};
 pub use recorder::Recorder;
 
 /// A peer's number in the scenario.
@@ -24,14 +24,14 @@ pub type CallIndex = usize;
 
 /// All that one [`Recorder`] wrote.
 #[derive(Clone, Debug, Default)]
-pub struct Record {
+pub struct LifeRecord {
     /// The entries.
     pub bytes: Vec<u8>,
     /// What to add to this host's clock to get the director's, in microseconds.
     pub clock_offset_us: i64,
 }
 
-impl From<Vec<u8>> for Record {
+impl From<Vec<u8>> for LifeRecord {
     fn from(bytes: Vec<u8>) -> Self {
         Self { bytes, clock_offset_us: 0 }
     }

@@ -11,15 +11,15 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
-pub use air::{Load, RadioUse};
+pub use air::{KindLoad, RadioUse};
 pub use figure::Figure;
-pub(crate) use figure::Samples;
+pub(crate) use figure::Histogram;
 
 use crate::record::{Expect, PeerIndex};
 
 /// The verdict on one run. It displays as a summary for a person.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Report {
+pub struct RunReport {
     /// Broken promises.
     pub violations: Vec<Violation>,
     /// The scenario's bounds that did not hold.
@@ -62,7 +62,7 @@ pub struct Report {
     /// When the last frame was held back, on the scenario's clock. 0 if none was.
     pub last_held_s: f64,
     /// What was sent, by kind.
-    pub traffic: Vec<Load>,
+    pub traffic: Vec<KindLoad>,
     /// The use of each radio, the busiest first.
     pub radios: Vec<RadioUse>,
     /// Memory of each peer at the end. Null in a simulation.
@@ -226,7 +226,7 @@ pub struct Checked {
     pub changes: u64,
 }
 
-impl Report {
+impl RunReport {
     /// 0 if all held, 1 after a violation, 2 if the run could not be made, and 3 if only a bound
     /// was missed.
     pub fn exit_status(&self) -> u8 {

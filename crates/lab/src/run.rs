@@ -44,7 +44,7 @@ use crate::director::Stage;
 use crate::orders::Dispatch;
 use crate::out::{OutFolder, remove_report};
 use crate::record::{Applied, Log, PeerIndex};
-use crate::report::Report;
+use crate::report::RunReport;
 use crate::scenario::{Absence, Peers, Scenario, StepAction};
 
 /// How long hosts wait for each other.
@@ -108,7 +108,7 @@ pub(crate) fn play(
     out: &Path,
     places: &Places,
     watcher: &mut dyn Watcher,
-) -> Result<Option<Report>> {
+) -> Result<Option<RunReport>> {
     let layout = places.layout(&scenario)?;
     relay::check_places(&scenario, &layout)?;
     let records = OutFolder::new(&out.join(RECORDS))?;

@@ -25,8 +25,8 @@ use crate::agenda::Timetable;
 use crate::dice;
 use crate::director::{Directive, Director, Stage};
 use crate::network::{Delivery, Ether, Packet};
-use crate::record::{Log, PeerIndex, Record};
-use crate::report::Report;
+use crate::record::{LifeRecord, Log, PeerIndex};
+use crate::report::RunReport;
 use crate::scenario::Scenario;
 
 /// Even a perfect link takes this long, so no exchange of packets can stop the clock.
@@ -64,7 +64,7 @@ pub struct Outcome {
     /// What the director did.
     pub log: Log,
     /// What each life of each peer saw.
-    pub records: Vec<Record>,
+    pub records: Vec<LifeRecord>,
 }
 
 enum SimEvent {
@@ -235,7 +235,7 @@ impl Sim {
 
 impl Outcome {
     /// Checks every promise.
-    pub fn check(&self) -> Report {
+    pub fn check(&self) -> RunReport {
         crate::check::check(&self.log, &self.records)
     }
 }

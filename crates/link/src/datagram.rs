@@ -13,7 +13,7 @@ pub(crate) const IP_OVERHEAD: usize = 28;
 
 /// A datagram's first byte. Its high half is the version of the wire format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Kind {
+pub(crate) enum DatagramKind {
     Media = 0x20,
     Control = 0x21,
     Knock = 0x22,
@@ -25,9 +25,9 @@ pub(crate) enum Kind {
 }
 
 /// The first bytes of the datagrams that a busy receiver may leave unread for about a frame.
-pub const UNHURRIED: [u8; 2] = [Kind::Media as u8, Kind::Pulse as u8];
+pub const UNHURRIED: [u8; 2] = [DatagramKind::Media as u8, DatagramKind::Pulse as u8];
 
-impl Kind {
+impl DatagramKind {
     pub fn of(datagram: &[u8]) -> Option<Self> {
         let first = *datagram.first().filter(|_| datagram.len() <= MAX_DATAGRAM)?;
         let kinds =
@@ -38,7 +38,7 @@ impl Kind {
 
 /// Whether this datagram carries media, directly or through a relay. It takes no key to tell.
 pub fn is_media(datagram: &[u8]) -> bool {
-    Kind::of(datagram) == Some(Kind::Media)
+    DatagramKind::of(datagram) == Some(DatagramKind::Media)
 }
 
 /// Whether `ip` is an IPv6 address that means something on one link only.

@@ -13,7 +13,7 @@ pub(crate) type Prefix = [u8; 8];
 
 /// One item of a sealed datagram. The order of the variants is part of the wire format.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Frame<'a> {
+pub(crate) enum LinkFrame<'a> {
     Media {
         sent: Stamp,
         /// If it waits for more milliseconds than this, its sender wants to know. 0: never.
@@ -111,7 +111,7 @@ pub(crate) struct Pulse<'a> {
     pub flags: u8,
     /// The sender's clock.
     pub stamp: Stamp,
-    pub report: Option<Report>,
+    pub report: Option<PulseReport>,
     #[serde(with = "serde_bytes")]
     pub status: &'a [u8],
 }
@@ -131,7 +131,7 @@ impl Pulse<'_> {
 
 /// What a pulse's sender has seen of its receiver.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Report {
+pub(crate) struct PulseReport {
     /// That of the newest pulse received.
     pub stamp: Stamp,
     /// How long ago that pulse came.
@@ -197,7 +197,7 @@ impl Shard<'_> {
     }
 }
 
-impl<'a> Frame<'a> {
+impl<'a> LinkFrame<'a> {
     /// Appends this frame, unless that makes `frames` longer than `limit`.
     pub fn append(&self, frames: &mut Vec<u8>, limit: usize) -> bool {
         let before = frames.len();

@@ -20,8 +20,8 @@ use zeroize::Zeroizing;
 pub use self::camp::Camp;
 pub(crate) use self::camp::Camping;
 pub use self::forging::Forgery;
-pub(crate) use self::trial::{Reception, Trial};
-use crate::datagram::{Kind, MAX_DATAGRAM};
+pub(crate) use self::trial::{MulticastReception, Trial};
+use crate::datagram::{DatagramKind, MAX_DATAGRAM};
 use crate::frame::Stamp;
 use crate::lateness::Lateness;
 use crate::loss::Loss;
@@ -78,7 +78,7 @@ pub(crate) struct Group {
     pub media_at: Option<Time>,
     tag: [u8; 2],
     identity: Identity,
-    keys: Vec<Key>,
+    keys: Vec<HeldGroupKey>,
     /// The newest certified view.
     pub newest: u32,
     /// Counts what we send.
@@ -93,7 +93,7 @@ pub(crate) struct Group {
     pub overheard: Option<(Time, SocketAddr)>,
 }
 
-struct Key {
+struct HeldGroupKey {
     view: u32,
     hash: Digest,
     aead: Aead,
@@ -105,7 +105,7 @@ struct Key {
 
 /// What is sealed, less the signature.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Body<'a> {
+pub(crate) struct GroupBody<'a> {
     seat: u8,
     pub counter: u64,
     pub sent: Stamp,
@@ -159,7 +159,7 @@ impl Group {
         let seat = seats.iter().position(|seat| certified && seat.1 == me).map(|at| at as u8);
         self.keys.retain(|key| key.view != view || (!certified && key.hash != hash));
         self.keys.truncate(MAX_KEYS - 1);
-        self.keys.insert(0, Key { view, hash, aead, seats, seat, outdated_at: None });
+        self.keys.insert(0, HeldGroupKey { view, hash, aead, seats, seat, outdated_at: None });
         self.certify(now, if certified { view.max(self.newest) } else { self.newest });
         std::mem::take(&mut self.early)
     }
@@ -178,7 +178,7 @@ impl Group {
         self.current().is_some_and(|key| key.seats.iter().any(|seat| seat.1 == *peer))
     }
 
-    fn current(&self) -> Option<&Key> {
+    fn current(&self) -> Option<&HeldGroupKey> {
         self.keys.iter().find(|key| key.view == self.newest && key.seat.is_some())
     }
 
@@ -193,8 +193,8 @@ impl Group {
         let nonce_bytes = self.nonce_base.wrapping_add(counter).to_be_bytes();
         let (camp, queue) = (self.camping.camp().0, queue.div_duration_f32(QUEUE_UNIT) as u8);
         let mut datagram =
-            [&[Kind::Group as u8], &self.tag[..], &camp, &[queue], &nonce_bytes].concat();
-        let body = Body { seat: key.seat?, counter, sent: Stamp::of(now), cargo, payload };
+            [&[DatagramKind::Group as u8], &self.tag[..], &camp, &[queue], &nonce_bytes].concat();
+        let body = GroupBody { seat: key.seat?, counter, sent: Stamp::of(now), cargo, payload };
         let signature = self.identity.sign("muster multicast", &(key.hash, camp, &body));
         let plain = [&signature.0[..], &wire::encode(&body)].concat();
         key.aead.seal(&nonce(nonce_bytes), &plain, &mut datagram);
@@ -206,9 +206,14 @@ impl Group {
     pub fn seal_under(&mut self, aead: &Aead, payload: &[u8]) -> Vec<u8> {
         self.counter += 1;
         let nonce_bytes = self.nonce_base.wrapping_add(self.counter).to_be_bytes();
-        let mut datagram =
-            [&[Kind::Group as u8], &self.tag[..], &self.camping.camp().0, &[0], &nonce_bytes]
-                .concat();
+        let mut datagram = [
+            &[DatagramKind::Group as u8],
+            &self.tag[..],
+            &self.camping.camp().0,
+            &[0],
+            &nonce_bytes,
+        ]
+        .concat();
         aead.seal(&nonce(nonce_bytes), payload, &mut datagram);
         datagram
     }
@@ -230,13 +235,13 @@ impl Group {
         datagram: &[u8],
         plain: &'a mut Vec<u8>,
         wanted: impl Fn(&Incarnation, u64) -> bool,
-    ) -> Option<Option<(Incarnation, Body<'a>)>> {
+    ) -> Option<Option<(Incarnation, GroupBody<'a>)>> {
         let (header, sealed) = datagram.split_first_chunk::<HEADER>()?;
         plain.resize(sealed.len().checked_sub(Aead::TAG)?, 0);
         let nonce = nonce(*header.last_chunk()?);
         let key = self.keys.iter().find(|key| key.aead.open(&nonce, header, sealed, plain))?;
         let proven = plain.split_first_chunk().and_then(|(signature, body)| {
-            let body: Body = wire::decode(body)?;
+            let body: GroupBody = wire::decode(body)?;
             let (device, sender) = *key.seats.get(usize::from(body.seat))?;
             let signed = (key.hash, [header[3], header[4]], &body);
             (body.counter < COUNTER_LIMIT

@@ -11,9 +11,9 @@ use crate::{DeviceId, wire};
 
 /// A signing key. Clones share one copy of the secret.
 #[derive(Clone)]
-pub struct Identity(Arc<Keys>);
+pub struct Identity(Arc<IdentityKeys>);
 
-struct Keys {
+struct IdentityKeys {
     seed: Zeroizing<[u8; 32]>,
     pair: Ed25519KeyPair,
     device: DeviceId,
@@ -24,7 +24,7 @@ impl Identity {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         let pair = Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed");
         let device = DeviceId(pair.public_key().as_ref().try_into().expect("32-byte public key"));
-        Self(Arc::new(Keys { seed: Zeroizing::new(*seed), pair, device }))
+        Self(Arc::new(IdentityKeys { seed: Zeroizing::new(*seed), pair, device }))
     }
 
     /// The secret from which this key derives.

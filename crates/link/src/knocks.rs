@@ -8,7 +8,7 @@ use std::time::Duration;
 use snow::HandshakeState;
 
 use crate::bucket::Bucket;
-use crate::datagram::Kind;
+use crate::datagram::DatagramKind;
 use crate::noise::{self, Seed};
 use crate::slices::{NARROW, cut};
 use crate::{CallId, Digest, LinkEvent, MAX_ANSWER, Random, Time, Transmit, ms};
@@ -137,7 +137,7 @@ impl Knocks {
         if let Some((.., bytes)) = self.answers.iter().find(|answer| answer.0 == said) {
             return Some(Transmit { to: knock.from, bytes: bytes.clone() });
         }
-        let mut bytes = [&[Kind::Answer as u8], &knock.reference[..]].concat();
+        let mut bytes = [&[DatagramKind::Answer as u8], &knock.reference[..]].concat();
         noise::write(&mut knock.state, payload, &mut bytes)?;
         if self.answers.len() == MAX_ANSWERS {
             self.answers.pop_front();
@@ -162,9 +162,9 @@ impl Knocks {
             if attempt.last.is_none() && attempt.vain > 0 {
                 self.stuck = Some(attempt.to);
             }
-            attempt.last = Some(Answer { message: message.to_vec(), binding, payload });
+            attempt.last = Some(OpenedAnswer { message: message.to_vec(), binding, payload });
         }
-        let Answer { binding, payload, .. } = attempt.last.clone()?;
+        let OpenedAnswer { binding, payload, .. } = attempt.last.clone()?;
         Some(LinkEvent::Answer { from: attempt.to, binding, payload })
     }
 
@@ -191,7 +191,7 @@ struct Attempt {
     answers: Bucket<32, 200>,
     /// How many repeats have left since it might have been too long for its path.
     vain: u32,
-    last: Option<Answer>,
+    last: Option<OpenedAnswer>,
 }
 
 impl Attempt {
@@ -209,7 +209,7 @@ impl Attempt {
 
 /// An answer that was found authentic.
 #[derive(Clone)]
-struct Answer {
+struct OpenedAnswer {
     message: Vec<u8>,
     binding: Digest,
     payload: Vec<u8>,
@@ -218,7 +218,7 @@ struct Answer {
 fn begin(gate: &CallId, seed: &Seed, payload: &[u8]) -> (HandshakeState, Vec<u8>) {
     let mut padded = crate::wire::encode(payload);
     padded.resize(padded.len().max(MIN_KNOCK - 1 - noise::OVERHEAD), 0);
-    let (mut state, mut datagram) = (noise::initiator(gate, seed), vec![Kind::Knock as u8]);
+    let (mut state, mut datagram) = (noise::initiator(gate, seed), vec![DatagramKind::Knock as u8]);
     noise::write(&mut state, &padded, &mut datagram).expect("a knock agrees on no key");
     (state, datagram)
 }

@@ -21,11 +21,11 @@ use self::outbox::{Conditions, Outbox};
 pub(crate) use self::paths::Path;
 use self::paths::Paths;
 use self::punching::{Punching, Whereabouts};
-pub(crate) use self::receive::Arrival;
+pub(crate) use self::receive::CameBy;
 use self::vitals::{RoundTrip, Vitals};
 use crate::coding::{ACCEPTED_RISK, Body, RISK_ON_RADIO};
 use crate::frame::{Nonce, Prefix, Pulse, Stamp};
-use crate::group::Reception;
+use crate::group::MulticastReception;
 use crate::lateness::Waits;
 use crate::seal::Seal;
 use crate::uplink::Uplink;
@@ -50,7 +50,7 @@ pub(crate) const SEARCHERS: usize = 16;
 /// A talker is heard steadily if no pause was longer than the first, for as long as the second.
 const STEADY: [Duration; 2] = [ms(130), ms(300)];
 const MAX_ERRANDS: usize = 8;
-/// So many members may each have a datagram for one silent peer in a channel's queue.
+/// So many members may each have a datagram for one silent peer in a radio's queue.
 const ASKERS: u32 = 6;
 /// The least and the longest time between two such datagrams on a shared radio.
 const REST: [Duration; 2] = [ms(200), ms(600)];
@@ -100,7 +100,7 @@ pub(crate) struct Link {
     pub peer: Incarnation,
     pub seal: Seal,
     pub paths: Paths,
-    pub reception: Reception,
+    pub reception: MulticastReception,
     pub waits: Waits,
     pub present_since: Option<Time>,
     pub voice: Voice,
@@ -163,7 +163,7 @@ impl Link {
             outbox: Outbox::new(seal.counter()),
             seal,
             paths: Paths::new(&mut common.random),
-            reception: Reception::default(),
+            reception: MulticastReception::default(),
             waits: Waits::default(),
             present_since: Some(now),
             voice: Voice::default(),
@@ -388,7 +388,7 @@ impl Link {
     }
 
     fn await_reply(&mut self, now: Time, common: &Common) -> &mut Doubt {
-        // A reply that waits in the channel's queue is not lost.
+        // A reply that waits in the radio's queue is not lost.
         let round_trip = self.round_trip(common).behind(common.uplink.device().crowding(now));
         let proven = self.trusted.is_some();
         self.doubt.get_or_insert_with(|| Doubt::new(now, round_trip, proven))
@@ -426,7 +426,7 @@ impl Link {
         }
         let waiting = self.outbox.handle_timeout(now, conditions);
         let retry = self.doubt.as_mut().is_some_and(|doubt| doubt.poll_retry(now));
-        // On a full channel most replies are only late.
+        // On a full radio most replies are only late.
         let device = common.uplink.device();
         let few = common.uplink.links <= FEW && !device.shares_air(now);
         let retry = retry && (few || device.crowding(now) < STALL);

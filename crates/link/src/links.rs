@@ -21,7 +21,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use self::backhaul::Backhaul;
-use self::relay::Search;
+use self::relay::RelaySearch;
 use self::spread::Spreading;
 pub use self::spread::{BRANCHES, MAX_POST, WIDEST_FOR_TREES};
 pub use self::voices::Voice;
@@ -29,7 +29,7 @@ use self::witnesses::Witnesses;
 use crate::group::Group;
 use crate::knocks::{Knock, Knocks};
 use crate::link::{Common, FEW, Link, Path};
-use crate::seal::{Seal, Secret};
+use crate::seal::{IncarnationSecret, Seal};
 use crate::solitude::Solitude;
 use crate::strays::Strays;
 use crate::table::{Slot, Table};
@@ -55,13 +55,13 @@ pub const MAX_STATUS: usize = 24;
 ///
 /// A payload over its `MAX_` limit is not sent, as if the network had lost it.
 pub struct Links {
-    secret: Secret,
+    secret: IncarnationSecret,
     table: Table,
     common: Common,
     knocks: Knocks,
     strays: Strays,
     solitude: Solitude,
-    search: Search,
+    search: RelaySearch,
     backhaul: Backhaul,
     spreading: Spreading,
     group: Option<Box<Group>>,
@@ -167,7 +167,7 @@ pub struct Transmit {
 impl Links {
     /// Draws a new incarnation.
     pub fn new(mut random: Random) -> Self {
-        let secret = Secret::new(&mut random);
+        let secret = IncarnationSecret::new(&mut random);
         Self {
             secret,
             table: Table::default(),
@@ -175,7 +175,7 @@ impl Links {
             common: Common::new(random),
             strays: Strays::default(),
             solitude: Solitude::default(),
-            search: Search::default(),
+            search: RelaySearch::default(),
             backhaul: Backhaul::default(),
             spreading: Spreading::default(),
             group: None,

@@ -7,7 +7,7 @@ use aws_lc_rs::agreement::{self, PrivateKey, UnparsedPublicKey, X25519};
 use aws_lc_rs::hkdf::{self, HKDF_SHA256, Prk, Salt};
 use zeroize::Zeroizing;
 
-use crate::datagram::Kind;
+use crate::datagram::DatagramKind;
 use crate::{Aead, Incarnation, Random};
 
 /// Counters stay below this, so that they encode in six bytes: 139 years at 1,000 a second.
@@ -17,12 +17,12 @@ pub(crate) const COUNTER_LIMIT: u64 = 1 << 42;
 pub(crate) type Tag = u32;
 
 /// The private half of an incarnation.
-pub(crate) struct Secret {
+pub(crate) struct IncarnationSecret {
     key: PrivateKey,
     pub incarnation: Incarnation,
 }
 
-impl Secret {
+impl IncarnationSecret {
     pub fn new(random: &mut Random) -> Self {
         Self::from_seed(&Zeroizing::new(random.bytes()))
     }
@@ -42,23 +42,23 @@ impl Secret {
 
 /// The keys of one link, with the counter of the one that sends.
 pub(crate) struct Seal {
-    outward: Direction,
-    inward: Direction,
+    outward: OneWay,
+    inward: OneWay,
     counter: u64,
 }
 
 impl Seal {
     /// `counter` must be above all that `secret` has ever used towards `peer`. Fails for our own
     /// incarnation, and for a low-order point, whose shared secret everybody knows.
-    pub fn new(secret: &Secret, peer: &Incarnation, counter: u64) -> Option<Self> {
+    pub fn new(secret: &IncarnationSecret, peer: &Incarnation, counter: u64) -> Option<Self> {
         let own = &secret.incarnation;
         if peer == own {
             return None;
         }
         let extract = |shared: &[u8]| Salt::new(HKDF_SHA256, b"muster link 1").extract(shared);
         let shared = secret.agree(&peer.0, extract)?;
-        let outward = Direction::derive(&shared, own, peer);
-        Some(Self { outward, inward: Direction::derive(&shared, peer, own), counter })
+        let outward = OneWay::derive(&shared, own, peer);
+        Some(Self { outward, inward: OneWay::derive(&shared, peer, own), counter })
     }
 
     /// The tag on what the peer sends.
@@ -71,7 +71,7 @@ impl Seal {
         self.counter
     }
 
-    pub fn seal(&mut self, kind: Kind, frames: &[u8]) -> Vec<u8> {
+    pub fn seal(&mut self, kind: DatagramKind, frames: &[u8]) -> Vec<u8> {
         let counter = self.counter;
         self.counter += 1;
         let mut datagram = Vec::with_capacity(frames.len() + 32);
@@ -82,7 +82,7 @@ impl Seal {
     }
 
     /// The frames of `sealed`, decrypted into `buffer`, if it is authentic.
-    pub fn open<'a>(&self, sealed: &Sealed, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+    pub fn open<'a>(&self, sealed: &SealedDatagram, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
         buffer.resize(sealed.body.len().checked_sub(Aead::TAG)?, 0);
         let nonce = nonce(sealed.counter.to_be_bytes());
         self.inward.key.open(&nonce, sealed.header, sealed.body, buffer).then_some(buffer)
@@ -90,17 +90,18 @@ impl Seal {
 }
 
 /// A datagram that looks sealed.
-pub(crate) struct Sealed<'a> {
+pub(crate) struct SealedDatagram<'a> {
     pub tag: Tag,
     pub counter: u64,
     header: &'a [u8],
     body: &'a [u8],
 }
 
-impl<'a> Sealed<'a> {
+impl<'a> SealedDatagram<'a> {
     pub fn parse(datagram: &'a [u8]) -> Option<Self> {
-        Kind::of(datagram)
-            .filter(|kind| matches!(kind, Kind::Media | Kind::Control | Kind::Pulse))?;
+        DatagramKind::of(datagram).filter(|kind| {
+            matches!(kind, DatagramKind::Media | DatagramKind::Control | DatagramKind::Pulse)
+        })?;
         let ((_, tag, counter), body): ((u8, [u8; 4], u64), _) =
             postcard::take_from_bytes(datagram).ok()?;
         let header = &datagram[..datagram.len() - body.len()];
@@ -113,12 +114,12 @@ impl<'a> Sealed<'a> {
     }
 }
 
-struct Direction {
+struct OneWay {
     key: Aead,
     tag: Tag,
 }
 
-impl Direction {
+impl OneWay {
     fn derive(shared: &Prk, from: &Incarnation, to: &Incarnation) -> Self {
         let mut bytes = Zeroizing::new([0; 32]);
         let info = [&from.0[..], &to.0[..]];

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use crate::seal::{Sealed, Tag};
+use crate::seal::{SealedDatagram, Tag};
 use crate::{Time, ms};
 
 const LIFETIME: Duration = ms(300);
@@ -29,7 +29,7 @@ pub(crate) struct Stray {
 impl Strays {
     pub fn keep(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
         self.source = Some((now, from));
-        let Some(Sealed { tag, .. }) = Sealed::parse(datagram) else { return };
+        let Some(SealedDatagram { tag, .. }) = SealedDatagram::parse(datagram) else { return };
         let stray = Stray { tag, at: now, from, datagram: datagram.to_vec() };
         self.bytes += stray.size();
         self.queue.push_back(stray);

@@ -17,9 +17,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use self::ledger::{Ledger, Meter};
-use self::queue::Verdict;
+use self::queue::QueueVerdict;
 use self::strain::Strain;
-pub(crate) use self::trains::{Delays, MarkId, Sample};
+pub(crate) use self::trains::{Delays, MarkId, TrainSample};
 use self::trains::{Train, Trains};
 pub(crate) use self::watch::Place;
 use self::watch::Watch;
@@ -38,7 +38,7 @@ const USE: u64 = 94;
 const LEAST_CAP: u32 = 120_000;
 /// Control gets one part in this many of the cap, however much media there is.
 const CONTROL_PARTS: u32 = 5;
-/// On a crowded channel we keep so many control datagrams in its queue, after a burst of the second.
+/// On a crowded radio we keep so many control datagrams in its queue, after a burst of the second.
 /// The longer the queue, the less everybody adds to it.
 const CROWDED_WINDOW: u32 = 3;
 /// A hub answers everybody, and all that it holds back is asked for again.
@@ -119,7 +119,7 @@ pub(crate) struct Device {
     /// The bytes of media that are sealed, and not yet in the ledger.
     pending: usize,
     watch: Watch,
-    /// Limits our own word of others' waits, since on a full channel all of them wait.
+    /// Limits our own word of others' waits, since on a full radio all of them wait.
     tellings: Bucket<8, 6>,
     /// Until then a queue that took us by surprise is left to drain.
     drained_at: Time,
@@ -137,7 +137,7 @@ pub(crate) struct Device {
     idle_at: Time,
     /// When control will have used less than its guaranteed part.
     control_at: Time,
-    /// When a crowded channel will have had time for all our control.
+    /// When a crowded radio will have had time for all our control.
     turn_at: Time,
     /// Others' standing queue, and when it was seen.
     crowding: (Duration, Time),
@@ -315,7 +315,7 @@ impl Device {
         self.turn_at = (now + pace * (CROWDED_BURST + 1)).min(self.turn_at.max(now) + pace);
     }
 
-    /// The time between control datagrams that a crowded channel calls for.
+    /// The time between control datagrams that a crowded radio calls for.
     fn pace(&self, now: Time, hub: bool) -> Duration {
         if hub { self.shared_queue(now) / HUB_WINDOW } else { self.crowding(now) / CROWDED_WINDOW }
     }
@@ -427,7 +427,7 @@ impl Device {
     }
 
     /// Returns whether no queue stands, so that a link that waits has only a longer route.
-    pub fn handle_sample(&mut self, now: Time, id: MarkId, sample: Sample) -> bool {
+    pub fn handle_sample(&mut self, now: Time, id: MarkId, sample: TrainSample) -> bool {
         let sent_at = self.sent_at(id);
         let is_head = self.trains.handle_sample(id, sample);
         if let Some(at) = sent_at.filter(|_| is_head && sample.waits.out < queue::LATE / 2.0) {
@@ -445,17 +445,20 @@ impl Device {
             self.set_cap(now, None);
         }
         let verdict = queue::judge(&self.trains);
-        (self.alarmed, self.sampled_at) = (verdict != Verdict::Clear, now);
+        (self.alarmed, self.sampled_at) = (verdict != QueueVerdict::Clear, now);
         if self.alarmed {
             self.grant_marks(now);
         }
         match verdict {
-            Verdict::Clear => self.crowding.0 = Duration::ZERO,
-            Verdict::Unsure => self.crowding.0 = self.crowding.0.min(self.trains.latest_wait()),
-            Verdict::Detour => self.trains.queue_from = now,
-            Verdict::Crowded(wait) => self.crowding = (wait, now),
+            QueueVerdict::Clear => self.crowding.0 = Duration::ZERO,
+            QueueVerdict::Unsure => {
+                self.crowding.0 = self.crowding.0.min(self.trains.latest_wait())
+            }
+            QueueVerdict::Detour => self.trains.queue_from = now,
+            QueueVerdict::Crowded(wait) => self.crowding = (wait, now),
         }
-        verdict == Verdict::Detour || (is_head && sample.waits.out < queue::LATE && !self.alarmed)
+        verdict == QueueVerdict::Detour
+            || (is_head && sample.waits.out < queue::LATE && !self.alarmed)
     }
 
     pub fn begin_talk(&mut self, now: Time, likely_cap: Option<u32>) {

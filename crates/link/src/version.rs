@@ -39,20 +39,20 @@ impl Mismatches {
 mod tests {
     use super::*;
     use crate::Hail;
-    use crate::datagram::Kind;
+    use crate::datagram::DatagramKind;
 
     #[test]
     fn only_another_versions_first_contact_draws_a_reply_and_a_reply_draws_none() {
         let (now, from) = (Time::default(), "192.0.2.1:7460".parse().unwrap());
         let mut mismatches = Mismatches::default();
-        for ours in [Kind::Knock as u8, Hail::default().send(from).bytes[0]] {
+        for ours in [DatagramKind::Knock as u8, Hail::default().send(from).bytes[0]] {
             assert!(mismatches.reply(now, from, &[ours; 500]).is_none());
             assert!(mismatches.reply(now, from, &[ours + 0x10; LEAST_LENGTH - 1]).is_none());
             let reply = mismatches.reply(now, from, &[ours + 0x10; LEAST_LENGTH]).unwrap().bytes;
             assert_eq!(reply, b"\0muster\x02");
             assert!(mismatches.reply(now, from, &reply).is_none());
         }
-        assert!(mismatches.reply(now, from, &[Kind::Media as u8 + 0x10; 500]).is_none());
+        assert!(mismatches.reply(now, from, &[DatagramKind::Media as u8 + 0x10; 500]).is_none());
         assert_eq!(
             (0..1_000).filter_map(|_| mismatches.reply(now, from, &[0x12; 500])).count(),
             62

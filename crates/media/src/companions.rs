@@ -29,7 +29,7 @@ const MAX_PARTINGS: usize = 8;
 #[derive(Default)]
 pub struct Companions {
     /// Oldest first.
-    partings: Vec<Parting>,
+    partings: Vec<Separation>,
     /// We have reached a quorum. Until then we are joining, and of no minority.
     arrived: bool,
     /// We reach none now.
@@ -41,7 +41,7 @@ pub struct Companions {
 }
 
 /// Whom one view parted from us.
-struct Parting {
+struct Separation {
     /// This only shrinks: whoever has left and joined again is no companion.
     peers: BTreeMap<Incarnation, DeviceId>,
     /// The last view that seated them with us.
@@ -103,7 +103,7 @@ impl Companions {
                 self.heard_at = Some(now);
             }
             let ends_at = Some(now + KEEP);
-            self.partings.push(Parting { peers, shared: last, beside, at: now, ends_at });
+            self.partings.push(Separation { peers, shared: last, beside, at: now, ends_at });
         }
         for parting in &mut self.partings {
             parting.peers.retain(|peer, device| match next.seat_of((*device, *peer)) {
@@ -151,7 +151,7 @@ impl Companions {
         links: &Links,
         is_member: impl Fn(&Incarnation) -> bool,
     ) -> Vec<(Arc<View>, Seats)> {
-        let audience = |Parting { peers, shared, at, ends_at, beside }: &Parting| {
+        let audience = |Separation { peers, shared, at, ends_at, beside }: &Separation| {
             let out = (ends_at.is_none() || self.cut_off)
                 && (shared.seats.len() <= SMALL_CALL
                     || now - *at > BACK_WITHIN + 4 * links.crowding(now));

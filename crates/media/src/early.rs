@@ -8,7 +8,7 @@ use muster_membership::ViewNumber;
 
 use crate::frame::KeyId;
 use crate::handing::SMALL_CALL;
-use crate::media::{Arrival, Context, MediaEvent};
+use crate::media::{MediaContext, MediaEvent, PacketArrival};
 use crate::packet::Item;
 
 /// The most packets that wait: a second's worth with 60 talking.
@@ -23,9 +23,9 @@ const NEAR: u32 = 3;
 const REPEAT: Duration = ms(50);
 
 #[derive(Default)]
-pub struct Early {
+pub struct EarlyPackets {
     /// Oldest first, each with the key of its newest frame that did not play.
-    packets: VecDeque<(Arrival, KeyId, Vec<u8>)>,
+    packets: VecDeque<(PacketArrival, KeyId, Vec<u8>)>,
     /// When we last asked each speaker for its keys.
     asked: BTreeMap<Incarnation, Time>,
     /// When [`MediaEvent::Behind`] was last given out.
@@ -34,19 +34,19 @@ pub struct Early {
     uncertified: Option<(ViewNumber, Time)>,
 }
 
-impl Early {
-    pub fn keep(&mut self, arrival: Arrival, id: KeyId, packet: Vec<u8>) {
+impl EarlyPackets {
+    pub fn keep(&mut self, arrival: PacketArrival, id: KeyId, packet: Vec<u8>) {
         self.packets.drain(..self.packets.len().saturating_sub(MAX_EARLY - 1));
         self.packets.push_back((arrival, id, packet));
     }
 
-    pub fn take(&mut self) -> VecDeque<(Arrival, KeyId, Vec<u8>)> {
+    pub fn take(&mut self) -> VecDeque<(PacketArrival, KeyId, Vec<u8>)> {
         std::mem::take(&mut self.packets)
     }
 
     /// Asks whoever may have sealed the last packet that was kept, under `id`, unless the key is about
     /// to come anyway. For a forwarded packet of an unknown view, that is any of the `suspects`.
-    pub fn ask_for_key(&mut self, cx: &mut Context, id: KeyId, suspects: Vec<Incarnation>) {
+    pub fn ask_for_key(&mut self, cx: &mut MediaContext, id: KeyId, suspects: Vec<Incarnation>) {
         let adopted = cx.keys.adopted();
         let waiting = self.packets.iter().filter(|(_, key, _)| key.view > adopted || *key == id);
         let (since, view) = waiting.map(|it| (it.0.at, it.1.view)).min().unwrap_or_default();
@@ -86,7 +86,7 @@ impl Early {
     }
 
     /// A frame that plays can still show that we are behind: its key is only staged, or was handed.
-    pub fn check_lag(&mut self, cx: &mut Context, speaker: Incarnation, view: ViewNumber) {
+    pub fn check_lag(&mut self, cx: &mut MediaContext, speaker: Incarnation, view: ViewNumber) {
         if view > cx.keys.certified_number() {
             self.uncertified.take_if(|(staged, _)| *staged <= cx.keys.certified_number());
             // The certificate is usually just behind the first frame.
@@ -96,7 +96,7 @@ impl Early {
         }
     }
 
-    pub fn report_behind(&mut self, cx: &mut Context, peer: Incarnation, view: ViewNumber) {
+    pub fn report_behind(&mut self, cx: &mut MediaContext, peer: Incarnation, view: ViewNumber) {
         if self.behind_at.is_none_or(|at| cx.now - at >= REPEAT) {
             self.behind_at = Some(cx.now);
             cx.events.push_back(MediaEvent::Behind(peer, view));

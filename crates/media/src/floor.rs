@@ -20,12 +20,12 @@ const TURN: Duration = ms(90);
 const IDLE_TURNS: u32 = 3;
 
 /// So many talkers beyond the room are borne for this long, as when several answer briefly,
-/// unless the channel is full.
+/// unless the radio is full.
 const SLACK: (usize, Duration) = (3, ms(700));
 
 /// One talker's place in the order.
 #[derive(Clone, Copy)]
-pub struct Claim {
+pub struct Bid {
     pub urgent: bool,
     pub began: Time,
     pub seat: SeatIndex,
@@ -41,7 +41,7 @@ pub struct Floor {
     beyond: (Time, Time),
 }
 
-impl Claim {
+impl Bid {
     fn goes_before(&self, other: &Self) -> bool {
         match (self.urgent, other.urgent) {
             (mine, theirs) if mine != theirs => mine,
@@ -62,8 +62,8 @@ impl Floor {
     pub fn review(
         &mut self,
         now: Time,
-        me: Claim,
-        others: &[Claim],
+        me: Bid,
+        others: &[Bid],
         room: usize,
         crowded: bool,
     ) -> Option<bool> {

@@ -5,7 +5,7 @@ use muster_link::{Identity, Random, wire};
 use muster_membership::{SeatIndex, View};
 
 use crate::frame::FrameKey;
-use crate::packet::{Bundle, Item, Onward, SIGNED_FOR, Talk};
+use crate::packet::{Bundle, Item, Onward, SIGNED_FOR, TalkNotice};
 use crate::seats::Seats;
 
 /// A packet with a frame in the name of `seat`, as any holder of `secret` can seal one. It is said
@@ -19,7 +19,7 @@ pub fn forge_bundle(
 ) -> Vec<u8> {
     let sequence = u32::from_le_bytes(random.bytes()) >> random.below(24);
     let sframe = FrameKey::new(view, secret).sealer(seat).seal_unchecked(sequence, b"forged");
-    let talk = Talk { next: 1, urgent: true, lasted: u32::MAX, ..Talk::default() };
+    let talk = TalkNotice { next: 1, urgent: true, lasted: u32::MAX, ..TalkNotice::default() };
     let bundle = Bundle { frames: vec![serde_bytes::Bytes::new(&sframe)], talk };
     let seats = Seats::from_iter(0..view.seats.len() as SeatIndex);
     let signature = forger.sign(SIGNED_FOR, &bundle);

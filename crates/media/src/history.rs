@@ -9,7 +9,7 @@ use muster_link::Time;
 use serde_bytes::Bytes;
 
 use crate::frame::{Frame, KeyId};
-use crate::media::{Context, MediaEvent, Sealed};
+use crate::media::{MediaContext, MediaEvent, Sealed};
 use crate::packet::MAX_BUNDLE;
 use crate::seats::Seats;
 
@@ -18,9 +18,9 @@ const MAX_HISTORY: usize = 24;
 
 /// Oldest first.
 #[derive(Default)]
-pub struct History(VecDeque<Spoken>);
+pub struct RecentFrames(VecDeque<PastFrame>);
 
-pub struct Spoken {
+pub struct PastFrame {
     pub at: Time,
     pub frame: Frame,
     /// As sealed for the members.
@@ -29,15 +29,15 @@ pub struct Spoken {
     for_companions: Vec<(KeyId, Vec<u8>)>,
 }
 
-impl History {
+impl RecentFrames {
     /// Adds a frame, sealed for the members under `key` if we have a seat.
-    pub fn push(&mut self, cx: &mut Context, frame: Frame, key: Option<(KeyId, Seats)>) {
+    pub fn push(&mut self, cx: &mut MediaContext, frame: Frame, key: Option<(KeyId, Seats)>) {
         let for_members = key.and_then(|(key, seats)| seal(cx, &frame, key, seats));
         self.0.drain(..self.0.len().saturating_sub(MAX_HISTORY - 1));
-        self.0.push_back(Spoken { at: cx.now, frame, for_members, for_companions: Vec::new() });
+        self.0.push_back(PastFrame { at: cx.now, frame, for_members, for_companions: Vec::new() });
     }
 
-    pub fn last(&self) -> Option<&Spoken> {
+    pub fn last(&self) -> Option<&PastFrame> {
         self.0.back()
     }
 
@@ -47,7 +47,7 @@ impl History {
     }
 
     /// The members' form of the frames that pass `wanted`, which is given each one's place.
-    pub fn for_members(&self, wanted: impl Fn(usize, &Spoken) -> bool) -> Vec<&Bytes> {
+    pub fn for_members(&self, wanted: impl Fn(usize, &PastFrame) -> bool) -> Vec<&Bytes> {
         let wanted = self.0.iter().enumerate().filter(|(at, spoken)| wanted(*at, spoken));
         newest_that_fit(wanted.filter_map(|(_, spoken)| spoken.for_members.as_deref()))
     }
@@ -55,9 +55,9 @@ impl History {
     /// The same for companions in `seats`, sealed under `key` if they are the first to need it.
     pub fn for_companions(
         &mut self,
-        cx: &mut Context,
+        cx: &mut MediaContext,
         (key, seats): (KeyId, Seats),
-        wanted: impl Fn(usize, &Spoken) -> bool,
+        wanted: impl Fn(usize, &PastFrame) -> bool,
     ) -> Vec<&Bytes> {
         if let Some(lane) = cx.lanes.get_mut(key) {
             lane.listeners = lane.listeners.union(seats);
@@ -91,7 +91,7 @@ fn newest_that_fit<'a>(frames: impl DoubleEndedIterator<Item = &'a [u8]>) -> Vec
     fitting
 }
 
-fn seal(cx: &mut Context, frame: &Frame, key: KeyId, seats: Seats) -> Option<Vec<u8>> {
+fn seal(cx: &mut MediaContext, frame: &Frame, key: KeyId, seats: Seats) -> Option<Vec<u8>> {
     let lane = cx.lanes.get_mut(key)?;
     let (fresh, sequence) = (lane.is_unused(), frame.sequence);
     let sealer = lane.sealer()?;

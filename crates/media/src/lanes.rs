@@ -39,10 +39,10 @@ pub struct Lane {
     pub secret: EpochSecret,
     /// Those who may have the secret: all for whom a frame was sealed under it.
     pub listeners: Seats,
-    state: State,
+    state: LaneState,
 }
 
-enum State {
+enum LaneState {
     Open(Box<Sealer>),
     /// Since this time, only for sound that is older than the newer views' seats.
     Lingering(Box<Sealer>, Time),
@@ -57,12 +57,12 @@ impl Lanes {
     /// Seals no new sound under any key so far, and no old sound either unless `all_stay`.
     pub fn close(&mut self, now: Time, all_stay: bool) {
         for lane in &mut self.lanes {
-            lane.state = match std::mem::replace(&mut lane.state, State::Closed(now)) {
-                State::Open(sealer) if all_stay && lane.id.draw == 0 => {
-                    State::Lingering(sealer, now)
+            lane.state = match std::mem::replace(&mut lane.state, LaneState::Closed(now)) {
+                LaneState::Open(sealer) if all_stay && lane.id.draw == 0 => {
+                    LaneState::Lingering(sealer, now)
                 }
-                State::Open(_) => State::Closed(now),
-                State::Lingering(_, since) if !all_stay => State::Closed(since),
+                LaneState::Open(_) => LaneState::Closed(now),
+                LaneState::Lingering(_, since) if !all_stay => LaneState::Closed(since),
                 state => state,
             };
         }
@@ -70,7 +70,7 @@ impl Lanes {
 
     /// The newest lingering lane that nobody seated after `view` can read.
     pub fn lingering(&self, view: ViewNumber) -> Option<KeyId> {
-        let lingers = |lane: &&Lane| matches!(lane.state, State::Lingering(..));
+        let lingers = |lane: &&Lane| matches!(lane.state, LaneState::Lingering(..));
         self.lanes.iter().filter(lingers).map(|lane| lane.id).rfind(|id| id.view <= view)
     }
 
@@ -101,7 +101,7 @@ impl Lanes {
     fn push(&mut self, view: Arc<View>, me: &Incarnation, draw: u16, secret: EpochSecret) {
         let Some(seat) = Seats::index_of(&view, me) else { return };
         let id = KeyId { view: view.number, seat, draw };
-        let state = State::Open(Box::new(id.sealer(&base_key(view.hash(), &secret))));
+        let state = LaneState::Open(Box::new(id.sealer(&base_key(view.hash(), &secret))));
         self.lanes.push(Lane { id, view, secret, listeners: Seats::default(), state });
     }
 
@@ -130,14 +130,14 @@ impl Lane {
     /// `None` once it is closed.
     pub fn sealer(&mut self) -> Option<&mut Sealer> {
         match &mut self.state {
-            State::Open(sealer) | State::Lingering(sealer, _) => Some(sealer),
-            State::Closed(_) => None,
+            LaneState::Open(sealer) | LaneState::Lingering(sealer, _) => Some(sealer),
+            LaneState::Closed(_) => None,
         }
     }
 
     /// Whether nothing has been sealed under it.
     pub fn is_unused(&self) -> bool {
-        matches!(&self.state, State::Open(sealer) if sealer.is_unused())
+        matches!(&self.state, LaneState::Open(sealer) if sealer.is_unused())
     }
 
     fn is_open(&self) -> bool {
@@ -146,9 +146,9 @@ impl Lane {
 
     fn erase_at(&self) -> Option<Time> {
         match self.state {
-            State::Open(_) => None,
-            State::Lingering(_, at) => Some(at + LINGER),
-            State::Closed(at) => Some(at + KEEP_CLOSED),
+            LaneState::Open(_) => None,
+            LaneState::Lingering(_, at) => Some(at + LINGER),
+            LaneState::Closed(at) => Some(at + KEEP_CLOSED),
         }
     }
 }

@@ -1,7 +1,7 @@
-//! How many talkers a crowded channel carries: somewhat fewer than get through while it is full, and
+//! How many talkers a crowded radio carries: somewhat fewer than get through while it is full, and
 //! more, slowly at first, once its queue has gone.
 //!
-//! A full channel loses questions and answers alike, so each talker judges it by the streams that it
+//! A full radio loses questions and answers alike, so each talker judges it by the streams that it
 //! hears anyway. One bad radio shows its owner the same signs, so it takes most talkers to agree.
 
 use std::time::Duration;
@@ -14,11 +14,11 @@ use crate::routes::MAX_FRAMES;
 /// Talkers are shed once each has lost this much speech to the queue, so the worse it is the sooner. Under
 /// a limit, being late counts as the second's share of a loss. With none, it may be a longer route.
 const SHED: (Duration, f32) = (ms(280), 0.25);
-/// The share of what a full channel passes that is left to talkers.
+/// The share of what a full radio passes that is left to talkers.
 const SHARE: f32 = 0.75;
 /// One more is let in after this long with no queue, or the second if so many last filled it.
 const ADMIT: [Duration; 2] = [ms(1_600), ms(15_000)];
-/// After so many such steps the channel has evidently grown, and each step is half as many again.
+/// After so many such steps the radio has evidently grown, and each step is half as many again.
 const CAUTIOUS: u32 = 7;
 /// So many talkers fit if there was no queue for this long, or the second under a limit.
 const PROVEN: [Duration; 2] = [ms(500), ms(2_500)];
@@ -33,7 +33,7 @@ pub struct Limit {
     crowded: bool,
     /// When that, or the limit, last changed.
     since: Time,
-    /// How often it has been raised since the channel was crowded.
+    /// How often it has been raised since the radio was crowded.
     steps: u32,
     cleared_at: Time,
     /// The limit that last let one too many in.
@@ -41,11 +41,11 @@ pub struct Limit {
     /// How many are known to fit; and the fewest that have talked since some time, with no queue.
     carried: usize,
     trial: (usize, Time),
-    /// Since when the channel has seemed full, and what had come by then.
+    /// Since when the radio has seemed full, and what had come by then.
     full: Option<(Time, Passed)>,
 }
 
-/// What one talker sees of the channel.
+/// What one talker sees of the radio.
 #[derive(Clone, Copy)]
 pub struct Signs {
     /// It seems full to us; and to most talkers as well.
@@ -68,7 +68,7 @@ impl Limit {
         self.talkers
     }
 
-    /// Follows the state of the channel.
+    /// Follows the state of the radio.
     pub fn follow(&mut self, now: Time, signs: Signs) {
         let Signs { troubled, crowded, talkers, passed } = signs;
         self.full = troubled.then(|| self.full.unwrap_or((now, passed)));

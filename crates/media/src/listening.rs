@@ -9,11 +9,11 @@ use muster_link::{Cargo, DeviceId, Digest, Incarnation, Signature, Time, ms, wir
 use muster_membership::View;
 
 use self::complaining::{LEAVE_TO_SENTINELS, ROLL_CALL, patience, share};
-use crate::early::{self, Early};
+use crate::early::{self, EarlyPackets};
 use crate::frame::{Frame, Header, KeyId, PERIOD};
 use crate::keychain::Keychain;
 use crate::limit::Passed;
-use crate::media::{Arrival, Context, MediaEvent};
+use crate::media::{MediaContext, MediaEvent, PacketArrival};
 use crate::packet::{Bundle, Item, Onward, SIGNED_FOR};
 use crate::routes::WORTH_MULTICAST;
 use crate::stream::Stream;
@@ -30,7 +30,7 @@ const HURRY_FOR: Duration = ms(500);
 /// For how long another talker's cap is a guide to ours.
 const RECENT: Duration = ms(60_000);
 
-/// The channel seems full if, of about so many bundles, this share is choked.
+/// The radio seems full if, of about so many bundles, this share is choked.
 const CHOKING: (f32, f32) = (4.0, 0.7);
 
 /// What we hear.
@@ -42,7 +42,7 @@ pub struct Listening {
     /// The share of the latest bundles that were of choked streams.
     choked: f32,
     streams: LiteMap<Incarnation, Stream>,
-    early: Early,
+    early: EarlyPackets,
     /// How many streams were talking at the last [`Self::survey`].
     talkers: usize,
     surveyed_at: Time,
@@ -64,7 +64,7 @@ struct Opened {
 
 impl Listening {
     /// Takes a packet that holds a bundle.
-    pub fn handle_bundle(&mut self, cx: &mut Context, arrival: Arrival, packet: &[u8]) {
+    pub fn handle_bundle(&mut self, cx: &mut MediaContext, arrival: PacketArrival, packet: &[u8]) {
         if cx.now - self.surveyed_at > PERIOD {
             self.survey(cx.now);
         }
@@ -83,7 +83,7 @@ impl Listening {
     /// Takes a key that `speaker` has handed us.
     pub fn handle_key(
         &mut self,
-        cx: &mut Context,
+        cx: &mut MediaContext,
         speaker: Incarnation,
         (id, view): (KeyId, Digest),
         sealed: &[u8],
@@ -97,9 +97,9 @@ impl Listening {
     }
 
     /// Tries the waiting packets again, after news of views or keys.
-    pub fn handle_keys(&mut self, cx: &mut Context) {
+    pub fn handle_keys(&mut self, cx: &mut MediaContext) {
         for (arrival, _, packet) in self.early.take() {
-            let arrival = Arrival { retried: true, ..arrival };
+            let arrival = PacketArrival { retried: true, ..arrival };
             if let Some((id, _)) = self.play(cx, &arrival, &packet) {
                 self.early.keep(arrival, id, packet);
             }
@@ -108,7 +108,12 @@ impl Listening {
 
     /// Plays what can be played. Gives the key of a frame that must wait, and whether that key is
     /// what it lacks, and not just its view's certificate.
-    fn play(&mut self, cx: &mut Context, came: &Arrival, packet: &[u8]) -> Option<(KeyId, bool)> {
+    fn play(
+        &mut self,
+        cx: &mut MediaContext,
+        came: &PacketArrival,
+        packet: &[u8],
+    ) -> Option<(KeyId, bool)> {
         let item = wire::decode(packet)?;
         let (Item::Own(bundle) | Item::Repair(bundle) | Item::Signed(bundle, ..)) = &item else {
             return None;
@@ -185,8 +190,8 @@ impl Listening {
     /// Passes on a bundle whose view we have. It proves itself, so we need not be able to open it.
     fn forward(
         &mut self,
-        cx: &mut Context,
-        came: &Arrival,
+        cx: &mut MediaContext,
+        came: &PacketArrival,
         id: KeyId,
         (bundle, signature): (&Bundle, Signature),
         onward: Onward,
@@ -233,7 +238,7 @@ impl Listening {
         self.choked > CHOKING.1 && self.rivals(now, true).count() > 1
     }
 
-    /// Those who talk, and if the channel seems `full`, those too who have fallen silent without a word.
+    /// Those who talk, and if the radio seems `full`, those too who have fallen silent without a word.
     pub fn rivals(&self, now: Time, full: bool) -> impl Iterator<Item = (&Incarnation, &Stream)> {
         self.streams.iter().filter(move |(_, it)| it.is_talking(now) || (full && it.may_talk(now)))
     }
@@ -298,7 +303,7 @@ impl Listening {
 
 /// Opens the frames of `bundle` that have one speaker, and gives the newest key that is lacking.
 /// A bundle may reach back to before our seat, and those frames are not for us.
-fn open(cx: &mut Context, bundle: &Bundle, newest: KeyId) -> (Option<Opened>, Option<KeyId>) {
+fn open(cx: &mut MediaContext, bundle: &Bundle, newest: KeyId) -> (Option<Opened>, Option<KeyId>) {
     let (mut opened, mut lacking) = (None::<Opened>, None);
     for sframe in &bundle.frames {
         let Some(Header { key: id, .. }) = Header::read(sframe) else { continue };

@@ -8,7 +8,7 @@ use muster_keys::EpochSecret;
 use muster_link::{DeviceId, Digest, Identity, Incarnation, Links, Random, Time, Voice, ms, wire};
 use muster_membership::{KeyEvent, Probe, Seat, SeatIndex, ViewNumber};
 
-use crate::floor::{Claim, Floor};
+use crate::floor::{Bid, Floor};
 use crate::frame::{Frame, PERIOD};
 use crate::handing::Handing;
 use crate::keychain::Keychain;
@@ -20,7 +20,7 @@ use crate::routes::Load;
 use crate::seats::Seats;
 use crate::speaking::{PAUSE, Speaking};
 
-/// With a longer standing queue, a channel is crowded.
+/// With a longer standing queue, a radio is crowded.
 const CROWDED: Duration = ms(60);
 
 /// The audio of one incarnation in one call.
@@ -69,7 +69,7 @@ pub struct Sealed {
 
 /// Who hears whom at this moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Hearing {
+pub struct Earshot {
     /// Those whose frames are being played here.
     pub speakers: Vec<DeviceId>,
     /// How many members can follow us. `None` while we send nothing.
@@ -80,7 +80,7 @@ pub struct Hearing {
 
 /// How a packet reached us.
 #[derive(Clone, Copy)]
-pub(crate) struct Arrival {
+pub(crate) struct PacketArrival {
     pub at: Time,
     pub from: Incarnation,
     pub multicast: bool,
@@ -101,7 +101,7 @@ struct Shared {
 }
 
 /// What either half needs while it handles one input.
-pub(crate) struct Context<'a> {
+pub(crate) struct MediaContext<'a> {
     pub now: Time,
     pub probe: Probe,
     pub identity: &'a Identity,
@@ -177,7 +177,7 @@ impl Media {
         let cx = &mut self.shared.context(now, links);
         match wire::decode(packet) {
             Some(Item::Own(_) | Item::Signed(..) | Item::Repair(_)) => {
-                let arrival = Arrival { at: now, from, multicast, retried: false };
+                let arrival = PacketArrival { at: now, from, multicast, retried: false };
                 listening.handle_bundle(cx, arrival, packet)
             }
             // Anything that draws an answer must be meant for us.
@@ -226,14 +226,14 @@ impl Media {
         self.publish(now, links);
     }
 
-    /// Whether there is room for us, by what the talkers' uplinks and the channel carry.
+    /// Whether there is room for us, by what the talkers' uplinks and the radio carry.
     fn review_floor(&mut self, now: Time, links: &Links, load: Load) -> Option<bool> {
         let view = self.shared.keys.seated_in()?;
         let troubled = self.listening.is_choked(now) || links.overload(now) > CROWDED;
         let (mut talkers, mut votes, mut limits) = (1, 0, Vec::new());
         for (_, stream) in self.listening.rivals(now, troubled) {
             talkers += 1;
-            // A full channel may have lost a talker's word that it has stopped.
+            // A full radio may have lost a talker's word that it has stopped.
             if now - stream.heard_at < PAUSE {
                 votes += if stream.talk.troubled { 1 } else { -1 };
                 limits.push(Some(usize::from(stream.talk.limit)).filter(|limit| *limit > 0));
@@ -242,7 +242,7 @@ impl Media {
         let (crowded, passed) = (troubled && votes >= 0, self.listening.passed);
         self.speaking.troubled = troubled;
         self.speaking.limit.follow(now, Signs { troubled, crowded, talkers, passed });
-        // Those who talk agree on the room, unless a full channel keeps their word from us.
+        // Those who talk agree on the room, unless a full radio keeps their word from us.
         let own = self.speaking.limit.get();
         limits.extend((!self.floor.is_held()).then_some(own));
         limits.sort_unstable_by_key(|limit| limit.unwrap_or(usize::MAX));
@@ -257,14 +257,14 @@ impl Media {
             caps.sort_unstable();
             room = room.min(load.room(caps[caps.len() * 2 / 3], view.seats.len() - 1));
         }
-        // One who hears nobody on a full channel has not found it empty.
+        // One who hears nobody on a full radio has not found it empty.
         if (talkers <= room && !self.floor.is_held())
             || (self.floor.is_held() && crowded && !self.speaking.urgent)
         {
             return None;
         }
         let claim = |peer: &Incarnation, urgent, began| {
-            Some(Claim { urgent, began, seat: Seats::index_of(view, peer)? })
+            Some(Bid { urgent, began, seat: Seats::index_of(view, peer)? })
         };
         let others = self.listening.rivals(now, troubled);
         let others = others.filter_map(|(peer, it)| claim(peer, it.talk.urgent, it.began));
@@ -322,8 +322,8 @@ impl Media {
 
     /// Whom we hear, and who hears us. A member in touch that cannot follow says so within about a
     /// second and a half.
-    pub fn hearing(&self, now: Time, links: &Links) -> Hearing {
-        let mut hearing = Hearing { speakers: self.listening.speakers(now), ..Hearing::default() };
+    pub fn hearing(&self, now: Time, links: &Links) -> Earshot {
+        let mut hearing = Earshot { speakers: self.listening.speakers(now), ..Earshot::default() };
         let keys = &self.shared.keys;
         let view = keys.seated_in().into_iter();
         let members = view.flat_map(|view| keys.audience(view).of(view));
@@ -419,13 +419,13 @@ impl Media {
 }
 
 impl Shared {
-    fn context<'a>(&'a mut self, now: Time, links: &'a mut Links) -> Context<'a> {
+    fn context<'a>(&'a mut self, now: Time, links: &'a mut Links) -> MediaContext<'a> {
         let Self { probe, identity, keys, lanes, handing, events, .. } = self;
-        Context { now, probe: *probe, identity, links, keys, lanes, handing, events }
+        MediaContext { now, probe: *probe, identity, links, keys, lanes, handing, events }
     }
 }
 
-impl Context<'_> {
+impl MediaContext<'_> {
     /// Whether our uplink is so far behind that frames and reports are better dropped here.
     pub fn is_overloaded(&self) -> bool {
         self.links.is_overloaded(self.now)

@@ -24,7 +24,7 @@ pub enum Item<'a> {
     /// The sender's own frames, sent again.
     Repair(#[serde(borrow)] Bundle<'a>),
     /// What the listener lacks of the recipient's frames.
-    Report(Report),
+    Report(ListenerReport),
     /// The sender talks, and doubts that the recipient listens. A report says that it does.
     Hello,
     /// The sender has passed on what it was asked to.
@@ -40,12 +40,12 @@ pub enum Item<'a> {
 pub struct Bundle<'a> {
     #[serde(borrow)]
     pub frames: Vec<&'a serde_bytes::Bytes>,
-    pub talk: Talk,
+    pub talk: TalkNotice,
 }
 
 /// What a speaker says of its talk.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Talk {
+pub struct TalkNotice {
     /// The next bundle comes within this many frames. 0: the speaker has stopped.
     pub next: u8,
     /// The next bundle repeats this one's new frames.
@@ -55,9 +55,9 @@ pub struct Talk {
     pub lasted: u32,
     /// Its uplink in units of 8 kbit/s, or 0 unless that is measured to be a limit.
     pub uplink: u16,
-    /// How many talkers it thinks that a crowded channel carries, or 0 for any number.
+    /// How many talkers it thinks that a crowded radio carries, or 0 for any number.
     pub limit: u8,
-    /// It sees the signs of a full channel.
+    /// It sees the signs of a full radio.
     pub troubled: bool,
 }
 
@@ -72,7 +72,7 @@ pub struct Onward {
 
 /// What a listener has played of one speaker.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Report {
+pub struct ListenerReport {
     /// The highest sequence number, or 0.
     pub newest: u32,
     /// Bit `i` is set if frame `newest - i` has not come.
@@ -83,7 +83,7 @@ pub struct Report {
     pub poor: bool,
 }
 
-impl Report {
+impl ListenerReport {
     /// Whether it asks for this frame.
     pub fn lacks(&self, sequence: u32) -> bool {
         match self.newest.checked_sub(sequence) {

@@ -86,7 +86,7 @@ pub struct Load {
     pub capped_talkers: usize,
     /// In bits a second.
     pub uplink: Option<u32>,
-    /// The channel has a standing queue.
+    /// The radio has a standing queue.
     pub crowded: bool,
 }
 

@@ -11,12 +11,12 @@ use muster_membership::{View, ViewNumber};
 use self::mending::REPAIR_SHARE;
 use crate::frame::{Frame, KeyId, PERIOD};
 use crate::handing::SMALL_CALL;
-use crate::history::History;
+use crate::history::RecentFrames;
 use crate::keychain::Keychain;
 use crate::limit::Limit;
 use crate::listeners::Listeners;
-use crate::media::Context;
-use crate::packet::{Bundle, Item, Onward, SIGNED_FOR, Talk};
+use crate::media::MediaContext;
+use crate::packet::{Bundle, Item, Onward, SIGNED_FOR, TalkNotice};
 use crate::routes::{Load, MAX_FRAMES, Planner, Routes};
 use crate::seats::Seats;
 
@@ -56,7 +56,7 @@ pub struct Speaking {
     pub troubled: bool,
     /// Frames that wait for the newest view's key, and when each was spoken.
     waiting: Vec<(Time, Frame)>,
-    history: History,
+    history: RecentFrames,
     /// When this talk began, and its first frame.
     began: (Time, u32),
     /// How many frames at the history's end have not left, and how many went in the bundle before.
@@ -80,7 +80,7 @@ pub struct Speaking {
 }
 
 impl Speaking {
-    pub fn speak(&mut self, cx: &mut Context, load: Load, frame: &Frame) {
+    pub fn speak(&mut self, cx: &mut MediaContext, load: Load, frame: &Frame) {
         self.waiting.push((cx.now, frame.clone()));
         self.seal_waiting(cx, load);
     }
@@ -94,7 +94,13 @@ impl Speaking {
     }
 
     /// Sends a frame to those alone who had their seats in `view`.
-    pub fn speak_late(&mut self, cx: &mut Context, load: Load, frame: &Frame, view: ViewNumber) {
+    pub fn speak_late(
+        &mut self,
+        cx: &mut MediaContext,
+        load: Load,
+        frame: &Frame,
+        view: ViewNumber,
+    ) {
         let Some(key) = cx.lanes.lingering(view) else { return };
         let Some(view) = cx.lanes.get_mut(key).map(|lane| lane.view.clone()) else { return };
         self.late = Some(key.view);
@@ -117,7 +123,7 @@ impl Speaking {
     }
 
     /// Seals the frames that wait, unless the key may yet come, and sends a bundle if one is due.
-    pub fn seal_waiting(&mut self, cx: &mut Context, load: Load) {
+    pub fn seal_waiting(&mut self, cx: &mut MediaContext, load: Load) {
         let Some(&(since, _)) = self.waiting.first() else { return };
         let seated_in = cx.keys.seated_in().cloned();
         if seated_in.as_ref().is_some_and(|view| cx.lanes.of(view.number).is_none()) {
@@ -147,7 +153,7 @@ impl Speaking {
 
     fn add(
         &mut self,
-        cx: &mut Context,
+        cx: &mut MediaContext,
         load: Load,
         frames: impl IntoIterator<Item = Frame>,
         key: Option<(KeyId, Seats)>,
@@ -178,7 +184,7 @@ impl Speaking {
     }
 
     /// Those who are still to be greeted, or `None` if they are too many to single out.
-    fn newcomers(&self, cx: &Context) -> Option<Seats> {
+    fn newcomers(&self, cx: &MediaContext) -> Option<Seats> {
         let (before, left) = self.greeting;
         let Some(view) = cx.keys.seated_in().filter(|_| left > 0) else {
             return Some(Seats::default());
@@ -188,7 +194,7 @@ impl Speaking {
     }
 
     /// Sends `newcomers` the newest frame, ahead of its bundle.
-    fn greet(&mut self, cx: &mut Context, newcomers: Seats) {
+    fn greet(&mut self, cx: &mut MediaContext, newcomers: Seats) {
         self.greeting.1 = self.greeting.1.saturating_sub(self.late.is_none().into());
         if let Some(view) = cx.keys.seated_in().filter(|_| !newcomers.is_empty()).cloned() {
             let packet =
@@ -198,13 +204,13 @@ impl Speaking {
     }
 
     /// Sends what is unsent while it still has the listeners that it was sealed for.
-    pub fn flush(&mut self, cx: &mut Context, load: Load) {
+    pub fn flush(&mut self, cx: &mut MediaContext, load: Load) {
         if self.unsent > 0 {
             self.send(cx, load, false);
         }
     }
 
-    fn begin(&mut self, cx: &Context, sequence: u32) {
+    fn begin(&mut self, cx: &MediaContext, sequence: u32) {
         (self.began, self.sent_last, self.promised) = ((cx.now, sequence), 0, 0);
         self.listeners.begin(cx.now);
         if cx.keys.adopted_at().is_none_or(|at| cx.now - at > PAUSE) {
@@ -213,7 +219,7 @@ impl Speaking {
     }
 
     /// Tells the listeners that we have stopped, if it is time, or at once if we are `held`.
-    pub fn poll_stop(&mut self, cx: &mut Context, load: Load, held: bool) {
+    pub fn poll_stop(&mut self, cx: &mut MediaContext, load: Load, held: bool) {
         if let Some((_, times)) = self.stop.take_if(|(at, _)| held || cx.now >= *at) {
             self.send(cx, load, true);
             let again = self.multicasts && times > 1 && !held;
@@ -222,7 +228,7 @@ impl Speaking {
     }
 
     /// Sends the unsent frames.
-    fn send(&mut self, cx: &mut Context, load: Load, stops: bool) {
+    fn send(&mut self, cx: &mut MediaContext, load: Load, stops: bool) {
         if self.multicasts && self.unsent <= MAX_FRAMES && awaits_key(cx) {
             let fresh = self.silence(cx.now).is_some_and(|silence| silence <= PAUSE);
             self.stop = fresh.then_some((cx.now + PERIOD, 2));
@@ -270,15 +276,18 @@ impl Speaking {
 
     fn send_to_members(
         &mut self,
-        cx: &mut Context,
+        cx: &mut MediaContext,
         view: &View,
         routes: &Routes,
-        talk: Talk,
+        talk: TalkNotice,
         count: usize,
     ) {
         let bundle = |repeats: bool| {
             let count = if repeats { self.unsent + self.sent_last } else { count };
-            Bundle { frames: self.history.latest(count.max(1)), talk: Talk { repeats, ..talk } }
+            Bundle {
+                frames: self.history.latest(count.max(1)),
+                talk: TalkNotice { repeats, ..talk },
+            }
         };
         if self.history.last().is_none_or(|last| last.for_members.is_none()) {
             return;
@@ -336,9 +345,9 @@ impl Speaking {
         }
     }
 
-    fn talk(&self, cx: &Context) -> Talk {
+    fn talk(&self, cx: &MediaContext) -> TalkNotice {
         let newest = self.history.last().map_or(0, |last| last.frame.sequence);
-        Talk {
+        TalkNotice {
             next: self.promised as u8,
             repeats: false,
             urgent: self.urgent,
@@ -352,7 +361,7 @@ impl Speaking {
         }
     }
 
-    fn members(&self, cx: &Context, view: &View) -> Seats {
+    fn members(&self, cx: &MediaContext, view: &View) -> Seats {
         let audience = cx.keys.audience(view);
         match self.excluded.is_empty() && self.late.is_none() {
             true => audience,
@@ -364,7 +373,7 @@ impl Speaking {
 
     /// The routes to the members. A packet for one who is out of touch costs a radio four times as
     /// much, so it is sent only if that member answers.
-    fn plan(&mut self, cx: &mut Context, view: &View, load: Load) -> Routes {
+    fn plan(&mut self, cx: &mut MediaContext, view: &View, load: Load) -> Routes {
         let keyless = cx.lanes.of(view.number).is_none_or(|key| key.draw > 0);
         let for_all = self.excluded.is_empty();
         let mut audience = Seats::default();
@@ -384,7 +393,7 @@ impl Speaking {
     }
 
     /// The companions who get the next bundle, with a view that seats them and us.
-    fn companions(&mut self, cx: &mut Context) -> Vec<(Arc<View>, Seats)> {
+    fn companions(&mut self, cx: &mut MediaContext) -> Vec<(Arc<View>, Seats)> {
         let mut all =
             cx.keys.companions.audiences(cx.now, cx.links, |peer| cx.keys.is_member(peer));
         for (view, seats) in &mut all {
@@ -397,7 +406,7 @@ impl Speaking {
         all
     }
 
-    fn serves_doubtful(&mut self, cx: &mut Context, peer: Incarnation) -> bool {
+    fn serves_doubtful(&mut self, cx: &mut MediaContext, peer: Incarnation) -> bool {
         let Some(link) = cx.links.health(&peer).filter(|it| !it.voice.deaf) else { return false };
         let grace = link.round_trip + 2 * PERIOD;
         let (ask, serve) = self.listeners.entry(peer).poll_doubt(cx.now, self.began.0, grace);
@@ -428,12 +437,12 @@ impl Speaking {
 }
 
 /// Whether the newest view's key has yet to come, so that a multicast would be a packet for each.
-fn awaits_key(cx: &Context) -> bool {
+fn awaits_key(cx: &MediaContext) -> bool {
     cx.keys.seated_in().is_some_and(|view| {
         cx.lanes.of(view.number).is_none_or(|key| key.draw == 0 && !cx.links.has_group_key())
     })
 }
 
-fn send_to(cx: &mut Context, view: &View, seats: Seats, packet: &[u8]) {
+fn send_to(cx: &mut MediaContext, view: &View, seats: Seats, packet: &[u8]) {
     seats.of(view).for_each(|(_, seat)| cx.links.send_media(cx.now, &seat.incarnation, packet));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use muster_link::{DeviceId, Incarnation, Time, Window, ms};
 
 use crate::frame::PERIOD;
-use crate::packet::{Report, Talk};
+use crate::packet::{ListenerReport, TalkNotice};
 
 /// A bundle is overdue this long after the latest that its like have come.
 const MARGIN: Duration = ms(4);
@@ -15,7 +15,7 @@ const JITTER: [Duration; 2] = [ms(25), ms(120)];
 const STALL_REPORTS: u32 = 4;
 const FIRST_REPEAT: Duration = ms(70);
 /// A speaker that has been silent this long, without saying so, is no longer talking. On a full
-/// channel it takes the second.
+/// radio it takes the second.
 const QUIET: [Duration; 2] = [ms(500), ms(1_800)];
 /// The share of frames that has lately come fades by this much with each. Below the second, nobody
 /// can follow.
@@ -39,7 +39,7 @@ const DRAIN: Duration = ms(300);
 pub struct Stream {
     pub device: DeviceId,
     /// What it last said of its talk, and when that began.
-    pub talk: Talk,
+    pub talk: TalkNotice,
     pub began: Time,
     /// Whose multicast last brought its frames, if anybody's did.
     pub multicast_by: Option<Incarnation>,
@@ -106,7 +106,13 @@ impl Stream {
     /// Takes the word of a bundle that `came_at` some time with frames up to `newest`, before those
     /// are played. `patience` is how long we leave it to others to complain. Returns whether it is
     /// the newest bundle.
-    pub fn follow(&mut self, came_at: Time, newest: u32, talk: Talk, patience: Duration) -> bool {
+    pub fn follow(
+        &mut self,
+        came_at: Time,
+        newest: u32,
+        talk: TalkNotice,
+        patience: Duration,
+    ) -> bool {
         let (last, soonest) = self.beat;
         if newest < last || (newest == last && talk.next > 0) {
             return false;
@@ -114,7 +120,7 @@ impl Stream {
         let goes_on = self.is_talking(came_at);
         let frames = if goes_on { (newest - last).min(100) } else { 0 };
         let spoken = if goes_on { frames } else { (newest - last).min(talk.lasted).min(100) };
-        // One outage, as in a split, must not pass for a full channel once frames come promptly.
+        // One outage, as in a split, must not pass for a full radio once frames come promptly.
         let spoken = if self.wait > LONG_WAIT { spoken } else { spoken.min(OUTAGE) };
         // Nor may it alone make every listener say that it cannot follow.
         let is_alone = self.lapsed_at.is_none_or(|at| came_at - at > ALONE);
@@ -132,7 +138,7 @@ impl Stream {
         // What is missed behind a queue is still in it, or its sender is letting it drain.
         let patience = if self.wait > LONG_WAIT { patience.max(DRAIN) } else { patience };
         let overdue_at = (soonest + self.jitter).max(came_at) + next + MARGIN + patience;
-        // On a full channel everybody misses everything, and saying so would make it fuller.
+        // On a full radio everybody misses everything, and saying so would make it fuller.
         self.stall = (talk.next > 0 && !talk.troubled).then_some((overdue_at, 0));
         // Behind a queue, everybody else would seem to have begun later than we did.
         let ago = PERIOD * talk.lasted + self.wait.max(came_at - soonest);
@@ -142,7 +148,7 @@ impl Stream {
     }
 
     /// Takes frames that were sent again. They stand for the bundle that was overdue.
-    pub fn follow_repair(&mut self, now: Time, talk: Talk) {
+    pub fn follow_repair(&mut self, now: Time, talk: TalkNotice) {
         self.heard_at = now;
         self.talk.next = self.talk.next.min(talk.next);
         let next = PERIOD * u32::from(talk.next) + self.jitter + MARGIN;
@@ -183,7 +189,7 @@ impl Stream {
         self.wait > LONG_WAIT || self.quality < CHOKED
     }
 
-    /// Whether it may be talking unheard, if the channel is full.
+    /// Whether it may be talking unheard, if the radio is full.
     pub fn may_talk(&self, now: Time) -> bool {
         self.talk.next > 0 && now - self.heard_at < QUIET[1]
     }
@@ -192,11 +198,11 @@ impl Stream {
         self.quality < POOR
     }
 
-    pub fn report(&mut self, now: Time, stalled: bool) -> Report {
+    pub fn report(&mut self, now: Time, stalled: bool) -> ListenerReport {
         self.reported_at = now;
         let newest = self.played.next().saturating_sub(1) as u32;
         let lacks = |age: &u32| !self.played.has_seen(newest.saturating_sub(*age).into());
         let missing = (1..u16::BITS).filter(lacks).map(|age| 1 << age).sum();
-        Report { newest, missing, stalled, poor: self.is_poor() || self.share < POOR }
+        ListenerReport { newest, missing, stalled, poor: self.is_poor() || self.share < POOR }
     }
 }

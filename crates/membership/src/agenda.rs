@@ -18,10 +18,10 @@ const ENTRANTS: [usize; 2] = [5, 32];
 
 /// Checked wishes: the newest of each kind from each device.
 #[derive(Default)]
-pub(crate) struct Agenda(BTreeMap<(DeviceId, Kind), Pending>);
+pub(crate) struct Agenda(BTreeMap<(DeviceId, WishKind), Pending>);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Kind {
+enum WishKind {
     Leave,
     CancelTickets,
     Seat,
@@ -133,7 +133,7 @@ impl Agenda {
 
     /// When the request of `device` for a seat came.
     pub fn applied_at(&self, device: DeviceId) -> Option<Time> {
-        Some(self.0.get(&(device, Kind::Seat))?.came_at)
+        Some(self.0.get(&(device, WishKind::Seat))?.came_at)
     }
 
     /// When the oldest wish came that is no request for a seat.
@@ -147,27 +147,27 @@ impl Agenda {
         let ours = self
             .0
             .iter()
-            .filter(|((who, kind), it)| who != me && *kind == Kind::Seat && it.sponsored);
+            .filter(|((who, kind), it)| who != me && *kind == WishKind::Seat && it.sponsored);
         ours.map(|((device, _), pending)| (pending.came_at, *device)).min()
     }
 
     /// Whether a twin of this holder asks for its seat. A leader must then make way, as a leaver does.
     pub fn would_replace(&self, (device, incarnation): Holder) -> bool {
-        matches!(self.0.get(&(device, Kind::Seat)), Some(Pending { wish: Wish::Seat(it, _), .. })
+        matches!(self.0.get(&(device, WishKind::Seat)), Some(Pending { wish: Wish::Seat(it, _), .. })
             if it.request.claim.incarnation != incarnation)
     }
 
     pub fn refuse(&mut self, application: &Application) {
-        self.0.remove(&(application.request.claim.device, Kind::Seat));
+        self.0.remove(&(application.request.claim.device, WishKind::Seat));
     }
 
     /// When the leave of `device` was last passed to a proposer.
     pub fn leave_passed_at(&self, device: DeviceId) -> Option<Time> {
-        Some(self.0.get(&(device, Kind::Leave))?.passed?.1)
+        Some(self.0.get(&(device, WishKind::Leave))?.passed?.1)
     }
 
     pub fn withdraw_leave(&mut self, device: DeviceId) {
-        self.0.remove(&(device, Kind::Leave));
+        self.0.remove(&(device, WishKind::Leave));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -224,11 +224,13 @@ impl Wish {
     }
 }
 
-fn key(wish: &Wish) -> (DeviceId, Kind) {
+fn key(wish: &Wish) -> (DeviceId, WishKind) {
     match wish {
-        Wish::Seat(application, _) => (application.request.claim.device, Kind::Seat),
-        Wish::Notice(notice) if matches!(notice.act, Act::Leave(_)) => (notice.device, Kind::Leave),
-        Wish::Notice(notice) => (notice.device, Kind::CancelTickets),
+        Wish::Seat(application, _) => (application.request.claim.device, WishKind::Seat),
+        Wish::Notice(notice) if matches!(notice.act, Act::Leave(_)) => {
+            (notice.device, WishKind::Leave)
+        }
+        Wish::Notice(notice) => (notice.device, WishKind::CancelTickets),
     }
 }
 
@@ -326,7 +328,7 @@ impl<'a> Draft<'a> {
     }
 
     /// How many entrants a view takes, unless the proposer's uplink has set a `limit`. Their guides all
-    /// send at once, and the votes wait behind that. So on a shared channel each view is a window, and a
+    /// send at once, and the votes wait behind that. So on a shared radio each view is a window, and a
     /// crowd comes in as fast as the air allows, without filling its queue.
     fn downloads_that_fit(&self, limit: usize) -> usize {
         let ours = self.seats.iter().find(|seat| seat.device == self.me.0);

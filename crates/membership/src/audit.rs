@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_consensus::{Act, Change, Notice};
+use muster_consensus::{Act, Change, SignedAct};
 use muster_link::{DeviceId, wire};
 use serde::{Deserialize, Serialize};
 
@@ -119,7 +119,7 @@ fn fates(view: &View, change: &Change) -> Vec<(DeviceId, Fate, Vec<DeviceId>)> {
     let (fate, mandate) = match change {
         Change::Seat(request, _) if known(&request.claim.device) => (Fate::Returned, None),
         Change::Seat(_, mandate) => (Fate::Joined, mandate.as_ref()),
-        Change::Notice(Notice { act: Act::Leave(_), .. }) => (Fate::Left, None),
+        Change::Notice(SignedAct { act: Act::Leave(_), .. }) => (Fate::Left, None),
         Change::Notice(_) => return Vec::new(),
         Change::Drop(_) => (Fate::Dropped, None),
         Change::Expel(mandate) => (Fate::Expelled, Some(mandate)),

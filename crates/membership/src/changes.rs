@@ -9,24 +9,24 @@ use serde::{Deserialize, Serialize};
 use crate::{Absentee, Content, Seat, View, ViewNumber};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Changes {
+pub(crate) struct ViewDiff {
     /// The older view.
     pub since: ViewNumber,
     /// The newer one, with its long lists left empty.
     rest: Content,
-    seats: Vec<Run<Arc<Seat>>>,
-    absent: Vec<Run<Arc<Absentee>>>,
-    barred: Vec<Run<DeviceId>>,
+    seats: Vec<DiffRun<Arc<Seat>>>,
+    absent: Vec<DiffRun<Arc<Absentee>>>,
+    barred: Vec<DiffRun<DeviceId>>,
 }
 
 /// A part of a list.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-enum Run<T> {
+enum DiffRun<T> {
     Kept { start: usize, end: usize },
     New(T),
 }
 
-impl Changes {
+impl ViewDiff {
     pub fn between(old: &View, new: &View) -> Self {
         let (seats, absent, barred) = Default::default();
         Self {
@@ -55,25 +55,25 @@ impl Changes {
     }
 }
 
-fn runs<T: Clone + PartialEq>(old: &[T], new: &[T]) -> Vec<Run<T>> {
+fn runs<T: Clone + PartialEq>(old: &[T], new: &[T]) -> Vec<DiffRun<T>> {
     let mut runs = Vec::new();
     for item in new {
         match runs.last_mut() {
-            Some(Run::Kept { end, .. }) if old.get(*end) == Some(item) => *end += 1,
+            Some(DiffRun::Kept { end, .. }) if old.get(*end) == Some(item) => *end += 1,
             _ => runs.push(match old.iter().position(|kept| kept == item) {
-                Some(start) => Run::Kept { start, end: start + 1 },
-                None => Run::New(item.clone()),
+                Some(start) => DiffRun::Kept { start, end: start + 1 },
+                None => DiffRun::New(item.clone()),
             }),
         }
     }
     runs
 }
 
-fn join<T: Clone>(old: &[T], runs: &[Run<T>], limit: usize) -> Option<Vec<T>> {
+fn join<T: Clone>(old: &[T], runs: &[DiffRun<T>], limit: usize) -> Option<Vec<T>> {
     runs.iter().try_fold(Vec::new(), |mut list, run| {
         match run {
-            Run::Kept { start, end } => list.extend_from_slice(old.get(*start..*end)?),
-            Run::New(item) => list.push(item.clone()),
+            DiffRun::Kept { start, end } => list.extend_from_slice(old.get(*start..*end)?),
+            DiffRun::New(item) => list.push(item.clone()),
         }
         (list.len() <= limit).then_some(list)
     })

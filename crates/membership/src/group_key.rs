@@ -20,7 +20,7 @@ use crate::{View, ViewNumber};
 /// How many proposals for one view have their epochs kept.
 const MAX_STAGED: usize = 8;
 
-pub(crate) struct GroupKey {
+pub(crate) struct TreeKey {
     me: Holder,
     pub keyring: Keyring,
     /// The newest certified view whose key we hold.
@@ -61,7 +61,7 @@ pub(crate) enum Progress {
     Lost,
 }
 
-impl GroupKey {
+impl TreeKey {
     pub fn new(me: Holder, keyring: Keyring) -> Self {
         Self {
             me,

@@ -20,11 +20,11 @@ const BLIND_STEPS: usize = 4;
 
 /// Consecutive committed views. Never empty.
 pub(crate) struct History {
-    entries: VecDeque<Entry>,
+    entries: VecDeque<HistoryEntry>,
     bytes: usize,
 }
 
-struct Entry {
+struct HistoryEntry {
     view: Arc<View>,
     /// What made the view. Only the oldest entry may lack it.
     made_by: Option<Arc<Certified>>,
@@ -50,7 +50,7 @@ impl Chain {
 
 impl History {
     pub fn new(base: Arc<View>) -> Self {
-        Self { entries: [Entry { view: base, made_by: None, bytes: 0 }].into(), bytes: 0 }
+        Self { entries: [HistoryEntry { view: base, made_by: None, bytes: 0 }].into(), bytes: 0 }
     }
 
     /// The newest view.
@@ -108,7 +108,7 @@ impl History {
     /// once it has left or been expelled.
     pub fn departure(&self, device: &DeviceId) -> Option<ViewNumber> {
         let belongs =
-            |entry: &&Entry| entry.view.seat(device).is_some() || entry.view.dropped(device);
+            |entry: &&HistoryEntry| entry.view.seat(device).is_some() || entry.view.dropped(device);
         Some(self.entries.iter().rfind(belongs)?.view.number.next().min(self.view().number))
     }
 
@@ -126,7 +126,7 @@ impl History {
     fn append(&mut self, view: Arc<View>, made_by: Arc<Certified>) {
         assert_eq!(view.previous, self.view().hash(), "views are installed in order");
         let bytes = wire::encode(&made_by).len();
-        self.entries.push_back(Entry { view, made_by: Some(made_by), bytes });
+        self.entries.push_back(HistoryEntry { view, made_by: Some(made_by), bytes });
         self.bytes += bytes;
     }
 

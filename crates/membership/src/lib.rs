@@ -35,8 +35,8 @@ pub use membership::{
 };
 pub use muster_consensus::Legacy;
 pub use muster_consensus::{
-    Absentee, Ballot, Certificate, Charter, Content, Kind, MAX_MEMBERS, Motion, PollId, Seat,
-    SeatIndex, SeatKey, Standing, View, ViewNumber, Voice, Vote, is_quorum,
+    Absentee, Ballot, Certificate, Charter, Content, Kind, MAX_MEMBERS, Motion, PollId, Say, Seat,
+    SeatIndex, SeatKey, Standing, View, ViewNumber, Vote, is_quorum,
 };
 pub use muster_link::{Name, NameError};
 pub use neighbours::Neighbours;

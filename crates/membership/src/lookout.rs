@@ -56,7 +56,7 @@ struct Sweep {
 }
 
 /// The addresses to choose from, and the pace once the sweep is over.
-pub(crate) struct Field<'a> {
+pub(crate) struct Prospects<'a> {
     /// Where people of the channel have been.
     pub likely: Vec<SocketAddr>,
     /// Where anybody may be, best first.
@@ -122,7 +122,7 @@ impl Lookout {
     }
 
     /// The addresses to knock at now.
-    pub fn take_turn(&mut self, now: Time, mut field: Field) -> Vec<SocketAddr> {
+    pub fn take_turn(&mut self, now: Time, mut field: Prospects) -> Vec<SocketAddr> {
         let mut targets = std::mem::take(&mut self.callers);
         targets.retain(|address| !field.ours.contains(address));
         self.knocked.extend(targets.iter().map(|address| (*address, now)));
@@ -193,7 +193,7 @@ impl Lookout {
         &mut self,
         now: Time,
         mut lists: [Vec<SocketAddr>; 2],
-        field: &Field,
+        field: &Prospects,
     ) -> Option<SocketAddr> {
         let (every, rest) = field.pace;
         (self.due, self.turn) = (now + every, self.turn + 1);
@@ -219,7 +219,7 @@ mod tests {
         lookout.start_sweep(Time::default());
         while lookout.due() < Time::default() + ms(seconds * 1_000) {
             let (now, (likely, ours)) = (lookout.due(), Default::default());
-            let field = Field {
+            let field = Prospects {
                 likely,
                 others: &others,
                 ours,

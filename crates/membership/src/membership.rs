@@ -40,7 +40,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_consensus::{Notice, Voter};
+use muster_consensus::{SignedAct, Voter};
 use muster_keys::{Holder, Keyring};
 use muster_link::{CallId, Identity, Incarnation, LinkEvent, Links, Random, Time, ms, wire};
 
@@ -65,7 +65,7 @@ pub use self::relatives::Bars;
 use self::relatives::Scout;
 use self::seeking::Seeker;
 use crate::agenda::Agenda;
-use crate::group_key::GroupKey;
+use crate::group_key::TreeKey;
 use crate::history::History;
 use crate::message::{Message, Paxos, Status};
 use crate::polls::Polls;
@@ -97,7 +97,7 @@ pub struct Membership {
     record: Option<Record>,
     /// The newest saved view.
     saved: Option<Arc<View>>,
-    key: GroupKey,
+    key: TreeKey,
     renewal: leading::renewing::Renewal,
     tickets: TicketBook,
 
@@ -113,7 +113,7 @@ pub struct Membership {
     neighbours: Neighbours,
     intent: Intent,
     /// What we have signed and wish for, until a view makes it void.
-    notices: Vec<Notice>,
+    notices: Vec<SignedAct>,
     /// The last view of a seat that we lost, and when we were last without a new one.
     former_side: Option<(Arc<View>, Time)>,
     /// What regrouping would follow.
@@ -207,7 +207,7 @@ impl Membership {
         links.join_group(now, call, who.identity.clone());
         let me = (who.identity.device(), links.incarnation());
         Self {
-            key: GroupKey::new(me, Keyring::new(&who.identity, me.1, random.fork())),
+            key: TreeKey::new(me, Keyring::new(&who.identity, me.1, random.fork())),
             voter: Voter::new(who.identity.clone(), &mut random),
             call,
             who,

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use muster_consensus::{
-    Handover, Notice, OpenTickets, Promise, Proposal, Query, Question, Request, Step, Testimony,
-    TieBreaker, Voucher,
+    BallotPromise, Handover, OpenTickets, Proposal, Query, Question, Request, SignedAct, Step,
+    Testimony, TieBreaker, Voucher,
 };
 use muster_keys::{Keying, Welcome};
 use muster_link::{CallId, Camp, DeviceId, Digest, Identity, Incarnation, Signature, Voice, wire};
@@ -133,7 +133,7 @@ impl Message {
 pub(crate) enum Paxos {
     Prepare(Ballot),
     /// With the step that the promise reports, and its keying if the sender has it.
-    Promise(Ballot, Promise, Option<(Arc<Step>, Option<Arc<Keying>>)>),
+    Promise(Ballot, BallotPromise, Option<(Arc<Step>, Option<Arc<Keying>>)>),
     Propose(Arc<Proposed>),
     Vote(Ballot, Vote),
     /// The proposal of the view with this hash has won.
@@ -163,7 +163,7 @@ pub(crate) struct Proposed {
 pub(crate) enum Wish {
     /// With the address at which its sponsor heard it.
     Seat(Application, Option<SocketAddr>),
-    Notice(Notice),
+    Notice(SignedAct),
 }
 
 /// The payload of a knock.

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use muster_link::{DeviceId, Digest, Incarnation, Time};
-use muster_org::{Credential, Mark, Notice, Notices, Page, Summary};
+use muster_org::{Credential, Mark, Notice, NoticeRange, Notices, Summary};
 use serde::{Deserialize, Serialize};
 
 use crate::presence::Reach;
@@ -24,7 +24,7 @@ const SERVED_AT_ONCE: usize = 3;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Papers {
     Show(Box<Showing>),
-    Want(Page),
+    Want(NoticeRange),
     /// Answers a page, and says where the next one starts.
     Give(Vec<Notice>, Option<Mark>),
     /// The notice about the receiver, whom the sender is leaving behind.

@@ -12,9 +12,9 @@ use crate::tuning::{GUEST_LIFE, POLL_LIFE, POLL_REPEAT};
 use crate::{Motion, Poll, PollId, SeatIndex, View};
 
 #[derive(Default)]
-pub(crate) struct Polls(BTreeMap<PollId, Tally>);
+pub(crate) struct Polls(BTreeMap<PollId, PollTally>);
 
-struct Tally {
+struct PollTally {
     question: Question,
     answers: BTreeMap<DeviceId, (bool, Signature)>,
     opened_at: Time,
@@ -37,7 +37,7 @@ impl Polls {
             let Some(closed) = closed else { return false };
             self.0.remove(&closed);
         }
-        let tally = self.0.entry(question.id).or_insert_with(|| Tally {
+        let tally = self.0.entry(question.id).or_insert_with(|| PollTally {
             question: question.clone(),
             answers: BTreeMap::new(),
             opened_at: now,
@@ -90,7 +90,7 @@ impl Polls {
 
     /// When expelling `subject` last failed with somebody against it, and not for want of members.
     pub fn last_defended(&self, subject: &DeviceId) -> Option<Time> {
-        let defended = self.0.values().filter(|Tally { question, answers, .. }| {
+        let defended = self.0.values().filter(|PollTally { question, answers, .. }| {
             (question.motion, &question.subject) == (Motion::Expel, subject)
                 && answers.values().any(|(yes, _)| !yes)
         });
@@ -103,7 +103,7 @@ impl Polls {
 
     /// The open questions to which a majority of `view` says yes.
     pub fn mandates(&self, view: &View) -> Vec<Mandate> {
-        let mandate = |tally: &Tally| {
+        let mandate = |tally: &PollTally| {
             let yeses: Vec<_> = tally.said(view, true).take(view.majority()).collect();
             (yeses.len() == view.majority())
                 .then(|| Mandate { question: tally.question.clone(), yeses })
@@ -147,12 +147,12 @@ impl Polls {
         self.open_tallies().filter_map(|tally| tally.reported.clone()).collect()
     }
 
-    fn open_tallies(&self) -> impl Iterator<Item = &Tally> {
+    fn open_tallies(&self) -> impl Iterator<Item = &PollTally> {
         self.0.values().filter(|tally| tally.closed.is_none())
     }
 }
 
-impl Tally {
+impl PollTally {
     /// The members of `view` who gave this answer. Those who have gone no longer count.
     fn said(&self, view: &View, answer: bool) -> impl Iterator<Item = (SeatIndex, Signature)> {
         view.seats.iter().zip(0..).filter_map(move |(seat, index)| {

@@ -31,7 +31,7 @@ use crate::message::{Flag, Status};
 use crate::tuning::{
     BEAT, DROP_AFTER, FEW, GUEST_LIFE, OVERDUE, PATIENCE, PROBE_EVERY, beat, slack,
 };
-use crate::{SeatIndex, Standing, View, ViewNumber, Voice, is_quorum};
+use crate::{Say, SeatIndex, Standing, View, ViewNumber, is_quorum};
 
 #[derive(Default)]
 pub(crate) struct Presence {
@@ -395,7 +395,7 @@ pub(crate) fn has_quorum(
 fn are_quorum(seats: &[Reach], doubted: &[DeviceId], counts: impl Fn(&Reach) -> bool) -> bool {
     let present = seats.iter().filter(|seat| !seat.status.is(Flag::Closed) && counts(seat));
     let voice =
-        |seat: &Reach| Voice { standing: seat.standing, doubted: doubted.contains(&seat.device) };
+        |seat: &Reach| Say { standing: seat.standing, doubted: doubted.contains(&seat.device) };
     is_quorum(seats.len(), present.map(voice))
 }
 

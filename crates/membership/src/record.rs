@@ -24,7 +24,7 @@ use crate::{Ballot, View, Write};
 #[derive(Default)]
 pub(crate) struct Record {
     queued: Batch,
-    writing: Option<(Time, VecDeque<Held>)>,
+    writing: Option<(Time, VecDeque<AfterWrite>)>,
     /// Bytes appended since the last rewrite; `None` if the next write must be one.
     appended: Option<usize>,
     failed_at: Option<Time>,
@@ -34,14 +34,14 @@ pub(crate) struct Record {
 
 #[derive(Default)]
 struct Batch {
-    items: Vec<Item>,
-    held: VecDeque<Held>,
+    items: Vec<RecordItem>,
+    held: VecDeque<AfterWrite>,
     since: Option<Time>,
 }
 
 /// One write is a list of these. Replaying them in order gives the saved state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Item {
+pub(crate) enum RecordItem {
     /// The chain starts again here.
     Base(Arc<View>),
     Step(Arc<Certified>),
@@ -66,7 +66,7 @@ pub(crate) struct Notes {
 
 /// What may happen only after a write.
 #[allow(clippy::large_enum_variant, reason = "most are messages")]
-pub(crate) enum Held {
+pub(crate) enum AfterWrite {
     Send(Incarnation, Message),
     Voted(Arc<View>, Ballot),
     Saved(Arc<View>),
@@ -80,7 +80,7 @@ pub(crate) struct Restored {
 }
 
 impl Record {
-    pub fn push(&mut self, item: Item) {
+    pub fn push(&mut self, item: RecordItem) {
         // While the disk fails the next write is a rewrite, which needs no list of changes.
         if self.queued.items.len() >= HISTORY_VIEWS {
             self.queued.items.clear();
@@ -90,7 +90,7 @@ impl Record {
     }
 
     /// Holds `held` until all that has been pushed is on disk.
-    pub fn hold(&mut self, held: Held) {
+    pub fn hold(&mut self, held: AfterWrite) {
         if self.queued.held.len() >= HISTORY_VIEWS {
             self.queued.held.pop_front();
         }
@@ -98,7 +98,11 @@ impl Record {
     }
 
     /// The next write. `whole` gives the entire state, for a rewrite.
-    pub fn poll_write(&mut self, now: Time, whole: impl FnOnce() -> Vec<Item>) -> Option<Write> {
+    pub fn poll_write(
+        &mut self,
+        now: Time,
+        whole: impl FnOnce() -> Vec<RecordItem>,
+    ) -> Option<Write> {
         if !self.queued.items.is_empty() || !self.queued.held.is_empty() {
             self.queued.since.get_or_insert(now);
         }
@@ -123,7 +127,7 @@ impl Record {
     /// In a busy call the next proposal is just behind each certificate. On a slow disk, a view waits
     /// a moment for that vote, which would otherwise queue behind it for a whole sync.
     pub fn next_write(&self) -> Option<Time> {
-        let urgent = self.queued.held.iter().any(|held| matches!(held, Held::Send(..)));
+        let urgent = self.queued.held.iter().any(|held| matches!(held, AfterWrite::Send(..)));
         let gather = if urgent || self.took < SLOW_SYNC {
             Duration::ZERO
         } else {
@@ -137,7 +141,7 @@ impl Record {
     }
 
     /// Ends the write under way, and gives back what it releases.
-    pub fn handle_saved(&mut self, now: Time, saved: bool) -> VecDeque<Held> {
+    pub fn handle_saved(&mut self, now: Time, saved: bool) -> VecDeque<AfterWrite> {
         let (began_at, mut held) = self.writing.take().unwrap_or_default();
         self.took = now - began_at;
         self.failed_at = (!saved).then_some(now);
@@ -151,7 +155,7 @@ impl Record {
 
     /// What the write under way holds back, for the lab's sabotage.
     #[cfg(feature = "sabotage")]
-    pub fn release_early(&mut self) -> VecDeque<Held> {
+    pub fn release_early(&mut self) -> VecDeque<AfterWrite> {
         self.writing.as_mut().map(|(_, held)| std::mem::take(held)).unwrap_or_default()
     }
 
@@ -170,7 +174,7 @@ impl Record {
     /// Whether an answer to a ballot waits for a write, and passes `test`.
     pub fn holds_answer(&self, test: impl Fn(&Message) -> bool) -> bool {
         let mut held = self.writing.iter().flat_map(|(_, held)| held).chain(&self.queued.held);
-        held.any(|held| matches!(held, Held::Send(_, message) if test(message)))
+        held.any(|held| matches!(held, AfterWrite::Send(_, message) if test(message)))
     }
 
     pub fn is_writing(&self) -> bool {
@@ -185,20 +189,20 @@ impl Restored {
         let (mut acceptor, mut notes) = (Acceptor::default(), None);
         let mut trail = Trail::new();
         for entry in entries {
-            for item in wire::decode::<Vec<Item>>(entry)? {
+            for item in wire::decode::<Vec<RecordItem>>(entry)? {
                 match item {
-                    Item::Base(view) => {
+                    RecordItem::Base(view) => {
                         history = Some(History::new(view));
                         acceptor = Acceptor::default();
                     }
-                    Item::Step(certified) => {
+                    RecordItem::Step(certified) => {
                         let history = history.as_mut()?;
                         history.push(Arc::new(certified.step.apply(history.view())?), certified);
                         acceptor = Acceptor::default();
                     }
-                    Item::Acceptor(saved) => acceptor = saved,
-                    Item::Notes(saved) => notes = Some(saved),
-                    Item::Trail(saved) => trail = saved,
+                    RecordItem::Acceptor(saved) => acceptor = saved,
+                    RecordItem::Notes(saved) => notes = Some(saved),
+                    RecordItem::Trail(saved) => trail = saved,
                 }
             }
         }
@@ -206,15 +210,18 @@ impl Restored {
     }
 
     /// The items from which [`Self::read`] gives this state back.
-    pub fn items(history: &History, acceptor: &Acceptor, notes: &Notes) -> Vec<Item> {
+    pub fn items(history: &History, acceptor: &Acceptor, notes: &Notes) -> Vec<RecordItem> {
         let chain = history.whole();
-        let views =
-            chain.base.into_iter().map(Item::Base).chain(chain.steps.into_iter().map(Item::Step));
+        let views = chain
+            .base
+            .into_iter()
+            .map(RecordItem::Base)
+            .chain(chain.steps.into_iter().map(RecordItem::Step));
         views
             .chain([
-                Item::Acceptor(acceptor.clone()),
-                Item::Notes(notes.clone()),
-                Item::Trail(notes.trail.clone()),
+                RecordItem::Acceptor(acceptor.clone()),
+                RecordItem::Notes(notes.clone()),
+                RecordItem::Trail(notes.trail.clone()),
             ])
             .collect()
     }

@@ -37,12 +37,12 @@ pub struct Ticket {
     /// The issuer's device, which may lead on to a successor.
     device: [u8; 7],
     /// Only hints: whoever answers there must prove what it says.
-    places: Vec<Place>,
+    places: Vec<TicketAddress>,
 }
 
 /// An address. Its port is left out if the one before has the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Place {
+enum TicketAddress {
     V4(Ipv4Addr),
     V6(Ipv6Addr),
     V4At(Ipv4Addr, [u8; 2]),
@@ -126,12 +126,12 @@ impl Ticket {
             let network = last.last();
             let is_near = |ip| Some(halves(ip).0) == network;
             self.places.push(match (address.ip(), same_port) {
-                (IpAddr::V6(ip), true) if is_near(ip) => Place::Near(halves(ip).1),
-                (IpAddr::V6(ip), false) if is_near(ip) => Place::NearAt(halves(ip).1, port),
-                (IpAddr::V4(ip), true) => Place::V4(ip),
-                (IpAddr::V6(ip), true) => Place::V6(ip),
-                (IpAddr::V4(ip), false) => Place::V4At(ip, port),
-                (IpAddr::V6(ip), false) => Place::V6At(ip, port),
+                (IpAddr::V6(ip), true) if is_near(ip) => TicketAddress::Near(halves(ip).1),
+                (IpAddr::V6(ip), false) if is_near(ip) => TicketAddress::NearAt(halves(ip).1, port),
+                (IpAddr::V4(ip), true) => TicketAddress::V4(ip),
+                (IpAddr::V6(ip), true) => TicketAddress::V6(ip),
+                (IpAddr::V4(ip), false) => TicketAddress::V4At(ip, port),
+                (IpAddr::V6(ip), false) => TicketAddress::V6At(ip, port),
             });
             if self.to_string().len() > limit {
                 self.places.pop();
@@ -156,12 +156,12 @@ impl Ticket {
             let near = |host| Ipv6Addr::from_bits(*network | u128::from(u64::from_be_bytes(host)));
             let ip: IpAddr;
             (ip, *port) = match *place {
-                Place::V4(ip) => (ip.into(), *port),
-                Place::V6(ip) => (ip.into(), *port),
-                Place::V4At(ip, port) => (ip.into(), port),
-                Place::V6At(ip, port) => (ip.into(), port),
-                Place::Near(host) => (near(host).into(), *port),
-                Place::NearAt(host, port) => (near(host).into(), port),
+                TicketAddress::V4(ip) => (ip.into(), *port),
+                TicketAddress::V6(ip) => (ip.into(), *port),
+                TicketAddress::V4At(ip, port) => (ip.into(), port),
+                TicketAddress::V6At(ip, port) => (ip.into(), port),
+                TicketAddress::Near(host) => (near(host).into(), *port),
+                TicketAddress::NearAt(host, port) => (near(host).into(), port),
             };
             if let IpAddr::V6(ip) = ip {
                 *network = halves(ip).0;

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use muster_consensus::{
-    Ballot, Canvass, Change, Charter, Content, Mandate, Promise, Proposal, Question, Seat, Step,
-    Tally, View, ViewNumber, Vote, Voter, Warrant, Warranted,
+    Ballot, BallotPromise, Canvass, Change, Charter, Content, Mandate, Proposal, Question, Seat,
+    Step, Tally, View, ViewNumber, Vote, Voter, Warrant, Warranted,
 };
 use muster_link::{CallId, DeviceId, Digest, Identity, Incarnation, Random, wire};
 
@@ -28,7 +28,7 @@ pub(crate) struct Cast {
     wishes: Vec<Arc<Step>>,
     /// With its seat and life.
     voters: Shelf<(u8, u8, Voter)>,
-    promises: Shelf<(Promise, Option<Arc<Step>>)>,
+    promises: Shelf<(BallotPromise, Option<Arc<Step>>)>,
     proposals: Shelf<(Ballot, Arc<Step>, Warranted)>,
     votes: Shelf<Vote>,
     known: HashMap<Call, Rc<[(Id, Id)]>>,
@@ -222,7 +222,7 @@ impl Cast {
                 // What no canvass takes would only multiply the subsets to try.
                 let step = Some(hostile);
                 let taken =
-                    |it: &Promise| Canvass::new(view.clone(), ballot).add(*it, step.clone());
+                    |it: &BallotPromise| Canvass::new(view.clone(), ballot).add(*it, step.clone());
                 let keep = |it| (id, self.promises.put(wire::encode(&it), (it, step.clone())));
                 forged.into_iter().filter(taken).map(keep).collect()
             }

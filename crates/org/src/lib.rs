@@ -21,7 +21,7 @@ pub use card::Card;
 pub use channel::{Channel, ChannelError, MAX_CHANNELS};
 pub use credential::{Credential, Entry};
 pub use notice::Notice;
-pub use notices::{MAX_NOTICES, Mark, Notices, Page, Summary};
+pub use notices::{MAX_NOTICES, Mark, NoticeRange, Notices, Summary};
 pub use pass::Pass;
 pub use register::{Register, RegisterFull};
 pub use secret::Secret;

@@ -11,7 +11,7 @@ use crate::Notice;
 /// The most notices of one organisation. None is ever dropped to make room, since that would let
 /// its device back in: the organisation issues no more instead.
 pub const MAX_NOTICES: usize = 8_192;
-/// The most notices that one [`Page`] names, and that one reply to it holds.
+/// The most notices that one [`NoticeRange`] names, and that one reply to it holds.
 const PAGE: usize = 128;
 const REPLY: usize = 16;
 
@@ -39,7 +39,7 @@ pub struct Mark([u8; 8]);
 
 /// Asks for what is missing from one stretch of a set.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Page {
+pub struct NoticeRange {
     from: Mark,
     held: Vec<Mark>,
     /// Where the next stretch begins.
@@ -86,13 +86,13 @@ impl Notices {
     }
 
     /// Names what is held in the stretch that begins at `from`.
-    pub fn page(&self, from: Mark) -> Page {
+    pub fn page(&self, from: Mark) -> NoticeRange {
         let mut marks = self.starting_at(from).map(|(mark, _)| mark);
-        Page { from, held: marks.by_ref().take(PAGE).collect(), until: marks.next() }
+        NoticeRange { from, held: marks.by_ref().take(PAGE).collect(), until: marks.next() }
     }
 
     /// Some of what `page` lacks, and where its sender should go on from, unless that was all.
-    pub fn missing_from(&self, page: &Page) -> (Vec<Notice>, Option<Mark>) {
+    pub fn missing_from(&self, page: &NoticeRange) -> (Vec<Notice>, Option<Mark>) {
         let within = |(mark, _): &(Mark, _)| page.until.is_none_or(|until| *mark < until);
         let stretch = self.starting_at(page.from).take_while(within);
         let mut missing = stretch.filter(|(mark, _)| page.held.binary_search(mark).is_err());

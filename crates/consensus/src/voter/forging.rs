@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use super::Voter;
-use crate::ballot::Answer;
+use crate::ballot::BallotAnswer;
 use crate::canvass::promise_topic;
 use crate::certificate::vote_topic;
 use crate::{
-    Ballot, Promise, Proposal, SeatIndex, Step, TieBreaker, View, Vote, Warrant, Warranted,
+    Ballot, BallotPromise, Proposal, SeatIndex, Step, TieBreaker, View, Vote, Warrant, Warranted,
 };
 
 impl Voter {
@@ -31,8 +31,8 @@ impl Voter {
     ) -> [Vote; 2] {
         let (seat, statement) = (self.seat_in(view), (vote_topic(next, *ballot), &()));
         let me = TieBreaker::new(view, seat, self.secret.key.single, &self.identity);
-        let sure = Answer::Sure(seat, (), self.secret.share(view, statement));
-        [Vote(sure), Vote(Answer::Tie(me, self.secret.sign(statement)))]
+        let sure = BallotAnswer::Sure(seat, (), self.secret.share(view, statement));
+        [Vote(sure), Vote(BallotAnswer::Tie(me, self.secret.sign(statement)))]
     }
 
     /// Promises as though the seat were ours, and claims to have voted for any view in any ballot.
@@ -41,10 +41,10 @@ impl Voter {
         view: &View,
         ballot: Ballot,
         vote: Option<(Ballot, &View)>,
-    ) -> Promise {
+    ) -> BallotPromise {
         let report = vote.map(|(ballot, next)| (ballot, next.hash()));
         let share = self.secret.share(view, (promise_topic(view, ballot), &report));
-        Promise(Answer::Sure(self.seat_in(view), report, share))
+        BallotPromise(BallotAnswer::Sure(self.seat_in(view), report, share))
     }
 
     /// Proposes in any ballot.

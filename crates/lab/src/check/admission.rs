@@ -6,8 +6,8 @@ use muster_node::{CallId, DeviceId};
 
 use super::chain::Commit;
 use super::findings::Findings;
-use super::witness::Who;
-use super::world::Epoch;
+use super::witness::CastIndex;
+use super::world::Period;
 use super::{Case, MS, Micros};
 use crate::record::Deed;
 use crate::record::entry::Note;
@@ -64,7 +64,7 @@ fn inherited_bars(case: &Case, first: &Commit) -> BTreeSet<DeviceId> {
     parents.flat_map(|parent| parent.view.barred.iter().copied()).collect()
 }
 
-fn is_invited(case: &Case, who: Who, by: Micros) -> bool {
+fn is_invited(case: &Case, who: CastIndex, by: Micros) -> bool {
     case.cast[who].part.deeds.iter().any(|(at, deed)| {
         let asks =
             matches!(deed, Deed::Found(_, call) | Deed::Join(_, call) if *call == case.cast.call);
@@ -79,9 +79,9 @@ fn reached(case: &Case, before: &Commit, commit: &Commit) -> usize {
     // Real peers outlive the run for a moment, in the world as it last stood.
     let from = (commit.proposed - STEP_SLACK).min(case.script.finished);
     let epochs = case.world.during(from..commit.at + STEP_SLACK);
-    let linked = |epoch: &Epoch, who: Who| {
+    let linked = |epoch: &Period, who: CastIndex| {
         let cut = [who, commit.by].iter().any(|&end| epoch.peers[end].is_isolated());
-        let relays = |&who: &Who| epoch.peers[who].zone.is_none() && !epoch.peers[who].dead;
+        let relays = |&who: &CastIndex| epoch.peers[who].zone.is_none() && !epoch.peers[who].dead;
         let relayed = before.seats.keys().chain(commit.seats.keys()).any(relays);
         let shown = epoch.leaks(who, commit.by)
             && commit.votes.iter().any(|&(at, voter, _)| voter == who && at <= commit.at);
@@ -92,13 +92,13 @@ fn reached(case: &Case, before: &Commit, commit: &Commit) -> usize {
 }
 
 /// Whether a step asked for the expulsion, and a majority of the deciding view had said yes.
-fn was_voted_out(case: &Case, before: &Commit, subject: Who, by: Micros) -> bool {
+fn was_voted_out(case: &Case, before: &Commit, subject: CastIndex, by: Micros) -> bool {
     let Case { cast, .. } = case;
     let asked = cast[subject].part.deeds.iter().any(|(at, deed)| {
         *at <= by + STEP_SLACK && matches!(deed, Deed::Expel(_, call, _) if *call == cast.call)
     });
     let yes = Note::Agreed(cast[subject].device);
-    let agreed = |&&who: &&Who| {
+    let agreed = |&&who: &&CastIndex| {
         let notes = cast[who].notes_until(by + STEP_SLACK);
         who != subject && notes.iter().any(|noted| noted.note == yes)
     };

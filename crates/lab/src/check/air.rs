@@ -6,11 +6,11 @@ use std::ops::Range;
 use muster_node::CallId;
 
 use super::chain::Commit;
-use super::findings::{Field, Findings, Sample};
+use super::findings::{Findings, Measure, Timing};
 use super::seating::Seating;
 use super::spans::Spans;
-use super::witness::Who;
-use super::world::{Epoch, State};
+use super::witness::CastIndex;
+use super::world::{PeerState, Period};
 use super::{Case, MS, Micros, NEVER};
 use crate::record::Deed;
 use crate::record::entry::{Note, ViewId};
@@ -32,8 +32,8 @@ pub struct Air {
 
 /// One try at getting on the air.
 struct Wait {
-    who: Who,
-    kind: Kind,
+    who: CastIndex,
+    kind: WaitKind,
     from: Micros,
     /// When the scenario next takes the peer away, or a heal starts another try.
     until: Micros,
@@ -42,7 +42,7 @@ struct Wait {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Kind {
+enum WaitKind {
     Join,
     Restart,
     Resume,
@@ -50,29 +50,29 @@ enum Kind {
 }
 
 /// The end of a wait.
-struct Arrival {
+struct WaitEnd {
     at: Micros,
     /// The last thing that it waited for: this speaker heard by this listener.
-    last: Option<(Who, Who)>,
+    last: Option<(CastIndex, CastIndex)>,
 }
 
 impl Air {
     /// Also takes the samples of `join_ms` and `merge_ms`, and checks that the waits complete.
     pub fn new(case: &Case, findings: &mut Findings) -> Self {
         let nobody = vec![Spans::default(); case.cast.len()];
-        let split = |epoch: &Epoch| epoch.peers.iter().any(|p| p.zone.is_some());
+        let split = |epoch: &Period| epoch.peers.iter().any(|p| p.zone.is_some());
         let splits = case.world.when(0..NEVER, split);
         let mut air = Self { stays: nobody.clone(), waits: nobody, splits };
         // A try that a fault cuts short goes on in the next: it is one sample, from its first start.
-        let mut open: Vec<Option<(Kind, Micros)>> = vec![None; case.cast.len()];
+        let mut open: Vec<Option<(WaitKind, Micros)>> = vec![None; case.cast.len()];
         let mut waited = vec![Spans::default(); case.cast.len()];
         // Whom a wait must hear depends only on waits that began before it.
         for wait in waits(case) {
             let who = wait.who;
-            if let Some((_, began)) = open[who].take_if(|_| wait.kind == Kind::Join) {
+            if let Some((_, began)) = open[who].take_if(|_| wait.kind == WaitKind::Join) {
                 give_up(case, who, began, findings);
             }
-            if wait.kind == Kind::Join {
+            if wait.kind == WaitKind::Join {
                 waited[who] = Spans::default();
             }
             let (kind, began) = *open[who].get_or_insert((wait.kind, wait.from));
@@ -93,11 +93,12 @@ impl Air {
     }
 
     /// When the two stayed as a pair.
-    pub fn pair(&self, case: &Case, a: Who, b: Who) -> Spans {
+    pub fn pair(&self, case: &Case, a: CastIndex, b: CastIndex) -> Spans {
         let mut parted = Spans::default();
         for split in self.splits.iter() {
             for span in case.world.when(split, |epoch| epoch.splits(a, b)).iter() {
-                let back = |who: Who| self.waits[who].around(span.end).map_or(0, |wait| wait.end);
+                let back =
+                    |who: CastIndex| self.waits[who].around(span.end).map_or(0, |wait| wait.end);
                 parted.push(span.start..span.end.max(back(a)).max(back(b)));
             }
         }
@@ -105,8 +106,8 @@ impl Air {
     }
 
     /// When both stayed on different sides of a split, and a third member could relay between them.
-    pub fn relayed_pair(&self, case: &Case, a: Who, b: Who) -> Spans {
-        let relayed = |epoch: &Epoch| epoch.bridges(a, b) && epoch.splits(a, b);
+    pub fn relayed_pair(&self, case: &Case, a: CastIndex, b: CastIndex) -> Spans {
+        let relayed = |epoch: &Period| epoch.bridges(a, b) && epoch.splits(a, b);
         let spans: Spans =
             self.splits.iter().flat_map(|split| case.world.when(split, relayed)).collect();
         spans.intersect(&self.stays[a]).intersect(&self.stays[b])
@@ -120,10 +121,10 @@ impl Air {
         wait: &Wait,
         seated: Micros,
         seating: Option<Seating>,
-    ) -> Vec<(Who, Arrival, Micros)> {
+    ) -> Vec<(CastIndex, WaitEnd, Micros)> {
         let (cast, me) = (case.cast, wait.who);
         let readiness = seating.map(|seating| seating.readiness(case));
-        let need = |other: Who| {
+        let need = |other: CastIndex| {
             let stay = self.stays[other].around(wait.from)?;
             let talk = cast[other].talk.around(wait.from).map_or(wait.from, |talk| talk.end);
             let hears = cast.first_heard(other, me, seated).min(talk);
@@ -139,13 +140,13 @@ impl Air {
                 }
             };
             let last = if hears > heard { (other, me) } else { (me, other) };
-            Some((other, Arrival { at: hears.max(heard).min(stay.end), last: Some(last) }, heard))
+            Some((other, WaitEnd { at: hears.max(heard).min(stay.end), last: Some(last) }, heard))
         };
         (0..cast.len()).filter(|&other| other != me).filter_map(need).collect()
     }
 
     /// When the waiter was on the air for those that it reaches and that `count`.
-    fn arrival(&self, case: &Case, wait: &Wait, count: fn(&State) -> bool) -> Option<Arrival> {
+    fn arrival(&self, case: &Case, wait: &Wait, count: fn(&PeerState) -> bool) -> Option<WaitEnd> {
         let (mut needs, mut seated) = (None, wait.from);
         case.world.during(wait.from..wait.until).iter().find_map(|epoch| {
             // Until the members learn of a view that drops it they still hear it, but not for long.
@@ -158,13 +159,14 @@ impl Air {
             needs.take_if(|(known, _)| *known != seating);
             let (_, needs) =
                 needs.get_or_insert_with(|| (seating, self.needs(case, wait, seated, seating)));
-            let mut arrival = Arrival { at: epoch.span.start.max(wait.from), last: None };
+            let mut arrival = WaitEnd { at: epoch.span.start.max(wait.from), last: None };
             let mut first_heard = NEVER;
-            let counts = |other: Who| epoch.reach(wait.who, other) && count(&epoch.peers[other]);
+            let counts =
+                |other: CastIndex| epoch.reach(wait.who, other) && count(&epoch.peers[other]);
             for (_, need, heard) in needs.iter().filter(|(other, ..)| counts(*other)) {
                 first_heard = first_heard.min(*heard);
                 if need.at >= arrival.at {
-                    arrival = Arrival { ..*need };
+                    arrival = WaitEnd { ..*need };
                 }
             }
             // Audio through a seat that is gone, or a call that was regrouped, is about to stop.
@@ -178,13 +180,13 @@ impl Air {
                 }
             };
             if ready > arrival.at {
-                arrival = Arrival { at: ready, last: None };
+                arrival = WaitEnd { at: ready, last: None };
             }
             // With nobody to hear it, a peer is on the air once it has a seat in a healthy call.
             if first_heard > arrival.at && arrival.at < epoch.span.end {
                 let seated = state.served.then(|| seated_at(case, wait, epoch));
                 let at = first_heard.min(seated.unwrap_or(NEVER)).max(arrival.at);
-                arrival = Arrival { at, last: None };
+                arrival = WaitEnd { at, last: None };
             }
             let home = state.home.or_else(|| case.cast[wait.who].home(arrival.at));
             let keeps_seat = |call| case.chain.keeps_seat(wait.who, call, arrival.at);
@@ -204,7 +206,7 @@ impl Air {
         let (world, me) = (case.world, &case.cast[wait.who]);
         findings.checked.changes += 1;
         // It cannot be made to hear, or be heard by, a peer who is in doubt.
-        let any_doubt = |epoch: &Epoch| epoch.peers.iter().any(|state| state.in_doubt);
+        let any_doubt = |epoch: &Period| epoch.peers.iter().any(|state| state.in_doubt);
         let doubt = world.during(wait.from..end).iter().any(any_doubt);
         let sooner = doubt.then(|| self.arrival(case, wait, |other| !other.in_doubt)).flatten();
         let end = sooner.as_ref().map_or(end, |arrival| arrival.at.min(end));
@@ -274,7 +276,7 @@ impl Case<'_> {
     }
 
     /// The views that the peer reported saved from `time` on.
-    fn saved_from(&self, who: Who, time: Micros) -> impl Iterator<Item = (Micros, &Commit)> {
+    fn saved_from(&self, who: CastIndex, time: Micros) -> impl Iterator<Item = (Micros, &Commit)> {
         self.cast[who].notes_from(time).iter().filter_map(|noted| match noted.note {
             Note::Saved(id) => Some((noted.at, self.chain.get(noted.call, id.number)?)),
             _ => None,
@@ -282,13 +284,13 @@ impl Case<'_> {
     }
 }
 
-impl Kind {
+impl WaitKind {
     fn name(self) -> &'static str {
         match self {
-            Kind::Join => "join",
-            Kind::Restart => "restart",
-            Kind::Resume => "resume",
-            Kind::Heal => "heal",
+            WaitKind::Join => "join",
+            WaitKind::Restart => "restart",
+            WaitKind::Resume => "resume",
+            WaitKind::Heal => "heal",
         }
     }
 }
@@ -298,7 +300,7 @@ fn is_muted(case: &Case) -> bool {
 }
 
 /// The waiter's seat, if its wait can end without its being heard.
-fn seating(case: &Case, wait: &Wait, epoch: &Epoch) -> Option<Seating> {
+fn seating(case: &Case, wait: &Wait, epoch: &Period) -> Option<Seating> {
     let silent = is_muted(case) || case.cast[wait.who].excused.touches(wait.from..wait.until);
     silent.then(|| Seating::of(case, wait.who, epoch)).flatten()
 }
@@ -306,7 +308,7 @@ fn seating(case: &Case, wait: &Wait, epoch: &Epoch) -> Option<Seating> {
 /// Every try of every peer, in order of time.
 fn waits(case: &Case) -> Vec<Wait> {
     let mut waits: Vec<Wait> = Vec::new();
-    let nothing = Epoch { peers: vec![Default::default(); case.cast.len()], ..Epoch::default() };
+    let nothing = Period { peers: vec![Default::default(); case.cast.len()], ..Period::default() };
     let mut current: Vec<Vec<usize>> = vec![Vec::new(); case.cast.len()];
     let epochs = &case.world.epochs;
     for (before, epoch) in [&nothing].into_iter().chain(epochs).zip(epochs) {
@@ -317,14 +319,14 @@ fn waits(case: &Case) -> Vec<Wait> {
             let kind = match () {
                 () if !was.is_present() && !is.is_present() => continue,
                 () if goes_on && !is_healed(case, before, epoch, who) => continue,
-                () if goes_on => Kind::Heal,
+                () if goes_on => WaitKind::Heal,
                 () if current[who].is_empty() && !has_waited(&waits, case, who, is.joins) => {
-                    Kind::Join
+                    WaitKind::Join
                 }
-                () if was.joins != is.joins => Kind::Join,
-                () if was.life != is.life => Kind::Restart,
-                () if was.paused => Kind::Resume,
-                () => Kind::Heal,
+                () if was.joins != is.joins => WaitKind::Join,
+                () if was.life != is.life => WaitKind::Restart,
+                () if was.paused => WaitKind::Resume,
+                () => WaitKind::Heal,
             };
             current[who].last().inspect(|&&last| waits[last].until = from);
             if !goes_on {
@@ -340,19 +342,19 @@ fn waits(case: &Case) -> Vec<Wait> {
 }
 
 /// Whether the peer has had a try since it was last asked to join.
-fn has_waited(waits: &[Wait], case: &Case, who: Who, joins: u32) -> bool {
+fn has_waited(waits: &[Wait], case: &Case, who: CastIndex, joins: u32) -> bool {
     let last = waits.iter().rfind(|wait| wait.who == who);
     last.is_some_and(|wait| case.world.at(wait.from).peers[who].joins == joins)
 }
 
 /// Whether the peer meets again a member that it was parted from, and is the one that returns: it
 /// had no quorum, or each had its own after a regroup.
-fn is_healed(case: &Case, before: &Epoch, epoch: &Epoch, who: Who) -> bool {
-    let meets = |&other: &Who| {
+fn is_healed(case: &Case, before: &Period, epoch: &Period, who: CastIndex) -> bool {
+    let meets = |&other: &CastIndex| {
         before.parts(who, other) && !epoch.parts(who, other) && epoch.peers[other].is_present()
     };
     let apart = |other| {
-        let home = |who: Who| case.cast[who].home(epoch.span.start);
+        let home = |who: CastIndex| case.cast[who].home(epoch.span.start);
         home(who).zip(home(other)).is_some_and(|(mine, theirs)| mine != theirs)
     };
     before.peers[who].zone.is_some()
@@ -362,7 +364,7 @@ fn is_healed(case: &Case, before: &Epoch, epoch: &Epoch, who: Who) -> bool {
 }
 
 /// When in `epoch` the waiter first had its seat, with the view saved and the key in hand.
-fn seated_at(case: &Case, wait: &Wait, epoch: &Epoch) -> Micros {
+fn seated_at(case: &Case, wait: &Wait, epoch: &Period) -> Micros {
     let (who, state) = (wait.who, &epoch.peers[wait.who]);
     let ready = || {
         let last = case.chain.last(state.home?, epoch.span.start)?;
@@ -384,7 +386,7 @@ fn seated_at(case: &Case, wait: &Wait, epoch: &Epoch) -> Micros {
 }
 
 /// A machine that really loses power loses the end of its record, and cannot vouch for that time.
-fn vouched_until(case: &Case, who: Who, until: Micros) -> Micros {
+fn vouched_until(case: &Case, who: CastIndex, until: Micros) -> Micros {
     let witness = &case.cast[who];
     let mut later = witness.part.deeds.iter().filter(|(at, _)| *at >= until);
     let life = witness.part.life_at(until - 1);
@@ -397,15 +399,22 @@ fn vouched_until(case: &Case, who: Who, until: Micros) -> Micros {
     }
 }
 
-fn counted(case: &Case, who: Who, window: Range<Micros>) -> Micros {
+fn counted(case: &Case, who: CastIndex, window: Range<Micros>) -> Micros {
     case.world.time(window, |epoch| epoch.peers[who].served)
 }
 
-fn hearing(case: &Case, (speaker, listener): (Who, Who)) -> String {
+fn hearing(case: &Case, (speaker, listener): (CastIndex, CastIndex)) -> String {
     format!("peer {} to hear peer {}", case.cast[listener].peer, case.cast[speaker].peer)
 }
 
-fn sample(case: &Case, who: Who, kind: Kind, at: Micros, end: &Arrival, findings: &mut Findings) {
+fn sample(
+    case: &Case,
+    who: CastIndex,
+    kind: WaitKind,
+    at: Micros,
+    end: &WaitEnd,
+    findings: &mut Findings,
+) {
     let micros = counted(case, who, at..end.at);
     // A wait that lay wholly in time that is left out measures nothing, and its 0 would flatter.
     let unmeasured = micros == 0 && !case.world.at(end.at).peers[who].served;
@@ -428,18 +437,18 @@ fn sample(case: &Case, who: Who, kind: Kind, at: Micros, end: &Arrival, findings
     if let Some(pair) = end.last {
         detail += &format!("; waited last for {}", hearing(case, pair));
     }
-    let field = if kind == Kind::Join { Field::Join } else { Field::Merge };
+    let field = if kind == WaitKind::Join { Measure::Join } else { Measure::Merge };
     findings.by_kind.entry(kind.name()).or_default().push(micros);
-    findings.samples.push(Sample { field, micros, peer: Some(case.cast[who].peer), at, detail });
+    findings.samples.push(Timing { field, micros, peer: Some(case.cast[who].peer), at, detail });
 }
 
 /// A wait that never ended is no sample, but must not vanish from the report.
-fn give_up(case: &Case, who: Who, at: Micros, findings: &mut Findings) {
+fn give_up(case: &Case, who: CastIndex, at: Micros, findings: &mut Findings) {
     let joins = case.world.at(at).peers[who].joins;
     let micros = case.world.time(at..NEVER, |epoch| {
         let state = &epoch.peers[who];
         state.served && state.wanted && state.joins == joins
     });
     let (peer, detail) = (Some(case.cast[who].peer), "never got on the air".into());
-    findings.samples.push(Sample { field: Field::Unfinished, micros, peer, at, detail });
+    findings.samples.push(Timing { field: Measure::Unfinished, micros, peer, at, detail });
 }

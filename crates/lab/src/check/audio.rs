@@ -4,12 +4,12 @@ use std::cell::OnceCell;
 use std::ops::Range;
 
 use super::air::Air;
-use super::findings::{Field, Findings, Sample};
+use super::findings::{Findings, Measure, Timing};
 use super::keyless::without_common_key;
 use super::mute::FRAME;
 use super::spans::{Spans, overlap};
-use super::witness::Who;
-use super::world::Epoch;
+use super::witness::CastIndex;
+use super::world::Period;
 use super::{Case, MS, Micros};
 use crate::record::entry::DELAY_UNIT_US;
 use crate::report::Promise;
@@ -23,18 +23,18 @@ const DEAF_FRAMES_IF_ROUGH: u32 = 100;
 /// One speaker's frames at one listener.
 struct Pair<'a> {
     case: &'a Case<'a>,
-    speaker: Who,
-    listener: Who,
+    speaker: CastIndex,
+    listener: CastIndex,
     /// False where only a relay joins the two: that is held to progress, and is in no figure.
     stays: bool,
     /// Whether any frame was due within the scenario's duration.
     measured: bool,
     /// The frames now being missed, and the longest such run.
-    run: Run,
-    longest: Run,
+    run: MissedRun,
+    longest: MissedRun,
     /// The same, counting only frames that the promise of time covers.
-    smooth_run: Run,
-    longest_smooth: Run,
+    smooth_run: MissedRun,
+    longest_smooth: MissedRun,
     /// The longest stretch in which the listener waited for a frame.
     silence: Range<Micros>,
     /// Worked out only for a pair that misses a frame.
@@ -43,7 +43,7 @@ struct Pair<'a> {
 
 /// Due frames in a row that were not played. The speaker's pauses do not end it.
 #[derive(Clone, Copy, Default)]
-struct Run {
+struct MissedRun {
     from: Micros,
     until: Micros,
     frames: u32,
@@ -62,9 +62,9 @@ pub fn check(case: &Case, air: &Air, findings: &mut Findings) {
     }
 }
 
-fn check_integrity(case: &Case, listener: Who, findings: &mut Findings) {
+fn check_integrity(case: &Case, listener: CastIndex, findings: &mut Findings) {
     let me = &case.cast[listener];
-    let mut complain = |speaker: Option<Who>, sequence: u32, flaw: &str| {
+    let mut complain = |speaker: Option<CastIndex>, sequence: u32, flaw: &str| {
         let of = speaker.map_or("a stranger".into(), |speaker| {
             let at = case.script.clock(case.cast[speaker].captured(sequence));
             format!("peer {}, from {at},", case.cast[speaker].peer)
@@ -84,7 +84,7 @@ fn check_integrity(case: &Case, listener: Who, findings: &mut Findings) {
 }
 
 impl<'a> Pair<'a> {
-    fn new(case: &'a Case, speaker: Who, listener: Who, stays: bool) -> Self {
+    fn new(case: &'a Case, speaker: CastIndex, listener: CastIndex, stays: bool) -> Self {
         let [run, longest, smooth_run, longest_smooth] = Default::default();
         let (measured, silence, keyless) = Default::default();
         Self {
@@ -124,10 +124,10 @@ impl<'a> Pair<'a> {
         if self.measured || micros > 0 {
             let detail = if micros > 0 { self.describe(&self.longest) } else { String::new() };
             let peer = Some(self.case.cast[self.listener].peer);
-            findings.samples.push(Sample { field: Field::Gap, micros, peer, at, detail });
+            findings.samples.push(Timing { field: Measure::Gap, micros, peer, at, detail });
             let (at, micros) = (self.silence.start, self.silence.end - self.silence.start);
             let detail = format!("waiting for peer {}", self.case.cast[self.speaker].peer);
-            findings.samples.push(Sample { field: Field::Silence, micros, peer, at, detail });
+            findings.samples.push(Timing { field: Measure::Silence, micros, peer, at, detail });
         }
         if self.longest_smooth.length() > LONGEST_GAP {
             findings.violate(Promise::Time, self.describe(&self.longest_smooth));
@@ -178,7 +178,7 @@ impl<'a> Pair<'a> {
         self.run.extend(flight.start, &mut self.longest);
         let keyless = || without_common_key(self.case, self.speaker, self.listener);
         if self.is_rough(flight.clone()) {
-            self.smooth_run = Run::default();
+            self.smooth_run = MissedRun::default();
         } else if self.keyless.get_or_init(keyless).around(flight.start).is_none() {
             self.smooth_run.extend(flight.start, &mut self.longest_smooth);
         }
@@ -208,7 +208,7 @@ impl<'a> Pair<'a> {
         }
     }
 
-    fn both_owed(&self, epoch: &Epoch) -> bool {
+    fn both_owed(&self, epoch: &Period) -> bool {
         [self.speaker, self.listener].iter().all(|&who| epoch.peers[who].is_owed_progress())
     }
 
@@ -218,7 +218,7 @@ impl<'a> Pair<'a> {
             .any(|&who| self.case.cast[who].rough.touches(window.clone()))
     }
 
-    fn describe(&self, run: &Run) -> String {
+    fn describe(&self, run: &MissedRun) -> String {
         let Case { script, cast, .. } = self.case;
         let (listener, speaker) = (cast[self.listener].peer, cast[self.speaker].peer);
         let (ms, from, until) =
@@ -227,14 +227,14 @@ impl<'a> Pair<'a> {
     }
 }
 
-impl Run {
+impl MissedRun {
     fn length(&self) -> Micros {
         Micros::from(self.frames) * FRAME
     }
 
-    fn extend(&mut self, captured: Micros, longest: &mut Run) {
+    fn extend(&mut self, captured: Micros, longest: &mut MissedRun) {
         let from = if self.frames == 0 { captured } else { self.from };
-        *self = Run { from, until: captured + FRAME, frames: self.frames + 1 };
+        *self = MissedRun { from, until: captured + FRAME, frames: self.frames + 1 };
         if self.frames > longest.frames {
             *longest = *self;
         }

@@ -6,7 +6,7 @@ use muster_node::{CallId, DeviceId};
 
 use super::chain::Commit;
 use super::findings::Findings;
-use super::witness::{Lane, Who};
+use super::witness::{CastIndex, SealedLane};
 use super::{Case, MS, Micros, NEVER};
 use crate::record::entry::Note;
 use crate::record::{Deed, DiskState};
@@ -21,7 +21,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
         return;
     }
     // The barred owe nobody anything.
-    let in_good_standing = |who: Who| !chain.barred.contains_key(&cast[who].device);
+    let in_good_standing = |who: CastIndex| !chain.barred.contains_key(&cast[who].device);
     for first in chain.commits.iter().filter(|it| it.id.number == 1 && in_good_standing(it.by)) {
         let known = known_bars(case, first.by, cast[first.by].part.life_at(first.at));
         let known = known.iter().filter(|(_, since)| **since < first.at);
@@ -65,9 +65,9 @@ pub fn check(case: &Case, findings: &mut Findings) {
 /// Why `speaker` should not have used `lane`, whose `view` seats a `listener` that is barred somewhere.
 fn leak(
     case: &Case,
-    speaker: Who,
-    listener: Who,
-    lane: &Lane,
+    speaker: CastIndex,
+    listener: CastIndex,
+    lane: &SealedLane,
     view: &Commit,
 ) -> Option<&'static str> {
     let Case { cast, chain, world, .. } = case;
@@ -133,9 +133,9 @@ fn leak(
 }
 
 /// Whether some members had left `call` by a move, and were a majority with those whom `who` reached.
-fn follows_majority(case: &Case, who: Who, call: CallId, at: Micros) -> bool {
+fn follows_majority(case: &Case, who: CastIndex, call: CallId, at: Micros) -> bool {
     let Some(view) = case.chain.last(call, at) else { return false };
-    let has_moved = |member: Who| {
+    let has_moved = |member: CastIndex| {
         let mut notes = case.cast[member].notes_until(at).iter();
         notes.any(|it| it.call == call && matches!(it.note, Note::Moved(_)))
     };
@@ -152,7 +152,7 @@ fn follows_closing(case: &Case, call: CallId) -> bool {
 
 /// Since when that life of the peer has known of each bar: from a call that has seated it, or that an
 /// earlier life saved on the disk that it still has.
-fn known_bars(case: &Case, who: Who, life: usize) -> BTreeMap<DeviceId, Micros> {
+fn known_bars(case: &Case, who: CastIndex, life: usize) -> BTreeMap<DeviceId, Micros> {
     let witness = &case.cast[who];
     let restarts = &witness.part.restarts[..life.min(witness.part.restarts.len())];
     let same_disk = restarts.iter().rposition(|(_, disk)| *disk != DiskState::Intact);

@@ -25,7 +25,7 @@ pub enum Standing {
 
 /// Votes counted so far.
 #[derive(Default)]
-pub struct Count {
+pub struct VoteCount {
     voters: usize,
     blank: usize,
     /// Those who count toward a majority, and how many of them are sure.
@@ -33,7 +33,7 @@ pub struct Count {
     sure: usize,
 }
 
-impl Count {
+impl VoteCount {
     pub fn add(&mut self, standing: Standing, expelled: bool) {
         self.voters += 1;
         self.blank += usize::from(standing == Standing::Blank);
@@ -92,12 +92,12 @@ pub fn check(case: &Case, findings: &mut Findings) {
 fn verify(before: &Commit, commit: &Commit, encoded: &[u8]) -> Result<(), String> {
     let certificate: Certificate =
         postcard::from_bytes(encoded).map_err(|_| "that cannot be read")?;
-    let mut count = Count::default();
+    let mut count = VoteCount::default();
     for (seat, standing) in certificate.signers(&before.view, commit.id.hash)? {
         count.add(standing, commit.view.barred.contains(&before.view.seats[seat].device));
     }
     let members = before.view.seats.len();
-    let Count { voters, sure, .. } = count;
+    let VoteCount { voters, sure, .. } = count;
     match count.is_quorum(members) {
         true => Ok(()),
         false => Err(format!("of {voters} votes ({sure} sure), no quorum of {members}")),

@@ -7,30 +7,30 @@ use muster_node::{Ballot, CallId, DeviceId, Digest, Incarnation, View};
 
 use super::findings::Findings;
 use super::script::Script;
-use super::witness::{Cast, Noted, Who};
+use super::witness::{Cast, CastIndex, Noted};
 use super::{Micros, NEVER};
 use crate::record::entry::{Note, ViewId};
 use crate::report::Promise;
 
 /// The views of a call and of its successors, each of which numbers its own.
 #[derive(Default)]
-pub struct Chain {
+pub struct Commits {
     /// In order of commit.
     pub commits: Vec<Commit>,
     /// When each device was first barred.
     pub barred: BTreeMap<DeviceId, Micros>,
     /// For a member of the view with this hash, when each voter first saved a vote that bars it.
-    pub doubts: BTreeMap<(Digest, Who), BTreeMap<Who, Micros>>,
+    pub doubts: BTreeMap<(Digest, CastIndex), BTreeMap<CastIndex, Micros>>,
     /// For the view with this hash, the saved votes for a next one, in order of time.
-    pub intents: BTreeMap<Digest, Vec<Intent>>,
+    pub intents: BTreeMap<Digest, Vec<ListVote>>,
     numbered: BTreeMap<(CallId, u32), usize>,
 }
 
 /// A vote for a list. Until its fate is known, a closing must account for that list too.
-pub struct Intent {
+pub struct ListVote {
     pub at: Micros,
-    pub voter: Who,
-    pub list: Vec<Who>,
+    pub voter: CastIndex,
+    pub list: Vec<CastIndex>,
 }
 
 /// A view that some peer took as committed.
@@ -42,15 +42,15 @@ pub struct Commit {
     pub proposed: Micros,
     /// When a peer first knew that it had won, and which.
     pub at: Micros,
-    pub by: Who,
+    pub by: CastIndex,
     /// The saved votes for it, in order of time.
-    pub votes: Vec<(Micros, Who, Ballot)>,
+    pub votes: Vec<(Micros, CastIndex, Ballot)>,
     /// The seats of the call's peers.
-    pub seats: BTreeMap<Who, Seat>,
+    pub seats: BTreeMap<CastIndex, SeatFacts>,
 }
 
 #[derive(Clone, Copy)]
-pub struct Seat {
+pub struct SeatFacts {
     pub since: u32,
     /// The life whose incarnation is seated.
     pub life: usize,
@@ -58,10 +58,10 @@ pub struct Seat {
     pub claimed: bool,
 }
 
-impl Chain {
+impl Commits {
     /// Also checks that the peers agree, and that each view follows from the one before.
     pub fn new(script: &Script, cast: &Cast, findings: &mut Findings) -> Self {
-        let mut notes: Vec<(Who, &Noted)> = Vec::new();
+        let mut notes: Vec<(CastIndex, &Noted)> = Vec::new();
         for (who, witness) in cast.iter().enumerate() {
             notes.extend(witness.notes.iter().map(|noted| (who, noted)));
         }
@@ -108,7 +108,7 @@ impl Chain {
     }
 
     /// Whether the peer has a seat at `time`, and no winning proposal is yet out to take it away.
-    pub fn keeps_seat(&self, who: Who, call: CallId, time: Micros) -> bool {
+    pub fn keeps_seat(&self, who: CastIndex, call: CallId, time: Micros) -> bool {
         let Some(last) = self.last(call, time) else { return false };
         let next = self.get(call, last.id.number + 1).filter(|next| next.proposed <= time);
         [last].into_iter().chain(next).all(|view| view.seats.contains_key(&who))
@@ -123,7 +123,7 @@ impl Chain {
         script: &Script,
         cast: &Cast,
         contents: &BTreeMap<Digest, View>,
-        notes: &[(Who, &Noted)],
+        notes: &[(CastIndex, &Noted)],
         findings: &mut Findings,
     ) {
         let mut seen = BTreeSet::new();
@@ -156,7 +156,7 @@ impl Chain {
         &mut self,
         cast: &Cast,
         contents: &BTreeMap<Digest, View>,
-        notes: &[(Who, &Noted)],
+        notes: &[(CastIndex, &Noted)],
     ) {
         for (voter, noted) in notes {
             // A proposer that is killed may have written its vote, and not lived to note that.
@@ -164,7 +164,7 @@ impl Chain {
             let Some(view) = contents.get(&id.hash) else { continue };
             let before = contents.get(&view.previous).filter(|_| noted.note != Note::Proposed(id));
             let list = view.seats.iter().filter_map(|seat| cast.who(&seat.device)).collect();
-            let intent = Intent { at: noted.at, voter: *voter, list };
+            let intent = ListVote { at: noted.at, voter: *voter, list };
             self.intents.entry(view.previous).or_default().push(intent);
             let seated =
                 |device: &&DeviceId| before.is_some_and(|before| before.seat(device).is_some());
@@ -178,7 +178,7 @@ impl Chain {
         }
     }
 
-    fn add_ballots(&mut self, notes: &[(Who, &Noted)]) {
+    fn add_ballots(&mut self, notes: &[(CastIndex, &Noted)]) {
         for &(who, &Noted { at, call, note, .. }) in notes {
             let (Note::Proposed(id) | Note::Voted(id, _) | Note::Chosen(id)) = note else {
                 continue;
@@ -195,7 +195,7 @@ impl Chain {
 
     /// An incarnation shows what life it is by saying so, by saving a view or by getting a key. One
     /// that never got so far is the life that ran when it was proposed, unless that one is another.
-    fn add_seats(&mut self, cast: &Cast, notes: &[(Who, &Noted)]) {
+    fn add_seats(&mut self, cast: &Cast, notes: &[(CastIndex, &Noted)]) {
         let mut lives: BTreeMap<Incarnation, usize> = BTreeMap::new();
         let (mut claims, mut claimed) = (BTreeSet::new(), BTreeSet::new());
         for &(who, &Noted { life, call, note, .. }) in notes {
@@ -221,7 +221,7 @@ impl Chain {
                     life.saturating_sub(claims.contains(&(who, life, commit.call)).into())
                 });
                 let claimed = claimed.contains(&(seat.incarnation, seat.since));
-                commit.seats.insert(who, Seat { since: seat.since.0, life, claimed });
+                commit.seats.insert(who, SeatFacts { since: seat.since.0, life, claimed });
             }
         }
     }

@@ -6,10 +6,10 @@ use muster_node::{CallId, Refusal};
 
 use super::air::Air;
 use super::chain::Commit;
-use super::findings::{Field, Findings, Sample};
-use super::keys::Keys;
-use super::witness::{Who, Witness};
-use super::world::{Epoch, expelled_at, voted_at};
+use super::findings::{Findings, Measure, Timing};
+use super::keys::KeyTimes;
+use super::witness::{CastIndex, Witness};
+use super::world::{Period, expelled_at, voted_at};
 use super::{Case, MS, Micros, NEVER, SECOND};
 use crate::record::Deed;
 use crate::record::entry::Note;
@@ -19,15 +19,15 @@ pub const LONGEST_REKEY: Micros = 2 * SECOND;
 /// At the end of a run, a view this recent may still be on its way.
 const SETTLING_ROUND_TRIPS: Micros = 10;
 
-struct Changes<'a> {
+struct ChangeTimer<'a> {
     case: &'a Case<'a>,
     air: &'a Air,
-    keys: Vec<Keys<'a>>,
+    keys: Vec<KeyTimes<'a>>,
 }
 
 pub fn check(case: &Case, air: &Air, findings: &mut Findings) {
-    let keys = case.cast.iter().map(|witness| Keys::new(witness, case.chain)).collect();
-    let changes = Changes { case, air, keys };
+    let keys = case.cast.iter().map(|witness| KeyTimes::new(witness, case.chain)).collect();
+    let changes = ChangeTimer { case, air, keys };
     for commit in case.chain.commits.iter().filter(|it| !it.view.charter.side) {
         if let Some(before) = case.chain.before(commit) {
             changes.rekey(before, commit, findings);
@@ -43,11 +43,11 @@ pub fn check(case: &Case, air: &Air, findings: &mut Findings) {
     let frozen = case.world.when(case.script.started..NEVER, |epoch| epoch.open && !epoch.healthy);
     for span in frozen.iter() {
         let (micros, at, detail) = (span.end - span.start, span.start, String::new());
-        findings.samples.push(Sample { field: Field::Frozen, micros, peer: None, at, detail });
+        findings.samples.push(Timing { field: Measure::Frozen, micros, peer: None, at, detail });
     }
 }
 
-impl Changes<'_> {
+impl ChangeTimer<'_> {
     fn rekey(&self, before: &Commit, view: &Commit, findings: &mut Findings) {
         let Case { script, cast, world, .. } = self.case;
         let at = voted_at(cast, before, view, |_, _| true).min(view.at);
@@ -56,12 +56,13 @@ impl Changes<'_> {
         }
         let members = self.switches(view, at, true, |who| view.seats.contains_key(&who));
         let end = self.settled(view.at, &members);
-        let waited = |who: Who, window| world.time(window, |epoch| epoch.peers[who].must_rekey());
+        let waited =
+            |who: CastIndex, window| world.time(window, |epoch| epoch.peers[who].must_rekey());
         let times = members.iter().map(|&(who, done)| (waited(who, at..done.min(end)), who));
         let number = view.id.number;
         if let Some((micros, who)) = times.max() {
             let (peer, detail) = (Some(cast[who].peer), format!("view {number}"));
-            findings.samples.push(Sample { field: Field::Rekey, micros, peer, at, detail });
+            findings.samples.push(Timing { field: Measure::Rekey, micros, peer, at, detail });
         }
         for (who, done) in members.into_iter().filter(|(_, done)| done - at > LONGEST_REKEY) {
             let window = self.covered_from(before, view, at)..done.min(end);
@@ -112,9 +113,9 @@ impl Changes<'_> {
         view: &Commit,
         from: Micros,
         to_members: bool,
-        counts: impl Fn(Who) -> bool,
-    ) -> Vec<(Who, Micros)> {
-        let switch = |who: Who| {
+        counts: impl Fn(CastIndex) -> bool,
+    ) -> Vec<(CastIndex, Micros)> {
+        let switch = |who: CastIndex| {
             let stay = self.air.stays[who].around(from)?;
             let done = self.keys[who]
                 .switched(view, stay.end, |to| !to_members || view.view.seat(to).is_some());
@@ -124,7 +125,7 @@ impl Changes<'_> {
     }
 
     /// Before it is `done`, a peer may go on in another call, which has keys of its own.
-    fn moved_at(&self, who: Who, call: CallId, from: Micros, done: Micros) -> Micros {
+    fn moved_at(&self, who: CastIndex, call: CallId, from: Micros, done: Micros) -> Micros {
         let witness = &self.case.cast[who];
         if witness.home(from).is_some_and(|home| home != call) {
             return from;
@@ -135,7 +136,7 @@ impl Changes<'_> {
     }
 
     /// The first healthy moment from `from` at which all members who reach a quorum are done.
-    fn settled(&self, from: Micros, members: &[(Who, Micros)]) -> Micros {
+    fn settled(&self, from: Micros, members: &[(CastIndex, Micros)]) -> Micros {
         let epochs = self.case.world.during(from..NEVER).iter().filter(|epoch| epoch.healthy);
         let mut ends = epochs.filter_map(|epoch| {
             let served = members.iter().filter(|(who, _)| epoch.peers[*who].must_rekey());
@@ -146,14 +147,14 @@ impl Changes<'_> {
     }
 
     /// Samples the time from `at` until no staying member uses a key from before `view`.
-    fn shut_out(&self, field: Field, who: Who, at: Micros, view: &Commit) -> Sample {
+    fn shut_out(&self, field: Measure, who: CastIndex, at: Micros, view: &Commit) -> Timing {
         let Case { cast, world, .. } = self.case;
         let from = at.max(view.at);
         let members = self.switches(view, from, false, |other| other != who);
         let end = self.settled(from, &members);
-        let leaves = field == Field::Remove && !view.view.barred.contains(&cast[who].device);
+        let leaves = field == Measure::Remove && !view.view.barred.contains(&cast[who].device);
         let voting =
-            |epoch: &Epoch| if leaves { epoch.peers[who].connected } else { epoch.healthy };
+            |epoch: &Period| if leaves { epoch.peers[who].connected } else { epoch.healthy };
         let switching = members.iter().map(|&(member, done)| {
             (
                 world.time(from..done.min(end), |epoch| epoch.peers[member].must_rekey()),
@@ -165,11 +166,11 @@ impl Changes<'_> {
         let voting = world.time(at..from, voting);
         let mut detail = format!("view {} chosen after {}", view.id.number, voting / MS);
         detail.extend(last.map(|peer| format!("; peer {peer} changed keys last")));
-        Sample { field, micros: voting + switching, peer: Some(cast[who].peer), at, detail }
+        Timing { field, micros: voting + switching, peer: Some(cast[who].peer), at, detail }
     }
 
     /// `view` omits a member of the view before it.
-    fn drop(&self, who: Who, before: &Commit, view: &Commit, findings: &mut Findings) {
+    fn drop(&self, who: CastIndex, before: &Commit, view: &Commit, findings: &mut Findings) {
         let Case { script, cast, world, chain, .. } = self.case;
         let state = world.at(view.at - 1).peers[who];
         // A leave that was held up is still a leave, though the peer has since asked to rejoin.
@@ -181,7 +182,7 @@ impl Changes<'_> {
             return;
         }
         let fine =
-            |epoch: &Epoch| epoch.peers[who].reachable && epoch.peers[who].life == state.life;
+            |epoch: &Period| epoch.peers[who].reachable && epoch.peers[who].life == state.life;
         let last_second = world.during(view.at - SECOND..view.at);
         if last_second.iter().all(fine) {
             if last_second.iter().all(|epoch| epoch.peers[who].wanted) {
@@ -198,17 +199,17 @@ impl Changes<'_> {
             return;
         }
         let past = world.during(0..view.at).iter().rev();
-        let away = |epoch: &&Epoch| !epoch.peers[who].reachable;
+        let away = |epoch: &&Period| !epoch.peers[who].reachable;
         let recent = past.clone().take_while(|epoch| epoch.span.end > view.at - SECOND);
         let Some(back) = recent.clone().position(|epoch| away(&epoch)) else { return };
         let at = past.skip(back).take_while(away).last().map_or(0, |epoch| epoch.span.start);
         if at >= script.started {
-            findings.samples.push(self.shut_out(Field::Drop, who, at, view));
+            findings.samples.push(self.shut_out(Measure::Drop, who, at, view));
         }
     }
 
     /// The joins, leaves and expulsions of one peer.
-    fn steps(&self, who: Who, findings: &mut Findings) {
+    fn steps(&self, who: CastIndex, findings: &mut Findings) {
         let Case { script, cast, chain, .. } = self.case;
         let asks = |(at, deed): &(Micros, &Deed)| match **deed {
             Deed::Join(_, call) if call == cast.call => Some((*at, false)),
@@ -228,18 +229,18 @@ impl Changes<'_> {
         let at = expelled_at(cast, chain, who);
         let bar =
             chain.commits.iter().find(|commit| commit.view.barred.contains(&cast[who].device));
-        findings.samples.extend(bar.map(|view| self.shut_out(Field::Remove, who, at, view)));
+        findings.samples.extend(bar.map(|view| self.shut_out(Measure::Remove, who, at, view)));
     }
 
     /// Whether the peer was told, before it was through, that its side has no quorum, or did in
     /// fact reach members but no quorum.
-    fn was_refused(&self, who: Who, step: Range<Micros>, leaves: bool) -> bool {
+    fn was_refused(&self, who: CastIndex, step: Range<Micros>, leaves: bool) -> bool {
         let notes = self.case.cast[who].notes_from(step.start).iter();
         let through =
             |note| matches!(note, Note::Ended) || (!leaves && matches!(note, Note::Saved(_)));
         let mut notes = notes.take_while(|noted| noted.at < step.end && !through(noted.note));
         let epoch = self.case.world.at(step.start);
-        let company = |other: Who| {
+        let company = |other: CastIndex| {
             other != who
                 && epoch.reach(who, other)
                 && self.air.stays[other].around(step.start).is_some()
@@ -249,10 +250,10 @@ impl Changes<'_> {
     }
 
     /// `away` lasts until the peer asks to join again.
-    fn leave(&self, who: Who, away: Range<Micros>, findings: &mut Findings) {
+    fn leave(&self, who: CastIndex, away: Range<Micros>, findings: &mut Findings) {
         let Case { script, cast, chain, world } = self.case;
         findings.checked.changes += 1;
-        let pending = |epoch: &Epoch| {
+        let pending = |epoch: &Period| {
             let state = &epoch.peers[who];
             state.seated && state.is_owed_progress() && epoch.peers.iter().any(|other| other.wanted)
         };
@@ -274,11 +275,11 @@ impl Changes<'_> {
         let out = later.find(|view| view.seats.get(&who).is_none_or(|seat| seat.since != since));
         let left_long_ago = |view: &Commit| view.at < at && at == away.start;
         if let Some(view) = out.filter(|view| !left_long_ago(view)) {
-            findings.samples.push(self.shut_out(Field::Remove, who, at, view));
+            findings.samples.push(self.shut_out(Measure::Remove, who, at, view));
         }
     }
 
-    fn demand_drop(&self, who: Who, findings: &mut Findings) {
+    fn demand_drop(&self, who: CastIndex, findings: &mut Findings) {
         let Case { script, cast, world, .. } = self.case;
         for away in world.when(0..NEVER, |epoch| !epoch.peers[who].reachable).iter() {
             let listed = world.when(away.clone(), |epoch| epoch.peers[who].seated);
@@ -295,7 +296,7 @@ impl Changes<'_> {
     }
 
     /// The run must end with all staying members in one view.
-    fn check_end(&self, who: Who, findings: &mut Findings) {
+    fn check_end(&self, who: CastIndex, findings: &mut Findings) {
         let Case { script, cast, chain, world } = self.case;
         let end = script.finished;
         let since = end - LONGEST_REKEY - SETTLING_ROUND_TRIPS * world.round_trip(end..end);

@@ -14,7 +14,7 @@ use crate::report::Promise;
 /// One peer's record of one call id. Writes are opaque, so each is taken to hold the newest view
 /// that the peer had installed when it issued the write.
 #[derive(Default)]
-struct Disk {
+struct DiskCheck {
     life: usize,
     installed: u32,
     /// The writes under way, oldest first: when each was issued, and the view in it. One of a record
@@ -29,7 +29,7 @@ struct Disk {
 
 pub fn check(case: &Case, findings: &mut Findings) {
     for witness in case.cast.iter() {
-        let mut disks: BTreeMap<CallId, Disk> = BTreeMap::new();
+        let mut disks: BTreeMap<CallId, DiskCheck> = BTreeMap::new();
         for noted in &witness.notes {
             findings.checked.saves += u64::from(matches!(noted.note, Note::Saved(_)));
             if let Err(flaw) = disks.entry(noted.call).or_default().follow(case, witness, noted) {
@@ -41,7 +41,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
     }
 }
 
-impl Disk {
+impl DiskCheck {
     fn follow(&mut self, case: &Case, witness: &Witness, noted: &Noted) -> Result<(), String> {
         if noted.life != self.life {
             let restarts = &witness.part.restarts[self.life..noted.life];

@@ -13,7 +13,7 @@ const KEPT_PER_PROMISE: usize = 10;
 pub struct Findings {
     pub violations: Vec<(Promise, String)>,
     pub failures: Vec<String>,
-    pub samples: Vec<Sample>,
+    pub samples: Vec<Timing>,
     /// How many played frames had each delay, in the record's units.
     pub delays: Vec<u64>,
     /// Times to the four stages of a new seat.
@@ -35,8 +35,8 @@ pub struct Findings {
 }
 
 /// One sample of a timed figure.
-pub struct Sample {
-    pub field: Field,
+pub struct Timing {
+    pub field: Measure,
     pub micros: Micros,
     pub peer: Option<PeerIndex>,
     pub at: Micros,
@@ -44,7 +44,7 @@ pub struct Sample {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Field {
+pub enum Measure {
     Join,
     Merge,
     Remove,

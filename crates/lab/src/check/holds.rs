@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::findings::Findings;
 use super::script::Script;
 use super::spans::{Spans, overlap};
-use super::witness::{Cast, Who, Witness};
+use super::witness::{Cast, CastIndex, Witness};
 use super::world::World;
 use super::{Micros, NEVER, SECOND};
 use crate::record::entry::Note;
@@ -20,7 +20,7 @@ pub fn excused(script: &Script, cast: &Cast, world: &World, findings: &mut Findi
     let held: Vec<Spans> =
         holds.iter().map(|holds| holds.iter().map(|hold| hold.span.clone()).collect()).collect();
     let carried: Vec<_> = cast.iter().zip(&held).map(|(it, held)| it.talk.without(held)).collect();
-    let excuse = |who: Who| {
+    let excuse = |who: CastIndex| {
         let witness = &cast[who];
         let runs = world.when(script.started..script.ended, |epoch| epoch.peers[who].runs());
         let captured = witness.talk.intersect(&runs);
@@ -82,7 +82,7 @@ fn holds(witness: &Witness) -> Vec<Hold> {
 fn crowded(
     world: &World,
     carried: &[Spans],
-    who: Who,
+    who: CastIndex,
     least: usize,
     window: Range<Micros>,
 ) -> Spans {

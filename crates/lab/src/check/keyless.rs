@@ -7,29 +7,29 @@ use muster_node::CallId;
 
 use super::chain::Commit;
 use super::spans::Spans;
-use super::witness::{Noted, Who};
-use super::world::Epoch;
+use super::witness::{CastIndex, Noted};
+use super::world::Period;
 use super::{Case, Micros, NEVER, SECOND};
 use crate::record::Deed;
 use crate::record::entry::Note;
 
-pub fn without_common_key(case: &Case, a: Who, b: Who) -> Spans {
+pub fn without_common_key(case: &Case, a: CastIndex, b: CastIndex) -> Spans {
     let shut = [(a, b), (b, a)].into_iter().flat_map(|(out, other)| shut_out(case, out, other));
     shut.chain(yet_to_meet(case, a, b)).chain(both_moved(case, a, b)).collect()
 }
 
 /// From when the two had both moved, neither having heard the other in between and with no member
 /// who stayed put to ask, until they heard each other again.
-pub fn both_moved(case: &Case, a: Who, b: Who) -> Spans {
+pub fn both_moved(case: &Case, a: CastIndex, b: CastIndex) -> Spans {
     let Case { cast, world, .. } = case;
-    let moves = |who: Who| {
+    let moves = |who: CastIndex| {
         let deeds = cast[who].part.deeds.iter();
         deeds.filter(|(_, deed)| matches!(deed, Deed::Move(_))).map(|(at, _)| *at)
     };
     let pairs = moves(a).flat_map(|mine| moves(b).map(move |its| (mine.min(its), mine.max(its))));
     let lost = pairs.filter_map(|(first, second)| {
-        let can_tell = |other: Who| {
-            let is_there = |epoch: &Epoch| {
+        let can_tell = |other: CastIndex| {
+            let is_there = |epoch: &Period| {
                 epoch.peers[other].is_present() && epoch.reach(other, a) && epoch.reach(other, b)
             };
             cast[other].home(first).is_some()
@@ -45,7 +45,7 @@ pub fn both_moved(case: &Case, a: Who, b: Who) -> Spans {
 /// When the two were in different relatives, and had not both used their seats in any one view since
 /// either last restarted or hung up. Secrecy then forbids them a common key. A seat that the speaker
 /// `a` took only to listen carries no microphone until its person presses.
-fn yet_to_meet(case: &Case, a: Who, b: Who) -> Spans {
+fn yet_to_meet(case: &Case, a: CastIndex, b: CastIndex) -> Spans {
     let Case { cast, chain, world, .. } = case;
     let homes = |at: Micros| cast[a].home(at).zip(cast[b].home(at));
     let apart = world.when(0..NEVER, |epoch| homes(epoch.span.start).is_some_and(|(a, b)| a != b));
@@ -65,7 +65,7 @@ fn yet_to_meet(case: &Case, a: Who, b: Who) -> Spans {
 }
 
 /// When the peer restarted or hung up.
-fn fresh_starts(case: &Case, who: Who) -> Vec<Micros> {
+fn fresh_starts(case: &Case, who: CastIndex) -> Vec<Micros> {
     let is_fresh = |deed: &Deed| match *deed {
         Deed::Leave(_, call) => call == case.cast.call,
         _ => matches!(deed, Deed::Restart(..)),
@@ -75,7 +75,7 @@ fn fresh_starts(case: &Case, who: Who) -> Vec<Micros> {
 
 /// When the peer's person first pressed for `call`, or it became theirs, counting from the last fresh
 /// start by `time`.
-fn consented_at(case: &Case, call: CallId, who: Who, time: Micros) -> Option<Micros> {
+fn consented_at(case: &Case, call: CallId, who: CastIndex, time: Micros) -> Option<Micros> {
     let fresh = fresh_starts(case, who).into_iter().rfind(|at| *at <= time).unwrap_or(0);
     let consents =
         |it: &&Noted| it.home() == Some(call) || (it.call, it.note) == (call, Note::Pressed);
@@ -83,7 +83,7 @@ fn consented_at(case: &Case, call: CallId, who: Who, time: Micros) -> Option<Mic
 }
 
 /// When the peer first went live with its seat in `view`, counting from its last fresh start by `time`.
-fn seat_used_at(case: &Case, view: &Commit, who: Who, time: Micros) -> Option<Micros> {
+fn seat_used_at(case: &Case, view: &Commit, who: CastIndex, time: Micros) -> Option<Micros> {
     let witness = &case.cast[who];
     let seat = view.seats.get(&who).filter(|seat| seat.life == witness.part.life_at(time))?;
     let given = case.chain.get(view.call, seat.since).map_or(0, |given| given.at);
@@ -92,7 +92,7 @@ fn seat_used_at(case: &Case, view: &Commit, who: Who, time: Micros) -> Option<Mi
 }
 
 /// When `other` knew of a view that omits `out`, and no quorum could seat `out` again.
-fn shut_out(case: &Case, out: Who, other: Who) -> Spans {
+fn shut_out(case: &Case, out: CastIndex, other: CastIndex) -> Spans {
     let witness = &case.cast[other];
     let learned = witness.notes.iter().filter_map(|noted| {
         Some((noted.at, case.chain.get(noted.call, noted.note.committed()?.number)?))

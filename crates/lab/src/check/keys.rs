@@ -4,23 +4,23 @@ use std::collections::BTreeMap;
 
 use muster_node::{CallId, DeviceId};
 
-use super::chain::{Chain, Commit};
-use super::witness::{Lane, Witness};
+use super::chain::{Commit, Commits};
+use super::witness::{SealedLane, Witness};
 use super::{Micros, NEVER};
 use crate::record::entry::Note;
 
-pub struct Keys<'a> {
-    chain: &'a Chain,
+pub struct KeyTimes<'a> {
+    chain: &'a Commits,
     /// When it saved each view. Nobody is told that of a side call, where having the key stands for it.
     saved: BTreeMap<(CallId, u32), Micros>,
     /// When it first knew of each view while its disk was full, and so was excused from saving it.
     unsaved: BTreeMap<(CallId, u32), Micros>,
     /// In order of view, each with the time of the last frame under that key or an older one.
-    lanes: BTreeMap<CallId, Vec<(&'a Lane<'a>, Micros)>>,
+    lanes: BTreeMap<CallId, Vec<(&'a SealedLane<'a>, Micros)>>,
 }
 
-impl<'a> Keys<'a> {
-    pub fn new(witness: &'a Witness, chain: &'a Chain) -> Self {
+impl<'a> KeyTimes<'a> {
+    pub fn new(witness: &'a Witness, chain: &'a Commits) -> Self {
         let (saved, unsaved, lanes) = Default::default();
         let (mut keys, full) = (Self { chain, saved, unsaved, lanes }, witness.part.full());
         for noted in &witness.notes {

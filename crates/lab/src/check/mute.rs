@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use super::findings::{Field, Findings, Sample};
+use super::findings::{Findings, Measure, Timing};
 use super::spans::{Spans, overlap};
-use super::witness::Who;
-use super::world::Epoch;
+use super::witness::CastIndex;
+use super::world::Period;
 use super::{Case, MS, Micros, NEVER};
 use crate::record::FRAME_US;
 use crate::report::Promise;
@@ -28,8 +28,9 @@ pub fn check(case: &Case, findings: &mut Findings) {
     }
     for a in 0..case.cast.len() {
         for b in 0..a {
-            let together =
-                |epoch: &Epoch| epoch.peers[a].wanted && epoch.peers[b].wanted && epoch.reach(a, b);
+            let together = |epoch: &Period| {
+                epoch.peers[a].wanted && epoch.peers[b].wanted && epoch.reach(a, b)
+            };
             for window in case.world.when(case.script.started..NEVER, together) {
                 sample(case, a, b, window.clone(), findings);
                 sample(case, b, a, window, findings);
@@ -40,8 +41,8 @@ pub fn check(case: &Case, findings: &mut Findings) {
 
 fn sample(
     case: &Case,
-    speaker: Who,
-    listener: Who,
+    speaker: CastIndex,
+    listener: CastIndex,
     window: Range<Micros>,
     findings: &mut Findings,
 ) {
@@ -54,11 +55,17 @@ fn sample(
             findings.frames_mute += run.partition_point(|at| *at < script.ended) as u64;
             let (peer, detail) =
                 (Some(cast[listener].peer), format!("of peer {}", cast[speaker].peer));
-            findings.samples.push(Sample { field: Field::Mute, micros, peer, at: run[0], detail });
+            findings.samples.push(Timing {
+                field: Measure::Mute,
+                micros,
+                peer,
+                at: run[0],
+                detail,
+            });
         }
         // Those with no quorum are owed a side call.
-        let is_owed = |epoch: &Epoch| {
-            let is_able = |who: Who| !epoch.peers[who].in_doubt && !epoch.peers[who].full;
+        let is_owed = |epoch: &Period| {
+            let is_able = |who: CastIndex| !epoch.peers[who].in_doubt && !epoch.peers[who].full;
             let pair = [speaker, listener];
             pair.into_iter().all(|who| is_able(who) && !epoch.peers[who].connected)
                 && !epoch.splits(speaker, listener)
@@ -81,9 +88,9 @@ impl Unheard {
     /// Follows what was said during `talk`, in a `window` in which the two were together.
     pub fn follow(
         case: &Case,
-        speaker: Who,
+        speaker: CastIndex,
         talk: &Spans,
-        listener: Who,
+        listener: CastIndex,
         window: Range<Micros>,
     ) -> Self {
         let Case { script, cast, .. } = case;

@@ -6,7 +6,7 @@ use muster_node::Time;
 
 use super::spans::Spans;
 use super::{MS, Micros, NEVER};
-use crate::record::{Deed, DiskState, Link, Log, PeerIndex};
+use crate::record::{Deed, DiskState, LinkSetting, Log, PeerIndex};
 
 /// The promise of time is for peers within these bounds.
 const SMOOTH_DELAY_MS: f64 = 100.0;
@@ -23,7 +23,7 @@ pub struct Script<'a> {
     pub started: Micros,
     pub ended: Micros,
     pub finished: Micros,
-    pub peers: Vec<Part<'a>>,
+    pub peers: Vec<Treatment<'a>>,
     /// The peers that have a step in each call.
     pub casts: Vec<BTreeSet<PeerIndex>>,
     /// Each split or heal, with every peer's zone and whether it is one-way. Those in no zone reach all.
@@ -32,12 +32,12 @@ pub struct Script<'a> {
 
 /// What the director did to one peer.
 #[derive(Default)]
-pub struct Part<'a> {
+pub struct Treatment<'a> {
     pub deeds: Vec<(Micros, &'a Deed)>,
     /// The start of each life after the first.
     pub restarts: Vec<(Micros, DiskState)>,
     /// Its conditions from each time on.
-    conditions: Vec<(Micros, Link, f64)>,
+    conditions: Vec<(Micros, LinkSetting, f64)>,
 }
 
 impl<'a> Script<'a> {
@@ -47,7 +47,7 @@ impl<'a> Script<'a> {
             started: micros(log.started),
             ended: micros(log.ended),
             finished: micros(log.finished),
-            peers: log.devices.iter().map(|_| Part::default()).collect(),
+            peers: log.devices.iter().map(|_| Treatment::default()).collect(),
             casts: vec![BTreeSet::new(); log.calls.len()],
             splits: Vec::new(),
         };
@@ -95,7 +95,7 @@ impl<'a> Script<'a> {
     }
 }
 
-impl<'a> Part<'a> {
+impl<'a> Treatment<'a> {
     /// Which life, counting from 0, was the latest to start by `time`.
     pub fn life_at(&self, time: Micros) -> usize {
         self.restarts.partition_point(|(at, _)| *at <= time)
@@ -141,15 +141,16 @@ impl<'a> Part<'a> {
     }
 
     /// A packet or a write that began under some conditions also ends under them, so they linger.
-    fn when(&self, bad: impl Fn(&Link, f64) -> bool) -> Spans {
+    fn when(&self, bad: impl Fn(&LinkSetting, f64) -> bool) -> Spans {
         let ends = self.changes().skip(1).chain([NEVER]);
         let spells =
             self.conditions.iter().zip(ends).filter(|((_, link, sync), _)| bad(link, *sync));
-        let linger = |link: &Link, sync| from_ms(2.0 * (link.delay_ms + link.jitter_ms) + sync);
+        let linger =
+            |link: &LinkSetting, sync| from_ms(2.0 * (link.delay_ms + link.jitter_ms) + sync);
         spells.map(|((at, link, sync), end)| *at..end + linger(link, *sync)).collect()
     }
 
-    fn conditions_at(&self, time: Micros) -> (Link, f64) {
+    fn conditions_at(&self, time: Micros) -> (LinkSetting, f64) {
         let past = &self.conditions[..self.conditions.partition_point(|(at, ..)| *at <= time)];
         past.last().map_or_else(Default::default, |(_, link, sync_ms)| (*link, *sync_ms))
     }
@@ -167,15 +168,15 @@ impl<'a> Part<'a> {
 }
 
 /// Whether nothing at all gets through.
-pub fn is_dead(link: &Link) -> bool {
+pub fn is_dead(link: &LinkSetting) -> bool {
     link.loss_percent.max(link.corrupt_percent) >= 100.0
 }
 
-fn loss_percent(link: &Link) -> f64 {
+fn loss_percent(link: &LinkSetting) -> f64 {
     link.loss_percent + link.corrupt_percent * (1.0 - link.loss_percent / 100.0)
 }
 
-fn is_narrow(link: &Link) -> bool {
+fn is_narrow(link: &LinkSetting) -> bool {
     (1..FULL_PACKET).contains(&link.mtu)
 }
 

@@ -6,15 +6,15 @@ use std::collections::BTreeMap;
 use muster_node::CallId;
 
 use super::chain::Commit;
-use super::witness::{Noted, Who};
-use super::world::Epoch;
+use super::witness::{CastIndex, Noted};
+use super::world::Period;
 use super::{Case, Micros, NEVER};
 use crate::record::entry::Note;
 
 /// One seat of one life of a peer.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Seating {
-    who: Who,
+    who: CastIndex,
     life: usize,
     call: CallId,
     since: u32,
@@ -25,7 +25,7 @@ pub struct Readiness(Seating, BTreeMap<u32, Micros>);
 
 impl Seating {
     /// The newest seat that this life has been given by the start of `epoch`.
-    pub fn of(case: &Case, who: Who, epoch: &Epoch) -> Option<Self> {
+    pub fn of(case: &Case, who: CastIndex, epoch: &Period) -> Option<Self> {
         let (state, commits) = (&epoch.peers[who], &case.chain.commits);
         let call = state.home.or_else(|| case.cast[who].home(epoch.span.end - 1))?;
         let past = &commits[..commits.partition_point(|commit| commit.at <= epoch.span.start)];
@@ -50,7 +50,7 @@ impl Seating {
     fn notes<'a>(
         self,
         case: &'a Case,
-        who: Who,
+        who: CastIndex,
         life: usize,
         number: u32,
     ) -> impl Iterator<Item = &'a Noted> + Clone {
@@ -72,7 +72,7 @@ impl Seating {
 impl Readiness {
     /// When `other` first held one of those keys too. Keys that it had left behind by `from` do not
     /// count.
-    pub fn shared_with(&self, case: &Case, other: Who, from: Micros) -> Micros {
+    pub fn shared_with(&self, case: &Case, other: CastIndex, from: Micros) -> Micros {
         let (Self(seating, ready), witness) = (self, &case.cast[other]);
         let past = witness.notes_until(from).iter().rev();
         let current = past.filter(|noted| noted.call == seating.call).find_map(saved);

@@ -7,8 +7,8 @@ use muster_node::{Digest, Frame};
 
 use super::chain::Commit;
 use super::findings::Findings;
-use super::sframe::Key;
-use super::witness::{Lane, Who};
+use super::sframe::SframeKey;
+use super::witness::{CastIndex, SealedLane};
 use super::{Case, Micros};
 use crate::record::entry::{Note, ViewId};
 use crate::record::is_intact;
@@ -22,26 +22,26 @@ const FRAMES_PER_TRY: usize = 200;
 const TRIES_PER_VIEW: usize = 8;
 
 /// An epoch's secret as the key of one view, won or lost, with all who ever held it.
-struct Secret {
+struct ViewSecret {
     bytes: [u8; 32],
     view: ViewId,
     since: Micros,
-    holders: BTreeSet<Who>,
+    holders: BTreeSet<CastIndex>,
 }
 
 /// One frame as it was sent.
 struct Sent<'a> {
-    speaker: Who,
-    lane: &'a Lane<'a>,
+    speaker: CastIndex,
+    lane: &'a SealedLane<'a>,
     sequence: u32,
     sframe: &'a [u8],
 }
 
-struct Trial<'a> {
+struct SecrecyTrial<'a> {
     case: &'a Case<'a>,
-    secrets: Vec<Secret>,
+    secrets: Vec<ViewSecret>,
     /// The lanes that each key was used for.
-    keys: BTreeMap<Key, Vec<(Who, &'a Lane<'a>)>>,
+    keys: BTreeMap<SframeKey, Vec<(CastIndex, &'a SealedLane<'a>)>>,
 }
 
 pub fn check<'a>(case: &'a Case<'a>, findings: &mut Findings) {
@@ -68,7 +68,7 @@ pub fn check<'a>(case: &'a Case<'a>, findings: &mut Findings) {
     let budget = TRIES + played / FRAMES_PER_TRY;
     let first = TRIES_PER_VIEW.max(budget / by_view.len().max(1));
     let others = 1.max(budget / by_view.values().map(Vec::len).sum::<usize>().max(1));
-    let mut trial = Trial { case, secrets: secrets(case), keys: BTreeMap::new() };
+    let mut trial = SecrecyTrial { case, secrets: secrets(case), keys: BTreeMap::new() };
     for ((call, number), frames) in by_view {
         match case.chain.get(call, number) {
             Some(view) => trial.try_view(view, &frames, [first, others], findings),
@@ -82,7 +82,7 @@ pub fn check<'a>(case: &'a Case<'a>, findings: &mut Findings) {
     trial.check_nonces(findings);
 }
 
-impl<'a> Trial<'a> {
+impl<'a> SecrecyTrial<'a> {
     fn try_view(
         &mut self,
         view: &Commit,
@@ -90,13 +90,13 @@ impl<'a> Trial<'a> {
         tries: [usize; 2],
         findings: &mut Findings,
     ) {
-        let outsider = |secret: &Secret| {
+        let outsider = |secret: &ViewSecret| {
             let outsiders = secret.holders.iter().filter(|who| !view.seats.contains_key(who));
             outsiders
                 .copied()
                 .max_by_key(|&who| view.view.barred.contains(&self.case.cast[who].device))
         };
-        let mut nearest: Vec<&Secret> = self.secrets.iter().collect();
+        let mut nearest: Vec<&ViewSecret> = self.secrets.iter().collect();
         nearest
             .sort_by_key(|secret| (secret.view != view.id, secret.since.abs_diff(view.proposed)));
         let suspects = nearest.iter().filter_map(|secret| Some((*secret, outsider(secret)?)));
@@ -141,11 +141,13 @@ impl<'a> Trial<'a> {
     }
 
     /// A view's hash is no secret, so an outsider would try the frame's as well as its own.
-    fn open(&self, secret: &Secret, view: &Commit, sent: &Sent) -> Option<Key> {
+    fn open(&self, secret: &ViewSecret, view: &Commit, sent: &Sent) -> Option<SframeKey> {
         let hashes: [Option<Digest>; 2] =
             [Some(view.id.hash), (secret.view != view.id).then_some(secret.view.hash)];
-        let mut keys =
-            hashes.iter().flatten().map(|hash| Key::of_view(&secret.bytes, hash, sent.lane.key_id));
+        let mut keys = hashes
+            .iter()
+            .flatten()
+            .map(|hash| SframeKey::of_view(&secret.bytes, hash, sent.lane.key_id));
         let speaker = &self.case.cast[sent.speaker].device;
         keys.find(|key| {
             key.open(sent.sframe, b"").is_some_and(|payload| {
@@ -183,12 +185,12 @@ impl<'a> Trial<'a> {
     }
 }
 
-fn secrets(case: &Case) -> Vec<Secret> {
+fn secrets(case: &Case) -> Vec<ViewSecret> {
     let mut secrets = BTreeMap::new();
     for (who, witness) in case.cast.iter().enumerate() {
         for noted in &witness.notes {
             if let Note::Secret(view, bytes) | Note::SpeakerSecret(view, bytes) = noted.note {
-                let new = || Secret { bytes, view, since: noted.at, holders: BTreeSet::new() };
+                let new = || ViewSecret { bytes, view, since: noted.at, holders: BTreeSet::new() };
                 let secret = secrets.entry((view, bytes)).or_insert_with(new);
                 secret.since = secret.since.min(noted.at);
                 secret.holders.insert(who);

@@ -10,12 +10,12 @@ const SUITE: [u8; 2] = [0, 4];
 
 /// One sender's key and salt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Key {
+pub struct SframeKey {
     key: [u8; 16],
     salt: [u8; 12],
 }
 
-impl Key {
+impl SframeKey {
     /// The key that Muster derives from an epoch's secret and a view's hash.
     pub fn of_view(secret: &[u8; 32], view: &Digest, key_id: u64) -> Self {
         let base_key: [u8; 32] = expand(&extract(&view.0, secret), &[b"muster frames"]);
@@ -84,7 +84,7 @@ mod tests {
 
     #[test]
     fn opens_the_test_vector_of_rfc_9605() {
-        let key = Key::derive(&bytes("000102030405060708090a0b0c0d0e0f"), 0x123);
+        let key = SframeKey::derive(&bytes("000102030405060708090a0b0c0d0e0f"), 0x123);
         let sframe = bytes(
             "9901234567b7412c2513a1b66dbb48841bbaf17f598751176ad847681a69c6d0b091c07018ce4adb34eb",
         );

@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 
 use super::Micros;
-use super::findings::{Field, Findings, Sample};
+use super::findings::{Findings, Measure, Timing};
 use super::script::Script;
 use super::witness::Life;
 use crate::record::CallPlan;
-use crate::record::entry::{DELAY_UNIT_US, Entry};
-use crate::report::{Figure, Load, Report, Samples, Slow, Spread, Stages, Timed, Violation};
+use crate::record::entry::{DELAY_UNIT_US, RecordEntry};
+use crate::report::{
+    Figure, Histogram, KindLoad, RunReport, Slow, Spread, Stages, Timed, Violation,
+};
 
 const SLOWEST: usize = 10;
 
@@ -21,14 +23,14 @@ type Calls<'a> = [(&'a CallPlan, &'a Findings)];
 struct Totals<'a> {
     packets: u64,
     bytes: u64,
-    loads: BTreeMap<(u8, bool), Load>,
+    loads: BTreeMap<(u8, bool), KindLoad>,
     rare: BTreeMap<&'a str, u64>,
 }
 
-pub fn report(script: &Script, lives: &[Vec<Life>], findings: Vec<Findings>) -> Report {
+pub fn report(script: &Script, lives: &[Vec<Life>], findings: Vec<Findings>) -> RunReport {
     let log = script.log;
     let calls: Vec<_> = log.calls.iter().zip(&findings).collect();
-    let mut report = Report::empty(log.calls.iter().map(|call| call.group.as_str()));
+    let mut report = RunReport::empty(log.calls.iter().map(|call| call.group.as_str()));
     report.failures.clone_from(&log.failures);
     for (plan, found) in &calls {
         let call = &plan.name;
@@ -63,7 +65,7 @@ pub fn report(script: &Script, lives: &[Vec<Life>], findings: Vec<Findings>) -> 
     report
 }
 
-fn add_times(report: &mut Report, script: &Script, calls: &Calls) {
+fn add_times(report: &mut RunReport, script: &Script, calls: &Calls) {
     report.timed = timed(calls);
     for (group, figures) in &mut report.by_call {
         let calls: Vec<_> =
@@ -71,7 +73,7 @@ fn add_times(report: &mut Report, script: &Script, calls: &Calls) {
         *figures = timed(&calls);
     }
     report.unfinished_ms =
-        figure(samples(calls, &[Field::Unfinished]).map(|(_, sample)| sample.micros));
+        figure(samples(calls, &[Measure::Unfinished]).map(|(_, sample)| sample.micros));
     for (kind, times) in &mut report.on_air_by_kind {
         let of_kind = calls.iter().filter_map(|(_, found)| found.by_kind.get(kind.as_str()));
         *times = figure(of_kind.flatten().copied());
@@ -83,15 +85,15 @@ fn add_times(report: &mut Report, script: &Script, calls: &Calls) {
     let steps = script.log.steps.iter().filter(|step| step.at >= script.log.started);
     report.lab_lag_ms = figure(steps.map(|step| (step.at - step.due).as_micros() as Micros));
     for (name, fields) in [
-        ("on_air_ms", &[Field::Join, Field::Merge][..]),
-        ("remove_ms", &[Field::Remove]),
-        ("drop_ms", &[Field::Drop]),
-        ("rekey_ms", &[Field::Rekey]),
-        ("gap_ms", &[Field::Gap]),
-        ("silence_ms", &[Field::Silence]),
-        ("frozen_ms", &[Field::Frozen]),
-        ("mute_ms", &[Field::Mute]),
-        ("unfinished_ms", &[Field::Unfinished]),
+        ("on_air_ms", &[Measure::Join, Measure::Merge][..]),
+        ("remove_ms", &[Measure::Remove]),
+        ("drop_ms", &[Measure::Drop]),
+        ("rekey_ms", &[Measure::Rekey]),
+        ("gap_ms", &[Measure::Gap]),
+        ("silence_ms", &[Measure::Silence]),
+        ("frozen_ms", &[Measure::Frozen]),
+        ("mute_ms", &[Measure::Mute]),
+        ("unfinished_ms", &[Measure::Unfinished]),
     ] {
         let mut slowest: Vec<_> =
             samples(calls, fields).filter(|(_, sample)| sample.micros > 0).collect();
@@ -108,36 +110,36 @@ fn add_times(report: &mut Report, script: &Script, calls: &Calls) {
 }
 
 fn timed(calls: &Calls) -> Timed {
-    let of = |fields: &[Field]| figure(samples(calls, fields).map(|(_, sample)| sample.micros));
-    let mut delays = Samples::default();
+    let of = |fields: &[Measure]| figure(samples(calls, fields).map(|(_, sample)| sample.micros));
+    let mut delays = Histogram::default();
     for (units, &times) in calls.iter().flat_map(|(_, found)| found.delays.iter().enumerate()) {
         delays.add(units as u64 * DELAY_UNIT_US, times);
     }
     Timed {
-        join_ms: of(&[Field::Join]),
-        merge_ms: of(&[Field::Merge]),
-        on_air_ms: of(&[Field::Join, Field::Merge]),
-        remove_ms: of(&[Field::Remove]),
-        drop_ms: of(&[Field::Drop]),
-        rekey_ms: of(&[Field::Rekey]),
-        gap_ms: of(&[Field::Gap]),
-        silence_ms: of(&[Field::Silence]),
+        join_ms: of(&[Measure::Join]),
+        merge_ms: of(&[Measure::Merge]),
+        on_air_ms: of(&[Measure::Join, Measure::Merge]),
+        remove_ms: of(&[Measure::Remove]),
+        drop_ms: of(&[Measure::Drop]),
+        rekey_ms: of(&[Measure::Rekey]),
+        gap_ms: of(&[Measure::Gap]),
+        silence_ms: of(&[Measure::Silence]),
         frame_delay_ms: delays.figure(),
-        frozen_ms: of(&[Field::Frozen]),
-        mute_ms: of(&[Field::Mute]),
+        frozen_ms: of(&[Measure::Frozen]),
+        mute_ms: of(&[Measure::Mute]),
     }
 }
 
 fn samples<'a>(
     calls: &'a Calls,
-    fields: &[Field],
-) -> impl Iterator<Item = (&'a CallPlan, &'a Sample)> {
+    fields: &[Measure],
+) -> impl Iterator<Item = (&'a CallPlan, &'a Timing)> {
     let all =
         calls.iter().flat_map(|(plan, found)| found.samples.iter().map(|sample| (*plan, sample)));
     all.filter(|(_, sample)| fields.contains(&sample.field))
 }
 
-fn add_costs(report: &mut Report, script: &Script, lives: &[Vec<Life>]) {
+fn add_costs(report: &mut RunReport, script: &Script, lives: &[Vec<Life>]) {
     let totals: Vec<_> = lives.par_iter().map(|lives| totals(script, lives)).collect();
     let played = report.frames_played;
     report.packets_per_frame = ratio(totals.iter().map(|peer| peer.packets).sum(), played);
@@ -155,7 +157,7 @@ fn add_costs(report: &mut Report, script: &Script, lives: &[Vec<Life>]) {
     }
 }
 
-fn add_traffic(report: &mut Report, script: &Script, totals: &[Totals]) {
+fn add_traffic(report: &mut RunReport, script: &Script, totals: &[Totals]) {
     report.radios.clone_from(&script.log.radios);
     report.radios.sort_by(|a, b| b.air_percent.total_cmp(&a.air_percent));
     report.air_percent = report
@@ -166,11 +168,11 @@ fn add_traffic(report: &mut Report, script: &Script, totals: &[Totals]) {
     report.radio_drops = report.radios.iter().map(|it| it.queue_drops + it.backhaul_drops).sum();
     let mut loads = BTreeMap::new();
     for sent in totals.iter().flat_map(|peer| peer.loads.values()) {
-        let sum = Load::among(&mut loads, sent.first_byte, sent.multicast);
+        let sum = KindLoad::among(&mut loads, sent.first_byte, sent.multicast);
         (sum.packets, sum.bytes) = (sum.packets + sent.packets, sum.bytes + sent.bytes);
     }
     for carried in report.radios.iter().flat_map(|radio| &radio.traffic) {
-        let sum = Load::among(&mut loads, carried.first_byte, carried.multicast);
+        let sum = KindLoad::among(&mut loads, carried.first_byte, carried.multicast);
         (sum.air_ms, sum.dropped) = (sum.air_ms + carried.air_ms, sum.dropped + carried.dropped);
     }
     report.traffic = loads.into_values().collect();
@@ -180,15 +182,15 @@ fn totals<'a>(script: &Script, lives: &[Life<'a>]) -> Totals<'a> {
     let mut totals = Totals::default();
     for (at, entry) in lives.iter().flat_map(Life::entries) {
         match entry {
-            Entry::Traffic { first_byte, multicast, packets, bytes }
+            RecordEntry::Traffic { first_byte, multicast, packets, bytes }
                 if (script.started..=script.ended).contains(&at) =>
             {
                 totals.packets += packets;
                 totals.bytes += bytes;
-                let sum = Load::among(&mut totals.loads, first_byte, multicast);
+                let sum = KindLoad::among(&mut totals.loads, first_byte, multicast);
                 (sum.packets, sum.bytes) = (sum.packets + packets, sum.bytes + bytes);
             }
-            Entry::Rare(path) => *totals.rare.entry(path).or_default() += 1,
+            RecordEntry::Rare(path) => *totals.rare.entry(path).or_default() += 1,
             _ => {}
         }
     }
@@ -196,7 +198,7 @@ fn totals<'a>(script: &Script, lives: &[Life<'a>]) -> Totals<'a> {
 }
 
 fn figure(micros: impl Iterator<Item = Micros>) -> Figure {
-    micros.map(|micros| micros.max(0) as u64).collect::<Samples>().figure()
+    micros.map(|micros| micros.max(0) as u64).collect::<Histogram>().figure()
 }
 
 fn spread(values: impl Iterator<Item = f64>) -> Spread {

@@ -5,14 +5,14 @@ use std::ops::{Deref, Range};
 
 use muster_node::{CallId, DeviceId, Digest, Time};
 
-use super::script::{Part, Script, from_ms, micros};
+use super::script::{Script, Treatment, from_ms, micros};
 use super::spans::Spans;
 use super::{Micros, NEVER};
-use crate::record::entry::{DELAY_UNIT_US, Entry, Note, entries};
-use crate::record::{CallIndex, FRAME_US, PeerIndex, Record, capture_time, next_sequence};
+use crate::record::entry::{DELAY_UNIT_US, Note, RecordEntry, entries};
+use crate::record::{CallIndex, FRAME_US, LifeRecord, PeerIndex, capture_time, next_sequence};
 
 /// A position in a [`Cast`].
-pub type Who = usize;
+pub type CastIndex = usize;
 
 /// The peers that have to do with one call, and what they recorded of it.
 pub struct Cast<'a> {
@@ -22,14 +22,14 @@ pub struct Cast<'a> {
     pub views: Vec<&'a [u8]>,
     pub certificates: Vec<(Digest, &'a [u8])>,
     witnesses: Vec<Witness<'a>>,
-    by_device: BTreeMap<DeviceId, Who>,
+    by_device: BTreeMap<DeviceId, CastIndex>,
 }
 
 /// What one peer recorded of one call, in all its lives.
 pub struct Witness<'a> {
     pub peer: PeerIndex,
     pub device: DeviceId,
-    pub part: &'a Part<'a>,
+    pub part: &'a Treatment<'a>,
     /// In order of time.
     pub notes: Vec<Noted>,
     /// Each time that its [`Self::home`] changed.
@@ -41,8 +41,8 @@ pub struct Witness<'a> {
     /// What it decrypted from each speaker, in order of sequence.
     pub heard: Vec<Vec<Play>>,
     /// Frames that no peer of the call said.
-    pub garbled: Vec<(Option<Who>, u32)>,
-    pub lanes: Vec<Lane<'a>>,
+    pub garbled: Vec<(Option<CastIndex>, u32)>,
+    pub lanes: Vec<SealedLane<'a>>,
     /// When it owed frames.
     pub talk: Spans,
     /// When it was rightly held back, and so owed none.
@@ -69,7 +69,7 @@ pub struct Play {
 }
 
 /// The frames that one life encrypted under one key.
-pub struct Lane<'a> {
+pub struct SealedLane<'a> {
     pub life: usize,
     pub call: CallId,
     pub view: u32,
@@ -90,15 +90,15 @@ const CLOCK_ERROR: Micros = 5_000;
 /// One record, and which of its peer's lives it is.
 pub struct Life<'a> {
     pub number: usize,
-    pub record: &'a Record,
+    pub record: &'a LifeRecord,
 }
 
 impl<'a> Life<'a> {
     /// Each peer's lives in order. A process that was killed before its first entry has none.
-    pub fn by_peer(script: &Script, records: &'a [Record]) -> Vec<Vec<Self>> {
+    pub fn by_peer(script: &Script, records: &'a [LifeRecord]) -> Vec<Vec<Self>> {
         let mut lives: Vec<Vec<Self>> = script.peers.iter().map(|_| Vec::new()).collect();
         for record in records {
-            if let Some(Entry::Born { peer, at }) = entries(&record.bytes).next()
+            if let Some(RecordEntry::Born { peer, at }) = entries(&record.bytes).next()
                 && let Some(part) = script.peers.get(peer)
             {
                 let number = part.life_at(at as Micros + record.clock_offset_us + CLOCK_ERROR);
@@ -116,9 +116,9 @@ impl<'a> Life<'a> {
     }
 
     /// The entries, each with the record's clock as the director would read it.
-    pub fn entries(&self) -> impl Iterator<Item = (Micros, Entry<'a>)> + use<'a> {
+    pub fn entries(&self) -> impl Iterator<Item = (Micros, RecordEntry<'a>)> + use<'a> {
         entries(&self.record.bytes).scan(self.record.clock_offset_us, |clock, entry| {
-            if let Entry::Born { at: step, .. } | Entry::Clock(step) = entry {
+            if let RecordEntry::Born { at: step, .. } | RecordEntry::Clock(step) = entry {
                 *clock += step as Micros;
             }
             Some((*clock, entry))
@@ -159,23 +159,23 @@ impl<'a> Cast<'a> {
         }
     }
 
-    pub fn who(&self, device: &DeviceId) -> Option<Who> {
+    pub fn who(&self, device: &DeviceId) -> Option<CastIndex> {
         self.by_device.get(device).copied()
     }
 
     /// How long a frame captured at `time` may take and still count as played.
-    pub fn deadline(&self, speaker: Who, listener: Who, time: Micros) -> Micros {
+    pub fn deadline(&self, speaker: CastIndex, listener: CastIndex, time: Micros) -> Micros {
         self.late + 2 * self.lag(speaker, listener, time)
     }
 
     /// The delay plus the jitter of their link.
-    pub fn lag(&self, a: Who, b: Who, time: Micros) -> Micros {
+    pub fn lag(&self, a: CastIndex, b: CastIndex, time: Micros) -> Micros {
         let (a, b) = (self[a].part.lag_at(time), self[b].part.lag_at(time));
         a.0.max(b.0) + a.1.max(b.1)
     }
 
     /// When `listener` first played a frame that `speaker` captured at or after `from`.
-    pub fn first_heard(&self, speaker: Who, listener: Who, from: Micros) -> Micros {
+    pub fn first_heard(&self, speaker: CastIndex, listener: CastIndex, from: Micros) -> Micros {
         let mut first = NEVER;
         for play in self.plays_from(speaker, listener, self[speaker].next_sequence(from)) {
             let captured = self[speaker].captured(play.sequence);
@@ -189,15 +189,15 @@ impl<'a> Cast<'a> {
         first
     }
 
-    pub fn plays_from(&self, speaker: Who, listener: Who, sequence: u32) -> &[Play] {
+    pub fn plays_from(&self, speaker: CastIndex, listener: CastIndex, sequence: u32) -> &[Play] {
         let plays = &self[listener].heard[speaker];
         &plays[plays.partition_point(|play| play.sequence < sequence)..]
     }
 
-    fn read_life(&mut self, who: Who, life: &Life<'a>) {
+    fn read_life(&mut self, who: CastIndex, life: &Life<'a>) {
         // What the record has opened so far; `None` where it belongs to another call.
         let mut slots: Vec<Option<CallId>> = Vec::new();
-        let mut streams: Vec<Option<(Option<Who>, u32, i32)>> = Vec::new();
+        let mut streams: Vec<Option<(Option<CastIndex>, u32, i32)>> = Vec::new();
         let mut lanes: Vec<Option<usize>> = Vec::new();
         let offsets: Vec<_> = self.iter().map(|witness| witness.offset).collect();
         let me = &mut self.witnesses[who];
@@ -206,17 +206,17 @@ impl<'a> Cast<'a> {
             until = at;
             let call_of = |slot: usize| slots.get(slot).copied().flatten();
             match entry {
-                Entry::Bind(id, call) => {
+                RecordEntry::Bind(id, call) => {
                     slots.push((call == self.call).then_some(id));
                     me.bound.extend((call == self.call).then_some((life.number, id)));
                 }
-                Entry::Stream(call, device) => {
+                RecordEntry::Stream(call, device) => {
                     let speaker = self.by_device.get(&device).copied();
                     let skew = speaker.map_or(0, |speaker| me.offset - offsets[speaker]);
                     let skew = (skew / DELAY_UNIT_US as Micros) as i32;
                     streams.push((call == self.call).then_some((speaker, 0, skew)));
                 }
-                Entry::Played { stream, delay } => {
+                RecordEntry::Played { stream, delay } => {
                     let Some(Some((speaker, next, skew))) = streams.get_mut(stream) else {
                         continue;
                     };
@@ -227,19 +227,19 @@ impl<'a> Cast<'a> {
                     }
                     *next = next.wrapping_add(1);
                 }
-                Entry::Skip { stream, by } => {
+                RecordEntry::Skip { stream, by } => {
                     if let Some(Some((_, next, _))) = streams.get_mut(stream) {
                         *next = next.wrapping_add_signed(by);
                     }
                 }
-                Entry::Garbled { stream } => {
+                RecordEntry::Garbled { stream } => {
                     if let Some(Some((speaker, next, _))) = streams.get(stream) {
                         me.garbled.push((*speaker, next.wrapping_sub(1)));
                     }
                 }
-                Entry::Lane { slot, view, key_id } => {
+                RecordEntry::Lane { slot, view, key_id } => {
                     lanes.push(call_of(slot).map(|_| me.lanes.len()));
-                    me.lanes.extend(call_of(slot).map(|call| Lane {
+                    me.lanes.extend(call_of(slot).map(|call| SealedLane {
                         life: life.number,
                         call,
                         view,
@@ -251,23 +251,23 @@ impl<'a> Cast<'a> {
                         sequence: 0,
                     }));
                 }
-                Entry::Sealed { lane, sequence, counter, delay } => {
+                RecordEntry::Sealed { lane, sequence, counter, delay } => {
                     if let Some(&Some(lane)) = lanes.get(lane) {
                         me.sealed(lane, sequence, counter, delay);
                     }
                 }
-                Entry::Audience { lane, seats } => {
+                RecordEntry::Audience { lane, seats } => {
                     if let Some(&Some(lane)) = lanes.get(lane) {
                         me.lanes[lane].audiences.push((seats, Range { start: NEVER, end: 0 }));
                     }
                 }
-                Entry::Sample { lane, sframe } => {
+                RecordEntry::Sample { lane, sframe } => {
                     if let Some(&Some(lane)) = lanes.get(lane) {
                         let lane = &mut me.lanes[lane];
                         lane.samples.push((lane.sequence, sframe));
                     }
                 }
-                Entry::Talk { call, from, talking } if call == self.call => {
+                RecordEntry::Talk { call, from, talking } if call == self.call => {
                     let from = me.captured(from);
                     if talking {
                         talking_since.get_or_insert(from);
@@ -275,11 +275,11 @@ impl<'a> Cast<'a> {
                         me.talk.push(since..from);
                     }
                 }
-                Entry::View(slot, view) => self.views.extend(call_of(slot).map(|_| view)),
-                Entry::Certificate(slot, hash, bytes) => {
+                RecordEntry::View(slot, view) => self.views.extend(call_of(slot).map(|_| view)),
+                RecordEntry::Certificate(slot, hash, bytes) => {
                     self.certificates.extend(call_of(slot).map(|_| (hash, bytes)));
                 }
-                Entry::Note(slot, note) => {
+                RecordEntry::Note(slot, note) => {
                     let noted = |call| Noted { at, life: life.number, call, note };
                     me.notes.extend(call_of(slot).map(noted));
                 }

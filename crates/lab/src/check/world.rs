@@ -10,10 +10,10 @@ use muster_node::CallId;
 use self::replay::replay;
 pub use self::replay::{expelled_at, voted_at};
 use super::certificate::Standing;
-use super::chain::Chain;
+use super::chain::Commits;
 use super::script::Script;
 use super::spans::{Spans, overlap};
-use super::witness::{Cast, Who};
+use super::witness::{Cast, CastIndex};
 use super::{Micros, SECOND};
 
 const PATIENCE: Micros = 10 * SECOND;
@@ -21,7 +21,7 @@ const PATIENCE_ROUND_TRIPS: Micros = 50;
 
 pub struct World {
     /// From time zero to the end of the run, with no holes.
-    pub epochs: Vec<Epoch>,
+    pub epochs: Vec<Period>,
     /// When a fault hit any of the call's peers.
     pub faults: Vec<Micros>,
     round_trips: Vec<(Micros, Micros)>,
@@ -29,7 +29,7 @@ pub struct World {
 
 /// A stretch in which nothing changed.
 #[derive(Clone, Default)]
-pub struct Epoch {
+pub struct Period {
     pub span: Range<Micros>,
     pub healthy: bool,
     /// Which of the call and its successors are.
@@ -40,12 +40,12 @@ pub struct Epoch {
     pub bridged: bool,
     /// The split stops only what zone 0 sends to zone 1.
     pub one_way: bool,
-    pub peers: Vec<State>,
+    pub peers: Vec<PeerState>,
 }
 
 /// How things stand with one peer.
 #[derive(Clone, Copy, Default)]
-pub struct State {
+pub struct PeerState {
     pub life: u32,
     pub dead: bool,
     pub paused: bool,
@@ -78,31 +78,31 @@ pub struct State {
 }
 
 impl World {
-    pub fn new(script: &Script, cast: &Cast, chain: &Chain) -> Self {
+    pub fn new(script: &Script, cast: &Cast, chain: &Commits) -> Self {
         let (epochs, faults) = replay(script, cast, chain);
         Self { epochs, faults, round_trips: round_trips(cast) }
     }
 
-    pub fn at(&self, time: Micros) -> &Epoch {
+    pub fn at(&self, time: Micros) -> &Period {
         let later = self.epochs.partition_point(|epoch| epoch.span.start <= time);
         &self.epochs[later.max(1) - 1]
     }
 
     /// The epochs that share a moment with `window`.
-    pub fn during(&self, window: Range<Micros>) -> &[Epoch] {
+    pub fn during(&self, window: Range<Micros>) -> &[Period] {
         let first = self.epochs.partition_point(|epoch| epoch.span.end <= window.start);
         let rest = &self.epochs[first..];
         &rest[..rest.partition_point(|epoch| epoch.span.start < window.end)]
     }
 
     /// The moments of `window` at which `holds` does.
-    pub fn when(&self, window: Range<Micros>, holds: impl Fn(&Epoch) -> bool) -> Spans {
+    pub fn when(&self, window: Range<Micros>, holds: impl Fn(&Period) -> bool) -> Spans {
         let epochs = self.during(window.clone()).iter().filter(|epoch| holds(epoch));
         epochs.map(|epoch| overlap(&epoch.span, &window)).collect()
     }
 
     /// For how much of `window` `holds` does.
-    pub fn time(&self, window: Range<Micros>, holds: impl Fn(&Epoch) -> bool) -> Micros {
+    pub fn time(&self, window: Range<Micros>, holds: impl Fn(&Period) -> bool) -> Micros {
         self.when(window, holds).length()
     }
 
@@ -128,35 +128,35 @@ impl World {
     }
 }
 
-impl Epoch {
+impl Period {
     /// Whether both run, and reach each other both ways, directly or through one running member.
-    pub fn reach(&self, a: Who, b: Who) -> bool {
+    pub fn reach(&self, a: CastIndex, b: CastIndex) -> bool {
         self.peers[a].is_up() && self.peers[b].is_up() && !self.parts(a, b)
     }
 
     /// Whether a split keeps the two apart, with nobody to relay between them.
-    pub fn parts(&self, a: Who, b: Who) -> bool {
+    pub fn parts(&self, a: CastIndex, b: CastIndex) -> bool {
         !self.bridges(a, b) && self.splits(a, b)
     }
 
     /// Whether some member could relay between the two, across any split.
-    pub fn bridges(&self, a: Who, b: Who) -> bool {
+    pub fn bridges(&self, a: CastIndex, b: CastIndex) -> bool {
         let call = self.peers[a].bridged_in;
         self.bridged || (call.is_some() && call == self.peers[b].bridged_in)
     }
 
     /// Whether a split lets what `from` sends get to `to`, though nothing gets back.
-    pub fn leaks(&self, from: Who, to: Who) -> bool {
+    pub fn leaks(&self, from: CastIndex, to: CastIndex) -> bool {
         self.one_way && (self.peers[from].zone, self.peers[to].zone) == (Some(1), Some(0))
     }
 
     /// Whether the two are on different sides of a split.
-    pub fn splits(&self, a: Who, b: Who) -> bool {
+    pub fn splits(&self, a: CastIndex, b: CastIndex) -> bool {
         self.peers[a].zone.zip(self.peers[b].zone).is_some_and(|(a, b)| a != b)
     }
 }
 
-impl State {
+impl PeerState {
     pub fn runs(&self) -> bool {
         !self.dead && !self.paused
     }

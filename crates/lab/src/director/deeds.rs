@@ -9,7 +9,7 @@ use super::cast::{CallCast, Member, ProcessState};
 use super::{Cue, Directive, Director};
 use crate::network::{NetworkChange, Patch};
 use crate::orders::{Briefing, CallBrief, Chore, Order};
-use crate::record::{CallIndex, Deed, DiskState, Link, PeerIndex};
+use crate::record::{CallIndex, Deed, DiskState, LinkSetting, PeerIndex};
 use crate::scenario::{self, Peers};
 
 /// How soon a motion to expel that has come to nothing is put again.
@@ -307,7 +307,7 @@ impl Director {
             peers.iter().map(|peer| (peer, self.cast.network.conditions(peer))).collect();
         for alike in ends.chunk_by(|a, b| a.1 == b.1) {
             let conditions = alike[0].1;
-            let link = Link {
+            let link = LinkSetting {
                 delay_ms: millis(conditions.delay),
                 jitter_ms: millis(conditions.jitter),
                 loss_percent: 100.0 * conditions.loss,

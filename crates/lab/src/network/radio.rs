@@ -7,7 +7,7 @@ use muster_node::Time;
 use serde::{Deserialize, Serialize};
 
 use super::{HEADER_BYTES, Queue, nanos_at};
-use crate::report::{Load, RadioUse};
+use crate::report::{KindLoad, RadioUse};
 use crate::scenario::Peers;
 
 /// A unicast that nobody acknowledges is sent this many times.
@@ -81,7 +81,7 @@ struct Account {
     opened: Time,
     /// Nanoseconds of air used by the start of each second.
     marks: Vec<u64>,
-    loads: BTreeMap<(u8, bool), Load>,
+    loads: BTreeMap<(u8, bool), KindLoad>,
     longest_wait: u64,
     backhaul_drops: u64,
 }
@@ -113,7 +113,7 @@ impl RadioQueue {
         self.booked += sent.map_or(0, |_| cost);
         if let Some(account) = &mut self.account {
             let first_byte = payload.first().copied().unwrap_or_default();
-            let load = Load::among(&mut account.loads, first_byte, multicast);
+            let load = KindLoad::among(&mut account.loads, first_byte, multicast);
             if sent.is_some() {
                 (load.packets, load.bytes) = (load.packets + 1, load.bytes + size as u64);
                 load.air_ms += cost as f64 / 1e6;

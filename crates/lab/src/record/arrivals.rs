@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use muster_node::DeviceId;
 
-use super::Record;
-use super::entry::{DELAY_UNIT_US, Entry, entries};
+use super::LifeRecord;
+use super::entry::{DELAY_UNIT_US, RecordEntry, entries};
 
-impl Record {
+impl LifeRecord {
     /// Each frame of `speaker` that was decrypted, in that order: its sequence number, and the
     /// time since its capture.
     pub fn arrivals(&self, speaker: &DeviceId) -> Vec<(u32, Duration)> {
@@ -16,11 +16,13 @@ impl Record {
         let mut arrivals = Vec::new();
         for entry in entries(&self.bytes) {
             match entry {
-                Entry::Stream(_, device) => streams.push((device == *speaker).then_some(0)),
-                Entry::Skip { stream, by } if let Some(Some(next)) = streams.get_mut(stream) => {
+                RecordEntry::Stream(_, device) => streams.push((device == *speaker).then_some(0)),
+                RecordEntry::Skip { stream, by }
+                    if let Some(Some(next)) = streams.get_mut(stream) =>
+                {
                     *next = next.wrapping_add_signed(by);
                 }
-                Entry::Played { stream, delay }
+                RecordEntry::Played { stream, delay }
                     if let Some(Some(next)) = streams.get_mut(stream) =>
                 {
                     let micros = delay.max(0) as u64 * DELAY_UNIT_US;

@@ -11,11 +11,11 @@ use super::{CallIndex, PeerIndex};
 /// Frames' delays are rounded up to this many microseconds.
 pub(crate) const DELAY_UNIT_US: u64 = 100;
 
-/// A call id, by its position among the record's [`Entry::Bind`]s.
+/// A call id, by its position among the record's [`RecordEntry::Bind`]s.
 pub(crate) type CallSlot = usize;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Entry<'a> {
+pub(crate) enum RecordEntry<'a> {
     /// The first entry.
     Born { peer: PeerIndex, at: u64 },
     /// The clock moves on by this many microseconds. Frames carry their own time.
@@ -98,7 +98,7 @@ pub(crate) enum Note {
 }
 
 /// The entries of a record, up to its end or its first damage.
-pub(crate) fn entries(mut bytes: &[u8]) -> impl Iterator<Item = Entry<'_>> {
+pub(crate) fn entries(mut bytes: &[u8]) -> impl Iterator<Item = RecordEntry<'_>> {
     std::iter::from_fn(move || {
         let (entry, rest) = postcard::take_from_bytes(bytes).ok()?;
         bytes = rest;

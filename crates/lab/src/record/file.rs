@@ -11,7 +11,7 @@ use std::sync::atomic::{Ordering, compiler_fence};
 
 use memmap2::MmapMut;
 
-use super::{Record, Sink};
+use super::{LifeRecord, Sink};
 
 const HEAD: usize = 8192;
 const LENGTH: usize = 8;
@@ -38,10 +38,10 @@ impl RecordFile {
     }
 
     /// Reads the record of a peer that has stopped, in whatever way.
-    pub fn read(path: &Path) -> io::Result<Record> {
+    pub fn read(path: &Path) -> io::Result<LifeRecord> {
         let mut bytes = fs::read(path)?;
         if bytes.len() < HEAD {
-            return Ok(Record::default());
+            return Ok(LifeRecord::default());
         }
         let head: Vec<u8> = bytes.drain(..HEAD).collect();
         let (length, newest) = head.split_first_chunk().expect("the head starts with the length");

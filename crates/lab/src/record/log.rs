@@ -112,7 +112,7 @@ pub enum Deed {
     /// Churn's cut ends.
     Mend(PeerIndex),
     /// These peers' ends of all their links are now like this, in full.
-    Network(Vec<PeerIndex>, Link),
+    Network(Vec<PeerIndex>, LinkSetting),
     /// The peer has a new address.
     Move(PeerIndex),
     /// The peer's disk is now like this, in full.
@@ -165,7 +165,7 @@ pub enum DiskState {
 
 /// One peer's end of its links, as far as it bears on the promises. Zero is no harm.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Link {
+pub struct LinkSetting {
     /// One way.
     pub delay_ms: f64,
     /// The most that is added at random.

@@ -7,7 +7,7 @@ use muster_node::{
     Trace, Transmit, View,
 };
 
-use super::entry::{CallSlot, DELAY_UNIT_US, Entry, Header, Note, ViewId, fingerprint};
+use super::entry::{CallSlot, DELAY_UNIT_US, Header, Note, RecordEntry, ViewId, fingerprint};
 use super::{CallIndex, PeerIndex, Sink, capture_time, frames};
 
 /// Traffic is summed over this long, which is the most of it that a kill can hide.
@@ -73,14 +73,14 @@ impl<S: Sink> Recorder<S> {
     /// Starts the record of a life that begins now.
     pub fn new(sink: S, now: Time, peer: PeerIndex, device: DeviceId) -> Self {
         let mut out = RecordWriter { sink, clock: now.as_micros() };
-        out.put(&Entry::Born { peer, at: now.as_micros() });
+        out.put(&RecordEntry::Born { peer, at: now.as_micros() });
         Self { out, device, calls: Vec::new(), streams: 0, lanes: 0, traffic: Traffic::default() }
     }
 
     /// Says which of the scenario's calls `id` is. Successors are bound without being told.
     pub fn bind(&mut self, id: CallId, index: CallIndex, frame_bytes: usize) {
         if self.slot(id).is_none() {
-            self.out.put(&Entry::Bind(id, index));
+            self.out.put(&RecordEntry::Bind(id, index));
             let (streams, lanes, written) = Default::default();
             self.calls.push(RecordedCall { id, index, frame_bytes, streams, lanes, written });
         }
@@ -89,7 +89,7 @@ impl<S: Sink> Recorder<S> {
     /// From frame `from` on this peer owes `call` every frame, or none, whether or not it finds the
     /// time to send them.
     pub fn talk(&mut self, call: CallIndex, from: u32, talking: bool) {
-        self.out.put(&Entry::Talk { call, from, talking });
+        self.out.put(&RecordEntry::Talk { call, from, talking });
     }
 
     /// The person has chosen, by an act of their own, to be heard in `call`.
@@ -139,7 +139,7 @@ impl<S: Sink> Recorder<S> {
     pub fn flush(&mut self) {
         let Traffic { last, kinds } = &mut self.traffic;
         while let Some(((first_byte, multicast), (packets, bytes))) = kinds.pop_first() {
-            self.out.put_at(*last, &Entry::Traffic { first_byte, multicast, packets, bytes });
+            self.out.put_at(*last, &RecordEntry::Traffic { first_byte, multicast, packets, bytes });
         }
     }
 
@@ -173,7 +173,7 @@ impl<S: Sink> Recorder<S> {
     }
 
     fn note(&mut self, now: Time, slot: CallSlot, note: Note) {
-        self.out.put_at(now, &Entry::Note(slot, note));
+        self.out.put_at(now, &RecordEntry::Note(slot, note));
     }
 
     fn sent(&mut self, now: Time, Transmit { to, bytes }: &Transmit) {
@@ -191,7 +191,7 @@ impl<S: Sink> Recorder<S> {
         let call = &mut self.calls[slot];
         let known = call.streams.binary_search_by(|stream| stream.speaker.cmp(speaker));
         let at = known.unwrap_or_else(|at| {
-            self.out.put(&Entry::Stream(call.index, *speaker));
+            self.out.put(&RecordEntry::Stream(call.index, *speaker));
             call.streams
                 .insert(at, RecordedStream { speaker: *speaker, id: self.streams, next: 0 });
             self.streams += 1;
@@ -199,12 +199,13 @@ impl<S: Sink> Recorder<S> {
         });
         let RecordedStream { id: stream, next, .. } = call.streams[at];
         if frame.sequence != next {
-            self.out.put(&Entry::Skip { stream, by: frame.sequence.wrapping_sub(next) as i32 });
+            self.out
+                .put(&RecordEntry::Skip { stream, by: frame.sequence.wrapping_sub(next) as i32 });
         }
         call.streams[at].next = frame.sequence.wrapping_add(1);
-        self.out.put(&Entry::Played { stream, delay: delay(now, speaker, frame.sequence) });
+        self.out.put(&RecordEntry::Played { stream, delay: delay(now, speaker, frame.sequence) });
         if !frames::is_intact(speaker, call.index, call.frame_bytes, frame) {
-            self.out.put(&Entry::Garbled { stream });
+            self.out.put(&RecordEntry::Garbled { stream });
         }
     }
 
@@ -216,7 +217,7 @@ impl<S: Sink> Recorder<S> {
         let key = (view, key_id);
         let lanes = &mut self.calls[slot].lanes;
         let at = lanes.iter().position(|lane| lane.key == key).unwrap_or_else(|| {
-            self.out.put(&Entry::Lane { slot, view, key_id });
+            self.out.put(&RecordEntry::Lane { slot, view, key_id });
             lanes.truncate(RECENT - 1);
             let (audience, sequence, counter, frames) = Default::default();
             lanes.push_front(RecordedLane {
@@ -233,16 +234,16 @@ impl<S: Sink> Recorder<S> {
         let lane = &mut lanes[at];
         if lane.audience != sealed.to {
             lane.audience.clone_from(&sealed.to);
-            self.out.put(&Entry::Audience { lane: lane.id, seats: &sealed.to });
+            self.out.put(&RecordEntry::Audience { lane: lane.id, seats: &sealed.to });
         }
-        self.out.put(&Entry::Sealed {
+        self.out.put(&RecordEntry::Sealed {
             lane: lane.id,
             sequence: sealed.sequence.wrapping_sub(lane.sequence) as i32,
             counter: counter.wrapping_sub(lane.counter) as i64,
             delay: delay(now, &self.device, sealed.sequence),
         });
         if lane.frames.is_multiple_of(SAMPLE_EVERY) {
-            self.out.put(&Entry::Sample { lane: lane.id, sframe: &sealed.sframe });
+            self.out.put(&RecordEntry::Sample { lane: lane.id, sframe: &sealed.sframe });
         }
         (lane.sequence, lane.counter, lane.frames) = (sealed.sequence, counter, lane.frames + 1);
     }
@@ -292,7 +293,7 @@ impl<S: Sink> Recorder<S> {
             Trace::SpeakerSecret(number, hash, secret) => {
                 Note::SpeakerSecret(ViewId { number: number.0, hash: *hash }, *secret.0)
             }
-            Trace::Rare(path) => return self.out.put(&Entry::Rare(path)),
+            Trace::Rare(path) => return self.out.put(&RecordEntry::Rare(path)),
         };
         self.note(now, slot, note);
     }
@@ -302,7 +303,7 @@ impl<S: Sink> Recorder<S> {
         let witness = view.index(&self.device).is_some_and(|seat| seat < WITNESSES);
         if witness || self.calls[slot].written.contains(&view.hash()) {
             self.write_view(slot, view);
-            self.out.put(&Entry::Certificate(slot, view.hash(), &encoded));
+            self.out.put(&RecordEntry::Certificate(slot, view.hash(), &encoded));
         }
         fingerprint(&encoded)
     }
@@ -313,14 +314,14 @@ impl<S: Sink> Recorder<S> {
             written.truncate(RECENT - 1);
             written.push_front(view.hash());
             let encoded = postcard::to_stdvec(view).expect("a view has a known length");
-            self.out.put(&Entry::View(slot, &encoded));
+            self.out.put(&RecordEntry::View(slot, &encoded));
         }
         id(view)
     }
 }
 
 impl<S: Sink> RecordWriter<S> {
-    fn put(&mut self, entry: &Entry) {
+    fn put(&mut self, entry: &RecordEntry) {
         // Nearly all are a frame's few bytes.
         match postcard::to_slice(entry, &mut [0; 32]) {
             Ok(short) => self.sink.append(short),
@@ -328,9 +329,9 @@ impl<S: Sink> RecordWriter<S> {
         }
     }
 
-    fn put_at(&mut self, now: Time, entry: &Entry) {
+    fn put_at(&mut self, now: Time, entry: &RecordEntry) {
         if now.as_micros() > self.clock {
-            self.put(&Entry::Clock(now.as_micros() - self.clock));
+            self.put(&RecordEntry::Clock(now.as_micros() - self.clock));
             self.clock = now.as_micros();
         }
         self.put(entry);

@@ -5,7 +5,7 @@ use std::fmt::{self, Formatter};
 
 use serde::{Deserialize, Serialize};
 
-use super::Report;
+use super::RunReport;
 
 /// Radios and kinds of datagram beyond this many are left to `report.json`.
 const SHOWN: usize = 8;
@@ -26,12 +26,12 @@ pub struct RadioUse {
     /// Packets that would have waited too long for the backhaul, either way.
     pub backhaul_drops: u64,
     /// What it carried.
-    pub traffic: Vec<Load>,
+    pub traffic: Vec<KindLoad>,
 }
 
 /// The datagrams of one kind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Load {
+pub struct KindLoad {
     /// What they start with.
     pub first_byte: u8,
     /// Whether they went to a group.
@@ -46,7 +46,7 @@ pub struct Load {
     pub dropped: u64,
 }
 
-impl Load {
+impl KindLoad {
     /// The sum for this kind, which starts at nothing.
     pub(crate) fn among(
         loads: &mut BTreeMap<(u8, bool), Self>,
@@ -61,7 +61,7 @@ impl Load {
     }
 }
 
-impl Report {
+impl RunReport {
     /// The lines of the summary on packets, radios and holds.
     pub(super) fn costs_of_air(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "All peers: {:.0} packets a second", self.packets_per_s.unwrap_or_default())?;
@@ -86,7 +86,7 @@ impl Report {
             "\n{:<16} {:>10} {:>9} {:>9} {:>9}",
             "first byte", "packets", "kB", "air ms", "dropped"
         )?;
-        for Load { first_byte, multicast, packets, bytes, air_ms, dropped } in
+        for KindLoad { first_byte, multicast, packets, bytes, air_ms, dropped } in
             loads.iter().take(SHOWN)
         {
             let (cast, kb) = (if *multicast { "multicast" } else { "unicast" }, bytes / 1_000);

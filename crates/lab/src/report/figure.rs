@@ -19,9 +19,9 @@ pub struct Figure {
 
 /// How often each number of microseconds was seen.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Samples(BTreeMap<u64, u64>);
+pub(crate) struct Histogram(BTreeMap<u64, u64>);
 
-impl Samples {
+impl Histogram {
     pub fn add(&mut self, micros: u64, times: u64) {
         if times > 0 {
             *self.0.entry(micros).or_default() += times;
@@ -42,7 +42,7 @@ impl Samples {
     }
 }
 
-impl FromIterator<u64> for Samples {
+impl FromIterator<u64> for Histogram {
     fn from_iter<I: IntoIterator<Item = u64>>(micros: I) -> Self {
         let mut samples = Self::default();
         micros.into_iter().for_each(|micros| samples.add(micros, 1));
@@ -56,7 +56,7 @@ mod tests {
 
     #[test]
     fn percentiles_round_up_to_a_real_sample() {
-        let of = |count: u64| (1..=count).map(|ms| ms * 1000).collect::<Samples>().figure();
+        let of = |count: u64| (1..=count).map(|ms| ms * 1000).collect::<Histogram>().figure();
         assert_eq!(of(0), Figure::default());
         assert_eq!(of(3), Figure { count: 3, p50: Some(2.0), p99: Some(3.0), max: Some(3.0) });
         assert_eq!((of(100).p99, of(101).p99), (Some(99.0), Some(100.0)));

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Figure, Promise, Report, Timed};
+use super::{Figure, Promise, RunReport, Timed};
 
 /// Violations beyond this many are left to `report.json`.
 const SHOWN: usize = 12;
@@ -45,7 +45,7 @@ impl Timed {
     }
 }
 
-impl Report {
+impl RunReport {
     /// One line on `promise`: whether it held, and on what evidence.
     pub fn verdict(&self, promise: Promise) -> String {
         let checked = &self.checked;
@@ -135,7 +135,7 @@ impl Report {
     }
 }
 
-impl Display for Report {
+impl Display for RunReport {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.figures(f)?;
         self.costs_of_air(f)?;

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::layout::Layout;
 use super::outside::Outside;
 use crate::check::check;
-use crate::record::{Log, PeerIndex, Record, RecordFile};
-use crate::report::Report;
+use crate::record::{LifeRecord, Log, PeerIndex, RecordFile};
+use crate::report::RunReport;
 
 /// The name of the folder of records, inside a run's folder.
 pub const RECORDS: &str = "records";
@@ -40,7 +40,7 @@ impl HostSummary {
 }
 
 /// Checks the records in the folders of one run, and writes the report into the first host's.
-pub fn check_folders(folders: &[PathBuf], outside: Option<&Path>) -> Result<Report> {
+pub fn check_folders(folders: &[PathBuf], outside: Option<&Path>) -> Result<RunReport> {
     let of_records: Vec<_> = folders.iter().map(|folder| folder.join(RECORDS)).collect();
     for (folder, records) in folders.iter().zip(&of_records) {
         ensure!(records.is_dir(), "{} holds no records of `muster lab run`", folder.display());
@@ -73,7 +73,7 @@ pub fn check_folders(folders: &[PathBuf], outside: Option<&Path>) -> Result<Repo
 }
 
 /// The records in these folders. One that was copied to the first host is read once.
-pub fn read(folders: &[PathBuf]) -> Result<BTreeMap<RecordName, Record>> {
+pub fn read(folders: &[PathBuf]) -> Result<BTreeMap<RecordName, LifeRecord>> {
     let mut paths = BTreeMap::new();
     for folder in folders {
         paths.extend(list(folder)?.into_iter().map(|name| (name, name.path(folder))));

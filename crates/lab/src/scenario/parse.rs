@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::fields::{self, MAX_SECONDS, Result, TomlField, TomlTable, seconds};
 use super::{Absence, CallSpec, Churn, Expect, Scenario, calls, radios, steps};
 use crate::network::{Impairments, Patch};
-use crate::report::Report;
+use crate::report::RunReport;
 
 const MAX_PEERS: u64 = 100_000;
 
@@ -120,7 +120,8 @@ fn expect(field: TomlField, calls: &[CallSpec]) -> Result<Expect> {
                 let path = format!("{prefix}{}", entry.key);
                 if let Ok(nested) = entry.table("[expect]") {
                     tables.push((path + ".", nested));
-                } else if Report::has_field(&path, calls.iter().map(|call| call.group.as_str())) {
+                } else if RunReport::has_field(&path, calls.iter().map(|call| call.group.as_str()))
+                {
                     bounds.insert(path, entry.number(0.0..=1e18)?);
                 } else {
                     return Err(entry.error(format_args!("the report has no figure `{path}`")));

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::scenario;
 use crate::record::Log;
-use crate::report::{Promise, Report};
+use crate::report::{Promise, RunReport};
 
 /// What a search did and found.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ pub struct FailedSeed {
 }
 
 impl SearchResults {
-    pub(super) fn of_run(seed: u64, log: &Log, mut report: Report) -> Self {
+    pub(super) fn of_run(seed: u64, log: &Log, mut report: RunReport) -> Self {
         report.violations.sort_by_key(|it| matches!(it.promise, Promise::Time | Promise::Progress));
         let broken = report.violations.into_iter().map(|it| (it.promise.to_string(), it.detail));
         let unchecked = report.failures.into_iter().map(|detail| ("unchecked".into(), detail));

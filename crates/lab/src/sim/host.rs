@@ -11,7 +11,7 @@ use super::disk::SimDisk;
 use crate::actor::Actor;
 use crate::dice::Dice;
 use crate::orders::{Briefing, DiskSetting, Dispatch, Order};
-use crate::record::{DiskState, PeerIndex, Record};
+use crate::record::{DiskState, LifeRecord, PeerIndex};
 
 /// A sync on a good disk, in microseconds.
 const QUICK_SYNC_US: std::ops::Range<u64> = 200..1_000;
@@ -33,7 +33,7 @@ pub(super) struct SimHost {
     sync: Duration,
     snapshot: SimDisk,
     dice: Dice,
-    records: Vec<Record>,
+    records: Vec<LifeRecord>,
     failure: Option<String>,
 }
 
@@ -256,7 +256,7 @@ impl SimHost {
     }
 
     /// Gives the record of each life.
-    pub fn finish(mut self, failures: &mut Vec<String>) -> Vec<Record> {
+    pub fn finish(mut self, failures: &mut Vec<String>) -> Vec<LifeRecord> {
         self.kill();
         failures.extend(self.failure);
         self.records

@@ -18,7 +18,7 @@ use super::host::SimInput;
 use super::{Detail, Options, Sim};
 use crate::director::Stage;
 use crate::record::PeerIndex;
-use crate::report::Report;
+use crate::report::RunReport;
 use crate::scenario::Scenario;
 
 /// Peers that a call of [`Incident::with_members`] can grow by.
@@ -209,14 +209,14 @@ impl Incident {
     }
 
     /// Waits for what is under way, and checks the whole run.
-    pub fn report(mut self) -> Report {
+    pub fn report(mut self) -> RunReport {
         self.sim.director.end(self.sim.now);
         self.sim.run().check()
     }
 
     /// The same, and requires that every promise held.
     #[track_caller]
-    pub fn finish(self) -> Report {
+    pub fn finish(self) -> RunReport {
         let report = self.report();
         assert_eq!(report.exit_status(), 0, "{report}");
         report

@@ -1,11 +1,11 @@
 //! Former members who act, as the fault search plays them.
 
-use muster_lab::report::{Promise, Report};
+use muster_lab::report::{Promise, RunReport};
 use muster_lab::scenario::Scenario;
 use muster_lab::sim::{Options, Sim};
 use muster_node::Sabotage;
 
-fn play(text: &str, sabotage: Option<Sabotage>) -> Report {
+fn play(text: &str, sabotage: Option<Sabotage>) -> RunReport {
     let scenario = Scenario::parse(&format!("network.delay_ms = 10\n{text}"), None).unwrap();
     Sim::new(scenario, Options { sabotage, ..Options::default() }).run().check()
 }

@@ -1,10 +1,10 @@
 //! Scenarios with `channel = true`: cards in place of tickets, and the time spent unheard.
 
-use muster_lab::report::Report;
+use muster_lab::report::RunReport;
 use muster_lab::scenario::Scenario;
 use muster_lab::sim::{Options, Sim};
 
-fn play(steps: &str) -> Report {
+fn play(steps: &str) -> RunReport {
     let text = format!(
         "duration_s = 6\npeers = 5\nnetwork.delay_ms = 40\n\
          call = [{{ name = 'ops', members = '0-2', channel = true }}]\n\

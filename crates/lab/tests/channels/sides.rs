@@ -1,6 +1,6 @@
 //! Nobody in reach stays mute: side calls, and calls that open or follow by the button alone.
 
-use muster_lab::report::{Promise, Report};
+use muster_lab::report::{Promise, RunReport};
 use muster_lab::scenario::Scenario;
 use muster_lab::sim::{Incident, Options, Sim};
 use muster_node::Opening::WithCompany;
@@ -214,7 +214,7 @@ fn a_bar_or_a_notice_that_anybody_present_knows_is_kept() {
     assert!(site.all_hear("0,4") && site.phase(0) == Some(Phase::CutOff));
 }
 
-fn play(text: &str, sabotage: Option<Sabotage>) -> Report {
+fn play(text: &str, sabotage: Option<Sabotage>) -> RunReport {
     let scenario = Scenario::parse(text, None).unwrap();
     Sim::new(scenario, Options { sabotage, ..Options::default() }).run().check()
 }

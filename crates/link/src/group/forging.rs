@@ -1,7 +1,7 @@
 //! Multicast that no honest peer sends, for tests and the simulator.
 
 use super::{Camp, Cargo, Group, GroupKey};
-use crate::frame::{Cut, Frame, Shard};
+use crate::frame::{Cut, LinkFrame, Shard};
 use crate::{CallId, Identity, Incarnation, Random, Time, wire};
 
 /// A datagram for the group, every field of which is its maker's choice.
@@ -46,8 +46,8 @@ impl Forgery {
         let cut = Cut { id: random.bytes(), round: 0, length: 100 * u32::from(count), count };
         let shard = Shard { cut, index: index % count, left, share: &share, bytes: &bytes };
         wire::encode(&match random.below(4) {
-            0 => Frame::HadMulticast(false),
-            _ => Frame::Shard(shard),
+            0 => LinkFrame::HadMulticast(false),
+            _ => LinkFrame::Shard(shard),
         })
     }
 }

@@ -43,7 +43,7 @@ pub(crate) struct Trial {
 }
 
 /// One peer's multicast as we get it, and ours as it does.
-pub(crate) struct Reception {
+pub(crate) struct MulticastReception {
     pub camp: Option<Camp>,
     pub heard: Window,
     /// It has lately not had ours, and is out of earshot until then.
@@ -112,7 +112,7 @@ impl Trial {
         has_mates
     }
 
-    pub fn handle_answer(&mut self, now: Time, listener: &mut Reception, yes: bool) {
+    pub fn handle_answer(&mut self, now: Time, listener: &mut MulticastReception, yes: bool) {
         listener.deaf_until = if yes { now } else { now + DEAF_FOR };
         match (&mut self.failing, yes) {
             (Some((proofs, ..)), false) => *proofs = 0,
@@ -136,7 +136,7 @@ impl Trial {
     }
 }
 
-impl Default for Reception {
+impl Default for MulticastReception {
     fn default() -> Self {
         let (camp, deaf_until, complained) = Default::default();
         Self { camp, heard: Window::new(0), deaf_until, complained }

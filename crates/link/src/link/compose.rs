@@ -1,8 +1,8 @@
 //! Fills and seals the datagrams that one link sends.
 
 use super::{Common, Link, Path, SEARCHERS};
-use crate::datagram::{Kind, MAX_DATAGRAM, MAX_FRAMES};
-use crate::frame::{Frame, Nonce, Pulse, Stamp, Worry};
+use crate::datagram::{DatagramKind, MAX_DATAGRAM, MAX_FRAMES};
+use crate::frame::{LinkFrame, Nonce, Pulse, Stamp, Worry};
 use crate::table::Slot;
 use crate::{Time, wire};
 
@@ -21,10 +21,10 @@ impl Link {
         (payload, patience): (&[u8], u8),
         common: &mut Common,
     ) -> Option<Vec<u8>> {
-        let frame = Frame::Media { sent: Stamp::of(now), patience, payload };
+        let frame = LinkFrame::Media { sent: Stamp::of(now), patience, payload };
         if self.says_in_passing(now, path, payload.len(), common) {
             frame.append(&mut common.frames, MAX_FRAMES);
-            return self.finish(now, path, Kind::Media, common);
+            return self.finish(now, path, DatagramKind::Media, common);
         }
         // Media carries the link's first challenges, so it needs no others. In a large call only a
         // stream waits for the reply. Else one queue would send every pair that has traded a report,
@@ -42,7 +42,7 @@ impl Link {
         }
         self.begin_unreliable(now, path, payload.len() + 6, common);
         frame.append(&mut common.frames, MAX_FRAMES);
-        self.finish(now, path, Kind::Media, common)
+        self.finish(now, path, DatagramKind::Media, common)
     }
 
     /// Seals an encoded shard, with whatever is owed and fits.
@@ -57,14 +57,14 @@ impl Link {
             self.begin_unreliable(now, path, frame.len(), common);
         }
         common.frames.extend_from_slice(frame);
-        Some((path, self.finish(now, path, Kind::Control, common)?))
+        Some((path, self.finish(now, path, DatagramKind::Control, common)?))
     }
 
     /// Seals a mark, or the reply to one, with nothing else that would lengthen it.
     pub fn compose_mark(
         &mut self,
         now: Time,
-        frame: Frame,
+        frame: LinkFrame,
         common: &mut Common,
     ) -> Option<(Path, Vec<u8>)> {
         let path = self.paths.route()?;
@@ -72,15 +72,15 @@ impl Link {
             self.begin(now, path, None, common);
         }
         frame.append(&mut common.frames, MAX_FRAMES);
-        Some((path, self.finish(now, path, Kind::Pulse, common)?))
+        Some((path, self.finish(now, path, DatagramKind::Pulse, common)?))
     }
 
     /// Seals a frame that carries somebody else's datagram. That never takes a second relay.
     pub fn compose_relayed(
         &mut self,
         now: Time,
-        frame: Frame,
-        kind: Kind,
+        frame: LinkFrame,
+        kind: DatagramKind,
         common: &mut Common,
     ) -> Option<crate::Transmit> {
         let to = self.paths.address()?;
@@ -94,7 +94,7 @@ impl Link {
     /// Seals word that we do not hear the peer, and that `relay` is a way to us.
     pub fn compose_plea(&mut self, relay: Slot) -> Option<Vec<u8>> {
         let challenge = self.paths.challenge(Path::Relay(relay), Worry::Failing)?;
-        Some(self.seal.seal(Kind::Control, &wire::encode(&challenge)))
+        Some(self.seal.seal(DatagramKind::Control, &wire::encode(&challenge)))
     }
 
     /// Whether anything small is owed.
@@ -126,7 +126,7 @@ impl Link {
             }
         }
         let bare = routine && common.frames.len() == pulse_end;
-        let kind = if bare { Kind::Pulse } else { Kind::Control };
+        let kind = if bare { DatagramKind::Pulse } else { DatagramKind::Control };
         Some((path, self.finish(now, path, kind, common)?))
     }
 
@@ -144,7 +144,7 @@ impl Link {
         }
         let left = self.outbox.append_bulk(now, &mut common.frames, MAX_FRAMES);
         let keep_turn = (1..=SHORT_ROUND).contains(&left);
-        Some((path, self.finish(now, path, Kind::Control, common)?, keep_turn))
+        Some((path, self.finish(now, path, DatagramKind::Control, common)?, keep_turn))
     }
 
     /// Starts a datagram that asks for nothing in return, if one of `length` bytes may.
@@ -187,7 +187,7 @@ impl Link {
         let in_question = self.paths.is_in_question(path) && !self.only_listens;
         let asks = echo.is_none() || worry == Worry::Failing || in_question;
         let challenge = self.paths.challenge(path, worry).filter(|_| asks);
-        for frame in [echo.map(Frame::Echo), challenge].iter().flatten() {
+        for frame in [echo.map(LinkFrame::Echo), challenge].iter().flatten() {
             frame.append(&mut common.frames, MAX_FRAMES);
         }
     }
@@ -202,7 +202,7 @@ impl Link {
             | (u8::from(common.uplink.is_busy(now)) * Pulse::BUSY)
             | self.punching_flags(common);
         let pulse = self.vitals.pulse(now, flags, &common.status);
-        if Frame::Pulse(pulse).append(&mut common.frames, limit) && routed {
+        if LinkFrame::Pulse(pulse).append(&mut common.frames, limit) && routed {
             self.pulse = None;
             self.handle_pulsed(now, common);
             self.append_address(now, limit, common);
@@ -213,7 +213,7 @@ impl Link {
         &mut self,
         now: Time,
         path: Path,
-        kind: Kind,
+        kind: DatagramKind,
         common: &mut Common,
     ) -> Option<Vec<u8>> {
         let datagram = self.seal.seal(kind, &common.frames);

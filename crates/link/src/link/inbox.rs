@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::coding::{Pieces, Shape};
 use crate::datagram::MAX_FRAMES;
-use crate::frame::{Fragment, Frame};
+use crate::frame::{Fragment, LinkFrame};
 use crate::seal::COUNTER_LIMIT;
 use crate::window::Window;
 use crate::{MAX_MESSAGE, Time, ms};
@@ -84,7 +84,7 @@ impl Inbox {
                 None if self.delivered.has_seen(id) => &[],
                 None => return false,
             };
-            !Frame::Ack { id, held }.append(frames, MAX_FRAMES)
+            !LinkFrame::Ack { id, held }.append(frames, MAX_FRAMES)
         });
     }
 

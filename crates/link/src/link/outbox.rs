@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::coding::{Body, Indexes};
-use crate::frame::{Fragment, Frame};
+use crate::frame::{Fragment, LinkFrame};
 use crate::slices::NARROW;
 use crate::window::Window;
 use crate::{MAX_MESSAGE, Retry, Time, ms};
@@ -30,7 +30,7 @@ pub(crate) struct Conditions {
     pub loss: f32,
     /// The chance of needing a resend that parity aims for.
     pub risk: f32,
-    /// Whether the uplink is too thin, or the channel too full, to spend on parity.
+    /// Whether the uplink is too thin, or the radio too full, to spend on parity.
     pub thin: bool,
     /// When the peer was last known to hear us.
     pub in_touch_at: Option<Time>,
@@ -189,7 +189,7 @@ impl Outgoing {
         let Some(index) = self.due.first() else { return };
         let (length, bytes) = (self.body.shape.length as u32, self.body.fragment(index));
         let fragment = Fragment { id: self.id, length, index: index as u8, bytes };
-        if Frame::Fragment(fragment).append(frames, limit) {
+        if LinkFrame::Fragment(fragment).append(frames, limit) {
             self.due.remove(index);
             self.sent_at = now;
         }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::bucket::Bucket;
-use crate::frame::{Frame, Nonce, Worry};
+use crate::frame::{LinkFrame, Nonce, Worry};
 use crate::table::Slot;
 use crate::{Random, Time, ms};
 
@@ -176,7 +176,7 @@ impl Paths {
     }
 
     /// The challenge that a datagram along `path` should carry.
-    pub fn challenge(&self, path: Path, worry: Worry) -> Option<Frame<'static>> {
+    pub fn challenge(&self, path: Path, worry: Worry) -> Option<LinkFrame<'static>> {
         let (nonce, moved) = match path {
             Path::Direct(address) if self.direct() == Some(address) => return None,
             // Through a relay that fails us, a challenge tells the peer to answer that way too.
@@ -192,7 +192,7 @@ impl Paths {
             }
             Path::Relay(_) => (self.relay_nonce, false),
         };
-        Some(Frame::Challenge { nonce, moved, worry })
+        Some(LinkFrame::Challenge { nonce, moved, worry })
     }
 
     /// Returns whether the echo is right. If so, its path becomes the route, but a relay only if
@@ -204,7 +204,7 @@ impl Paths {
         failing: bool,
         random: &mut Random,
     ) -> bool {
-        if !matches!(self.challenge(path, Worry::None), Some(Frame::Challenge { nonce, .. }) if nonce == echo)
+        if !matches!(self.challenge(path, Worry::None), Some(LinkFrame::Challenge { nonce, .. }) if nonce == echo)
         {
             return false;
         }

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::{Common, Link, Path};
-use crate::frame::{Frame, Pulse};
+use crate::frame::{LinkFrame, Pulse};
 use crate::{Time, ms};
 
 /// How many addresses of each sort are named.
@@ -103,7 +103,7 @@ impl Link {
             if let Some(to) =
                 self.paths.direct().filter(|_| self.vitals.flags & Pulse::CURIOUS != 0)
             {
-                Frame::SentTo(to).append(&mut common.frames, limit);
+                LinkFrame::SentTo(to).append(&mut common.frames, limit);
             }
             return;
         }
@@ -111,7 +111,7 @@ impl Link {
         let tried_for = now - punching.since.max(common.whereabouts.changed_at);
         if now - punching.named_at >= (tried_for / 8).min(MAX_GAP)
             && let Some(address) = common.whereabouts.name(punching.turn)
-            && Frame::TryAt(address).append(&mut common.frames, limit)
+            && LinkFrame::TryAt(address).append(&mut common.frames, limit)
         {
             (punching.named_at, punching.turn) = (now, punching.turn + 1);
         }

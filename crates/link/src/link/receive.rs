@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::vitals::RoundTrip;
 use super::{Common, Link, Path, STALL};
-use crate::frame::{Frame, Nonce, Pulse, Stamp, Worry};
+use crate::frame::{LinkFrame, Nonce, Pulse, Stamp, Worry};
 use crate::{LinkEvent, MAX_STATUS, Time, ms};
 
 /// A run of datagrams that is lost in a silence this long was taken by an outage.
@@ -19,7 +19,7 @@ const ECHO_SPACING: Duration = crate::ms(55);
 
 /// How a datagram came.
 #[derive(Clone, Copy)]
-pub(crate) struct Arrival {
+pub(crate) struct CameBy {
     pub now: Time,
     pub path: Path,
     pub counter: u64,
@@ -48,13 +48,13 @@ pub(crate) struct Effects {
 }
 
 impl Link {
-    pub fn receive(&mut self, arrival: Arrival, frames: &[u8], common: &mut Common) -> Effects {
-        let Arrival { now, path, counter, .. } = arrival;
-        let has_pulse =
-            self.trusted.is_none() && Frame::parse(frames).any(|it| matches!(it, Frame::Pulse(_)));
-        let mut frames = Frame::parse(frames).peekable();
+    pub fn receive(&mut self, arrival: CameBy, frames: &[u8], common: &mut Common) -> Effects {
+        let CameBy { now, path, counter, .. } = arrival;
+        let has_pulse = self.trusted.is_none()
+            && LinkFrame::parse(frames).any(|it| matches!(it, LinkFrame::Pulse(_)));
+        let mut frames = LinkFrame::parse(frames).peekable();
         let fresh = !self.window.has_seen(counter);
-        if let Some(&Frame::Echo(nonce)) = frames.peek() {
+        if let Some(&LinkFrame::Echo(nonce)) = frames.peek() {
             self.handle_echo(arrival, nonce, common);
         }
         let trusted = self.paths.trusts(path)
@@ -81,16 +81,16 @@ impl Link {
         }
         effects.control |= self.has_errands();
         for frame in frames {
-            effects.control |= !matches!(frame, Frame::Media { .. });
+            effects.control |= !matches!(frame, LinkFrame::Media { .. });
             match frame {
-                Frame::Pulse(pulse) => {
+                LinkFrame::Pulse(pulse) => {
                     effects.pulse = (fresh && trusted).then_some(pulse.stamp);
                     self.handle_pulse(arrival, trusted, &pulse, common)
                 }
                 // A relay is no way around our own queue, and would only add to it.
-                Frame::Challenge { .. }
+                LinkFrame::Challenge { .. }
                     if matches!(path, Path::Relay(_)) && common.uplink.is_congested(now) => {}
-                Frame::Challenge { nonce, moved, worry } => {
+                LinkFrame::Challenge { nonce, moved, worry } => {
                     effects.moved = moved && trusted;
                     if effects.moved && self.told_of_move.is_none_or(|(old, _)| old != nonce) {
                         effects.moved_before =
@@ -103,10 +103,10 @@ impl Link {
                     let queue = common.uplink.device().crowding(now);
                     self.handle_challenge(arrival, believed && lost, nonce, queue);
                 }
-                Frame::Echo(_) => {}
-                Frame::Forward { .. } | Frame::Forwarded(_) => effects.relayed = true,
+                LinkFrame::Echo(_) => {}
+                LinkFrame::Forward { .. } | LinkFrame::Forwarded(_) => effects.relayed = true,
                 _ if !fresh => {}
-                Frame::Media { sent, patience, payload } => {
+                LinkFrame::Media { sent, patience, payload } => {
                     if self.paths.address().map(Path::Direct) == Some(path) {
                         let wait = self.waits.add(now, sent, self.is_lossy());
                         let late = patience > 0 && wait > ms(patience.into());
@@ -115,22 +115,22 @@ impl Link {
                     effects.media = true;
                     common.events.push_back(LinkEvent::Media(self.peer, payload.to_vec()));
                 }
-                Frame::Fragment(fragment) => {
+                LinkFrame::Fragment(fragment) => {
                     let message = self.inbox.handle_fragment(now, fragment);
                     common.events.extend(message.map(|bytes| LinkEvent::Message(self.peer, bytes)));
                 }
-                Frame::Shard(_)
-                | Frame::Post(_)
-                | Frame::Abroad { .. }
-                | Frame::WantShards { .. }
-                | Frame::Mark(_)
-                | Frame::Marked(_)
-                | Frame::Late(_)
-                | Frame::HasMulticast(..)
-                | Frame::HadMulticast(_) => effects.shards = true,
-                Frame::SentTo(address) => self.known_at = Some(address),
-                Frame::TryAt(address) => self.handle_address(address, common),
-                Frame::Ack { id, held } => {
+                LinkFrame::Shard(_)
+                | LinkFrame::Post(_)
+                | LinkFrame::Abroad { .. }
+                | LinkFrame::WantShards { .. }
+                | LinkFrame::Mark(_)
+                | LinkFrame::Marked(_)
+                | LinkFrame::Late(_)
+                | LinkFrame::HasMulticast(..)
+                | LinkFrame::HadMulticast(_) => effects.shards = true,
+                LinkFrame::SentTo(address) => self.known_at = Some(address),
+                LinkFrame::TryAt(address) => self.handle_address(address, common),
+                LinkFrame::Ack { id, held } => {
                     self.outbox.handle_ack(now, id, held, self.conditions(common));
                 }
             }
@@ -165,8 +165,8 @@ impl Link {
         }
     }
 
-    fn note_fresh(&mut self, arrival: Arrival, common: &mut Common) {
-        let Arrival { now, path, counter, length } = arrival;
+    fn note_fresh(&mut self, arrival: CameBy, common: &mut Common) {
+        let CameBy { now, path, counter, length } = arrival;
         let advance = (counter + 1).saturating_sub(self.window.next());
         // What an outage took must not pass for the drops of a full uplink, long after it is over.
         let outage = advance > 3 && self.seen_at.is_some_and(|at| now - at > OUTAGE);
@@ -189,7 +189,7 @@ impl Link {
         }
     }
 
-    fn note_life(&mut self, arrival: Arrival) {
+    fn note_life(&mut self, arrival: CameBy) {
         if let Some(trusted) = &mut self.trusted {
             trusted.end = trusted.end.max(arrival.counter + 1);
         }
@@ -204,8 +204,8 @@ impl Link {
         self.vitals.hear(arrival.now);
     }
 
-    fn handle_echo(&mut self, arrival: Arrival, nonce: Nonce, common: &mut Common) {
-        let Arrival { now, path, counter, .. } = arrival;
+    fn handle_echo(&mut self, arrival: CameBy, nonce: Nonce, common: &mut Common) {
+        let CameBy { now, path, counter, .. } = arrival;
         let failing = self.trusted.is_none() || self.is_failing(now);
         if self.paths.handle_echo(path, nonce, failing, &mut common.random) {
             self.trusted.get_or_insert(counter..counter);
@@ -214,7 +214,7 @@ impl Link {
         }
     }
 
-    fn handle_challenge(&mut self, arrival: Arrival, lost: bool, nonce: Nonce, queue: Duration) {
+    fn handle_challenge(&mut self, arrival: CameBy, lost: bool, nonce: Nonce, queue: Duration) {
         // The peer has lost the direct path, perhaps only from us to it, which we could not see.
         if let Path::Relay(slot) = arrival.path
             && lost
@@ -235,13 +235,7 @@ impl Link {
         }
     }
 
-    fn handle_pulse(
-        &mut self,
-        arrival: Arrival,
-        trusted: bool,
-        pulse: &Pulse,
-        common: &mut Common,
-    ) {
+    fn handle_pulse(&mut self, arrival: CameBy, trusted: bool, pulse: &Pulse, common: &mut Common) {
         if pulse.status.len() > MAX_STATUS {
             return;
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::frame::{Pulse, Report, Stamp};
+use crate::frame::{Pulse, PulseReport, Stamp};
 use crate::loss::Loss;
 use crate::{Time, ms};
 
@@ -76,7 +76,7 @@ impl Vitals {
         // Rounded up so as to claim no more than is so, but a reply made at once still says zero.
         let silence_ms = |at: Time| age_ms(at).saturating_add(u16::from(age_ms(at) > 0));
         let newest = self.newest.filter(|&(_, _, at)| now - at < MAX_HELD);
-        let report = newest.map(|(_, stamp, at)| Report {
+        let report = newest.map(|(_, stamp, at)| PulseReport {
             stamp,
             held_ms: age_ms(at),
             silence_ms: self.heard_at.map_or(u16::MAX, silence_ms),
@@ -103,7 +103,7 @@ impl Vitals {
     pub fn handle_report(
         &mut self,
         now: Time,
-        report: &Report,
+        report: &PulseReport,
         others: Option<RoundTrip>,
     ) -> Option<Duration> {
         let age = Stamp::of(now).0.wrapping_sub(report.stamp.0);

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 
 use super::Links;
 use crate::coding::Shape;
-use crate::datagram::{Kind, MAX_FRAMES};
-use crate::frame::{Cut, Fragment, Frame, Pulse, Report, Shard, Stamp, Worry};
+use crate::datagram::{DatagramKind, MAX_FRAMES};
+use crate::frame::{Cut, Fragment, LinkFrame, Pulse, PulseReport, Shard, Stamp, Worry};
 use crate::{CallId, LinkEvent, MAX_MESSAGE, Random, Role, Time, ms};
 
 const GATE: CallId = CallId([7; 16]);
@@ -55,7 +55,7 @@ fn a_member_that_seals_nonsense_harms_no_other_link() {
                 trio.mangle(&mut frames);
             }
             let slot = trio.peers[0].table.find(&victim).unwrap();
-            let mut datagram = trio.peers[0].table[slot].seal.seal(Kind::Control, &frames);
+            let mut datagram = trio.peers[0].table[slot].seal.seal(DatagramKind::Control, &frames);
             let from = address([0, 0, 0, 9][trio.random.below(4)]);
             assert!(trio.peers[1].handle_datagram(trio.now, from, &mut datagram));
             if round % 50 == 0 {
@@ -102,7 +102,8 @@ impl Trio {
                 }
             }
             while let Some(mut transmit) = self.peers[peer].poll_transmit(self.now) {
-                let kind = Kind::of(&transmit.bytes).expect("a known kind, and not too long");
+                let kind =
+                    DatagramKind::of(&transmit.bytes).expect("a known kind, and not too long");
                 self.samples[kind as usize % 4].clone_from(&transmit.bytes);
                 if let Some(links) = self.peers.get_mut(usize::from(transmit.to.port())) {
                     links.handle_datagram(self.now, address(peer), &mut transmit.bytes);
@@ -141,33 +142,38 @@ impl Trio {
         let sample = self.samples[self.random.below(2)].clone();
         let peer = self.peers[self.random.below(3)].incarnation();
         let frame = match self.random.below(15) {
-            0 if d % 8 == 0 => Frame::Late(crate::frame::Late { sent: Stamp(a), wait_ms: c }),
-            0 => Frame::Media { sent: Stamp(a), patience: c as u8, payload: short },
-            13 => Frame::Mark(c),
+            0 if d % 8 == 0 => LinkFrame::Late(crate::frame::Late { sent: Stamp(a), wait_ms: c }),
+            0 => LinkFrame::Media { sent: Stamp(a), patience: c as u8, payload: short },
+            13 => LinkFrame::Mark(c),
             14 => {
                 let (came, held) = (self.number(0) as u32, self.number(0) as u32);
-                Frame::Marked(crate::frame::Marked { id: c % 32, came, held, loaded: d % 2 == 0 })
+                LinkFrame::Marked(crate::frame::Marked {
+                    id: c % 32,
+                    came,
+                    held,
+                    loaded: d % 2 == 0,
+                })
             }
             1 => {
                 let [loss] = self.random.bytes();
-                let report = Some(Report { stamp: Stamp(b), held_ms: c, silence_ms: d, loss });
-                Frame::Pulse(Pulse { flags: c as u8, stamp: Stamp(a), report, status: short })
+                let report = Some(PulseReport { stamp: Stamp(b), held_ms: c, silence_ms: d, loss });
+                LinkFrame::Pulse(Pulse { flags: c as u8, stamp: Stamp(a), report, status: short })
             }
-            2 => Frame::Challenge {
+            2 => LinkFrame::Challenge {
                 nonce: self.random.bytes(),
                 moved: c % 2 == 0,
                 worry: [Worry::None, Worry::Waiting, Worry::Failing][usize::from(d % 3)],
             },
-            3 => Frame::Echo(self.random.bytes()),
-            4 => Frame::Ack { id: id % 100, held: short },
+            3 => LinkFrame::Echo(self.random.bytes()),
+            4 => LinkFrame::Ack { id: id % 100, held: short },
             5 => {
                 let to = self.peers[self.random.below(3)].incarnation();
                 let (to, if_talking) = (*to.0.first_chunk().unwrap(), d % 2 == 0);
-                Frame::Forward { to, if_talking, datagram: &sample }
+                LinkFrame::Forward { to, if_talking, datagram: &sample }
             }
-            6 => Frame::Forwarded(&sample),
-            11 => Frame::SentTo((self.random.bytes::<16>(), c).into()),
-            12 => Frame::TryAt((self.random.bytes::<4>(), c).into()),
+            6 => LinkFrame::Forwarded(&sample),
+            11 => LinkFrame::SentTo((self.random.bytes::<16>(), c).into()),
+            12 => LinkFrame::TryAt((self.random.bytes::<4>(), c).into()),
             7 | 8 => {
                 let (length, count) = (self.number(1_500) as u32, self.random.below(4) as u8);
                 let size = length.div_ceil(count.max(1).into()).min(1_200);
@@ -176,9 +182,9 @@ impl Trio {
                 let share = if c % 2 == 0 { &peer.0[..] } else { short };
                 let bytes = &noise[..noise.len().min(size as usize)];
                 match self.random.below(6) {
-                    0 => Frame::WantShards { cut, held: id.into() },
-                    1 => Frame::Post(short),
-                    left => Frame::Shard(Shard { cut, index, left: left as u8, share, bytes }),
+                    0 => LinkFrame::WantShards { cut, held: id.into() },
+                    1 => LinkFrame::Post(short),
+                    left => LinkFrame::Shard(Shard { cut, index, left: left as u8, share, bytes }),
                 }
             }
             _ => {
@@ -187,7 +193,7 @@ impl Trio {
                 let bytes = &noise[..Shape::of(length as usize).size];
                 let index = self.random.below(10) as u64;
                 let index = self.number(index) as u8;
-                Frame::Fragment(Fragment { id, length, index, bytes })
+                LinkFrame::Fragment(Fragment { id, length, index, bytes })
             }
         };
         frame.append(frames, MAX_FRAMES);

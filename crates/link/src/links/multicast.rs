@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::Links;
-use crate::frame::{Frame, Stamp};
+use crate::frame::{LinkFrame, Stamp};
 use crate::group::{Cargo, Group, GroupKey, MAX_MULTICAST, claimed_queue};
 use crate::link::POOR_LOSS;
 use crate::table::Slot;
@@ -252,31 +252,31 @@ impl Links {
     /// Takes the frames that concern more than one link.
     pub(super) fn handle_frames(&mut self, now: Time, slot: Slot, frames: &[u8]) {
         let queued = self.is_queued(now);
-        for frame in Frame::parse(frames) {
+        for frame in LinkFrame::parse(frames) {
             match (frame, &mut self.group) {
-                (Frame::Shard(shard), _) => self.handle_shard(now, slot, shard),
-                (Frame::WantShards { cut, held }, _) => self.serve_shards(now, slot, cut, held),
-                (Frame::Post(message), _) => {
+                (LinkFrame::Shard(shard), _) => self.handle_shard(now, slot, shard),
+                (LinkFrame::WantShards { cut, held }, _) => self.serve_shards(now, slot, cut, held),
+                (LinkFrame::Post(message), _) => {
                     let event = LinkEvent::Message(self.table[slot].peer, message.to_vec());
                     self.common.events.push_back(event);
                 }
-                (Frame::Abroad { onward, datagram }, _) => {
+                (LinkFrame::Abroad { onward, datagram }, _) => {
                     self.handle_abroad(now, slot, onward, datagram)
                 }
-                (Frame::Mark(id), _) => self.handle_mark(now, slot, id),
-                (Frame::Marked(reply), _) => self.handle_marked(now, slot, reply),
-                (Frame::Late(late), _) => self.handle_late(now, slot, late),
-                (Frame::HasMulticast(counter, view), group) => {
+                (LinkFrame::Mark(id), _) => self.handle_mark(now, slot, id),
+                (LinkFrame::Marked(reply), _) => self.handle_marked(now, slot, reply),
+                (LinkFrame::Late(late), _) => self.handle_late(now, slot, late),
+                (LinkFrame::HasMulticast(counter, view), group) => {
                     // Anybody can send what we cannot open, so that counts only if we do lack the key.
                     let lacks_key = group.as_ref().is_some_and(|it| !it.has_key_of(view));
                     let link = &self.table[slot];
                     let has = link.reception.heard.next() > counter
                         || (lacks_key && self.is_locked_out(now, &link.peer));
                     self.group.iter_mut().filter(|_| !has).for_each(|it| it.trial.doubt(now));
-                    self.send_frame(now, slot, Frame::HadMulticast(has));
+                    self.send_frame(now, slot, LinkFrame::HadMulticast(has));
                 }
                 // A full queue drops unicast as well, and more of that would only fill it further.
-                (Frame::HadMulticast(yes), Some(group)) if yes || !queued => {
+                (LinkFrame::HadMulticast(yes), Some(group)) if yes || !queued => {
                     group.trial.handle_answer(now, &mut self.table[slot].reception, yes)
                 }
                 _ => {}
@@ -314,7 +314,7 @@ impl Links {
         let complained = mates.partition_point(|&slot| self.table[slot].reception.complained);
         for slot in mates.into_iter().take(count.max(complained)) {
             self.table[slot].reception.complained = false;
-            self.send_frame(now, slot, Frame::HasMulticast(counter, view));
+            self.send_frame(now, slot, LinkFrame::HasMulticast(counter, view));
         }
     }
 
@@ -348,7 +348,7 @@ impl Links {
     }
 
     /// Sends one frame at once, in a datagram that is not acknowledged.
-    pub(super) fn send_frame(&mut self, now: Time, slot: Slot, frame: Frame) {
+    pub(super) fn send_frame(&mut self, now: Time, slot: Slot, frame: LinkFrame) {
         self.send_encoded(now, slot, &wire::encode(&frame));
     }
 

@@ -4,16 +4,16 @@ use std::net::SocketAddr;
 
 use super::Links;
 use crate::Time;
-use crate::datagram::Kind;
-use crate::link::{Arrival, Path};
-use crate::seal::Sealed;
+use crate::datagram::DatagramKind;
+use crate::link::{CameBy, Path};
+use crate::seal::SealedDatagram;
 
 impl Links {
     /// Takes a datagram if it is for these links. Otherwise returns false and leaves it unchanged.
     pub fn handle_datagram(&mut self, now: Time, from: SocketAddr, datagram: &mut [u8]) -> bool {
         let taken = self.take_datagram(now, from, datagram);
         // A multicast that no key opens is not taken, but it shows that we are in range.
-        let multicast = Kind::of(datagram) == Some(Kind::Group)
+        let multicast = DatagramKind::of(datagram) == Some(DatagramKind::Group)
             && self.group.as_ref().is_some_and(|group| group.recognise(datagram).is_some());
         if taken || multicast {
             self.solitude.hear(now, multicast);
@@ -22,14 +22,14 @@ impl Links {
     }
 
     fn take_datagram(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> bool {
-        let event = match Kind::of(datagram) {
+        let event = match DatagramKind::of(datagram) {
             None => None,
-            Some(Kind::Group) => return self.handle_multicast(now, from, datagram),
-            Some(Kind::Knock) => {
+            Some(DatagramKind::Group) => return self.handle_multicast(now, from, datagram),
+            Some(DatagramKind::Knock) => {
                 self.knocks.handle_knock(now, from, datagram, self.uplink().is_some())
             }
-            Some(Kind::Answer) => self.knocks.handle_answer(now, datagram).map(Some),
-            Some(Kind::Media | Kind::Control | Kind::Pulse) => {
+            Some(DatagramKind::Answer) => self.knocks.handle_answer(now, datagram).map(Some),
+            Some(DatagramKind::Media | DatagramKind::Control | DatagramKind::Pulse) => {
                 return self.handle_sealed(now, Path::Direct(from), datagram);
             }
         };
@@ -47,14 +47,14 @@ impl Links {
     }
 
     pub(super) fn handle_sealed(&mut self, now: Time, path: Path, datagram: &[u8]) -> bool {
-        let Some(sealed) = Sealed::parse(datagram) else { return false };
+        let Some(sealed) = SealedDatagram::parse(datagram) else { return false };
         let mut buffer = std::mem::take(&mut self.buffer);
         let opened = self
             .table
             .with_tag(sealed.tag)
             .find_map(|slot| Some((slot, self.table[slot].seal.open(&sealed, &mut buffer)?.len())));
         if let Some((slot, length)) = opened {
-            let arrival = Arrival { now, path, counter: sealed.counter, length: datagram.len() };
+            let arrival = CameBy { now, path, counter: sealed.counter, length: datagram.len() };
             let frames = &buffer[..length];
             let effects = self.table[slot].receive(arrival, frames, &mut self.common);
             if effects.media {

@@ -5,8 +5,8 @@
 
 use super::Links;
 use crate::bucket::Bucket;
-use crate::datagram::Kind;
-use crate::frame::Frame;
+use crate::datagram::DatagramKind;
+use crate::frame::LinkFrame;
 use crate::link::{FEW, Link, Path, SEARCHERS};
 use crate::slices::NARROW;
 use crate::table::Slot;
@@ -22,7 +22,7 @@ const BLIND: (u8, std::time::Duration) = (6, ms(100));
 
 /// The search for relays, over all links.
 #[derive(Default)]
-pub(super) struct Search {
+pub(super) struct RelaySearch {
     /// The relay that was found last. Whoever bridges one broken link likely bridges the rest.
     favourite: Option<Slot>,
     /// Links that fail together try different members.
@@ -38,20 +38,21 @@ impl Links {
         if !self.table[from].is_member() {
             return;
         }
-        for frame in Frame::parse(frames) {
+        for frame in LinkFrame::parse(frames) {
             match frame {
-                Frame::Forward { to, if_talking, datagram } => {
+                LinkFrame::Forward { to, if_talking, datagram } => {
                     // Media is for a route in use, which our own doubts must not break.
                     let will_do = |link: &Link| {
                         (link.can_relay(now) || (link.is_member() && is_media(datagram)))
                             && (!if_talking || link.is_steady(now))
                     };
                     let target = self.table.with_prefix(&to).find(|&s| will_do(&self.table[s]));
-                    if let (Some(target), Some(kind)) = (target, Kind::of(datagram)) {
-                        let (link, frame) = (&mut self.table[target], Frame::Forwarded(datagram));
+                    if let (Some(target), Some(kind)) = (target, DatagramKind::of(datagram)) {
+                        let (link, frame) =
+                            (&mut self.table[target], LinkFrame::Forwarded(datagram));
                         let (count, at) = link.passed_blindly;
                         let lately = link.heard_at().is_some_and(|at| now - at < 2 * ALONE);
-                        if !lately && kind != Kind::Media && datagram.len() < NARROW / 4 {
+                        if !lately && kind != DatagramKind::Media && datagram.len() < NARROW / 4 {
                             if count >= BLIND.0 && now - at < BLIND.1 {
                                 continue;
                             }
@@ -67,7 +68,7 @@ impl Links {
                         self.ready.extend(passed);
                     }
                 }
-                Frame::Forwarded(datagram) => {
+                LinkFrame::Forwarded(datagram) => {
                     self.handle_sealed(now, Path::Relay(from), datagram);
                 }
                 _ => {}
@@ -91,8 +92,9 @@ impl Links {
         let relay = relays.iter().copied().find(|&it| self.is_camp_mate(it)).unwrap_or(relays[0]);
         let (to, plea) = (self.table[slot].prefix(), self.table[slot].compose_plea(relay));
         let Some(datagram) = plea.filter(|_| self.search.tries.take(now, 1)) else { return };
-        let frame = Frame::Forward { to, if_talking: true, datagram: &datagram };
-        let sealed = self.table[relay].compose_relayed(now, frame, Kind::Control, &mut self.common);
+        let frame = LinkFrame::Forward { to, if_talking: true, datagram: &datagram };
+        let sealed =
+            self.table[relay].compose_relayed(now, frame, DatagramKind::Control, &mut self.common);
         self.ready.extend(sealed);
     }
 
@@ -109,7 +111,7 @@ impl Links {
         (0..self.table.bound()).filter(usable).filter(|&relay| relay != slot).collect()
     }
 
-    /// On a full channel a relay is no way round anything.
+    /// On a full radio a relay is no way round anything.
     fn is_full(&self, now: Time) -> bool {
         self.common.uplink.is_congested(now) || self.crowding(now) > CROWDED
     }

@@ -16,12 +16,12 @@ use std::sync::Arc;
 use self::carrying::Waiting;
 pub use self::circle::BRANCHES;
 use self::circle::Circle;
-use self::gathering::Gathering;
+use self::gathering::Reassembly;
 use self::routing::Broadcast;
 pub use self::routing::WIDEST_FOR_TREES;
 use super::Links;
 use crate::coding::{Body, Shape};
-use crate::frame::{Cut, Frame, Shard};
+use crate::frame::{Cut, LinkFrame, Shard};
 use crate::table::Slot;
 use crate::{Digest, Incarnation, MAX_MESSAGE, Time};
 
@@ -43,7 +43,7 @@ pub(super) struct Spreading {
     /// Our latest, oldest first.
     broadcasts: VecDeque<Broadcast>,
     waiting: Waiting,
-    gathering: Gathering,
+    gathering: Reassembly,
     circle: Option<Box<Circle>>,
     /// Who has asked for a circle's shards. That may come before we have joined it.
     below: Vec<Incarnation>,
@@ -75,7 +75,7 @@ impl Links {
     /// Sends a short message in one datagram, which is not acknowledged.
     pub fn post(&mut self, now: Time, to: &Incarnation, message: &[u8]) {
         if let Some(slot) = self.table.find(to).filter(|_| message.len() <= MAX_POST) {
-            self.send_frame(now, slot, Frame::Post(message));
+            self.send_frame(now, slot, LinkFrame::Post(message));
         }
     }
 
@@ -120,7 +120,7 @@ impl Links {
         // Word of a view must not overtake that view.
         self.route_broadcasts(now);
         for (to, message) in std::mem::take(&mut self.spreading.told) {
-            self.route_post(now, self.slots(&to), Frame::Post(&message));
+            self.route_post(now, self.slots(&to), LinkFrame::Post(&message));
         }
     }
 

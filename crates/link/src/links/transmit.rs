@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use super::Links;
-use crate::datagram::{IP_OVERHEAD, Kind};
-use crate::frame::Frame;
+use crate::datagram::{DatagramKind, IP_OVERHEAD};
+use crate::frame::LinkFrame;
 use crate::link::{Link, Path};
 use crate::table::Slot;
 use crate::uplink::{Burst, Class};
@@ -70,7 +70,7 @@ impl Links {
         self.common.uplink.is_congested(now)
     }
 
-    /// The standing queue on our paths that is not our own doing, as on a full radio channel.
+    /// The standing queue on our paths that is not our own doing, as on a full radio.
     pub fn crowding(&self, now: Time) -> Duration {
         self.common.uplink.device().crowding(now)
     }
@@ -190,11 +190,11 @@ impl Links {
             Path::Direct(to) => Some(Transmit { to, bytes }),
             Path::Relay(relay) => {
                 let to = self.table[slot].prefix();
-                let frame = Frame::Forward { to, if_talking: false, datagram: &bytes };
+                let frame = LinkFrame::Forward { to, if_talking: false, datagram: &bytes };
                 self.table.get_mut(relay)?.compose_relayed(
                     now,
                     frame,
-                    Kind::of(&bytes)?,
+                    DatagramKind::of(&bytes)?,
                     &mut self.common,
                 )
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Links;
-use crate::frame::{Frame, Late, Stamp};
+use crate::frame::{Late, LinkFrame, Stamp};
 use crate::link::Path;
 use crate::table::Slot;
 use crate::uplink::Place;
@@ -32,7 +32,7 @@ impl Links {
         let (peer, wait) = (self.table[slot].peer, self.table[slot].waits.latest());
         if self.common.uplink.device().may_tell(now) {
             let late = Late { sent, wait_ms: wait.as_millis() as u16 };
-            let transmit = self.seal_alone(now, &peer, Frame::Late(late));
+            let transmit = self.seal_alone(now, &peer, LinkFrame::Late(late));
             self.ready.extend(transmit);
         }
     }
@@ -47,7 +47,7 @@ impl Links {
             .health(&self.common)
             .round_trip
             .min(self.witnesses.least_trip().saturating_add(JITTER));
-        // If the answer has waited too, the queue is the channel's, or both uplinks have one.
+        // If the answer has waited too, the queue is the radio's, or both uplinks have one.
         let doubtful = (now - at).saturating_sub(wait + trip) >= wait * 2 / 3;
         device.handle_wait(now, Place { doubtful, ..place }, wait, self.common.uplink.links);
     }

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use super::Links;
 use crate::datagram::IP_OVERHEAD;
-use crate::frame::{Frame, Marked};
+use crate::frame::{LinkFrame, Marked};
 use crate::link::{Link, Path};
 use crate::table::Slot;
 use crate::timers::{CLOCK_DRIFT, WITNESS_SILENCE};
-use crate::uplink::{Burst, Delays, MarkId, Sample};
+use crate::uplink::{Burst, Delays, MarkId, TrainSample};
 use crate::{Incarnation, Time, Transmit};
 
 /// They take turns, so that one link's own troubles are not taken for the uplink's.
@@ -24,7 +24,7 @@ const MAX_REPLIES: usize = 64;
 #[derive(Default)]
 pub(super) struct Witnesses {
     /// The next to serve is first.
-    serving: Vec<Witness>,
+    serving: Vec<QueueWitness>,
     /// The least round trip of the last witness that was seen at rest, in milliseconds.
     usual_trip: Option<f32>,
     /// The share of the latest long wait that was on the way out.
@@ -33,7 +33,7 @@ pub(super) struct Witnesses {
     replies: Vec<(Incarnation, MarkId, Time)>,
 }
 
-struct Witness {
+struct QueueWitness {
     peer: Incarnation,
     /// What its clock read beyond ours at its first mark.
     offset: Option<u32>,
@@ -60,7 +60,7 @@ impl Links {
             let (came, held) = (clock(at), (now - at).as_micros() as u32);
             let loaded = self.common.uplink.device().is_loaded(now);
             let reply =
-                self.seal_alone(now, &peer, Frame::Marked(Marked { id, came, held, loaded }));
+                self.seal_alone(now, &peer, LinkFrame::Marked(Marked { id, came, held, loaded }));
             self.ready.extend(reply);
         }
     }
@@ -83,7 +83,7 @@ impl Links {
             waits = Delays { out: waits.out + out, back: waits.back + hidden - out };
         }
         witness.wait = waits.out;
-        let sample = Sample { delays, waits, loaded: reply.loaded };
+        let sample = TrainSample { delays, waits, loaded: reply.loaded };
         if device.handle_sample(now, reply.id, sample) {
             for witness in serving {
                 witness.least.take_if(|_| std::mem::take(&mut witness.wait) > LONG);
@@ -122,7 +122,7 @@ impl Links {
             let (peer, (count, since)) = (witness.peer, witness.unanswered.unwrap_or((0, now)));
             witness.unanswered = Some((count.saturating_add(1), since));
             for (place, index) in places.into_iter().zip(0..) {
-                let mark = self.seal_alone(now, &peer, Frame::Mark(first.wrapping_add(index)));
+                let mark = self.seal_alone(now, &peer, LinkFrame::Mark(first.wrapping_add(index)));
                 marks.extend(mark.map(|mark| (place, mark)));
             }
         }
@@ -160,7 +160,14 @@ impl Links {
             let flaws = |link: &&&Link| (link.is_failing(now), !link.is_member());
             let Some(link) = links.iter().min_by_key(flaws) else { return };
             let (offset, least, at_rest, wait, unanswered) = Default::default();
-            serving.push(Witness { peer: link.peer, offset, least, at_rest, wait, unanswered });
+            serving.push(QueueWitness {
+                peer: link.peer,
+                offset,
+                least,
+                at_rest,
+                wait,
+                unanswered,
+            });
         }
     }
 
@@ -168,7 +175,7 @@ impl Links {
         &mut self,
         now: Time,
         peer: &Incarnation,
-        frame: Frame,
+        frame: LinkFrame,
     ) -> Option<Transmit> {
         let slot = self.table.find(peer)?;
         let (path, bytes) = self.table[slot].compose_mark(now, frame, &mut self.common)?;
@@ -183,7 +190,7 @@ impl Witnesses {
     }
 }
 
-impl Witness {
+impl QueueWitness {
     /// The delays of this mark, and the least.
     fn measure(&mut self, now: Time, sent_at: Time, reply: Marked) -> (Delays, Delays) {
         let ahead = reply.came.wrapping_sub(clock(sent_at));

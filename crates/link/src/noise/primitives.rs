@@ -10,7 +10,7 @@ use snow::resolvers::CryptoResolver;
 use snow::types::{Cipher, Dh, Hash, Random};
 
 use super::Seed;
-use crate::seal::{Secret, nonce};
+use crate::seal::{IncarnationSecret, nonce};
 
 /// The primitives of one handshake, whose only randomness is its ephemeral key.
 pub(super) struct Seeded(pub Seed);
@@ -43,7 +43,7 @@ impl Random for Seeded {
 #[derive(Default)]
 struct X25519 {
     seed: Seed,
-    secret: Option<Secret>,
+    secret: Option<IncarnationSecret>,
 }
 
 impl Dh for X25519 {
@@ -61,7 +61,7 @@ impl Dh for X25519 {
 
     fn set(&mut self, private: &[u8]) {
         self.seed.copy_from_slice(private);
-        self.secret = Some(Secret::from_seed(&self.seed));
+        self.secret = Some(IncarnationSecret::from_seed(&self.seed));
     }
 
     fn generate(&mut self, random: &mut dyn Random) -> Result<(), Error> {

@@ -1,12 +1,12 @@
-//! The queue that stands before our bursts, if it is the channel's.
+//! The queue that stands before our bursts, if it is the radio's.
 //!
 //! Heads that come late may have met a queue, or only a longer route. A queue that is overfed either
 //! grows, or is full and drops. A route does neither. If the replies come late as well, the queue is
-//! the channel's. If they do not, it is our own uplink's, which [`super::watch`] measures.
+//! the radio's. If they do not, it is our own uplink's, which [`super::watch`] measures.
 
 use std::time::Duration;
 
-use super::trains::{Delays, Sample, Train, Trains};
+use super::trains::{Delays, Train, TrainSample, Trains};
 use crate::timers::DETOUR;
 
 /// A head is late if it waits this many milliseconds longer than the backlog and jitter explain.
@@ -19,30 +19,30 @@ const LOST: usize = 4;
 const STEADY: f32 = 15.0;
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Verdict {
+pub(super) enum QueueVerdict {
     Clear,
     /// The newest head was late.
     Unsure,
     /// Heads have long been late, with no sign of a queue.
     Detour,
-    /// The channel has a queue of this length.
+    /// The radio has a queue of this length.
     Crowded(Duration),
 }
 
-pub(super) fn judge(trains: &Trains) -> Verdict {
+pub(super) fn judge(trains: &Trains) -> QueueVerdict {
     let recent = trains.since(trains.queue_from).skip_while(|train| train.head().is_none());
     let run = recent.take_while(|train| train.head().is_none() || trains.is_late(train));
-    let heads: Vec<(&Train, Sample)> =
+    let heads: Vec<(&Train, TrainSample)> =
         run.clone().filter_map(|train| Some((train, train.head()?))).collect();
     let (Some(&(newest, last)), Some(&(oldest, _))) = (heads.first(), heads.last()) else {
-        return Verdict::Clear;
+        return QueueVerdict::Clear;
     };
     let (lasted, noise) = (newest.at - oldest.at, trains.noise());
     let heads = &heads[..heads.len().min(LONGEST_RUN)];
     let (oldest, first) = heads[heads.len() - 1];
     let span = (newest.at - oldest.at).as_secs_f32() * 1e3;
     if span == 0.0 {
-        return Verdict::Unsure;
+        return QueueVerdict::Unsure;
     }
 
     let rise = last.waits.out - first.waits.out;
@@ -59,8 +59,8 @@ pub(super) fn judge(trains: &Trains) -> Verdict {
     let others = 3 * heads.iter().filter(|(_, it)| alike(it.waits)).count() > 2 * heads.len();
     let wait = last.waits.back.min(newest.excess().unwrap_or(0.0)).max(0.0);
     match grows || full {
-        true if others => Verdict::Crowded(Duration::from_secs_f32(wait / 1e3)),
-        false if lasted > DETOUR => Verdict::Detour,
-        _ => Verdict::Unsure,
+        true if others => QueueVerdict::Crowded(Duration::from_secs_f32(wait / 1e3)),
+        false if lasted > DETOUR => QueueVerdict::Detour,
+        _ => QueueVerdict::Unsure,
     }
 }

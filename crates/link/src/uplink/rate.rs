@@ -26,7 +26,7 @@ const PRIOR: f32 = 3.0;
 /// own jitter, and a rate that a radio could have, to find a cap from such bursts alone.
 const MANY: f32 = 6.0;
 
-pub(super) struct Finding {
+pub(super) struct CapEstimate {
     /// In bits a second.
     pub cap: Option<u32>,
     /// It holds for the trains from this one on.
@@ -35,7 +35,7 @@ pub(super) struct Finding {
 
 /// Least squares of delay on bytes, with a slope in common and an intercept for each train.
 #[derive(Clone, Copy, Default)]
-struct Fit {
+struct LeastSquares {
     xx: f32,
     xy: f32,
     yy: f32,
@@ -47,9 +47,9 @@ struct Fit {
     since: Time,
 }
 
-pub(super) fn judge(trains: &Trains, cap: Option<u32>, sending: u32) -> Option<Finding> {
+pub(super) fn judge(trains: &Trains, cap: Option<u32>, sending: u32) -> Option<CapEstimate> {
     let believed = cap.map_or(0.0, |cap| 8_000.0 / cap as f32);
-    let (mut fit, mut boldest) = (Fit::default(), None::<(f32, Fit)>);
+    let (mut fit, mut boldest) = (LeastSquares::default(), None::<(f32, LeastSquares)>);
     for train in trains.since(trains.fit_from) {
         if fit.add(train, trains.is_late(train)) {
             let surprise = (fit.slope() - believed).abs() / fit.error(trains.noise());
@@ -64,13 +64,13 @@ pub(super) fn judge(trains: &Trains, cap: Option<u32>, sending: u32) -> Option<F
             }
         }
     }
-    let clear = |fit: &Fit, by: f32| fit.slope() > by * fit.error(trains.noise());
+    let clear = |fit: &LeastSquares, by: f32| fit.slope() > by * fit.error(trains.noise());
     let fit = boldest
         .map(|(_, fit)| fit)
         .or(Some(fit).filter(|it| cap.is_some() && clear(it, 2.0 * SURE)))?;
     let rate = Some(8_000.0 / fit.slope()).filter(|rate| clear(&fit, LIKELY) && *rate < WIDE);
     let found = rate.map(|rate| rate.max(SLOWEST) as u32);
-    found.or(cap).map(|_| Finding { cap: found, since: fit.since })
+    found.or(cap).map(|_| CapEstimate { cap: found, since: fit.since })
 }
 
 /// What the trains of one burst at `at` show by `now`, in bits a second, if that is a limit. A mark
@@ -93,7 +93,7 @@ pub(super) fn first_impression(trains: &Trains, at: Time, now: Time) -> Option<u
     tells.then_some((bytes * 8_000.0 / spread) as u32)
 }
 
-impl Fit {
+impl LeastSquares {
     /// Returns whether the train tells anything.
     fn add(&mut self, train: &Train, late: bool) -> bool {
         let points = train.marks.iter().filter_map(|(x, it)| Some((*x, it.as_ref()?.delays.out)));

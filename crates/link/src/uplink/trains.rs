@@ -26,7 +26,7 @@ pub(crate) struct Delays {
 
 /// What a reply tells.
 #[derive(Clone, Copy)]
-pub(crate) struct Sample {
+pub(crate) struct TrainSample {
     /// Each is off by a constant of the link's, since clocks differ.
     pub delays: Delays,
     /// The same, less the least that the link has had.
@@ -42,7 +42,7 @@ pub(super) struct Train {
     foreseen: f32,
     first_id: MarkId,
     /// The bytes of the burst ahead of each mark, and its reply.
-    pub marks: Vec<(f32, Option<Sample>)>,
+    pub marks: Vec<(f32, Option<TrainSample>)>,
 }
 
 pub(super) struct Trains {
@@ -63,7 +63,7 @@ impl Train {
         Self { at, foreseen: foreseen.as_secs_f32() * 1e3, first_id: 0, marks }
     }
 
-    pub fn head(&self) -> Option<Sample> {
+    pub fn head(&self) -> Option<TrainSample> {
         self.marks[0].1
     }
 
@@ -92,7 +92,7 @@ impl Trains {
     }
 
     /// Returns whether it is a head's.
-    pub fn handle_sample(&mut self, id: MarkId, sample: Sample) -> bool {
+    pub fn handle_sample(&mut self, id: MarkId, sample: TrainSample) -> bool {
         let found = self.all.iter_mut().rev().find_map(|it| Some((it.place_of(id)?, it)));
         let Some((place, train)) = found else { return false };
         let other = train.marks.iter().enumerate().find_map(|(at, mark)| Some((at, mark.1?)));

@@ -27,7 +27,7 @@ pub(crate) struct Place {
     pub at: Time,
     /// The bytes that had ever been sent, with it.
     pub total: u64,
-    /// Word of its wait has waited too, so the queue may be the channel's.
+    /// Word of its wait has waited too, so the queue may be the radio's.
     pub doubtful: bool,
 }
 

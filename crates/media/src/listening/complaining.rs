@@ -10,15 +10,15 @@ use muster_membership::{SeatIndex, View};
 
 use super::Listening;
 use crate::frame::{KeyId, PERIOD};
-use crate::media::Context;
-use crate::packet::{Item, Report};
+use crate::media::MediaContext;
+use crate::packet::{Item, ListenerReport};
 use crate::seats::Seats;
 
 /// When a multicast stalls, only the members in so many seats after its speaker's complain at once.
 /// The others wait this long, and up to half as long again.
 const SENTINELS: usize = 4;
 pub(super) const LEAVE_TO_SENTINELS: Duration = ms(170);
-/// Each bundle earns this share of a complaint, and so many may be saved up. When the channel is
+/// Each bundle earns this share of a complaint, and so many may be saved up. When the radio is
 /// full, everybody misses everything, and must not make it fuller.
 const COMPLAINT_SHARE: f32 = 0.15;
 const MAX_COMPLAINTS: f32 = 24.0;
@@ -30,11 +30,12 @@ pub(super) const ROLL_CALL: Duration = ms(700);
 /// A roster may go on saying for this long that somebody talks who has stopped.
 const STALE_WORD: Duration = ms(1_500);
 /// The report of a listener that has had no frame.
-const NOTHING: Report = Report { newest: 0, missing: 0, stalled: true, poor: false };
+const NOTHING: ListenerReport =
+    ListenerReport { newest: 0, missing: 0, stalled: true, poor: false };
 
 impl Listening {
     /// Answers a speaker who doubts that we listen.
-    pub fn handle_hello(&mut self, cx: &mut Context, speaker: Incarnation) {
+    pub fn handle_hello(&mut self, cx: &mut MediaContext, speaker: Incarnation) {
         if !self.on_hook && cx.keys.with(Default::default(), &speaker).is_some() {
             let (now, stream) = (cx.now, self.streams.get_mut(&speaker));
             let report = stream.map(|stream| stream.report(now, !stream.is_talking(now)));
@@ -42,7 +43,12 @@ impl Listening {
         }
     }
 
-    pub(super) fn complain(&mut self, cx: &mut Context, to: &Incarnation, report: Report) {
+    pub(super) fn complain(
+        &mut self,
+        cx: &mut MediaContext,
+        to: &Incarnation,
+        report: ListenerReport,
+    ) {
         // Nothing is mended behind a queue.
         let futile = cx.is_overloaded() || cx.links.crowding(cx.now) > PERIOD * 2;
         if !self.on_hook && self.complaints < MAX_COMPLAINTS && !futile {
@@ -54,7 +60,7 @@ impl Listening {
     }
 
     /// Reports the streams that have stalled, and the talkers whom we do not hear at all.
-    pub fn watch(&mut self, cx: &mut Context) {
+    pub fn watch(&mut self, cx: &mut MediaContext) {
         if cx.now >= self.roll_call.0 {
             self.call_roll(cx);
         }
@@ -107,7 +113,7 @@ impl Listening {
         self.survey(now);
     }
 
-    fn call_roll(&mut self, cx: &mut Context) {
+    fn call_roll(&mut self, cx: &mut MediaContext) {
         let heard =
             |peer| self.streams.get(peer).is_some_and(|it| cx.now - it.heard_at < STALE_WORD);
         let talks = |peer| {
@@ -119,7 +125,7 @@ impl Listening {
         let (_, before) = std::mem::replace(&mut self.roll_call, (cx.now + ROLL_CALL, unheard));
         let still = before.iter().filter(|it| self.roll_call.1.contains(it) && !self.on_hook);
         for speaker in still.collect::<Vec<_>>() {
-            self.complain(cx, speaker, Report { poor: true, ..NOTHING });
+            self.complain(cx, speaker, ListenerReport { poor: true, ..NOTHING });
             if !cx.links.is_locked_out(cx.now, speaker) {
                 cx.links.seek_path(cx.now, speaker);
             }
@@ -129,7 +135,7 @@ impl Listening {
 }
 
 /// How long we leave it to others to complain of a multicast from the seat that `id` names.
-pub(super) fn patience(cx: &Context, id: KeyId) -> Duration {
+pub(super) fn patience(cx: &MediaContext, id: KeyId) -> Duration {
     match cx.keys.view(id.view).and_then(|view| place(cx, view, id.seat)).unwrap_or(0) {
         ..=SENTINELS => Duration::ZERO,
         place => LEAVE_TO_SENTINELS + LEAVE_TO_SENTINELS * place as u32 / 128,
@@ -137,18 +143,18 @@ pub(super) fn patience(cx: &Context, id: KeyId) -> Duration {
 }
 
 /// The share of a complaint that one bundle earns us.
-pub(super) fn share(cx: &Context, multicast: bool) -> f32 {
+pub(super) fn share(cx: &MediaContext, multicast: bool) -> f32 {
     let listeners = if multicast { cx.keys.members() } else { 1 };
     COMPLAINT_SHARE.min(MULTICAST_SHARE / listeners as f32)
 }
 
-fn is_sentinel(cx: &Context, speaker: &Incarnation) -> bool {
+fn is_sentinel(cx: &MediaContext, speaker: &Incarnation) -> bool {
     let view = cx.keys.seated_in();
     view.and_then(|view| place(cx, view, Seats::index_of(view, speaker)?)).unwrap_or(0) <= SENTINELS
 }
 
 /// How many seats after the `speaker`'s ours is.
-fn place(cx: &Context, view: &View, speaker: SeatIndex) -> Option<usize> {
+fn place(cx: &MediaContext, view: &View, speaker: SeatIndex) -> Option<usize> {
     let me = usize::from(Seats::index_of(view, &cx.keys.me.1)?);
     Some((me + view.seats.len() - usize::from(speaker) % view.seats.len()) % view.seats.len())
 }

@@ -9,10 +9,10 @@ use serde_bytes::Bytes;
 use super::{FEW, Speaking};
 use crate::frame::PERIOD;
 use crate::handing::KEYS_OF_ONE;
-use crate::history::Spoken;
+use crate::history::PastFrame;
 use crate::listening::Listening;
-use crate::media::Context;
-use crate::packet::{Bundle, Item, Report};
+use crate::media::MediaContext;
+use crate::packet::{Bundle, Item, ListenerReport};
 use crate::seats::Seats;
 
 /// A frame is worth sending again for this long, plus half a round trip.
@@ -25,9 +25,9 @@ impl Speaking {
     /// Sends again what `peer` lacks.
     pub fn handle_report(
         &mut self,
-        cx: &mut Context,
+        cx: &mut MediaContext,
         peer: Incarnation,
-        report: Report,
+        report: ListenerReport,
         heard: &Listening,
     ) {
         let Some(device) = cx.keys.with(ViewNumber::default(), &peer) else { return };
@@ -59,7 +59,7 @@ impl Speaking {
         let (now, sent, talk) = (cx.now, self.history.len() - self.unsent, self.talk(cx));
         // The last frame also tells a listener that we have stopped.
         let tells = |at: usize| talk.next == 0 && report.stalled && at + 1 == sent;
-        let wanted = |at: usize, spoken: &Spoken| {
+        let wanted = |at: usize, spoken: &PastFrame| {
             let useful = now - spoken.at < RESEND_WITHIN + link.round_trip / 2;
             tells(at) || (at < sent && useful && report.lacks(spoken.frame.sequence))
         };
@@ -86,7 +86,7 @@ impl Speaking {
     /// Hands `peer` the keys, from `view` on, under which it has been spoken to.
     pub fn handle_lacks(
         &mut self,
-        cx: &mut Context,
+        cx: &mut MediaContext,
         peer: Incarnation,
         view: ViewNumber,
         public: &[u8],

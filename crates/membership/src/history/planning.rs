@@ -9,7 +9,7 @@ use muster_link::wire;
 use serde::{Deserialize, Serialize};
 
 use super::{BLIND_STEPS, Certified, Chain, History};
-use crate::changes::Changes;
+use crate::changes::ViewDiff;
 use crate::limits::BATCH_BYTES;
 use crate::{View, ViewNumber};
 
@@ -23,7 +23,7 @@ const BATCH_STEPS: usize = 48;
 pub(crate) enum Leg {
     Chain(Chain),
     /// A later view, and steps on top of it.
-    Jump(Box<Changes>, Vec<Arc<Certified>>),
+    Jump(Box<ViewDiff>, Vec<Arc<Certified>>),
 }
 
 impl Leg {
@@ -87,7 +87,7 @@ impl History {
         let at = self.position(known.number);
         let jump = self.furthest_proof(known, at.unwrap_or(0), end).and_then(|(base, reach)| {
             let base = base.min(last_base);
-            let changes = Changes::between(known, &self.entries[base].view);
+            let changes = ViewDiff::between(known, &self.entries[base].view);
             // A jump is no use if the steps that it skips are shorter than what it must say.
             let pays =
                 |at| at < base && self.bytes_between(at, base) > wire::encode(&changes).len();

@@ -25,7 +25,7 @@ const FRESH_TICKET: u32 = 4;
 #[derive(Default)]
 pub(super) struct CatchUp {
     /// Messages that need a view that we lack.
-    early: VecDeque<Early>,
+    early: VecDeque<EarlyMessage>,
     behind_since: Option<Time>,
     fetched_at: Option<Time>,
     /// Whom we last asked, until it refers us to another.
@@ -53,7 +53,7 @@ pub(super) struct CatchUp {
     pub referred_to: Option<SocketAddr>,
 }
 
-struct Early {
+struct EarlyMessage {
     needs: ViewNumber,
     came_at: Time,
     from: Incarnation,
@@ -113,7 +113,12 @@ impl Membership {
         if self.may_know_better(&sender.0) {
             self.catch_up.early.retain(|early| now - early.came_at < KEYING_LIFE);
             self.catch_up.early.truncate(MAX_EARLY - 1);
-            self.catch_up.early.push_back(Early { needs, came_at: now, from: sender.1, message });
+            self.catch_up.early.push_back(EarlyMessage {
+                needs,
+                came_at: now,
+                from: sender.1,
+                message,
+            });
         }
     }
 

@@ -10,7 +10,7 @@ mod trail;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use muster_consensus::{Closing, Deed, Entry, Memory, Place, Signer, Step};
+use muster_consensus::{Closing, Memory, RollEntry, SignedClosing, Signer, SignerSeat, Step};
 use muster_keys::{Epoch, Holder, Keying};
 use muster_link::{
     CallId, DeviceId, Digest, Incarnation, Retry, Signature, Time, WIDEST_FOR_TREES,
@@ -31,11 +31,11 @@ use crate::{Ending, Output, Trace, View, ViewNumber};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Close {
     /// The sender would close this view.
-    Ask(ViewNumber, Option<circle::Place>),
+    Ask(ViewNumber, Option<circle::SignerPlace>),
     /// The sender's place is below the receiver's.
     Below,
     /// With the hash of the view.
-    Offer(Digest, Arc<Offer>),
+    Offer(Digest, Arc<SigningOffer>),
     Roll(Arc<Roll>),
     /// With the hash of the closing.
     Signed(Digest, Signature),
@@ -48,8 +48,8 @@ pub(crate) enum Close {
 
 /// What a signer would sign now. It binds the signer to nothing.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Offer {
-    entry: Entry,
+pub(crate) struct SigningOffer {
+    entry: RollEntry,
     /// That of its unfinished vote.
     step: Option<Arc<Step>>,
     key_package: ByteBuf,
@@ -172,7 +172,7 @@ impl Membership {
         self.send(now, founder.1, Message::Close(Close::Offer(view.hash(), offer)));
     }
 
-    fn offer(&mut self, now: Time, view: &View, founder: DeviceId) -> Offer {
+    fn offer(&mut self, now: Time, view: &View, founder: DeviceId) -> SigningOffer {
         // Where others have retired and left no quorum, we are about to do the same. To call
         // ourselves sure would make a quorum on paper, which can neither vote nor close.
         let stalled = !self.presence.could_have_quorum()
@@ -191,13 +191,17 @@ impl Membership {
         // If all have hung up, one goes on to end the call as its last member.
         let stays = self.intent.wants_in() || founder == self.me.0;
         let accepted = self.voter.acceptor().accepted();
-        let entry = Entry {
+        let entry = RollEntry {
             seat: heir.first_seat(),
-            place: if stays { Place::Seated } else { Place::Left },
+            place: if stays { SignerSeat::Seated } else { SignerSeat::Left },
             memory,
             vote: accepted.map(|accepted| accepted.view),
         };
-        Offer { entry, step: accepted.map(|it| it.step.clone()), key_package: key_package.clone() }
+        SigningOffer {
+            entry,
+            step: accepted.map(|it| it.step.clone()),
+            key_package: key_package.clone(),
+        }
     }
 
     fn sign_roll(&mut self, now: Time, view: &Arc<View>, roll: Arc<Roll>) {
@@ -227,7 +231,7 @@ impl Membership {
         let Some(signed) = self.closings.signed.values().find(|it| it.hash == hash) else {
             return false;
         };
-        let deed = Deed { closing: signed.roll.closing.clone(), signatures };
+        let deed = SignedClosing { closing: signed.roll.closing.clone(), signatures };
         let Some(first) = deed.verify(&signed.view) else { return false };
         let roll = signed.roll.clone();
         let trail = self.trail_to_successor(&signed.view, deed.clone());

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_consensus::{Act, Notice, Question};
+use muster_consensus::{Act, Question, SignedAct};
 use muster_keys::Holder;
 use muster_link::{DeviceId, Signature, Time, wire};
 
@@ -42,7 +42,7 @@ impl Membership {
         let view = self.changeable_view()?;
         let act = Act::CancelTickets(*view.tickets.last().ok_or(CommandError::NotSeated)?);
         self.notices.retain(|notice| notice.act != act);
-        self.notices.push(Notice::new(self.call, act, &self.who.identity));
+        self.notices.push(SignedAct::new(self.call, act, &self.who.identity));
         self.stirred = true;
         Ok(())
     }

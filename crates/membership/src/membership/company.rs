@@ -43,7 +43,7 @@ const SHUN: Duration = ms(3_000);
 pub(super) struct Company {
     /// The call is not the one that the person is in.
     unshown: bool,
-    leads: BTreeMap<SocketAddr, Lead>,
+    leads: BTreeMap<SocketAddr, SignOfLife>,
     met: BTreeMap<DeviceId, Met>,
     sides: Vec<Side>,
     /// When we last entered each side call.
@@ -67,7 +67,7 @@ pub struct Side {
     company: BTreeMap<DeviceId, Option<SocketAddr>>,
 }
 
-struct Lead {
+struct SignOfLife {
     seen_at: Time,
     retry: Retry,
 }
@@ -122,7 +122,7 @@ impl Company {
     /// Notes a sign of life.
     fn lead(&mut self, now: Time, address: SocketAddr) {
         if self.leads.len() < 2 * MAX_MEMBERS || self.leads.contains_key(&address) {
-            let fresh = Lead { seen_at: now, retry: Retry::default() };
+            let fresh = SignOfLife { seen_at: now, retry: Retry::default() };
             self.leads.entry(address).or_insert(fresh).seen_at = now;
         }
     }

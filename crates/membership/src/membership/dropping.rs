@@ -1,6 +1,6 @@
 //! Dropping the silent. The proposer suspects, and a majority's fresh answers decide.
 
-use muster_consensus::{Hearing, Query, Silence, Testimony};
+use muster_consensus::{Query, Silence, SilenceAnswers, Testimony};
 use muster_link::{DeviceId, Incarnation, Time, ms};
 
 use super::Membership;
@@ -11,7 +11,7 @@ use crate::{Standing, Trace, View};
 
 /// A query of ours that is still fresh, and the answers so far.
 pub(super) struct Inquiry {
-    hearing: Hearing,
+    hearing: SilenceAnswers,
     asked_at: Time,
 }
 
@@ -58,7 +58,7 @@ impl Membership {
             self.trace(Trace::Rare("hurried drop"));
         }
         self.broadcast(now, Message::Query(self.me.1, query.clone()));
-        self.inquiry = Some(Inquiry { hearing: Hearing::new(query), asked_at: now });
+        self.inquiry = Some(Inquiry { hearing: SilenceAnswers::new(query), asked_at: now });
     }
 
     pub(super) fn testify(&mut self, now: Time, view: &View, asker: Incarnation, query: &Query) {

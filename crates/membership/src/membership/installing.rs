@@ -9,7 +9,7 @@ use super::Membership;
 use crate::history::History;
 use crate::limits::MAX_ADDRESSES;
 use crate::message::Addresses;
-use crate::record::{Held, Item, Record};
+use crate::record::{AfterWrite, Record, RecordItem};
 use crate::round::Round;
 use crate::tuning::FORMER_SIDE_LIFE;
 use crate::{Ending, Event, KeyEvent, Passage, Trace, View};
@@ -26,7 +26,7 @@ impl Membership {
         history.push(next.clone(), certified.clone());
         self.keeper.archive.push(&previous, &next, certified.clone());
         self.trace(Trace::Installed(next, Some(certified.certificate.clone())));
-        self.enter(now, Some(previous), Item::Step(certified));
+        self.enter(now, Some(previous), RecordItem::Step(certified));
     }
 
     /// Starts the chain again at a view that is believed without its certificate.
@@ -37,10 +37,10 @@ impl Membership {
         self.open_gates(now, &base);
         self.trace(Trace::Installed(base.clone(), None));
         self.trace(Trace::Incarnation(self.me.1));
-        self.enter(now, previous, Item::Base(base));
+        self.enter(now, previous, RecordItem::Base(base));
     }
 
-    fn enter(&mut self, now: Time, previous: Option<Arc<View>>, item: Item) {
+    fn enter(&mut self, now: Time, previous: Option<Arc<View>>, item: RecordItem) {
         let view = self.view().expect("just installed").clone();
         let seat = view.seat_of(self.me);
         let old_seat = previous.as_ref().and_then(|previous| previous.seat_of(self.me));
@@ -57,13 +57,13 @@ impl Membership {
         }
         self.voter.enter(&view);
         let made_by = match &item {
-            Item::Step(certified) => previous.map(|previous| (previous, certified.clone())),
+            RecordItem::Step(certified) => previous.map(|previous| (previous, certified.clone())),
             _ => None,
         };
         if self.record.is_some() {
             self.emit(Event::Committed(Passage { view: view.clone(), made_by }));
         }
-        self.save(item, Some(Held::Saved(view.clone())));
+        self.save(item, Some(AfterWrite::Saved(view.clone())));
         let resumed = seat.is_some()
             && !(self.retired || self.aside)
             && std::mem::take(&mut self.notes.retired);

@@ -1,6 +1,6 @@
 //! Hanging up. It is silent at once, but the vote stays until the call can do without it.
 
-use muster_consensus::{Act, Notice, Objection};
+use muster_consensus::{Act, Objection, SignedAct};
 use muster_link::{Time, ms};
 
 use super::Membership;
@@ -90,7 +90,7 @@ impl Membership {
             (_, Some(seat)) => {
                 let act = Act::Leave(seat.since);
                 if !self.notices.iter().any(|notice| notice.act == act) {
-                    self.notices.push(Notice::new(self.call, act, &self.who.identity));
+                    self.notices.push(SignedAct::new(self.call, act, &self.who.identity));
                 }
                 if !self.presence.is_quorate() {
                     self.refuse(Refusal::CutOff);

@@ -1,14 +1,14 @@
 //! Save, then speak: what is written, and what each write releases.
 
 use super::Membership;
-use crate::record::{Held, Item, Restored};
+use crate::record::{AfterWrite, RecordItem, Restored};
 use crate::{Event, Output, Trace};
 use muster_link::{Time, ms};
 use std::collections::VecDeque;
 
 impl Membership {
     /// Writes `item`, and lets `held` happen only once it is on disk.
-    pub(super) fn save(&mut self, item: Item, held: impl IntoIterator<Item = Held>) {
+    pub(super) fn save(&mut self, item: RecordItem, held: impl IntoIterator<Item = AfterWrite>) {
         if let Some(record) = &mut self.record {
             record.push(item);
             held.into_iter().for_each(|held| record.hold(held));
@@ -16,7 +16,7 @@ impl Membership {
     }
 
     pub(super) fn save_notes(&mut self) {
-        self.save(Item::Notes(self.notes.clone()), None);
+        self.save(RecordItem::Notes(self.notes.clone()), None);
     }
 
     pub(super) fn write(&mut self, now: Time) {
@@ -48,13 +48,13 @@ impl Membership {
         self.release(now, released);
     }
 
-    pub(super) fn release(&mut self, now: Time, released: VecDeque<Held>) {
+    pub(super) fn release(&mut self, now: Time, released: VecDeque<AfterWrite>) {
         self.stirred = true;
         for held in released {
             match held {
-                Held::Send(to, message) => self.send(now, to, message),
-                Held::Voted(view, ballot) => self.trace(Trace::VoteSaved(view, ballot)),
-                Held::Saved(view) => {
+                AfterWrite::Send(to, message) => self.send(now, to, message),
+                AfterWrite::Voted(view, ballot) => self.trace(Trace::VoteSaved(view, ballot)),
+                AfterWrite::Saved(view) => {
                     if view.seat_of(self.me).is_some() {
                         self.emit(Event::View(view.clone()));
                     }

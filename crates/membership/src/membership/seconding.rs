@@ -12,7 +12,7 @@ use super::Membership;
 use crate::message::Message;
 use crate::presence::Reach;
 use crate::tuning::{GUEST_LIFE, PROBE_EVERY, REPEAT_EVERY};
-use crate::{Standing, Ticket, Trace, View, Voice, is_quorum};
+use crate::{Say, Standing, Ticket, Trace, View, is_quorum};
 
 /// A move that somebody has put to us.
 pub(super) struct Move {
@@ -114,7 +114,7 @@ impl Membership {
     ) -> bool {
         let voice = |seat: &Reach| {
             let moved = self.scout.movers.contains_key(&seat.device).then_some(Standing::Sure);
-            Some(Voice { standing: moved.or(standing(seat))?, doubted: self.doubts(&seat.device) })
+            Some(Say { standing: moved.or(standing(seat))?, doubted: self.doubts(&seat.device) })
         };
         is_quorum(self.presence.seats().len(), self.presence.seats().iter().filter_map(voice))
     }

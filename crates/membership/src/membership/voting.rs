@@ -10,7 +10,7 @@ use super::Membership;
 use super::election::Election;
 use crate::history::Certified;
 use crate::message::{Flag, Message, Paxos, Proposed};
-use crate::record::{Held, Item};
+use crate::record::{AfterWrite, RecordItem};
 use crate::tuning::{FEW, PROBE_EVERY};
 use crate::{Ballot, View, ViewNumber};
 
@@ -191,7 +191,7 @@ impl Membership {
         if self.heeds(now, view, ballot)
             && let Some(vote) = self.voter.vote(warranted)
         {
-            let voted = Held::Voted(warranted.next().clone(), ballot);
+            let voted = AfterWrite::Voted(warranted.next().clone(), ballot);
             self.answer(now, view, ballot, Paxos::Vote(ballot, vote), Some(voted));
         }
     }
@@ -227,7 +227,7 @@ impl Membership {
         view: &View,
         ballot: Ballot,
         answer: Paxos,
-        also: Option<Held>,
+        also: Option<AfterWrite>,
     ) {
         // A request that is repeated while we write must not queue a second write behind the first.
         let same = |held: &Message| match (held, &answer) {
@@ -241,10 +241,10 @@ impl Membership {
             return;
         }
         self.round.answered_at = Some(now);
-        let answer = Held::Send(proposer(view, ballot), Message::Paxos(view.number, answer));
+        let answer = AfterWrite::Send(proposer(view, ballot), Message::Paxos(view.number, answer));
         let held = also.into_iter().chain([answer]);
         match self.record {
-            Some(_) => self.save(Item::Acceptor(self.voter.acceptor().clone()), held),
+            Some(_) => self.save(RecordItem::Acceptor(self.voter.acceptor().clone()), held),
             // It only breaks a tie, and nothing relies on its memory.
             None => self.release(now, held.collect()),
         }

@@ -28,7 +28,7 @@ pub(crate) struct Roster {
     /// The median over its links.
     trip_ms: u16,
     /// Most seats are alike, so each entry is given once.
-    entries: Vec<Entry>,
+    entries: Vec<BulletinEntry>,
     /// Which of them is each seat's.
     #[serde(with = "serde_bytes")]
     seats: Vec<u8>,
@@ -37,7 +37,7 @@ pub(crate) struct Roster {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Entry {
+struct BulletinEntry {
     status: Status,
     restarted: bool,
     present: bool,
@@ -67,7 +67,7 @@ impl Word {
 pub(super) struct Publisher {
     sent_at: Option<Time>,
     /// What the last roster said of each incarnation, and whether it was late.
-    said: BTreeMap<Incarnation, (Entry, bool)>,
+    said: BTreeMap<Incarnation, (BulletinEntry, bool)>,
     /// When those who asked for a roster of their own were last sent one.
     served_at: Time,
     claimed_at: Option<Time>,
@@ -117,7 +117,9 @@ impl Presence {
         // A hub that does not hear us is of no use to us, and knows less than the last.
         self.hub.handle_roster(at, touched_at(me), ms(roster.trip_ms.into()));
         for (index, seat) in view.seats.iter().enumerate().filter(|(index, _)| *index != me) {
-            let Some(Entry { status, restarted, present }) = entry(index).copied() else { return };
+            let Some(BulletinEntry { status, restarted, present }) = entry(index).copied() else {
+                return;
+            };
             // Nobody is more in touch with us than the hub is.
             let touched_at = touched_at(index).min(touched_at(me));
             let contact = self.contacts.get(&seat.incarnation);
@@ -153,21 +155,22 @@ impl Presence {
             .min(BEAT)
             .max(self.round_trip / 2 + 2 * self.slack());
         let presumed = status.camp.filter(|camp| self.is_home_of_most(Some(*camp)));
-        let is_news = |(seat, (voice, (entry, late))): (&Reach, &(Incarnation, (Entry, bool)))| {
-            let Some((old, was_late)) = said.get(voice) else { return false };
-            // All have taken an entrant to be where most are.
-            if old.status == Status::default() && presumed.is_some() && !was_late {
-                return seat.status != Status::default() && seat.status.camp != presumed;
-            }
-            let fitness = seat.device == me || seat.device == view.leader;
-            let begins = |flag| entry.status.is(flag) && !old.status.is(flag);
-            (*was_late && !late)
-                || (entry.present, entry.restarted) != (old.present, old.restarted)
-                || (fitness && entry.status.fitness() != old.status.fitness())
-                || entry.status.camp != old.status.camp
-                || (*late && old.status.is(Flag::Talking))
-                || begins(Flag::Hidden)
-        };
+        let is_news =
+            |(seat, (voice, (entry, late))): (&Reach, &(Incarnation, (BulletinEntry, bool)))| {
+                let Some((old, was_late)) = said.get(voice) else { return false };
+                // All have taken an entrant to be where most are.
+                if old.status == Status::default() && presumed.is_some() && !was_late {
+                    return seat.status != Status::default() && seat.status.camp != presumed;
+                }
+                let fitness = seat.device == me || seat.device == view.leader;
+                let begins = |flag| entry.status.is(flag) && !old.status.is(flag);
+                (*was_late && !late)
+                    || (entry.present, entry.restarted) != (old.present, old.restarted)
+                    || (fitness && entry.status.fitness() != old.status.fitness())
+                    || entry.status.camp != old.status.camp
+                    || (*late && old.status.is(Flag::Talking))
+                    || begins(Flag::Hidden)
+            };
         let news = self.seats.iter().zip(&told).any(is_news);
         let first = claims && *claimed_at < Some(self.hub.since()) || heir.is_some();
         let due =
@@ -211,7 +214,7 @@ impl Presence {
     }
 
     /// What to say of `seat`, and whether it is late.
-    fn entry(&self, seat: &Reach, me: DeviceId) -> (Entry, bool) {
+    fn entry(&self, seat: &Reach, me: DeviceId) -> (BulletinEntry, bool) {
         let mut status = seat.status;
         let mates = self.seats.iter().filter(|other| other.status.camp == seat.status.camp);
         // What differs from seat to seat, and nobody needs, would only make the roster long.
@@ -225,16 +228,17 @@ impl Presence {
         // Or every listener would look for a talker who is out of reach.
         status.set(Flag::Talking, status.is(Flag::Talking) && self.is_prompt(seat));
         let restarted = seat.standing != Standing::Sure;
-        (Entry { status, restarted, present: seat.present }, !self.is_prompt(seat))
+        (BulletinEntry { status, restarted, present: seat.present }, !self.is_prompt(seat))
     }
 
     fn draw_up(
         &self,
         view: &View,
         (hub, claims): (SeatIndex, bool),
-        told: &[(Incarnation, (Entry, bool))],
+        told: &[(Incarnation, (BulletinEntry, bool))],
     ) -> Roster {
-        let (mut entries, mut seats, mut late) = (Vec::<Entry>::new(), Vec::new(), Vec::new());
+        let (mut entries, mut seats, mut late) =
+            (Vec::<BulletinEntry>::new(), Vec::new(), Vec::new());
         for ((_, (entry, is_late)), index) in told.iter().zip(0..) {
             let mut entry = *entry;
             if entries.len() >= MAX_ENTRIES && !entry.status.is(Flag::Hub) {

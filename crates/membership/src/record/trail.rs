@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_consensus::Deed;
+use muster_consensus::SignedClosing;
 use muster_link::wire;
 use serde::{Deserialize, Serialize};
 
@@ -22,12 +22,12 @@ pub(crate) struct Stretch {
     /// The view that the first step applies to.
     after: ViewNumber,
     steps: Vec<Arc<Certified>>,
-    pub deed: Deed,
+    pub deed: SignedClosing,
 }
 
 impl Stretch {
     /// What `history` has up to the `closed` view.
-    pub fn new(history: &History, closed: &View, deed: Deed) -> Self {
+    pub fn new(history: &History, closed: &View, deed: SignedClosing) -> Self {
         let chain = history.whole();
         let mut steps = chain.steps;
         steps.truncate(closed.number.0.saturating_sub(chain.after.0) as usize);

@@ -9,7 +9,7 @@ use muster_link::{DeviceId, Digest, wire};
 
 use super::room::{Room, identity};
 use crate::archive::{Archive, Pages};
-use crate::changes::Changes;
+use crate::changes::ViewDiff;
 use crate::history::{Chain, History, Leg};
 use crate::message::Message;
 use crate::{Content, Refusal, View, ViewNumber};
@@ -18,7 +18,7 @@ const MB: usize = 1024 * 1024;
 
 /// Each way to offer `base` without a vote, to a peer that has `known`.
 fn offers(known: &View, base: View) -> [Message; 2] {
-    let jump = Leg::Jump(Box::new(Changes::between(known, &base)), Vec::new());
+    let jump = Leg::Jump(Box::new(ViewDiff::between(known, &base)), Vec::new());
     let chain = Chain { after: base.number, base: Some(Arc::new(base)), steps: Vec::new() };
     [Message::Legs(vec![jump], Vec::new()), Message::Legs(vec![Leg::Chain(chain)], Vec::new())]
 }

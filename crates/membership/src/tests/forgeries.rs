@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use muster_consensus::{Act, Canvass, Change, Notice, Step, Tally, Voter, Warrant};
+use muster_consensus::{Act, Canvass, Change, SignedAct, Step, Tally, Voter, Warrant};
 use muster_link::{Digest, wire};
 
 use super::room::{Peer, Room, address, identity};
@@ -194,7 +194,7 @@ fn a_key_is_never_used_if_its_commit_keeps_a_member_whom_the_list_omits() {
 
     // The same commit is then certified with a list that omits peer 4.
     let honest = proposals(&overheard).remove(0);
-    let leave = Notice::new(view.call(), Act::Leave(view.seats[4].since), &identity(4));
+    let leave = SignedAct::new(view.call(), Act::Leave(view.seats[4].since), &identity(4));
     let mut step = Step::clone(honest.proposal.step());
     step.changes.push(Change::Notice(leave));
     let (next, ballot) = (step.apply(&view).unwrap(), Ballot::zero(0));

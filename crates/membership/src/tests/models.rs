@@ -9,15 +9,15 @@ use muster_link::{DeviceId, Incarnation, Random, wire};
 use super::dice;
 use super::room::Room;
 use crate::history::{Certified, History, Leg};
-use crate::{Ballot, Certificate, Content, Seat, Standing, View, ViewNumber, Voice, is_quorum};
+use crate::{Ballot, Certificate, Content, Say, Seat, Standing, View, ViewNumber, is_quorum};
 
 /// Every way for `members` to answer or not, each with any standing, doubted or not.
-fn every_answer(members: u32) -> impl Iterator<Item = Vec<Option<Voice>>> {
+fn every_answer(members: u32) -> impl Iterator<Item = Vec<Option<Say>>> {
     (0..5_usize.pow(members)).map(move |code| {
         let voice = |seat| {
             let digit = code / 5_usize.pow(seat) % 5;
             let standing = *[Standing::Sure, Standing::Restarted].get(digit / 2)?;
-            Some(Voice { standing, doubted: digit % 2 == 1 })
+            Some(Say { standing, doubted: digit % 2 == 1 })
         };
         (0..members).map(voice).collect()
     })
@@ -28,7 +28,7 @@ fn the_quorum_rule_is_the_one_that_the_manual_states() {
     for members in 1..=6 {
         let half = f64::from(members) / 2.0;
         for answers in every_answer(members) {
-            let count = |test: fn(&Voice) -> bool| {
+            let count = |test: fn(&Say) -> bool| {
                 answers.iter().flatten().filter(|v| test(v)).count() as f64
             };
             let majority = count(|voice| !voice.doubted) > half;

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use muster_consensus::{
-    Act, Charter, Claim, Closing, Content, Deed, Entry, Mandate, Memory, Notice, Place, Question,
-    Request, Seat, Signer, Step, View, ViewNumber, Voucher,
+    Act, Charter, Claim, Closing, Content, Mandate, Memory, Question, Request, RollEntry, Seat,
+    SignedAct, SignedClosing, Signer, SignerSeat, Step, View, ViewNumber, Voucher,
 };
 use muster_link::{CallId, Digest, Identity, Incarnation, Name, Signature};
 
@@ -32,7 +32,7 @@ pub enum Change {
     Expel,
 }
 
-/// A small stand-in for an [`Entry`].
+/// A small stand-in for an [`RollEntry`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Line {
     pub life: u8,
@@ -110,7 +110,7 @@ impl Papers {
             .map(|who| (who as u8, question.answer(CALL, true, &self.devices[who])));
         changes.extend(match self.change {
             Change::Release => {
-                Some(Real::Notice(Notice::new(CALL, Act::Leave(ViewNumber(1)), last)))
+                Some(Real::Notice(SignedAct::new(CALL, Act::Leave(ViewNumber(1)), last)))
             }
             Change::Expel => Some(Real::Expel(Mandate { yeses: yeses.collect(), question })),
             Change::Reseat | Change::Admit => None,
@@ -138,7 +138,7 @@ impl Papers {
         let signatures = listed
             .map(|(who, line)| self.sign(lives, lines, who, line).expect("it did").1)
             .collect();
-        let deed = Deed { closing: Arc::new(self.closing(lives, lines)), signatures };
+        let deed = SignedClosing { closing: Arc::new(self.closing(lives, lines)), signatures };
         let successor = deed.verify(&self.first).expect("what everybody signs is a deed");
         successor.barred.contains(&self.devices[self.members - 1].device())
     }
@@ -149,12 +149,12 @@ impl Papers {
         let listed = lines.into_iter().enumerate().filter_map(|(who, line)| Some((who, line?)));
         let mut roll: Vec<_> = listed.map(|(who, line)| self.entry(lives, who, line)).collect();
         let seated = self.members - usize::from(unfinished && self.change == Change::Expel);
-        roll.iter_mut().skip(seated).for_each(|entry| entry.place = Place::Withheld);
+        roll.iter_mut().skip(seated).for_each(|entry| entry.place = SignerSeat::Withheld);
         let (founder, ticket) = (self.devices[0].device(), self.devices[MOST].device());
         Closing { view: self.first.hash(), roll, steps, founder, ticket, keying: Digest([0; 32]) }
     }
 
-    fn entry(&mut self, lives: Lives, who: usize, line: Line) -> Entry {
+    fn entry(&mut self, lives: Lives, who: usize, line: Line) -> RollEntry {
         let memory = match line {
             Line { sure: true, .. } => Memory::Sure,
             Line { has_record: true, .. } => Memory::Record,
@@ -162,7 +162,7 @@ impl Papers {
         };
         let seat = seat(&self.devices[who], incarnation(MOST + who, line.life));
         let vote = line.has_voted.then(|| self.step(lives).1.hash());
-        Entry { seat, place: Place::Seated, memory, vote }
+        RollEntry { seat, place: SignerSeat::Seated, memory, vote }
     }
 }
 

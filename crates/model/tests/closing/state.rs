@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use muster_consensus::{Signer, Standing, Voice, is_quorum};
+use muster_consensus::{Say, Signer, Standing, is_quorum};
 
 use crate::papers::{Change, Line, Lines, Lives, MOST, Papers};
 
@@ -185,8 +185,8 @@ impl State {
     fn has_chosen(&self, papers: &Papers, view: usize) -> bool {
         let doubted = |who| view == 0 && papers.change == Change::Expel && who == papers.stay();
         let votes = self.votes[view].iter().enumerate();
-        let voices = votes
-            .filter_map(|(who, vote)| Some(Voice { standing: (*vote)?, doubted: doubted(who) }));
+        let voices =
+            votes.filter_map(|(who, vote)| Some(Say { standing: (*vote)?, doubted: doubted(who) }));
         is_quorum([papers.members, papers.stay()][view], voices)
     }
 

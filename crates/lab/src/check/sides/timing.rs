@@ -12,10 +12,10 @@ use crate::check::chain::Commit;
 use crate::check::changes::LONGEST_REKEY;
 use crate::check::findings::Findings;
 use crate::check::keyless::both_moved;
-use crate::check::keys::Keys;
+use crate::check::keys::KeyTimes;
 use crate::check::mute::{FRAME, Unheard};
 use crate::check::spans::Spans;
-use crate::check::witness::Who;
+use crate::check::witness::CastIndex;
 use crate::check::{Case, MS, Micros, NEVER};
 use crate::record::entry::Note;
 use crate::report::Promise;
@@ -79,18 +79,19 @@ impl<'a> SideCall<'a> {
     fn assess(&mut self, span: Range<Micros>) {
         let (at, epoch) = (span.start, self.case.world.at(span.start));
         let Some(last) = self.case.chain.last(self.id, at) else { return };
-        let visit = |who: Who| {
+        let visit = |who: CastIndex| {
             let state = &epoch.peers[who];
             let visit = self.visits[who].iter().find(|visit| visit.span.contains(&at));
             visit.filter(|_| state.is_present() && !state.in_doubt && !state.full)
         };
-        let votes = |&who: &Who| visit(who).is_some_and(|it| it.since <= last.seats[&who].since);
-        let voters: Vec<Who> = last.seats.keys().copied().filter(votes).collect();
-        let is_served = |&who: &Who| {
+        let votes =
+            |&who: &CastIndex| visit(who).is_some_and(|it| it.since <= last.seats[&who].since);
+        let voters: Vec<CastIndex> = last.seats.keys().copied().filter(votes).collect();
+        let is_served = |&who: &CastIndex| {
             let near = voters.iter().filter(|&&voter| !epoch.splits(who, voter));
             visit(who).is_some() && 2 * near.count() > last.view.seats.len()
         };
-        let served: Vec<Who> = (0..epoch.peers.len()).filter(is_served).collect();
+        let served: Vec<CastIndex> = (0..epoch.peers.len()).filter(is_served).collect();
         for &who in last.seats.keys().filter(|_| !served.is_empty()) {
             if !served.iter().any(|&other| epoch.reach(who, other)) {
                 self.missing[who].push(span.clone());
@@ -100,7 +101,7 @@ impl<'a> SideCall<'a> {
     }
 
     /// When the peer owed this call frames: after a press, and while it seats nobody who is barred.
-    fn talk(&self, who: Who) -> Spans {
+    fn talk(&self, who: CastIndex) -> Spans {
         let ends = self.views.iter().skip(1).map(|view| view.at).chain([NEVER]);
         let overheard = self.views.iter().zip(ends).flat_map(|(view, end)| {
             let bars =
@@ -111,16 +112,16 @@ impl<'a> SideCall<'a> {
         self.case.cast[who].talk.intersect(&pressed.collect()).without(&overheard.collect())
     }
 
-    fn rekeys(&self, who: Who, findings: &mut Findings) {
+    fn rekeys(&self, who: CastIndex, findings: &mut Findings) {
         let Case { script, cast, chain, world } = self.case;
         let (keys, smooth) =
-            (Keys::new(&cast[who], chain), self.served[who].without(&cast[who].rough));
+            (KeyTimes::new(&cast[who], chain), self.served[who].without(&cast[who].rough));
         for view in self.views.iter().filter(|view| view.seats.contains_key(&who)) {
             let Some(stay) = smooth.around(view.at) else { continue };
             let done = keys.switched(view, stay.end, |to| view.view.seat(to).is_some());
             let fault = world.faults.iter().find(|fault| **fault > view.at).unwrap_or(&NEVER);
             let took = done.min(stay.end).min(*fault) - view.at;
-            let is_rough = |&other: &Who| cast[other].rough.touches(view.at..view.at + 1);
+            let is_rough = |&other: &CastIndex| cast[other].rough.touches(view.at..view.at + 1);
             if took > LONGEST_REKEY && !is_rough(&view.by) {
                 let (peer, number, from) = (cast[who].peer, view.id.number, script.clock(view.at));
                 let (id, ms) = (self.id, took / MS);
@@ -133,7 +134,7 @@ impl<'a> SideCall<'a> {
     }
 
     /// Until it first hears the speaker, a listener is still on its way onto the air.
-    fn gaps(&self, speaker: Who, talk: &Spans, listener: Who, findings: &mut Findings) {
+    fn gaps(&self, speaker: CastIndex, talk: &Spans, listener: CastIndex, findings: &mut Findings) {
         let Case { script, cast, world, .. } = self.case;
         let both = self.served[speaker].intersect(&self.served[listener]);
         let together =
@@ -171,7 +172,7 @@ impl<'a> SideCall<'a> {
     }
 }
 
-fn visits(case: &Case, id: CallId, who: Who) -> Vec<Visit> {
+fn visits(case: &Case, id: CallId, who: CastIndex) -> Vec<Visit> {
     let (witness, mut visits) = (&case.cast[who], Vec::<Visit>::new());
     for noted in witness.notes.iter().filter(|noted| noted.call == id) {
         match (noted.note, visits.last_mut().filter(|visit| visit.span.end > noted.at)) {

@@ -4,8 +4,8 @@ use muster_node::{Action, Event, Refusal, Sealed, Transmit};
 
 use super::promises::{assert_holds, split};
 use super::story::{CALL, Change, Story, change, ms};
-use crate::record::{Deed, Link};
-use crate::report::{Figure, Report};
+use crate::record::{Deed, LinkSetting};
+use crate::report::{Figure, RunReport};
 
 /// Speakers are out of step, so a time that ends with a frame is known to within 20 ms.
 #[track_caller]
@@ -45,8 +45,11 @@ fn a_late_frame_is_not_played_and_a_slow_link_is_allowed_longer() {
     let played = |delay_ms| {
         let mut story = Story::new(2, 2000);
         story.log.calls[0].late_ms = 20.0;
-        story.deed(0, Deed::Network(vec![1], Link { delay_ms, ..Link::default() }));
-        story.deed(1500, Deed::Network(vec![1], Link { delay_ms: 4.0, ..Link::default() }));
+        story.deed(0, Deed::Network(vec![1], LinkSetting { delay_ms, ..LinkSetting::default() }));
+        story.deed(
+            1500,
+            Deed::Network(vec![1], LinkSetting { delay_ms: 4.0, ..LinkSetting::default() }),
+        );
         story.check().frames_played
     };
     assert_eq!((played(5.0), played(4.9)), (50, 0));
@@ -236,6 +239,6 @@ fn bounds_are_missed_by_a_wrong_value_or_by_none() {
     let delay = ("by_call.ops.frame_delay_ms.p50", Some(30.0));
     assert_eq!(missed, [("join_ms.p99", None), ("lab_lag_ms.max", Some(7.0)), delay]);
     assert_eq!(report.exit_status(), 3);
-    assert!(Report::has_field("by_call.a.b.gap_ms.max", ["a.b"]));
-    assert!(!Report::has_field("gap_ms", []) && !Report::has_field("gap_ms.p90", []));
+    assert!(RunReport::has_field("by_call.a.b.gap_ms.max", ["a.b"]));
+    assert!(!RunReport::has_field("gap_ms", []) && !RunReport::has_field("gap_ms.p90", []));
 }

@@ -7,7 +7,7 @@ use muster_node::{Action, Event};
 use super::promises::assert_holds;
 use super::story::{CALL, Story};
 use crate::record::Deed;
-use crate::report::{Promise, Report};
+use crate::report::{Promise, RunReport};
 
 /// In a call of four, from 1 to 7 s, each of these speakers is held for that time.
 fn with_holds(must_carry: Option<usize>, holds: &[(usize, Range<u64>)]) -> Story {
@@ -22,7 +22,7 @@ fn with_holds(must_carry: Option<usize>, holds: &[(usize, Range<u64>)]) -> Story
 }
 
 /// How many frames each listener missed.
-fn missed(report: &Report) -> u64 {
+fn missed(report: &RunReport) -> u64 {
     (report.frames_due - report.frames_played) / 3
 }
 

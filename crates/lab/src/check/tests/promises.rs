@@ -4,8 +4,8 @@ use muster_node::{Action, EpochSecret, Event, Sealed, Standing, Trace, ViewNumbe
 
 use super::story::{CALL, Change, Story, change, recode};
 use crate::check::certificate::format;
-use crate::record::{Deed, DiskState, Link};
-use crate::report::{Promise, Report};
+use crate::record::{Deed, DiskState, LinkSetting};
+use crate::report::{Promise, RunReport};
 
 #[track_caller]
 fn assert_breaks(story: Story, promise: Promise, words: &str) {
@@ -16,7 +16,7 @@ fn assert_breaks(story: Story, promise: Promise, words: &str) {
 }
 
 #[track_caller]
-pub fn assert_holds(story: Story) -> Report {
+pub fn assert_holds(story: Story) -> RunReport {
     let report = story.check();
     assert_eq!(report.exit_status(), 0, "{report}");
     report
@@ -235,7 +235,10 @@ fn a_gap_over_500_ms_breaks_time_unless_a_link_is_rough() {
     assert_holds(deaf(2500));
     assert_breaks(deaf(2520), Promise::Time, "peer 1 missed 520 ms of peer 0");
     let mut story = deaf(3000);
-    story.deed(1500, Deed::Network(vec![1], Link { loss_percent: 6.0, ..Link::default() }));
+    story.deed(
+        1500,
+        Deed::Network(vec![1], LinkSetting { loss_percent: 6.0, ..LinkSetting::default() }),
+    );
     assert_eq!(assert_holds(story).timed.gap_ms.max, Some(1000.0));
 }
 
@@ -312,7 +315,8 @@ fn a_join_leave_return_or_drop_that_never_completes_breaks_progress() {
 #[test]
 fn progress_allows_50_round_trips_and_a_run_that_stops_sooner_is_no_pass() {
     let mut story = joining(12_000);
-    story.deed(0, Deed::Network(vec![0], Link { delay_ms: 300.0, ..Link::default() }));
+    story
+        .deed(0, Deed::Network(vec![0], LinkSetting { delay_ms: 300.0, ..LinkSetting::default() }));
     let report = story.check();
     assert_eq!(report.exit_status(), 2, "{report}");
     assert_eq!(report.unfinished_ms.count, 1);
@@ -392,7 +396,7 @@ fn an_old_key_for_a_companion_breaks_time_once_the_companion_is_seated_again() {
 fn a_link_that_loses_most_packets_excuses_only_what_depends_on_it() {
     let lossy = |peers: &[usize]| {
         let mut story = joining(13_000);
-        let link = Link { loss_percent: 80.0, ..Link::default() };
+        let link = LinkSetting { loss_percent: 80.0, ..LinkSetting::default() };
         story.deed(1500, Deed::Network(peers.into(), link));
         story
     };

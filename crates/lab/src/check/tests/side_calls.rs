@@ -7,7 +7,7 @@ use muster_node::{Action, CallId, EpochSecret, Event, Trace, View, ViewNumber};
 
 use super::promises::split;
 use super::story::{CALL, Change, Story, change, ms};
-use crate::check::sframe::Key;
+use crate::check::sframe::SframeKey;
 use crate::record::{Deed, PeerIndex, capture_time, next_sequence};
 use crate::report::Promise;
 
@@ -40,7 +40,7 @@ fn talk_elsewhere(
     }
     let sequence = next_sequence(&story.log.devices[0], ms(3100));
     let Action::Sealed(_, mut frame) = story.seal(0, &view, sequence, 0) else { unreachable!() };
-    let key = Key::of_view(&SECRET, &view.hash(), 1);
+    let key = SframeKey::of_view(&SECRET, &view.hash(), 1);
     frame.sframe = key.seal(1, 0, &story.frame(0, sequence).payload);
     story.act(3120, 0, Action::Sealed(SIDE, frame));
 }

@@ -12,9 +12,9 @@ use muster_node::*;
 
 use crate::check::certificate::format::{self, Proof, Tie};
 use crate::check::check;
-use crate::check::sframe::Key;
+use crate::check::sframe::SframeKey;
 use crate::record::{self, Applied, CallPlan, Deed, DiskState, Log, PeerIndex, Recorder};
-use crate::report::Report;
+use crate::report::RunReport;
 
 pub const CALL: CallId = CallId([7; 16]);
 const FRAME_BYTES: usize = 20;
@@ -282,13 +282,13 @@ impl Story {
 
     pub fn seal(&self, speaker: PeerIndex, view: &View, sequence: u32, counter: u32) -> Action {
         let key_id = u64::from(view.number.0) << 8 | speaker as u64;
-        let key = Key::of_view(&self.secret(view), &view.hash(), key_id);
+        let key = SframeKey::of_view(&self.secret(view), &view.hash(), key_id);
         let sframe = key.seal(key_id, counter.into(), &self.frame(speaker, sequence).payload);
         let to = (0..view.seats.len() as u8).collect();
         Action::Sealed(CALL, Sealed { view: view.number, sequence, to, sframe })
     }
 
-    pub fn check(mut self) -> Report {
+    pub fn check(mut self) -> RunReport {
         let audio: Vec<_> =
             (0..8).filter(|it| !self.silent.contains(it)).flat_map(|it| self.speech(it)).collect();
         self.moments.extend(audio);
@@ -308,7 +308,7 @@ impl Story {
                 Moment::Pressed(call) => recorder.pressed(now, *call),
             }
         }
-        let records = recorders.into_iter().map(|((peer, _), recorder)| record::Record {
+        let records = recorders.into_iter().map(|((peer, _), recorder)| record::LifeRecord {
             bytes: recorder.finish(),
             clock_offset_us: self.clock_offsets[peer] as i64 + self.clock_error_us,
         });

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use muster_node::CallId;
 
-use super::{Epoch, State};
-use crate::check::certificate::{Count, Standing};
-use crate::check::chain::{Chain, Commit, Intent};
+use super::{PeerState, Period};
+use crate::check::certificate::{Standing, VoteCount};
+use crate::check::chain::{Commit, Commits, ListVote};
 use crate::check::script::{Script, is_dead};
-use crate::check::witness::{Cast, Noted, Who, Witness};
+use crate::check::witness::{Cast, CastIndex, Noted, Witness};
 use crate::check::{Micros, NEVER};
 use crate::record::entry::Note;
 use crate::record::{Deed, DiskState};
@@ -16,10 +16,10 @@ use crate::record::{Deed, DiskState};
 const MOST_SEATS: usize = 128;
 
 /// The epochs of a call, and the times of its faults.
-pub fn replay(script: &Script, cast: &Cast, chain: &Chain) -> (Vec<Epoch>, Vec<Micros>) {
+pub fn replay(script: &Script, cast: &Cast, chain: &Commits) -> (Vec<Period>, Vec<Micros>) {
     let turns = turns(script, cast, chain);
     let faults = turns.iter().filter(|(_, turn)| turn.is_fault()).map(|(at, _)| *at).collect();
-    let now = Epoch { peers: vec![State::default(); cast.len()], ..Epoch::default() };
+    let now = Period { peers: vec![PeerState::default(); cast.len()], ..Period::default() };
     let (last, gone, ended) = Default::default();
     let mut builder = Builder { cast, chain, now, at: 0, last, gone, ended };
     let (mut turns, mut epochs, mut at) = (turns.into_iter().peekable(), Vec::new(), 0);
@@ -29,7 +29,7 @@ pub fn replay(script: &Script, cast: &Cast, chain: &Chain) -> (Vec<Epoch>, Vec<M
         }
         let news = builder.assess_with_doubt(at);
         let until = turns.peek().map_or(NEVER, |(time, _)| *time).min(news);
-        epochs.push(Epoch { span: at..until.min(script.finished + 1), ..builder.now.clone() });
+        epochs.push(Period { span: at..until.min(script.finished + 1), ..builder.now.clone() });
         at = until;
     }
     (epochs, faults)
@@ -37,31 +37,31 @@ pub fn replay(script: &Script, cast: &Cast, chain: &Chain) -> (Vec<Epoch>, Vec<M
 
 /// Something that changes the world.
 enum Turn<'a> {
-    Deed(Who, &'a Deed),
+    Deed(CastIndex, &'a Deed),
     /// Each peer's zone, and whether the first zone still hears the second.
     Split(&'a [Option<u16>], bool),
     Commit(&'a Commit),
     /// The peer has no more part in the call with this id, though a view may seat it.
-    Gone(Who, CallId),
-    Back(Who, CallId),
+    Gone(CastIndex, CallId),
+    Back(CastIndex, CallId),
     /// The peer forgets the call with this id.
-    Ended(Who, CallId),
+    Ended(CastIndex, CallId),
     /// The peer becomes doubtful, or ceases to be.
-    Doubtful(Who, bool),
+    Doubtful(CastIndex, bool),
     /// A peer goes on under another id, or saves a vote to bar a member.
     Reassess,
 }
 
 struct Builder<'a> {
     cast: &'a Cast<'a>,
-    chain: &'a Chain,
-    now: Epoch,
+    chain: &'a Commits,
+    now: Period,
     /// The time that is being assessed.
     at: Micros,
     last: BTreeMap<CallId, &'a Commit>,
-    gone: BTreeSet<(Who, CallId)>,
+    gone: BTreeSet<(CastIndex, CallId)>,
     /// When each peer last forgot each call id.
-    ended: BTreeMap<(Who, CallId), Micros>,
+    ended: BTreeMap<(CastIndex, CallId), Micros>,
 }
 
 impl<'a> Builder<'a> {
@@ -75,7 +75,7 @@ impl<'a> Builder<'a> {
             }
             Turn::Commit(commit) => {
                 self.last.insert(commit.call, commit);
-                let is_new = |who: &Who| {
+                let is_new = |who: &CastIndex| {
                     commit.seats.get(who).is_some_and(|seat| seat.since == commit.id.number)
                 };
                 self.gone.retain(|(who, call)| *call != commit.call || !is_new(who));
@@ -88,7 +88,7 @@ impl<'a> Builder<'a> {
         }
     }
 
-    fn suffer(&mut self, at: Micros, who: Who, deed: &Deed) {
+    fn suffer(&mut self, at: Micros, who: CastIndex, deed: &Deed) {
         let (state, witness) = (&mut self.now.peers[who], &self.cast[who]);
         let expelled = || expelled_at(self.cast, self.chain, who) <= at;
         match *deed {
@@ -139,7 +139,7 @@ impl<'a> Builder<'a> {
         let views: Vec<_> = self.last.values().map(|last| (*last, self.members(last))).collect();
         let bridged = views.iter().any(|(last, members)| self.has_bridge(last, members));
         // A member of one relative relays nothing for another.
-        let parted = |(last, members): &(&Commit, Vec<Who>)| {
+        let parted = |(last, members): &(&Commit, Vec<CastIndex>)| {
             let zones = members.iter().filter_map(|&who| self.now.peers[who].zone);
             2 * members.len() > last.view.seats.len()
                 && zones.collect::<BTreeSet<_>>().len() > 1
@@ -157,15 +157,15 @@ impl<'a> Builder<'a> {
         let mut news = NEVER;
         for (last, mut members) in views {
             // A call that the barred have opened for themselves is no place for anybody else.
-            let barred_at = |&who: &Who| self.chain.barred.get(&self.cast[who].device);
-            let is_barred = |who: &Who| barred_at(who).is_some_and(|barred| *barred <= at);
+            let barred_at = |&who: &CastIndex| self.chain.barred.get(&self.cast[who].device);
+            let is_barred = |who: &CastIndex| barred_at(who).is_some_and(|barred| *barred <= at);
             if last.view.charter.channel.is_some() && last.seats.keys().all(is_barred) {
                 continue;
             }
             members.retain(|&who| self.now.peers[who].runs());
             for first in self.one_of_each_side(&members) {
-                let near = |who: &Who| *who == first || self.now.reach(first, *who);
-                let near: Vec<Who> = (0..self.cast.len()).filter(near).collect();
+                let near = |who: &CastIndex| *who == first || self.now.reach(first, *who);
+                let near: Vec<CastIndex> = (0..self.cast.len()).filter(near).collect();
                 let mut group = members.clone();
                 group.retain(|who| near.binary_search(who).is_ok());
                 news = news.min(self.assess_group(at, last, &group, &near));
@@ -175,8 +175,8 @@ impl<'a> Builder<'a> {
     }
 
     /// Only a seated incarnation has links to relay between, and only in a call that goes on.
-    fn has_bridge(&self, last: &Commit, members: &[Who]) -> bool {
-        let relays = |&who: &Who| {
+    fn has_bridge(&self, last: &Commit, members: &[CastIndex]) -> bool {
+        let relays = |&who: &CastIndex| {
             let state = &self.now.peers[who];
             state.is_up()
                 && state.zone.is_none()
@@ -186,11 +186,11 @@ impl<'a> Builder<'a> {
     }
 
     /// One member of each largest set of members who all reach each other.
-    fn one_of_each_side(&self, members: &[Who]) -> Vec<Who> {
-        let (mut firsts, linked): (Vec<Who>, Vec<Who>) =
+    fn one_of_each_side(&self, members: &[CastIndex]) -> Vec<CastIndex> {
+        let (mut firsts, linked): (Vec<CastIndex>, Vec<CastIndex>) =
             members.iter().partition(|&&who| self.now.peers[who].is_isolated());
         let bridged = linked.iter().all(|&who| self.now.bridges(linked[0], who));
-        let zone = |who: Who| self.now.peers[who].zone.filter(|_| !bridged);
+        let zone = |who: CastIndex| self.now.peers[who].zone.filter(|_| !bridged);
         let mut zones: BTreeMap<_, _> = linked.into_iter().map(|who| (zone(who), who)).collect();
         if zones.len() > 1 {
             zones.remove(&None);
@@ -200,13 +200,19 @@ impl<'a> Builder<'a> {
     }
 
     /// `group` are the members of `last` among `near`, who are all that one side reaches.
-    fn assess_group(&mut self, at: Micros, last: &Commit, group: &[Who], near: &[Who]) -> Micros {
+    fn assess_group(
+        &mut self,
+        at: Micros,
+        last: &Commit,
+        group: &[CastIndex],
+        near: &[CastIndex],
+    ) -> Micros {
         if 2 * group.len() <= last.view.seats.len() {
             return NEVER;
         }
 
         // Those who have not learned of a view must decide it again, with the quorum before it.
-        let known = |&who: &Who| newest_known(&self.cast[who], last.call, at);
+        let known = |&who: &CastIndex| newest_known(&self.cast[who], last.call, at);
         let known = match near.iter().any(|who| known(who) >= last.id.number) {
             true => last.id.number,
             false => near.iter().map(known).max().unwrap_or(0).max(1),
@@ -235,7 +241,7 @@ impl<'a> Builder<'a> {
                 *home = home.filter(|call| Some(*call) == went_on_in).or(Some(last.call));
             }
         }
-        let learns = |&who: &Who| {
+        let learns = |&who: &CastIndex| {
             let mut notes = self.cast[who].notes_from(at + 1).iter();
             notes.find(|noted| noted.note.committed().is_some()).map(|noted| noted.at)
         };
@@ -244,9 +250,9 @@ impl<'a> Builder<'a> {
     }
 
     /// Whether the votes that `near` still have on disk would make that view's certificate.
-    fn could_certify(&self, at: Micros, call: CallId, number: u32, near: &[Who]) -> bool {
+    fn could_certify(&self, at: Micros, call: CallId, number: u32, near: &[CastIndex]) -> bool {
         let Some(view) = self.chain.get(call, number) else { return false };
-        let kept = |who: Who, voted: Micros| {
+        let kept = |who: CastIndex, voted: Micros| {
             let mut restarts = self.cast[who].part.restarts.iter();
             near.binary_search(&who).is_ok()
                 && self.ended.get(&(who, call)).is_none_or(|ended| *ended < voted)
@@ -257,13 +263,13 @@ impl<'a> Builder<'a> {
     }
 
     /// Those whom `view` seats, less those who went on in a successor or ended the call.
-    fn members(&self, view: &Commit) -> Vec<Who> {
-        let gone = |who: Who| self.gone.contains(&(who, view.call));
+    fn members(&self, view: &Commit) -> Vec<CastIndex> {
+        let gone = |who: CastIndex| self.gone.contains(&(who, view.call));
         view.seats.keys().copied().filter(|&who| !gone(who)).collect()
     }
 
     /// `None` if it has no vote to give.
-    fn standing(&self, view: &Commit, who: Who) -> Option<Standing> {
+    fn standing(&self, view: &Commit, who: CastIndex) -> Option<Standing> {
         let (seat, life) = (view.seats[&who], self.now.peers[who].life as usize);
         let ended = self.ended.get(&(who, view.call));
         // A leaver owes its vote until the next view is safe. One that never learned of its seat owes none.
@@ -292,14 +298,18 @@ impl<'a> Builder<'a> {
         (!released && !absent).then_some(standing)
     }
 
-    fn voters(&self, view: &Commit, near: &[Who]) -> impl Iterator<Item = (Who, Standing)> {
-        let able = |who: &Who| near.binary_search(who).is_ok() && !self.now.peers[*who].full;
+    fn voters(
+        &self,
+        view: &Commit,
+        near: &[CastIndex],
+    ) -> impl Iterator<Item = (CastIndex, Standing)> {
+        let able = |who: &CastIndex| near.binary_search(who).is_ok() && !self.now.peers[*who].full;
         let able = self.members(view).into_iter().filter(able);
         able.filter_map(|who| Some((who, self.standing(view, who)?)))
     }
 
-    fn has_quorum(&self, at: Micros, view: &Commit, near: &[Who]) -> bool {
-        let mut count = Count::default();
+    fn has_quorum(&self, at: Micros, view: &Commit, near: &[CastIndex]) -> bool {
+        let mut count = VoteCount::default();
         self.voters(view, near).for_each(|(who, standing)| {
             count.add(standing, self.may_be_expelled(at, view, who, near))
         });
@@ -310,17 +320,17 @@ impl<'a> Builder<'a> {
     /// Whether each list that a member of `view` remembers voting for can be ruled out. It may have been
     /// chosen, and have gone on unseen: if most of it is blank, or if a newcomer is missing and fewer
     /// than a majority of `view` need have old disks to hide that. `journal/closing.md` has the argument.
-    fn may_close(&self, at: Micros, view: &Commit, near: &[Who]) -> bool {
-        let restarts = |who: Who, since: Micros| {
+    fn may_close(&self, at: Micros, view: &Commit, near: &[CastIndex]) -> bool {
+        let restarts = |who: CastIndex, since: Micros| {
             self.cast[who].part.restarts.iter().filter(move |(born, _)| (since..=at).contains(born))
         };
         let votes = self.chain.intents.get(&view.id.hash).into_iter().flatten();
         let last: BTreeMap<_, _> =
             votes.filter(|it| it.at <= at).map(|it| (it.voter, it)).collect();
         let kept =
-            |it: &&Intent| restarts(it.voter, it.at).all(|(_, disk)| *disk != DiskState::Empty);
-        last.into_values().filter(kept).all(|Intent { at: voted, list, .. }| {
-            let (mut count, mut unheard) = (Count::default(), false);
+            |it: &&ListVote| restarts(it.voter, it.at).all(|(_, disk)| *disk != DiskState::Empty);
+        last.into_values().filter(kept).all(|ListVote { at: voted, list, .. }| {
+            let (mut count, mut unheard) = (VoteCount::default(), false);
             for &who in list {
                 let ended = self.ended.get(&(who, view.call)).is_some_and(|ended| ended > voted);
                 let missing = near.binary_search(&who).is_err() || !self.now.peers[who].wanted;
@@ -343,9 +353,15 @@ impl<'a> Builder<'a> {
 
     /// Whether `near` hold a vote to bar `who` that may have won, for all that they can tell. They
     /// must then finish that view, and `who` is no part of its majority.
-    fn may_be_expelled(&self, at: Micros, view: &Commit, who: Who, near: &[Who]) -> bool {
+    fn may_be_expelled(
+        &self,
+        at: Micros,
+        view: &Commit,
+        who: CastIndex,
+        near: &[CastIndex],
+    ) -> bool {
         let Some(votes) = self.chain.doubts.get(&(view.id.hash, who)) else { return false };
-        let voted = |voter: &Who| votes.get(voter).is_some_and(|voted| *voted <= at);
+        let voted = |voter: &CastIndex| votes.get(voter).is_some_and(|voted| *voted <= at);
         let did_not = self.voters(view, near).filter(|(voter, standing)| {
             *voter != who && *standing == Standing::Sure && !voted(voter)
         });
@@ -381,9 +397,9 @@ pub fn voted_at(
     cast: &Cast,
     before: &Commit,
     view: &Commit,
-    counts: impl Fn(Who, Micros) -> bool,
+    counts: impl Fn(CastIndex, Micros) -> bool,
 ) -> Micros {
-    let mut ballots: BTreeMap<_, (Count, Vec<Who>)> = BTreeMap::new();
+    let mut ballots: BTreeMap<_, (VoteCount, Vec<CastIndex>)> = BTreeMap::new();
     for &(at, who, ballot) in &view.votes {
         let (witness, (count, voters)) = (&cast[who], ballots.entry(ballot).or_default());
         if before.seats.contains_key(&who) && !voters.contains(&who) && counts(who, at) {
@@ -399,7 +415,7 @@ pub fn voted_at(
 }
 
 /// How far the vote of a member of `view` can be trusted in one of its lives.
-fn standing(witness: &Witness, view: &Commit, who: Who, life: usize) -> Standing {
+fn standing(witness: &Witness, view: &Commit, who: CastIndex, life: usize) -> Standing {
     let lost_record = |life: usize| {
         let (born, disk) = witness.part.restarts[life - 1];
         let mut notes = witness.notes_from(born).iter().take_while(|noted| noted.life <= life);
@@ -425,7 +441,7 @@ fn has_had_no_seat(witness: &Witness, view: &Commit) -> bool {
 }
 
 /// When the step was applied that got the peer barred. An expulsion that fails takes nobody away.
-pub fn expelled_at(cast: &Cast, chain: &Chain, who: Who) -> Micros {
+pub fn expelled_at(cast: &Cast, chain: &Commits, who: CastIndex) -> Micros {
     let Some(&barred) = chain.barred.get(&cast[who].device) else { return NEVER };
     let step = cast[who].part.deeds.iter().rfind(|(at, deed)| {
         *at <= barred && matches!(deed, Deed::Expel(_, call, _) if *call == cast.call)
@@ -446,14 +462,14 @@ fn newest_known(witness: &Witness, call: CallId, time: Micros) -> u32 {
 }
 
 /// Whether the life that restored a call also restored one that was regrouped from it.
-fn holds_successor(witness: &Witness, chain: &Chain, restored: &Noted) -> bool {
+fn holds_successor(witness: &Witness, chain: &Commits, restored: &Noted) -> bool {
     let same_life = witness.notes.iter().filter(|noted| noted.life == restored.life);
     let held = same_life.filter(|noted| matches!(noted.note, Note::Restored(_)));
     let mut firsts = held.filter_map(|noted| chain.get(noted.call, 1));
     firsts.any(|first| first.view.charter.ancestors.iter().any(|(id, _)| *id == restored.call))
 }
 
-fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Chain) -> Vec<(Micros, Turn<'a>)> {
+fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Commits) -> Vec<(Micros, Turn<'a>)> {
     // A side call gives the call itself no quorum.
     let mut turns: Vec<_> = chain
         .commits

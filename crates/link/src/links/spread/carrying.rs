@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::routing::WIDEST_FOR_TREES;
-use crate::frame::{Frame, Shard};
+use crate::frame::{LinkFrame, Shard};
 use crate::table::Slot;
 use crate::{Cargo, Incarnation, Links, Time, Transmit, ms, wire};
 
@@ -52,7 +52,7 @@ impl Waiting {
     }
 
     pub fn push(&mut self, now: Time, queue: usize, to: Option<Incarnation>, shard: Shard) {
-        let (broadcast, frame) = (shard.cut.broadcast(), wire::encode(&Frame::Shard(shard)));
+        let (broadcast, frame) = (shard.cut.broadcast(), wire::encode(&LinkFrame::Shard(shard)));
         self.0[queue].push_back(Queued { to, broadcast, at: now, frame });
     }
 }
@@ -102,13 +102,15 @@ impl Links {
         self.spreading.waiting.push(now, queue, Some(self.table[to].peer), shard);
     }
 
-    /// A multicast waits only for a cap of our own. To hold it back on a crowded channel would make
+    /// A multicast waits only for a cap of our own. To hold it back on a crowded radio would make
     /// each listener ask for it.
     pub(super) fn queue_multicast(&mut self, now: Time, shard: Shard) {
         let shard = Shard { share: &[], ..shard };
         match self.uplink().is_some_and(|bits| bits <= WIDEST_FOR_TREES) {
             true => self.spreading.waiting.push(now, 0, None, shard),
-            false => self.send_multicast(now, shard.cut.id, &wire::encode(&Frame::Shard(shard))),
+            false => {
+                self.send_multicast(now, shard.cut.id, &wire::encode(&LinkFrame::Shard(shard)))
+            }
         }
     }
 

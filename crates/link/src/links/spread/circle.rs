@@ -9,7 +9,7 @@ use std::time::Duration;
 use zeroize::Zeroizing;
 
 use super::routing::enough;
-use crate::frame::{Cut, Frame, Shard};
+use crate::frame::{Cut, LinkFrame, Shard};
 use crate::table::Slot;
 use crate::{Aead, Incarnation, Links, Time, Transmit, ms, wire};
 
@@ -145,7 +145,7 @@ impl Links {
         let Some(circle) = &self.spreading.circle else { return false };
         let Some(plain) = crate::group::open_under(&circle.aead, datagram) else { return false };
         let slot = circle.convener.and_then(|convener| self.table.find(&convener));
-        if let Some((slot, Frame::Shard(shard))) = slot.zip(wire::decode(&plain)) {
+        if let Some((slot, LinkFrame::Shard(shard))) = slot.zip(wire::decode(&plain)) {
             self.handle_shard(now, slot, Shard { share: &[], ..shard });
         }
         true

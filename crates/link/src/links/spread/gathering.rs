@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::id_of;
 use crate::coding::Pieces;
-use crate::frame::{Cut, Frame, Shard};
+use crate::frame::{Cut, LinkFrame, Shard};
 use crate::table::Slot;
 use crate::{Incarnation, LinkEvent, Links, Time, ms};
 
@@ -26,23 +26,23 @@ const MAX_LEFT: u8 = 12;
 const MAX_ASKS: usize = 3;
 
 #[derive(Default)]
-pub(super) struct Gathering {
+pub(super) struct Reassembly {
     /// Oldest first.
-    held: VecDeque<Held>,
+    held: VecDeque<HeldShard>,
     /// One for each cut of which shards are held.
-    partial: Vec<Partial>,
+    partial: Vec<PartialSpread>,
     /// Oldest first.
     whole: VecDeque<Whole>,
 }
 
-struct Held {
+struct HeldShard {
     cut: Cut,
     from: Incarnation,
     index: u8,
     bytes: Vec<u8>,
 }
 
-struct Partial {
+struct PartialSpread {
     cut: Cut,
     began_at: Time,
     /// The fewest that were said to follow.
@@ -64,7 +64,7 @@ struct Whole {
     served: Vec<(Incarnation, Time)>,
 }
 
-impl Gathering {
+impl Reassembly {
     pub fn timeout(&self) -> Option<Time> {
         self.partial.iter().map(|partial| partial.due_at).min()
     }
@@ -101,16 +101,23 @@ impl Gathering {
             self.keep(now, cut, Some(from), message.clone());
             return Some(message.to_vec());
         }
-        if let Some(Held { cut, .. }) = make_room(&mut self.held, MAX_HELD, |held| held.from)
+        if let Some(HeldShard { cut, .. }) = make_room(&mut self.held, MAX_HELD, |held| held.from)
             && self.indexes(cut, None) == 0
         {
             self.partial.retain(|partial| partial.cut != cut);
         }
-        self.held.push_back(Held { cut, from, index, bytes: shard.bytes.to_vec() });
+        self.held.push_back(HeldShard { cut, from, index, bytes: shard.bytes.to_vec() });
         let at = self.partial.iter().position(|it| it.cut == cut).unwrap_or(self.partial.len());
         if at == self.partial.len() {
             let (began_at, due_at, left) = (now, now, MAX_LEFT);
-            self.partial.push(Partial { cut, began_at, left, asks: 0, due_at, spoiled: false });
+            self.partial.push(PartialSpread {
+                cut,
+                began_at,
+                left,
+                asks: 0,
+                due_at,
+                spoiled: false,
+            });
         }
         let alone = self.rebuild(cut, Some(from));
         let pooled =
@@ -134,7 +141,7 @@ impl Gathering {
     }
 
     /// The shards of `cut` that came `from` one sender, or from any.
-    fn shards(&self, cut: Cut, from: Option<Incarnation>) -> impl Iterator<Item = &Held> {
+    fn shards(&self, cut: Cut, from: Option<Incarnation>) -> impl Iterator<Item = &HeldShard> {
         self.held.iter().filter(move |it| it.cut == cut && from.is_none_or(|from| it.from == from))
     }
 
@@ -152,12 +159,12 @@ impl Gathering {
 
     /// The next question that is due: whom to ask, and which shards we have.
     fn poll_ask(&mut self, now: Time, patience: Duration) -> Option<(Incarnation, Cut, u128)> {
-        let is_over = |it: &mut Partial| now >= it.due_at && now - it.began_at >= LIFETIME;
+        let is_over = |it: &mut PartialSpread| now >= it.due_at && now - it.began_at >= LIFETIME;
         for over in self.partial.extract_if(.., is_over) {
             self.held.retain(|held| held.cut != over.cut);
         }
         let partial = self.partial.iter_mut().find(|partial| now >= partial.due_at)?;
-        let Partial { cut, asks, spoiled, began_at, .. } = *partial;
+        let PartialSpread { cut, asks, spoiled, began_at, .. } = *partial;
         partial.asks += 1;
         partial.due_at = match partial.asks < MAX_ASKS {
             true => now + patience * 3u32.pow(asks as u32),
@@ -213,7 +220,7 @@ impl Links {
             if let Some(slot) = others.max_by_key(heard_at).or(sender) {
                 let copies = 1 + u32::from(held.count_ones() + 1 == cut.count.into());
                 (0..copies)
-                    .for_each(|_| self.send_frame(now, slot, Frame::WantShards { cut, held }));
+                    .for_each(|_| self.send_frame(now, slot, LinkFrame::WantShards { cut, held }));
             }
         }
     }
@@ -264,7 +271,7 @@ mod tests {
 
     /// Gives `gathering` these shards of `message`, each from its `sender`.
     fn feed(
-        gathering: &mut Gathering,
+        gathering: &mut Reassembly,
         (cut, message): (Cut, &[u8]),
         indexes: impl Iterator<Item = usize>,
         sender: impl Fn(usize) -> Incarnation,
@@ -276,7 +283,7 @@ mod tests {
 
     #[test]
     fn neither_false_shards_nor_a_flood_spoil_those_of_another_sender() {
-        let ((cut, message), mut gathering) = (message(), Gathering::default());
+        let ((cut, message), mut gathering) = (message(), Reassembly::default());
         let (honest, junk) = (|_| Incarnation([1; 32]), vec![7; 3_000]);
         feed(&mut gathering, (cut, &junk), 0..13, |_| LIAR);
         feed(&mut gathering, (cut, &message), 0..4, honest);
@@ -288,7 +295,7 @@ mod tests {
 
     #[test]
     fn one_shard_of_a_repeat_delivers_the_message_again_and_once() {
-        let ((cut, message), mut gathering) = (message(), Gathering::default());
+        let ((cut, message), mut gathering) = (message(), Reassembly::default());
         let mut feed = |round, shards| {
             feed(&mut gathering, (Cut { round, ..cut }, &message), shards, |_| LIAR)
         };
@@ -298,7 +305,7 @@ mod tests {
 
     #[test]
     fn a_message_that_a_false_carrier_has_spoiled_is_asked_of_another() {
-        let ((cut, message), mut gathering) = (message(), Gathering::default());
+        let ((cut, message), mut gathering) = (message(), Reassembly::default());
         feed(&mut gathering, (cut, &[7; 3_000]), 0..1, |_| LIAR);
         let carrier = |index| Incarnation([index as u8; 32]);
         assert_eq!(feed(&mut gathering, (cut, &message), 1..8, carrier), None);

@@ -22,7 +22,7 @@ use crate::{Incarnation, Links, Time, ms};
 /// What the sender can finish by itself within this long goes down no tree. Among many, where
 /// parity does make up for a dead carrier, a third of it is enough.
 const TREES_ABOVE: Duration = ms(150);
-/// A limit of more bits a second is likely a shared channel's, where a tree only adds packets.
+/// A limit of more bits a second is likely a shared radio's, where a tree only adds packets.
 pub const WIDEST_FOR_TREES: u32 = 4_500_000;
 const MIN_CARRIERS: usize = 3;
 /// The share of shards that dead and slow carriers are assumed to cost.

@@ -2,7 +2,7 @@
 //!
 //! What crosses is a signed multicast, so its envoy can drop it, but not change or replay it.
 
-use crate::frame::Frame;
+use crate::frame::LinkFrame;
 use crate::table::Slot;
 use crate::{Cargo, Links, Time, wire};
 
@@ -12,7 +12,7 @@ const ENVOYS: usize = 2;
 const LONGEST: usize = 900;
 
 impl Links {
-    pub(super) fn route_post(&mut self, now: Time, mut slots: Vec<Slot>, post: Frame) {
+    pub(super) fn route_post(&mut self, now: Time, mut slots: Vec<Slot>, post: LinkFrame) {
         let payload = wire::encode(&post);
         let is_heard = !self.take_listeners(now, &mut slots).is_empty();
         let mut keyed = slots.clone();
@@ -26,7 +26,7 @@ impl Links {
             // An envoy reaches only those who bear its label.
             for camp in camps.iter().filter(|it| self.is_one_camp(it)).collect::<Vec<_>>() {
                 if let Some(envoys) = self.carriers(now, camp).get(..ENVOYS) {
-                    let frame = Frame::Abroad { onward: true, datagram: &datagram };
+                    let frame = LinkFrame::Abroad { onward: true, datagram: &datagram };
                     envoys.iter().for_each(|&envoy| self.send_frame(now, envoy, frame));
                     slots.retain(|slot| !camp.contains(slot));
                 }
@@ -53,7 +53,7 @@ impl Links {
         datagram: &[u8],
     ) {
         if onward && self.table[from].is_member() {
-            let frame = Frame::Abroad { onward: false, datagram };
+            let frame = LinkFrame::Abroad { onward: false, datagram };
             let mut mates = self.camp_mates();
             mates.retain(|&slot| self.table[slot].present_since.is_some());
             if !self.take_listeners(now, &mut mates).is_empty() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use muster_link::{Time, ms};
 
 use super::{Membership, Opening};
-use crate::lookout::Field;
+use crate::lookout::Prospects;
 use crate::membership::leaving::Intent;
 use crate::message::Flag;
 use crate::{Output, Refusal};
@@ -48,7 +48,7 @@ impl Membership {
                 seat.in_touch && !seat.status.is(Flag::Leaving) && !seat.status.is(Flag::Retired)
             });
             let waited = now - post.lookout.swept_at().unwrap_or(now);
-            let field = Field {
+            let field = Prospects {
                 likely: self.notes.addresses.values().copied().collect(),
                 others: self.neighbours.for_channels(),
                 ours: here.filter_map(|seat| self.links.health(&seat.voice)?.address).collect(),

@@ -17,7 +17,7 @@ use crate::tuning::{FEW, REPEAT_EVERY};
 
 /// A signer's place.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Place {
+pub(crate) struct SignerPlace {
     key: [u8; 16],
     /// `None` is the founder.
     above: Option<(DeviceId, SocketAddr)>,
@@ -37,7 +37,7 @@ impl Membership {
         view: &View,
         placed: &mut Vec<DeviceId>,
         signer: DeviceId,
-    ) -> Option<Place> {
+    ) -> Option<SignerPlace> {
         if view.seats.len() <= FEW + 1 || signer == self.me.0 {
             return None;
         }
@@ -46,10 +46,15 @@ impl Membership {
         // The founder has everybody to answer, and so sends only one copy.
         let above = at.checked_sub(1).map(|at| placed[at / BRANCHES]);
         let above = above.and_then(|it| Some((it, self.address_of(&self.voice_of(&it)?)?)));
-        Some(Place { key: self.links.convene(now), above })
+        Some(SignerPlace { key: self.links.convene(now), above })
     }
 
-    pub(super) fn take_place(&mut self, now: Time, founder: Holder, Place { key, above }: Place) {
+    pub(super) fn take_place(
+        &mut self,
+        now: Time,
+        founder: Holder,
+        SignerPlace { key, above }: SignerPlace,
+    ) {
         self.links.join_circle(founder.1, key);
         self.seeker.stand_by(now);
         let address = self.address_of(&founder.1);

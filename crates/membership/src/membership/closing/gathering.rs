@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use muster_consensus::{Closing, Entry, Place, Step};
+use muster_consensus::{Closing, RollEntry, SignerSeat, Step};
 use muster_keys::{Epoch, Holder};
 use muster_link::{DeviceId, Digest, Incarnation, Signature, Time, wire};
 
-use super::{Close, Membership, Offer, Roll};
+use super::{Close, Membership, Roll, SigningOffer};
 use crate::View;
 use crate::message::{Flag, Message};
 use crate::tuning::{CONGESTED, REPEAT_EVERY};
@@ -23,12 +23,12 @@ pub(super) struct Gathering {
     asked: BTreeMap<DeviceId, (Incarnation, Time)>,
     /// The signers, in the order of their places.
     placed: Vec<DeviceId>,
-    offers: BTreeMap<DeviceId, (Incarnation, Arc<Offer>)>,
+    offers: BTreeMap<DeviceId, (Incarnation, Arc<SigningOffer>)>,
     /// Stands for as long as the offers do.
-    count: Option<Count>,
+    count: Option<SignatureCount>,
 }
 
-struct Count {
+struct SignatureCount {
     roll: Arc<Roll>,
     hash: Digest,
     epoch: Epoch,
@@ -177,24 +177,24 @@ impl Membership {
         view: &View,
         ours: &Gathering,
         signers: &[DeviceId],
-    ) -> Option<Count> {
+    ) -> Option<SignatureCount> {
         let steps = ours.steps();
         let expelled: Vec<_> = steps.iter().flat_map(|step| step.expelled()).collect();
         let offers = || signers.iter().map(|device| &ours.offers[device].1);
-        let entry = |offer: &Arc<Offer>| {
+        let entry = |offer: &Arc<SigningOffer>| {
             let device = &offer.entry.seat.device;
             let unwanted =
                 view.seat(device).is_none() || expelled.contains(device) || self.shuts_out(device);
-            let withheld = unwanted && offer.entry.place == Place::Seated;
-            Entry {
-                place: if withheld { Place::Withheld } else { offer.entry.place },
+            let withheld = unwanted && offer.entry.place == SignerSeat::Seated;
+            RollEntry {
+                place: if withheld { SignerSeat::Withheld } else { offer.entry.place },
                 ..offer.entry.clone()
             }
         };
         let roll: Vec<_> = offers().map(entry).collect();
-        let welcomed = offers()
-            .zip(&roll)
-            .filter(|(_, entry)| entry.place == Place::Seated && entry.seat.device != self.me.0);
+        let welcomed = offers().zip(&roll).filter(|(_, entry)| {
+            entry.place == SignerSeat::Seated && entry.seat.device != self.me.0
+        });
         let adds: Vec<_> = welcomed.map(|(offer, _)| offer.key_package.as_slice()).collect();
         let (heir, _) = self.closings.heir.as_mut()?;
         let (view_hash, founder, ticket) =
@@ -207,12 +207,13 @@ impl Membership {
         let closing = Arc::new(Closing { keying: keying.digest(), ..closing });
         let (hash, tree, addresses) = (closing.hash(), epoch.tree().into(), self.all_hints(view));
         let roll = Arc::new(Roll { closing, keying: Arc::new(keying), tree, addresses });
-        Some(Count { roll, hash, epoch, signatures: BTreeMap::new(), sent_at: now })
+        Some(SignatureCount { roll, hash, epoch, signatures: BTreeMap::new(), sent_at: now })
     }
 
-    pub(super) fn take_offer(&mut self, view: &View, from: Holder, offer: Arc<Offer>) {
+    pub(super) fn take_offer(&mut self, view: &View, from: Holder, offer: Arc<SigningOffer>) {
         let Some(ours) = self.closings.gathering.as_mut() else { return };
-        let (Offer { entry, step, key_package }, known) = (&*offer, ours.offers.get(&from.0));
+        let (SigningOffer { entry, step, key_package }, known) =
+            (&*offer, ours.offers.get(&from.0));
         let reported = step.as_ref().and_then(|step| step.apply(view)).map(|next| next.hash());
         if ours.asked.contains_key(&from.0)
             && known.is_none_or(|(old, known)| (old, known) != (&from.1, &offer))

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_consensus::{Deed, MAX_ANCESTORS, Request};
+use muster_consensus::{MAX_ANCESTORS, Request, SignedClosing};
 use muster_keys::Holder;
 use muster_link::{CallId, DeviceId, Incarnation, Time, ms, wire};
 
@@ -32,7 +32,7 @@ pub(super) struct Tracking {
 
 impl Membership {
     /// The trail of the successor that `deed` makes of the `closed` view.
-    pub(super) fn trail_to_successor(&self, closed: &View, deed: Deed) -> Trail {
+    pub(super) fn trail_to_successor(&self, closed: &View, deed: SignedClosing) -> Trail {
         let stretch = self.history.as_ref().map(|history| Stretch::new(history, closed, deed));
         let mut trail: Trail = self.notes.trail.iter().cloned().chain(stretch).collect();
         trail.drain(..trail.len().saturating_sub(MAX_ANCESTORS));

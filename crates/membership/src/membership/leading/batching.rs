@@ -19,7 +19,7 @@ const REST_PER_MEMBER: Duration = ms(3);
 const FIRST_FEW: usize = 8;
 /// On a radio, leaves wait this long themselves.
 const LEAVE_WAIT: Duration = ms(210);
-/// The most that a full channel adds.
+/// The most that a full radio adds.
 const LONGEST_REST: Duration = ms(300);
 /// The most that returners wait for each other. Those of one side knock within this time.
 const LONGEST_WAIT: Duration = ms(120);

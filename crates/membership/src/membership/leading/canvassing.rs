@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use muster_consensus::{Canvass, Promise, Step, Warrant};
+use muster_consensus::{BallotPromise, Canvass, Step, Warrant};
 use muster_keys::Keying;
 use muster_link::Time;
 
@@ -36,7 +36,7 @@ impl Membership {
         now: Time,
         view: &Arc<View>,
         ballot: Ballot,
-        promise: Promise,
+        promise: BallotPromise,
         accepted: Option<(Arc<Step>, Option<Arc<Keying>>)>,
     ) {
         let Campaign::Preparing(effort, canvass) = &mut self.round.campaign else { return };

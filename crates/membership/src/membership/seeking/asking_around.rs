@@ -9,7 +9,7 @@ use muster_link::{Time, ms, wire};
 
 use super::Membership;
 use crate::knocking::Bout;
-use crate::lookout::Field;
+use crate::lookout::Prospects;
 use crate::tuning::{REPEAT_EVERY, knock_every};
 
 /// The least time between two of a seeker's knocks at one neighbour, at first.
@@ -44,7 +44,7 @@ impl Membership {
             let named = self.seeker.ticket().into_iter().flat_map(|ticket| ticket.addresses());
             let named =
                 named.chain(self.neighbours.typed().iter().copied().filter(|_| gate == self.call));
-            let field = Field {
+            let field = Prospects {
                 likely: Vec::new(),
                 others: self.neighbours.ranked(),
                 ours: named.chain(self.notes.addresses.values().copied()).collect(),
