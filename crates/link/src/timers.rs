@@ -45,7 +45,7 @@ pub const WITNESS_SILENCE: Duration = ms(400);
 
 // Out of range.
 
-/// Whoever hears nothing for this long has missed a roster, and may be out of range.
+/// Whoever hears nothing for this long has missed a bulletin, and may be out of range.
 pub const SOLITUDE: Duration = ms(900);
 /// It then leaves this long between signals.
 pub const LONE_SIGNALS: Duration = ms(350);

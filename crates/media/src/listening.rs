@@ -51,7 +51,7 @@ pub struct Listening {
     forwarded_at: Option<Time>,
     /// The complaints that we have made, less those earned.
     complaints: f32,
-    /// When the roster is next searched, and who was unheard in it last time.
+    /// When the bulletin is next searched, and who was unheard in it last time.
     roll_call: (Time, Vec<Incarnation>),
 }
 
@@ -223,7 +223,7 @@ impl Listening {
         (self.surveyed_at, self.talkers) = (now, self.talkers(now).count());
     }
 
-    /// When [`Self::watch`] must next be called. The roster is searched in passing.
+    /// When [`Self::watch`] must next be called. The bulletin is searched in passing.
     pub fn poll_timeout(&self) -> Option<Time> {
         self.stall_due
     }

@@ -289,7 +289,7 @@ impl Membership {
                 for message in Message::unpack(&message) {
                     match message {
                         // The survey that comes before all other messages needs it.
-                        Message::Roster(roster) => self.handle_roster(now, from, roster),
+                        Message::Bulletin(bulletin) => self.handle_bulletin(now, from, bulletin),
                         message => self.inbox.push_back((from, message)),
                     }
                 }

@@ -16,7 +16,7 @@ use crate::history::{Chain, Leg};
 use crate::limits::MAX_PARCEL;
 use crate::membership::Close;
 use crate::papers::Papers;
-use crate::presence::Roster;
+use crate::presence::Bulletin;
 use crate::ticket::{Print, TicketSecret};
 use crate::{Ballot, Certificate, Refusal, SeatIndex, Ticket, ViewNumber, Vote};
 
@@ -67,7 +67,7 @@ pub(crate) enum Message {
     /// secret. The voucher admits the receiver, and nobody else.
     Merge(Ticket, Option<Voucher>),
     Papers(Papers),
-    Roster(Roster),
+    Bulletin(Bulletin),
     Close(Close),
     /// The sender would go to another call on this device's word. With a nonce.
     MayFollow(DeviceId, u64),
@@ -266,11 +266,11 @@ pub(crate) enum Flag {
     /// It would found the successor, and its roll is being signed.
     Closing,
     NoTicket,
-    /// It takes beats, and sends rosters.
+    /// It takes beats, and sends bulletins.
     Hub,
     /// Its hub does not answer, or it has none.
     Adrift,
-    /// It wants a roster from its hub.
+    /// It wants a bulletin from its hub.
     Uninformed,
     /// It knows that a majority has saved its view.
     Settled,

@@ -1,16 +1,16 @@
 //! Who is at the other end of each link, and whom this peer can reach.
 //!
 //! Members beat to one of them, the hub, which is the leader unless that is lost. The hub returns a
-//! roster, so that all know who is in touch at a cost that does not grow with the call. What a peer
+//! bulletin, so that all know who is in touch at a cost that does not grow with the call. What a peer
 //! hears itself counts too.
 //!
 //! Being in touch means that the link works both ways, so a member who is heard by all but hears
 //! nobody counts as silent. Silence is counted only while we reach a quorum: after an outage that
 //! hid everybody from everybody, all clocks start again.
 
+mod bulletin;
 mod chasing;
 mod hub;
-mod roster;
 mod survey;
 
 use std::collections::BTreeMap;
@@ -21,11 +21,11 @@ use muster_consensus::MAX_MEMBERS;
 use muster_keys::Holder;
 use muster_link::{Camp, DeviceId, Health, Incarnation, Links, Role, Time};
 
+pub(crate) use self::bulletin::Bulletin;
+use self::bulletin::{Publisher, Word};
 use self::chasing::Chase;
 use self::hub::Hub;
 pub(crate) use self::hub::Pace;
-pub(crate) use self::roster::Roster;
-use self::roster::{Publisher, Word};
 use crate::limits::{GUESTS_OF_ONE_DEVICE, MAX_GUESTS};
 use crate::message::{Flag, Status};
 use crate::tuning::{
@@ -37,7 +37,7 @@ use crate::{Say, SeatIndex, Standing, View, ViewNumber, is_quorum};
 pub(crate) struct Presence {
     /// One for each open link.
     contacts: BTreeMap<Incarnation, Contact>,
-    /// What the last roster said of each seated incarnation.
+    /// What the last bulletin said of each seated incarnation.
     words: BTreeMap<Incarnation, Word>,
     /// The last survey: one for each seat of the newest view.
     seats: Vec<Reach>,
@@ -45,8 +45,8 @@ pub(crate) struct Presence {
     publisher: Publisher,
     /// Until when the probes of the late have used up their pace.
     chased_until: Time,
-    /// A roster of a view that we have yet to install, from whom and when.
-    early: Option<(Incarnation, Time, Roster)>,
+    /// A bulletin of a view that we have yet to install, from whom and when.
+    early: Option<(Incarnation, Time, Bulletin)>,
     /// Whom our last vote expels. That vote must be finished, and without them.
     pub doubted: Vec<DeviceId>,
     quorate_since: Option<Time>,
@@ -203,7 +203,7 @@ impl Presence {
         there.count() > FEW.max(self.seats.len() * 3 / 4)
     }
 
-    /// Our first words cannot wait for a roster, and would go to each member separately. So if one
+    /// Our first words cannot wait for a bulletin, and would go to each member separately. So if one
     /// whom we know shares our camp, all whom we do not know are taken to.
     fn presume_camp(&self, links: &mut Links) {
         let own = links.camp();
@@ -328,7 +328,7 @@ impl Presence {
         beat(self.seats.len())
     }
 
-    /// The silence after which a beat or a roster is late.
+    /// The silence after which a beat or a bulletin is late.
     fn overdue(&self) -> Duration {
         self.beat() + OVERDUE
     }

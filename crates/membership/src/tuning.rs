@@ -6,9 +6,9 @@ use muster_link::ms;
 
 /// How often the timers run while anything is unsettled.
 pub const BUSY_TICK: Duration = ms(20);
-/// The time between a member's beats, and between the hub's rosters: see [`beat`].
+/// The time between a member's beats, and between the hub's bulletins: see [`beat`].
 pub const BEAT: Duration = ms(500);
-/// How long after its time a beat or a roster is overdue.
+/// How long after its time a beat or a bulletin is overdue.
 pub const OVERDUE: Duration = ms(60);
 /// Those who do not watch the hub leave this long instead, for a stand-in to come forward.
 pub const UNWATCHED: Duration = ms(350);
@@ -16,7 +16,7 @@ pub const UNWATCHED: Duration = ms(350);
 pub const PATIENCE: Duration = ms(650);
 /// How much longer a member who is out of touch is still sent audio.
 pub const AUDIO_GRACE: Duration = ms(400);
-/// The least time between rosters that bring news.
+/// The least time between bulletins that bring news.
 pub const NEWS_EVERY: Duration = ms(120);
 /// How many of the most senior members watch the hub closely, and for how long after each view.
 pub const WATCHERS: usize = 2;

@@ -29,7 +29,7 @@ fn two_of_a_large_call_who_lose_only_each_other_keep_hearing() {
 }
 
 #[test]
-fn one_copy_of_a_talk_and_two_of_a_roster_cross_to_another_camp() {
+fn one_copy_of_a_talk_and_two_of_a_bulletin_cross_to_another_camp() {
     let radio = |name, members| {
         format!("{{ name = '{name}', members = '{members}', {WIFI}, multicast_kbit = 6000 }}")
     };
@@ -44,7 +44,7 @@ fn one_copy_of_a_talk_and_two_of_a_roster_cross_to_another_camp() {
     });
     call.advance(4_000);
     assert!(call.hears(20, 3));
-    // A second has 25 bundles and two rosters. To each member by itself, the rosters would take 24.
+    // A second has 25 bundles and two bulletins. To each member by itself, the bulletins would take 24.
     assert!(crossed.get() / 4 < 25 + 20, "{} a second", crossed.get() / 4);
 }
 

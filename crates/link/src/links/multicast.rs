@@ -75,7 +75,7 @@ impl Links {
         self.group.as_ref().is_none_or(|group| !group.camping.is_lost(now, camp))
     }
 
-    /// Takes what `peer`, or a roster, says of its camp.
+    /// Takes what `peer`, or a bulletin, says of its camp.
     pub fn set_camp(&mut self, peer: &Incarnation, camp: Option<Camp>) {
         if let Some(slot) = self.table.find(peer) {
             self.table[slot].reception.camp = camp;

@@ -25,7 +25,7 @@ impl Links {
         self.voice = voice;
     }
 
-    /// Takes what `peer`, or a roster, says of its voice.
+    /// Takes what `peer`, or a bulletin, says of its voice.
     pub fn set_voice_of(&mut self, peer: &Incarnation, voice: Voice) {
         if let Some(slot) = self.table.find(peer) {
             self.table[slot].voice = voice;

@@ -24,10 +24,10 @@ const COMPLAINT_SHARE: f32 = 0.15;
 const MAX_COMPLAINTS: f32 = 24.0;
 /// A multicast bundle earns so many complaints among all its listeners.
 const MULTICAST_SHARE: f32 = 0.8;
-/// How often the roster is searched for talkers whom we do not hear, and how often a speaker is told
+/// How often the bulletin is searched for talkers whom we do not hear, and how often a speaker is told
 /// that we cannot follow.
 pub(super) const ROLL_CALL: Duration = ms(700);
-/// A roster may go on saying for this long that somebody talks who has stopped.
+/// A bulletin may go on saying for this long that somebody talks who has stopped.
 const STALE_WORD: Duration = ms(1_500);
 /// The report of a listener that has had no frame.
 const NOTHING: ListenerReport =

@@ -1,7 +1,7 @@
 //! Who should propose.
 //!
 //! Safety never depends on the answer, so a takeover is cheap and suspicion can be quick. Every
-//! member ranks the others by what the roster says. The leader keeps its place while nobody is
+//! member ranks the others by what the bulletin says. The leader keeps its place while nobody is
 //! fitter, and among equals the senior goes first.
 
 use muster_link::{DeviceId, Time, ms};
@@ -82,7 +82,7 @@ impl Membership {
             me != leader && (replaced || open_for > self.ballot_patience() + self.deadline());
         let expelled = self.being_expelled(view);
         // Whoever has missed a beat and its probes may have died with the leader.
-        // With no fresh roster all would seem to have, and each would take itself for the best.
+        // With no fresh bulletin all would seem to have, and each would take itself for the best.
         let (hub, informed) = (self.presence.hub(), self.presence.is_informed(now));
         let present = |seat: &SeatIndex| {
             let reach = self.presence.reach(*seat);

@@ -78,7 +78,7 @@ impl Membership {
                     self.exchange_papers(now, view);
                 }
             }
-            // In a settled call, beats and rosters wake us often enough.
+            // In a settled call, beats and bulletins wake us often enough.
             if self.enrolment.due < now + SHOW_AFTER / 2
                 || now - self.round.began_at < 2 * SHOW_AFTER
             {

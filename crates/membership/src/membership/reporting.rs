@@ -5,7 +5,7 @@ use super::leaving::Intent;
 use super::regrouping::Offer;
 use crate::CallStatus;
 use crate::message::{Flag, Status};
-use crate::presence::{Pace, Roster};
+use crate::presence::{Bulletin, Pace};
 use crate::tuning::{BEAT, BUSY_FOR, FEW};
 use crate::{Event, Phase};
 use muster_link::{Incarnation, Time, wire};
@@ -36,7 +36,7 @@ impl Membership {
         }
     }
 
-    /// Whether a message waits to be handled. Beats and rosters, which never cease, don't count.
+    /// Whether a message waits to be handled. Beats and bulletins, which never cease, don't count.
     pub fn has_mail(&self) -> bool {
         !self.inbox.is_empty()
     }
@@ -131,20 +131,20 @@ impl Membership {
             || !self.presence.is_quorate();
     }
 
-    pub(super) fn handle_roster(&mut self, now: Time, from: Incarnation, roster: Roster) {
+    pub(super) fn handle_bulletin(&mut self, now: Time, from: Incarnation, bulletin: Bulletin) {
         let Some(history) = &self.history else { return };
-        let newest = Some(history.view()).filter(|view| view.number == roster.view);
-        let view = newest.or_else(|| Some(history.get(roster.view)?.0));
-        self.presence.handle_roster(
+        let newest = Some(history.view()).filter(|view| view.number == bulletin.view);
+        let view = newest.or_else(|| Some(history.get(bulletin.view)?.0));
+        self.presence.handle_bulletin(
             now,
             &mut self.links,
             (from, now),
-            roster,
+            bulletin,
             view.map(|it| &**it),
         );
     }
 
-    /// Beats, rosters and probes.
+    /// Beats, bulletins and probes.
     pub(super) fn keep_in_touch(&mut self, now: Time) {
         let Some(view) = self.view().cloned() else { return self.wake_by(now + BEAT) };
         let pace = Pace {

@@ -322,7 +322,7 @@ impl Membership {
     }
 
     /// Whether we have just changed our address, and no quorum has answered since. The others may have
-    /// moved with us, and a roster would take a second to be missed.
+    /// moved with us, and a bulletin would take a second to be missed.
     fn is_lost_by_a_move(&mut self, now: Time) -> bool {
         let moved_at = self.links.moved_at().filter(|at| *at > Time::default());
         let Some(at) = moved_at.filter(|at| now - *at < UNREACHABLE_AFTER) else { return false };

@@ -36,8 +36,8 @@ pub(super) struct Hub {
     since: Time,
     /// The leader's seat when we last looked.
     leader: Option<Holder>,
-    /// When its last roster came, and its word of the round trip.
-    roster: Option<(Time, Duration)>,
+    /// When its last bulletin came, and its word of the round trip.
+    bulletin: Option<(Time, Duration)>,
     /// When that says it last heard us.
     heard_us_at: Option<Time>,
     uninformed: bool,
@@ -78,8 +78,8 @@ impl Hub {
         self.claimant = Some((device, referred));
     }
 
-    pub fn handle_roster(&mut self, at: Time, heard_us_at: Option<Time>, trip: Duration) {
-        (self.roster, self.heard_us_at) = (Some((at, trip)), heard_us_at);
+    pub fn handle_bulletin(&mut self, at: Time, heard_us_at: Option<Time>, trip: Duration) {
+        (self.bulletin, self.heard_us_at) = (Some((at, trip)), heard_us_at);
     }
 
     pub fn take_heir(&mut self) -> Option<DeviceId> {
@@ -87,11 +87,11 @@ impl Hub {
     }
 
     pub fn said_trip(&self, now: Time) -> Option<Duration> {
-        self.roster.filter(|(at, _)| now - *at < 4 * BEAT).map(|(_, trip)| trip)
+        self.bulletin.filter(|(at, _)| now - *at < 4 * BEAT).map(|(_, trip)| trip)
     }
 
     pub fn informed_within(&self, now: Time, span: Duration) -> bool {
-        self.roster.is_some_and(|(at, _)| now - at < span)
+        self.bulletin.is_some_and(|(at, _)| now - at < span)
     }
 
     /// A factor for every wait. In a large call each stand-in costs much, and most that seem lost
@@ -145,12 +145,12 @@ impl Presence {
         })
     }
 
-    /// Whether a roster is overdue.
+    /// Whether a bulletin is overdue.
     pub fn is_uninformed(&self) -> bool {
         self.hub.uninformed
     }
 
-    /// Whether we are the hub, or have its latest roster.
+    /// Whether we are the hub, or have its latest bulletin.
     pub fn is_informed(&self, now: Time) -> bool {
         self.is_hub() || self.hub.informed_within(now, self.overdue())
     }
@@ -324,14 +324,14 @@ impl Presence {
         let prompted = self.seconders(now).next().is_some();
         let watched = pace.busy && self.can_be_brisk();
         let eager = prompted || pace.awaited || (watcher && watched);
-        // A new hub gets a round trip to send its first roster.
+        // A new hub gets a round trip to send its first bulletin.
         let informed_at = self.hub.heard_us_at.unwrap_or_default();
         let expected = self.beat() + if watcher { OVERDUE } else { UNWATCHED } + trip / 4;
-        let roster_due = (informed_at + expected).max(since + trip + 2 * PROBE_EVERY);
+        let bulletin_due = (informed_at + expected).max(since + trip + 2 * PROBE_EVERY);
         let lull = if watched && !watcher && !prompted { UNWATCHED } else { LULL };
         let word_due = hub.heard_at.unwrap_or(since) + lull.max(self.round_trip() / 2);
-        let late_at = if eager { roster_due.min(word_due) } else { roster_due };
-        self.hub.uninformed = now >= roster_due;
+        let late_at = if eager { bulletin_due.min(word_due) } else { bulletin_due };
+        self.hub.uninformed = now >= bulletin_due;
 
         // A member who still has the hub is a way to it.
         let bridged = self.hub.adrift.as_ref().is_some_and(|drift| {

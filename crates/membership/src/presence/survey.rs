@@ -1,4 +1,4 @@
-//! Merging what our own links show with what the roster says.
+//! Merging what our own links show with what the bulletin says.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -22,9 +22,9 @@ impl Presence {
         (me, status): (Holder, Status),
         addresses: &mut BTreeMap<DeviceId, SocketAddr>,
     ) -> bool {
-        if let Some((from, at, roster)) = self.early.take_if(|it| it.2.view <= view.number) {
-            let fitting = Some(view).filter(|view| view.number == roster.view);
-            self.handle_roster(now, links, (from, at), roster, fitting);
+        if let Some((from, at, bulletin)) = self.early.take_if(|it| it.2.view <= view.number) {
+            let fitting = Some(view).filter(|view| view.number == bulletin.view);
+            self.handle_bulletin(now, links, (from, at), bulletin, fitting);
         }
         let mut moved = false;
         let mut trips = Vec::new();
@@ -167,7 +167,7 @@ impl Presence {
 
 /// Passes on what the links keep for the group and for media.
 pub(super) fn tell_links(links: &mut Links, peer: &Incarnation, status: &Status) {
-    // A roster lists those too whom the hub has yet to hear.
+    // A bulletin lists those too whom the hub has yet to hear.
     if *status != Status::default() {
         links.set_camp(peer, status.camp);
     }

@@ -1,4 +1,4 @@
-//! The roster: what the hub knows of each seat, in one datagram.
+//! The bulletin: what the hub knows of each seat, in one datagram.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,11 +14,11 @@ use crate::{SeatIndex, Standing, View, ViewNumber};
 
 /// Silence is given in these.
 const TICK: Duration = ms(32);
-/// With more different entries than this, a roster might not fit a datagram.
+/// With more different entries than this, a bulletin might not fit a datagram.
 const MAX_ENTRIES: usize = 36;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Roster {
+pub(crate) struct Bulletin {
     /// The view whose seats it lists.
     pub view: ViewNumber,
     /// The sender, or else the better hub to which it gives way.
@@ -43,10 +43,10 @@ struct BulletinEntry {
     present: bool,
 }
 
-/// What a roster said of one seat.
+/// What a bulletin said of one seat.
 pub(super) struct Word {
     pub device: DeviceId,
-    /// When the roster came.
+    /// When the bulletin came.
     pub at: Time,
     /// When the seat was last in touch. One that was not late counts as just then.
     pub touched_at: Option<Time>,
@@ -66,56 +66,58 @@ impl Word {
 #[derive(Default)]
 pub(super) struct Publisher {
     sent_at: Option<Time>,
-    /// What the last roster said of each incarnation, and whether it was late.
+    /// What the last bulletin said of each incarnation, and whether it was late.
     said: BTreeMap<Incarnation, (BulletinEntry, bool)>,
-    /// When those who asked for a roster of their own were last sent one.
+    /// When those who asked for a bulletin of their own were last sent one.
     served_at: Time,
     claimed_at: Option<Time>,
 }
 
 impl Presence {
-    /// Takes a roster that came `from` a peer `at` some time, with its view if we have that.
-    pub fn handle_roster(
+    /// Takes a bulletin that came `from` a peer `at` some time, with its view if we have that.
+    pub fn handle_bulletin(
         &mut self,
         now: Time,
         links: &mut Links,
         (from, at): (Incarnation, Time),
-        roster: Roster,
+        bulletin: Bulletin,
         view: Option<&View>,
     ) {
         let Some(contact) = self.contacts.get_mut(&from) else { return };
-        contact.view = contact.view.max(roster.view);
+        contact.view = contact.view.max(bulletin.view);
         let sender = contact.device;
         let Some(view) = view else {
-            if self.is_following(&from) || roster.claims {
-                self.early = Some((from, at, roster));
+            if self.is_following(&from) || bulletin.claims {
+                self.early = Some((from, at, bulletin));
             }
             return;
         };
-        let entry = |seat: usize| roster.entries.get(usize::from(*roster.seats.get(seat)?));
+        let entry = |seat: usize| bulletin.entries.get(usize::from(*bulletin.seats.get(seat)?));
         let own = view.index(&sender).and_then(|seat| entry(seat.into()));
-        let (Some(own), Some(hub)) = (own, view.seats.get(usize::from(roster.hub))) else { return };
+        let (Some(own), Some(hub)) = (own, view.seats.get(usize::from(bulletin.hub))) else {
+            return;
+        };
         if contact.status_at <= Some(at) {
             (contact.status, contact.status_at) = (own.status, Some(at));
         }
-        if roster.claims && (hub.device == sender || self.is_following(&from)) {
+        if bulletin.claims && (hub.device == sender || self.is_following(&from)) {
             self.hub.handle_claim(hub.device, hub.device != sender);
             self.weigh_claim(now, links, (hub.device == sender).then_some(from));
         }
         if !self.is_following(&from) {
             return;
         }
-        let touched_at = |seat: usize| match roster.late.iter().find(|it| usize::from(it.0) == seat)
-        {
-            None => Some(at),
-            Some((_, u8::MAX)) => None,
-            Some((_, ticks)) => Some(earlier(at, TICK * u32::from(*ticks))),
-        };
+        let touched_at =
+            |seat: usize| match bulletin.late.iter().find(|it| usize::from(it.0) == seat) {
+                None => Some(at),
+                Some((_, u8::MAX)) => None,
+                Some((_, ticks)) => Some(earlier(at, TICK * u32::from(*ticks))),
+            };
         let Some(me) = self.hub.me().and_then(|me| view.index(&me)).map(usize::from) else {
             return;
         };
         // A hub that does not hear us is of no use to us, and knows less than the last.
-        self.hub.handle_roster(at, touched_at(me), ms(roster.trip_ms.into()));
+        self.hub.handle_bulletin(at, touched_at(me), ms(bulletin.trip_ms.into()));
         for (index, seat) in view.seats.iter().enumerate().filter(|(index, _)| *index != me) {
             let Some(BulletinEntry { status, restarted, present }) = entry(index).copied() else {
                 return;
@@ -133,7 +135,7 @@ impl Presence {
         }
     }
 
-    /// Sends the rosters that are due, if we are a hub, and returns when to come back.
+    /// Sends the bulletins that are due, if we are a hub, and returns when to come back.
     pub fn publish(
         &mut self,
         now: Time,
@@ -194,8 +196,8 @@ impl Presence {
             return Some(due.min(*served_at + gap / 3));
         }
         if !to.is_empty() {
-            let roster = self.draw_up(view, (seat, claims), &told);
-            links.tell(now, &to, &wire::encode(&Message::Roster(roster)));
+            let bulletin = self.draw_up(view, (seat, claims), &told);
+            links.tell(now, &to, &wire::encode(&Message::Bulletin(bulletin)));
         }
         let publisher = &mut self.publisher;
         if !to.is_empty() {
@@ -217,7 +219,7 @@ impl Presence {
     fn entry(&self, seat: &Reach, me: DeviceId) -> (BulletinEntry, bool) {
         let mut status = seat.status;
         let mates = self.seats.iter().filter(|other| other.status.camp == seat.status.camp);
-        // What differs from seat to seat, and nobody needs, would only make the roster long.
+        // What differs from seat to seat, and nobody needs, would only make the bulletin long.
         status.camp.take_if(|_| mates.take(2).count() < 2);
         if seat.device != me {
             status.thin_kbit = 0;
@@ -236,7 +238,7 @@ impl Presence {
         view: &View,
         (hub, claims): (SeatIndex, bool),
         told: &[(Incarnation, (BulletinEntry, bool))],
-    ) -> Roster {
+    ) -> Bulletin {
         let (mut entries, mut seats, mut late) =
             (Vec::<BulletinEntry>::new(), Vec::new(), Vec::new());
         for ((_, (entry, is_late)), index) in told.iter().zip(0..) {
@@ -252,7 +254,7 @@ impl Presence {
             late.extend(is_late.then_some((index, ticks.try_into().unwrap_or(u8::MAX))));
         }
         let trip_ms = self.round_trip.as_millis().try_into().unwrap_or(u16::MAX);
-        Roster { view: view.number, hub, claims, trip_ms, entries, seats, late }
+        Bulletin { view: view.number, hub, claims, trip_ms, entries, seats, late }
     }
 }
 
