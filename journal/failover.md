@@ -73,6 +73,27 @@ of zero, and all its members asked for its ticket at that pace: 860 packets. It 
 
 Only the gaps are a clear gain. The founder still loses half a second to a first burst, before it knows its cap.
 
+## Where it ended
+
+Seed 21, on which nothing was tuned, at full length. The release ran seed 1. Every promise held, and nobody was falsely evicted.
+
+| Scenario | On the air, p50 and p99, ms | Release | Removal p99 | Drop p99 | Bounds missed |
+| --- | --- | --- | --- | --- | --- |
+| `busy_call` | 188, 335 | | 339 | 2,367 | on the air p99 (320) |
+| `leader_lost` | 185, 403 | 181, 420 | 495 | 2,251 | |
+| `leader_dies` | 396, 551 | 419, 436 | | 2,200 | |
+| `restarts` | 247, 294 | 250, 291 | 175 | | |
+| `rekey_storm` | 185, 190 | 169, 190 | 334 | | |
+| `split_33_27` | 410, 679 | 256, 422 | 391 | 3,455 | |
+| `radio_storm` | 349, 756 | | | 2,229 | |
+| `radio_split` | 600, 1,127 | | | 4,399 | |
+| `quiet_radio` | 256, 584 | | | 2,537 | |
+| `heal_on_1_mbit` | 1,362, 1,393 | | | 4,716 | played 96.7% (97); with no split it is 97.8 |
+| `restart_on_500_kbit` | 3,198, 3,392 | | | | |
+
+With real processes, on a machine with a load of 60 to 70 for its 32 cores, `restarts` and `leader_dies` met their bounds
+on seed 31. `leader_lost` had a p99 of 695 ms, against 500.
+
 ## Not kept, and left
 
 - Letting the hub's multicast stand for a brisk beat saved 152 packets in 10 s of `shared_radio`, and drew 40 more
