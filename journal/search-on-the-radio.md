@@ -25,7 +25,8 @@ about one in a thousand or rarer.
 - **Audio sealed in an old call for a barred device's key.** See [side calls](side-calls.md).
 
 - **A frame played twice, after a stall** (6002458). A speaker was dropped while it was suspended, and sent its last
-  frames again on waking. A listener now keeps its stream for as long as the view lists it as dropped.
+  frames again on waking. A listener now keeps its stream for as long as the view lists it as absent. We first kept it
+  only for the dropped, and three seeds (7403628, 7804328, 8003801) did the same with a leaver that came back.
 
 Each has a test that fails with its fix taken out.
 

@@ -180,8 +180,8 @@ impl Keychain {
             || self.keys.iter().any(|key| Seats::index_of(&key.view, peer).is_some())
     }
 
-    pub fn lists_as_dropped(&self, device: &DeviceId) -> bool {
-        self.certified.as_ref().is_some_and(|view| view.dropped(device))
+    pub fn lists_as_absent(&self, device: &DeviceId) -> bool {
+        self.certified.as_ref().is_some_and(|view| view.absentee(device).is_some())
     }
 
     /// Opens a frame under a view's own key, and says whose name it bears.

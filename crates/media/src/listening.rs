@@ -294,9 +294,9 @@ impl Listening {
     pub fn expire(&mut self, now: Time, keys: &Keychain) {
         self.early.expire(now);
         // Only a stream remembers what was played of a packet that waits, here or in a speaker who
-        // was dropped for stalling.
+        // has gone and may come back.
         self.streams.retain(|peer, it| {
-            keys.knows(peer) || now - it.heard_at < early::KEEP || keys.lists_as_dropped(&it.device)
+            keys.knows(peer) || now - it.heard_at < early::KEEP || keys.lists_as_absent(&it.device)
         });
     }
 }

@@ -245,12 +245,17 @@ fn a_packet_that_was_played_in_part_is_not_played_again_after_a_jump() {
 }
 
 #[test]
-fn a_speaker_that_was_dropped_while_it_stalled_is_not_played_again() {
+fn a_speaker_that_comes_back_with_its_last_frames_is_not_played_again() {
+    comes_back_after(Drop(2));
+    comes_back_after(Leave(2));
+}
+
+fn comes_back_after(going: crate::call::Change) {
     let mut call = Call::new(3, 3);
     call.talk([2]);
     let spoken = call.listen(200);
     call.talk([]);
-    call.commit([Drop(2)]);
+    call.commit([going]);
     call.run(8_000);
     let back = call.commit([Join(2)]);
     call.deliver(2, 0, &packet(&back, 2, &frame(2, spoken.end - 1)));
