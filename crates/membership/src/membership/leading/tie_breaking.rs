@@ -40,7 +40,7 @@ impl Membership {
         let last = self.round.ours.and_then(|ballot| ballot.tie_breaker);
         let offers = self.round.tie_breakers.values().filter_map(|(voice, offer)| {
             let seat = self.presence.reach(offer.seat());
-            let counts = seat.in_touch && seat.voice == *voice;
+            let counts = seat.in_touch && seat.voice == *voice && !seat.status.is(Flag::Closed);
             let doubted = self.presence.doubted.contains(&seat.device);
             let rank = (doubted, seat.status.is(Flag::DiskTrouble), last == Some(offer.name()));
             counts.then_some(((rank, seat.silence), *offer))
@@ -66,10 +66,13 @@ impl Membership {
             self.may_answer(ballot, seat)
                 && asked_at.is_none_or(|at| seat.heard_at > Some(at + trip / 2))
         };
-        let would_help = ballot.tie_breaker.is_none()
-            || self.presence.has_quorum(|seat| seat.standing != Standing::Sure || may_vote(seat));
-        self.presence.is_quorate()
-            && self.best_tie_breaker().is_some_and(|best| ballot.tie_breaker != Some(best.name()))
-            && (slow || (would_help && !self.presence.has_quorum(may_vote)))
+        let best = self.best_tie_breaker().filter(|best| ballot.tie_breaker != Some(best.name()));
+        let Some(best) = best.map(|best| self.presence.reach(best.seat())) else { return false };
+        // Or else we could go from one that is no help to another, and back, without end.
+        let votes = |seat: &Reach| {
+            seat.device == best.device || (seat.standing == Standing::Sure && may_vote(seat))
+        };
+        let would_help = ballot.tie_breaker.is_none() || self.presence.has_quorum(votes);
+        self.presence.is_quorate() && (slow || (would_help && !self.presence.has_quorum(may_vote)))
     }
 }
