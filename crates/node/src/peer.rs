@@ -448,6 +448,9 @@ impl Peer {
         let before = self.calls.len();
         for ended in Vec::from_iter(self.calls.extract_if(.., |call| call.is_over())) {
             self.orphaned_writes.extend(ended.is_writing().then_some(ended.id()));
+            let view = ended.membership.view().filter(|view| view.number.0 > 1);
+            let parent = view.and_then(|view| self.position(view.charter.ancestors.first()?.0));
+            parent.inspect(|at| self.calls[*at].outlived = Some(ended.id()));
         }
         self.calls.len() < before
     }

@@ -25,6 +25,8 @@ pub(super) struct Call {
     pub leads: Vec<Lead>,
     /// The relative that has turned us away for want of an open ticket, until the person gives one.
     pub needs_ticket: Option<CallId>,
+    /// Its successor, if the peer has been past that one's first view and is there no longer.
+    pub outlived: Option<CallId>,
     /// Once another call has taken this one's place: whom that bars, and the revoked.
     pub shut_out: Arc<Vec<DeviceId>>,
     pub consent: Consent,
@@ -60,6 +62,7 @@ impl Call {
             part: Part::default(),
             leads: Vec::new(),
             needs_ticket: None,
+            outlived: None,
             shut_out: Arc::default(),
             consent: Consent::Given,
             offered_at: Time::default(),

@@ -210,7 +210,10 @@ impl Peer {
         // its first view we may have voted, and must not start again.
         let entered =
             self.position(successor.call()).and_then(|at| self.calls[at].membership.view());
-        if entered.map(|view| view.number) > successor.view().map(|view| view.number) {
+        let outlived = self.position(call).and_then(|at| self.calls[at].outlived);
+        if entered.map(|view| view.number) > successor.view().map(|view| view.number)
+            || outlived == Some(successor.call())
+        {
             return;
         }
         self.position(successor.call()).inspect(|at| self.calls[*at].close(&mut self.actions));
