@@ -28,7 +28,11 @@ about one in a thousand or rarer.
   frames again on waking. A listener now keeps its stream for as long as the view lists it as absent. We first kept it
   only for the dropped, and three seeds (7403628, 7804328, 8003801) did the same with a leaver that came back.
 
-Each has a test that fails with its fix taken out.
+Each has a test that fails with its fix taken out. These three were checked only by replaying their seeds:
+
+- **A hang** (7802053). A leader changed its ballot's tie-breaker for another that was no help, and back, without end.
+- **A successor begun again after it had ended** (9600183). The member had been expelled there before the roll came.
+- **A thief's word on a channel** (9402098). A peer with a view and no record took any passed-on ticket. It now takes a pass.
 
 ## The thief's word
 

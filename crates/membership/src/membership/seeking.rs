@@ -40,6 +40,8 @@ pub(super) struct Seeker {
     pub open_tickets: OpenTickets,
     /// The person gave that ticket, and no peer.
     pub by_hand: bool,
+    /// It leads to somebody who has shown a pass for our channel.
+    pub by_pass: bool,
     application: Option<Application>,
     /// The newest view that a member has told us to base our request on.
     basis: ViewNumber,
@@ -170,7 +172,7 @@ impl Membership {
         self.seeker.basis = self.seeker.basis.max(ticket.issued);
         let old = self.seeker.ticket.replace(ticket.clone());
         if old.as_ref() != Some(ticket) {
-            self.seeker.by_hand = false;
+            (self.seeker.by_hand, self.seeker.by_pass) = (false, false);
             if self.record.is_none() && old.as_ref().is_none_or(|old| !old.vouches_like(ticket)) {
                 self.catch_up.forget_unproven();
             }

@@ -70,6 +70,7 @@ impl Membership {
             if answer.quorate && self.is_stranded(now) {
                 let ticket = self.ticket_to(from, answer);
                 self.rejoin(now, &ticket);
+                self.seeker.by_pass = true;
             }
         } else if answer.quorate || answer.misses_you && is_silent && !self.is_on_air() {
             self.handle_relative(now, from, answer);
