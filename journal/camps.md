@@ -42,6 +42,9 @@ One talker to 59 took 34% of the air with two frames to a packet, and takes 24% 
 burst of 120 ms. Every listener then reported a stall on a link that it had never used, got no reply in time, and looked for
 a relay. Reports no longer wait for a reply, and each try at a relay is paid for.
 
+**Not mended.** With four views in a second, the talker can still take the radio's queue for a cap, and plant a tree that adds to it.
+That gave one gap of 520 ms, on seed 41. Seeds 2, 21, 22, 31 and 32, on slightly earlier builds, met every bound.
+
 ## Two who lose only each other
 
 When a large call's talker dies, its listeners must not all search for it, so they waited over a second for the roster to say
@@ -58,4 +61,5 @@ the hosts' reports, so ten hosts withheld theirs, and it then forwarded to the o
 unicast. The story now lets the switch start first.
 
 Another run of that fault cut off 18 hosts at once, and most heard nothing for 2.7 s. The talker asked three of those who
-had complained, and asked again only while complaints kept coming. It now asks all of them.
+had complained, and asked again only while complaints kept coming. It now asks all of them. Three more runs
+had gaps under 300 ms, but so had most runs before, and the simulator's test passes either way. So the cause is likely, not shown.
