@@ -26,6 +26,8 @@ use crate::{Ballot, SeatIndex, Trace, View};
 
 /// Up to this round, a ballot that cannot win is given up at once.
 const QUICK_ROUNDS: u32 = 2;
+/// Past this round, whoever gives up a ballot rests a random while, longer with each round.
+const DUEL_ROUNDS: u32 = 16;
 /// The most rounds that one refusal makes us skip.
 const MAX_ROUNDS_AHEAD: u32 = 1_024;
 
@@ -41,7 +43,11 @@ impl Membership {
             return;
         }
         if self.must_give_up(now, view, election) {
-            self.round.campaign = Campaign::Idle { until: now };
+            // With no delay between them, rivals would otherwise outbid each other without pause.
+            let duels = self.round.highest.saturating_sub(DUEL_ROUNDS).min(32) as usize;
+            let rest = if duels > 0 { 1 + self.random.below(4 * duels) } else { 0 };
+            self.round.campaign =
+                Campaign::Idle { until: now + Duration::from_millis(rest as u64) };
         } else if self.overlooks_voters(now) {
             // Those who have answered wait for us, so it is our turn whatever our rank.
             self.round.campaign = Campaign::Idle { until: now };
