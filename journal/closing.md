@@ -54,7 +54,7 @@ original that still decides, or lack an expulsion that was chosen.
 | Disks or lapse | Result |
 | --- | --- |
 | One or two devices with two restarts each, or three with one. Eleven mixes of a change with wiped disks or one old one | Neither |
-| A sure member may claim only a record, at any time. All those mixes of one or two devices, and three with intact disks | Neither |
+| A sure member may claim only a record, at any time. All those mixes of one or two devices, and three with intact disks or one old one, without a newcomer | Neither |
 | Both disks of two old | Both run. This is the case that no design can notice |
 | Signers vote on | Both run |
 | A signer hides its vote, or signs an entry that is out of date | The bar is lost |

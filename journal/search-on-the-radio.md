@@ -8,6 +8,8 @@ cores. Seeds shift with almost every commit, so each is given with the commit at
 | `a1a4dd1` | 6,000 from 1,000,000 | 6 secrecy, 6 integrity, 2 disk | About 430, mostly gaps and waits for a seat |
 | `3251a1a` | About 28,000 from 2,000,000, of 100,000. It was stopped | 4 one view, 4 secrecy, 3 minority | About 8% |
 | `a47e4f3` | 16,000 from 3,000,000, with 283,482 views | 2 one view, 2 minority | 1,197 failed in all: 944 of time, 486 of progress, 37 unchecked and 4 out of processor time |
+| Just before `e763ab6` | 109,273 from 7,000,000. 15,900 were drawn at any size, and the rest had up to 12 peers | 5 integrity, 1 one view, 1 disk, 1 secrecy, 11 hangs at 60 s | 2,334 of time, 1,209 of progress, 13 unchecked |
+| With the fixes of those, but for the duel | 167,210 from 20,000,000. 1,800 were drawn at any size | 2 integrity, 1 secrecy, 1 minority | 3,065 of time, 1,487 of progress, 21 unchecked |
 
 Searches of a few hundred seeds on one machine had shown few of the faults below, and mostly none. They are
 about one in a thousand or rarer.
@@ -28,9 +30,11 @@ about one in a thousand or rarer.
   frames again on waking. A listener now keeps its stream for as long as the view lists it as absent. We first kept it
   only for the dropped, and three seeds (7403628, 7804328, 8003801) did the same with a leaver that came back.
 
-Each has a test that fails with its fix taken out. These three were checked only by replaying their seeds:
+Each has a test that fails with its fix taken out. These four were checked only by replaying their seeds:
 
 - **A hang** (7802053). A leader changed its ballot's tie-breaker for another that was no help, and back, without end.
+- **A duel** (7006156 and 8802224, two of ten large seeds that ran out of time). With no delay on the network, rivals ran
+  10,000 ballots in 85 ms. Past round 16 they now rest at random, and the seeds take 119 and 43. The other eight were not replayed.
 - **A successor begun again after it had ended** (9600183). The member had been expelled there before the roll came.
 - **A thief's word on a channel** (9402098). A peer with a view and no record took any passed-on ticket. It now takes a pass.
 
@@ -82,3 +86,12 @@ All five seeds were errors of the checker, but reading them showed three gaps in
 - A founder seated somebody whom it knew to be barred, and in a call of two was then silent for good. It now withholds the seat.
 
 No seed showed the first two, but a test of each fails without its fix.
+
+## Open
+
+| Seed | What the checker says | What we saw |
+| --- | --- | --- |
+| 20212959, 20808022 | A frame is played twice | Not traced. In the second the speaker was suspended for 3 s just after a move |
+| 20207630 | A move with no press, to a call that seats a barred device | The peer followed the trail of a closing that the barred device had made alone. Not judged |
+| 21808693 | A view was chosen across a split | A majority had saved its votes. A dropped member may have relayed them, which the checker does not allow for |
+| 7619639 | Talk under a view that seats a barred device | The key was a drawn one, and that device never had it. The checker looks only at the view's seats |
