@@ -26,8 +26,10 @@ impl Membership {
         };
         let is_wide = |seat: &Reach| seat.status.thin_kbit == 0;
         let wide = self.presence.seats().iter().filter(|seat| seat.in_touch && is_wide(seat));
-        // Only a large call's heartbeats are enough to find a cap.
-        let caps_known = thin_for > CAPS_KNOWN && view.seats.len() >= MANY_ANSWERS;
+        // Members find their caps only by sending, and a crowd that is still entering has sent nothing.
+        let entering = view.seats.iter().filter(|seat| seat.since.next() >= view.number).count();
+        let caps_known =
+            thin_for > CAPS_KNOWN && view.seats.len() >= MANY_ANSWERS && entering <= MIN_WELCOMERS;
         let others_are_wide = caps_known && wide.count() > view.seats.len() / 3;
         let mut able = election.candidates.iter().filter(able).copied();
         match others_are_wide {
