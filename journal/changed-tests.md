@@ -251,7 +251,7 @@ Where a limit had been widened it put the old one back, and ran the test. `scena
 
 | Change | Why it stays |
 | --- | --- |
-| An unknown thin uplink may lose 200 ms of its first word, where it lost nothing (`2a69890`) | **The product got worse,** and loses exactly that. It is within promise 5 |
+| An unknown thin uplink may lose 200 ms of its first word, where it lost nothing (`2a69890`) | **The product got worse,** and loses exactly that. It is within promise 5. Strict again since `d615967`: it loses no frame |
 | A trap's gap leaves out up to 60 ms of waiting for a bundle (`ada7d32`) | That is the contract's measure, which counts frames not played. But the allowance is the largest of the last four bursts, so a repair earns it too. Without it only the call of 60, whose bundles hold four, changes its result |
 | A listener is served directly if a quarter of its frames come in one hop's time, not half (`ada7d32`) | A bundle delays the others, and two tests fail at half. A speaker that forwarded most bundles of one frame would pass as a mesh |
 | A tree's dead forwarders are six fixed seats (`ada7d32`) | Forwarders change with each bundle, so any seat is one. No test asserts that |

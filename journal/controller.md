@@ -52,7 +52,7 @@ forwarders, who took 100 ms each. Five, with larger shares for those who are sen
   a moment, and one was held for 1.3 to 1.8 s. Counting only talkers heard in the last 200 ms did nothing. Bearing
   three too many for 700 ms ended it on two seeds, and cost `overload` most of a point (96.1% played to 95.2).
 
-## Still missed
+## What that missed
 
 | all talk, `must_carry = 2` | played, % | air, % | |
 | --- | --- | --- | --- |
@@ -65,3 +65,65 @@ forwarders, who took 100 ms each. Five, with larger shares for those who are sen
 - In `overload` all 56 begin in one instant. The longest gap is 400 to 580 ms over seeds and builds, always then.
 - A radio's cost for each packet reads as a cap that depends on the packets' length. Fitting both would tell
   a shared channel from an uplink before it fills. It was not built.
+
+## One estimator, from the waits of the media
+
+The controller had been tuned on 1 Mbit/s. So 160 small scenarios were drawn with nothing wrong but a cap: 3 to 40
+members, 1.4 to 3 times what the speech needs, from the start or in mid-sentence, with a queue of 60, 200 or 1,000 ms.
+At `bc75c14`, 62 broke a promise. A cap was guessed in two places, and both tried 1 Mbit/s whatever it was.
+
+| step | broke a promise, of 160 | played, % | calls with a hold |
+| --- | --- | --- | --- |
+| `bc75c14` | 62 | 86.9 | 31 |
+| Listeners tell of waits, and two waits give the rate; one more talker fits | 20 | 93.2 | 0 |
+| A tree's bundle is chosen by its delay; no complaint behind a queue | 14 | 93.5 | 0 |
+| The second bundle waits for the first's marks; a tree outlives shunned forwarders (`b7e3e3b`, `d615967`) | 12 | 95.0 | 0 |
+| No guess from the heads of trains (`0f1390a`) | 9 | 94.6 | 0 |
+| Waits whose answers waited too give no cap (`ba12efe`), and others' changes | 13 | 95.0 | 1 |
+
+These were also the tuning set. Eight of the last 13 have the queue of a second. The fault search's 357 capped seeds
+under 2,500, which were not tuned on, went only from 50 failures to 40: they mix caps with radios and other faults.
+
+| scenario | before | after |
+| --- | --- | --- |
+| `one_thin_member`: longest gap, ms | 520 | 300 to 340; 340 with real processes |
+| `overload`: longest gap, ms; played, % | 600; 94.9 | 380 to 400; 95.2 to 95.5 |
+| `lossy_members`: played, % | 95.4 | 96.8 to 97.1 |
+| `thin_links`: seeds with a false eviction while it forms | 2 of 8 | 0 of 16 (`d22c1d4`) |
+| An unknown 700 kbit/s, first word to 35: gap, ms | 200 | 0 |
+
+`overload` was no fault of the estimate. With 56 talking, each counted on forwarding for 55, found a mesh cheaper, and
+sent three times a cap that it knew (`246ced9`). `thin_links` handed its lead to an entrant, who seemed wide only because it
+had sent nothing yet. The bad members of `lossy_members` kept false caps for the whole run, and their repairs came too late.
+
+### Wrong guesses
+
+- **That two late listeners prove a queue.** Two that had been paused gave a cap of 300 kbit/s, and 780 ms of silence.
+  It takes three waits, none from before a prompt mark.
+- **That the jitter estimate tells rough weather.** A real cap raises it too, and failures went from 15 to 24 of 172. A
+  mark that overtakes another by 25 ms does tell.
+- **That the stragglers of `thin_links` needed serving despite congestion.** Eight seeds said so, and the next eight had
+  three with evictions.
+- **That every lossy link should get its bundles twice.** On a short one it delayed complaints, and broke two traps.
+
+## Shedding by what gets through
+
+A limit was halved every 200 ms, once most streams were both late and lossy. But a full queue can pass the same few
+talkers whole, and hide the rest. Now lateness alone is the sign, those who fell silent without a word count as offered,
+and the limit is what is seen to pass (`ba12efe`).
+
+| all talk, `must_carry = 2` | first gap, s | played, % |
+| --- | --- | --- |
+| 16 on HaLow | 2.9 to 1.1 | 40 to 77 |
+| 30 on Wi-Fi with no multicast | 3.8 to under 1.4 | 28 to 75-78 |
+| 60 on the same, four seeds | never cleared; now under 3 on three seeds | 39 to 45, and 0.9 on the fourth |
+
+The earlier runs lasted 12 to 15 s and the later 20, which flatters the second column.
+
+### Still missed
+
+- All of these break promise 5, in the first second and whenever a try at one more talker fills the radio.
+- On the fourth seed a draining queue made answers seem prompt. Talkers took a cap, and their trees kept the radio full.
+  Nothing yet tells a forwarder's packets on a shared radio from those on an uplink of its own.
+- A path that becomes both longer and very lossy for everybody looks like a full radio, and talkers are held while it lasts.
+- With no cap known, bulk is not paced. One broadcast of 90 kB filled a deep queue for a second.
