@@ -283,3 +283,27 @@ fn a_lent_secret_opens_only_for_its_borrower_and_its_view() {
         [&[0; 32][..], &[9; 3]].iter().all(|key| rings[0].lend(&epochs[0], view, key).is_none())
     );
 }
+
+#[test]
+fn an_entrant_downloads_under_half_of_the_keying_and_its_tree() {
+    let (_, old) = group(40);
+    let mut entrant = keyring(50, 0);
+    let (next, keying) = old[0].commit(&[device(7)], &[&entrant.key_package()]).unwrap();
+    let seats = || next.holders().into_iter();
+    let welcome = keying.for_entrants(&next.tree(), seats());
+    assert_eq!(welcome.digest(), keying.digest());
+    assert!(2 * welcome.bytes() < keying.commit.len() + next.tree().len(), "{}", welcome.bytes());
+
+    // Against another list it unpacks to another tree, or to none.
+    let wrong = welcome.unpack(seats().rev()).and_then(|(it, tree)| entrant.join(&it, &tree));
+    assert!(wrong.is_err());
+    let (keying, tree) = welcome.unpack(seats()).unwrap();
+    assert_eq!(secret(&entrant.join(&keying, &tree).unwrap()), secret(&next));
+}
+
+#[test]
+fn a_tree_that_inflates_past_any_call_is_refused() {
+    let bomb = Keying::default().for_entrants(&vec![0; 1 << 20], [].into_iter());
+    assert!(bomb.bytes() < 2_000);
+    assert!(matches!(bomb.unpack([].into_iter()), Err(KeyError::Malformed)));
+}

@@ -52,3 +52,24 @@ impl Strain {
         FULL_QUEUE + self.stood
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ms;
+
+    #[test]
+    fn a_queue_is_feared_more_the_longer_it_stands_and_forgotten_once_it_has_gone() {
+        let mut strain = Strain::default();
+        let mut see = |span: std::ops::RangeInclusive<u64>, queue| {
+            let times = span.step_by(50).map(|at| Time::default() + ms(at));
+            let last = times.inspect(|at| strain.add(*at, ms(queue))).last().unwrap();
+            strain.get(last).as_millis()
+        };
+        assert_eq!(see(0..=300, 200), 200);
+        assert_eq!(see(350..=700, 200), 400);
+        assert_eq!(see(750..=9_000, 200), 600);
+        assert_eq!(see(9_050..=9_400, 0), 200);
+        assert_eq!(see(9_450..=9_800, 0), 0);
+    }
+}
