@@ -48,14 +48,7 @@ mostly stayed under. Neither of the last two is on main. Two more were dropped. 
 hid a lone bridge. A longer wait before drawing a key changed nothing, because no key was being drawn: the
 guess came from the counts, and a trace showed the entrants' requests instead.
 
-## What is left
+## What was left
 
-`shared_radio` needs 60 to 70% of the air on average, and its changes come at random. A burst fills the queue
-sooner or later, and the leader then falls behind. Those who wait for a seat pile up, and they are the ones
-who cannot read the queue, since they have no key. Each sends knocks, wishes and challenges, and downloads
-a list that is stale when it has come. Pacing them did not help, so the demand has to fall.
-
-By the counts, about a fifth of the air is downloads: 250 to 350 long packets a second for seven entrants.
-An entrant fetches the list, the key tree and a commit that it never uses, and a returner fetches them whole
-too. The next things to try are one multicast download for all entrants of a view, under a one-off key, and a
-returner that keeps its tree and fetches only the commits.
+`shared_radio` still needed 70% of the air on average, and its changes come at random, so a burst filled the queue sooner or
+later. [The next step](the-cost-of-a-change.md) was to make the demand fall.
