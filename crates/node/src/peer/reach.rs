@@ -204,7 +204,7 @@ impl Peer {
             return false;
         }
         let root = self.position(call).map_or(call, |at| self.calls[at].membership.family());
-        self.overlap.repeats(now, (root, speaker, frame.sequence))
+        self.overlap.repeats(now, (root, speaker), frame)
     }
 }
 
