@@ -74,16 +74,20 @@ fn is_invited(case: &Case, who: CastIndex, by: Micros) -> bool {
 
 /// How many voters the chooser had a path to, at any time while the view was being decided. Votes
 /// wait in a paused peer's socket, so a pause breaks no path. A path that leads only to the
-/// chooser counts for a member who did vote, since votes that are shown make a certificate.
+/// chooser counts for a member who did vote, since votes that are shown make a certificate. So
+/// does a path through a dropped member, which relays while it waits for a seat.
 fn reached(case: &Case, before: &Commit, commit: &Commit) -> usize {
     // Real peers outlive the run for a moment, in the world as it last stood.
     let from = (commit.proposed - STEP_SLACK).min(case.script.finished);
     let epochs = case.world.during(from..commit.at + STEP_SLACK);
+    let is_dropped = |&who: &CastIndex| before.view.dropped(&case.cast[who].device);
+    let dropped: Vec<_> = (0..case.cast.len()).filter(is_dropped).collect();
     let linked = |epoch: &Period, who: CastIndex| {
         let cut = [who, commit.by].iter().any(|&end| epoch.peers[end].is_isolated());
         let relays = |&who: &CastIndex| epoch.peers[who].zone.is_none() && !epoch.peers[who].dead;
         let relayed = before.seats.keys().chain(commit.seats.keys()).any(relays);
-        let shown = epoch.leaks(who, commit.by)
+        let carried = dropped.iter().any(relays);
+        let shown = (carried || epoch.leaks(who, commit.by))
             && commit.votes.iter().any(|&(at, voter, _)| voter == who && at <= commit.at);
         !epoch.peers[who].dead && !cut && (relayed || shown || !epoch.parts(who, commit.by))
     };

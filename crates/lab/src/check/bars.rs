@@ -14,6 +14,8 @@ use crate::report::Promise;
 
 /// A call that merges loses its quorum as its people move. One that had it this lately has chosen to.
 const LATELY: Micros = 500 * MS;
+/// Above this bit, a key id counts the keys that its speaker has drawn.
+const DRAW_SHIFT: u32 = 40;
 
 pub fn check(case: &Case, findings: &mut Findings) {
     let Case { script, cast, chain, .. } = case;
@@ -74,6 +76,10 @@ fn leak(
     let (witness, device) = (&cast[speaker], &cast[listener].device);
     let notes = witness.notes.iter().filter(|noted| noted.life == lane.life);
 
+    if is_withheld(case, speaker, listener, lane, view) {
+        return None;
+    }
+
     // Under a key that the two shared before, it may talk on until its call can change that.
     let together = view.seats.get(&speaker)?.since.max(view.seats[&listener].since);
     let shares = |note: Note| note.committed().is_some_and(|id| id.number >= together);
@@ -117,6 +123,13 @@ fn leak(
         }
         _ => from,
     });
+    // So may a closing that it had no seat in, if the listener was a member of the view that closed.
+    let parent = view.view.charter.ancestors.first().filter(|(call, _)| *call == from);
+    let closed = parent.and_then(|(call, parting)| chain.get(*call, parting.number.0));
+    if follows_closing(case, lane.call) && closed.is_some_and(|it| it.seats.contains_key(&listener))
+    {
+        return None;
+    }
     // One who has yet to be heard since starting or hanging up is a newcomer, who has asked for the
     // channel and takes the call that it finds.
     let hung_up = witness.part.deeds.iter().rfind(|(at, deed)| {
@@ -130,6 +143,26 @@ fn leak(
     });
     (spoke && !was_agreed(from, lane.call, moved) && chain.barred[device] < moved)
         .then_some("who is barred, though it had no majority and nobody had pressed")
+}
+
+/// Whether `lane` is under a key that `speaker` drew, and neither meant for `listener` nor gave it.
+fn is_withheld(
+    case: &Case,
+    speaker: CastIndex,
+    listener: CastIndex,
+    lane: &SealedLane,
+    view: &Commit,
+) -> bool {
+    let drawn_keys = |who: CastIndex| {
+        case.cast[who].notes.iter().filter_map(|noted| match noted.note {
+            Note::SpeakerSecret(id, secret) if id == view.id => Some(secret),
+            _ => None,
+        })
+    };
+    let seat = view.view.index(&case.cast[listener].device);
+    lane.key_id >> DRAW_SHIFT > 0
+        && !lane.audiences.iter().any(|(seats, _)| seat.is_none_or(|it| seats.contains(&it)))
+        && !drawn_keys(listener).any(|held| drawn_keys(speaker).any(|own| own == held))
 }
 
 /// Whether some members had left `call` by a move, and were a majority with those whom `who` reached.

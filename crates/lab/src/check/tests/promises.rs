@@ -190,6 +190,21 @@ fn across_a_one_way_split_only_votes_that_could_arrive_count() {
 }
 
 #[test]
+fn a_dropped_member_on_neither_side_carries_only_votes_that_were_cast() {
+    let breaks = |dropped: &[usize], far: &[usize], voters: &[usize]| {
+        let mut story = Story::new(4, 3000);
+        story.commit(Change { dropped: dropped.into(), ..change(1200, &[0, 1, 2], &[0, 1, 2]) });
+        story.deed(1500, split(&[0], far));
+        story.commit(change(2000, voters, &[0, 1]));
+        story.check().violations.iter().any(|it| it.detail.contains("which reached"))
+    };
+    assert!(!breaks(&[3], &[1, 2], &[0, 1]));
+    assert!(breaks(&[3], &[1, 2], &[0]), "nobody across the split voted");
+    assert!(breaks(&[3], &[1, 2, 3], &[0, 1]), "it is on one side");
+    assert!(breaks(&[], &[1, 2], &[0, 1]), "the view does not list it");
+}
+
+#[test]
 fn a_view_just_after_the_run_is_judged_by_how_things_last_stood() {
     let mut story = Story::new(3, 3000);
     story.commit(change(3500, &[0, 1], &[0, 1]));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use muster_membership::{Charter, Content};
-use muster_node::{Action, CallId, EpochSecret, Event, Trace, View, ViewNumber};
+use muster_node::{Action, CallId, Digest, EpochSecret, Event, Trace, View, ViewNumber};
 
 use super::promises::split;
 use super::story::{CALL, Change, Story, change, ms};
@@ -38,10 +38,16 @@ fn talk_elsewhere(
         let secret = EpochSecret(SECRET.into());
         story.act(3000, peer, Action::Trace(SIDE, Trace::Secret(view.clone(), secret)));
     }
+    say(story, &view, 1, &Vec::from_iter(0..members.len() as u8));
+}
+
+/// Peer 0 seals a frame under a `view` of the relative, for the seats `to`.
+fn say(story: &mut Story, view: &View, key_id: u64, to: &[u8]) {
     let sequence = next_sequence(&story.log.devices[0], ms(3100));
-    let Action::Sealed(_, mut frame) = story.seal(0, &view, sequence, 0) else { unreachable!() };
-    let key = SframeKey::of_view(&SECRET, &view.hash(), 1);
-    frame.sframe = key.seal(1, 0, &story.frame(0, sequence).payload);
+    let Action::Sealed(_, mut frame) = story.seal(0, view, sequence, 0) else { unreachable!() };
+    let key = SframeKey::of_view(&SECRET, &view.hash(), key_id);
+    frame.sframe = key.seal(key_id, 0, &story.frame(0, sequence).payload);
+    frame.to = to.into();
     story.act(3120, 0, Action::Sealed(SIDE, frame));
 }
 
@@ -94,6 +100,61 @@ fn a_microphone_that_is_cut_off_reaches_the_barred_only_by_its_persons_act() {
         story.deed(2000, Deed::Leave(0, 0));
         story.deed(2500, Deed::Join(0, 0));
     }));
+}
+
+#[test]
+fn a_view_that_seats_the_barred_may_name_only_a_drawn_key_that_is_kept_from_them() {
+    let leaks = |draw: u64, to: &[u8], keyed: &[PeerIndex]| {
+        let mut story = Story::new(5, 4000);
+        let old = story.last();
+        story.expel(1400, 4, &[0, 1, 2]);
+        story.commit(Change { barred: vec![4], ..change(1500, &[0, 1, 2], &[0, 1, 2, 3]) });
+        // Peer 0 knows of the bar by the time that it first has this view of a relative.
+        let ancestors = vec![(CALL, old.number.into())];
+        let charter = Arc::new(Charter { call: SIDE, ancestors, ..Charter::clone(&old.charter) });
+        let view = as_first(Content { charter, ..Content::clone(&old) });
+        for &peer in keyed {
+            story.act(3000, peer, Action::Trace(SIDE, Trace::Installed(view.clone(), None)));
+            let key = Trace::SpeakerSecret(view.number, view.hash(), EpochSecret(SECRET.into()));
+            story.act(3000, peer, Action::Trace(SIDE, key));
+        }
+        say(&mut story, &view, draw << 40 | 1, to);
+        story.check().violations.iter().any(|it| it.detail.contains("knew to be barred"))
+    };
+    assert!(!leaks(1, &[1], &[0, 1]));
+    assert!(leaks(0, &[1], &[0, 1]), "the view's own key");
+    assert!(leaks(1, &[1, 4], &[0, 1]), "meant for the barred");
+    assert!(leaks(1, &[1], &[0, 1, 4]), "handed to the barred");
+}
+
+#[test]
+fn a_closing_leads_a_microphone_only_to_the_members_of_the_view_that_it_closed() {
+    let leaks = |step: u8, closed: u32| {
+        let mut story = Story::new(4, 4000);
+        story.press(1050, 0, CALL);
+        story.deed(1100, Deed::Join(4, 0));
+        story.commit(change(1100, &[0, 1, 2], &[0, 1, 2, 3, 4]));
+        story.deed(1200, split(&[0, 4], &[1, 2, 3]));
+        story.expel(1400, 4, &[1, 2, 3]);
+        story.commit(Change { barred: vec![4], ..change(1500, &[1, 2, 3], &[1, 2, 3]) });
+        story.act(2990, 0, Action::Event(CALL, Event::Moved { successor: SIDE }));
+        let draft = story.draft(&change(3000, &[4], &[4, 0]));
+        let ancestors = vec![(CALL, ViewNumber(closed).into())];
+        let charter = Arc::new(Charter { call: SIDE, ancestors, ..Charter::clone(&draft.charter) });
+        let (step, seats) = (Digest([step; 32]), draft.seats[..1].to_vec());
+        let first = as_first(Content { charter, step, seats, ..Content::clone(&draft) });
+        let number = ViewNumber(2);
+        let own = Arc::new(muster_node::Seat { since: number, ..(*draft.seats[1]).clone() });
+        let seats = vec![first.seats[0].clone(), own];
+        let second = Arc::new(View::unchecked(Content { number, seats, ..Content::clone(&first) }));
+        story.act(2900, 4, Action::Trace(SIDE, Trace::Installed(first, None)));
+        story.act(3000, 0, Action::Trace(SIDE, Trace::Installed(second.clone(), None)));
+        say(&mut story, &second, 1, &[0]);
+        story.check().violations.iter().any(|it| it.detail.contains("nobody had pressed"))
+    };
+    assert!(!leaks(1, 3));
+    assert!(leaks(0, 3), "a regroup");
+    assert!(leaks(1, 2), "the barred had no seat in that view");
 }
 
 /// Three of six are cut off, and are in a side call from 3,000 ms on. Peer 0 presses and talks
