@@ -87,11 +87,30 @@ All five seeds were errors of the checker, but reading them showed three gaps in
 
 No seed showed the first two, but a test of each fails without its fix.
 
-## Open
+## The last six
 
-| Seed | What the checker says | What we saw |
+Each was replayed on the program that had failed, with only the change below added, and then held every promise.
+5200122 was replayed from its scenario file, on the program of 7619639, where it chooses the same view at the same moment.
+No wide search has run since.
+
+**A frame played twice** (20212959, 20808022) was the system's fault. A speaker talked in a call and in its side call. It was
+suspended for over 3 s as it chose a view, with a packet for the first call made and not yet sent. Listeners had played the
+side call's copy, and other people's talk aged that memory away before the speaker woke.
+
+| Option | Verdict |
+| --- | --- |
+| The speaker sends no stale frame | Our first idea. It cannot help: a process can be suspended between its last look at the clock and the send |
+| Mark the frame as played in each relative's stream | A stream belongs to an incarnation, and a late frame of an earlier life would mute the next |
+| **Each speaker's frames age only as that speaker is played** | Chosen, and the only one built. A restart counts from 0 again, so a frame is known by a hash of its sound too |
+
+A speaker that stays silent leaves 3 s of ids behind, until a move begins an hour or more later.
+
+The other four were errors of the checker. Each new rule has a test of what it still refuses.
+
+| Seeds | What happened | The checker now |
 | --- | --- | --- |
-| 20212959, 20808022 | A frame is played twice | Not traced. In the second the speaker was suspended for 3 s just after a move |
-| 20207630 | A move with no press, to a call that seats a barred device | The peer followed the trail of a closing that the barred device had made alone. Not judged |
-| 21808693 | A view was chosen across a split | A majority had saved its votes. A dropped member may have relayed them, which the checker does not allow for |
-| 7619639 | Talk under a view that seats a barred device | The key was a drawn one, and that device never had it. The checker looks only at the view's seats |
+| 21808693, 5200122 | A view was chosen across a split. The packets show a dropped member, on neither side, carrying the proposal and the vote | Counts a path through such a member, but only for a voter whose vote was saved |
+| 7619639 | A returner talked to a companion under a drawn key, which named an old view that seats a barred device | Passes a drawn key only if no frame under it was meant for that device, and it holds none that the speaker drew for that view |
+| 20207630 | A peer hung up on a call of two and came back. The other had restarted and closed the call alone, and the peer followed. Only a relative had barred that other, and the peer did not know | Takes a closing of the speaker's own call for that call's vote, if the closed view seated the listener |
+
+The last was a judgement. Without the restart the peer would have had a seat with the same listener, under the old id, and no rule objects to that.
