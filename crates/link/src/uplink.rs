@@ -436,7 +436,13 @@ impl Device {
         if let Some(finding) = rate::judge(&self.trains, self.cap(), self.ledger.rate(now)) {
             // Far above what was assumed, it would never have been taken for a limit.
             let refuted = |cap: &u32| self.hearsay && Some(cap / 3) > self.cap();
+            let (is_first, drained_at) = (self.cap.is_none(), self.drained_at);
             self.set_cap(now, finding.cap.filter(|cap| !refuted(cap)));
+            // Jitter can give short bursts a slope. No voice is dropped for a queue that no mark has met.
+            if is_first && self.trains.longest_wait(finding.since) < SIGNAL_QUEUE {
+                (self.idle_at, self.drained_at) =
+                    (self.idle_at.min(now + SIGNAL_QUEUE), drained_at);
+            }
             (self.trains.fit_from, self.hearsay) = (finding.since, false);
         }
         // The first of rough weather looks like anything.

@@ -150,6 +150,13 @@ impl Trains {
         })
     }
 
+    /// That of any mark from `time` on.
+    pub fn longest_wait(&self, time: Time) -> Duration {
+        let samples = self.since(time).flat_map(|train| &train.marks).filter_map(|mark| mark.1);
+        let wait = samples.map(|sample| sample.waits.out).fold(0.0, f32::max);
+        Duration::from_secs_f32(wait.min(1_000.0) / 1e3)
+    }
+
     /// That of the newest head that has been answered.
     pub fn latest_wait(&self) -> Duration {
         let wait = self.all.iter().rev().find_map(Train::head).map_or(0.0, |head| head.waits.out);
