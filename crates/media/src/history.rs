@@ -1,11 +1,12 @@
 //! The frames that we have lately spoken, kept to be bundled, repeated and sent again.
 //!
 //! A frame is sealed for the members once, when it is spoken. Whatever happens to it later, no seat
-//! that was given after that moment can read it.
+//! that was given after that moment can read it. That goes for its forms for companions too.
 
 use std::collections::VecDeque;
 
 use muster_link::Time;
+use muster_membership::ViewNumber;
 use serde_bytes::Bytes;
 
 use crate::frame::{Frame, KeyId};
@@ -23,6 +24,8 @@ pub struct RecentFrames(VecDeque<PastFrame>);
 pub struct PastFrame {
     pub at: Time,
     pub frame: Frame,
+    /// No seat that was given after this view may hear it.
+    view: ViewNumber,
     /// As sealed for the members.
     pub for_members: Option<Vec<u8>>,
     /// As sealed for companions, under each of their keys.
@@ -30,11 +33,23 @@ pub struct PastFrame {
 }
 
 impl RecentFrames {
-    /// Adds a frame, sealed for the members under `key` if we have a seat.
-    pub fn push(&mut self, cx: &mut MediaContext, frame: Frame, key: Option<(KeyId, Seats)>) {
+    /// Adds a frame of `view`'s time, sealed for the members under `key` if we have a seat.
+    pub fn push(
+        &mut self,
+        cx: &mut MediaContext,
+        frame: Frame,
+        view: ViewNumber,
+        key: Option<(KeyId, Seats)>,
+    ) {
         let for_members = key.and_then(|(key, seats)| seal(cx, &frame, key, seats));
         self.0.drain(..self.0.len().saturating_sub(MAX_HISTORY - 1));
-        self.0.push_back(PastFrame { at: cx.now, frame, for_members, for_companions: Vec::new() });
+        self.0.push_back(PastFrame {
+            at: cx.now,
+            frame,
+            view,
+            for_members,
+            for_companions: Vec::new(),
+        });
     }
 
     pub fn last(&self) -> Option<&PastFrame> {
@@ -59,9 +74,11 @@ impl RecentFrames {
         (key, seats): (KeyId, Seats),
         wanted: impl Fn(usize, &PastFrame) -> bool,
     ) -> Vec<&Bytes> {
-        if let Some(lane) = cx.lanes.get_mut(key) {
-            lane.listeners = lane.listeners.union(seats);
-        }
+        let Some(lane) = cx.lanes.get_mut(key) else { return Vec::new() };
+        lane.listeners = lane.listeners.union(seats);
+        // Any seat of the key's view may come to be handed that key.
+        let newest_seat = lane.view.seats.iter().map(|seat| seat.since).max();
+        let wanted = |at, it: &PastFrame| Some(it.view) >= newest_seat && wanted(at, it);
         let mut frames = Vec::new();
         for (_, spoken) in self.0.iter_mut().enumerate().filter(|(at, it)| wanted(*at, it)) {
             let versions = &mut spoken.for_companions;

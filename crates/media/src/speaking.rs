@@ -162,7 +162,7 @@ impl Speaking {
             if self.silence(cx.now).is_none_or(|silence| silence > PAUSE) {
                 self.begin(cx, frame.sequence);
             }
-            self.history.push(cx, frame, key);
+            self.history.push(cx, frame, self.late.unwrap_or(cx.keys.certified_number()), key);
             self.unsent += 1;
         }
         self.stop = Some((cx.now + STOP, 2));

@@ -1,6 +1,6 @@
 //! Members who were dropped together keep hearing each other until all are back.
 
-use muster_link::{Time, ms};
+use muster_link::{Time, ms, wire};
 use muster_membership::KeyEvent;
 
 use crate::call::Call;
@@ -171,4 +171,27 @@ fn a_key_that_nothing_replaces_lasts_for_a_day() {
     call.run(1_000);
     let frames = call.listen(200);
     assert_eq!(call.gap_ms(0..2, &frames), 0);
+}
+
+/// Frames are sealed anew for companions, and one who says that it has stalled is sent the last.
+#[test]
+fn a_companion_is_sent_nothing_that_was_said_before_its_seat() {
+    let mut call = Call::silent(5, 6);
+    call.talk([4]);
+    let before = call.run(400);
+    call.talk([]);
+    let before = before.start..call.run(2_000).end;
+    call.commit([Join(5)]);
+    call.run(1_000);
+    let view = call.commit([Drop(4), Drop(5)]);
+    call.install(4..6, &view);
+    call.run(100);
+    let stalled = wire::encode(&(3_u8, 0_u32, 0_u16, true, false));
+    call.deliver(5, 4, &stalled);
+    call.run(1_000);
+    assert_eq!(call.heard(4, 5, &before), 0);
+
+    call.talk([4]);
+    let after = call.listen(400);
+    assert_eq!(call.heard(4, 5, &after), after.len());
 }
