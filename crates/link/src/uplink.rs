@@ -132,6 +132,8 @@ pub(crate) struct Device {
     heard: Meter,
     /// The queue that it shows.
     strain: Strain,
+    /// Which of the device's calls was last in touch with a member, and when.
+    pub inside: Option<(Incarnation, Time)>,
     trains: Trains,
     /// When the uplink will have sent all that it was given.
     idle_at: Time,
@@ -249,6 +251,13 @@ impl Device {
 
     pub fn heard_queue(&mut self, now: Time, queue: Duration) {
         self.strain.add(now, queue);
+    }
+
+    /// Takes what anybody could have said to the call of `me`, unless another call can see for itself.
+    pub fn heard_claim(&mut self, now: Time, me: Incarnation, queue: Duration) {
+        if self.inside.is_none_or(|(call, at)| call == me || now - at >= ALARMS) {
+            self.heard_queue(now, queue);
+        }
     }
 
     /// The same as [`Self::crowding`], with nothing added for how long it has stood.

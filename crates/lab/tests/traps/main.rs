@@ -9,6 +9,7 @@ mod endurance;
 mod former;
 mod full_radios;
 mod heard_by;
+mod hearsay;
 mod keys;
 mod late_sound;
 mod leaders;

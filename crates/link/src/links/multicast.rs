@@ -181,8 +181,11 @@ impl Links {
         let opened =
             self.open_in_circle(now, datagram) || self.open_multicast(now, Some(from), datagram);
         if outside && !opened {
-            // Whoever can forge this can as well fill the radio.
-            self.common.uplink.device().heard_queue(now, claimed_queue(datagram));
+            self.common.uplink.device().heard_claim(
+                now,
+                self.incarnation(),
+                claimed_queue(datagram),
+            );
         }
         if let Some(group) = self.group.as_mut().filter(|_| !opened) {
             let news = group.overheard.replace((now, from)).is_none_or(|it| now - it.0 >= PAUSE);
@@ -331,7 +334,7 @@ impl Links {
     }
 
     /// Whether we have yet to get into the call, or back: we have no key, or nobody is in touch.
-    fn is_outside(&self) -> bool {
+    pub(super) fn is_outside(&self) -> bool {
         let links = (0..self.table.bound()).filter_map(|slot| self.table.get(slot));
         self.group.as_ref().is_none_or(|group| !group.has_keys())
             || links.filter(|link| link.is_member()).all(|link| link.present_since.is_none())

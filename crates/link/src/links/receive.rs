@@ -18,6 +18,9 @@ impl Links {
         if taken || multicast {
             self.solitude.hear(now, multicast);
         }
+        if taken && !crate::is_media(datagram) && !self.is_outside() {
+            self.common.uplink.device().inside = Some((self.incarnation(), now));
+        }
         taken
     }
 

@@ -1,0 +1,27 @@
+//! What outsiders can say in the clear.
+
+use muster_node::{CallId, Digest};
+
+use crate::call_by_hand;
+
+/// Seems to be a multicast of `call`, from behind the longest queue that can be claimed.
+fn claim_of_a_queue(call: CallId) -> Vec<u8> {
+    let tag = &Digest::of("muster group", &call).0[3..5];
+    [&[0x25], tag, &[0, 0, u8::MAX], &[0; 120]].concat()
+}
+
+/// One who is alone in a call believes such claims, and all of a device's calls share their pacing.
+#[test]
+fn a_queue_that_is_claimed_in_one_call_holds_up_no_join_in_another() {
+    let mut call = call_by_hand(20);
+    let ticket = call.invite(0);
+    let claim = claim_of_a_queue(call.start(0, false).call());
+    for _ in 0..60 {
+        call.inject(25, 0, &claim).advance(100);
+    }
+    call.join("20", &ticket);
+    for _ in 0..10 {
+        call.inject(25, 0, &claim).advance(50);
+    }
+    assert!(call.hears(20, 1) && call.hears(1, 20));
+}
