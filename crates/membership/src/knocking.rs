@@ -33,7 +33,8 @@ pub(crate) struct Bout {
     turns: Retry,
     /// No turn comes before then, however due.
     held_until: Time,
-    standing_by_until: Time,
+    /// Since when closings have held the turns back, and until when.
+    standing_by: Option<(Time, Time)>,
     signs: Retry,
     roused_at: Option<Time>,
     /// When a multicast of the call last came.
@@ -81,7 +82,7 @@ impl Bout {
             began_at: now,
             turns: Retry::default(),
             held_until: now + wait * random.below(64) as u32 / 64,
-            standing_by_until: now,
+            standing_by: None,
             signs: Retry::default(),
             roused_at: None,
             overheard_at: None,
@@ -100,7 +101,7 @@ impl Bout {
     }
 
     pub fn next_at(&self) -> Time {
-        self.turns.due_at().max(self.held_until).max(self.standing_by_until)
+        self.turns.due_at().max(self.held_until).max(self.standing_by.unwrap_or_default().1)
     }
 
     pub fn age(&self, now: Time) -> Duration {
@@ -159,9 +160,11 @@ impl Bout {
         self.held_until = now + (knock_every(Duration::ZERO) * side as u32).min(SLOWEST / 2);
     }
 
-    /// Leaves the air to a closing that has asked for our signature.
+    /// Leaves the air to a closing that has asked for our signature. That ends, because the asker may
+    /// have been expelled since our view.
     pub fn stand_by(&mut self, now: Time) {
-        self.standing_by_until = now + SLOWEST;
+        let (since, _) = self.standing_by.unwrap_or((now, now));
+        self.standing_by = Some((since, now.min(since + 2 * SLOWEST) + SLOWEST));
     }
 
     /// Makes the next turn go to everybody, and at once.
@@ -280,5 +283,16 @@ mod tests {
         assert!(bout.is_sponsored(at(11_000)));
         bout.handle_no_quorum(at(11_000), sleeper);
         assert!(!bout.is_sponsored(at(11_000)) && bout.next_at() <= at(11_000));
+    }
+
+    #[test]
+    fn asking_for_a_signature_again_and_again_stops_the_knocks_only_for_a_while() {
+        let at = |seconds: u64| Time::default() + ms(1_000 * seconds);
+        let mut bout = Bout::new(at(0), Duration::ZERO, Random::from_seed([1; 32]));
+        let due = [0, 1, 4, 5, 60].map(|second| {
+            bout.stand_by(at(second));
+            bout.next_at()
+        });
+        assert_eq!(due, [2, 3, 6, 6, 6].map(at));
     }
 }
