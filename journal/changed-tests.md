@@ -228,7 +228,7 @@ expulsions, a lost tablet and a full disk. Everything held.
 
 ### Loosened by the reviewer
 
-One rule, which somebody else should judge. Seed 603667 broke `secrecy`, because a closing moved a microphone
+One rule, which two later reviews judged. Seed 603667 broke `secrecy`, because a closing moved a microphone
 to a view that seats a barred member. But the speaker had signed that closing, had shared its last view
 with that member, and knew of no bar: both who knew had lost it with old disks. So the rule against unasked
 moves now passes over the seats that a closing gives. A speaker that knows of the bar is still caught.
@@ -275,7 +275,7 @@ Where a limit had been widened it put the old one back, and ran the test. `scena
 
 ### Changed by the reviewer
 
-Nobody else has judged these. Each is in the check from outside, whose claims had outlived the design.
+[The fifth review](#a-fifth-review) judged these. Each is in the check from outside, whose claims had outlived the design.
 
 | Was | Now |
 | --- | --- |
@@ -283,3 +283,45 @@ Nobody else has judged these. Each is in the check from outside, whose claims ha
 | `up` opens no channel, and no call at all exists before a ring is answered | Those who are up open their channel, and no other call exists. The claims about audio are unchanged |
 | A speaker with a slow disk is heard only once it reports the view | From when anybody reports it, as with a full disk |
 | A restarted peer plays nothing before a newer view | Except the members of its side call |
+
+## A fifth review
+
+Model-reviewed, by a model that wrote none of these. It read every change to the checker, the search, the director and
+the tests from `bc75c14` to `85d3e4a`. It ran no search, and neither of the checks with real processes. No file in
+`scenarios/` changed, and the required ones still match byte for byte. No existing trap's seed, timing or limit changed.
+
+### Looser
+
+| Change | Verdict |
+| --- | --- |
+| A closing's successor owes the closed view's bars, not its founder's (`66e64da`) | **A limit of this design,** not of all. A device that only the founder knew to be barred gets no seat from the roll, but may come back and hear the others |
+| A move's quorum may be that of when it was seconded, and movers count (`66e64da`) | Fair: the first to go take the quorum with them. But the moment is the peer's own note, and the checker does not limit its age |
+| No closing is owed while a voted or proposed list may have gone on (`029bc13`, `bc47728`) | [The argument](closing.md#a-newcomer-who-never-returns) holds if one old disk must not fork a call. The contract's `progress` asks for more |
+| Following a closing of one's own call needs no press, if the closed view seated the barred listener (`43b5dd2`) | **A choice,** made after a failing seed: a design could ask for a press. The speaker knows of no bar, and a speaker that does is still caught |
+| The lab hands over an address if all moved within 3 s of the loss, not 1.5 s (`029bc13`) | **Wider than no design.** It follows how slowly this one notices a cut, and covers a peer that had 2 s to learn the new addresses |
+| The thief spares all who have no view (`ede00bf`) | **Wider than its reason,** which covers only those whom the thief itself leads in. It still lies to more than at `bc75c14` |
+| A test of a restarted member's return within 400 ms was deleted with its mechanism (`4e0116c`) | Both were minutes old. Nothing tests that figure now |
+| Packets on a real kernel are counted for 10 s, not 20 (`7418bf1`) | The limits are the same, and it now runs by default. The switch's querier was mended in the same commit |
+
+CI's slice still excuses `time` and `progress` on radios and capped links. That is older, and is about what the product does, not what a design could.
+
+### As strict, or stricter
+
+| Change | Why |
+| --- | --- |
+| Side calls leave `check/changes.rs` for a check of their own (`3ad0581`) | Stricter: the same limits, with tests on both sides of each |
+| A speaker owes a relative nothing before its press (`029bc13`) | Secrecy forbids those frames |
+| The last member to hang up is blank; a side call's seat is no way back; a view seats one incarnation | Each mends the checker's picture |
+| Leavers and the barred are no way back for one who has lost every address | They have forgotten the call |
+| A dropped member may carry votes; a drawn key may name a view that seats the barred (`43b5dd2`) | Only votes that were cast, and only a key that the barred was neither sent nor given. Tests show that both rules still fail |
+| A listener's patience is 20 ms, not 10 | It pins a setting. The scenarios bound the delay |
+| An unknown thin uplink loses no frame; the model has modest members; a run waits for a leave in a relative | Stricter |
+| The four claims of the check from outside | `up`, the slow disk and the side call follow the design. The last two excuse by name and for a whole story, so a few wrong frames of that speaker could pass |
+| The rule against unasked moves passes over a closing's seats | Agreed, for the fourth review's reason |
+
+### Made strict again
+
+| Change | Now |
+| --- | --- |
+| The test of cut-off SFrame headers went with our own parser (`286b418`) | The library's parser gets every first byte at every length |
+| "One call with a new id" also held for one new id beside an old one | It demands one id. The claim before it already implied that |

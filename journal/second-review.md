@@ -103,3 +103,25 @@ The search found no frame in another's name, but gaps of up to 2 s: members who 
 label, and multicast to each other. A label that proves nothing is now taken only on the way in, and for 400 ms.
 Of 192 seeds with a thief, the heckling broke 43, and breaks 2 now. At 200 ms the p99 of `camp` was 952 and 2,246 ms on
 two seeds, against 706 and 1,195; at 2 s, 6 seeds broke.
+
+## A third try
+
+Another model read the protocol's changes from `bc75c14` to `85d3e4a`, for about half an hour. It found no way to fork a call,
+to speak in another's name or to abort a peer.
+
+| Hole | Shown by | Now |
+| --- | --- | --- |
+| **A companion heard from before its seat.** Frames are sealed anew for companions, and whoever reports a stall is sent the last one, however old. So a newcomer that was dropped together with a speaker played 20 ms from before it joined. From reading, repairs could reach up to 480 ms | A test with real media | Mended. A frame remembers its view, and is sealed for no view with a later seat |
+| **The clear queue byte reached every call of a device.** It needs no radio: a unicast with the call's two bytes will do. Twenty a second, at a leader who was also alone in a second call, kept a newcomer out of its call of 20 for over 20 s | The simulator | Mended. A device believes no claim while another of its calls is in touch |
+| The same forgery slows an entrant, from 0.1 s to 2.4 s in a call of 5 and 3.4 s in one of 20. A returner lost 0.1 s at most | The simulator | **Open.** The search's heckler always claims an empty queue |
+| Each request to sign a closing stopped a returner's knocks for 2 s, and an expelled member that a stale list seats may ask | Reading. Two tries at a whole attack failed to keep the returner out | It ends after 6 s |
+
+| What held, by reading | Why |
+| --- | --- |
+| The Welcome | Its digest covers the commit's and the message, MLS checks the tree, and inflating stops at 128 kB. No keying is saved, so the new digest outdates no disk |
+| `certify_staged` | It keeps to the asker's horizon, and the receiver verifies the certificate |
+| Envoys | What they pass on keeps its sender's signature and counter, and only a member can have it said again |
+| `Parting` | The print fixes the base view. The "no issuer" incarnation is all zeros, a point for which no link opens. A successor that was saved with no print takes any listed device's word, as before |
+| Listeners who are heard again | They are picked from the same seats as before, under the same keys |
+| The `sframe` crate and the safe AEAD | The RFC's vector holds, and a new test cuts every header at every length |
+| Saved homes | A `Parting` with no print is encoded as the bare number was, and the fixtures are unchanged |

@@ -173,7 +173,8 @@ def blackouts(scene: Scene) -> None:
             time.sleep(scene.random.uniform(0, 0.3))
         scene.whole("disk", f"a call comes back after a blackout ({kind})", members)
         now = {member.last("view").get("call") for member in members}
-        scene.claim("one view", "a blackout ends in one call with a new id", len(now - calls) == 1)
+        is_new = len(now) == 1 and not now & calls
+        scene.claim("one view", "a blackout ends in one call with a new id", is_new)
         calls |= now
         scene.exits("commands", "Ctrl-C ends a peer within 3 s", visitor, 0)
     lost = members.pop()

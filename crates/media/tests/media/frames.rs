@@ -100,3 +100,16 @@ fn a_listener_is_patient_only_with_several_talkers_in_all_its_calls() {
     call.run(1_000);
     assert_eq!(patience(&call, 18), None);
 }
+
+/// The header is read before anything is proven, and may be spelt in ways that no sealer uses.
+#[test]
+fn no_header_of_any_length_or_spelling_aborts_a_listener() {
+    let Keyed(view, secret) = Call::silent(2, 2).view;
+    let (mut key, id) = (FrameKey::new(&view, &secret), u64::from(view.number.0) << 8);
+    for (config, fill) in (0..=255_u8).flat_map(|config| [(config, 0), (config, 1), (config, 255)])
+    {
+        let id_bytes = usize::from((config >> 4).saturating_sub(7));
+        let bytes = [&[config], &id.to_be_bytes()[8 - id_bytes..], &[fill; 32]].concat();
+        assert!((0..=bytes.len()).all(|end| key.open(&bytes[..end]).is_none()));
+    }
+}
