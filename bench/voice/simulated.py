@@ -34,6 +34,8 @@ PAIRS = 24
 CASES = [
     ("2 people, no jitter or loss", range(2), call(2, 60, "jitter_ms = 0")),
     ("2 people", range(2), call(2, 60, USUAL)),
+    ("2 people, 10% loss", range(2), call(2, 60, LOSSY + "10")),
+    ("3 people", range(3), call(3, 60, USUAL)),
     ("60 people", range(60), call(60, 20, USUAL)),
     ("10% loss", range(3), call(3, 60, LOSSY + "10")),
     ("10% loss, in runs of 3", range(3), call(3, 60, LOSSY + "10, loss_burst = 3")),
