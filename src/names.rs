@@ -30,7 +30,7 @@ pub fn label(view: &View, device: &DeviceId) -> String {
 pub fn label_among<'a>(
     names: impl Iterator<Item = &'a Name>,
     name: &Name,
-    device: &DeviceId,
+    device: impl Display,
 ) -> String {
     let name = name.as_str();
     let looks = Looks::of(name);

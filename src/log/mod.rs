@@ -38,6 +38,8 @@ enum LogEntry {
     Card { credential: muster_node::Credential },
     /// The device holds this notice about somebody in the call.
     Revoked { notice: muster_node::Notice },
+    /// That device may be heard beside the call, whose own chain may never name it.
+    Beside { device: String, name: muster_node::Name, call_name: muster_node::Name },
     /// The line's time is when the talk began.
     Spoke { device: String, ms: u64 },
     /// That device has begun an urgent press.
@@ -63,6 +65,7 @@ impl LogLine {
     fn has_hex_ids(&self) -> bool {
         let other = match &self.entry {
             LogEntry::Spoke { device: id, .. }
+            | LogEntry::Beside { device: id, .. }
             | LogEntry::Urgent { device: id }
             | LogEntry::Moved { successor: id } => id,
             _ => "",

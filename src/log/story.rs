@@ -104,6 +104,9 @@ impl Story {
             LogEntry::Card { .. } | LogEntry::Revoked { .. } => {
                 return self.papers.read(line).unwrap_or_else(|flaw| self.reject(flaw));
             }
+            LogEntry::Beside { device, name, call_name } => {
+                return self.introduce(device, name, call_name);
+            }
             LogEntry::Spoke { device, ms } => Row {
                 view: None,
                 seconds: Some(*ms as f64 / 1e3),
@@ -163,6 +166,16 @@ impl Story {
                 approved_by,
                 ..self.about(line, event, device.to_string())
             });
+        }
+    }
+
+    /// Names somebody of a side call. What the chain says goes first.
+    fn introduce(&mut self, device: &str, name: &Name, call_name: &Name) {
+        let known = self.names.values().map(|(name, _)| name);
+        let label = label_among(known.chain([name]), name, device);
+        self.names.entry(device.to_owned()).or_insert((name.clone(), label));
+        if self.name.is_empty() {
+            self.name = call_name.to_string();
         }
     }
 

@@ -36,7 +36,7 @@ impl Vetting {
         // The saved view may not list them yet.
         let names = || status.view.iter().flat_map(|view| &view.seats).map(|seat| &seat.name);
         let barred = peer.barred_listeners(status.call);
-        barred.iter().map(|seat| label_among(names(), &seat.name, &seat.device)).collect()
+        barred.iter().map(|seat| label_among(names(), &seat.name, seat.device)).collect()
     }
 
     /// One word on a member, to show where no name can reach. With a card, everybody gets one.

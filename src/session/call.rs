@@ -28,8 +28,12 @@ pub struct ShownCall {
     pub rung: bool,
     /// Since when a channel that the peer waits on has seemed cut off, until the person is told.
     pub doubted_since: Option<Time>,
-    /// The channel's call that the peer moved here from, and when.
-    pub came_from: Option<(CallId, Time)>,
+    /// The channel's call that the peer moved here from.
+    pub came_from: Option<CallId>,
+    /// When it did so, if that call could have been regrouped. A merge is no regroup.
+    pub regrouped_at: Option<Time>,
+    /// Whether the person was last told that it is cut off, or has a successor.
+    pub frozen: bool,
     /// The last view that seated this peer.
     pub view: Option<Arc<View>>,
     /// What is played beside it, while it is frozen.
@@ -79,6 +83,8 @@ impl ShownCall {
             rung: false,
             doubted_since: None,
             came_from: None,
+            regrouped_at: None,
+            frozen: false,
             view: None,
             beside: Vec::new(),
             hearing: SpeakerCounts::default(),
@@ -124,6 +130,11 @@ impl ShownCall {
     /// The lists of all who may be heard in it, its own first.
     pub fn views(&self) -> impl Iterator<Item = &Arc<View>> {
         self.view.iter().chain(self.beside.iter().map(|beside| &beside.view))
+    }
+
+    /// The list by which to name `speaker`. In a side call there may be none of its own.
+    pub fn view_naming(&self, speaker: &DeviceId) -> Option<&Arc<View>> {
+        self.views().find(|view| view.seat(speaker).is_some()).or_else(|| self.views().next())
     }
 
     /// Takes what is now beside it. True if there is somebody new whom only a press would reach.

@@ -56,9 +56,9 @@ impl Session {
     }
 
     fn report_urgent(&mut self, cx: &mut Context, id: CallId, speaker: DeviceId) {
-        let Some(view) = &self.calls[&id].view else { return };
+        let Some(view) = self.calls[&id].view_naming(&speaker) else { return };
         let (name, device) = (label(view, &speaker), speaker.to_string());
-        let subject = Vetting::new(cx.peer, id).cite(&name, &device);
+        let subject = Vetting::new(cx.peer, view.call()).cite(&name, &device);
         self.log.handle_urgent(id, speaker);
         self.audience.tell(id, Report::Urgent { name, device, subject, call: id.to_string() });
     }

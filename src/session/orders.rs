@@ -102,9 +102,11 @@ impl Session {
             CallRequest::Regroup => {
                 self.fallback = None;
                 // On a channel the peer follows unasked, which may be just before its person asks.
-                let followed = self.calls[&call].came_from.filter(|(_, at)| now - *at < PATIENCE);
+                let shown = &self.calls[&call];
+                let lately = shown.regrouped_at.is_some_and(|at| now - at < PATIENCE);
+                let followed = shown.came_from.filter(|_| lately);
                 ControlReply::Now(match (cx.peer.regroup(now, call), followed) {
-                    (Err(CommandError::HasQuorum), Some((from, _))) => moved(from, call),
+                    (Err(CommandError::HasQuorum), Some(from)) => moved(from, call),
                     (successor, _) => moved(call, successor?),
                 })
             }

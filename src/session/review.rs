@@ -66,11 +66,7 @@ impl Session {
         let id = status.call;
         let Some(call) = self.calls.get_mut(&id) else { return };
         call.channel.clone_from(&status.channel);
-        status
-            .view
-            .iter()
-            .filter(|_| call.is_open())
-            .for_each(|view| self.log.vet(cx.peer, id, view));
+        call.views().filter(|_| call.is_open()).for_each(|view| self.log.vet(cx.peer, id, view));
         let synthetic = self.metronome.is_some();
         cx.peer.set_listening(id, self.sound.as_ref().map_or(synthetic, |it| it.has_speaker()));
         call.rung |= cx.peer.is_rung(id);

@@ -102,6 +102,48 @@ fn relief_is_named_in_a_side_call_and_an_open_microphone_waits_for_its_person() 
 }
 
 #[test]
+fn an_urgent_press_in_a_side_call_is_told_and_logged_with_or_without_a_seat() {
+    let site = Site::of(&["Ann", "Bob", "Cy"]);
+    let (mut ann, bob) = (site.start(0, &["join", "MED-1"]), site.start(1, &["up"]));
+    ann.until("view", seats(2));
+    drop(bob);
+    ann.phase("cut_off");
+    let mut cy = site.start(2, &["up"]);
+    ann.until("beside", |event| event["beside"][0]["outside"][0] == "Cy");
+    cy.until("beside", |event| event["beside"][0]["members"][0] == "Ann");
+
+    let press = site.devices[2].run(&["talk", "--urgent"]);
+    for process in [&mut ann, &mut cy] {
+        assert_eq!(process.next("urgent")["name"], "Cy");
+    }
+    ann.hears(&["Cy"]);
+    drop(press);
+    for device in [0, 2].map(|person| &site.devices[person]) {
+        let log = || device.words(&["log", "--call", "MED-1", "--json"]);
+        let rows = eventually(|| Some(log()).filter(|log| log.contains("spoke")));
+        let rows = rows.lines().map(|row| serde_json::from_str::<Value>(row).unwrap());
+        let rows = Vec::from_iter(rows.filter(|row| row["name"] == "Cy"));
+        for event in ["urgent", "spoke"] {
+            let is_it = |row: &Value| row["event"] == event && row["mark"] == "verified";
+            assert!(rows.iter().any(is_it), "{rows:?}");
+        }
+    }
+}
+
+#[test]
+fn a_call_that_has_just_merged_cannot_be_regrouped() {
+    let site = Site::of(&["Ann", "Bob"]);
+    site.part(&[1]);
+    let mut peers = [0, 1].map(|person| site.start(person, &["join", "MED-1", "--open"]));
+    peers.iter_mut().for_each(|process| drop(process.next("view")));
+    site.part(&[]);
+    site.one_call(&[0, 1]);
+    for device in &site.devices {
+        device.run(&["regroup"]).fails(3, "not_possible");
+    }
+}
+
+#[test]
 fn a_team_that_splits_regroups_and_grows_is_one_call_of_six_after_the_heal() {
     let site = Site::of(&["Ann", "Bob", "Cy", "Di", "Ed", "Flo"]);
     let join = |person| site.start(person, &["join", "MED-1"]);

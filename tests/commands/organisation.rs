@@ -96,6 +96,7 @@ fn scan(image: &Path) -> String {
 fn a_rerun_writes_only_what_changed_and_names_the_cards_that_still_work() {
     let office = Office::new(ROSTER);
     let before = office.files();
+    assert!(!before.contains_key("revoked.notices"));
     let utf16 = "\u{feff}Volunteers\r\n\r\nCallsign\tNAME\tChannels\r\nZ1\tZoë\t\r\nA1\tAnn\tmed-1\r\n\
                  S1\tSam\tLOG, MED-1\r\n\t\t\r\nS2\tSam\tLOG\r\n";
     let rerun = office.enrol(utf16.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>());
