@@ -42,6 +42,7 @@ SHARING: list[Story] = [
     inputs.saved_calls,
     decisions.expulsions,
     splits.restart_on_the_small_side,
+    rings.slow_dawn,
     splits.relay,
     splits.deaf_leader,
     inputs.two_people,
@@ -49,7 +50,13 @@ SHARING: list[Story] = [
     decisions.admissions,
     paperwork.secrets,
 ]
-ALONE: list[Story] = [crashes.storms, floods.floods, paperwork.enrolment, figures.figures]
+ALONE: list[Story] = [
+    crashes.storms,
+    splits.wide_relay,
+    floods.floods,
+    paperwork.enrolment,
+    figures.figures,
+]
 STORIES = {story.__name__: story for story in SHARING + ALONE}
 
 

@@ -76,6 +76,8 @@ def two_calls(scene: Scene) -> None:
             time.sleep(scene.random.uniform(0.2, 1.5))
         victim.start("join", CHANNEL)
         meet(scene, network, "two calls of a channel become one", near + far)
+        statuses = [person.command("regroup", CHANNEL).status for person in near + far]
+        scene.claim("regroup", "`regroup` is refused after a merge", set(statuses) == {3}, statuses)
         check_wire(scene, list(network.datagrams))
 
 

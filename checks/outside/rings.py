@@ -8,6 +8,7 @@ from network import Network
 from office import CHANNEL, Office, callsign, introduce
 from peer import Peer
 from scene import Scene, wait
+from splits import heard as speakers_heard
 from wire import check_wire, media
 
 TOPIC = "ringing"
@@ -193,6 +194,59 @@ def staying_muted(scene: Scene) -> None:
         heard = {each["device"] for line in lines for each in line["speakers"] if each["frames"]}
         only = heard == {talker.device for talker in talkers}
         scene.claim("secrecy", "only the talkers are heard", only, heard)
+
+
+def slow_dawn(scene: Scene) -> None:
+    """After a blackout three of four are up, and one presses urgently. Then the last is back."""
+    people = Office(scene).people("person", 4)
+    introduce(people)
+    talker, *listeners, late = people
+    for person in people:
+        person.start("up")
+    scene.soon("up", "all join", lambda: all(len(each.seated) == 4 for each in people))
+    before = talker.last("view")["call"]
+    for person in people:
+        person.kill()
+    back = [person.start("up") for person in (talker, *listeners)]
+
+    def is_beside(peer: Peer) -> bool:
+        return any(len(call["members"]) >= 2 for call in peer.last("beside").get("beside", []))
+
+    scene.soon(
+        "minority", "those who are back share a side call", lambda: all(map(is_beside, back))
+    )
+    time.sleep(1)
+    since = time.monotonic()
+    line = talker.line("talk", CHANNEL, "--urgent")
+    with subprocess.Popen(line, stdout=subprocess.DEVNULL) as talk:
+        scene.soon(
+            "minority",
+            "a press is heard in a side call",
+            lambda: all(speakers_heard(each, since) == {talker.name} for each in listeners),
+            3,
+        )
+        time.sleep(0.5)
+        told = [each.last("urgent").get("device") for each in listeners]
+        scene.claim(
+            "up", "everybody is told of an urgent press", set(told) == {talker.device}, told
+        )
+        scene.record.add(talker.name, "muting")
+        talk.kill()
+    late.start("up")
+
+    def has_resumed() -> bool:
+        view = talker.last("view")
+        same = all(each.last("view") == view for each in people)
+        return same and len(talker.seated) == 4 and view["call"] != before
+
+    scene.soon("disk", "the call resumes when all are back", has_resumed)
+    witness = listeners[0]
+    witness.hang_up()
+    scene.exits("commands", "Ctrl-C ends a peer within 3 s", witness, 0, limit=3.5)
+    rows = [row for row in witness.command("log").events if row["device"] == talker.device]
+    seconds = sum(row["seconds"] for row in rows if row["event"] == "spoke")
+    scene.claim("log", "talk in a side call is logged", seconds > 0.9, f"{seconds} s")
+    scene.claim("log", "so is an urgent press", any(row["event"] == "urgent" for row in rows))
 
 
 def ring(scene: Scene, caller: Peer, callee: Peer, name: str = "") -> None:

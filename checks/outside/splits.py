@@ -113,6 +113,21 @@ def relay(scene: Scene) -> None:
         check_wire(scene, list(network.datagrams))
 
 
+def wide_relay(scene: Scene) -> None:
+    """The same in a call of over 16, whose listeners ask for a relay in another way."""
+    members = [scene.peer(f"member{n}") for n in range(18)]
+    with Network(scene, members, []) as network:
+        scene.form(members)
+        view = members[0].last("view")
+        for pair in (scene.random.sample(members[1:], 2), members[:2]):
+            for parted in (True, False):
+                time.sleep(1.5)
+                network.part(pair, parted)
+                time.sleep(1.5)
+                scene.whole("progress", "two who lose their link hear each other", members)
+        scene.claim("progress", "a lost link drops nobody", members[0].last("view") == view)
+
+
 def deaf_leader(scene: Scene) -> None:
     """The leader is heard but hears nobody, as a newcomer knocks. Then one member moves."""
     leader, *rest = (scene.peer(f"member{n}") for n in range(5))

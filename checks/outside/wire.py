@@ -53,9 +53,9 @@ def reused_nonces(datagrams: list[Datagram]) -> int:
         if payload[:1] in SEALED and receiver != MDNS:
             counter_end = next(n for n in range(5, len(payload)) if payload[n] < 0x80)
             reused += seen.setdefault(payload[1 : counter_end + 1], payload) != payload
-        # All members seal under one key. Its nonce comes after the call's tag and the camp.
+        # All members seal under one key. Its nonce comes after the tag, camp and queue.
         if payload[:1] == GROUP and receiver != MDNS:
-            reused += seen.setdefault(payload[:3] + payload[5:13], payload) != payload
+            reused += seen.setdefault(payload[:3] + payload[6:14], payload) != payload
     return reused
 
 
@@ -68,7 +68,7 @@ def media(datagrams: list[Datagram], since: float, until: float) -> list[Datagra
 def multicast(datagrams: list[Datagram], since: float, until: float) -> list[Datagram]:
     """Those for a call's group that can hold a frame beside their header, signature and seal."""
     spanned = (d for d in datagrams if since < d.at < until and d.receiver != MDNS)
-    return [d for d in spanned if d.payload[:1] == GROUP and len(d.payload) > 93 + FRAME_BYTES]
+    return [d for d in spanned if d.payload[:1] == GROUP and len(d.payload) > 94 + FRAME_BYTES]
 
 
 def longest_pause_ms(datagrams: list[Datagram], names: set[str]) -> int:
