@@ -8,7 +8,61 @@ to run it.
 
 ## The latest runs
 
-**At `625e2b7`, the final source, [every check held](#the-last-run).** The run before it follows.
+**Commit checked: `83165e2`. Four promises held, and the promise of time did not.** It was one run of the 35 stories
+with seed 62, and one check failed. The release build ran at `nice -10` on a shared 32-core virtual machine with a load
+of 3 to 17. Nothing ran on several machines, or on a radio. The model that ran it neither wrote nor read the product's code.
+
+| Promise | Verdict at `83165e2`, seed 62 | Checks | Earlier that day: `d22c1d4`, seed 61, 33 stories |
+| --- | --- | --- | --- |
+| One view | held | 9,532 | held: 9,094 |
+| Secrecy | held | 34,520 | 1 of 28,255 failed: [a false alarm](#two-false-alarms) |
+| Disk | held | 4,202 | 13 of 4,039 failed: [a false alarm](#two-false-alarms) |
+| Minority | held | 128 | held: 132 |
+| Time | **broken** in `rough_night`, by a gap of 799 ms. The next longest was 435 ms, in `wide_relay` | 1 of 24,867 failed | held: 18,763 |
+| The manual's promises | held | 13,498 | held: 12,598. New claims then found [two faults](#the-other-faults) |
+| The lab's figures agree, and each judge catches its forgery | held | 72 | held: 72 |
+
+The README now limits promise 1 to those whom a member invited. The judge still holds every peer to it, but no story has a false call.
+
+### A leader misses those whom it has just reseated
+
+Eight are on a channel, with multicast. They split five from three, and three restart: one with its disk, one with an old
+disk and one with none. So both sides are frozen, and open side calls. Within 80 ms of the heal the three have seats again,
+and everybody hears them but the leader. It plays a few frames of one, and then has a gap of 800 ms. It plays nothing
+of the other two until 1.9 and 2.3 s after the heal. Only the first of those counts as a gap, since a pair is judged once it has been heard.
+
+`checks/outside rough_night --seed 62` was then run twelve times, to count it, and failed in four. In all five
+failures the leader from before the split still led; that was so in one of the eight passes. The check saw no stall of its own
+at those moments. **It is open,** and the cause is not known.
+
+### The other faults
+
+All were seen at `d22c1d4`, by new claims or by following the field guide as a new user.
+
+| Fault | Now |
+| --- | --- |
+| An urgent press in a side call was heard, but gave no `urgent` event to anybody | Mended in `d7d6d59`; `slow_dawn` holds |
+| The log had nothing of a side call's talk, urgent or not | The same |
+| For some seconds after a merge, `muster regroup` on a device that had moved said "Carrying on in a new, regrouped call", with status 0, and did nothing | Mended in `d7d6d59`; `two_calls` holds |
+| The manual said that `enrol` always writes `revoked.notices` | The manual was corrected in `e05cc62` |
+| `doctor` lists a person once for each shared call, in identical lines | Not mended, as far as is known |
+
+`slow_dawn` is new: three of four are back after a blackout, and one presses urgently. So is `wide_relay`: two of 18 lose only
+each other, which the protocol handles differently above 16. Its gaps were 423 and 435 ms, close to the limit. Holds, two devices
+with one card, and a return to a call that nobody can prove are still not checked from outside.
+
+### Two false alarms
+
+- **Reused nonces, in every tapped story.** A multicast's header had gained a byte before the nonce, so the check missed the
+  nonce's last byte, which is the one that counts up. It now reads the bytes that `docs/formats.md` gives, by the same rule.
+  Those 13 stories were played again with the same program and seed, and no nonce came twice.
+- **A listener played 44 frames of a newcomer, where the judge allowed 37.** The judge dates a speaker's seat from its `view` line,
+  which waits for the disk; speech does not. The machine's disk was stalling for up to 237 ms, and that line came about 240 ms after
+  the first frame. The listener had a seat throughout. The rule was left as it is.
+
+## The runs before those
+
+**At `625e2b7` [every check held](#at-625e2b7).** The run before it follows.
 
 **Commit checked: `f4a171d`. Four promises held, and the promise of time did not.** It was one run of the 33 stories
 with seed 52, and 4 of its 75,517 checks failed. The build was optimised, without link-time optimisation. It ran at `nice -10`
@@ -25,9 +79,9 @@ ran it wrote none of the product, but had read parts, so the two stories that it
 | The manual's promises: commands, log, votes, progress, regrouping, enrolment, revocation, channels, `up`, ringing, secrets, junk, bad input, packet sizes | held | 13,187 |
 | The lab's figures agree, and each judge catches its forgery | held | 72 |
 
-### The last run
+### At `625e2b7`
 
-A second checker ran it once more at `625e2b7`, the last change to the source, with seed 53 and a load of 10 to 25 on 32 cores.
+A second checker ran it once more at `625e2b7`, with seed 53 and a load of 10 to 25 on 32 cores.
 All 33 stories were played, and every check held: 9,260 of one view, 28,536 of secrecy, 4,066 of the disk, 131 of the minority
 and 18,995 of time. The longest gap was 242 ms, in `relay`. Nothing ran on several machines. The check is much gentler than
 [the search](search-on-the-radio.md), which still finds faults.
@@ -56,7 +110,7 @@ kept it, and dropped about 200 and 330. The cause was not found.
 
 Four claims had outlived the design, and [were changed](changed-tests.md#changed-by-the-reviewer). In a first run, with seed 51,
 they failed, and `churn` lost a stopped peer to a SIGHUP, most likely from the shell that had started the check.
-Holds and the urgent press are not checked from outside. The figure for the longest pause on the wire counts only unicast,
+Holds and the urgent press were not checked from outside. The figure for the longest pause on the wire counts only unicast,
 and now means little.
 
 ## Earlier runs
