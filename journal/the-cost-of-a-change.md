@@ -93,3 +93,18 @@ Dropping answers behind a queue had seemed thrifty. But the answer is what stops
   at 20 ms more for every small call.
 - One who was away for ten views downloads ten commits, where a new seat would be a quarter of the bytes. It would also be 100 ms slower.
 - Somebody who hangs up and joins again downloads the whole list, though it had most of it a moment ago. That is about 1% of the air.
+
+## Three seeds were too few
+
+Three seeds of `shared_radio` met every bound, and we said that it was met. Of forty, 21 did. The air's median is 49.8% against
+a bound of 50, so that bound is a toss of a coin, and 13 seeds miss the 500 ms.
+
+Seed 5 broke promise 5, with a gap of 2.8 s. We guessed at a burst of arrivals, but 16 came in those two seconds and other
+stretches had 21. A talker had been suspended for 1.4 s. It woke to late bundles, and then could open nothing until it had
+caught up. That looked like a full radio, so it set a limit of two and held itself back.
+
+It heard everybody again 150 ms later, and none of them had a limit. But the code could not tell "they agree on no limit" from
+"nobody has said", and fell back on its own, which rose by one every 1.6 s. Those who arrived meanwhile waited to hear it.
+
+With the two told apart, seed 5 keeps every promise, and is on the air in 675 ms at p99, from 2,602. Sixty-two other runs, on
+radios and capped links, gave the same figures as before. The waking talker still gets a busy tone, for the second that any hold lasts.

@@ -68,6 +68,14 @@ impl Limit {
         self.talkers
     }
 
+    /// How many may talk, given the `limits` of those who do. They agree on it, unless a full radio
+    /// keeps their word from us.
+    pub fn room(&self, mut limits: Vec<Option<usize>>) -> usize {
+        limits.sort_unstable_by_key(|limit| limit.unwrap_or(usize::MAX));
+        let agreed = limits.get(limits.len() / 2).copied().unwrap_or(self.talkers);
+        self.talkers.filter(|_| self.crowded).or(agreed).unwrap_or(usize::MAX)
+    }
+
     /// Follows the state of the radio.
     pub fn follow(&mut self, now: Time, signs: Signs) {
         let Signs { troubled, crowded, talkers, passed } = signs;
@@ -145,5 +153,14 @@ mod tests {
         assert_eq!(run(1_000..1_400, 60), Some(6));
         assert_eq!(run(1_400..2_400, 6), Some(6));
         assert_eq!(run(2_400..12_000, 2), None);
+    }
+
+    #[test]
+    fn a_limit_that_no_talker_shares_holds_only_while_we_cannot_hear_them() {
+        let limit = |crowded| Limit { talkers: Some(2), crowded, ..Limit::default() };
+        assert_eq!(limit(false).room(vec![None, None]), usize::MAX);
+        assert_eq!(limit(false).room(vec![Some(5), None, Some(4)]), 5);
+        assert_eq!(limit(false).room(vec![]), 2);
+        assert_eq!(limit(true).room(vec![None, None]), 2);
     }
 }

@@ -242,12 +242,8 @@ impl Media {
         let (crowded, passed) = (troubled && votes >= 0, self.listening.passed);
         self.speaking.troubled = troubled;
         self.speaking.limit.follow(now, Signs { troubled, crowded, talkers, passed });
-        // Those who talk agree on the room, unless a full radio keeps their word from us.
-        let own = self.speaking.limit.get();
-        limits.extend((!self.floor.is_held()).then_some(own));
-        limits.sort_unstable_by_key(|limit| limit.unwrap_or(usize::MAX));
-        let agreed = limits.get(limits.len() / 2).copied().flatten();
-        let mut room = own.filter(|_| crowded).or(agreed).or(own).unwrap_or(usize::MAX);
+        limits.extend((!self.floor.is_held()).then_some(self.speaking.limit.get()));
+        let mut room = self.speaking.limit.room(limits);
         if load.capped_talkers * 4 > load.talkers * 3 {
             let talkers = self.listening.talkers(now);
             let caps = talkers
