@@ -243,6 +243,11 @@ fn a_call_closes_though_one_has_retired_and_the_next_view_was_chosen() {
 }
 
 #[test]
+fn a_call_that_ends_as_it_opens_old_frames_plays_none_that_a_side_call_has() {
+    assert_holds(include_str!("found/last_frames.toml"));
+}
+
+#[test]
 fn a_run_outlasts_the_limit_of_a_wait_that_began_on_a_slow_network() {
     let mut call = Incident::with_members(2);
     call.step("do = 'network', delay_ms = 200").drop_datagrams(|_, _, _| true);

@@ -445,6 +445,10 @@ impl Peer {
 
     /// Erases the calls that are over, keys and all. True if there was one.
     fn remove_ended(&mut self) -> bool {
+        // Only its call can say whether a frame has been played through a relative.
+        if self.actions.iter().any(|action| matches!(action, Action::Play(..))) {
+            return false;
+        }
         let before = self.calls.len();
         for ended in Vec::from_iter(self.calls.extract_if(.., |call| call.is_over())) {
             self.orphaned_writes.extend(ended.is_writing().then_some(ended.id()));
