@@ -8,6 +8,35 @@ to run it.
 
 ## The latest runs
 
+**Commit checked: `b31411b`. The check failed, by a false alarm about one view. The other four promises held.** It was one run
+of the 35 stories with seed 63, and 6 of its 87,764 checks failed. The build was optimised, without link-time optimisation. It ran at
+ordinary priority on a shared 32-core virtual machine with a load of 4 to 23. Nothing ran on several machines, or on a radio.
+The model that ran it wrote none of the product. Afterwards it read how the log names people, to explain the failure.
+
+| Promise | Verdict at `b31411b`, seed 63 | Checks |
+| --- | --- | --- |
+| One view | **failed** in `bad_input`: [the judge took two namesakes for one](#two-voters-with-one-name) | 6 of 9,471 failed |
+| Secrecy | held | 35,161 |
+| Disk | held | 4,180 |
+| Minority | held | 131 |
+| Time | held. The longest gaps were 424 ms in `wide_relay`, and 313 ms in `relay` | 25,120 |
+| The manual's promises | held | 13,629 |
+| The lab's figures agree, and each judge catches its forgery | held | 72 |
+
+`rough_night` passed, but [its fault](#a-leader-misses-those-whom-it-has-just-reseated) shows only in some runs, and **is still open.**
+
+### Two voters with one name
+
+Two members of `bad_input` are both called `user`, and at the end everybody hangs up at once. View 8 had three seats, and the two
+namesakes certified view 9, in which only one of them was left. The log names voters as the new view does, so it gave
+`user#2a517206` and plain `user`. The judge, `a_majority_signed`, looks them up in the old view, and takes the first that fits.
+So it counted one device twice. The six failures are that one vote, in two rows of each of three logs.
+
+Two of three did sign, and `muster log --verify` accepts all three logs. So the judge is at fault, though the log would be clearer
+if it tagged both names. Neither was changed, and the story was not played again.
+
+### At `83165e2`
+
 **Commit checked: `83165e2`. Four promises held, and the promise of time did not.** It was one run of the 35 stories
 with seed 62, and one check failed. The release build ran at `nice -10` on a shared 32-core virtual machine with a load
 of 3 to 17. Nothing ran on several machines, or on a radio. The model that ran it neither wrote nor read the product's code.
