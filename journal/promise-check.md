@@ -37,19 +37,22 @@ if it tagged both names. Neither was changed, and the story was not played again
 
 ### At `83165e2`
 
-**Commit checked: `83165e2`. Four promises held, and the promise of time did not.** It was one run of the 35 stories
-with seed 62, and one check failed. The release build ran at `nice -10` on a shared 32-core virtual machine with a load
-of 3 to 17. Nothing ran on several machines, or on a radio. The model that ran it neither wrote nor read the product's code.
+**Commit checked: `b31411b`. Every check held in its one run, but a fault that breaks the promise of time is
+[open](#a-leader-misses-those-whom-it-has-just-reseated).** The run before found that at `83165e2`. Nothing between the two commits
+was meant to mend it, so take it that the new seed missed it.
 
-| Promise | Verdict at `83165e2`, seed 62 | Checks | Earlier that day: `d22c1d4`, seed 61, 33 stories |
+Each column is one whole run of a release build, at `nice -10` on a shared 32-core virtual machine. The load was 3 to 21 in the last two.
+Nothing ran on several machines, or on a radio. The model that ran them neither wrote nor read the product's code.
+
+| Promise | `b31411b`, seed 63, 35 stories | `83165e2`, seed 62, 35 stories | `d22c1d4`, seed 61, 33 stories |
 | --- | --- | --- | --- |
-| One view | held | 9,532 | held: 9,094 |
-| Secrecy | held | 34,520 | 1 of 28,255 failed: [a false alarm](#two-false-alarms) |
-| Disk | held | 4,202 | 13 of 4,039 failed: [a false alarm](#two-false-alarms) |
-| Minority | held | 128 | held: 132 |
-| Time | **broken** in `rough_night`, by a gap of 799 ms. The next longest was 435 ms, in `wide_relay` | 1 of 24,867 failed | held: 18,763 |
-| The manual's promises | held | 13,498 | held: 12,598. New claims then found [two faults](#the-other-faults) |
-| The lab's figures agree, and each judge catches its forgery | held | 72 | held: 72 |
+| One view | held: 9,771 | held: 9,532 | held: 9,094 |
+| Secrecy | held: 35,178 | held: 34,520 | 1 of 28,255 failed: [a false alarm](#two-false-alarms) |
+| Disk | held: 4,381 | held: 4,202 | 13 of 4,039 failed: [a false alarm](#two-false-alarms) |
+| Minority | held: 131 | held: 128 | held: 132 |
+| Time | held: 25,223. The longest gap was 422 ms | **broken:** 1 of 24,867, a gap of 799 ms in `rough_night` | held: 18,763 |
+| The manual's promises | held: 13,804 | held: 13,498 | held: 12,598. New claims then found [more](#the-other-faults) |
+| The lab's figures agree, and each judge catches its forgery | held: 72 | held: 72 | held: 72 |
 
 The README now limits promise 1 to those whom a member invited. The judge still holds every peer to it, but no story has a false call.
 
@@ -60,7 +63,7 @@ disk and one with none. So both sides are frozen, and open side calls. Within 80
 and everybody hears them but the leader. It plays a few frames of one, and then has a gap of 800 ms. It plays nothing
 of the other two until 1.9 and 2.3 s after the heal. Only the first of those counts as a gap, since a pair is judged once it has been heard.
 
-`checks/outside rough_night --seed 62` was then run twelve times, to count it, and failed in four. In all five
+`checks/outside rough_night --seed 62` was then run twelve times at `83165e2`, to count it, and failed in four. In all five
 failures the leader from before the split still led; that was so in one of the eight passes. The check saw no stall of its own
 at those moments. **It is open,** and the cause is not known.
 
@@ -77,7 +80,7 @@ All were seen at `d22c1d4`, by new claims or by following the field guide as a n
 | `doctor` lists a person once for each shared call, in identical lines | Not mended, as far as is known |
 
 `slow_dawn` is new: three of four are back after a blackout, and one presses urgently. So is `wide_relay`: two of 18 lose only
-each other, which the protocol handles differently above 16. Its gaps were 423 and 435 ms, close to the limit. Holds, two devices
+each other, which the protocol handles differently above 16. Its gaps were 422 to 435 ms in three runs, close to the limit. Holds, two devices
 with one card, and a return to a call that nobody can prove are still not checked from outside.
 
 ### Two false alarms
