@@ -8,7 +8,11 @@ to run it.
 
 ## The latest runs
 
-**Commit checked: `b31411b`. The check failed, by a false alarm about one view. The other four promises held.** It was one run
+**Commit checked: `b31411b`, once by each of two checkers. One run failed, by a false alarm about one view. In
+[the other](#the-other-checkers-three-runs) every check held. A fault that breaks the promise of time is still
+[open](#a-leader-misses-those-whom-it-has-just-reseated).**
+
+The run that failed was one
 of the 35 stories with seed 63, and 6 of its 87,764 checks failed. The build was optimised, without link-time optimisation. It ran at
 ordinary priority on a shared 32-core virtual machine with a load of 4 to 23. Nothing ran on several machines, or on a radio.
 The model that ran it wrote none of the product. Afterwards it read how the log names people, to explain the failure.
@@ -33,12 +37,12 @@ namesakes certified view 9, in which only one of them was left. The log names vo
 So it counted one device twice. The six failures are that one vote, in two rows of each of three logs.
 
 Two of three did sign, and `muster log --verify` accepts all three logs. So the judge is at fault, though the log would be clearer
-if it tagged both names. Neither was changed, and the story was not played again.
+if it tagged both names. Neither was changed, and this checker did not play the story again.
 
-### At `83165e2`
+### The other checker's three runs
 
-**Commit checked: `b31411b`. Every check held in its one run, but a fault that breaks the promise of time is
-[open](#a-leader-misses-those-whom-it-has-just-reseated).** The run before found that at `83165e2`. Nothing between the two commits
+At `b31411b` every check held, also with seed 63: a seed fixes the faults, but not their interleaving.
+The run at `83165e2` found [the open fault](#a-leader-misses-those-whom-it-has-just-reseated). Nothing between the two commits
 was meant to mend it, so take it that the new seed missed it.
 
 Each column is one whole run of a release build, at `nice -10` on a shared 32-core virtual machine. The load was 3 to 21 in the last two.
