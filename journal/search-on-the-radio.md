@@ -10,6 +10,8 @@ cores. Seeds shift with almost every commit, so each is given with the commit at
 | `a47e4f3` | 16,000 from 3,000,000, with 283,482 views | 2 one view, 2 minority | 1,197 failed in all: 944 of time, 486 of progress, 37 unchecked and 4 out of processor time |
 | Just before `e763ab6` | 109,273 from 7,000,000. 15,900 were drawn at any size, and the rest had up to 12 peers | 5 integrity, 1 one view, 1 disk, 1 secrecy, 11 hangs at 60 s | 2,334 of time, 1,209 of progress, 13 unchecked |
 | With the fixes of those, but for the duel | 167,210 from 20,000,000. 1,800 were drawn at any size | 2 integrity, 1 secrecy, 1 minority | 3,065 of time, 1,487 of progress, 21 unchecked |
+| `83165e2` | 55,471 from 30,000,000, of which 4,000 were drawn at any size. About as many again, in a search that was stopped | 1 integrity, in the stopped part | Of the 55,471: 1,317 of time, 569 of progress, 21 unchecked |
+| `b31411b` | 106,741 from 32,000,000, of which 4,000 were drawn at any size | None | 2,301 of time, 997 of progress, 20 unchecked |
 
 Searches of a few hundred seeds on one machine had shown few of the faults below, and mostly none. They are
 about one in a thousand or rarer.
@@ -91,7 +93,6 @@ No seed showed the first two, but a test of each fails without its fix.
 
 Each was replayed on the program that had failed, with only the change below added, and then held every promise.
 5200122 was replayed from its scenario file, on the program of 7619639, where it chooses the same view at the same moment.
-No wide search has run since.
 
 **A frame played twice** (20212959, 20808022) was the system's fault. A speaker talked in a call and in its side call. It was
 suspended for over 3 s as it chose a view, with a packet for the first call made and not yet sent. Listeners had played the
@@ -114,3 +115,12 @@ The other four were errors of the checker. Each new rule has a test of what it s
 | 20207630 | A peer hung up on a call of two and came back. The other had restarted and closed the call alone, and the peer followed. Only a relative had barred that other, and the peer did not know | Takes a closing of the speaker's own call for that call's vote, if the closed view seated the listener |
 
 The last was a judgement. Without the restart the peer would have had a seat with the same listener, under the old id, and no rule objects to that.
+
+## A frame played twice, once more
+
+Seed 31118872 at `83165e2`. A member heard a speaker through a side call, while copies in the main call waited for a key. One
+message brought that key and the member's own expulsion. The call played the copies and was erased, before the frames were
+compared with those already played. That comparison asks the call for its family, and there was none to ask.
+
+An ended call is now kept until its frames have been handed out. `found/last_frames.toml` is the seed, and fails without that.
+Playing each frame once has now needed a fix in almost every wide search, so one clean search does not show that it is whole.
