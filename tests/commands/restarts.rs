@@ -93,8 +93,8 @@ fn a_damaged_record_is_reported_and_a_ticket_gets_back_in() {
     let devices = ["Ann", "Bob", "Cy"].map(Device::new);
     let [_ann, _bob, cy] = call_of(&devices);
     drop(cy);
-    for record in fs::read_dir(devices[2].home.join("calls")).unwrap() {
-        let path = record.unwrap().path();
+    let files = fs::read_dir(devices[2].home.join("calls")).unwrap().map(|it| it.unwrap().path());
+    for path in files.filter(|path| path.extension().is_some_and(|it| it == "call")) {
         let mut bytes = fs::read(&path).unwrap();
         bytes[60] ^= 1;
         fs::write(path, bytes).unwrap();

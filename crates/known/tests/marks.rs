@@ -1,0 +1,27 @@
+//! A mark passes for one failure alone.
+
+use muster_known::{issue, titles};
+
+#[test]
+fn a_test_that_fails_for_its_reason_passes() {
+    for title in titles() {
+        issue(&title, "a gap", || panic!("a gap"));
+        issue(&title, "gap of 600", || panic!("a gap of {} ms", std::hint::black_box(600)));
+    }
+}
+
+#[test]
+fn a_test_that_passes_or_fails_otherwise_does_not() {
+    for title in titles() {
+        let marked = |reason, test: fn()| std::panic::catch_unwind(|| issue(&title, reason, test));
+        assert!(marked("a gap", || {}).is_err());
+        assert!(marked("a gap", || panic!("a fork")).is_err());
+        assert!(marked("", || panic!("a fork")).is_err());
+    }
+}
+
+#[test]
+#[should_panic(expected = "the README has no known issue")]
+fn a_mark_needs_its_line() {
+    issue("No such line", "a gap", || panic!("a gap"));
+}
