@@ -1,0 +1,22 @@
+//! Gaps in audio on links that have room.
+
+found! {
+    stalls_mute_a_call: "Talkers are held for no reason", "breaks time";
+    false_hold: "Talkers are held for no reason", "breaks time";
+    false_hold_1: "Talkers are held for no reason", "breaks time";
+    false_hold_2: "Talkers are held for no reason", "breaks time";
+    false_cap: "Talkers are held for no reason", "breaks time";
+    co_movers_1: "Two who move together lose each other", "breaks time";
+    co_movers_2: "Two who move together lose each other", "breaks time";
+    co_movers_3: "Two who move together lose each other", "breaks time";
+    co_movers_unseated_third_1: "Two who move together lose each other", "breaks time";
+    co_movers_unseated_third_2: "Two who move together lose each other", "breaks time";
+    move_together: "Two who move together lose each other", "breaks time";
+    dropped_in_two_views: "One side of a split loses its own", "breaks time";
+    unheard_group: "One side of a split loses its own", "breaks time";
+    parted_relatives_1: "One side of a split loses its own", "breaks time";
+    parted_relatives_2: "One side of a split loses its own", "breaks time";
+    unlucky_beats: "Members in reach are dropped", "breaks time";
+    narrow_camps: "A narrow path loses long packets", "misses a bound";
+    narrow_frames: "A narrow path loses long packets", "ends unchecked";
+}
