@@ -26,6 +26,8 @@ pub struct PastFrame {
     pub frame: Frame,
     /// No seat that was given after this view may hear it.
     view: ViewNumber,
+    /// We had a seat when it was spoken, so nobody whom that view omits may hear it either.
+    seated: bool,
     /// As sealed for the members.
     pub for_members: Option<Vec<u8>>,
     /// As sealed for companions, under each of their keys.
@@ -47,6 +49,7 @@ impl RecentFrames {
             at: cx.now,
             frame,
             view,
+            seated: cx.keys.seated_in().is_some(),
             for_members,
             for_companions: Vec::new(),
         });
@@ -78,7 +81,9 @@ impl RecentFrames {
         lane.listeners = lane.listeners.union(seats);
         // Any seat of the key's view may come to be handed that key.
         let newest_seat = lane.view.seats.iter().map(|seat| seat.since).max();
-        let wanted = |at, it: &PastFrame| Some(it.view) >= newest_seat && wanted(at, it);
+        let wanted = |at, it: &PastFrame| {
+            Some(it.view) >= newest_seat && (!it.seated || it.view <= key.view) && wanted(at, it)
+        };
         let mut frames = Vec::new();
         for (_, spoken) in self.0.iter_mut().enumerate().filter(|(at, it)| wanted(*at, it)) {
             let versions = &mut spoken.for_companions;

@@ -1,6 +1,7 @@
 //! The views' keys that we listen with, and who may hear and be heard.
 //!
-//! Audio passes between members of the newest certified view, and between [`Companions`].
+//! Audio passes between members of the newest certified view, and from a speaker that has no seat
+//! there to its [`Companions`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -161,6 +162,20 @@ impl Keychain {
     /// Those of `view` who may get our frames as members.
     pub fn audience(&self, view: &View) -> Seats {
         Seats::matching(view, |it| it.incarnation != self.me.1 && !self.is_leaving(&it.device))
+    }
+
+    /// The companions who may get our frames, each with a view that seats us both.
+    pub fn companion_audiences(&self, now: Time, links: &Links) -> Vec<(Arc<View>, Seats)> {
+        match self.seated_in() {
+            Some(_) => Vec::new(),
+            None => self.companions.audiences(now, links, |peer| self.is_member(peer)),
+        }
+    }
+
+    /// The device of `peer`, if it may be sent our frames and their keys.
+    pub fn listener(&self, peer: &Incarnation) -> Option<DeviceId> {
+        let allowed = self.seated_in().is_none() || self.is_member(peer);
+        self.with(ViewNumber::default(), peer).filter(|_| allowed)
     }
 
     /// Whether another's frame of `view` may be passed to `peer`, who has a seat in that view.

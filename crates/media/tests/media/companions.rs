@@ -1,6 +1,10 @@
-//! Members who were dropped together keep hearing each other until all are back.
+//! Members who were dropped together are heard by each other until all are back. One that has a seat
+//! speaks only to those who have one.
 
-use muster_link::{Time, ms, wire};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use muster_link::{Time, wire};
 use muster_membership::KeyEvent;
 
 use crate::call::Call;
@@ -14,19 +18,30 @@ fn split() -> Call {
     call
 }
 
+/// Whether `listener` played every one of `frames` in time.
+fn hears_all(call: &Call, speaker: usize, listener: usize, frames: Range<u32>) -> bool {
+    call.delays(speaker, listener, &frames).iter().all(|delay| delay.is_some_and(|it| it <= 220))
+}
+
 #[test]
-fn a_minority_never_loses_itself_while_it_returns_over_several_views() {
+fn a_minority_that_returns_over_several_views_loses_only_the_seated_to_the_unseated() {
     let mut call = split();
     let start = call.run(100).start;
     call.install(4..7, &call.view.clone());
+    let mut seated_at = BTreeMap::new();
     for returner in 4..7 {
-        call.run(3_400);
+        seated_at.insert(returner, call.run(3_400).end);
         let view = call.commit([Join(returner)]);
         call.run(100);
         call.install(returner + 1..7, &view);
     }
     let together = call.listen(500);
-    assert_eq!(call.gap_ms(4..7, &(start..together.end)), 0);
+    for (first, later) in [(4, 5), (4, 6), (5, 6)] {
+        assert!(hears_all(&call, later, first, start..together.end));
+        assert!(hears_all(&call, first, later, start..seated_at[&first]));
+        assert_eq!(call.heard(first, later, &(seated_at[&first]..seated_at[&later])), 0);
+        assert!(hears_all(&call, first, later, seated_at[&later]..together.end));
+    }
     assert_eq!(call.gap_ms(0..7, &together), 0);
 }
 
@@ -35,20 +50,25 @@ fn a_new_seat_may_be_the_first_news_of_the_drop() {
     let mut call = split();
     call.commit([Join(4)]);
     let frames = call.listen(4_000);
-    assert_eq!(call.gap_ms(4..7, &frames), 0);
+    assert_eq!(call.gap_ms(5..7, &frames), 0);
+    for out in 5..7 {
+        assert!(hears_all(&call, out, 4, frames.clone()));
+        assert_eq!(call.heard(4, out, &frames), 0);
+    }
 }
 
 #[test]
-fn a_minority_hears_itself_though_only_some_of_it_was_dropped() {
+fn a_member_of_a_minority_that_keeps_its_seat_hears_the_dropped_and_says_nothing_to_them() {
     let mut call = Call::new(7, 7);
     call.run(2_000);
     call.peers[5].media.set_quorate(call.now, false);
     let start = call.run(100).start;
     let view = call.commit([Drop(6)]);
     call.install([6], &view);
-    // Nobody can be seated while the split lasts, so the old key has no time limit.
+    // Nobody can be seated while the split lasts, so there is no time limit.
     let frames = call.listen(15_000);
-    assert_eq!(call.gap_ms(5..7, &(start..frames.end)), 0);
+    assert!(hears_all(&call, 6, 5, start..frames.end));
+    assert_eq!(call.heard(5, 6, &frames), 0);
     assert_eq!((call.heard(0, 6, &frames), call.heard(6, 0, &frames)), (0, 0));
 }
 
@@ -72,11 +92,38 @@ fn companions_who_did_not_catch_up_alike_find_the_key_that_they_share() {
     call.install(0..6, &missed);
     let view = call.commit((5..7).map(Drop));
     call.install(5..7, &view);
-    call.run(5_000);
+    let seated_at = call.run(5_000).end;
     let view = call.commit([Join(6)]);
     call.install([5], &view);
     let frames = call.listen(5_000);
-    assert_eq!(call.gap_ms(5..7, &(start..frames.end)), 0);
+    assert_eq!(call.gap_ms(5..7, &(start..seated_at)), 0);
+    assert!(hears_all(&call, 5, 6, frames.clone()));
+    assert_eq!(call.heard(6, 5, &frames), 0);
+}
+
+#[test]
+fn what_was_said_with_a_seat_is_not_sent_to_older_companions_once_that_seat_is_lost() {
+    let mut call = split();
+    call.commit([Join(4)]);
+    let seated = call.run(1_000);
+    call.talk([]);
+    let view = call.commit([Drop(4)]);
+    call.install([4], &view);
+    call.run(100);
+    let stalled = wire::encode(&(3_u8, 0_u32, 0_u16, true, false));
+    call.deliver(5, 4, &stalled);
+    call.run(1_000);
+    assert_eq!(call.heard(4, 5, &seated), 0);
+}
+
+#[test]
+fn a_speaker_that_is_back_does_not_count_the_dropped_as_hearing_it() {
+    let mut call = split();
+    call.commit([Join(4)]);
+    call.run(1_000);
+    let back = &call.peers[4];
+    let hearing = back.media.hearing(call.now, &back.links);
+    assert_eq!(hearing.heard_by.unwrap() + hearing.not_following.len(), 4);
 }
 
 #[test]
@@ -91,13 +138,13 @@ fn a_minority_shuts_out_the_expelled_and_the_departed_at_once() {
 }
 
 #[test]
-fn a_member_that_is_back_gives_up_the_old_key_after_ten_seconds() {
+fn a_member_that_is_back_gives_up_the_old_key_at_once_and_its_companions_after_ten_seconds() {
     let mut call = split();
     let (old, back_at) = (call.peers[4].sealed[0].1.view, call.now);
     call.commit([Join(4)]);
     call.run(10_100);
     let frames = call.listen(500);
-    assert!(call.last_sealed(4, old).unwrap() < back_at + ms(10_000));
+    assert!(call.last_sealed(4, old).unwrap() < back_at);
     assert_eq!((call.heard(4, 5, &frames), call.heard(5, 4, &frames)), (0, 0));
 }
 
