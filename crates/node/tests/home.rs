@@ -1,9 +1,9 @@
-//! The identity and the lock.
+//! The identity, the lock and the upgrade.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use muster_node::{Home, HomeError};
+use muster_node::{Home, HomeError, read_setting};
 
 #[test]
 fn the_identity_is_made_once_and_is_private() {
@@ -39,4 +39,38 @@ fn a_damaged_identity_is_refused_and_never_replaced() {
     }
     fs::write(&path, "muster-identity 2 whatever comes next").unwrap();
     assert!(matches!(Home::open(&folder), Err(HomeError::Version(_))));
+}
+
+#[test]
+fn an_upgrade_that_cannot_write_loses_no_setting() {
+    let home = tempfile::tempdir().unwrap();
+    let file = |name: &str| home.path().join(name);
+    for (name, text) in [("format", "muster-home 1\n"), ("name", "Ann"), ("left-channels", "LOG\n")]
+    {
+        fs::write(file(name), text).unwrap();
+    }
+    let open = || {
+        drop(Home::open(&home).unwrap());
+        let read = |name| read_setting(home.path(), name).unwrap().unwrap();
+        [read("name"), read("left-channels"), fs::read_to_string(file("format")).unwrap()]
+    };
+    // A folder in the draft's place fails the write, as a full disk would.
+    fs::create_dir(file("name.new")).unwrap();
+    assert_eq!(open(), ["Ann", "LOG", "muster-home 1\n"]);
+    fs::remove_dir(file("name.new")).unwrap();
+    assert_eq!(open(), ["Ann", "LOG", "muster-home 2\n"]);
+    fs::write(file("name"), "Ann").unwrap();
+    assert!(read_setting(home.path(), "name").is_err());
+}
+
+#[test]
+fn a_home_of_format_1_whose_notices_are_refused_is_not_converted() {
+    let home = tempfile::tempdir().unwrap();
+    let files = [("format", "muster-home 1\n"), ("name", "Ann"), ("calls/notices", "\nrot")];
+    fs::create_dir(home.path().join("calls")).unwrap();
+    files.iter().for_each(|(name, text)| fs::write(home.path().join(name), text).unwrap());
+    drop(Home::open(&home).unwrap());
+    for (name, text) in files {
+        assert_eq!(fs::read_to_string(home.path().join(name)).unwrap(), text);
+    }
 }

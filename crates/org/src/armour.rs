@@ -70,6 +70,20 @@ pub(crate) fn read<T: DeserializeOwned>(kind: &'static str, text: &str) -> Resul
     first.unwrap_or(Err(PaperError::Missing(kind)))
 }
 
+/// Whether `line` is the start of what [`write`] gives, and not a whole paper that was damaged.
+pub(crate) fn is_cut_short<T: DeserializeOwned>(kind: &str, line: &str) -> bool {
+    let start = format!("{}{}", label(kind), char::from(VERSION));
+    let Some(letters) = line.strip_prefix(&start) else { return start.starts_with(line) };
+    let groups = &letters.as_bytes()[..letters.len() - letters.len() % GROUP_LETTERS];
+    let Ok(bytes) = BASE32_NOPAD.decode(groups) else { return false };
+    let Some((length, rest)) = bytes.split_first_chunk() else { return true };
+    // Damage to the length makes a whole paper seem short, but its body still ends where it should.
+    let mut ends =
+        (0..GROUP_BYTES).filter_map(|padding| rest.len().checked_sub(CHECK_BYTES + padding));
+    bytes.len() < framed(u32::from_be_bytes(*length) as usize)
+        && ends.all(|end| wire::decode::<T>(&rest[..end]).is_none())
+}
+
 fn decode<T: DeserializeOwned>(kind: &str, letters: &[u8]) -> Option<T> {
     let head = BASE32_NOPAD.decode(letters.get(..GROUP_LETTERS)?).ok()?;
     let length = usize::try_from(u32::from_be_bytes(*head.first_chunk()?))

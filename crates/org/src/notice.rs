@@ -41,6 +41,11 @@ impl Notice {
         armour::write(KIND, self).to_string()
     }
 
+    /// Whether `line` is what a write of [`Self::text`] leaves if it is broken off.
+    pub fn is_cut_short(line: &str) -> bool {
+        armour::is_cut_short::<Self>(KIND, line)
+    }
+
     /// Every notice that starts in `text`, or why there is none. Signatures are not checked.
     pub fn find_all(text: &str) -> Vec<Result<Self, PaperError>> {
         let mut found = armour::read_all(KIND, text);

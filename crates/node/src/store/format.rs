@@ -34,6 +34,8 @@ pub struct Tail {
     chain: u32,
     /// The older of the two marks.
     next_mark: usize,
+    /// The greater of them.
+    marked: u64,
 }
 
 /// Why some bytes are not a record.
@@ -67,12 +69,18 @@ pub fn parse(call: CallId, file: &[u8]) -> Result<(u32, Vec<Vec<u8>>, Tail), Unr
     if (tail.end as u64) < synced {
         return Err(Unreadable::Damaged);
     }
-    Ok((version, entries, tail))
+    Ok((version, entries, Tail { marked: synced, ..tail }))
 }
 
 impl Tail {
     fn first(call: CallId, file_length: usize, next_mark: usize) -> Self {
-        Self { end: HEADER, file_length, chain: crc32fast::hash(&call.0), next_mark }
+        Self { end: HEADER, file_length, chain: crc32fast::hash(&call.0), next_mark, marked: 0 }
+    }
+
+    /// Whether a mark vouches for every entry. One beyond the marks may be what a failed sync left:
+    /// readable, not on the disk, and passed over by every later sync.
+    pub fn is_marked(&self) -> bool {
+        self.end as u64 == self.marked
     }
 
     /// What to write, and where, to add `entry`.
@@ -93,7 +101,8 @@ impl Tail {
     pub fn mark(&mut self) -> (u64, Vec<u8>) {
         let at = LABEL + self.next_mark * MARK;
         self.next_mark ^= 1;
-        (at as u64, checked((self.end as u64).to_le_bytes().to_vec()))
+        self.marked = self.end as u64;
+        (at as u64, checked(self.marked.to_le_bytes().to_vec()))
     }
 
     /// Steps over the entry at the tail, if a whole one is there.

@@ -1,5 +1,6 @@
 //! Whom a device keeps out: the revoked, and those whom its channels have barred.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use super::ledger::MirroredList;
@@ -17,22 +18,40 @@ impl<D: Disk> Store<D> {
         let (notices, bars) = &mut self.unkept;
         for kept in kept {
             match kept {
-                Kept::Notice(notice) => notices.push(notice.clone()),
-                Kept::Bar(bar) => bars.push(*bar),
+                Kept::Notice(notice) => notices.new.push(notice.clone()),
+                Kept::Bar(bar) => bars.new.push(*bar),
             }
         }
-        NOTICES.add(&mut self.disk, notices).and(BARS.add(&mut self.disk, bars))
+        NOTICES.settle(&mut self.disk, notices).and(BARS.settle(&mut self.disk, bars))
+    }
+
+    /// Sets room aside for the lists, so that a disk that fills up later still takes them.
+    pub fn reserve(&mut self) -> io::Result<()> {
+        BARS.reserve(&mut self.disk).and(NOTICES.reserve(&mut self.disk))
     }
 }
 
-/// A line break before each notice. A write that failed left the start of one, and was repeated.
+/// A line break before each notice. A write that failed or lost power left the start of one.
 fn lines(file: &[u8]) -> Option<Vec<Notice>> {
     let text = str::from_utf8(file).ok()?;
     let notices: Vec<_> = Notice::find_all(text).into_iter().flatten().collect();
-    let whole: std::collections::BTreeSet<_> = notices.iter().map(Notice::text).collect();
-    let is_whole = |line: &str| {
+    let is_sound = (text.is_empty() || text.starts_with(['\n', '\0']))
+        && lost_lines(text, &notices).all(Notice::is_cut_short);
+    is_sound.then_some(notices)
+}
+
+/// Whether `file` is of format 1, and has the start of a notice that was never written again.
+pub(crate) fn has_torn_notice(file: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(file);
+    lines(file).is_some_and(|notices| lost_lines(&text, &notices).next().is_some())
+}
+
+/// The lines that are neither one of `notices` nor its start. A power loss may leave zeros.
+fn lost_lines<'a>(text: &'a str, notices: &[Notice]) -> impl Iterator<Item = &'a str> + use<'a> {
+    let whole: BTreeSet<_> = notices.iter().map(Notice::text).collect();
+    let is_held = move |line: &str| {
         line.is_empty()
             || whole.range(line.to_owned()..).next().is_some_and(|it| it.starts_with(line))
     };
-    text.lines().all(is_whole).then_some(notices)
+    text.lines().map(|line| line.trim_end_matches('\0')).filter(move |line| !is_held(line))
 }

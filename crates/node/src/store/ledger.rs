@@ -9,6 +9,7 @@ use muster_link::wire;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::disk::is_damage;
 use super::format::{self, Tail, Unreadable};
 use super::{Disk, StoreError};
 use crate::{CallId, Digest};
@@ -21,8 +22,29 @@ pub(crate) struct MirroredList<T> {
     pub first_format: fn(&[u8]) -> Option<Vec<T>>,
 }
 
-/// For each file that holds the whole list, where its next append goes.
+/// What has yet to be done to a list.
+pub(super) struct Backlog<T> {
+    /// In neither file.
+    pub new: Vec<T>,
+    /// Whether both files are known to be alike, and durable.
+    settled: bool,
+}
+
+/// For each file that is known to hold the whole list durably, where its next append goes.
 type Tails = [Option<Tail>; 2];
+
+/// What reading one file gave.
+enum Found {
+    Missing,
+    Unreadable,
+    Bytes(Vec<u8>),
+}
+
+impl<T> Default for Backlog<T> {
+    fn default() -> Self {
+        Self { new: Vec::new(), settled: false }
+    }
+}
 
 impl<T: Serialize + DeserializeOwned + Clone> MirroredList<T> {
     /// The list, from files that `read` gives. It changes nothing, so a peer may be running.
@@ -33,31 +55,52 @@ impl<T: Serialize + DeserializeOwned + Clone> MirroredList<T> {
         Ok(self.read(read)?.0)
     }
 
-    /// The list. A copy that is damaged or behind is written again, if the disk allows.
-    pub fn load(&self, disk: &mut impl Disk) -> Result<Vec<T>, StoreError> {
-        let (held, tails) = self.read(|name| disk.read(name))?;
-        let stale = self.files.iter().zip(tails).filter(|(_, tail)| tail.is_none());
-        let mut stale = stale.filter(|_| !held.is_empty());
-        _ = stale.try_for_each(|(file, _)| self.rewrite(disk, file, &held));
-        Ok(held)
-    }
-
-    /// Moves `new` into the list. After a failure, some of it may be in both.
-    pub fn add(&self, disk: &mut impl Disk, new: &mut Vec<T>) -> io::Result<()> {
-        if new.is_empty() {
+    /// Makes the list durable in both files, with all that is new. It mends a copy that is damaged
+    /// or behind. After a failure, some of what is new may be listed twice.
+    pub(super) fn settle(&self, disk: &mut impl Disk, backlog: &mut Backlog<T>) -> io::Result<()> {
+        if backlog.settled && backlog.new.is_empty() {
             return Ok(());
         }
+        backlog.settled = false;
         let (held, tails) = self.read(|name| disk.read(name)).map_err(io::Error::other)?;
-        self.files.iter().zip(tails).try_for_each(|(file, tail)| match tail {
-            Some(tail) => {
-                super::append(disk, file, tail, &wire::encode(new))?;
-                // A killed process may have left the file's name unsynced.
-                disk.sync_folder()
-            }
-            None => self.rewrite(disk, file, &[&held[..], new].concat()),
-        })?;
-        new.clear();
+        if !(held.is_empty() && backlog.new.is_empty()) {
+            self.write(disk, &held, tails, &mut backlog.new)?;
+        }
+        backlog.settled = true;
         Ok(())
+    }
+
+    /// Makes the files even of an empty list. Their padding is room that a full disk cannot take.
+    pub fn reserve(&self, disk: &mut impl Disk) -> io::Result<()> {
+        match self.read(|name| disk.read(name)).map_err(io::Error::other)? {
+            (_, [Some(_), Some(_)]) => Ok(()),
+            (held, tails) => self.write(disk, &held, tails, &mut Vec::new()),
+        }
+    }
+
+    /// Empties `new` if either file takes it: that one can then mend the other.
+    fn write(
+        &self,
+        disk: &mut impl Disk,
+        held: &[T],
+        [spare, main]: Tails,
+        new: &mut Vec<T>,
+    ) -> io::Result<()> {
+        let mut write = |file, tail| match tail {
+            Some(_) if new.is_empty() => Ok(()),
+            Some(tail) => super::append(disk, file, tail, &wire::encode(new)).map(drop),
+            None => self.rewrite(disk, file, &[held, new].concat()),
+        };
+        let spare = match write(self.files[0], spare) {
+            Err(error) if main.is_none() => return Err(error),
+            spare => spare,
+        };
+        let main = write(self.files[1], main);
+        if spare.is_ok() || main.is_ok() {
+            new.clear();
+        }
+        // A killed process may have left the files' names unsynced.
+        spare.and(main).and(disk.sync_folder())
     }
 
     fn rewrite(&self, disk: &mut impl Disk, file: &str, all: &[T]) -> io::Result<()> {
@@ -69,36 +112,37 @@ impl<T: Serialize + DeserializeOwned + Clone> MirroredList<T> {
         mut read: impl FnMut(&str) -> io::Result<Vec<u8>>,
     ) -> Result<(Vec<T>, Tails), StoreError> {
         let [spare, main] = self.files.map(|name| match read(name) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            file => file.map(Some),
+            Ok(bytes) => Ok(Found::Bytes(bytes)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Found::Missing),
+            Err(error) if is_damage(&error) => Ok(Found::Unreadable),
+            Err(error) => Err(StoreError::reading(name, error)),
         });
         let files = [spare?, main?];
         let copies = [self.parse(0, &files[0])?, self.parse(1, &files[1])?];
         let longest = copies.iter().flatten().map(|(items, _)| items).max_by_key(|it| it.len());
         let held = longest.cloned().or_else(|| match &files {
-            [None, None] => Some(Vec::new()),
-            [None, Some(old)] => (self.first_format)(old),
-            [Some(_), _] => None,
+            [Found::Missing, Found::Missing] => Some(Vec::new()),
+            [Found::Missing, Found::Bytes(old)] => (self.first_format)(old),
+            _ => None,
         });
         let held = held.ok_or(StoreError::Damaged(self.files[1]))?;
-        let tails = copies.map(|it| it.filter(|it| it.0.len() == held.len()).map(|it| it.1));
+        let is_whole =
+            |(items, tail): &(Vec<T>, Tail)| items.len() == held.len() && tail.is_marked();
+        let tails = copies.map(|copy| copy.filter(is_whole).map(|(_, tail)| tail));
         Ok((held, tails))
     }
 
-    fn parse(
-        &self,
-        at: usize,
-        file: &Option<Vec<u8>>,
-    ) -> Result<Option<(Vec<T>, Tail)>, StoreError> {
-        match file.as_ref().map(|file| format::parse(self.id(), file)) {
-            Some(Ok((_, entries, tail))) => {
+    fn parse(&self, at: usize, file: &Found) -> Result<Option<(Vec<T>, Tail)>, StoreError> {
+        let Found::Bytes(file) = file else { return Ok(None) };
+        match format::parse(self.id(), file) {
+            Ok((_, entries, tail)) => {
                 let entries = entries.iter().map(|entry| wire::decode::<Vec<T>>(entry));
                 Ok(entries.collect::<Option<Vec<_>>>().map(|all| (all.concat(), tail)))
             }
-            Some(Err(Unreadable::Version(found))) => {
+            Err(Unreadable::Version(found)) => {
                 Err(StoreError::Version { file: self.files[at].to_owned(), found })
             }
-            Some(Err(Unreadable::Damaged)) | None => Ok(None),
+            Err(Unreadable::Damaged) => Ok(None),
         }
     }
 

@@ -17,7 +17,9 @@ impl<D: Disk> Store<D> {
         calls.sort_by_key(|saved| saved.retired);
         for saved in calls {
             let old = saved.charter.call;
-            let successor = (!saved.leaving).then(|| peer.carry_over(now, estate(saved))).flatten();
+            // A ring ends once its two are parted, and a successor of one would never hang up.
+            let is_over = saved.leaving || saved.charter.rung;
+            let successor = (!is_over).then(|| peer.carry_over(now, estate(saved))).flatten();
             match successor {
                 Some(successor) => _ = self.superseded.insert(successor, old),
                 None => _ = self.disk.remove(&file_name(old, RECORD)),
@@ -49,4 +51,35 @@ fn estate(SavedCall { charter, number, members, barred, addresses, .. }: SavedCa
         tickets: Vec::new(),
     };
     Estate { legacy, addresses }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use super::*;
+    use crate::{Config, Folder, Home, Random};
+
+    #[test]
+    fn a_rung_call_ends_with_the_upgrade_and_any_other_goes_on() {
+        let home = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/saved/1/Ann");
+        let card = Home::peek_card(&home).unwrap().unwrap();
+        let found = Store::new(Folder::open(home.join("calls")).unwrap()).load().unwrap();
+        for rung in [false, true] {
+            let mut saved = SavedCall::read(found[0].entries.as_ref().unwrap()).unwrap();
+            saved.charter.rung = rung;
+            let mut peer = Peer::new(Config {
+                identity: card.identity().clone(),
+                card: None,
+                name: card.credential().name.clone(),
+                kind: Default::default(),
+                random: Random::from_seed([1; 32]),
+                addresses: Vec::new(),
+                probe: Default::default(),
+            });
+            let (folder, now) = (tempfile::tempdir().unwrap(), Time::default());
+            Store::new(Folder::open(&folder).unwrap()).carry_over(&mut peer, now, vec![saved]);
+            assert_eq!(peer.status(now).is_empty(), rung);
+        }
+    }
 }

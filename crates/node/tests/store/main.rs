@@ -1,11 +1,13 @@
 //! Records under power loss, full disks and rot.
 
+mod failing;
 mod saved;
 
 use std::collections::BTreeMap;
 use std::io;
 
 use muster_node::{CallId, Disk, Folder, FoundRecord, Random, Store, StoreError, Write};
+use nix::errno::Errno;
 
 const CALL: CallId = CallId([7; 16]);
 
@@ -170,6 +172,12 @@ struct Memory {
     synced_names: BTreeMap<String, usize>,
     /// Changes fail once this reaches zero.
     steps_left: Option<usize>,
+    /// No file can be made, or grow.
+    full: bool,
+    /// Reading this file fails with this error, until it is replaced.
+    unreadable: Option<(String, Errno)>,
+    /// Syncs of the files whose names start so fail, and give up what they should have written.
+    unsyncable: Option<String>,
 }
 
 #[derive(Default)]
@@ -195,7 +203,7 @@ impl Memory {
             file.bytes = file.synced.clone();
         }
         let names = if random.below(2) == 0 { self.names } else { self.synced_names };
-        Self { files: self.files, synced_names: names.clone(), names, steps_left: None }
+        Self { files: self.files, synced_names: names.clone(), names, ..Self::default() }
     }
 
     fn step(&mut self) -> io::Result<()> {
@@ -216,11 +224,18 @@ impl Disk for Memory {
     }
 
     fn read(&mut self, name: &str) -> io::Result<Vec<u8>> {
-        Ok(self.file(name)?.bytes.clone())
+        match &self.unreadable {
+            Some((file, error)) if file == name => Err((*error).into()),
+            _ => Ok(self.file(name)?.bytes.clone()),
+        }
     }
 
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.step()?;
+        let end = offset as usize + bytes.len();
+        if self.full && self.file(name).map_or(0, |file| file.bytes.len()) < end {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         if !self.names.contains_key(name) {
             self.names.insert(name.to_owned(), self.files.len());
             self.files.push(File::default());
@@ -233,14 +248,21 @@ impl Disk for Memory {
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
         self.step()?;
+        let fails = self.unsyncable.as_ref().is_some_and(|start| name.starts_with(start));
         let file = self.file(name)?;
-        (file.synced, file.unsynced) = (file.bytes.clone(), Vec::new());
+        for (at, bytes) in std::mem::take(&mut file.unsynced) {
+            if fails {
+                return Err(Errno::EIO.into());
+            }
+            overwrite(&mut file.synced, at, &bytes);
+        }
         Ok(())
     }
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
         self.step()?;
         let file = self.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        self.unreadable.take_if(|(file, _)| file == to);
         self.names.insert(to.to_owned(), file);
         Ok(())
     }

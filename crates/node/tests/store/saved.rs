@@ -3,7 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use muster_node::{
-    Action, Card, Config, Disk, Folder, Home, Kept, Peer, Random, Store, StoreError, Time,
+    Action, Authority, Card, Config, Disk, Folder, Home, Kept, Peer, Random, Store, StoreError,
+    Time,
 };
 
 use crate::Memory;
@@ -15,7 +16,7 @@ fn home(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/saved/1").join(name)
 }
 
-fn saved(name: &str) -> (Card, Memory) {
+pub fn saved(name: &str) -> (Card, Memory) {
     let (mut folder, mut disk) =
         (Folder::open(home(name).join("calls")).unwrap(), Memory::default());
     for file in folder.list().unwrap() {
@@ -25,7 +26,7 @@ fn saved(name: &str) -> (Card, Memory) {
 }
 
 /// Starts a peer on `store`, and lets it save. Gives its calls, unless one is reported lost.
-fn start(
+pub fn start(
     card: &Card,
     store: &mut Store<Memory>,
     seed: u8,
@@ -70,6 +71,12 @@ fn an_upgrade_that_loses_power_at_any_step_leaves_each_call_once() {
     }
 }
 
+/// A bar of the device that has this in every byte.
+pub fn bar(device: u8) -> Kept {
+    // A channel's gate, a device, and that its bar is not lifted.
+    Kept::Bar(muster_link::wire::decode(&[&[7; 16][..], &[device; 32], &[0]].concat()).unwrap())
+}
+
 /// The file with each byte flipped, and cut to each length. Its padding is left alone.
 fn damaged(file: &[u8]) -> impl Iterator<Item = Vec<u8>> {
     (0..=file.iter().rposition(|byte| *byte != 0).unwrap()).flat_map(|at| {
@@ -106,9 +113,7 @@ fn damage_to_one_copy_of_the_notices_is_mended_and_to_both_is_refused() {
 #[test]
 fn damage_to_one_copy_of_the_bars_is_mended_and_to_both_is_refused() {
     let (card, mut store) = (saved("Ann").0, Store::new(Memory::default()));
-    // A channel's gate, a device, and that its bar is not lifted.
-    let bar = muster_link::wire::decode(&[&[7; 16][..], &[8; 32], &[0]].concat()).unwrap();
-    store.keep(&[Kept::Bar(bar)]).unwrap();
+    store.keep(&[bar(8)]).unwrap();
     let whole = store.disk().read("bars").unwrap();
     for (one, other) in [("bars", "bars.copy"), ("bars.copy", "bars")] {
         let holds_it = |(_, mut disk): (usize, Memory)| {
@@ -126,13 +131,27 @@ fn damage_to_one_copy_of_the_bars_is_mended_and_to_both_is_refused() {
 fn damage_to_the_notices_of_format_1_is_refused() {
     let (card, mut disk) = saved("Ann");
     let whole = disk.read("notices").unwrap();
-    // That format cannot tell a file that is cut between two notices from a whole one.
-    for bad in damaged(&whole).filter(|bad| bad.len() > 1) {
+    for bit in 0..whole.len() * 8 {
+        let mut bad = whole.clone();
+        bad[bit / 8] ^= 1 << (bit % 8);
         let held = notices(&card, &[("notices", &bad)]).map(|(held, _)| held);
         assert!(matches!(held, Err(StoreError::Damaged("notices"))), "{held:?}");
     }
     let repeated = [&whole[..50], &whole].concat();
     assert_eq!(notices(&card, &[("notices", &repeated)]).unwrap().0, 1);
+}
+
+#[test]
+fn a_torn_append_of_format_1_costs_only_its_own_notice() {
+    let (card, mut disk) = saved("Ann");
+    let whole = disk.read("notices").unwrap();
+    let authority = Authority::new("Other".parse().unwrap(), &[1; 32]);
+    let torn = format!("\n{}", authority.revoke(card.credential()).text());
+    for torn in (0..torn.len()).map(|length| &torn.as_bytes()[..length]) {
+        for file in [[&whole, torn, &[]], [&whole, torn, &[0; 9]], [torn, &whole, &[]]] {
+            assert_eq!(notices(&card, &[("notices", &file.concat())]).unwrap().0, 1);
+        }
+    }
 }
 
 #[test]
