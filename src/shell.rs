@@ -34,6 +34,9 @@ impl ShellCommand {
                 clap_mangen::generate_to(command, folder)?
             }
         }
-        io::stdout().write_all(&text)
+        match io::stdout().write_all(&text) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            result => result,
+        }
     }
 }

@@ -51,6 +51,25 @@ fn a_small_run_keeps_every_promise_and_measures_its_costs() {
 }
 
 #[test]
+fn a_reader_that_goes_away_costs_neither_the_report_nor_the_status() {
+    let out = tempdir().unwrap();
+    fs::write(out.path().join("ops.toml"), JOIN_AND_LEAVE).unwrap();
+    for args in [
+        "lab sim ops.toml --timeline --out .",
+        "lab sim ops.toml --out .",
+        "completions bash",
+        "manual",
+        "log --home nobody",
+    ] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_muster"));
+        command.args(args.split(' ')).current_dir(&out).stdout(std::io::pipe().unwrap().1);
+        let done = command.output().unwrap();
+        assert_eq!((done.status.code(), str::from_utf8(&done.stderr)), (Some(0), Ok("")), "{args}");
+    }
+    assert_eq!(report(out.path())["join_ms"]["count"], 1);
+}
+
+#[test]
 fn every_kind_of_step_works_on_real_processes() {
     let out = tempdir().unwrap();
     Lab::run(include_str!("../scenarios/every_step.toml"), out.path(), &[]).ends_with(0);

@@ -14,6 +14,7 @@ use crate::orders::{Dispatch, Lineup, News};
 use crate::record::{Applied, Deed, Log, PeerIndex};
 use crate::run::records::{self, RECORDS};
 use crate::run::{self, Places, Sight, Watcher};
+use crate::say::say;
 use crate::scenario::{Peers, Scenario};
 
 const STORY: &str = include_str!("demo/story.toml");
@@ -28,7 +29,7 @@ pub fn play() -> Result<u8> {
     let folder = tempfile::Builder::new().prefix("muster-demo-").tempdir();
     let folder = folder.context("cannot make a temporary folder")?;
     let network = scenario.network;
-    println!(
+    say!(
         "{} Muster processes on this machine, and no server. Each link delays packets by {} to {} \
          ms\nand loses {}% of them. Every view, or list of members, is voted on and has its own key.\n",
         scenario.peers,
@@ -40,7 +41,7 @@ pub fn play() -> Result<u8> {
         Storyteller { records: folder.path().join(RECORDS), ..Storyteller::default() };
     let report = run::play(scenario, None, folder.path(), &Places::default(), &mut narrator)?;
     let report = report.expect("the only host is the first");
-    println!("\n{report}");
+    say!("\n{report}");
     Ok(report.exit_status())
 }
 
@@ -161,7 +162,7 @@ impl Storyteller {
     }
 
     fn headline(&self, now: Time, line: &str) {
-        println!("{:6.2} s  {line}", (now - self.started.unwrap_or(now)).as_secs_f64());
+        say!("{:6.2} s  {line}", (now - self.started.unwrap_or(now)).as_secs_f64());
     }
 
     fn detail(&self, now: Time, line: &str) {

@@ -14,6 +14,7 @@ mod out;
 pub mod record;
 pub mod report;
 mod run;
+mod say;
 pub mod scenario;
 pub mod search;
 pub mod sim;

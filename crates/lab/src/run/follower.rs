@@ -15,6 +15,7 @@ use super::records::LastSign;
 use super::{MEETING_LIMIT, Run};
 use crate::director::Directive;
 use crate::network::NetworkChange;
+use crate::say::remark;
 
 const GREET_AGAIN: Duration = Duration::from_millis(50);
 /// A step that takes longer than this to get here is logged at the time that it did.
@@ -96,7 +97,7 @@ pub fn play(run: &Run) -> Result<()> {
 
 fn meet(run: &Run, arrival: Caller) -> Result<HostWelcome> {
     let first_host = run.layout.first_host();
-    eprintln!("Waiting for the first host, at {first_host}.");
+    remark!("Waiting for the first host, at {first_host}.");
     let (answers, limit) = (keep_greeting(run, arrival), muster_node::now() + MEETING_LIMIT);
     let welcome = loop {
         run.interrupt.check()?;
@@ -108,7 +109,7 @@ fn meet(run: &Run, arrival: Caller) -> Result<HostWelcome> {
     match (welcome.under_way, run.resume) {
         (true, false) => bail!("the run has begun: add --resume to return to it"),
         (false, true) => bail!("the first host has no run to resume"),
-        _ => eprintln!("In touch. The clocks agree to within {} µs.", welcome.error.as_micros()),
+        _ => remark!("In touch. The clocks agree to within {} µs.", welcome.error.as_micros()),
     }
     Ok(welcome)
 }

@@ -8,6 +8,7 @@ use super::{Sight, Watcher};
 use crate::director::Stage;
 use crate::orders::{Dispatch, News};
 use crate::record::Log;
+use crate::say::remark;
 use crate::scenario::Scenario;
 
 const LINES: u32 = 10;
@@ -38,30 +39,30 @@ impl Watcher for ProgressPrinter {
     fn see(&mut self, now: Time, log: &Log, sight: Sight) {
         let seconds = |time: Time| (time - log.started).as_secs_f64();
         match sight {
-            Sight::Waiting => eprintln!("Waiting for the other hosts."),
-            Sight::Stage(Stage::Starting) => eprintln!("Starting {} peers.", log.devices.len()),
-            Sight::Stage(Stage::Forming) => eprintln!("Forming the calls."),
+            Sight::Waiting => remark!("Waiting for the other hosts."),
+            Sight::Stage(Stage::Starting) => remark!("Starting {} peers.", log.devices.len()),
+            Sight::Stage(Stage::Forming) => remark!("Forming the calls."),
             Sight::Stage(Stage::Playing) => {
-                eprintln!("Playing for {:?}.", self.duration);
+                remark!("Playing for {:?}.", self.duration);
                 self.before = (log.steps.len(), self.views.iter().sum());
                 self.next_line = Some(now + self.every());
             }
             Sight::Stage(Stage::Settling) => {
-                eprintln!("Waiting for what is under way.");
+                remark!("Waiting for what is under way.");
                 self.next_line = None;
             }
-            Sight::Stage(Stage::Finished) => eprintln!("Checking the records."),
+            Sight::Stage(Stage::Finished) => remark!("Checking the records."),
             Sight::Lost(host, since) => {
-                eprintln!("{:8.2} s  host {host} fell silent", seconds(since))
+                remark!("{:8.2} s  host {host} fell silent", seconds(since))
             }
-            Sight::Back(host) => eprintln!("{:8.2} s  host {host} is back", seconds(now)),
+            Sight::Back(host) => remark!("{:8.2} s  host {host} is back", seconds(now)),
             Sight::Notice(_, Dispatch::Call(call, News::Committed(lineup))) => {
                 self.views[*call] = lineup.number.max(self.views[*call]);
             }
             Sight::Time if self.next_line.is_some_and(|due| due <= now) => {
                 let steps = log.steps.len() - self.before.0;
                 let views = self.views.iter().sum::<u32>() - self.before.1;
-                eprintln!("{:8.0} s  {steps} steps, {views} views", seconds(now));
+                remark!("{:8.0} s  {steps} steps, {views} views", seconds(now));
                 self.next_line = self.next_line.map(|due| due + self.every());
             }
             _ => {}

@@ -10,6 +10,7 @@ use anyhow::Context;
 use clap::Args;
 
 use super::{Search, SearchResults, invent, scenario, watchdog};
+use crate::say::{remark, say};
 use crate::sim::{Options, Sim};
 
 const PROGRESS_EVERY: u64 = 5_000;
@@ -65,19 +66,19 @@ impl SearchArgs {
         }
         anyhow::ensure!(self.options.timeline.is_none(), "--timeline needs --seed");
         let findings = if self.sum.is_empty() { self.search()? } else { sum(&self.sum)? };
-        print!("{findings}");
+        say!("{}", findings.to_string().trim_end());
         self.save(&findings)?;
         Ok(u8::from(!findings.failures.is_empty()))
     }
 
     fn replay(&self, seed: u64) -> anyhow::Result<u8> {
         if self.toml {
-            print!("{}", invent(seed));
+            say!("{}", invent(seed).to_string().trim_end());
         } else if self.confined {
             watchdog::confine(seed, self.options, self.hang_after.get().into())?;
         } else {
             let report = Sim::new(scenario(seed), self.options).run().check();
-            println!("{report}");
+            say!("{report}");
             return Ok(report.exit_status());
         }
         Ok(0)
@@ -107,13 +108,13 @@ impl SearchArgs {
         let play = |seed| watchdog::play_apart(seed, &flags);
         let findings = search.run(play, |seed, SearchResults { seeds, views, failures, .. }| {
             if let Some(failure) = failures.get(&seed) {
-                println!("seed {seed}: {failure}");
+                say!("seed {seed}: {failure}");
             }
             if seeds.is_multiple_of(PROGRESS_EVERY) {
-                eprintln!("{seeds} seeds, {views} views, {} failed", failures.len());
+                remark!("{seeds} seeds, {views} views, {} failed", failures.len());
             }
         });
-        println!("took {:.0} s on {} threads", began.elapsed().as_secs_f64(), search.threads);
+        say!("took {:.0} s on {} threads", began.elapsed().as_secs_f64(), search.threads);
         Ok(SearchResults { flags: for_replay, ..findings })
     }
 

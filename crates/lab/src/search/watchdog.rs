@@ -9,6 +9,7 @@ use nix::sys::resource::{Resource, setrlimit};
 use nix::sys::signal::Signal;
 
 use super::SearchResults;
+use crate::say::say;
 use crate::sim::Options;
 
 /// A peer that spins may also fill the machine's memory.
@@ -38,6 +39,6 @@ pub fn confine(seed: u64, options: Options, seconds: u64) -> anyhow::Result<()> 
     setrlimit(Resource::RLIMIT_CORE, 0, 0)?;
     setrlimit(Resource::RLIMIT_DATA, MOST_BYTES, MOST_BYTES)?;
     setrlimit(Resource::RLIMIT_CPU, seconds, seconds + 1)?;
-    println!("{}", serde_json::to_string(&super::play(seed, options))?);
+    say!("{}", serde_json::to_string(&super::play(seed, options))?);
     Ok(())
 }

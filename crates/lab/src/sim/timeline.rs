@@ -11,6 +11,7 @@ use crate::director::{Directive, Stage};
 use crate::network::Packet;
 use crate::orders::{Chore, Dispatch, News, Order, peer_named};
 use crate::record::{Deed, Log, PeerIndex};
+use crate::say::say;
 use crate::scenario::{Peers, Scenario};
 
 /// How much a timeline tells.
@@ -165,12 +166,12 @@ impl Timeline {
     }
 
     fn lab(&self, now: Time, what: Arguments) {
-        println!("{} lab        * {what}", self.clock(now));
+        say!("{} lab        * {what}", self.clock(now));
     }
 
     fn line(&self, now: Time, peer: PeerIndex, call: Option<&CallId>, what: Arguments) {
         let call = call.map(CallId::to_string).unwrap_or_default();
-        println!("{} p{peer:<4} {call:4.4} {what}", self.clock(now));
+        say!("{} p{peer:<4} {call:4.4} {what}", self.clock(now));
     }
 
     /// Times before the scenario's clock starts are marked `~`.
