@@ -20,7 +20,9 @@ use nix::time::{ClockId, clock_gettime};
 
 pub(super) use self::group::SocketSet;
 pub use self::interfaces::{Interface, addresses, interfaces};
-pub(super) use self::interfaces::{InterfaceWatch, ways_in};
+pub(super) use self::interfaces::{
+    InterfaceWatch, addresses_among, list_interfaces, ways_in, ways_in_among,
+};
 pub use self::udp::{Port, Udp, bind};
 use crate::{Time, Urgencies};
 
