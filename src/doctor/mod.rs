@@ -57,6 +57,7 @@ impl Doctor {
     /// Prints every result, and fails for the first that failed.
     pub fn run(self, output: &mut Printer) -> Result<(), Failure> {
         let (home, (ticket, address)) = (self.common.home()?, self.target()?);
+        ticket.iter().for_each(|_| crate::destination::conceal(&self.target));
         let mut peer = None;
         let asked = control::converse(&home, &ControlRequest::Network, |report| {
             if let Report::Network(state) = report {

@@ -171,3 +171,15 @@ impl Crowd {
         }
     }
 }
+
+#[test]
+fn other_users_cannot_read_the_ticket_in_the_list_of_processes() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let (_anns, ticket) = ann.call(&[]);
+    let (start, end) = ticket.split_at(ticket.len() / 2);
+    let mut bobs = bob.start(&["join", "Come in:", start, end]);
+    bobs.view_of(&["Ann", "Bob"]);
+    let listed = std::fs::read_to_string(format!("/proc/{}/cmdline", bobs.child.id())).unwrap();
+    assert!(!listed.contains(start) && !listed.contains(end), "{listed}");
+    assert!(listed.contains("\0join\0") && listed.contains("\0--name\0Bob\0"), "{listed}");
+}
