@@ -39,6 +39,8 @@ pub struct Rings {
     /// One for each person, newest first.
     missed: Vec<(Time, Ring)>,
     tone_at: Time,
+    /// A ring whose page has been closed.
+    deserted: Option<RingId>,
 }
 
 impl Rings {
@@ -93,8 +95,15 @@ impl Session {
                 return Ok(());
             }
         };
+        self.rings.deserted = None;
         self.rings.waiters.push((ring, wants_call, sink));
         Ok(())
+    }
+
+    /// Keeps the ring that is under way from opening the microphone, unless somebody acts on it again.
+    pub fn desert_ring(&mut self, cx: &mut Context) {
+        let connecting = self.rings.connecting.map(|(ring, _)| ring);
+        self.rings.deserted = connecting.or(cx.peer.current_ring().map(|ring| ring.id));
     }
 
     pub(super) fn handle_ring(&mut self, cx: &mut Context, ring: Ring) {
@@ -108,6 +117,10 @@ impl Session {
                 self.calls
                     .insert(call, ShownCall { muted: true, ..ShownCall::new(CallStage::Wanted) });
                 self.rings.connecting = Some((ring.id, call));
+            }
+            RingState::Answered(call) if self.rings.deserted == Some(ring.id) => {
+                self.choose(cx, call);
+                self.mute(call);
             }
             RingState::Answered(call) => self.pick_up(cx, call),
             RingState::Missed(_) => {

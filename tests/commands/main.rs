@@ -13,6 +13,7 @@ mod rings;
 mod saved_homes;
 mod sound;
 mod support;
+mod terminal;
 mod tickets;
 mod up;
 mod urgent;

@@ -10,7 +10,7 @@ use std::process::Command;
 use serde_json::{Value, json};
 use tungstenite::{ClientRequestBuilder, WebSocket};
 
-use crate::support::{Device, Process, call_of, eventually};
+use crate::support::{Device, Process, call_of, enrolled, eventually};
 
 struct Page {
     host: String,
@@ -196,4 +196,49 @@ fn the_page_marks_every_member_and_warns_of_a_revoked_one() {
     ann.ask(&["notice", &office.revoke("S1")]);
     let shown = scene(&mut socket, |scene| marks(scene) == json!(["verified", "revoked", "guest"]));
     assert!(shown["notices"].to_string().contains("can still hear"), "{shown}");
+}
+
+#[test]
+fn a_page_that_is_closed_leaves_no_microphone_open_now_or_later() {
+    let [ann, bob] = enrolled([("Ann", "A1", ""), ("Bob", "B1", "")]);
+    let (mut bobs, address) = bob.up(&[]);
+    let mut up = ann.command(&["up", "--listen", "127.0.0.1:0", "--via", &address]);
+    up.env("ALSA_CONFIG_PATH", ann.null_sound_card());
+    let mut anns = Process::spawn(up);
+    anns.next("started");
+    let page = Page::of(&ann);
+    let act = |acts: &[Value]| {
+        let mut socket = page.watch();
+        acts.iter().for_each(|act| socket.send(act.to_string().into()).unwrap());
+        socket
+    };
+    let shows = |state: &str| {
+        let is_so = |scene: &Value| scene["button"]["state"] == state;
+        eventually(|| is_so(&scene(&mut page.watch(), |_| true)).then_some(()))
+    };
+    // The peer has dealt with a page by the time that it closes its own end.
+    let close = |socket: WebSocket<TcpStream>| {
+        socket.get_ref().shutdown(std::net::Shutdown::Write).unwrap();
+        std::io::copy(&mut socket.get_ref(), &mut std::io::sink()).unwrap();
+    };
+
+    close(act(&[json!({"ring": "B1"})]));
+    bobs.until("ring", |ring| ring["state"] == "ringing");
+    bob.ask(&["answer"]);
+    anns.until("ring", |ring| ring["state"] == "answered");
+    shows("muted");
+
+    let socket = act(&[json!("open"), json!("release")]);
+    shows("open");
+    close(socket);
+    shows("muted");
+
+    bob.ask(&["leave"]);
+    anns.next("ended");
+    let _ringing = bob.run(&["ring", "A1"]);
+    anns.until("ring", |ring| ring["state"] == "ringing");
+    let socket = act(&[json!({"dial": {"answer": null}})]);
+    shows("open");
+    close(socket);
+    shows("muted");
 }

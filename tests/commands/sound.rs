@@ -164,6 +164,18 @@ fn a_reader_that_stalls_is_left_less_than_a_second_to_catch_up() {
 }
 
 #[test]
+fn raw_sound_can_be_added_to_a_file() {
+    let log = Device::new("Log");
+    let path = log.home.with_file_name("call.raw");
+    std::fs::write(&path, [1; 96_000]).unwrap();
+    let mut command = peer(&log, &["call", "--speaker", "-"]);
+    command.stdout(std::fs::File::options().append(true).open(&path).unwrap());
+    let _recorder = Process::adopt(command.stderr(Stdio::null()).spawn().unwrap());
+    eventually(|| (path.metadata().unwrap().len() > 2 * 96_000).then_some(()));
+    assert!(std::fs::read(path).unwrap().starts_with(&[1; 96_000]));
+}
+
+#[test]
 fn a_missing_device_or_file_is_named_and_the_call_goes_on() {
     let [ann, bo, radio] = ["Ann", "Bo", "Radio"].map(Device::new);
     let (_talker, ticket) = ann.call(&[]);

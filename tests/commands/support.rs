@@ -104,6 +104,13 @@ impl Device {
         self.ask(&[&["invite"], options].concat())["ticket"].as_str().unwrap().to_owned()
     }
 
+    /// For `ALSA_CONFIG_PATH`: a sound card that records silence and plays to nobody.
+    pub fn null_sound_card(&self) -> PathBuf {
+        let path = self.home.with_file_name("alsa.conf");
+        std::fs::write(&path, "pcm.default { type null }\n").unwrap();
+        path
+    }
+
     /// What a command prints for people.
     pub fn words(&self, args: &[&str]) -> String {
         String::from_utf8(self.command(args).output().unwrap().stdout).unwrap()
@@ -126,7 +133,10 @@ impl Process {
 
     /// Leaves standard output to the test.
     pub fn unread(mut command: Command) -> Self {
-        let child = command.stdout(Stdio::piped()).spawn().unwrap();
+        Self::adopt(command.stdout(Stdio::piped()).spawn().unwrap())
+    }
+
+    pub fn adopt(child: Child) -> Self {
         Self { child, events: mpsc::channel().1, seen: Vec::new() }
     }
 

@@ -96,7 +96,9 @@ test("a terminal that is up opens a channel, rings, and answers", async (t) => {
   await ben.start("up", "--audio=synthetic");
   const terminal = inTerminal(ana, "up", `--via=${ben.ask("status").listen}`);
   await terminal.shows(/1 MED-1: No call yet[\s\S]*Standing by/);
-  terminal.type("c", "ben okafor", "Enter");
+  terminal.type("c");
+  await terminal.shows(/Callsign or whole name/);
+  terminal.type("ben okafor", "Enter");
   await terminal.shows(/Ringing Ben Okafor \(B-2\)/);
   ben.ask("decline");
   await terminal.shows(/Ben Okafor \(B-2\) declined/);

@@ -95,9 +95,15 @@ enum SoundSink {
 impl Writer {
     /// Creates or replaces a WAV file.
     pub fn create(path: &Path, rate: u32) -> io::Result<Self> {
+        checked(rate)?;
+        Self::wav(File::create(path)?, rate)
+    }
+
+    /// Writes a WAV into an empty file.
+    pub fn wav(file: File, rate: u32) -> io::Result<Self> {
         let (sample_rate, sample_format) = (checked(rate)?, SampleFormat::Int);
         let format = WavSpec { channels: 1, sample_rate, bits_per_sample: 16, sample_format };
-        let mut wav = WavWriter::create(path, format).map_err(io::Error::other)?;
+        let mut wav = WavWriter::new(BufWriter::new(file), format).map_err(io::Error::other)?;
         wav.flush().map_err(io::Error::other)?;
         Ok(Self::new(SoundSink::Wav(wav), rate))
     }

@@ -118,6 +118,27 @@ impl TerminalView {
         }
     }
 
+    /// Whether a name is being typed.
+    pub fn takes_text(&self) -> bool {
+        matches!(self.sheet, Sheet::Dial(_))
+    }
+
+    /// Pasted text is never keys.
+    pub fn paste(&mut self, text: &str) {
+        if !self.takes_text() {
+            self.message = "Pasted text is ignored here.".into();
+            return;
+        }
+        let letters = text.chars().map(|letter| if letter.is_control() { ' ' } else { letter });
+        letters.for_each(|letter| self.handle_key(Instant::now(), KeyCode::Char(letter)));
+    }
+
+    /// The screen is gone, and can no longer show that the microphone is live.
+    pub fn walk_away(&mut self) {
+        self.let_go();
+        self.act(Gesture::Mute);
+    }
+
     pub fn let_go(&mut self) {
         if self.held_until.take().is_some() {
             self.act(Gesture::Release);

@@ -1,0 +1,129 @@
+//! The live screen, in a terminal that pastes, stalls and is closed.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::process::Command;
+
+use nix::sys::signal::Signal;
+use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+use rustix::termios::{Action, Winsize, tcflow, tcsetwinsize};
+
+use crate::support::{Device, Process, eventually};
+
+/// Bob's, in a call with Ann.
+struct Window {
+    keys: File,
+    terminal: File,
+    shown: Vec<u8>,
+    bobs: Process,
+    anns: Process,
+    devices: [Device; 2],
+}
+
+impl Window {
+    /// The shell runs `prelude` first.
+    fn open(prelude: &str) -> Self {
+        let devices = ["Ann", "Bob"].map(Device::new);
+        let (mut anns, ticket) = devices[0].call(&[]);
+        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+        let keys = File::from(openpt(flags).unwrap());
+        unlockpt(&keys).unwrap();
+        rustix::io::ioctl_fionbio(&keys, true).unwrap();
+        let terminal = File::from(ioctl_tiocgptpeer(&keys, flags).unwrap());
+        tcsetwinsize(&keys, Winsize { ws_row: 30, ws_col: 100, ws_xpixel: 0, ws_ypixel: 0 })
+            .unwrap();
+        let join = ["join", &ticket, "--name", "Bob", "--no-page", "--listen", "127.0.0.1:0"];
+        let muster = devices[1].command(&join);
+        let mut command = Command::new("setsid");
+        command.args(["--ctty", "env", "--default-signal=HUP", "sh", "-c"]);
+        command.arg(format!("{prelude}\nexec \"$0\" \"$@\""));
+        command.arg(muster.get_program()).args(muster.get_args());
+        command.env("TERM", "xterm").env("ALSA_CONFIG_PATH", devices[1].null_sound_card());
+        let end = || terminal.try_clone().unwrap();
+        let bobs =
+            Process::adopt(command.stdin(end()).stdout(end()).stderr(end()).spawn().unwrap());
+        anns.view_of(&["Ann", "Bob"]);
+        let mut window = Self { keys, terminal, shown: Vec::new(), bobs, anns, devices };
+        window.shows("Hold to talk");
+        window
+    }
+
+    /// Waits for `text`, and forgets all up to its end.
+    fn shows(&mut self, text: &str) {
+        let at = eventually(|| {
+            // It ends when nothing more is there.
+            let _ = self.keys.read_to_end(&mut self.shown);
+            self.shown.windows(text.len()).position(|it| it == text.as_bytes())
+        });
+        self.shown.drain(..at + text.len());
+    }
+
+    fn types(&mut self, keys: &str) {
+        self.keys.write_all(keys.as_bytes()).unwrap();
+    }
+
+    fn stall(&self) {
+        tcflow(&self.terminal, Action::OOff).unwrap();
+    }
+
+    fn open_microphone(&mut self) {
+        self.types("o");
+        self.anns.hears(&["Bob"]);
+    }
+}
+
+#[test]
+fn pasted_text_is_not_taken_as_keys() {
+    for text in ["\x1b[200~o\x1b[201~", "\x1b[200~hy\x1b[201~", "hello", "why"] {
+        let mut window = Window::open("");
+        window.types(text);
+        window.shows("Pasted text is ignored");
+        // It would mute, had the paste opened the microphone.
+        window.open_microphone();
+        window.types("\x03");
+        window.shows("\x1b[?2004l");
+    }
+}
+
+#[test]
+fn a_stalled_terminal_holds_up_neither_the_button_nor_any_way_to_hang_up() {
+    let ways: [fn(&mut Window); 3] = [
+        |window| window.bobs.signal(Signal::SIGTERM),
+        |window| window.types("\x03"),
+        |window| drop(window.devices[1].ask(&["leave"])),
+    ];
+    for hang_up in ways {
+        let mut window = Window::open("");
+        window.stall();
+        window.open_microphone();
+        window.types("o");
+        window.anns.hears(&[]);
+        hang_up(&mut window);
+        window.anns.view_of(&["Ann"]);
+        assert_eq!(window.bobs.exit(), 0);
+    }
+}
+
+#[test]
+fn closing_the_window_hangs_up() {
+    let mut window = Window::open("");
+    drop(window.keys);
+    window.anns.view_of(&["Ann"]);
+    assert_eq!(window.bobs.exit(), 0);
+}
+
+#[test]
+fn a_peer_that_is_told_to_outlive_its_window_goes_on_muted_and_at_rest() {
+    let mut window = Window::open("trap '' HUP");
+    window.open_microphone();
+    let tasks = format!("/proc/{}/task", window.bobs.child.id());
+    let reads_keys = || {
+        let names = fs::read_dir(&tasks).unwrap().flatten().map(|task| task.path().join("comm"));
+        names.flat_map(fs::read_to_string).any(|name| name == "muster-keys\n")
+    };
+    assert!(reads_keys());
+    drop(window.keys);
+    window.anns.hears(&[]);
+    eventually(|| (!reads_keys()).then_some(()));
+    assert_eq!(window.devices[1].ask(&["status"])["calls"][0]["number"], 2);
+}
