@@ -99,6 +99,8 @@ pub(crate) struct Reach {
     /// The same for our own link alone.
     own_silence: Duration,
     pub in_touch: bool,
+    /// It has shown that it knows of its seat. An entrant is heard long before that.
+    pub has_taken_seat: bool,
     /// A stand-in has taken its place, and it has not been in touch since. It is most likely dead.
     pub deposed: bool,
     /// It is sent audio. That outlasts being in touch, and the loss of a hub.
@@ -403,6 +405,11 @@ impl Reach {
     /// Whether our own link to it has just worked both ways.
     pub fn is_near(&self) -> bool {
         self.own_silence < BEAT + PATIENCE
+    }
+
+    /// Whether it is there, and would answer a ballot.
+    pub fn can_vote(&self) -> bool {
+        self.in_touch && !self.status.is(Flag::Closed)
     }
 
     /// Whether it is there, and says that it has the key.

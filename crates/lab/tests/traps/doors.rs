@@ -159,3 +159,18 @@ fn two_expulsions_that_carry_together_do_not_freeze_the_call() {
     let ticket = call.invite(0);
     call.join("4", &ticket).becomes_call_of("0,1,4", 1_000);
 }
+
+/// A seat takes five trips of 30 ms, so each of them is heard and none learns of its seat.
+#[test]
+fn newcomers_who_die_while_they_join_do_not_freeze_the_call() {
+    for (seed, life_ms) in (1..=8).zip((70..).step_by(10)) {
+        let mut call = Incident::from_scenario(&format!(
+            "seed = {seed}\npeers = 12\nnetwork.delay_ms = 30\n\
+             call = [{{ name = 'call', members = '0-2' }}]"
+        ));
+        call.advance(1_000).step("do = 'join', who = '3-10', over_s = 0.01").advance(life_ms);
+        call.make("3-10", "kill").advance(3_000).make("11", "join");
+        call.within(2_000, |call| call.all_hear("0-2,11"));
+        call.finish();
+    }
+}
