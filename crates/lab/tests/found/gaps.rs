@@ -16,7 +16,8 @@ found! {
     unheard_group: "One side of a split loses its own", "breaks time";
     parted_relatives_1: "One side of a split loses its own", "breaks time";
     parted_relatives_2: "One side of a split loses its own", "breaks time";
-    unlucky_beats: "Members in reach are dropped", "breaks time";
+    unlucky_beats;
+    woken_talker;
     narrow_camps: "A narrow path loses long packets", "misses a bound";
     narrow_frames: "A narrow path loses long packets", "ends unchecked";
 }
