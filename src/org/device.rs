@@ -4,7 +4,7 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use muster_node::{Card, Home, HomeError, Kept, Notice, Notices, PaperError, Store};
+use muster_node::{Card, Entry, Home, HomeError, Kept, Notice, Notices, PaperError, Store};
 
 use super::files;
 use super::news::{Cardholder, Disowned, OrgReport};
@@ -15,7 +15,7 @@ use crate::session::ControlRequest;
 
 /// How many notices one request takes to a running peer, whose audio waits while it checks them.
 const AT_ONCE: usize = 32;
-/// How long that peer may take to save them.
+/// How long another command may keep the home.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 pub fn init(path: &Path, words: &[String], replace: bool) -> Result<OrgReport, Failure> {
@@ -43,9 +43,9 @@ fn make_way(home: &Home, card: &Card, replace: bool) -> Result<(), Failure> {
     let mut store = Store::new(home.calls()?);
     let calls = store.load()?;
     let (held, new) = (home.card().map(Card::credential), card.credential());
-    let same_holder = held.filter(|held| {
-        (held.organisation, held.callsign.folded()) == (new.organisation, new.callsign.folded())
-    });
+    // A callsign may have passed to somebody else.
+    let holder = |it: &Entry| (it.organisation, it.callsign.folded(), it.name.folded());
+    let same_holder = held.filter(|held| holder(held) == holder(new));
     let loss = match (held, same_holder) {
         (_, Some(held)) if held.issue <= new.issue => None,
         (_, Some(_)) => Some("a newer card of the same callsign".to_owned()),
@@ -97,33 +97,35 @@ pub fn hold(path: &Path, notices: &[Notice]) -> Result<Vec<Disowned>, Failure> {
     }
     let mut all = held(path, &card)?;
     let new: Vec<_> = notices.iter().filter(|it| all.insert((*it).clone())).cloned().collect();
-    match Home::open(path) {
-        Ok(home) => Store::new(home.calls()?)
-            .keep(&Vec::from_iter(new.iter().cloned().map(Kept::Notice)))?,
-        Err(HomeError::InUse(_)) => hand_to_peer(path, &card, &new)?,
-        Err(error) => return Err(error.into()),
+    // Even with none new: what an earlier try left may be readable, and yet not on the disk.
+    let deadline = Instant::now() + PATIENCE;
+    while let Err(failure) = save(path, &new) {
+        // The home is with another command, or with a peer that is starting or stopping.
+        if failure.reason != Reason::NoPeer || Instant::now() > deadline {
+            return Err(failure);
+        }
+        thread::sleep(Duration::from_millis(20));
     }
     Ok(new.iter().map(Disowned::of).collect())
 }
 
-fn hand_to_peer(path: &Path, card: &Card, notices: &[Notice]) -> Result<(), Failure> {
-    for some in notices.chunks(AT_ONCE) {
-        control::ask(
-            path,
-            &ControlRequest::Notices(some.to_vec()),
-            &mut Printer::new(false, false),
-        )?;
-    }
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        let saved = held(path, card)?;
-        if notices.iter().all(|notice| saved.revokes(&notice.device)) {
-            return Ok(());
-        } else if Instant::now() > deadline {
-            let problem = "the running peer heeds the notice but cannot save it: is the disk full?";
-            return Err(Reason::BadHome.because(problem));
+/// Returns once these notices, and all that the home had, are durable.
+fn save(path: &Path, notices: &[Notice]) -> Result<(), Failure> {
+    match Home::open(path) {
+        Ok(home) => {
+            let kept = Vec::from_iter(notices.iter().cloned().map(Kept::Notice));
+            let saved = Store::new(home.calls()?).keep(&kept);
+            Ok(saved.map_err(|error| HomeError::Io(path.to_owned(), error))?)
         }
-        thread::sleep(Duration::from_millis(20));
+        Err(HomeError::InUse(_)) => {
+            let mut output = Printer::new(false, false);
+            let mut ask = |request| control::ask(path, &request, &mut output);
+            notices
+                .chunks(AT_ONCE)
+                .try_for_each(|some| ask(ControlRequest::Notices(some.to_vec())))?;
+            ask(ControlRequest::Sync)
+        }
+        Err(error) => Err(error.into()),
     }
 }
 

@@ -1,11 +1,12 @@
 //! From a roster to a folder of cards. A rerun writes only the files that would differ.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::num::NonZero;
 use std::path::Path;
 use std::thread;
 
-use muster_node::{Card, Credential, Entry, Folder, Register};
+use muster_node::{Card, Credential, Entry, Folder, PaperError, Register};
 
 use super::news::{CardHolder, EnrolReport, Leftover, OrgReport, Organisation, Why};
 use super::office::Office;
@@ -25,6 +26,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     if out.join(NOTICES).exists() {
         office.recall_from(&out.join(NOTICES))?;
     }
+    ours_to_replace(&out.join(SHEET), sheet::HEAD.as_bytes())?;
     let register = &office.register;
     let cards = in_parallel(&people, |person| {
         let card = register.card(person);
@@ -51,12 +53,14 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
 
     in_parallel(&cards, |card| {
         let file = |kind| out.join(sheet::file_name(card, kind));
-        files::refresh(&file("png"), &sheet::qr_code(card)?)?;
-        files::refresh(&file("card"), sheet::card_file(card).as_bytes())
+        files::refresh(&file("card"), sheet::card_file(card).as_bytes())?;
+        files::refresh(&file("png"), &sheet::qr_code(card)?)
     })?;
     files::refresh(&out.join(SHEET), sheet::page(&cards).as_bytes())?;
-    if office.register.notices().summary().count > 0 {
-        files::refresh(&out.join(NOTICES), office.register.notices().text().as_bytes())?;
+    let notices = office.register.notices();
+    let is_there = || fs::read(out.join(NOTICES)).is_ok_and(|it| it == notices.text().as_bytes());
+    if notices.summary().count > 0 && !is_there() {
+        files::replace(&out.join(NOTICES), notices.text().as_bytes())?;
     }
     let channels: BTreeSet<_> = cards.iter().flat_map(Card::channels).collect();
     Ok(OrgReport::Enrolled(EnrolReport {
@@ -75,15 +79,35 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
 /// What the file of that callsign holds now. Another organisation's card is never overwritten.
 fn earlier_card(out: &Path, card: &Card) -> Result<Option<Credential>, Failure> {
     let path = out.join(sheet::file_name(card, "card"));
-    let text = std::fs::read_to_string(&path).unwrap_or_default();
+    let text = fs::read_to_string(&path).unwrap_or_default();
     if text == sheet::card_file(card) {
         return Ok(Some(card.credential().clone()));
     }
     match text.parse::<Card>() {
         Ok(earlier) if earlier.organisation() != card.organisation() => Err(Reason::NotPossible
             .because(format!("{path:?} is a card of another organisation: choose another --out"))),
-        earlier => Ok(earlier.ok().map(|earlier| earlier.credential().clone())),
+        Ok(earlier) => Ok(Some(earlier.credential().clone())),
+        Err(PaperError::Damaged(_)) => Ok(None),
+        Err(_) => {
+            ours_to_replace(&path, card.text().as_bytes())?;
+            let image = out.join(sheet::file_name(card, "png"));
+            if !path.exists() && image.exists() {
+                ours_to_replace(&image, &sheet::qr_code(card)?)?;
+            }
+            Ok(None)
+        }
     }
+}
+
+/// Refuses a file of the person's own. One of ours begins with `start`, as far as it was written.
+fn ours_to_replace(path: &Path, start: &[u8]) -> Result<(), Failure> {
+    let held = fs::read(path).unwrap_or_default();
+    // A power loss may leave zeros.
+    if held.iter().all(|byte| *byte == 0) || held.iter().zip(start).all(|(a, b)| a == b) {
+        return Ok(());
+    }
+    Err(Reason::NotPossible
+        .because(format!("{path:?} is in the way: move it, or choose another --out")))
 }
 
 /// The cards in people's hands that give more than this roster does. Nothing is revoked unasked:

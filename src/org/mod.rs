@@ -3,6 +3,7 @@
 mod device;
 mod enrol;
 mod files;
+mod lookup;
 mod news;
 mod office;
 mod roster;
@@ -72,7 +73,7 @@ pub enum OrgCommand {
     },
     /// Disown a lost device, and print the notice that says so
     Revoke {
-        /// A callsign, a name, the start of a device id, or the .card file
+        /// A callsign, a name, 8 or more digits of a device id, or the .card file
         #[arg(required = true)]
         who: Vec<String>,
         /// Also write every notice so far to this file

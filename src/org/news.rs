@@ -19,6 +19,8 @@ pub enum OrgReport {
         #[serde(flatten)]
         holder: CardHolder,
         notice: String,
+        /// The device of the card that `enrol` makes next for that person.
+        replacement: String,
         /// It had been revoked before.
         again: bool,
         /// This home's own device holds the notice, and passes it on.
@@ -155,7 +157,7 @@ impl Display for OrgReport {
                  Then make the cards: muster org enrol --roster FILE --out DIR"
             ),
             Self::Enrolled(enrolment) => enrolment.fmt(f),
-            Self::Revoked { holder, notice, again, held } => {
+            Self::Revoked { holder, notice, replacement, again, held } => {
                 let verb = if *again { "Already revoked" } else { "Revoked" };
                 let spread = match held {
                     true => "This device passes the notice on in its calls. To be quicker,",
@@ -164,7 +166,7 @@ impl Display for OrgReport {
                 write!(
                     f,
                     "{verb}: {holder}.\n{spread} send members this:\n  muster notice {notice}\n\
-                     `muster org enrol` now makes a replacement card. Back up the key again."
+                     `muster org enrol` now makes a replacement card, device {replacement:.8}. Back up the key again."
                 )
             }
             Self::BackedUp { organisation, file } => write!(

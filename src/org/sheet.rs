@@ -11,7 +11,7 @@ const SCALE: usize = 8;
 const LINE: usize = 64;
 const ADVICE: &str = "Keep this secret: whoever has it can speak as you.";
 
-const HEAD: &str = r#"<!doctype html>
+pub const HEAD: &str = r#"<!doctype html>
 <html lang="en">
 <meta charset="utf-8">
 <meta http-equiv="Content-Security-Policy" content="script-src 'none'">

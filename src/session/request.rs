@@ -26,6 +26,8 @@ pub enum ControlRequest {
     Mute,
     /// For the peer to check, keep and pass on. It gets no reply.
     Notices(Vec<Notice>),
+    /// Finishes once all that the peer has to keep is on the disk, and fails if that is refused.
+    Sync,
     Events,
     Via(Vec<std::net::SocketAddr>),
     Network,

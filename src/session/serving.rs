@@ -68,6 +68,10 @@ impl Session {
                 cx.peer.take_notices(notices);
                 return Ok(());
             }
+            ControlRequest::Sync => {
+                fail_unless_kept(cx, sink);
+                return Ok(());
+            }
             ControlRequest::Page => return Ok(()),
             ControlRequest::Status { call } => ControlReply::Now(self.status(cx, call)?),
             ControlRequest::Order { call, order } => {
@@ -133,4 +137,16 @@ impl Session {
             self.choose(cx, call);
         }
     }
+}
+
+/// Keeps a command from finishing before what it asked for is durable.
+fn fail_unless_kept(cx: &mut Context, mut sink: Subscriber) {
+    cx.once_kept(move |result| {
+        if let Err(error) = result {
+            sink.send(Report::Error(Reason::BadHome.because(format!(
+                "the running peer has done that, but cannot save it yet, and a restart would undo \
+                 it: {error}"
+            ))));
+        }
+    });
 }

@@ -1,5 +1,7 @@
 //! Enrolment and a lost tablet, from the roster to the call.
 
+mod paperwork;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};

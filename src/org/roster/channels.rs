@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::{is_placeholder, tidy};
 
 const ONE_WORD: &str = "a channel's name is one word, such as MED-1, and commas part several";
+/// With the commas and semicolons of Chinese, Japanese and Arabic keyboards.
+const SEPARATORS: [char; 9] = [',', ';', '|', '\n', '，', '、', '；', '،', '؛'];
 /// How many channels of one, with the same numbers, are each compared with all the others.
 const MAX_COMPARED: usize = 200;
 
@@ -24,8 +26,20 @@ pub struct NearMiss {
 
 impl Known {
     pub fn new<'a>(cells: impl Iterator<Item = &'a str>) -> Self {
-        let words = cells.flat_map(parts).filter(|part| !part.contains(' '));
-        Self(words.map(|word| word.to_uppercase()).collect())
+        let clear = |cell| {
+            let parts = parts(cell);
+            let sure = parts.len() - shorthand(&parts).len();
+            parts.into_iter().take(sure).filter(|part| !part.contains(' '))
+        };
+        Self(cells.flat_map(clear).map(|word| word.to_uppercase()).collect())
+    }
+
+    pub fn has_any(&self, cell: &str) -> bool {
+        parts(cell).iter().any(|part| self.has(part))
+    }
+
+    fn has(&self, word: &str) -> bool {
+        self.0.contains(&word.to_uppercase())
     }
 
     pub fn parse(&self, cell: &str) -> Result<Vec<Channel>, String> {
@@ -34,11 +48,17 @@ impl Known {
             return Err(format!("{part:.40?} could be a channel or none: leave the cell empty"));
         }
         let is_unclear = |part: &&String| {
-            part.contains(['/', '&', '+'])
+            part.contains(['/', '&', '+', '…'])
+                || part.contains("..")
                 || part.contains(' ') && (parts.len() > 1 || !self.is_list(part))
         };
         if let Some(part) = parts.iter().find(is_unclear) {
             return Err(format!("{part:.80?} could be one channel or several: {ONE_WORD}"));
+        }
+        if let Some(part) = shorthand(&parts).iter().find(|it| is_number(it) && !self.has(it)) {
+            return Err(format!(
+                "{part:.40?} could be short for another channel: write each in full, or put this one first"
+            ));
         }
         let words = parts.iter().flat_map(|part| part.split(' '));
         let parse = |word: &str| word.parse().map_err(|why| format!("channel {word:.40?}: {why}"));
@@ -52,18 +72,34 @@ impl Known {
     }
 
     /// Whether spaces part channels here, and not the words of one: each word is numbered, as MED-1
-    /// is, or is a channel elsewhere. One word among numbered ones can hardly be anything else.
+    /// is, or is a channel elsewhere. Any other word may be "and", "to" or "not".
     fn is_list(&self, part: &str) -> bool {
-        let letters = |word: &str| word.chars().filter(|c| c.is_alphabetic()).count();
-        let is_numbered = |word: &str| word.contains(char::is_numeric) && letters(word) > 1;
-        let others: Vec<_> = part.split(' ').filter(|word| !is_numbered(word)).collect();
-        let is_clear = |word: &&str| others.len() == 1 || self.0.contains(&word.to_uppercase());
-        others.iter().all(|word| letters(word) > 1 && is_clear(word) && !is_placeholder(word))
+        let is_known = |word| has_letters(word) && self.has(word) && !is_placeholder(word);
+        part.split(' ').all(|word| is_numbered(word) || is_known(word))
     }
 }
 
 fn parts(cell: &str) -> Vec<String> {
-    cell.split([',', ';', '|', '\n']).map(tidy).filter(|part| !part.is_empty()).collect()
+    cell.split(SEPARATORS).map(tidy).filter(|part| !part.is_empty()).collect()
+}
+
+/// The parts from the first bare number that follows a numbered channel, as in "MED-1, 2".
+fn shorthand(parts: &[String]) -> &[String] {
+    let at = parts.windows(2).position(|pair| is_numbered(&pair[0]) && is_number(&pair[1]));
+    at.map_or(&[], |at| &parts[at + 1..])
+}
+
+/// Like MED-1, and unlike 1st.
+fn is_numbered(word: &str) -> bool {
+    word.starts_with(char::is_alphabetic) && word.contains(char::is_numeric) && has_letters(word)
+}
+
+fn is_number(word: &str) -> bool {
+    word.chars().all(char::is_numeric)
+}
+
+fn has_letters(word: &str) -> bool {
+    word.chars().filter(|c| c.is_alphabetic()).count() > 1
 }
 
 /// The channels that are probably slips of the pen. MED-2 is no slip for MED-1, but MED1 is.

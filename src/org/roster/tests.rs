@@ -10,12 +10,13 @@ fn a_roster_as_spreadsheets_save_it_gives_the_same_people() {
     assert_eq!(clean.iter().map(read).collect::<Vec<_>>(), ["Åsa Berg/M7/2", "Lee, Jo/007/0"]);
     for saved in [
         "name;callsign;channels\r\nÅsa Berg;M7;MED-1,LOG\r\nLee, Jo;007;\r\n",
-        "name\tcallsign\tchannels\rÅsa Berg\tM7\tmed-1 log\rLee, Jo\t007",
+        "name\tcallsign\tchannels\rÅsa Berg\tM7\tmed-1，log\rLee, Jo\t007",
         "sep=;\nVolunteers, by name;;\n;;\n\nNAME;Call sign;Channel(s)\n;;\nÅsa Berg;M7;\"LOG;MED-1\"\n\nLee, Jo;007;\n ;;",
-        ",Channels,Phone,Callsign,Name,\n,\"LOG\nMED-1\nlog\",1,M7, A\u{30a}sa\u{a0} Berg ,x\n,,2,007\u{200b},\"Lee, Jo\",\n",
+        ",Channels,Phone,Callsign,Name,\n,\"LOG\nMED-1\nlog\",1,M7, A\u{30a}sa\u{a0} Berg ,\n2,,2,007\u{200b},\"Lee, Jo\",\n",
         "name|callsign|channels\n---|---|---\nÅsa Berg|M7|MED\u{2013}1; LOG;\nname|callsign|channels\nLee, Jo|007|||\n",
-        "Full Name,Radio call sign,Talkgroups\nÅsa Berg,M7,LOG MED-1\n\"Lee, Jo\",007,",
+        "Full Name,Radio call sign,Talkgroups\nÅsa Berg,M7,LOG،MED-1\n\"Lee, Jo\",007,",
         "Surname;First name;Callsign;Channels\nBerg;Åsa;M7;LOG,MED-1\n;Lee, Jo;007;",
+        "Name;Surname;Callsign;Channels;Channel 2;Channel notes\nÅsa Berg;Berg;M7;LOG,MED-1;;\"a; \"\"b\"\"\nc; d; e\"\nLee, Jo;Lee;007",
     ] {
         assert_eq!(parse(saved).as_ref(), Ok(&clean), "{saved:?}");
     }
@@ -35,6 +36,16 @@ fn a_bad_row_is_named_with_its_cause() {
         ("Bo,B1,Search and Rescue", "one channel or several"),
         ("Bo,B1,Med Team", "one channel or several"),
         ("Bo,B1,MED/LOG", "one channel or several"),
+        ("Bo,B1,MED-1 and LOG-2", "one channel or several"),
+        ("Bo,B1,MED-1 to MED-3", "one channel or several"),
+        ("Bo,B1,MED-1..3", "one channel or several"),
+        ("Bo,B1,1st Aid", "one channel or several"),
+        ("Bo,B1,1st MED", "one channel or several"),
+        ("Bo,B1,not CMD-1", "one channel or several"),
+        ("Bo,B1,MED-1;2;3", "short for another channel"),
+        ("Bo,B1,#REF!", "a spreadsheet's error"),
+        ("#NAME?,B1,LOG", "a spreadsheet's error"),
+        ("Callsign,Name,Channels", "other columns than row 3"),
         ("Bo,B1,N/A", "a channel or none"),
         ("Bo,B1,-", "a channel or none"),
         ("Bo,TBD,LOG", "is no callsign"),
@@ -47,6 +58,28 @@ fn a_bad_row_is_named_with_its_cause() {
             format!("Title\r\n\r\nname,callsign,channels\r\nAnn,A1,\"LOG\nMED\"\r\n\r\n{row}");
         let problem = parse(&text).unwrap_err();
         assert!(problem.starts_with("row 6: ") && problem.contains(cause), "{row}: {problem}");
+    }
+}
+
+#[test]
+fn no_cell_or_row_that_may_matter_is_dropped_in_silence() {
+    for (text, cause) in [
+        ("Name,Callsign,Channel,Channel 2\nAnn,A1,MED-1,LOG-2", "column 4 may hold channels"),
+        ("Name,Callsign,Channels,Talkgroups\nAnn,A1,MED-1,LOG-2", "column 4 may hold channels"),
+        ("Name,Callsign,Channels,,\nAnn,A1,MED-1,LOG-2,SAR-3", "column 4 has no title"),
+        ("Callsign,Channels,Name,\nA1,MED-1,LOG-2,Ann", "column 4 has no title"),
+        ("Name,Surname,Callsign,Channels\nAnn,Lee,A1,MED-1", "that the name lacks"),
+        ("Name,First name,Callsign,Channels\nLee,Ann,A1,MED-1", "that the name lacks"),
+        ("name,callsign,channels,notes\nAnn,A1,MED-1,\"Doc\nBo,B1,MED-1", "a quote is opened"),
+        (
+            "name,callsign,channels,a,b\nAnn,A1,MED,\"Doc\nBo,B1,\"MED\"\nCy,C1,",
+            "a quote is opened",
+        ),
+        ("Title\nname,callsign,channels,\"notes\nAnn,A1,\"MED\"\nBo,B1,MED", "a quote is opened"),
+        ("Title\nAnn,A1,MED\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
+    ] {
+        let problem = parse(text).unwrap_err();
+        assert!(problem.starts_with("row 2: ") && problem.contains(cause), "{text}: {problem}");
     }
 }
 
@@ -64,6 +97,9 @@ fn every_bad_row_is_listed() {
 fn spaces_part_channels_that_the_roster_names_elsewhere() {
     let people = parse("name,callsign,channels\nAnn,A1,med log\nBo,B1,MED;LOG").unwrap();
     assert_eq!(people[0].channels, people[1].channels);
+    let people =
+        parse("name,callsign,channels\nAnn,A1,MED-1 LOG SAR-2\nBo,B1,LOG;2\nCy,C1,MED-1;2");
+    assert_eq!(Vec::from_iter(people.unwrap().iter().map(|it| it.channels.len())), [3, 2, 2]);
 }
 
 #[test]

@@ -1,0 +1,170 @@
+//! The header of a roster, and how a row is read under it.
+
+use muster_node::{Name, Person};
+
+use super::channels::Known;
+use super::{Row, SAVE_AS, is_placeholder, is_text, letters, rows, tidy};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+const COLUMNS: [&str; 3] = ["name", "callsign", "channels"];
+/// What each of those is called, in letters alone and in the singular. The first that is there counts.
+const TITLES: [&[&str]; 3] = [
+    &["name", "fullname", "displayname", "membername", "volunteername", "respondername", "person"],
+    &["callsign", "radiocallsign", "tacticalcallsign"],
+    &["channel", "radiochannel", "channelname", "assignedchannel", "talkgroup"],
+];
+/// What the two halves of a name are called, where no column has the whole.
+const HALVES: [&[&str]; 2] =
+    [&["firstname", "givenname", "forename"], &["lastname", "familyname", "surname"]];
+/// How many rows may stand above the header.
+const MAX_TITLE_ROWS: usize = 50;
+/// What a column about channels is called if it lists none.
+const REMARKS: [&str; 3] = ["note", "comment", "remark"];
+/// What spreadsheets show for a formula that has failed.
+const ERRORS: [&str; 9] =
+    ["#REF!", "#N/A", "#NAME?", "#VALUE!", "#DIV/0!", "#NULL!", "#NUM!", "#SPILL!", "#ERROR!"];
+const OPEN_QUOTE: &str = "a quote is opened and not closed";
+
+/// The row that names the columns.
+pub struct Columns {
+    pub delimiter: u8,
+    pub row: usize,
+    /// For each column, whether it has a title.
+    titled: Vec<bool>,
+    has_open_quote: bool,
+    /// Where each of [`COLUMNS`] is.
+    columns: [Vec<usize>; 3],
+    /// Where the rest of the name is, if that has two columns.
+    surname: Option<usize>,
+    /// A column for one half of a name, beside one that may have the whole or only the other half.
+    half: Option<usize>,
+    /// The other columns that may hold channels.
+    more_channels: Vec<usize>,
+}
+
+impl Columns {
+    /// The delimiter is the one under which a row names the most columns.
+    pub fn find(text: &str) -> Result<Self, String> {
+        let candidates = DELIMITERS.into_iter().flat_map(|delimiter| {
+            let top = rows(text, delimiter).take(MAX_TITLE_ROWS + 1);
+            top.map(move |row| Self::of(delimiter, &row))
+        });
+        let header = candidates.min_by_key(|header| (header.missing(), header.row));
+        let header = header.filter(|header| header.missing() < COLUMNS.len());
+        let header = header.ok_or("no row names the columns name, callsign and channels")?;
+        match header.columns.iter().zip(COLUMNS).find(|(at, _)| at.len() != 1) {
+            Some((at, name)) => {
+                let how_many = if at.is_empty() { "no" } else { "more than one" };
+                Err(format!("row {}: the header has {how_many} column \"{name}\"", header.row))
+            }
+            None if header.has_open_quote => Err(format!("row {}: {OPEN_QUOTE}", header.row)),
+            None => Ok(header),
+        }
+    }
+
+    /// "Call sign", "CALLSIGN" and "Channel(s)" all name their columns.
+    fn of(delimiter: u8, row: &Row) -> Self {
+        let words: Vec<_> = row.cells.iter().map(letters).collect();
+        let find = |titles: &[&str]| {
+            let at = |title: &&str| {
+                Vec::from_iter(
+                    (0..words.len()).filter(|at| words[*at].trim_end_matches('s') == *title),
+                )
+            };
+            titles.iter().map(at).find(|at| !at.is_empty()).unwrap_or_default()
+        };
+        let (mut columns, [first, last]) = (TITLES.map(find), HALVES.map(find));
+        let surname = last.first().copied().filter(|_| columns[0].is_empty());
+        let half = match (&first[..], &last[..]) {
+            ([half], []) | ([], [half]) => Some(*half),
+            _ => None,
+        };
+        if surname.is_some() {
+            columns[0] = first;
+        }
+        let has = |at: usize, any: &[&str]| any.iter().any(|word| words[at].contains(word));
+        let more_channels = (0..words.len())
+            .filter(|at| has(*at, TITLES[2]) && !has(*at, &REMARKS) && !columns[2].contains(at))
+            .collect();
+        let titled = row.cells.iter().map(|cell| !tidy(cell).is_empty()).collect();
+        let Row { number: row, has_open_quote, .. } = *row;
+        Self { delimiter, row, titled, has_open_quote, columns, surname, half, more_channels }
+    }
+
+    fn missing(&self) -> usize {
+        self.columns.iter().filter(|at| at.is_empty()).count()
+    }
+
+    /// Sheets that were pasted together repeat their header.
+    pub fn is_repeated_in(&self, row: &Row) -> bool {
+        let layout =
+            |it: &Self| (it.columns.clone(), it.surname, it.half, it.more_channels.clone());
+        layout(&Self::of(self.delimiter, row)) == layout(self) && !row.has_open_quote
+    }
+
+    pub fn channels<'a>(&self, row: &'a Row) -> &'a str {
+        row.cell(self.columns[2][0])
+    }
+
+    pub fn person(&self, row: &Row, known: &Known) -> Result<Person, String> {
+        self.check_shape(row)?;
+        let [name, callsign, channels] = self.columns.each_ref().map(|at| row.cell(at[0]));
+        let surname = self.surname.map_or("", |at| row.cell(at));
+        let mut cells = [name, surname, callsign, channels].into_iter();
+        if let Some(error) = cells.find(|cell| ERRORS.contains(&cell.trim())) {
+            return Err(format!("{:?} is a spreadsheet's error: mend the formula", error.trim()));
+        }
+        let name = &format!("{name} {surname}")[..];
+        let ours = || [name, callsign, channels].into_iter();
+        if ours().any(|cell| cell.contains(char::REPLACEMENT_CHARACTER)) {
+            return Err(format!("a letter is in an older encoding: {SAVE_AS}"));
+        }
+        let words = |text: &str| Vec::from_iter(tidy(text).split([' ', ',']).map(letters));
+        let half = self.half.map(|at| words(row.cell(at))).unwrap_or_default();
+        if half.iter().any(|word| !word.is_empty() && !words(name).contains(word)) {
+            let fix = "call the two \"First name\" and \"Surname\"";
+            return Err(format!(
+                "another column has a part of the name that the name lacks: {fix}"
+            ));
+        }
+        if callsign.contains(is_text) && is_placeholder(callsign) {
+            return Err(format!("{:?} is no callsign: give each person one", tidy(callsign)));
+        }
+        Ok(Person {
+            name: parse_name("name", name)?,
+            callsign: parse_name("callsign", callsign)?,
+            channels: known.parse(channels)?,
+        })
+    }
+
+    /// Refuses a row whose cells may not stand under their own titles, or of which some would be lost.
+    fn check_shape(&self, row: &Row) -> Result<(), String> {
+        let (delimiter, width) = (char::from(self.delimiter), self.titled.len());
+        let is_filled = |at: &usize| !tidy(row.cell(*at)).is_empty();
+        // An open quote swallows the rows below it, in whichever column it is, up to the next quote.
+        let is_a_row = |line: &str| line.matches(delimiter).count() + 1 >= width;
+        // Before our columns, cells under no title only number the rows.
+        let first = self.columns.iter().map(|at| at[0]).min().unwrap_or_default();
+        let mut untitled = (first..width).filter(|at| !self.titled[*at]);
+        let quote = format!("put quotes around a cell that holds {delimiter:?}");
+        Err(if row.has_open_quote || row.cells.iter().any(|it| it.lines().skip(1).any(is_a_row)) {
+            OPEN_QUOTE.into()
+        } else if Self::of(self.delimiter, row).missing() <= 1 {
+            format!("it names other columns than row {} does: give all rows one order", self.row)
+        } else if (width..row.cells.len()).any(|at| is_filled(&at)) {
+            format!("it has more cells than the header: {quote}")
+        } else if let Some(at) = untitled.find(is_filled) {
+            format!("column {} has no title: give it one, or list all channels in one cell", at + 1)
+        } else if let Some(at) = self.more_channels.iter().copied().find(is_filled) {
+            format!("column {} may hold channels too: list all in one cell, or rename it", at + 1)
+        } else {
+            return Ok(());
+        })
+    }
+}
+
+fn parse_name(column: &str, cell: &str) -> Result<Name, String> {
+    tidy(cell).parse().map_err(|error: muster_node::NameError| {
+        error.to_string().replacen("a name", &format!("the {column}"), 1)
+    })
+}

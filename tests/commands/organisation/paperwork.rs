@@ -1,0 +1,149 @@
+//! The organisation's commands lose nothing, replace nobody's file, and revoke only whom is meant.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use muster_node::{DeviceId, Entry, Home, Person, Register};
+use serde_json::Value;
+
+use super::{Office, ROSTER};
+use crate::support::{Device, authority};
+
+fn device(report: &Value) -> &str {
+    report["device"].as_str().unwrap()
+}
+
+fn device_of(office: &Office, callsign: &str) -> String {
+    device(&Device::new("new").ask(&["init", &office.card(callsign)])).to_owned()
+}
+
+#[test]
+fn a_backup_follows_a_link_and_touches_no_other_file() {
+    let office = Office::new(ROSTER);
+    let (stick, link) = (office.path("stick.key"), office.path("link.key"));
+    symlink(&stick, &link).unwrap();
+    office.device.run(&["org", "backup", &link]).fails(1, "other");
+    let neighbour = office.file("stick.key.new", "another key");
+    office.device.ask(&["org", "backup", &stick]);
+    office.revoke("A1");
+    office.device.ask(&["org", "backup", &link]);
+    assert_eq!(Device::new("spare").ask(&["org", "restore", &stick])["revoked"], 1);
+    assert!(fs::symlink_metadata(link).unwrap().is_symlink());
+    assert_eq!(fs::read_to_string(neighbour).unwrap(), "another key");
+}
+
+#[test]
+fn what_a_backup_learns_from_the_earlier_one_is_kept() {
+    let (office, spare) = (Office::new(ROSTER), Office::empty());
+    let (old, new) = (office.path("old.key"), office.path("new.key"));
+    office.device.ask(&["org", "backup", &old]);
+    office.revoke("A1");
+    office.device.ask(&["org", "backup", &new]);
+    spare.device.ask(&["org", "restore", &old]);
+    assert_eq!(spare.device.ask(&["org", "backup", &new])["revoked"], 1);
+    spare.enrol(ROSTER);
+    assert_ne!(device_of(&spare, "A1"), device_of(&office, "A1"));
+}
+
+#[test]
+fn a_backup_that_is_larger_than_any_roster_is_restored() {
+    let channels = (0..16).map(|n| format!("{n:C>32}").parse().unwrap()).collect();
+    let (name, callsign) = ("Ж".repeat(64).parse().unwrap(), "X".repeat(64).parse().unwrap());
+    let card = authority().card(&Person { name, callsign, channels }, 0);
+    let mut register = Register::new(authority());
+    for number in 0..28_000_u32 {
+        let device = DeviceId(std::array::from_fn(|at| number.to_le_bytes()[at % 4]));
+        register.record(&Entry { device, ..Entry::clone(card.credential()) });
+    }
+    let office = Office::empty();
+    let backup = office.file("backup", register.text().as_bytes());
+    assert!(fs::metadata(&backup).unwrap().len() > 32 << 20);
+    assert_eq!(office.device.ask(&["org", "restore", &backup])["cards"], 28_000);
+    assert_eq!(office.device.ask(&["org", "backup", &backup])["cards"], 28_000);
+}
+
+#[test]
+fn a_mistyped_callsign_is_never_taken_for_an_id() {
+    let office = Office::new(ROSTER);
+    let id = device_of(&office, "A1");
+    for typed in [&id[..4], &id[..7], &format!("Unit#{id:.4}")] {
+        office.device.run(&["org", "revoke", typed]).fails(3, "not_possible");
+    }
+    for typed in [&id[..8], &format!("#{id:.4}"), &format!("Ann#{id:.4}")] {
+        assert_eq!(device(&office.device.ask(&["org", "revoke", typed])), id);
+    }
+}
+
+#[test]
+fn a_replacement_is_revoked_by_its_id_even_from_a_backup_that_lacks_it() {
+    let (office, spare) = (Office::new(ROSTER), Device::new("spare"));
+    let (first, backup) = (office.device.ask(&["org", "revoke", "A1"]), office.path("backup"));
+    assert_eq!(office.device.ask(&["org", "revoke", "A1"])["again"], true);
+    office.device.ask(&["org", "backup", &backup]);
+    office.enrol(ROSTER);
+    let second = device_of(&office, "A1");
+    assert_eq!(first["replacement"], second);
+    spare.ask(&["org", "restore", &backup]);
+    for home in [&spare, &office.device] {
+        let message = home.run(&["org", "revoke", "A1"]).fails(3, "not_possible");
+        for (id, again) in [(device(&first), true), (&second, false)] {
+            assert!(message.contains(&format!("muster org revoke {id:.8}")), "{message}");
+            let report = home.ask(&["org", "revoke", &id[..8]]);
+            assert_eq!((device(&report), &report["again"]), (id, &again.into()));
+        }
+    }
+}
+
+#[test]
+fn enrol_replaces_no_file_that_it_did_not_write() {
+    let office = Office::new(ROSTER);
+    let roster = office.file("more.csv", format!("{ROSTER}New,N1,LOG\n"));
+    let enrol = ["org", "enrol", "--roster", &roster, "--out", &office.path("cards")];
+    for name in ["N1.png", "N1.card", "cards.html"] {
+        let theirs = office.file(&format!("cards/{name}"), "their own");
+        assert!(office.device.run(&enrol).fails(3, "not_possible").contains(name));
+        assert_eq!(fs::read_to_string(&theirs).unwrap(), "their own");
+        fs::remove_file(theirs).unwrap();
+    }
+    // What a power loss leaves of its own files is written again.
+    for name in ["cards/A1.card", "cards/A1.png", "cards/cards.html"] {
+        office.file(name, [0; 9]);
+    }
+    assert_eq!(office.device.ask(&enrol)["new"], 2);
+}
+
+#[test]
+fn the_card_of_whoever_inherits_a_callsign_needs_replace() {
+    let office = Office::new(ROSTER);
+    let ann = office.member("A1");
+    office.enrol("name,callsign,channels\nKim,A1,MED-1");
+    assert!(ann.run(&["init", &office.card("A1")]).fails(3, "not_possible").contains("Ann (A1)"));
+    assert_eq!(ann.ask(&["init", "--replace", &office.card("A1")])["name"], "Kim");
+}
+
+#[test]
+fn notices_that_come_at_once_each_wait_their_turn() {
+    let office = Office::new(ROSTER);
+    let (ann, notices) = (office.member("A1"), ["S1", "S2", "Z1"].map(|it| office.revoke(it)));
+    let taken = Home::open(&ann.home).unwrap();
+    let mut commands = notices.map(|notice| ann.run(&["notice", &notice]));
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    drop(taken);
+    assert_eq!(commands.each_mut().map(|command| command.exit()), [0; 3]);
+    assert_eq!(Home::peek_notices(&ann.home).unwrap().len(), 3);
+}
+
+#[test]
+fn a_notice_is_confirmed_only_once_both_copies_are_durable() {
+    let office = Office::new(ROSTER);
+    let (ann, notice) = (office.member("A1"), office.revoke("Z1"));
+    // A folder in the draft's place fails the second copy, when the first can already be read.
+    let obstacle = ann.home.join("calls/notices.new");
+    fs::create_dir_all(&obstacle).unwrap();
+    let refused = || ann.run(&["notice", &notice]).fails(23, "bad_home");
+    let (_first_try, _second_try) = (refused(), refused());
+    let _running = ann.up(&[]);
+    assert!(refused().contains("cannot save"));
+    fs::remove_dir(obstacle).unwrap();
+    assert_eq!(ann.ask(&["notice", &notice])["held"], 1);
+}
