@@ -9,6 +9,7 @@ use muster_link::Time;
 use muster_membership::ViewNumber;
 use serde_bytes::Bytes;
 
+use crate::early::KEEP;
 use crate::frame::{Frame, KeyId};
 use crate::media::{MediaContext, MediaEvent, Sealed};
 use crate::packet::MAX_BUNDLE;
@@ -53,6 +54,15 @@ impl RecentFrames {
             for_members,
             for_companions: Vec::new(),
         });
+    }
+
+    /// Forgets the frames that no listener would still play.
+    pub fn expire(&mut self, now: Time) {
+        while self.0.pop_front_if(|oldest| now >= oldest.at + KEEP).is_some() {}
+    }
+
+    pub fn next_expiry(&self) -> Option<Time> {
+        self.0.front().map(|oldest| oldest.at + KEEP)
     }
 
     pub fn last(&self) -> Option<&PastFrame> {

@@ -48,6 +48,8 @@ pub struct Stream {
     pub heard_at: Time,
     pub reported_at: Time,
     played: Window,
+    /// The first frame of the last urgent press that was announced.
+    announced: Option<u32>,
     /// The newest frame that has come in a bundle, and the soonest that it could have.
     beat: (u32, Time),
     /// How much later than the soonest bundles have lately come.
@@ -76,6 +78,7 @@ impl Stream {
             heard_at,
             reported_at,
             played,
+            announced: None,
             beat,
             jitter,
             stall,
@@ -101,6 +104,17 @@ impl Stream {
             }
         }
         fresh
+    }
+
+    /// Takes the word of a bundle whose frames up to `newest` have opened, and returns whether it
+    /// tells of an urgent press that has not been announced.
+    pub fn announce(&mut self, newest: u32, talk: TalkNotice) -> bool {
+        let press = talk.urgent.then(|| newest.saturating_sub(talk.lasted));
+        let is_new = press > self.announced && !self.played.has_seen(newest.into());
+        if is_new {
+            self.announced = press;
+        }
+        is_new
     }
 
     /// Takes the word of a bundle that `came_at` some time with frames up to `newest`, before those

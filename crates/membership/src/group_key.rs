@@ -5,10 +5,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use muster_consensus::Step;
 use muster_keys::{Epoch, EpochSecret, Holder, Keying, Keyring, Welcome};
-use muster_link::{Digest, Time};
+use muster_link::{Digest, Time, ms};
 
 use crate::history::History;
 use crate::limits::KEYING_BYTES;
@@ -19,12 +20,16 @@ use crate::{View, ViewNumber};
 
 /// How many proposals for one view have their epochs kept.
 const MAX_STAGED: usize = 8;
+/// How long an outdated epoch waits for the next commit.
+const OLD_KEY_LIFE: Duration = ms(3_000);
 
 pub(crate) struct TreeKey {
     me: Holder,
     pub keyring: Keyring,
     /// The newest certified view whose key we hold.
     current: Option<(ViewNumber, Epoch)>,
+    /// Since when a newer view has been certified, and no commit has brought us closer to its key.
+    stalled_since: Option<Time>,
     /// Epochs of proposals for the next view, by its hash. Our own are among them, because a
     /// member cannot process its own commit if somebody else finishes the ballot.
     staged: Vec<(Digest, Epoch)>,
@@ -67,6 +72,7 @@ impl TreeKey {
             me,
             keyring,
             current: None,
+            stalled_since: None,
             staged: Vec::new(),
             shelf: VecDeque::new(),
             wanted_since: None,
@@ -153,6 +159,14 @@ impl TreeKey {
     /// Gives up a group in which we cannot commit.
     pub fn forget(&mut self) {
         self.current = None;
+    }
+
+    /// Erases an epoch from which we have long failed to reach that of the `newest` view, since it
+    /// still opens its own view's frames. Gives the time at which that is due, if it is not yet.
+    pub fn erase_outdated(&mut self, now: Time, newest: ViewNumber) -> Option<Time> {
+        self.current.as_ref().filter(|(keyed, _)| *keyed < newest)?;
+        let due = *self.stalled_since.get_or_insert(now) + OLD_KEY_LIFE;
+        self.current.take_if(|_| now >= due).is_none().then_some(due)
     }
 
     /// Takes one step toward the newest view's key.
@@ -247,7 +261,7 @@ impl TreeKey {
 
     fn adopt(&mut self, view: &View, epoch: Epoch) -> EpochSecret {
         let secret = epoch.secret();
-        self.current = Some((view.number, epoch));
+        (self.current, self.stalled_since) = (Some((view.number, epoch)), None);
         secret
     }
 }

@@ -85,6 +85,8 @@ impl Membership {
         {
             // The same lender is asked for the next.
             (loan.has, loan.turn) = (number, loan.turn.saturating_sub(1));
+            // Or a recording of this answer would open the view's frames for as long as we borrow.
+            loan.borrower = self.key.keyring.borrower();
             self.trace(Trace::Rare("key borrowed"));
             self.emit_key(now, KeyEvent::Keyed, view, secret);
         }

@@ -92,6 +92,9 @@ impl Membership {
                 self.trace(Trace::Rare("key lost"));
             }
             self.key.lost = lost;
+            if let Some(due) = self.key.erase_outdated(now, self.number()) {
+                self.wake_by(due);
+            }
             return;
         }
     }
@@ -106,6 +109,11 @@ impl Membership {
     /// Whether a keying that we wait for has had time to arrive.
     pub(super) fn key_is_late(&self, now: Time) -> bool {
         self.key.wanted_since.is_some_and(|since| now - since > ms(60) + self.presence.round_trip())
+    }
+
+    #[cfg(test)]
+    pub(crate) fn keyed(&self) -> ViewNumber {
+        self.key.keyed()
     }
 
     /// Whether we have a seat, and a key from which we expect to reach the newest.
