@@ -77,7 +77,7 @@ impl PeerCommand {
             Self::Leave(named) => order(named.into(), CallRequest::Leave),
             Self::Regroup(named) => order(named.into(), CallRequest::Regroup),
         };
-        let via = start.iter().flat_map(|start| start.network.via.clone()).collect();
+        let via = start.iter().flat_map(|start| start.network.via()).collect();
         Ok(Plan { home, request, via, start: start.filter(|start| !start.add) })
     }
 }

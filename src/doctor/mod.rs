@@ -77,14 +77,14 @@ impl Doctor {
             // A reader that has gone still gets the exit status.
             let _ = output.print(&report);
         };
-        let NetworkOptions { listen, via, no_discovery } = self.network;
+        let NetworkOptions { listen, no_discovery, .. } = self.network;
         let inquiry = paths::Examination {
             home: &home,
             peer: peer.as_ref(),
             listen: peer.as_ref().map(|peer| peer.listen).or(listen),
             discovery: !no_discovery && peer.as_ref().is_none_or(|peer| peer.discovery),
             ticket,
-            given: address.into_iter().chain(via).collect(),
+            given: address.into_iter().chain(self.network.via()).collect(),
         };
         inquiry.run(&mut tell);
         if !self.no_sound {

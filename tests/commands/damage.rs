@@ -68,3 +68,11 @@ fn the_person_is_told_of_damage_and_no_door_opens() {
     assert!(ann.start(&["up"]).fails(23, "bad_home").contains("calls/notices is damaged"));
     ann.run(&["notice"]).fails(23, "bad_home");
 }
+
+/// As on a read-only disk. A peer that can save no view could enter no call.
+#[test]
+fn a_home_that_cannot_take_the_socket_is_refused_by_name() {
+    let ann = saved("Ann");
+    fs::write(ann.home.join("run"), "").unwrap();
+    assert!(ann.start(&["up"]).fails(23, "bad_home").contains(ann.home.to_str().unwrap()));
+}

@@ -61,3 +61,17 @@ fn the_doctor_tells_each_path_and_whether_a_ticket_leads_anywhere() {
     Process::spawn(guest.command(&["doctor", "--listen", &at])).fails(20, "port_in_use");
     assert!(!guest.home.exists(), "the doctor changes nothing");
 }
+
+#[test]
+fn an_empty_place_in_the_list_of_addresses_names_nobody() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let (_anns, address) = ann.up(&[]);
+    let start = |list: &str| {
+        let mut command = bob.peer(&["up"]);
+        command.env("MUSTER_VIA", list);
+        Process::spawn(command)
+    };
+    start("").next("started");
+    start(&format!("{address}, ")).next("started");
+    assert_eq!(start(",127.0.0.1:0").exit(), 2);
+}

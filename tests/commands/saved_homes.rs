@@ -15,6 +15,9 @@ const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/1");
 /// The same, of today's format.
 const TODAYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2");
 
+/// Of that format too: Bob has a notice, saw Dan expelled from MED, and left it. With a backup.
+const BARRED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2-barred");
+
 /// Every file under `folder`, by its path from there.
 fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut found = BTreeMap::new();
@@ -132,6 +135,32 @@ fn open_whole(format: &str, are_back: fn(&str) -> bool) {
     // A hang-up leaves no record, old or new, to bring the call back.
     bob.ask(&["leave"]);
     eventually(|| files(&bob.home).keys().all(|path| !text(path).ends_with(".call")).then_some(()));
+}
+
+#[test]
+fn a_bar_and_a_backup_of_format_2_still_hold() {
+    let [bob, dan, office] = [saved_in(BARRED, "Bob"), Device::new("Dan"), Device::new("office")];
+    let restored = office.ask(&["org", "restore", &format!("{BARRED}/backup")]);
+    assert_eq!(json!([restored["cards"], restored["revoked"]]), json!([4, 1]));
+    let (roster, cards) = (office.home.join("roster"), office.home.join("cards"));
+    fs::write(&roster, "name,callsign,channels\nDan,D1,MED\n").unwrap();
+    office.ask(&["org", "enrol", "--roster", text(&roster), "--out", text(&cards)]);
+    dan.ask(&["init", text(&cards.join("D1.card"))]);
+
+    let (_bobs, address) = bob.up(&[]);
+    assert_eq!(bob.ask(&["notice"])["notices"][0]["callsign"], "L1");
+    let channels = bob.ask(&["status"])["channels"].clone();
+    assert_eq!(json!([channels[0]["place"], channels[1]["place"]]), json!(["waiting", "out"]));
+    bob.ask(&["join", "MED", "--open", "--add"]);
+    dan.start(&["join", "MED", "--via", &address]).fails(15, "barred");
+}
+
+#[test]
+fn a_backup_of_format_1_is_restored() {
+    // That release's backup is its register, byte for byte.
+    let backup = format!("{SAVED}/Ann/organisation/register");
+    let restored = Device::new("office").ask(&["org", "restore", &backup]);
+    assert_eq!(json!([restored["cards"], restored["revoked"]]), json!([2, 1]));
 }
 
 /// On their channel, Eve was expelled, Gus left, and Fay died and was dropped. Cat then let Dan

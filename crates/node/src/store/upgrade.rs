@@ -22,7 +22,7 @@ impl<D: Disk> Store<D> {
             let successor = (!is_over).then(|| peer.carry_over(now, estate(saved))).flatten();
             match successor {
                 Some(successor) => _ = self.superseded.insert(successor, old),
-                None => _ = self.disk.remove(&file_name(old, RECORD)),
+                None => _ = self.forget(old),
             }
         }
     }

@@ -1,0 +1,19 @@
+# `org revoke` guessed
+
+A revocation cannot be undone, and it guessed in three ways.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A mistyped callsign of four digits revoked somebody else | It was tried as the start of an id. With 6,000 cards, about one in twelve fits | An id takes 8 digits, or `#` and 4. What stands before the `#` must fit too |
+| After a restore it said "Already revoked", and the lost replacement stayed valid | The backup was older than that card | Cards follow from the key, so the next one's id is derived, shown and accepted |
+| Repeated after `enrol`, it revoked the replacement | Of a revoked card and a valid one, it took the valid one | It prints both ids, and takes neither |
+
+Refusing every repeat by callsign would have been simpler, but a repeat is how a failed `--out` is tried again. So
+only a home that began as a restore refuses it, which the empty file `organisation/restored` records. In any other,
+the reply names the replacement's id.
+
+**Tests.** `a_mistyped_callsign_is_never_taken_for_an_id` and
+`a_replacement_is_revoked_by_its_id_even_from_a_backup_that_lacks_it`.
+
+**Cost.** A person's second lost tablet takes a second command. A backup from before the first revocation still
+knows only the first card.

@@ -1,0 +1,23 @@
+# Rosters misread in silence
+
+**How it showed.** Nine ordinary rosters gave wrong cards with status 0. `not CMD-1` granted that channel, and
+everybody who wrote `MED-1 and LOG-2` shared a channel `AND`.
+
+**Cause.** The reader was lenient wherever it could make some sense of a row, in two ways. It guessed that one
+plain word among numbered ones is a channel. And it dropped whatever it had no use for: `Channel 2`, cells under no
+title, a surname beside `Name`, the order of a second header, and rows that an open quote had swallowed.
+
+**Fix.** A plain word counts only if another cell gives it as a channel. A cell that may matter is either used or
+refused, by row. The same rule caught `MED-1, 2`, `MED-1..3`, `#REF!`, and people whom a sort had put above the
+header. Chinese and Arabic commas part channels.
+
+Joining `Name` and `Surname` was considered. A device's key depends on the name, so that would have given new keys
+to people who hold cards. The row is refused only if the name lacks the surname.
+
+The CSV reader forgives any quote, so counting delimiters in a cell missed short rows. A cell that runs over a
+line's end must now stand in the file exactly as quoting it would give.
+
+**Tests.** `src/org/roster/tests.rs`.
+
+**Cost.** `MED-1 LOG` is refused if no cell has `LOG` apart, and so are notes in a column with no title. Channels
+that spill into a column with another title, such as `Notes`, are still not noticed.
