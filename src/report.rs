@@ -45,11 +45,6 @@ pub enum Report {
         successor: String,
         call: String,
     },
-    /// The calls that are played beside this one have changed.
-    Beside {
-        beside: Vec<crate::side::SideState>,
-        call: String,
-    },
     /// Somebody has knocked with a cancelled ticket.
     TurnedAway {
         name: String,
@@ -285,7 +280,6 @@ pub struct CallState {
     pub safety_codes: Vec<SafetyCode>,
     pub polls: Vec<PollReport>,
     pub regroup_offer: Option<String>,
-    pub beside: Vec<crate::side::SideState>,
     pub refusal: Option<Failure>,
     pub writable: bool,
     /// Whether one person rang another, so that it ends when one of them hangs up.

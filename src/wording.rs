@@ -12,12 +12,11 @@ use crate::report::{
     Report, SpeakerReport, ViewReport,
 };
 use crate::ring_news::{MissedRing, RingNews};
-use crate::side::SideState;
 
 /// A longer list of names is cut short.
 const MAX_NAMES: usize = 8;
 pub const UNPROVEN_OFFER: &str = "Somebody with a ticket says that this call has gone on, but cannot prove it. Your next press takes their word.";
-const OFFER: &str = "Another member has regrouped. Your next press, or `muster regroup`, follows them into the new call.";
+const OFFER: &str = "Others have gone on in a new call. `muster regroup` follows them.";
 const UNVERIFIED: &str = "Whoever gave you the ticket has not vouched for this call, so your \
     microphone is closed. Check who is in it before you talk.";
 const TWIN: &str = "Another device is using this card or identity, and only the later one stays in \
@@ -110,12 +109,6 @@ impl Narrator {
                 (call, UNPROVEN_OFFER.into())
             }
             Report::RegroupOffered { call, .. } => (call, OFFER.into()),
-            Report::Beside { beside, call } if beside.is_empty() => {
-                (call, "The side call is over.".into())
-            }
-            Report::Beside { beside, call } => {
-                (call, Vec::from_iter(beside.iter().map(SideState::words)).join(" "))
-            }
             Report::Twin { call } => (call, TWIN.into()),
             Report::TurnedAway { name, call } => {
                 (call, format!("Somebody called {name} {TURNED_AWAY}"))
@@ -306,7 +299,6 @@ fn state(call: &CallState) -> String {
     lines.extend(call.warnings());
     lines.extend((!call.dropped.is_empty()).then(|| format!("Dropped: {}.", list(&call.dropped))));
     lines.extend(call.refusal.iter().map(|why| format!("Waiting: {}.", why.message)));
-    lines.extend(call.beside.iter().map(SideState::words));
     lines.extend(call.polls.iter().map(question));
     let offer = |to: &String| if *to == call.view.call { UNPROVEN_OFFER } else { OFFER };
     lines.extend(call.regroup_offer.iter().map(|to| offer(to).to_owned()));

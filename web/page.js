@@ -202,9 +202,6 @@ function drawCall(section, call, own, several) {
   choose.onclick = () => send({ choose: call.id });
   write(choose, call.chosen ? "You talk here" : "Talk here");
 
-  find(section, ".side").hidden = call.side === null;
-  write(find(section, ".side p"), call.side ?? "");
-
   find(section, ".regroup").hidden = call.regroup === null;
   write(find(section, ".regroup p"), call.regroup ?? "");
   findButton(section, ".regroup button").onclick = () =>

@@ -32,8 +32,6 @@ pub struct LogKeeper {
     cut_off: BTreeSet<CallId>,
     /// Whose papers have been written in each call, and whether that was a notice.
     vetted: BTreeSet<(CallId, DeviceId, bool)>,
-    /// Who has been named as beside each call.
-    beside: BTreeSet<(CallId, DeviceId)>,
     writer: Option<(SyncSender<LogNote>, JoinHandle<()>)>,
 }
 
@@ -49,7 +47,7 @@ struct LogWriter {
     tail: Option<OpenLog>,
     /// The last view of each call that goes on.
     views: BTreeMap<CallId, Arc<View>>,
-    /// The papers of the calls that go on, and the names beside them, for each new file.
+    /// The papers of the calls that go on, for each new file.
     papers: Vec<(CallId, LogEntry)>,
 }
 
@@ -68,7 +66,6 @@ impl LogKeeper {
             talking: BTreeMap::new(),
             cut_off: BTreeSet::new(),
             vetted: BTreeSet::new(),
-            beside: BTreeSet::new(),
             writer: Some((notes, thread)),
         })
     }
@@ -88,24 +85,10 @@ impl LogKeeper {
             Event::Moved { successor } => {
                 LogNews::Entry(LogEntry::Moved { successor: successor.to_string() })
             }
-            Event::Beside(beside) => {
-                return beside.iter().for_each(|it| self.name_beside(peer, call, &it.view));
-            }
             Event::Ended(_) => return self.end(call),
             _ => return,
         };
         self.note(LogNote(Timestamp::now(), call, news));
-    }
-
-    fn name_beside(&mut self, peer: &Peer, call: CallId, view: &View) {
-        self.vet(peer, call, view);
-        for seat in &view.seats {
-            if self.beside.insert((call, seat.device)) {
-                let (name, call_name) = (seat.name.clone(), view.charter.name.clone());
-                let entry = LogEntry::Beside { device: seat.device.to_string(), name, call_name };
-                self.note(LogNote(Timestamp::now(), call, LogNews::Entry(entry)));
-            }
-        }
     }
 
     /// Writes what is newly known of the people of `view`. Call it about once a second.
@@ -127,7 +110,6 @@ impl LogKeeper {
     pub fn end(&mut self, call: CallId) {
         self.cut_off.remove(&call);
         self.vetted.retain(|(of, ..)| *of != call);
-        self.beside.retain(|(of, _)| *of != call);
         self.end_talk(|of, _, _| of == call);
         self.note(LogNote(Timestamp::now(), call, LogNews::Entry(LogEntry::Ended)));
     }
@@ -201,30 +183,19 @@ impl LogWriter {
             version: VERSION,
         };
         let link = |link: ChainLink| LogEntry::Link { link: BASE64.encode(&link.encode()) };
-        let is_beside = |(of, paper): &(CallId, LogEntry)| {
-            *of == call && matches!(paper, LogEntry::Beside { .. })
-        };
         let earlier = self.views.clone();
         let entries = match news {
             LogNews::View(passage) => {
                 let last = self.views.insert(call, passage.view.clone());
                 passage.links(last.as_deref()).into_iter().map(link).collect()
             }
-            LogNews::Entry(paper)
-                if paper.is_paper() || matches!(paper, LogEntry::Beside { .. }) =>
-            {
+            LogNews::Entry(paper) if paper.is_paper() => {
                 self.papers.push((call, paper.clone()));
                 vec![paper]
             }
             LogNews::Entry(LogEntry::Ended) => {
                 self.papers.retain(|(of, _)| *of != call);
                 Vec::from_iter(self.views.remove(&call).map(|_| LogEntry::Ended))
-            }
-            // A device with no seat in a call may yet talk beside it.
-            LogNews::Entry(talk @ (LogEntry::Spoke { .. } | LogEntry::Urgent { .. }))
-                if self.papers.iter().any(is_beside) =>
-            {
-                vec![talk]
             }
             // A join that came to nothing is no part of any call's story.
             LogNews::Entry(_) if !self.views.contains_key(&call) => Vec::new(),

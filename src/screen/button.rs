@@ -1,11 +1,8 @@
 //! The talk button, in words.
 
-use std::collections::BTreeSet;
-
 use super::call_scene::title;
 use super::scene::{Banner, Mood};
 use crate::report::{CallState, Heard};
-use crate::wording::list;
 use muster_voice::Microphone;
 use serde::Serialize;
 
@@ -75,21 +72,6 @@ impl Button {
             format!("{verb} {} {}", if call.rung { "to" } else { "on" }, title(call))
         });
         Self { state, urgent, banner: Banner::new(mood, headline, detail) }
-    }
-
-    /// Beside a frozen call the list of its members no longer says who will hear, so the button does.
-    pub fn name_listeners(&mut self, call: &CallState, me: &str) {
-        let unheard = call.beside.iter().any(|side| !side.heard);
-        if self.state == Switch::Muted && !call.beside.is_empty() {
-            let members = call.view.members.iter().zip(&call.view.devices);
-            let own = members.filter(|(name, id)| call.in_touch.contains(name) && *id != me);
-            let own = own.map(|(name, _)| name);
-            let beside = call.beside.iter().flat_map(|side| &side.members);
-            let names = Vec::from_iter(BTreeSet::from_iter(own.chain(beside).cloned()));
-            self.banner.detail = format!("Muted. Next press is heard by {}", list(&names));
-        } else if unheard {
-            self.banner.detail += ". Not in the side call, until you press afresh";
-        }
     }
 
     pub fn without_sound() -> Self {

@@ -2,10 +2,10 @@
 
 use super::button::{Button, Switch};
 use super::scene::{Banner, Mood};
+use crate::failure::Reason;
 use crate::names::sort;
 use crate::report::{CallState, MotionReport, PhaseReport, PollReport, SafetyCode};
 use crate::session::Glance;
-use crate::side::SideState;
 use crate::wording::{self, without_commands};
 use muster_node::{CallId, Kind};
 use serde::Serialize;
@@ -22,8 +22,6 @@ pub struct CallScene {
     pub questions: Vec<Ask>,
     /// What regrouping would do, if it is possible.
     pub regroup: Option<&'static str>,
-    /// Who is heard beside the call, and whether they hear this microphone.
-    pub side: Option<String>,
     pub leaving: Leaving,
     /// Whether its channel's tile says all that there is to say.
     pub folded: bool,
@@ -96,7 +94,7 @@ impl CallScene {
         };
         let mut channels = glance.channels.iter().flatten();
         let channel = channels.any(|channel| channel.call.as_ref() == Some(&state.view.call));
-        let regroup = regroup(state).filter(|_| !state.rung);
+        let regroup = regroup(state, channel).filter(|_| !state.rung);
         let aside = chosen
             .is_some_and(|chosen| chosen != id && glance.calls.iter().any(|call| call.0 == chosen));
         let (verb, detail) = match (channel, state.rung) {
@@ -112,13 +110,8 @@ impl CallScene {
             people: people(state, &glance.device, speaking, talking),
             questions: state.polls.iter().map(|poll| ask(poll, &title(state))).collect(),
             regroup,
-            side: state.beside.iter().map(SideState::words).reduce(|all, one| all + " " + &one),
             leaving: Leaving { verb, detail },
-            folded: channel
-                && aside
-                && state.polls.is_empty()
-                && regroup.is_none()
-                && state.beside.is_empty(),
+            folded: channel && aside && state.polls.is_empty() && regroup.is_none(),
             wants_company: !channel
                 && !state.rung
                 && state.view.members.len() + state.dropped.len() == 1,
@@ -142,14 +135,6 @@ fn standing(call: &CallState, voice: Audibility) -> Banner {
     let why =
         call.refusal.as_ref().map(|why| without_commands(&format!("Waiting: {}.", why.message)));
     let (mood, headline, detail) = match call.phase {
-        PhaseReport::Joining | PhaseReport::Returning if !call.beside.is_empty() => (
-            Mood::Doubtful,
-            "The call is cut off".into(),
-            format!("You are only beside it. {FROZEN}"),
-        ),
-        PhaseReport::CutOff if !call.beside.is_empty() => {
-            (Mood::Doubtful, format!("Cut off: {reached} of {count}"), FROZEN.into())
-        }
         PhaseReport::Joining => {
             (Mood::Doubtful, "Asking to join".into(), why.unwrap_or("Nobody hears you yet.".into()))
         }
@@ -266,13 +251,22 @@ fn ask(poll: &PollReport, call: &str) -> Ask {
     Ask { id: poll.device.clone(), question, tally: wording::tally(poll), answerable }
 }
 
-fn regroup(call: &CallState) -> Option<&'static str> {
+fn regroup(call: &CallState, on_channel: bool) -> Option<&'static str> {
     let afresh = "If the others are gone for good, regroup: those still here go on in a new call.";
-    let follow = "Another member has regrouped. Press to talk, or regroup, to follow them.";
-    let stranded = call.phase == PhaseReport::CutOff
-        || call.phase == PhaseReport::Returning && call.refusal.is_some();
-    let offer = |to: &String| if *to == call.view.call { wording::UNPROVEN_OFFER } else { follow };
-    call.regroup_offer.as_ref().map(offer).or(stranded.then_some(afresh))
+    let left_out =
+        "Somebody in reach cannot talk with you in this call. Regroup to talk in a new one.";
+    let follow = "Others have gone on in a new call. Regroup to follow them.";
+    let is_left_out = call.refusal.as_ref().is_some_and(|why| why.reason == Reason::CutOff);
+    match (&call.regroup_offer, call.phase) {
+        (Some(to), _) if *to == call.view.call => Some(wording::UNPROVEN_OFFER),
+        (Some(_), _) => Some(follow),
+        (None, PhaseReport::CutOff | PhaseReport::Returning) if is_left_out => Some(left_out),
+        // A guest has nothing to regroup from.
+        (None, PhaseReport::Joining) if is_left_out && on_channel => Some(left_out),
+        (None, PhaseReport::CutOff) => Some(afresh),
+        (None, PhaseReport::Returning) => call.refusal.as_ref().map(|_| afresh),
+        (None, _) => None,
+    }
 }
 
 #[cfg(test)]
@@ -299,7 +293,6 @@ mod tests {
             safety_codes: Vec::new(),
             polls: Vec::new(),
             regroup_offer: None,
-            beside: Vec::new(),
             refusal: None,
             writable: true,
             rung: false,

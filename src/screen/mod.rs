@@ -137,12 +137,11 @@ impl Screens {
             sound.sound(Tone::Unheard);
         }
         let urgent = call.is_some_and(|call| call.urgent.contains(&glance.device));
-        let mut button = match call {
+        let button = match call {
             None => Button::without_call(),
             Some(_) if !sound.has_microphone() => Button { urgent, ..Button::without_microphone() },
             Some(call) => Button::new(microphone, heard, call, urgent, glance.calls.len() > 1),
         };
-        call.inspect(|call| button.name_listeners(call, &glance.device));
         let speaking: Vec<_> = sound.speaking().iter().map(ToString::to_string).collect();
         // While nothing is needed, the page and the devices are let go, and neither is at fault.
         let faults = sound.faults().into_iter().filter(|_| sound.is_needed());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_node::{
-    Beside, CallId, CallStatus, Channel, Context, DeviceId, Name, Phase, Poll, Refusal, Time, View,
+    CallId, CallStatus, Channel, Context, DeviceId, Name, Phase, Poll, Refusal, Time, View,
 };
 
 use super::hearing::SpeakerCounts;
@@ -12,7 +12,6 @@ use super::safety::Milestones;
 use crate::names::{self, label};
 use crate::org::Vetting;
 use crate::report::{CallState, HowEnded, PollReport, ViewReport};
-use crate::side::SideState;
 
 /// How long a hang-up waits for the others to record it. With the exit, it is under 3 s.
 pub const HANG_UP: Duration = Duration::from_millis(2_700);
@@ -36,8 +35,6 @@ pub struct ShownCall {
     pub frozen: bool,
     /// The last view that seated this peer.
     pub view: Option<Arc<View>>,
-    /// What is played beside it, while it is frozen.
-    pub beside: Vec<Beside>,
     pub hearing: SpeakerCounts,
     pub milestones: Milestones,
     /// The revoked devices that the person has been told can hear.
@@ -86,7 +83,6 @@ impl ShownCall {
             regrouped_at: None,
             frozen: false,
             view: None,
-            beside: Vec::new(),
             hearing: SpeakerCounts::default(),
             milestones: Milestones::default(),
             overheard_by: Vec::new(),
@@ -127,28 +123,8 @@ impl ShownCall {
         })
     }
 
-    /// The lists of all who may be heard in it, its own first.
-    pub fn views(&self) -> impl Iterator<Item = &Arc<View>> {
-        self.view.iter().chain(self.beside.iter().map(|beside| &beside.view))
-    }
-
-    /// The list by which to name `speaker`. In a side call there may be none of its own.
-    pub fn view_naming(&self, speaker: &DeviceId) -> Option<&Arc<View>> {
-        self.views().find(|view| view.seat(speaker).is_some()).or_else(|| self.views().next())
-    }
-
-    /// Takes what is now beside it. True if there is somebody new whom only a press would reach.
-    pub fn set_beside(&mut self, beside: Vec<Beside>) -> bool {
-        if self.stage == CallStage::Spare && !beside.is_empty() {
-            self.stage = CallStage::Wanted;
-        }
-        let old = std::mem::replace(&mut self.beside, beside);
-        let is_new = |new: &Beside| old.iter().all(|old| old.view.call() != new.view.call());
-        self.beside.iter().any(|it| !it.heard && is_new(it))
-    }
-
     pub fn title(&self) -> &str {
-        let name = self.views().next().map(|view| &view.charter.name);
+        let name = self.view.as_ref().map(|view| &view.charter.name);
         name.or(self.channel.as_ref().map(Channel::name)).map_or("", |name| name.as_str())
     }
 
@@ -228,7 +204,6 @@ impl ShownCall {
                 .map(|poll| self.question(cx, status.call, poll, me))
                 .collect(),
             regroup_offer: status.regroup_offer.map(|call| call.to_string()),
-            beside: status.beside.iter().map(|it| SideState::new(it, view, me)).collect(),
             refusal: status.refusal.map(|refusal| self.explain(refusal)),
             writable: status.writable,
             rung: self.rung,

@@ -38,18 +38,24 @@ impl ShownCall {
         self.channel.is_some() && matches!(refusal, Refusal::NoCall | Refusal::CutOff)
     }
 
-    /// `refusal`, with what a person who waits on a channel can do about it.
+    /// `refusal`, with what the person can do about it.
     pub fn explain(&self, refusal: Refusal) -> Failure {
         let mut failure = Failure::from(refusal);
-        let waiting = self.waits_out(refusal) && !matches!(self.stage, CallStage::Leaving(_));
-        let Some(channel) = self.channel.as_ref().filter(|_| waiting) else { return failure };
-        let open = format!("`muster join {channel} --open`");
-        failure.message = match refusal {
-            Refusal::NoCall => format!(
+        let channel = self.channel.as_ref().filter(|_| self.waits_out(refusal));
+        failure.message = match (refusal, channel) {
+            _ if !self.is_open() || self.rung => return failure,
+            (Refusal::NoCall, Some(channel)) => format!(
                 "nobody within reach is on {channel}. Its call opens when somebody else joins. To \
-                 open it now: {open}. If others are on it already, give one's address with --via"
+                 open it now: `muster join {channel} --open`. If others are on it already, give \
+                 one's address with --via"
             ),
-            _ => format!("{refusal}. If the others are gone for good, {open} opens a new call"),
+            (_, Some(channel)) => format!(
+                "{refusal}. To talk with those in reach, in a new call: `muster regroup {channel}`"
+            ),
+            (Refusal::CutOff, None) if !matches!(self.stage, CallStage::Joining(_)) => {
+                format!("{refusal}. To talk with those in reach, in a new call: `muster regroup`")
+            }
+            _ => return failure,
         };
         failure
     }

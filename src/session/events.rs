@@ -8,7 +8,6 @@ use super::call::{CallStage, ShownCall};
 use crate::failure::Failure;
 use crate::names::{self};
 use crate::report::{HowEnded, Report};
-use crate::side::SideState;
 
 impl Session {
     pub(super) fn handle_event(&mut self, cx: &mut Context, id: CallId, event: Event) {
@@ -76,13 +75,6 @@ impl Session {
             Event::Poll(poll) => Report::Poll(entry.question(cx, id, &poll, self.device)),
             Event::RegroupOffered { successor } => {
                 Report::RegroupOffered { successor: successor.to_string(), call }
-            }
-            Event::Beside(beside) => {
-                if entry.set_beside(beside) {
-                    self.sound.iter().for_each(|sound| sound.sound(Tone::Question));
-                }
-                let state = |it| SideState::new(it, entry.view.as_deref(), self.device);
-                Report::Beside { beside: entry.beside.iter().map(state).collect(), call }
             }
             Event::Unverified => Report::Unverified { call },
             Event::Twin => Report::Twin { call },

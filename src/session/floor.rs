@@ -56,7 +56,7 @@ impl Session {
     }
 
     fn report_urgent(&mut self, cx: &mut Context, id: CallId, speaker: DeviceId) {
-        let Some(view) = self.calls[&id].view_naming(&speaker) else { return };
+        let Some(view) = self.calls[&id].view.as_ref() else { return };
         let (name, device) = (label(view, &speaker), speaker.to_string());
         let subject = Vetting::new(cx.peer, view.call()).cite(&name, &device);
         self.log.handle_urgent(id, speaker);

@@ -173,8 +173,7 @@ impl App for Session {
                 let id = self.calls.get(&id).and_then(|call| call.successor).unwrap_or(id);
                 if let Some(call) = self.calls.get_mut(&id) {
                     self.log.handle_frame(cx.now, id, speaker);
-                    let view = call.view_naming(&speaker).cloned();
-                    call.hearing.play(cx.now, speaker, view.as_deref());
+                    call.hearing.play(cx.now, speaker, call.view.as_deref());
                     if let Some(sound) = self.sound.as_ref().filter(|_| call.is_shown()) {
                         sound.handle_frame(speaker, frame);
                     }

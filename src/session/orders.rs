@@ -73,7 +73,7 @@ impl Session {
                 ControlReply::Later(call, Until::Counted(poll.subject, now + PATIENCE))
             }
             CallRequest::Talk | CallRequest::Urgent => {
-                if status.view.is_none() && status.beside.is_empty() {
+                if status.view.is_none() && status.regroup_offer.is_none() {
                     return Err(CommandError::NotSeated.into());
                 }
                 self.open_microphone(cx, call)?;
@@ -101,7 +101,7 @@ impl Session {
             }
             CallRequest::Regroup => {
                 self.fallback = None;
-                // On a channel the peer follows unasked, which may be just before its person asks.
+                // A press or a closing may have moved the peer just before its person asks.
                 let shown = &self.calls[&call];
                 let lately = shown.regrouped_at.is_some_and(|at| now - at < PATIENCE);
                 let followed = shown.came_from.filter(|_| lately);

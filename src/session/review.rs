@@ -66,7 +66,10 @@ impl Session {
         let id = status.call;
         let Some(call) = self.calls.get_mut(&id) else { return };
         call.channel.clone_from(&status.channel);
-        call.views().filter(|_| call.is_open()).for_each(|view| self.log.vet(cx.peer, id, view));
+        call.view
+            .iter()
+            .filter(|_| call.is_open())
+            .for_each(|view| self.log.vet(cx.peer, id, view));
         let synthetic = self.metronome.is_some();
         cx.peer.set_listening(id, self.sound.as_ref().map_or(synthetic, |it| it.has_speaker()));
         call.rung |= cx.peer.is_rung(id);
@@ -113,7 +116,6 @@ impl Session {
             status.view.is_some()
                 || status.in_touch.len() > 1
                 || status.regroup_offer.is_some()
-                || !status.beside.is_empty()
                 || {
                     !matches!(status.refusal, None | Some(Refusal::Unreachable | Refusal::NoCall))
                 }
@@ -132,7 +134,7 @@ impl Session {
 
     /// Gives up a call that was started for want of an answer, if it is still empty when one comes.
     fn review_stopgap(&mut self, cx: &mut Context) {
-        let has_company = |call: &ShownCall| call.views().any(|view| view.seats.len() > 1);
+        let has_company = |call: &ShownCall| call.view.iter().any(|view| view.seats.len() > 1);
         let is_empty =
             |id: &_| self.calls.get(id).is_some_and(|it| it.is_open() && !has_company(it));
         self.stopgap = self.stopgap.filter(is_empty);
@@ -147,7 +149,7 @@ impl Session {
 
     fn report_hearing(&mut self) {
         for (id, call) in self.calls.iter_mut().filter(|(_, call)| call.is_shown()) {
-            let Some(view) = call.views().next().cloned() else { continue };
+            let Some(view) = call.view.clone() else { continue };
             call.hearing.turn(&view);
             let speakers = call.hearing.speakers();
             self.audience.announce(Report::Hearing { speakers, call: id.to_string() });

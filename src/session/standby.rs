@@ -123,6 +123,6 @@ impl Session {
 impl ShownCall {
     /// Whether it is a channel's, and this peer has not been on the air there since it asked.
     pub fn is_waiting(&self) -> bool {
-        self.channel.is_some() && self.views().next().is_none() && self.came_from.is_none()
+        self.channel.is_some() && self.view.is_none() && self.came_from.is_none()
     }
 }

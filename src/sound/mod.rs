@@ -142,6 +142,9 @@ impl Sound {
                 Tone::OffAir
             }
             Report::RegroupOffered { .. } => Tone::Question,
+            Report::Refused { why, .. } if why.reason == crate::failure::Reason::CutOff => {
+                Tone::Question
+            }
             // Each answer is reported too, and those must not sound again.
             Report::Poll(poll)
                 if poll.mine.is_none() && poll.carried.is_none() && poll.yes + poll.no <= 1 =>
@@ -164,9 +167,8 @@ impl Sound {
         talk.set_calls(&offered.map(|(status, _)| status.call).collect::<Vec<CallId>>());
         let company = calls.iter().any(|(status, _)| {
             Some(status.call) == talk.selected()
-                && (!status.beside.is_empty()
-                    || matches!(status.phase, Phase::Live | Phase::CutOff)
-                        && status.view.as_ref().is_some_and(|view| view.seats.len() > 1))
+                && matches!(status.phase, Phase::Live | Phase::CutOff)
+                && status.view.as_ref().is_some_and(|view| view.seats.len() > 1)
         });
         self.company.store(company, Ordering::Relaxed);
     }

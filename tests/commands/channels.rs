@@ -58,14 +58,20 @@ fn the_morning_after_a_blackout_five_others_are_in_one_call() {
 
     let _morning = [3, 4, 5, 6, 7].map(join);
     site.one_call(&[3, 4, 5, 6, 7]);
-    let _first_back = join(0);
+    let come_back = |person: usize| {
+        let mut process = join(person);
+        process.next("regroup_offered");
+        site.devices[person].ask(&["regroup"]);
+        process
+    };
+    let _first_back = come_back(0);
     site.one_call(&[0, 3, 4, 5, 6, 7]);
-    let _the_rest = [1, 2].map(join);
+    let _the_rest = [1, 2].map(come_back);
     site.one_call(&[0, 1, 2, 3, 4, 5, 6, 7]);
 }
 
 #[test]
-fn a_device_that_only_listens_follows_by_itself_and_one_that_has_spoken_is_asked() {
+fn members_of_a_frozen_call_follow_only_by_regrouping_whether_or_not_they_have_spoken() {
     let site = Site::of(&["Ann", "Bob", "Cy", "Di", "Ed", "Flo"]);
     let join = |person| site.start(person, &["join", "MED-1"]);
     let (mut ann, mut bob, others) = (site.start(0, &["up"]), join(1), [2, 3, 4].map(join));
@@ -75,14 +81,17 @@ fn a_device_that_only_listens_follows_by_itself_and_one_that_has_spoken_is_asked
     bob.phase("cut_off");
 
     let mut flo = site.start(5, &["join", "MED-1", "--open"]);
-    ann.until("view", seats(2));
-    bob.next("regroup_offered");
+    _ = [&mut ann, &mut bob].map(|process| process.next("regroup_offered"));
+    let _press = site.devices[0].run(&["talk"]);
+    bob.hears(&["Ann"]);
+    assert_eq!(site.call(5)["members"], serde_json::json!(["Flo"]));
+    site.devices[0].ask(&["regroup"]);
     assert!(flo.until("view", seats(2))["members"] == serde_json::json!(["Flo", "Ann"]));
     assert_eq!(site.call(1)["phase"], "cut_off");
 }
 
 #[test]
-fn relief_is_named_in_a_side_call_and_an_open_microphone_waits_for_its_person() {
+fn relief_and_the_member_who_is_left_are_both_told_and_talk_once_both_regroup() {
     let site = Site::of(&["Ann", "Bob", "Cy"]);
     let (mut ann, bob) = (site.start(0, &["join", "MED-1"]), site.start(1, &["up"]));
     ann.until("view", seats(2));
@@ -90,44 +99,18 @@ fn relief_is_named_in_a_side_call_and_an_open_microphone_waits_for_its_person() 
     ann.phase("cut_off");
 
     let mut cy = site.start(2, &["up"]);
-    let told = ann.until("beside", |event| event["beside"][0]["outside"][0] == "Cy");
-    assert_eq!(told["beside"][0]["heard"], false);
-    cy.until("beside", |event| event["beside"][0]["members"][0] == "Ann");
+    for process in [&mut ann, &mut cy] {
+        let told = process.until("refused", |event| event["reason"] == "cut_off");
+        assert!(told["message"].as_str().unwrap().contains("`muster regroup MED-1`"), "{told}");
+    }
+    assert!(site.devices[0].words(&["status"]).contains("`muster regroup MED-1`"));
+    site.devices[2].ask(&["regroup", "MED-1"]);
+    ann.next("regroup_offered");
+    assert!(!cy.has_seen(|event| event["speakers"].to_string().contains("Ann")));
+    site.devices[0].ask(&["regroup", "MED-1"]);
+    cy.hears(&["Ann"]);
     let _cy_talks = site.devices[2].run(&["talk"]);
     ann.hears(&["Cy"]);
-    assert_eq!(site.call(2)["speakers"], serde_json::json!([]));
-    assert!(site.devices[0].words(&["status"]).contains("They hear you from your next press"));
-    let _ann_talks = site.devices[0].run(&["talk"]);
-    cy.hears(&["Ann"]);
-}
-
-#[test]
-fn an_urgent_press_in_a_side_call_is_told_and_logged_with_or_without_a_seat() {
-    let site = Site::of(&["Ann", "Bob", "Cy"]);
-    let (mut ann, bob) = (site.start(0, &["join", "MED-1"]), site.start(1, &["up"]));
-    ann.until("view", seats(2));
-    drop(bob);
-    ann.phase("cut_off");
-    let mut cy = site.start(2, &["up"]);
-    ann.until("beside", |event| event["beside"][0]["outside"][0] == "Cy");
-    cy.until("beside", |event| event["beside"][0]["members"][0] == "Ann");
-
-    let press = site.devices[2].run(&["talk", "--urgent"]);
-    for process in [&mut ann, &mut cy] {
-        assert_eq!(process.next("urgent")["name"], "Cy");
-    }
-    ann.hears(&["Cy"]);
-    drop(press);
-    for device in [0, 2].map(|person| &site.devices[person]) {
-        let log = || device.words(&["log", "--call", "MED-1", "--json"]);
-        let rows = eventually(|| Some(log()).filter(|log| log.contains("spoke")));
-        let rows = rows.lines().map(|row| serde_json::from_str::<Value>(row).unwrap());
-        let rows = Vec::from_iter(rows.filter(|row| row["name"] == "Cy"));
-        for event in ["urgent", "spoke"] {
-            let is_it = |row: &Value| row["event"] == event && row["mark"] == "verified";
-            assert!(rows.iter().any(is_it), "{rows:?}");
-        }
-    }
 }
 
 #[test]

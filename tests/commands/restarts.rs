@@ -112,9 +112,9 @@ fn a_founder_who_runs_call_again_after_the_others_regrouped_is_led_to_them() {
     bob.phase("cut_off");
     devices[1].ask(&["regroup"]);
     let mut ann = devices[0].start(&["call"]);
-    ann.until("beside", |event| event["beside"][0]["members"][0] == "Bob");
+    ann.next("regroup_offered");
     for _ in 0..4 {
-        ann.hears(&["Bob"]);
+        bob.next("hearing");
     }
     assert!(!ann.printed("no_answer"));
     let _talk = devices[0].run(&["talk"]);

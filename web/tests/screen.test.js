@@ -41,7 +41,7 @@ test("a cut-off call says so, and regroups", async (t) => {
 
   await button(anas, "Regroup").tap();
   await confirm(anas, "Regroup");
-  await sees(bens, "Another member has regrouped.");
+  await sees(bens, "Others have gone on in a new call.");
   await button(bens, "Regroup").tap();
   await confirm(bens, "Regroup");
   await Promise.all([sees(anas, "2 in the call."), sees(bens, "2 in the call.")]);
@@ -187,7 +187,7 @@ test("a team's call marks its recorder and gateway, and counts who hears", async
   await shoot(page, "team");
 });
 
-test("a side call is shown apart, and gets the microphone by the next press", async (t) => {
+test("whoever is left out of a frozen call is told, regroups and is heard", async (t) => {
   const ana = await new Peer(t, "Ana").start("call");
   const ben = await ana.admit("Ben");
   const lost = [await ana.admit("Cy", "--audio=none"), await ana.admit("Di", "--audio=none")];
@@ -197,12 +197,24 @@ test("a side call is shown apart, and gets the microphone by the next press", as
   await sees(anas, "Cut off: 1 of 4");
 
   const bens = await (await ben.start("join")).page();
-  await sees(anas, "Side call with Ben. You hear them. They hear you from your next press.");
-  await sees(anas, "Next press is heard by Ben");
-  await shoot(anas, "side-call");
+  for (const page of [anas, bens]) await sees(page, "Somebody in reach cannot talk with you");
+  await shoot(anas, "left-out");
   await isUsable(anas);
+
+  await button(bens, "Regroup").tap();
+  await confirm(bens, "Regroup");
+  await sees(anas, "Others have gone on in a new call.");
   await hold(anas);
-  await sees(anas, "Side call with Ben. They hear you.");
-  await sees(anas, "Heard by 1 of 3");
-  await sees(bens, "Side call with Ana. You hear them.");
+  await sees(anas, "Nobody hears you");
+  await anas.mouse.up();
+  await sees(bens, "Alone in the call");
+
+  await button(anas, "Regroup").tap();
+  await confirm(anas, "Regroup");
+  for (const page of [anas, bens]) {
+    await sees(page, "2 in the call.");
+    await hold(page);
+    await sees(page, "Heard by 1 of 1");
+    await page.mouse.up();
+  }
 });

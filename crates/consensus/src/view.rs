@@ -77,7 +77,7 @@ pub struct Charter {
     pub ask: bool,
     /// Whether one person rang another. Such a call is hung up by whoever is left alone in it.
     pub rung: bool,
-    /// Whether it runs beside a frozen call, for those who have no voice there. It has no tickets.
+    /// Set only in the side calls of earlier versions, whose records are deleted. It stays because views hash it.
     pub side: bool,
     /// The standing channel that it is a call of. That channel's passes admit, as tickets do.
     pub channel: Option<(OrgId, Channel)>,

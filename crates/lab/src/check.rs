@@ -23,7 +23,6 @@ mod script;
 mod seating;
 mod secrecy;
 mod sframe;
-mod sides;
 mod spans;
 mod tally;
 #[cfg(test)]
@@ -80,7 +79,6 @@ fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex) -> Findings
     certificate::check(case, &mut findings);
     admission::check(case, &mut findings);
     bars::check(case, &mut findings);
-    sides::check(case, &mut findings);
     mute::check(case, &mut findings);
     disk::check(case, &mut findings);
     secrecy::check(case, &mut findings);

@@ -243,7 +243,7 @@ fn a_call_closes_though_one_has_retired_and_the_next_view_was_chosen() {
 }
 
 #[test]
-fn a_call_that_ends_as_it_opens_old_frames_plays_none_that_a_side_call_has() {
+fn a_call_that_ends_as_it_opens_old_frames_plays_none_that_a_relative_has() {
     assert_holds(include_str!("found/last_frames.toml"));
 }
 

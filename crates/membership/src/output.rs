@@ -32,12 +32,10 @@ pub enum Output {
         /// Whether the ticket's issuer says so, or on a channel a card holder.
         verified: bool,
     },
-    /// This peer's channel's call is to be opened or followed.
+    /// A newcomer opens the channel's call, or the person has asked to open it.
     MustRegroup,
     /// Everybody has closed the call, and this is our seat in its successor.
     Successor(Box<crate::Membership>),
-    /// This call is frozen, and the peer opens or enters this side call.
-    Side(Box<crate::Membership>),
     /// This call has met a relative that goes before it, and this leads there.
     Merge(Ticket),
 }
@@ -84,7 +82,8 @@ pub enum Event {
     /// This peer's place in the call changed.
     Phase(Phase),
     /// A join or leave of ours was refused or must wait. The peer goes on asking, unless
-    /// [`Event::Ended`] follows.
+    /// [`Event::Ended`] follows. A member who can talk gets [`Refusal::CutOff`] when somebody in
+    /// reach is left out.
     Refused(Refusal),
     /// A question is put to the people, or its tally changed.
     Poll(Poll),
@@ -101,8 +100,6 @@ pub enum Event {
     /// Somebody other than its issuer has led an old ticket here. That may be an expelled member, so
     /// the peer listens, and sends no audio until a fresh press.
     Unverified,
-    /// The calls beside this one have changed. Their people are played as this call's.
-    Beside(Vec<Beside>),
     /// A device that was once invited has asked with a ticket that is cancelled. It gave this name.
     TurnedAway(Name),
     /// Another device has this one's identity, and has taken its seat. This one takes the seat back
@@ -124,15 +121,6 @@ pub enum Event {
     },
     /// The call is over for this peer, and its state is gone.
     Ended(Ending),
-}
-
-/// A side call, or a relative that is on offer, in which this peer has company.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Beside {
-    /// Who is in it.
-    pub view: Arc<View>,
-    /// Whether they hear this microphone already. If not, they will from the next fresh press.
-    pub heard: bool,
 }
 
 /// This peer's place in a call.
@@ -256,8 +244,6 @@ pub struct CallStatus {
     pub polls: Vec<Poll>,
     /// A successor that regrouping would follow.
     pub regroup_offer: Option<CallId>,
-    /// The calls that are played beside it. The peer fills it in.
-    pub beside: Vec<Beside>,
     /// Why a join or leave waits.
     pub refusal: Option<Refusal>,
     /// Whether the call's record can be written.
@@ -349,10 +335,7 @@ pub enum Sabotage {
     /// A sender reuses frame counters.
     #[cfg(feature = "sabotage")]
     ReuseCounter,
-    /// A side call gets the microphone without a press.
-    #[cfg(feature = "sabotage")]
-    SkipPress,
-    /// A side call is opened without the bars that its opener knows.
+    /// A successor is founded without the bars that its founder knows.
     #[cfg(feature = "sabotage")]
     ForgetBars,
     /// A write counts as saved as soon as it is issued.

@@ -156,7 +156,6 @@ impl Rows {
     fn call(&mut self, view: &TerminalView, call: &CallScene, part: &str) {
         self.text(&format!("{}{part}", call.name), bold());
         self.banner(&call.banner);
-        call.side.iter().for_each(|side| self.text(&format!("| {side}"), bold()));
         if let Some(regroup) = call.regroup {
             let key = if part.is_empty() { "r" } else { "Tab, then r" };
             self.text(&format!("{regroup}   {key}: regroup"), bold());

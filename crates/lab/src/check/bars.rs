@@ -210,8 +210,6 @@ fn known_bars(case: &Case, who: CastIndex, life: usize) -> BTreeMap<DeviceId, Mi
             seat.is_some() && seat == now.map(|it| it.note)
         };
         let view = view.filter(|it| records.contains(&(noted.life, noted.call)) || seated(it));
-        // What a side call bars is one member's word, and holds only there.
-        let view = view.filter(|it| !it.view.charter.side);
         for device in view.iter().flat_map(|commit| commit.view.barred.iter()) {
             known.entry(*device).or_insert(noted.at);
         }

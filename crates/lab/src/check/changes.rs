@@ -28,7 +28,7 @@ struct ChangeTimer<'a> {
 pub fn check(case: &Case, air: &Air, findings: &mut Findings) {
     let keys = case.cast.iter().map(|witness| KeyTimes::new(witness, case.chain)).collect();
     let changes = ChangeTimer { case, air, keys };
-    for commit in case.chain.commits.iter().filter(|it| !it.view.charter.side) {
+    for commit in &case.chain.commits {
         if let Some(before) = case.chain.before(commit) {
             changes.rekey(before, commit, findings);
             let removed = before.seats.keys().filter(|who| !commit.seats.contains_key(who));

@@ -11,7 +11,7 @@ use crate::record::entry::Note;
 
 pub struct KeyTimes<'a> {
     chain: &'a Commits,
-    /// When it saved each view. Nobody is told that of a side call, where having the key stands for it.
+    /// When it saved each view.
     saved: BTreeMap<(CallId, u32), Micros>,
     /// When it first knew of each view while its disk was full, and so was excused from saving it.
     unsaved: BTreeMap<(CallId, u32), Micros>,
@@ -24,10 +24,7 @@ impl<'a> KeyTimes<'a> {
         let (saved, unsaved, lanes) = Default::default();
         let (mut keys, full) = (Self { chain, saved, unsaved, lanes }, witness.part.full());
         for noted in &witness.notes {
-            let is_side = || chain.get(noted.call, 1).is_some_and(|it| it.view.charter.side);
-            if let Note::Saved(id) | Note::Secret(id, _) = noted.note
-                && is_side() == matches!(noted.note, Note::Secret(..))
-            {
+            if let Note::Saved(id) = noted.note {
                 keys.saved.entry((noted.call, id.number)).or_insert(noted.at);
             } else if let Some((id, full)) =
                 noted.note.committed().zip(full.within(noted.at..NEVER).next())

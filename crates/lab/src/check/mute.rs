@@ -63,7 +63,7 @@ fn sample(
                 detail,
             });
         }
-        // Those with no quorum are owed a side call.
+        // Those with no quorum are told so, and regroup.
         let is_owed = |epoch: &Period| {
             let is_able = |who: CastIndex| !epoch.peers[who].in_doubt && !epoch.peers[who].full;
             let pair = [speaker, listener];
@@ -77,7 +77,7 @@ fn sample(
                 (cast[listener].peer, cast[speaker].peer, script.clock(run[0]));
             let (length, limit) = (length / MS, limit / MS);
             let detail = format!(
-                "peer {listener} waited for a side call with peer {speaker} for {length} ms (limit {limit}) from {from}"
+                "peer {listener} waited to regroup with peer {speaker} for {length} ms (limit {limit}) from {from}"
             );
             findings.violate(Promise::Progress, detail);
         }

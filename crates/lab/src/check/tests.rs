@@ -3,6 +3,6 @@
 mod figures;
 mod holds;
 mod promises;
-mod side_calls;
+mod relatives;
 mod speech;
 mod story;

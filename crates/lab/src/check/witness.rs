@@ -349,7 +349,6 @@ impl<'a> Witness<'a> {
     pub fn live_from(&self, call: CallId, time: Micros) -> Option<Micros> {
         let live = |noted: &Noted| match noted.note {
             Note::Live(live) if noted.call == call => Some(live),
-            Note::Listening if noted.call == call => Some(true),
             _ => None,
         };
         if self.notes_until(time).iter().rev().find_map(live) == Some(true) {

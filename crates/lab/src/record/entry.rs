@@ -91,8 +91,6 @@ pub(crate) enum Note {
     Held(bool),
     /// Its person has pressed the button afresh on this call, or has asked to go there.
     Pressed,
-    /// The peer plays this call beside its own, and its person's next press would be heard there.
-    Listening,
     /// The peer says that a quorum has agreed to a move to this call.
     Seconded(CallId),
 }

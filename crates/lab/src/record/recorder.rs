@@ -260,14 +260,6 @@ impl<S: Sink> Recorder<S> {
             }
             Event::Held(held) => self.note(now, slot, Note::Held(*held)),
             Event::Ended(_) => self.note(now, slot, Note::Ended),
-            Event::Beside(beside) => {
-                for view in beside.iter().map(|it| &it.view).filter(|view| !view.charter.side) {
-                    if let Some(slot) = self.slot(view.call()) {
-                        self.note(now, slot, Note::Saved(id(view)));
-                        self.note(now, slot, Note::Listening);
-                    }
-                }
-            }
             Event::RegroupOffered { successor } => self.bind_successor(slot, *successor),
             Event::Moved { successor } => {
                 self.bind_successor(slot, *successor);

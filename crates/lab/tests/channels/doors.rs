@@ -106,8 +106,7 @@ fn one_tablet_that_kept_its_power_does_not_hold_up_the_morning() {
     site.make("1,2", "power_loss").advance(5_000);
     site.join_channel("3", MED, WithCompany).advance(10_000);
     assert_eq!(refusal(&mut site, 3), Some(Refusal::CutOff));
-    site.join_channel("4,5", MED, WithCompany).talk_by_pressing("0,3-5", 3_000);
-    site.command(0, |peer, now, call| peer.regroup(now, call)).unwrap();
+    site.join_channel("4,5", MED, WithCompany).talk_by_regrouping("0,3-5", 5_000);
     site.becomes_call_of("0,3-5", 1_000);
 }
 

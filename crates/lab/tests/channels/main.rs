@@ -5,10 +5,10 @@
 mod doors;
 mod drills;
 mod former;
+mod left_out;
 mod meetings;
 mod outcasts;
 mod scenarios;
-mod sides;
 mod sweep;
 
 use std::ops::Range;

@@ -101,6 +101,7 @@ fn last_nights_bar_is_put_to_the_people_and_keeps_nobody_waiting() {
     site.advance(500).make("0-2", "power_loss");
     gather(&mut site, "4,5");
     site.restart("0", "intact").show_lan("0", 0).join_channel("0", MED, WithCompany);
+    follow(&mut site, 0);
     site.becomes_call_of("0,4,5", 2_000).vote("4", true);
     site.within(1_000, |site| bars(site, 5, 3));
 }

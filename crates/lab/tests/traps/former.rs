@@ -52,7 +52,7 @@ fn a_closing_gives_no_seat_to_somebody_whom_its_founder_knows_to_be_barred() {
     call.advance(500).take_traces();
     let mut traces = call.restart("2,4", "intact").advance(3_000).take_traces().into_iter();
     let first = traces.find_map(|(_, trace)| match trace {
-        Trace::Installed(view, _) if view.number.0 == 1 && !view.charter.side => Some(view),
+        Trace::Installed(view, _) if view.number.0 == 1 => Some(view),
         _ => None,
     });
     assert_eq!(first.unwrap().seats.len(), 1);

@@ -76,11 +76,11 @@ fn a_signer_who_shows_the_way_to_the_successor_is_no_quorum_in_the_closed_call()
 }
 
 #[test]
-fn a_ticket_to_a_successor_that_is_only_listened_to_shows_it_as_the_persons_call() {
+fn a_ticket_to_a_successor_that_is_only_on_offer_shows_it_as_the_persons_call() {
     let mut call = call_by_hand(5);
     call.split(&["0-1", "2-4"]).advance(3_000);
     let successor = call.command(0, |peer, now, id| peer.regroup(now, id)).unwrap();
-    call.within(2_000, |call| call.members(0) == [0, 1]);
+    call.within(2_000, |call| call.is_told(1));
     let ticket = call.advance(500).invite(0);
     call.take_events();
     let events = call.join("1", &ticket).advance(100).take_events();

@@ -19,7 +19,7 @@ impl Membership {
     pub fn invite(&self, addresses: &[SocketAddr]) -> Result<Ticket, CommandError> {
         let view = self
             .view()
-            .filter(|view| view.seat(&self.me.0).is_some() && !view.charter.side)
+            .filter(|view| view.seat(&self.me.0).is_some())
             .ok_or(CommandError::NotSeated)?;
         let secret = self.tickets.open(view).ok_or(CommandError::NotSeated)?;
         Ok(self.ticket(view, secret.clone(), addresses))

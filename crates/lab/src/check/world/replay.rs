@@ -470,13 +470,8 @@ fn holds_successor(witness: &Witness, chain: &Commits, restored: &Noted) -> bool
 }
 
 fn turns<'a>(script: &'a Script, cast: &'a Cast, chain: &'a Commits) -> Vec<(Micros, Turn<'a>)> {
-    // A side call gives the call itself no quorum.
-    let mut turns: Vec<_> = chain
-        .commits
-        .iter()
-        .filter(|it| !it.view.charter.side)
-        .map(|view| (view.at, Turn::Commit(view)))
-        .collect();
+    let mut turns: Vec<_> =
+        chain.commits.iter().map(|view| (view.at, Turn::Commit(view))).collect();
     turns.extend(
         script.splits.iter().map(|(at, zones, one_way)| (*at, Turn::Split(zones, *one_way))),
     );

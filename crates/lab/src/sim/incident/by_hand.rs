@@ -1,9 +1,10 @@
 //! Calls in which the test is every person: nobody votes, follows a regroup or fetches a fresh
 //! ticket unless the test does it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use muster_node::{CallId, Frame, Ticket, Time};
+use muster_node::{CallId, Frame, Peer, Refusal, Ticket, Time};
 
 use super::Incident;
 use super::listening::parse;
@@ -72,14 +73,25 @@ impl Incident {
         self
     }
 
-    /// Requires that these peers, who press once a second, all hear each other within `millis`.
+    /// Whether the person is shown that somebody is left out, or that others have gone on.
+    pub fn is_told(&mut self, person: PeerIndex) -> bool {
+        self.status(person).is_some_and(|status| {
+            status.regroup_offer.is_some() || status.refusal == Some(Refusal::CutOff)
+        })
+    }
+
+    /// Requires that these peers all hear each other within `millis`. Each taps Regroup once at most,
+    /// a second after being told.
     #[track_caller]
-    pub fn talk_by_pressing(&mut self, peers: &str, millis: u64) -> &mut Self {
-        for tenth in 0..millis / 100 {
-            if tenth % 10 == 0 {
-                self.press(peers);
-            }
-            if self.advance(100).all_hear(peers) {
+    pub fn talk_by_regrouping(&mut self, peers: &str, millis: u64) -> &mut Self {
+        let mut waiting = BTreeMap::from_iter(parse(peers).iter().map(|person| (person, 0)));
+        for tenth in 1..=millis / 100 {
+            waiting.retain(|&person, tenths| {
+                *tenths = if self.is_told(person) { *tenths + 1 } else { 0 };
+                *tenths <= 10 || self.command(person, Peer::regroup).is_err()
+            });
+            // At first they may still seem to hear somebody who has just gone.
+            if self.advance(100).all_hear(peers) && tenth > 2 {
                 return self;
             }
         }

@@ -47,14 +47,19 @@ fn a_blackout_in_mid_join_closes_though_the_newcomer_never_comes_back() {
 
 /// Half of an even list and its newcomer are a majority, and could have gone on.
 #[test]
-fn where_that_newcomer_must_sign_the_rest_talk_in_a_side_call() {
+fn where_that_newcomer_must_sign_the_rest_are_told_and_regroup() {
     let mut call = call_by_hand(4);
     let votes = |(_, trace): &(_, Trace)| matches!(trace, Trace::VoteSaved(..));
     let (id, ticket) = (call.calls(0), call.advance(500).invite(0));
     call.take_traces();
     call.join("4", &ticket).within(2_000, |call| call.take_traces().iter().any(votes));
-    call.make("4", "kill").restart("0-3", "intact").advance(1_000).talk_by_pressing("0-3", 3_000);
-    assert!(call.advance(10_000).all_hear("0-3") && call.calls(0) == id);
+    // Those who did not vote wait for a closing first.
+    call.make("4", "kill")
+        .restart("0-3", "intact")
+        .advance(1_000)
+        .within(3_000, |call| (0..4).all(|it| call.is_told(it)));
+    assert!(call.advance(10_000).are_apart("0-3", "0-3") && call.calls(0) == id);
+    call.talk_by_regrouping("0-3", 3_000);
 }
 
 #[test]

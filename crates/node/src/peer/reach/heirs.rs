@@ -56,7 +56,7 @@ impl Peer {
     pub(in crate::peer) fn inherit_from_relatives(&mut self, at: usize) {
         let Some(root) = self.calls[at].root() else { return };
         for other in (0..self.calls.len()).filter(|other| *other != at) {
-            if self.calls[other].root() == Some(root) && !self.calls[other].membership.is_side() {
+            if self.calls[other].root() == Some(root) {
                 self.inherit_from(at, other);
             }
         }
