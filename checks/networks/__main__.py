@@ -1,7 +1,6 @@
 """Checks that peers find each other on real networks: `python3 checks/networks`. See README.md."""
 
 import os
-import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -11,9 +10,10 @@ sys.path.append(str(Path(__file__).parents[1] / "outside"))
 import crossing
 import finding
 import hazards
+import judges
 import radio
-from running import Story, parse, play
-from verdict import judge
+from running import Story, parse, play_isolated, played_inside
+from verdict import EVERYWHERE, judge
 
 # Longest first.
 SHARING: list[Story] = [
@@ -55,29 +55,19 @@ ALONE: list[Story] = [
 ON_REQUEST: list[Story] = [finding.idle_crowd]
 STORIES = {story.__name__: story for story in SHARING + ALONE + ON_REQUEST}
 
-# A story gets a network, a /run and processes of its own, so it can reach nothing outside, and
-# leaves nothing behind.
-UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+# No story here expels anybody, or parts a majority from a minority for long.
+PROVEN = set(EVERYWHERE) - {
+    judges.only_the_seated_hear,
+    judges.the_barred_hear_nothing,
+}
 
 
 def main() -> int:
     options = parse("checks/networks", __doc__, list(STORIES))
     if options.judge:
-        return judge(options.judge, whole_run=False)
-    if os.getpid() == 1 and "STORY_INSIDE" in os.environ:
-        subprocess.run(["mount", "-t", "tmpfs", "run", "/run"], check=True)
-        os.environ.pop("MUSTER_NO_DISCOVERY", None)
-        play(STORIES[options.stories[0]], options.muster, options.out.parent, options.seed)
+        return judge(options.judge, set())
+    if played_inside(STORIES, options):
         return 0
-
-    def isolate(story: Story) -> None:
-        root = [] if os.geteuid() == 0 else ["--map-root-user"]
-        line = [sys.executable, str(Path(__file__).parent), story.__name__]
-        line += ["--muster", str(options.muster), "--out", str(options.out / story.__name__)]
-        subprocess.run(
-            [*UNSHARE, *root, *line], env={**os.environ, "STORY_INSIDE": "1"}, check=True
-        )
-
     print(f"Records go to {options.out}", flush=True)
     wanted = options.stories or [story.__name__ for story in SHARING + ALONE]
     for stories, at_once in (
@@ -85,8 +75,9 @@ def main() -> int:
         (ALONE + ON_REQUEST, 1),
     ):
         with ThreadPoolExecutor(at_once) as pool:
-            list(pool.map(isolate, (s for s in stories if s.__name__ in wanted)))
-    return judge(options.out, whole_run=False)
+            chosen = (story for story in stories if story.__name__ in wanted)
+            list(pool.map(lambda story: play_isolated(story, options), chosen))
+    return judge(options.out, set() if options.stories else PROVEN)
 
 
 if __name__ == "__main__":

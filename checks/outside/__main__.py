@@ -10,19 +10,28 @@ import earshot
 import figures
 import floods
 import inputs
+import large
 import paperwork
 import rings
+import rounds
 import splits
 import tablets
 from running import Story, parse, play
-from verdict import judge
+from verdict import EVERYWHERE, judge
 
-# Longest first. Three at a time make about 30 processes.
+import sound
+
+# Longest first. Four at a time make about 40 processes.
 SHARING: list[Story] = [
+    rounds.channel_rounds,
+    rounds.channel_rounds_unicast,
+    rounds.ticket_rounds,
+    rounds.ticket_rounds_unicast,
     rings.long_waits,
     crashes.churn,
     channels.rough_night,
     earshot.earshot,
+    rounds.multicast_fails,
     rings.ringing,
     crashes.blackouts,
     splits.uneven_split,
@@ -30,6 +39,7 @@ SHARING: list[Story] = [
     inputs.bad_input,
     splits.even_split,
     tablets.lost_tablet,
+    sound.real_sound,
     channels.morning,
     channels.halves,
     channels.two_calls,
@@ -57,21 +67,28 @@ ALONE: list[Story] = [
     paperwork.enrolment,
     figures.figures,
 ]
-STORIES = {story.__name__: story for story in SHARING + ALONE}
+LARGE: list[Story] = [
+    large.storm_of_50,
+    large.storm_of_50_on_a_channel,
+    large.split_33_27,
+    large.split_33_27_on_a_channel,
+]
+GROUPS = {"small": SHARING + ALONE, "large": LARGE}
+NAMES = GROUPS | {story.__name__: [story] for story in SHARING + ALONE + LARGE}
 
 
 def main() -> int:
-    options = parse("checks/outside", __doc__, list(STORIES))
+    options = parse("checks/outside", __doc__, list(NAMES))
     if options.judge:
-        return judge(options.judge, whole_run=False)
+        return judge(options.judge, set())
     out = options.out
     print(f"Seed {options.seed}. Records go to {out}", flush=True)
-    for stories, at_once in ((SHARING, 3), (ALONE, 1)):
-        chosen = [s for s in stories if s.__name__ in (options.stories or STORIES)]
-        jobs = [(story, options.muster, out, options.seed) for story in chosen]
+    wanted = {story for name in options.stories or GROUPS for story in NAMES[name]}
+    for stories, at_once in ((SHARING, 4), (ALONE + LARGE, 1)):
+        jobs = [(story, options.muster, out, options.seed) for story in stories if story in wanted]
         with Pool(at_once, maxtasksperchild=1) as pool:
             pool.starmap(play, jobs, chunksize=1)
-    return judge(out, whole_run=not options.stories)
+    return judge(out, set(EVERYWHERE) if wanted >= set(SHARING) else set())
 
 
 if __name__ == "__main__":

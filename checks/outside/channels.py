@@ -8,7 +8,7 @@ from history import History
 from network import Network
 from office import CHANNEL, Office, on_channel
 from peer import Peer
-from scene import Scene
+from scene import TOLD_S, Scene, wait
 from wire import check_wire
 
 TOPIC = "channels"
@@ -38,6 +38,13 @@ def morning(scene: Scene) -> None:
             scene.whole(TOPIC, f"{text} with last night's call saved enter today's", members)
         scene.claim(TOPIC, "another organisation's MED-1 is apart", not foreigner.seated)
         check_wire(scene, list(network.datagrams))
+
+
+def come_back(scene: Scene, person: Peer) -> None:
+    """Somebody with a saved call meets another that has a quorum: a seat, or word and one act."""
+    if not wait(lambda: bool(person.seated), person.started_at + TOLD_S - time.monotonic()):
+        scene.told(person)
+        scene.regroup(person)
 
 
 def halves(scene: Scene) -> None:

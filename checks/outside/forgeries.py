@@ -44,6 +44,19 @@ def expelled_and_heard(history: History) -> None:
     history.all("hearing")[-1].data["speakers"].append(heard)
 
 
+def barred_and_hearing(history: History) -> None:
+    poll = next(p for p in history.all("poll") if p.data["motion"] == "expel" and p.data["carried"])
+    device = history.all("started", poll.who)[0].data["device"]
+    heard = {"call": "another", "speakers": [{"device": device, "recent": 1}]}
+    barred = history.homes[poll.data["device"]]
+    history.entries.append(Entry(poll.at + 2, barred, "hearing", heard))
+
+
+def fork_alarm(history: History) -> None:
+    view = history.all("view")[0]
+    history.entries.append(Entry(view.at, view.who, "forked", {}))
+
+
 def earlier_frames(history: History) -> None:
     first = next(line for line in history.all("hearing") if line.data["speakers"])
     first.data["speakers"][0]["frames"] += 50
@@ -69,6 +82,15 @@ def leave_on_the_small_side(history: History) -> None:
         "how": "left",
     }
     history.entries.append(Entry(split.at + 1, who, "ended", left))
+
+
+def new_call_on_the_small_side(history: History) -> None:
+    began, ended, side = history.splits()[0]
+    view = next(
+        view for view in reversed(history.all("view")) if view.at < began and view.who in side
+    )
+    data = view.data | {"call": "another"}
+    history.entries.append(Entry(min(began + 0.3, ended), view.who, "view", data))
 
 
 def late_views(history: History) -> None:
@@ -134,6 +156,10 @@ FORGERIES: dict[Judge, Callable[[History], None]] = {
     judges.same_list: two_lists,
     judges.majority_was_there: view_from_the_dead,
     judges.only_the_seated_hear: expelled_and_heard,
+    judges.no_false_alarm: fork_alarm,
+    judges.the_barred_hear_nothing: barred_and_hearing,
+    judges.minority_starts_nothing: new_call_on_the_small_side,
+    judges.the_seated_are_heard: deaf_member,
     judges.nothing_from_before: earlier_frames,
     judges.never_back: older_view,
     judges.never_live_in_the_past: no_view_after_restart,

@@ -1,8 +1,10 @@
 """Questions about a finished record."""
 
 import math
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
+from operator import attrgetter
 
 from record import Entry
 
@@ -11,6 +13,10 @@ HALTS = {"kill", "stop", "exit"}
 PAUSES = {"regrouping", "muting"}
 PARTINGS = {"hang_up", "expelling"} | PAUSES
 DISTURBANCES = BEGINS | HALTS | PARTINGS
+ACTS = {"regrouping", "opening"}
+"""What a person does on purpose to leave a frozen call."""
+SILENCERS = {"muting", "withheld", "unverified", "disk_full"}
+TIME = attrgetter("at")
 
 
 class History:
@@ -28,25 +34,74 @@ class History:
             self.first_reports.setdefault((view.data["call"], view.data["number"]), view)
         self.blur = max((e.data.get("within_s", 0) for e in self.all("split")), default=0)
         """By how much a split that was made from outside may have begun later, or ended sooner."""
+        self._splits = [
+            (split.at, self.next("", "heal", split.at), set(split.data["side"]))
+            for split in self.all("split")
+        ]
+        self._seated: dict[tuple[str, float], set[str]] = {}
+        self._seatings: dict[tuple[str | None, str], dict[str, list[list[float]]]] = {}
 
     def all(self, what: str, who: str | None = None) -> list[Entry]:
         return self._index[who, what]
 
+    def last(self, who: str, what: str, at: float) -> Entry | None:
+        entries = self.all(what, who)
+        before = bisect_right(entries, at, key=TIME)
+        return entries[before - 1] if before else None
+
+    def next(self, who: str, what: str, at: float) -> float:
+        entries = self.all(what, who)
+        before = bisect_right(entries, at, key=TIME)
+        return entries[before].at if before < len(entries) else math.inf
+
     def seated(self, view: Entry) -> set[str]:
-        return {self.homes.get(device, device) for device in view.data["devices"]}
+        key = view.who, view.at
+        if key not in self._seated:
+            self._seated[key] = {self.homes.get(d, d) for d in view.data["devices"]}
+        return self._seated[key]
 
     def views(self, who: str, call: str) -> list[Entry]:
         return [view for view in self.all("view", who) if view.data["call"] == call]
 
+    def seatings(self, who: str | None, other: str, call: str) -> list[list[float]]:
+        """The spans in which the latest view of `who`, or else of anybody, seated `other`."""
+        if (who, call) not in self._seatings:
+            firsts = [view for (of, _), view in sorted(self.first_reports.items()) if of == call]
+            spans: dict[str, list[list[float]]] = defaultdict(list)
+            before: set[str] = set()
+            for view in self.views(who, call) if who else firsts:
+                for gone in before - self.seated(view):
+                    spans[gone][-1][1] = view.at
+                for new in self.seated(view) - before:
+                    spans[new].append([view.at, math.inf])
+                before = self.seated(view)
+            self._seatings[who, call] = spans
+        return self._seatings[who, call][other]
+
     def seconds_seating(self, who: str, other: str, call: str, since: float, until: float) -> float:
         """For how much of the span the latest view of `who` seated `other`."""
-        views = self.views(who, call)
         # With a full or slow disk it talks under views that it has yet to report.
-        if self.is_full(who, since, until) or self.all("disk_slow", who):
-            views = [view for (of, _), view in sorted(self.first_reports.items()) if of == call]
-        ends = [*(view.at for view in views[1:]), math.inf]
-        spans = ((max(v.at, since), min(end, until), v) for v, end in zip(views, ends))
-        return sum(b - a for a, b, view in spans if a < b and other in self.seated(view))
+        lags = self.is_full(who, since, until) or self.all("disk_slow", who)
+        spans = self.seatings(None if lags else who, other, call)
+        return sum(max(min(end, until) - max(start, since), 0) for start, end in spans)
+
+    def seats_since(self, who: str, other: str, call: str, at: float) -> float:
+        """Since when this life of `who` has been in the call with `other`. Infinite if it is not."""
+        partings = [*self.all("moved", who), *self.all("ended", who)]
+        left = [e.at for e in partings if e.data["call"] == call and e.at <= at]
+        after = max([self.latest(who, {"start"}, at), *left])
+        entered = (v.at for v in self.all("view", who) if v.at > after and v.data["call"] == call)
+        spans = (start for start, end in self.seatings(who, other, call) if start <= at < end)
+        return max(next(entered, math.inf), next(spans, math.inf))
+
+    def talks_since(self, who: str, at: float) -> float:
+        """Since when this peer has been sending test frames. Infinite if that is not sure."""
+        start = self.last(who, "start", at)
+        if not start or "synthetic" not in start.data["line"]:
+            return math.inf
+        opened = start.at if start.data["line"][0] in ("call", "join") else -math.inf
+        since = max(opened, self.latest(who, {"pressing"}, at))
+        return since if since >= max(start.at, self.latest(who, SILENCERS, at)) else math.inf
 
     def is_full(self, who: str, since: float, until: float) -> bool:
         """Whether the peer's disk was full at some moment of the span."""
@@ -66,8 +121,8 @@ class History:
         )
 
     def latest(self, who: str, kinds: set[str], at: float) -> float:
-        times = (e.at for kind in kinds for e in self.all(kind, who) if e.at <= at)
-        return max(times, default=-math.inf)
+        lasts = (self.last(who, kind, at) for kind in kinds if self._index.get((who, kind)))
+        return max((entry.at for entry in lasts if entry), default=-math.inf)
 
     def ran(self, who: str, since: float, until: float) -> bool:
         """Whether the peer ran at some moment of the span."""
@@ -85,11 +140,24 @@ class History:
                 since = max(since, ended if ended <= at else math.inf)
         return since
 
-    def splits(self) -> Iterator[tuple[float, float, set[str]]]:
+    def splits(self) -> list[tuple[float, float, set[str]]]:
         """When each split began and ended, and who was on its far side."""
-        for split in self.all("split"):
-            heals = (heal.at for heal in self.all("heal") if heal.at > split.at)
-            yield split.at, min(heals, default=math.inf), set(split.data["side"])
+        return self._splits
+
+    def parted(self, one: str, other: str, since: float, until: float) -> bool:
+        """Whether one split lay between the two for the whole span."""
+        return any(
+            began + self.blur < since
+            and until < ended - self.blur
+            and (one in far) != (other in far)
+            for began, ended, far in self.splits()
+        )
+
+    def were_cut_off_together(self, one: str, other: str, since: float, until: float) -> bool:
+        return any(
+            began < until and since < ended and (one in far) == (other in far)
+            for began, ended, far in self.splits()
+        )
 
     def line(self, hearing: Entry) -> str:
         """One id for a call and all those between which the listener has moved."""

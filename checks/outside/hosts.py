@@ -10,7 +10,7 @@ from pathlib import Path
 
 from channels import back_up, revive
 from joint import JOINT_JUDGES, merge
-from judges import minority_changes_nothing
+from judges import minority_changes_nothing, minority_starts_nothing, the_barred_hear_nothing
 from logbook import read_logs
 from office import CHANNEL, Office, callsign
 from peer import Peer
@@ -130,7 +130,8 @@ def play(options: argparse.Namespace) -> int:
 def judge(options: argparse.Namespace) -> int:
     history = merge(options.folder, options.faults)
     rules = EVERYWHERE | JOINT_JUDGES
-    proven = set(rules) - (set() if history.all("split") else {minority_changes_nothing})
+    of_splits = {minority_changes_nothing, minority_starts_nothing}
+    proven = set(rules) - {the_barred_hear_nothing} - (set() if history.all("split") else of_splits)
     return verdict({"hosts": history}, rules, proven)
 
 

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from history import HALTS, PARTINGS, History
-from judges import SETTLE_S, Finding, Judge
+from judges import SETTLE_S, Finding, Judge, played
 from record import Entry, Json, in_order, load
 from scene import PROGRESS_S
 from schedule import cast
@@ -72,11 +72,6 @@ def on_the_channel(history: History) -> list[str]:
     return sorted(who for who in history.homes.values() if who.startswith(("member", "visitor")))
 
 
-def played(history: History, hearing: Entry) -> set[str]:
-    speakers = hearing.data["speakers"]
-    return {history.homes.get(s["device"], "a stranger") for s in speakers if s["recent"]}
-
-
 def the_settled_hear_each_other(history: History) -> Iterator[Finding]:
     """Each second, all whom nothing has been done to for 10 s hear each other."""
     first, last = history.all("start")[0].at, history.entries[-1].at
@@ -93,7 +88,7 @@ def the_settled_hear_each_other(history: History) -> Iterator[Finding]:
         }
         for who in settled:
             lines = [h for h in history.all("hearing", who) if at - SETTLE_S < h.at <= at]
-            unheard = settled - {who} - (played(history, lines[-1]) if lines else set())
+            unheard = settled - {who} - set(played(history, lines[-1]) if lines else ())
             yield Finding(not unheard, Entry(at, who, "", {}), f"does not hear {sorted(unheard)}")
 
 
@@ -124,7 +119,7 @@ def the_revoked_stay_out(history: History) -> Iterator[Finding]:
     yield Finding(told, given, "the tablet was not expelled")
     for hearing in history.all("hearing", "tablet"):
         if hearing.at > given.at + PROGRESS_S:
-            yield Finding(not played(history, hearing) & holders, hearing, "the tablet hears")
+            yield Finding(not holders & set(played(history, hearing)), hearing, "the tablet hears")
     for start in history.all("start", "tablet")[1:]:
         due = start.at + PROGRESS_S
         if is_clear(history, "tablet", start.at, due):

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from history import History
+from history import ACTS, History
 from record import Entry
 
 REKEY_S = 2.0
@@ -12,7 +12,7 @@ GAP_MS = 500
 SLACK_S = 0.25
 """An event is timed when it is read from a pipe, a little after what it tells of."""
 COMPANIONS_S = 10.0
-"""How long those who were dropped together may keep their old key once they are back."""
+"""How long after a heal those who were dropped together may take to have seats again."""
 OVERLAP_S = 3.0
 """How long a peer that has moved to another call goes on hearing the old one."""
 STRAGGLER_S = 15.0
@@ -36,11 +36,12 @@ def same_list(history: History) -> Iterator[Finding]:
 
 
 def majority_was_there(history: History) -> Iterator[Finding]:
-    """A view appears only where a majority of the one before has just been running."""
+    """A view appears only where a majority of the one before has just been running, in reach."""
     for (call, number), view in history.first_reports.items():
         if before := history.first_reports.get((call, number - 1)):
-            voters = history.seated(before)
-            there = {who for who in voters if history.ran(who, view.at - REKEY_S, view.at)}
+            voters, span = history.seated(before), (view.at - REKEY_S, view.at)
+            running = {who for who in voters if history.ran(who, *span)}
+            there = {who for who in running if not history.parted(who, view.who, *span)}
             yield Finding(2 * len(there) > len(voters), view, f"view {number}: only {there}")
 
 
@@ -70,26 +71,44 @@ def only_the_seated_hear(history: History) -> Iterator[Finding]:
                     ahead = (move.data["successor"], since, until)
                     if seconds := history.seconds_seating(speaker, hearing.who, *ahead):
                         spoken, listed = max(spoken, 50 * seconds), True
-            companions = any(
-                {hearing.who, speaker} <= side
-                and split < hearing.at < healed + COMPANIONS_S + SETTLE_S
-                and any(
-                    history.seconds_seating(speaker, hearing.who, call, split, hearing.at)
-                    for call, _, _ in spans
-                )
-                for split, healed, side in history.splits()
-            )
-            if companions:
-                spoken, listed = max(spoken, 50 * (until - since)), True
+            # A speaker that has no seat yet may talk to those who were dropped with it.
+            listed = listed or are_companions(history, hearing, speaker)
             # The frame that is being captured at either end of a seat may count or not.
             held = listed and spoken > 0 and heard["recent"] <= spoken + 2
             yield Finding(held, hearing, f"{heard['recent']} frames of {speaker}'s {spoken:.0f}")
+
+
+def are_companions(history: History, hearing: Entry, speaker: str) -> bool:
+    lately = hearing.at - COMPANIONS_S - SETTLE_S
+    return history.were_cut_off_together(hearing.who, speaker, lately, hearing.at)
 
 
 def overlap_end(history: History, move: Entry, speaker: str) -> float:
     followed = [m.at for m in history.all("moved", speaker) if m.data["call"] == move.data["call"]]
     both_moved = max(move.at, max(followed, default=math.inf))
     return min(both_moved + OVERLAP_S, move.at + STRAGGLER_S) + SLACK_S
+
+
+def the_barred_hear_nothing(history: History) -> Iterator[Finding]:
+    """In no call does an expelled device play somebody who saw that vote carried."""
+    for poll in history.all("poll"):
+        if poll.data["motion"] == "expel" and poll.data["carried"]:
+            barred = history.homes.get(poll.data["device"], "a stranger")
+            starts = history.all("start", poll.who)
+            harms = (s.at for s in starts if s.at > poll.at and s.data["disk"] != "intact")
+            forgotten = min(harms, default=math.inf)
+            for hearing in history.all("hearing", barred):
+                # A stopped listener finds older frames waiting in its socket.
+                since = max(poll.at, history.latest(barred, {"cont"}, hearing.at))
+                if since + SETTLE_S < hearing.at < forgotten:
+                    frames = played(history, hearing).get(poll.who, 0)
+                    yield Finding(not frames, hearing, f"{frames} frames of {poll.who}")
+
+
+def played(history: History, hearing: Entry) -> dict[str, int]:
+    """How many frames of each speaker this second had, if any."""
+    speakers = (s for s in hearing.data["speakers"] if s["recent"])
+    return {history.homes.get(s["device"], "a stranger"): s["recent"] for s in speakers}
 
 
 def nothing_from_before(history: History) -> Iterator[Finding]:
@@ -116,15 +135,10 @@ def never_back(history: History) -> Iterator[Finding]:
 
 
 def never_live_in_the_past(history: History) -> Iterator[Finding]:
-    """Whatever its disk holds, a restarted peer plays audio only in a view newer than before.
-
-    The members of a side call are played as part of the old call, but under that call's own key.
-    """
+    """Whatever its disk holds, a restarted peer plays audio only in a view newer than before."""
     for _, hearing in history.seconds_heard():
         born = history.latest(hearing.who, {"start"}, hearing.at)
-        told = [e for e in history.all("beside", hearing.who) if born < e.at < hearing.at][-1:]
-        beside = {who for e in told for call in e.data["beside"] for who in call["members"]}
-        if any(it["recent"] and it["name"] not in beside for it in hearing.data["speakers"]):
+        if played(history, hearing):
             views = history.views(hearing.who, hearing.data["call"])
             if before := [view.data["number"] for view in views if view.at < born]:
                 now = [v.data["number"] for v in views if born < v.at < hearing.at + SLACK_S]
@@ -149,6 +163,57 @@ def minority_changes_nothing(history: History) -> Iterator[Finding]:
                     ]
                     changes = [change for change in changes if since < change.at < until]
                     yield Finding(not changes, (changes or [last])[0], f"{who} changed the list")
+
+
+def minority_starts_nothing(history: History) -> Iterator[Finding]:
+    """Beside a frozen call nobody gets a seat in a new one, unless a person has asked for that.
+
+    A member that has its key must ask for itself. One that has restarted may also press. A
+    newcomer may enter a call that anybody on its side asked for.
+    """
+    everybody = set(history.homes.values())
+    for began, ended, far in history.splits():
+        since, until = began + history.blur + SLACK_S, ended - history.blur
+        for side in (far, everybody - far):
+            frozen = {who for who in side if is_in_a_minority(history, who, side, since)}
+            for who in side if frozen else ():
+                # A side call has no `view`.
+                seats = history.all("view", who) + history.all("beside", who)
+                known = {view.data["call"] for view in history.all("view", who) if view.at < since}
+                new = [
+                    seat
+                    for seat in seats
+                    if since < seat.at < until
+                    and (seat.data.get("beside") or seat.data["call"] not in known)
+                    and any(remembers(history, member, since, seat.at) for member in frozen)
+                ]
+                unasked = [seat for seat in new if not asked(history, seat, began, side, frozen)]
+                where = unasked[0] if unasked else Entry(began, who, "", {})
+                yield Finding(not unasked, where, f"a `{where.what}` that nobody asked for")
+
+
+def is_in_a_minority(history: History, who: str, side: set[str], at: float) -> bool:
+    view = history.last(who, "view", at)
+    if not view or history.latest(who, {"ended", "hang_up", "expelling"}, at) > view.at:
+        return False
+    return 2 * len(history.seated(view) & side) <= len(history.seated(view))
+
+
+def remembers(history: History, who: str, since: float, until: float) -> bool:
+    """Whether the peer runs at the end of the span, with the record that it had at the start."""
+    starts = (s for s in history.all("start", who) if since < s.at < until)
+    kept = all(start.data["disk"] == "intact" for start in starts)
+    left = history.latest(who, {"hang_up"}, until) > since
+    return kept and not left and history.ran(who, until, until)
+
+
+def asked(history: History, seat: Entry, since: float, side: set[str], frozen: set[str]) -> bool:
+    if seat.who not in frozen or not remembers(history, seat.who, since, seat.at):
+        return any(history.latest(who, ACTS, seat.at) > since for who in side)
+    restarted = history.latest(seat.who, {"start"}, seat.at) > since
+    if restarted and history.latest(seat.who, {"pressing"}, seat.at) > since:
+        return any(history.latest(who, ACTS, seat.at) > since for who in side)
+    return history.latest(seat.who, ACTS, seat.at) > since
 
 
 def rekey_in_time(history: History) -> Iterator[Finding]:
@@ -188,7 +253,8 @@ def gaps(history: History) -> Iterator[tuple[Entry, str, int]]:
     """The longest gap, in ms, of each second of each pair that stays.
 
     A pair stays from when the listener is seen to hear the speaker, until either is disturbed.
-    It stays through a merge of calls.
+    It stays through a merge of calls. A dropped listener does not stay: it may miss a speaker
+    who was dropped with it, and has a seat again sooner.
     A second with few frames counts as the gap that they add up to.
     """
     heard_at: dict[tuple[str, str, str], float] = {}
@@ -199,17 +265,63 @@ def gaps(history: History) -> Iterator[tuple[Entry, str, int]]:
             pair = hearing.who, speaker, line
             settled = history.calm_since(hearing.who, speaker, hearing.at) + SETTLE_S
             heard = speakers.get(speaker, {"recent": 0, "gap_ms": 0})
-            if heard_at.get(pair, -1) >= settled:
+            if heard_at.get(pair, -1) >= settled and not awaits_its_seat(
+                history, hearing, speaker, heard_at[pair] - SETTLE_S
+            ):
                 missing = round((hearing.at - began) * 1000) - 20 * heard["recent"]
                 yield hearing, speaker, max(heard["gap_ms"], missing if missing > GAP_MS else 0)
             if heard["recent"]:
                 heard_at[pair] = hearing.at
 
 
+def awaits_its_seat(history: History, hearing: Entry, speaker: str, since: float) -> bool:
+    """Whether a companion has had a view without the listener since then."""
+    if not are_companions(history, hearing, speaker):
+        return False
+    dropped = history.seatings(None, speaker, hearing.data["call"])
+    spans = history.seatings(speaker, hearing.who, hearing.data["call"])
+    until = hearing.at + SLACK_S
+    ends = [*(start for start, _ in spans[1:]), math.inf]
+    return any(
+        omitted < until and since < seated and any(abs(omitted - s) < REKEY_S for s, _ in dropped)
+        for (_, omitted), seated in zip(spans, ends)
+    )
+
+
+def the_seated_are_heard(history: History) -> Iterator[Finding]:
+    """Of two undisturbed peers who list each other, one who talks is played within 2 s."""
+    heard_at: dict[tuple[str, str], float] = {}
+    for began, hearing in history.seconds_heard():
+        listener, call, frames = hearing.who, hearing.data["call"], played(history, hearing)
+        for speaker in set(history.homes.values()) - {listener}:
+            since = max(
+                history.talks_since(speaker, hearing.at),
+                history.calm_since(listener, speaker, hearing.at),
+            )
+            if since > began:
+                continue
+            for one, other in ((listener, speaker), (speaker, listener)):
+                since = max(since, history.seats_since(one, other, call, hearing.at))
+            if since > began or heard_at.get((listener, speaker), -math.inf) > since:
+                continue
+            silent_s = hearing.at - 0.02 * frames.get(speaker, 0) - since
+            yield Finding(silent_s <= REKEY_S, hearing, f"none of {speaker} for {silent_s:.1f} s")
+            if speaker in frames:
+                heard_at[listener, speaker] = hearing.at
+
+
 def no_long_gap(history: History) -> Iterator[Finding]:
     """No pair that stays has a gap over 500 ms."""
     for hearing, speaker, gap_ms in gaps(history):
         yield Finding(gap_ms <= GAP_MS, hearing, f"{gap_ms} ms without {speaker}")
+
+
+def no_false_alarm(history: History) -> Iterator[Finding]:
+    """No story copies a key, or runs one identity twice, so nobody reports a fork or a twin."""
+    for who in set(history.homes.values()):
+        alarms = history.all("forked", who) + history.all("twin", who)
+        where = (alarms or history.all("started", who))[0]
+        yield Finding(not alarms, where, f"it reports `{where.what}`")
 
 
 def no_crash(history: History) -> Iterator[Finding]:
@@ -234,12 +346,16 @@ Judge = Callable[[History], Iterator[Finding]]
 JUDGES: dict[Judge, str] = {
     same_list: "one view",
     majority_was_there: "one view",
+    no_false_alarm: "one view",
     only_the_seated_hear: "secrecy",
+    the_barred_hear_nothing: "secrecy",
     nothing_from_before: "secrecy",
     never_back: "disk",
     never_live_in_the_past: "disk",
     minority_changes_nothing: "minority",
+    minority_starts_nothing: "minority",
     rekey_in_time: "time",
+    the_seated_are_heard: "time",
     no_long_gap: "time",
     no_crash: "commands",
 }

@@ -67,16 +67,24 @@ def a_majority_signed(history: History) -> Iterator[Finding]:
     for book, row, before, after in changes(history):
         if before:
             seats = dict(zip(before.data["devices"], before.data["members"]))
-            voters = {device_named(name, seats) for name in row["members"]}
-            held = None not in voters and 2 * len(voters) > len(seats)
+            held = are_distinct_seats(row["members"], seats) and 2 * len(row["members"]) > len(
+                seats
+            )
             yield Finding(held, after, f"{book.who} logs votes of {row['members']}")
 
 
-def device_named(name: str, seats: dict[str, str]) -> str | None:
-    """A log adds the start of the device's id to a name that it has seen on two devices."""
-    plain, _, digits = name.partition("#")
-    fits = (d for d, seat in seats.items() if seat.split("#")[0] == plain and d.startswith(digits))
-    return next(fits, None)
+def are_distinct_seats(names: list[str], seats: dict[str, str]) -> bool:
+    """A log adds the start of the device's id to a name only if the new view has it twice."""
+    free = dict(seats)
+    for name in sorted(names, key=lambda name: "#" not in name):
+        plain, _, digits = name.partition("#")
+        fits = [
+            d for d, seat in free.items() if seat.split("#")[0] == plain and d.startswith(digits)
+        ]
+        if not fits:
+            return False
+        del free[fits[0]]
+    return True
 
 
 def no_change_is_missing(history: History) -> Iterator[Finding]:

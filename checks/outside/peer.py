@@ -6,6 +6,8 @@ import signal
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -45,6 +47,8 @@ class Peer:
         self.command_prefix: list[str] = []
         """The same for short commands."""
         self.audio = "synthetic"
+        self.microphone = subprocess.DEVNULL
+        """The descriptor of its standard input."""
         self.options: list[str] = []
         self.events: list[Entry] = []
         """Those of the present life."""
@@ -59,19 +63,25 @@ class Peer:
         line += ["--listen", self.listen, "--name", name or self.name, *self.options]
         self.events = []
         self.started_at = self.record.add(self.name, "start", {"line": line, "disk": disk}).at
+        if "--open" in words:
+            self.record.add(self.name, "opening")
+        # With `--speaker -` sound takes standard output, and events standard error.
+        plays = "--speaker" in line
         with self.home.with_suffix(".stderr").open("ab") as errors:
             self.process = subprocess.Popen(
                 [*self.prefix, str(self.muster), *line],
-                stdin=subprocess.DEVNULL,
+                stdin=self.microphone,
                 stdout=subprocess.PIPE,
-                stderr=errors,
+                stderr=subprocess.PIPE if plays else errors,
             )
         self.reader = threading.Thread(target=self._read, args=(self.process,))
         self.reader.start()
         return self
 
     def _read(self, process: subprocess.Popen[bytes]) -> None:
-        for line in process.stdout or []:
+        for line in process.stderr or process.stdout or []:
+            if process.stderr and not line.startswith(b"{"):
+                continue
             try:
                 event = json.loads(line)
                 self.events.append(self.record.add(self.name, event.pop("event"), event))
@@ -82,7 +92,9 @@ class Peer:
     def line(self, *words: str) -> list[str]:
         return [*self.command_prefix, str(self.muster), *words, "--home", str(self.home)]
 
-    def command(self, *words: str, given: str = "", form: tuple[str, ...] = ("--json",)) -> Reply:
+    def command(
+        self, *words: str, given: str = "", form: tuple[str, ...] = ("--json",), limit: float = 15
+    ) -> Reply:
         """Runs a command on this home to its end, with `given` on standard input."""
         began = time.monotonic()
         line = self.line(*words, *form)
@@ -90,13 +102,31 @@ class Peer:
         env = None if self.command_prefix else os.environ | {"MUSTER_NO_DISCOVERY": "1"}
         try:
             done = subprocess.run(
-                line, input=given, env=env, capture_output=True, text=True, timeout=15, check=False
+                line,
+                input=given,
+                env=env,
+                capture_output=True,
+                text=True,
+                timeout=limit,
+                check=False,
             )
             reply = Reply(done.returncode, done.stdout, done.stderr, time.monotonic() - began)
-        except subprocess.TimeoutExpired:
-            reply = Reply(-1, "", "still running after 15 s", 15)
+        except subprocess.TimeoutExpired as late:
+            out, error = ((said or b"").decode() for said in (late.stdout, late.stderr))
+            reply = Reply(-1, out, error, limit)
         self.record.add(self.name, "command", {"line": words, **vars(reply)})
         return reply
+
+    @contextmanager
+    def talking(self, *words: str) -> Iterator[None]:
+        """Holds the button."""
+        self.record.add(self.name, "pressing")
+        with subprocess.Popen(self.line("talk", *words), stdout=subprocess.DEVNULL) as talk:
+            try:
+                yield
+            finally:
+                self.record.add(self.name, "muting")
+                talk.terminate()
 
     def ticket(self) -> str:
         return str(self.command("invite").last["ticket"])
@@ -133,9 +163,26 @@ class Peer:
         """The latest such event of this life, or nothing."""
         return next((e.data for e in reversed(self.events) if e.what == event), {})
 
+    def seen(self, event: str, since: float = 0) -> list[Entry]:
+        """Such events of this life."""
+        return [entry for entry in self.events if entry.what == event and entry.at > since]
+
+    def heard(self, speaker: "Peer", since: float = 0) -> list[Json]:
+        """What each `hearing` event says of the speaker."""
+        lines = (entry.data["speakers"] for entry in self.seen("hearing", since))
+        device = speaker.device
+        return [heard for line in lines for heard in line if heard["device"] == device]
+
+    def frames(self, speaker: "Peer", since: float = 0) -> int:
+        return sum(heard["recent"] for heard in self.heard(speaker, since))
+
+    @property
+    def phase(self) -> str:
+        return str(self.last("phase").get("phase"))
+
     @property
     def device(self) -> str:
-        return str(self.last("started").get("device"))
+        return str(next((e.data["device"] for e in self.events if e.what == "started"), None))
 
     @property
     def address(self) -> tuple[str, int]:

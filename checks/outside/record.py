@@ -15,10 +15,10 @@ Json = dict[str, Any]
 class Entry:
     """One thing that happened. `what` is an event's name, or one of the check's own words.
 
-    Those are `start`, `kill`, `stop`, `cont`, `hang_up`, `expelling`, `regrouping`, `muting`,
-    `disk_full`, `disk_freed`, `exit`, `command`, `logbook`, `split`, `heal`, `stall`, `claim` and
-    `figure`; and across hosts `host`, `answering`, `finished` and `outage`. `who` names a home, or
-    is empty.
+    Those are `start`, `kill`, `stop`, `cont`, `hang_up`, `expelling`, `regrouping`, `opening`,
+    `pressing`, `muting`, `disk_full`, `disk_freed`, `disk_slow`, `exit`, `command`, `logbook`,
+    `split`, `heal`, `round`, `stall`, `skipped`, `claim` and `figure`; and across hosts `host`, `answering`,
+    `finished` and `outage`. `who` names a home, or is empty.
     """
 
     at: float

@@ -1,9 +1,9 @@
 """Stories of `muster up` and `muster ring`."""
 
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from channels import come_back
 from network import Network
 from office import CHANNEL, Office, callsign, introduce
 from peer import Peer
@@ -123,10 +123,8 @@ def staying_up(scene: Scene) -> None:
     scene.soon("channels", "`join` finds that channel", lambda: bool(opener.seated))
     all_listen("everybody who is up joins", listeners)
     talking = time.monotonic()
-    with subprocess.Popen(talker.line("talk", CHANNEL), stdout=subprocess.DEVNULL) as talk:
+    with talker.talking(CHANNEL):
         scene.soon("up", "`talk` is heard", lambda: opener.hears([talker], talking))
-        scene.record.add(talker.name, "muting")
-        talk.kill()
     talked = time.monotonic()
 
     scene.record.add(leaver.name, "hang_up")
@@ -181,7 +179,9 @@ def staying_muted(scene: Scene) -> None:
         all_listen("those who are up follow a merge")
         network.split()
         time.sleep(3)
-        scene.regroup(near[0])
+        for person in near:
+            scene.regroup(person)
+            time.sleep(0.5)
         scene.soon("up", "and a regroup", lambda: all(len(each.seated) == 3 for each in near))
         network.heal()
         all_listen("those who are up follow a merge")
@@ -197,7 +197,10 @@ def staying_muted(scene: Scene) -> None:
 
 
 def slow_dawn(scene: Scene) -> None:
-    """After a blackout three of four are up, and one presses urgently. Then the last is back."""
+    """After a blackout three of four are up. They regroup, and one presses urgently.
+
+    Then the last is back, and follows them.
+    """
     people = Office(scene).people("person", 4)
     introduce(people)
     talker, *listeners, late = people
@@ -209,43 +212,40 @@ def slow_dawn(scene: Scene) -> None:
         person.kill()
     back = [person.start("up") for person in (talker, *listeners)]
 
-    def is_beside(peer: Peer) -> bool:
-        return any(len(call["members"]) >= 2 for call in peer.last("beside").get("beside", []))
-
-    scene.soon(
-        "minority", "those who are back share a side call", lambda: all(map(is_beside, back))
-    )
-    time.sleep(1)
+    for person in back:
+        scene.told(person)
+    with talker.talking(CHANNEL):
+        time.sleep(3)
+    held = not any(each.seated or speakers_heard(each, 0) for each in back)
+    scene.claim("minority", "nothing starts beside a saved call unasked", held)
+    for person in back:
+        scene.regroup(person)
+        time.sleep(scene.random.uniform(0, 1))
+    text = "one act each gets all who are in reach talking"
+    scene.soon("minority", text, lambda: all(len(each.seated) == 3 for each in back))
     since = time.monotonic()
-    line = talker.line("talk", CHANNEL, "--urgent")
-    with subprocess.Popen(line, stdout=subprocess.DEVNULL) as talk:
-        scene.soon(
-            "minority",
-            "a press is heard in a side call",
-            lambda: all(speakers_heard(each, since) == {talker.name} for each in listeners),
-            3,
-        )
-        time.sleep(0.5)
+    with talker.talking(CHANNEL, "--urgent"):
+        hear = lambda: all(speakers_heard(each, since) == {talker.name} for each in listeners)
+        scene.soon("minority", text, hear, 3)
+        time.sleep(1)
         told = [each.last("urgent").get("device") for each in listeners]
         scene.claim(
             "up", "everybody is told of an urgent press", set(told) == {talker.device}, told
         )
-        scene.record.add(talker.name, "muting")
-        talk.kill()
-    late.start("up")
+    come_back(scene, late.start("up"))
 
     def has_resumed() -> bool:
         view = talker.last("view")
         same = all(each.last("view") == view for each in people)
         return same and len(talker.seated) == 4 and view["call"] != before
 
-    scene.soon("disk", "the call resumes when all are back", has_resumed)
+    scene.soon("disk", "the last one back joins the others", has_resumed)
     witness = listeners[0]
     witness.hang_up()
     scene.exits("commands", "Ctrl-C ends a peer within 3 s", witness, 0, limit=3.5)
     rows = [row for row in witness.command("log").events if row["device"] == talker.device]
     seconds = sum(row["seconds"] for row in rows if row["event"] == "spoke")
-    scene.claim("log", "talk in a side call is logged", seconds > 0.9, f"{seconds} s")
+    scene.claim("log", "talk after a regroup is logged", seconds > 0.9, f"{seconds} s")
     scene.claim("log", "so is an urgent press", any(row["event"] == "urgent" for row in rows))
 
 

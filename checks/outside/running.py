@@ -1,7 +1,9 @@
 """The command line of a check, and the playing of one story."""
 
 import argparse
+import os
 import signal
+import subprocess
 import sys
 import tempfile
 import traceback
@@ -14,6 +16,7 @@ from stalls import watching
 
 Story = Callable[[Scene], None]
 BUILT = Path(__file__).parents[2] / "target/release/muster"
+UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
 
 def parse(program: str, description: str | None, stories: list[str]) -> argparse.Namespace:
@@ -57,3 +60,24 @@ def play(story: Story, muster: Path, out: Path, seed: int) -> None:
         scene.close()
         scene.record.save(folder / "record.jsonl")
     print(f"  played {story.__name__}", flush=True)
+
+
+def play_isolated(story: Story, options: argparse.Namespace) -> None:
+    """Runs this check again for one story, with a network, a /run and processes of its own.
+
+    So the story can reach nothing outside, and leaves nothing behind.
+    """
+    root = [] if os.geteuid() == 0 else ["--map-root-user"]
+    line = [sys.executable, sys.argv[0], story.__name__, "--seed", str(options.seed)]
+    line += ["--muster", str(options.muster), "--out", str(options.out / story.__name__)]
+    subprocess.run([*UNSHARE, *root, *line], env={**os.environ, "STORY_INSIDE": "1"}, check=True)
+
+
+def played_inside(stories: dict[str, Story], options: argparse.Namespace) -> bool:
+    """Plays the story, if this is the process that `play_isolated` started."""
+    if os.getpid() != 1 or "STORY_INSIDE" not in os.environ:
+        return False
+    subprocess.run(["mount", "-t", "tmpfs", "run", "/run"], check=True)
+    os.environ.pop("MUSTER_NO_DISCOVERY", None)
+    play(stories[options.stories[0]], options.muster, options.out.parent, options.seed)
+    return True

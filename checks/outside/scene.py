@@ -7,10 +7,12 @@ from collections.abc import Callable
 from pathlib import Path
 
 from peer import Peer, Reply
-from record import Record
+from record import Entry, Record
 
 PROGRESS_S = 10.0
 """How long the docs let a join, leave, return or drop take in a healthy call."""
+TOLD_S = 3.0
+"""How soon somebody who is left out of a frozen call must be told."""
 
 
 class Skipped(Exception):
@@ -117,6 +119,16 @@ class Scene:
     def regroup(self, peer: Peer) -> int:
         self.record.add(peer.name, "regrouping")
         return peer.command("regroup").status
+
+    def told(self, peer: Peer) -> None:
+        """Claims that a peer that has just started beside a frozen call soon says so."""
+
+        def tellings() -> list[Entry]:
+            return peer.seen("refused") + peer.seen("regroup_offered")
+
+        wait(lambda: bool(tellings()), peer.started_at + TOLD_S - time.monotonic())
+        held = any(entry.at <= peer.started_at + TOLD_S for entry in tellings())
+        self.claim("minority", "whoever is left out is told within 3 s", held, peer.name)
 
     def close(self) -> None:
         for peer in self.peers:

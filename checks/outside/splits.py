@@ -1,12 +1,10 @@
 """Stories in which links fail."""
 
-import subprocess
 import time
-from contextlib import ExitStack
 
 from network import Network
 from peer import Peer
-from scene import Scene
+from scene import TOLD_S, Scene
 from wire import check_wire, longest_pause_ms, media
 
 
@@ -160,41 +158,36 @@ def refuses_a_join(scene: Scene, guest: Peer, side: list[Peer]) -> None:
 
 
 def restart_on_the_small_side(scene: Scene) -> None:
-    """One of three restarts, cut off from four. Only a press takes a voice to its side call."""
+    """One of three restarts, cut off from four. No press reaches it, and one regroup each does."""
     near = [scene.peer(f"near-side{n}") for n in range(4)]
     far = [scene.peer(f"far-side{n}") for n in range(3)]
-    returner, *frozen = far
+    returner, first, second = far
     with Network(scene, near, far) as network:
         scene.form(near + far)
         network.split()
         scene.whole("minority", "the majority drops the rest and goes on", near)
-        returner.start("join")
-        scene.soon("minority", "a side call opens", lambda: all(p.last("beside") for p in far), 3)
-        since = time.monotonic()
-        time.sleep(3)
-        held = not heard(returner, since) and not any(returner.name in heard(p, since) for p in far)
-        scene.claim("secrecy", "an open microphone does not reach a side call", held)
-        with ExitStack() as presses:
-            for peer in (returner, frozen[0]):
-                scene.record.add(peer.name, "muting")
-                talk = subprocess.Popen(peer.line("talk"), stdout=subprocess.DEVNULL)
-                presses.enter_context(talk)
-                presses.callback(talk.kill)
-            scene.soon(
-                "minority",
-                "a press is heard in a side call",
-                lambda: bool(heard(returner, since)) and returner.name in heard(frozen[1], since),
-                3,
-            )
-            time.sleep(1.5)
-            only = heard(returner, since)
-            scene.claim(
-                "secrecy", "only who pressed is heard there", only == {frozen[0].name}, only
-            )
-            network.heal()
-            scene.whole("minority", "the sides merge unaided", near + far)
+        scene.told(returner.start("join"))
+        since = time.monotonic() + 1
+        with returner.talking(), first.talking():
+            time.sleep(4)
+            held = not heard(returner, since) and heard(second, since) == {first.name}
+            scene.claim("secrecy", "only those who hold a frozen call's key talk in it", held)
+
+            scene.regroup(returner)
+            text = "the others get an offer"
+            scene.soon("regroup", text, lambda: bool(second.last("regroup_offered")), TOLD_S)
+            with second.talking():
+                time.sleep(3)
+            held = not heard(returner, since) and not second.last("moved")
+            scene.claim("secrecy", "a press does not follow a regroup", held)
+            for member in (first, second):
+                scene.regroup(member)
+            with second.talking():
+                scene.whole("minority", "one act each gets all who are in reach talking", far)
+                network.heal()
+                scene.whole("minority", "the sides merge unaided", near + far)
 
 
 def heard(listener: Peer, since: float) -> set[str]:
-    lines = (e.data for e in listener.events if e.what == "hearing" and e.at > since + 1)
+    lines = (entry.data for entry in listener.seen("hearing", since))
     return {speaker["name"] for line in lines for speaker in line["speakers"] if speaker["recent"]}

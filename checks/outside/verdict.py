@@ -1,68 +1,93 @@
 """Judges the records of a run, and prints the result."""
 
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from itertools import repeat
 from pathlib import Path
 
 from forgeries import is_caught
 from history import History
 from judges import JUDGES, Judge, gaps
 from logbook import LOG_JUDGES
-from record import load
+from record import Entry, load
 from stalls import near
 
 EVERYWHERE = JUDGES | LOG_JUDGES
+SHOWN = 4
+"""How many failures of one rule in one story are printed."""
+
+Failures = dict[tuple[str, str], list[str]]
+"""By topic and rule."""
 
 
-def judge(out: Path, whole_run: bool) -> int:
+def judge(out: Path, proven: set[Judge]) -> int:
     """Returns the exit status: 0 if everything held, else 1."""
     histories = {p.parent.name: History(load(p)) for p in sorted(out.glob("*/record.jsonl"))}
-    complete = whole_run and not any(history.all("skipped") for history in histories.values())
-    return verdict(histories, EVERYWHERE, set(EVERYWHERE) if complete else set())
+    return verdict(histories, EVERYWHERE, proven)
 
 
 def verdict(histories: dict[str, History], rules: dict[Judge, str], proven: set[Judge]) -> int:
     """The judges in `proven` must catch a forgery. Another may find no entry of the kind to alter."""
     checked: Counter[str] = Counter()
-    broken: dict[str, list[str]] = {}
+    broken: Failures = {}
+    with ProcessPoolExecutor(4) as pool:
+        for story, (counts, failures, text) in zip(
+            histories, pool.map(hold, histories, histories.values(), repeat(rules))
+        ):
+            print(text)
+            checked += counts
+            broken |= {(topic, f"{story} {rule}"): f for (topic, rule), f in failures.items()}
 
-    def count(topic: str, held: bool, text: str) -> None:
-        checked[topic] += 1
-        if not held:
-            broken.setdefault(topic, []).append(text)
-
-    for story, history in histories.items():
-        zero = history.entries[0].at
-        for rule, topic in rules.items():
-            for held, entry, detail in rule(history):
-                where = f"{story} {entry.at - zero:.2f} s, {entry.who}"
-                stalls = "" if held else near(history, entry.at)
-                count(topic, held, f"{where}: {rule.__name__}: {detail}{stalls}")
-        for entry in history.all("claim"):
-            claim = entry.data
-            text = f"{story} {entry.at - zero:.2f} s: {claim['text']}: {claim['detail']}"
-            count(claim["topic"], claim["held"], text + near(history, entry.at))
-        describe(story, history)
-
-    for rule in rules:
-        caught = any(is_caught(rule, history) for history in histories.values())
-        if caught or rule in proven:
-            count("forged records", caught, f"{rule.__name__} missed its forgery")
+    shortest_first = sorted(histories.values(), key=lambda history: len(history.entries))
+    for rule in proven:
+        checked["forged records"] += 1
+        if not any(is_caught(rule, history) for history in shortest_first):
+            broken["forged records", rule.__name__] = [f"{rule.__name__} missed its forgery"]
 
     print()
     for topic, total in checked.items():
-        failures = broken.get(topic, [])
-        print(f"{topic:15}{'BROKEN' if failures else 'held':7}{total - len(failures)} of {total}")
-        for failure in failures[:50]:
-            print(f"    {failure}")
+        groups = [failures for (of, _), failures in broken.items() if of == topic]
+        print(
+            f"{topic:15}{'BROKEN' if groups else 'held':7}{total - sum(map(len, groups))} of {total}"
+        )
+        for group in groups:
+            more = [f"and {len(group) - SHOWN} more like that"] * (len(group) > SHOWN)
+            print(*(f"    {failure}" for failure in group[:SHOWN] + more), sep="\n")
     return 1 if broken or not checked else 0
 
 
-def describe(story: str, history: History) -> None:
+def hold(
+    story: str, history: History, rules: dict[Judge, str]
+) -> tuple[Counter[str], Failures, str]:
+    """How many checks each topic had in one story, which of them failed, and a summary."""
+    checked: Counter[str] = Counter()
+    broken: Failures = {}
+
+    def count(topic: str, rule: str, held: bool, entry: Entry, detail: str) -> None:
+        checked[topic] += 1
+        if not held:
+            where = f"{story} {entry.at - history.entries[0].at:.2f} s {entry.who}".strip()
+            during = history.last("", "round", entry.at)
+            where += f" in {during.data['name']}" if during else ""
+            text = f"{where}: {rule}: {detail}{near(history, entry.at)}"
+            broken.setdefault((topic, rule), []).append(text)
+
+    for rule, topic in rules.items():
+        for finding in rule(history):
+            count(topic, rule.__name__, *finding)
+    for entry in history.all("claim"):
+        claim = entry.data
+        count(claim["topic"], claim["text"], claim["held"], entry, claim["detail"])
     for entry in history.all("skipped"):
-        print(f"{story}: SKIPPED, since {entry.data['reason']}")
-        return
+        count("stories", "it was skipped", False, entry, entry.data["reason"])
+    return checked, broken, describe(story, history)
+
+
+def describe(story: str, history: History) -> str:
     seconds = history.entries[-1].at - history.entries[0].at
     longest = max((gap for _, _, gap in gaps(history)), default=0)
-    print(f"{story}: {seconds:.0f} s, {len(history.first_reports)} views, longest gap {longest} ms")
-    for entry in history.all("figure"):
-        print(f"    {entry.data['name']}: {entry.data['value']}")
+    lines = [
+        f"{story}: {seconds:.0f} s, {len(history.first_reports)} views, longest gap {longest} ms"
+    ]
+    lines += [f"    {e.data['name']}: {e.data['value']}" for e in history.all("figure")]
+    return "\n".join(lines)
