@@ -1,0 +1,148 @@
+"""Stories in which the program says something untrue, or does what the manual rules out."""
+
+import signal
+import subprocess
+import time
+
+from air import Air
+from marks import demand, issue
+from network import Network
+from office import Office
+from peer import Peer
+from scene import Scene
+from teams import (
+    bring_up,
+    call_status,
+    card_holders,
+    expel,
+    heard_by,
+    in_one_call,
+    need,
+    people,
+)
+
+
+@issue("Multicast DNS packets can be too long", "no packet is over 1,280 bytes")
+def long_mdns(scene: Scene) -> None:
+    """Fifty-two neighbours join one call."""
+    first, *rest = everybody = [scene.peer(f"peer{n}") for n in range(52)]
+    sizes = {0}
+
+    def measure(sender: Peer, receiver: Peer, packet: bytes) -> bool:
+        sizes.add(len(packet))
+        return True
+
+    for peer in everybody:
+        peer.audio = "none"
+    with Air(scene, everybody, 0.03) as air:
+        air.passes = measure
+        ticket = scene.found(first)
+        for peer in rest:
+            peer.start("join", ticket)
+            time.sleep(0.05)
+        time.sleep(4)
+    longest = max(sizes)
+    demand(scene, "no packet is over 1,280 bytes", longest <= 1280, f"the longest has {longest}")
+
+
+@issue("Some messages are untrue", "the news does not call him a guest")
+def expelled_member_called_guest(scene: Scene) -> None:
+    """Max, whose name is verified, is expelled."""
+    ana, ben, cy, outcast = team = card_holders(scene, "Ana Ben Cy Max")
+    with Network(scene, team, [], tapped=False):
+        bring_up(team)
+        need("all are verified", lambda: len(call_status(ana)["verified"]) == 4, 10)
+        expel(scene, outcast, [ana, ben, cy])
+        need("the result is told", lambda: ana.last("poll")["carried"])
+        subject = ana.last("poll")["subject"]
+        demand(scene, "the news does not call him a guest", "guest" not in subject, repr(subject))
+
+
+@issue("Some messages are untrue", "`heard_by` counts only those who hear")
+def heard_by_while_merging(scene: Scene) -> None:
+    """Two calls meet. The one that stays seats Max, whom the other has expelled, so both wait."""
+    office = Office(scene)
+    outcast, *others = everybody = office.enrol(people(scene, "Max Ana Ben Cy Dee Eli Fay"))
+    with Network(scene, everybody, [], tapped=False) as network:
+        teams = [others[:3], others[3:]]
+        network.split(teams[0])
+        for team in teams:
+            bring_up(team)
+        # The call with the lower id stays.
+        staying, moving = sorted(teams, key=lambda team: str(team[0].last("view")["call"]))
+        network.split(staying)
+        in_one_call([*moving, outcast.start("up")])
+        expel(scene, outcast, moving)
+        office.wipe(outcast)
+        network.split(moving)
+        in_one_call([*staying, outcast.start("up", disk="wiped")])
+        network.heal()
+        need("the two calls meet", lambda: staying[0].last("poll"), 60)
+        time.sleep(5)
+        for talker in (staying[0], moving[0]):
+            since = time.monotonic()
+            with talker.talking():
+                said = heard_by(talker, after_s=4)
+            real = sum(each.frames(talker, since) > 0 for each in everybody)
+            figure = f"{said} are said to hear, and {real} do"
+            demand(scene, "`heard_by` counts only those who hear", said <= real, figure)
+
+
+@issue("Some messages are untrue", "she is heard, or is not told that the microphone is open")
+def talk_says_open_while_withheld(scene: Scene) -> None:
+    """Ana expelled Max yesterday, and finds him on the channel today. She talks urgently."""
+    ana, ben, cy, outcast, eli = everybody = card_holders(scene, "Ana Ben Cy Max Eli")
+    with Network(scene, everybody, [], tapped=False):
+        bring_up(everybody[:4])
+        expel(scene, outcast, [ana, ben, cy])
+        for person in (outcast, ana, ben, cy):
+            person.hang_up()
+            assert person.process
+            person.process.wait(10)
+        bring_up([outcast, eli])
+        ana.start("up")
+        need("the microphone is withheld", lambda: ana.last("withheld"), 20)
+        reply = ana.command("talk", "--urgent", form=(), limit=4)
+        said, frames = (reply.out + reply.error).strip(), eli.frames(ana)
+        held = frames > 50 or said != "The microphone is open."
+        figure = f"`talk` said {said!r}, and Eli got {frames} frames"
+        demand(scene, "she is heard, or is not told that the microphone is open", held, figure)
+
+
+def ring_ben(ana: Peer, ben: Peer) -> subprocess.Popen[bytes]:
+    bring_up([ana, ben])
+    ring = subprocess.Popen(
+        ana.line("ring", "Ben"), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+    )
+    need("it rings", lambda: ben.last("ring"), 10)
+    return ring
+
+
+@issue("Some messages are untrue", "he is not told that she is busy with somebody else")
+def ring_busy_with_the_caller(scene: Scene) -> None:
+    """Ben's tablet reboots during a rung call with Ana, and he rings her again."""
+    ana, ben = team = card_holders(scene, "Ana Ben")
+    with Network(scene, team, [], tapped=False):
+        ring_ben(ana, ben)
+        ben.command("answer")
+        time.sleep(2)
+        ben.start("up")
+        time.sleep(4)
+        reply = ben.command("ring", "Ana", form=(), limit=5)
+        said = (reply.out + reply.error).strip().splitlines()[-1]
+        text = "he is not told that she is busy with somebody else"
+        demand(scene, text, "somebody else" not in said, repr(said))
+
+
+@issue("Some messages are untrue", "`ring` exits with 35")
+def ring_cancelled_status(scene: Scene) -> None:
+    """Ana rings Ben beside `muster up`, and gives up with Ctrl-C."""
+    ana, ben = team = card_holders(scene, "Ana Ben")
+    # A command inherits an ignored signal, and not a handled one.
+    signal.signal(signal.SIGINT, lambda *_: None)
+    with Network(scene, team, [], tapped=False):
+        ring = ring_ben(ana, ben)
+        time.sleep(0.5)
+        ring.send_signal(signal.SIGINT)
+        status = ring.wait(10)
+        demand(scene, "`ring` exits with 35", status == 35, f"its status is {status}")
