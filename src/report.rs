@@ -128,6 +128,12 @@ pub enum Report {
     SettingLost {
         file: String,
     },
+    /// A notice that the first release had only begun to write has been dropped.
+    NoticeLost,
+    /// The disk refuses something that a restart must not undo. With no cause, it has taken all.
+    Unsaved {
+        cause: Option<String>,
+    },
     /// Nobody answered in a saved call, so a new one is started beside it.
     NoAnswer {
         call: String,

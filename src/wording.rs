@@ -149,6 +149,15 @@ impl Narrator {
                     "The setting {file:?} was damaged. Check your name and channels. `muster status` lists them."
                 ));
             }
+            Report::NoticeLost => {
+                return Some("A notice about a lost device was only half saved. Give it again, or other members will.".into());
+            }
+            Report::Unsaved { cause: Some(cause) } => {
+                return Some(format!(
+                    "Cannot save to the home folder: {cause}. Until it can, a restart may forget whom to keep out, and what you have left."
+                ));
+            }
+            Report::Unsaved { cause: None } => return Some("Everything is saved again.".into()),
             Report::RecordLost { call } => {
                 (call, "A saved call was damaged. To go back into it, ask for a ticket.".into())
             }

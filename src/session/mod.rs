@@ -64,6 +64,8 @@ pub struct Session {
     next_second: Time,
     /// What came from the saved calls before there was anybody to tell.
     early: Vec<(CallId, Event)>,
+    /// The same from the disk.
+    early_reports: Vec<Report>,
     /// The call to start at this time, unless somebody answers in a saved one.
     fallback: Option<(Time, Option<Name>, bool)>,
     /// The call that was started so, until it has company or a saved one is back.
@@ -119,6 +121,7 @@ impl Session {
             next_review: None,
             next_second: now + SECOND,
             early: Vec::new(),
+            early_reports: Vec::new(),
             fallback: None,
             stopgap: None,
             stays_up: false,
@@ -183,6 +186,14 @@ impl App for Session {
             Action::Event(id, event) => self.handle_event(cx, id, event),
             Action::Ring(ring) => self.handle_ring(cx, *ring),
             _ => {}
+        }
+    }
+
+    fn handle_kept(&mut self, _cx: &mut Context, result: &std::io::Result<()>) {
+        let report = Report::Unsaved { cause: result.as_ref().err().map(ToString::to_string) };
+        match self.next_review {
+            Some(_) => self.announce(report),
+            None => self.early_reports.push(report),
         }
     }
 

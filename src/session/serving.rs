@@ -76,7 +76,11 @@ impl Session {
             ControlRequest::Status { call } => ControlReply::Now(self.status(cx, call)?),
             ControlRequest::Order { call, order } => {
                 let status = self.pick(cx, call)?;
-                self.obey(cx, &status, order, &mut sink)?
+                let reply = self.obey(cx, &status, order, &mut sink)?;
+                if self.standby.save(cx) {
+                    fail_unless_kept(cx, sink.clone());
+                }
+                reply
             }
         };
         match reply {

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
-use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use muster_node::{
@@ -25,8 +24,8 @@ pub struct Standby {
     left: BTreeSet<Channel>,
     /// When each channel was last asked, and how long it is then let be.
     asked: BTreeMap<Channel, (Time, Duration)>,
-    /// The latest write of [`Self::left`], which waits for the one before it.
-    saving: Option<JoinHandle<()>>,
+    /// Whether the disk has yet to be given [`Self::left`].
+    changed: bool,
 }
 
 impl Standby {
@@ -39,24 +38,17 @@ impl Standby {
                 home.card().iter().flat_map(|card| card.channels()).cloned().collect()
             }
         };
-        Self { home: home.path().to_owned(), left, asked: BTreeMap::new(), saving: None }
+        Self { home: home.path().to_owned(), left, asked: BTreeMap::new(), changed: false }
     }
 
-    fn save(&mut self) {
-        let lines: String = self.left.iter().map(|channel| format!("{channel}\n")).collect();
-        let (home, earlier) = (self.home.clone(), self.saving.take());
-        let write = move || {
-            earlier.map(JoinHandle::join);
-            // On a full disk the choice lasts until the next start.
-            let _ = save_setting(&home, LEFT, &lines);
-        };
-        self.saving = thread::Builder::new().spawn(write).ok();
-    }
-}
-
-impl Drop for Standby {
-    fn drop(&mut self) {
-        self.saving.take().map(JoinHandle::join);
+    /// Has the list saved, if it has changed. True if so.
+    pub(super) fn save(&mut self, cx: &mut Context) -> bool {
+        if self.changed {
+            let lines: String = self.left.iter().map(|channel| format!("{channel}\n")).collect();
+            let home = self.home.clone();
+            cx.keep(LEFT, move || save_setting(&home, LEFT, &lines));
+        }
+        std::mem::take(&mut self.changed)
     }
 }
 
@@ -74,13 +66,12 @@ impl Session {
         let left = &mut self.standby.left;
         let changed =
             self.stays_up && if out { left.insert(channel.clone()) } else { left.remove(channel) };
-        changed.then(|| {
-            self.standby.save();
-            Report::StayingOut { channel: channel.to_string() }
-        })
+        self.standby.changed |= changed;
+        changed.then(|| Report::StayingOut { channel: channel.to_string() })
     }
 
     pub(super) fn review_channels(&mut self, cx: &mut Context) {
+        self.standby.save(cx);
         let card = cx.peer.card().filter(|_| self.stays_up).cloned();
         for channel in card.iter().flat_map(|card| card.channels()) {
             let asked = self.standby.asked.get(channel).copied();

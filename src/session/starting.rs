@@ -31,6 +31,7 @@ impl Session {
             device: self.device.to_string(),
             listen: self.listen.clone(),
         });
+        self.early_reports.drain(..).for_each(|report| self.audience.announce(report));
         for call in lost {
             self.audience.announce(Report::RecordLost { call: call.to_string() });
         }

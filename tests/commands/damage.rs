@@ -5,7 +5,7 @@ use std::fs;
 use muster_node::{Home, Register, read_setting};
 
 use crate::saved_homes::saved;
-use crate::support::Device;
+use crate::support::{Device, enrolled, eventually};
 
 /// Flips each byte of `file`, and cuts it to each length. `read` must then refuse, or give what
 /// it gave before.
@@ -75,4 +75,42 @@ fn a_home_that_cannot_take_the_socket_is_refused_by_name() {
     let ann = saved("Ann");
     fs::write(ann.home.join("run"), "").unwrap();
     assert!(ann.start(&["up"]).fails(23, "bad_home").contains(ann.home.to_str().unwrap()));
+}
+
+#[test]
+fn a_torn_notice_of_format_1_is_reported_and_the_whole_ones_hold() {
+    let ann = saved("Ann");
+    let whole = fs::read(ann.home.join("calls/notices")).unwrap();
+    fs::write(ann.home.join("calls/notices"), [&whole[..], b"\nMUSTERNOTICE1AAAABDXY"].concat())
+        .unwrap();
+    ann.up(&[]).0.next("notice_lost");
+    assert_eq!(ann.ask(&["notice"])["notices"][0]["callsign"], "LOG-2");
+}
+
+#[test]
+fn what_the_disk_refuses_is_reported_and_saved_later() {
+    let [ann, bob, dan] =
+        enrolled([("Ann", "A1", "MED"), ("Bob", "B1", "MED"), ("Dan", "D1", "MED")]);
+    // A folder in a draft's place fails that write, as a full disk would.
+    let obstacles = ["calls/bars.copy.new", "left-channels.new"].map(|name| bob.home.join(name));
+    obstacles.iter().for_each(|path| fs::create_dir_all(path).unwrap());
+    let (anns, address) = ann.up(&[]);
+    ann.ask(&["join", "MED", "--open", "--add"]);
+    let (mut bobs, _) = bob.up(&["--via", &address]);
+    bobs.view_of(&["Ann", "Bob"]);
+    let dans = dan.up(&["--via", &address]);
+    bobs.view_of(&["Ann", "Bob", "Dan"]);
+    bob.ask(&["expel", "Dan"]);
+    eventually(|| (ann.run(&["expel", "Dan"]).exit() == 0).then_some(()));
+    bobs.until("unsaved", |it| it["cause"].is_string());
+    assert!(bob.run(&["leave", "MED"]).fails(23, "bad_home").contains("cannot save"));
+    bobs.next("ended");
+    obstacles.iter().for_each(|path| fs::remove_dir(path).unwrap());
+    bobs.until("unsaved", |it| it["cause"].is_null());
+    drop((bobs, anns, dans));
+
+    let (_bobs, address) = bob.up(&[]);
+    assert_eq!(bob.ask(&["status"])["channels"][0]["place"], "out");
+    bob.ask(&["join", "MED", "--open", "--add"]);
+    dan.start(&["join", "MED", "--via", &address]).fails(15, "barred");
 }
