@@ -47,14 +47,16 @@ impl LogCommand {
             });
         }
         if let Some(query) = &self.call {
-            let calls = choose(query, &tell(&lines, false))?;
+            // The call may be in what could not be read.
+            let blame = |failure| damaged.first().map_or(failure, |it| Reason::BadLog.because(it));
+            let calls = choose(query, &tell(&lines, false)).map_err(blame)?;
             lines.retain(|line| calls.contains(&line.call));
         }
         let stories = tell(&lines, self.verify);
         let flaws = stories.iter().filter_map(|(call, story)| {
             Some(format!("{}: {}", tag(&story.name, call), story.flaw.as_ref()?))
         });
-        let flaw = flaws.chain(damaged.iter().map(|line| format!("{line} is damaged"))).next();
+        let flaw = damaged.into_iter().chain(flaws).next();
         if self.verify && stories.is_empty() && flaw.is_none() {
             return Err(Reason::NotPossible.because("the log holds no call to verify"));
         }
@@ -108,9 +110,13 @@ impl LogCommand {
 
 fn tell(lines: &[LogLine], verify: bool) -> BTreeMap<String, Story> {
     let mut stories = BTreeMap::<_, Story>::new();
-    let (papers, others): (Vec<_>, Vec<_>) = lines.iter().partition(|line| line.entry.is_paper());
-    for line in papers.into_iter().chain(others) {
-        stories.entry(line.call.clone()).or_default().read(line, verify);
+    // The clock may have been set back, so places tell what came first. Lines that were written
+    // together share one.
+    let together = lines.chunk_by(|one, next| one.time == next.time).enumerate();
+    let placed = together.flat_map(|(place, lines)| lines.iter().map(move |line| (place, line)));
+    let (papers, others): (Vec<_>, Vec<_>) = placed.partition(|(_, line)| line.entry.is_paper());
+    for (place, line) in papers.into_iter().chain(others) {
+        stories.entry(line.call.clone()).or_default().read(place, line, verify);
     }
     stories.retain(|_, story| !story.rows.is_empty() || story.flaw.is_some());
     stories

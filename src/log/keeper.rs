@@ -2,70 +2,68 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::path::Path;
+use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use data_encoding::BASE64;
 use jiff::Timestamp;
-use muster_node::{CallId, ChainLink, DeviceId, Event, Passage, Peer, Phase, Time, View};
+use muster_node::{CallId, DeviceId, Event, Peer, Phase, Time, View};
 
-use super::files::{OpenLog, VERSION};
-use super::{LogEntry, LogLine};
+use super::LogEntry;
+use super::writer::{LogNews, LogNote, LogWriter, Paper, ToWriter};
+use crate::sound::lock;
 
 /// A silence this long ends a stretch of talk.
 const PAUSE: Duration = Duration::from_secs(1);
-/// Longer talk is written in parts, so that a crash loses little.
+/// Longer talk is written in parts.
 const LONGEST_TALK: Duration = Duration::from_secs(60);
 const FRAME: Duration = Duration::from_millis(20);
-/// How long a line may wait to be synced. Votes share the disk, and must not queue behind it.
-const SYNC_WITHIN: Duration = Duration::from_secs(5);
 /// What may wait for a stalled disk. More is lost.
-const QUEUE: usize = 1_024;
+const QUEUE: usize = 4_096;
 
 /// The log, as the peer's thread sees it.
 pub struct LogKeeper {
-    /// When each stretch of talk began, and its last frame.
-    talking: BTreeMap<(CallId, DeviceId), (Time, Time)>,
+    talking: BTreeMap<(CallId, DeviceId), Stretch>,
+    /// Whether the writer was last told that there is any.
+    told_of_talk: bool,
     cut_off: BTreeSet<CallId>,
-    /// Whose papers have been written in each call, and whether that was a notice.
-    vetted: BTreeSet<(CallId, DeviceId, bool)>,
-    writer: Option<(SyncSender<LogNote>, JoinHandle<()>)>,
+    /// The papers that the writer has been given, and need not be given again.
+    vetted: BTreeSet<(CallId, DeviceId, Paper)>,
+    /// Calls whose end found the queue full. The writer would repeat them in every file.
+    unended: Vec<CallId>,
+    /// Whether anything has found it full since the last review.
+    overflowed: bool,
+    trouble: Arc<Mutex<Option<String>>>,
+    was_writable: bool,
+    writer: Option<(SyncSender<ToWriter>, JoinHandle<()>)>,
 }
 
-struct LogNote(Timestamp, CallId, LogNews);
-
-enum LogNews {
-    Entry(LogEntry),
-    View(Passage),
-}
-
-struct LogWriter {
-    home: PathBuf,
-    tail: Option<OpenLog>,
-    /// The last view of each call that goes on.
-    views: BTreeMap<CallId, Arc<View>>,
-    /// The papers of the calls that go on, for each new file.
-    papers: Vec<(CallId, LogEntry)>,
+/// Talk with no pause.
+struct Stretch {
+    /// When it began, by the wall clock.
+    time: Timestamp,
+    began: Time,
+    last: Time,
 }
 
 impl LogKeeper {
     pub fn start(home: &Path) -> io::Result<Self> {
         let (notes, queue) = mpsc::sync_channel(QUEUE);
-        let writer = LogWriter {
-            home: home.to_owned(),
-            tail: None,
-            views: BTreeMap::new(),
-            papers: Vec::new(),
-        };
+        let trouble = Arc::<Mutex<_>>::default();
+        let writer = LogWriter::new(home, trouble.clone());
         let thread =
             thread::Builder::new().name("muster-log".into()).spawn(|| writer.run(queue))?;
         Ok(Self {
             talking: BTreeMap::new(),
+            told_of_talk: false,
             cut_off: BTreeSet::new(),
             vetted: BTreeSet::new(),
+            unended: Vec::new(),
+            overflowed: false,
+            trouble,
+            was_writable: true,
             writer: Some((notes, thread)),
         })
     }
@@ -73,7 +71,14 @@ impl LogKeeper {
     pub fn handle_event(&mut self, peer: &Peer, call: CallId, event: &Event) {
         let news = match event {
             Event::Committed(passage) => {
-                self.vet(peer, call, &passage.view);
+                let view = &passage.view;
+                self.vet(peer, call, view);
+                // Whoever comes back has their papers written again.
+                self.vetted.retain(|(of, device, kind)| {
+                    *of != call
+                        || view.seat(device).is_some()
+                        || *kind == Paper::Notice && view.barred.contains(device)
+                });
                 LogNews::View(passage.clone())
             }
             Event::Phase(Phase::CutOff) if self.cut_off.insert(call) => {
@@ -88,21 +93,33 @@ impl LogKeeper {
             Event::Ended(_) => return self.end(call),
             _ => return,
         };
-        self.note(LogNote(Timestamp::now(), call, news));
+        self.note(Timestamp::now(), call, news);
     }
 
     /// Writes what is newly known of the people of `view`. Call it about once a second.
     pub fn vet(&mut self, peer: &Peer, call: CallId, view: &View) {
+        for credential in peer.verified(view.call()) {
+            self.show(call, credential.device, Paper::Card, LogEntry::Card { credential });
+        }
         let people = view.seats.iter().map(|seat| &seat.device).chain(view.barred.iter());
-        let notices = people.filter_map(|device| peer.notices().get(device));
-        let notices = notices.map(|it| (it.device, true, LogEntry::Revoked { notice: it.clone() }));
-        let cards = peer.verified(view.call()).into_iter();
-        let cards =
-            cards.map(|credential| (credential.device, false, LogEntry::Card { credential }));
-        for (device, is_notice, entry) in cards.chain(notices) {
-            if self.vetted.insert((call, device, is_notice)) {
-                self.note(LogNote(Timestamp::now(), call, LogNews::Entry(entry)));
-            }
+        for notice in people.filter_map(|device| peer.notices().get(device)) {
+            self.show(
+                call,
+                notice.device,
+                Paper::Notice,
+                LogEntry::Revoked { notice: notice.clone() },
+            );
+        }
+    }
+
+    fn show(&mut self, call: CallId, device: DeviceId, kind: Paper, paper: LogEntry) {
+        if self.vetted.contains(&(call, device, kind)) {
+            return;
+        }
+        // Whatever comes after a notice in the log is marked as revoked.
+        self.end_talk(|of, _| kind == Paper::Notice && of == (call, device));
+        if self.note(Timestamp::now(), call, LogNews::Paper(device, kind, paper)) {
+            self.vetted.insert((call, device, kind));
         }
     }
 
@@ -110,47 +127,82 @@ impl LogKeeper {
     pub fn end(&mut self, call: CallId) {
         self.cut_off.remove(&call);
         self.vetted.retain(|(of, ..)| *of != call);
-        self.end_talk(|of, _, _| of == call);
-        self.note(LogNote(Timestamp::now(), call, LogNews::Entry(LogEntry::Ended)));
+        self.end_talk(|(of, _), _| of == call);
+        if !self.note(Timestamp::now(), call, LogNews::Entry(LogEntry::Ended)) {
+            self.unended.push(call);
+        }
     }
 
     /// Takes each frame that is played or sent.
     pub fn handle_frame(&mut self, now: Time, call: CallId, speaker: DeviceId) {
-        self.talking.entry((call, speaker)).or_insert((now, now)).1 = now;
+        let talker = (call, speaker);
+        // After a sleep, frames come before the review that would have ended it.
+        if self.talking.get(&talker).is_some_and(|stretch| stretch.is_over(now)) {
+            self.end_talk(|of, _| of == talker);
+        }
+        let fresh = || Stretch { time: Timestamp::now(), began: now, last: now };
+        self.talking.entry(talker).or_insert_with(fresh).last = now;
     }
 
-    pub fn handle_urgent(&self, call: CallId, speaker: DeviceId) {
+    pub fn handle_urgent(&mut self, call: CallId, speaker: DeviceId) {
         let urgent = LogEntry::Urgent { device: speaker.to_string() };
-        self.note(LogNote(Timestamp::now(), call, LogNews::Entry(urgent)));
+        self.note(Timestamp::now(), call, LogNews::Entry(urgent));
     }
 
-    /// Writes the talk that has ended. Call it about once a second.
-    pub fn review(&mut self, now: Time) {
-        self.end_talk(|_, began, last| now - last > PAUSE || now - began > LONGEST_TALK);
+    /// Writes the talk that has ended, and how far the rest has got. Call it about once a second.
+    /// It says when the log stops being written, and why, and when it is written again.
+    pub fn review(&mut self, now: Time) -> Option<Result<(), String>> {
+        std::mem::take(&mut self.unended).into_iter().for_each(|call| self.end(call));
+        self.end_talk(|_, stretch| stretch.is_over(now));
+        self.tell_of_talk();
+        let stalled = std::mem::take(&mut self.overflowed).then(|| "the disk is too slow".into());
+        let state = lock(&self.trouble).clone().or(stalled).map_or(Ok(()), Err);
+        (std::mem::replace(&mut self.was_writable, state.is_ok()) != state.is_ok()).then_some(state)
     }
 
-    fn end_talk(&mut self, is_over: impl Fn(CallId, Time, Time) -> bool) {
-        let over =
-            self.talking.extract_if(.., |(call, _), (began, last)| is_over(*call, *began, *last));
-        for ((call, device), (began, last)) in Vec::from_iter(over) {
-            let ms = (last - began + FRAME).as_millis() as u64;
-            let spoke = LogEntry::Spoke { device: device.to_string(), ms };
-            self.note(LogNote(
-                Timestamp::now() - (muster_node::now() - began),
-                call,
-                LogNews::Entry(spoke),
-            ));
+    fn tell_of_talk(&mut self) {
+        let talking = self.talking.iter();
+        let talk = Vec::from_iter(talking.map(|((call, who), it)| (it.time, *call, it.entry(who))));
+        let any = !talk.is_empty();
+        if (any || self.told_of_talk) && self.send(ToWriter::Talking(talk)) {
+            self.told_of_talk = any;
         }
     }
 
-    fn note(&self, note: LogNote) {
-        self.writer.iter().zip([note]).for_each(|((notes, _), note)| drop(notes.try_send(note)));
+    fn end_talk(&mut self, is_over: impl Fn((CallId, DeviceId), &Stretch) -> bool) {
+        let over = self.talking.extract_if(.., |talker, stretch| is_over(*talker, stretch));
+        for ((call, device), stretch) in Vec::from_iter(over) {
+            self.note(stretch.time, call, LogNews::Entry(stretch.entry(&device)));
+        }
+    }
+
+    fn note(&mut self, time: Timestamp, call: CallId, news: LogNews) -> bool {
+        self.send(ToWriter::Note(LogNote(time, call, news)))
+    }
+
+    /// Returns whether there was room.
+    fn send(&mut self, message: ToWriter) -> bool {
+        let sent = self.writer.as_ref().is_some_and(|(queue, _)| queue.try_send(message).is_ok());
+        self.overflowed |= !sent;
+        sent
+    }
+}
+
+impl Stretch {
+    fn is_over(&self, now: Time) -> bool {
+        now - self.last > PAUSE || now - self.began > LONGEST_TALK
+    }
+
+    fn entry(&self, speaker: &DeviceId) -> LogEntry {
+        let ms = (self.last - self.began + FRAME).as_millis() as u64;
+        LogEntry::Spoke { device: speaker.to_string(), ms }
     }
 }
 
 impl Drop for LogKeeper {
     fn drop(&mut self) {
-        self.end_talk(|_, _, _| true);
+        self.end_talk(|_, _| true);
+        self.tell_of_talk();
         if let Some((notes, thread)) = self.writer.take() {
             drop(notes);
             let _ = thread.join();
@@ -158,65 +210,5 @@ impl Drop for LogKeeper {
     }
 }
 
-impl LogWriter {
-    fn run(mut self, queue: Receiver<LogNote>) {
-        while let Ok(first) = queue.recv() {
-            let due = Instant::now() + SYNC_WITHIN;
-            let mut next: Result<_, RecvTimeoutError> = Ok(first);
-            while let Ok(note) = next {
-                // A full disk must not keep anybody from talking. The next line tries afresh.
-                self.tail = self.write(note).ok();
-                next = due
-                    .checked_duration_since(Instant::now())
-                    .ok_or(RecvTimeoutError::Timeout)
-                    .and_then(|left| queue.recv_timeout(left));
-            }
-            let _ = self.tail.as_ref().map(OpenLog::sync);
-        }
-    }
-
-    fn write(&mut self, LogNote(time, call, news): LogNote) -> io::Result<OpenLog> {
-        let line = |call: &CallId, entry| LogLine {
-            time,
-            call: call.to_string(),
-            entry,
-            version: VERSION,
-        };
-        let link = |link: ChainLink| LogEntry::Link { link: BASE64.encode(&link.encode()) };
-        let earlier = self.views.clone();
-        let entries = match news {
-            LogNews::View(passage) => {
-                let last = self.views.insert(call, passage.view.clone());
-                passage.links(last.as_deref()).into_iter().map(link).collect()
-            }
-            LogNews::Entry(paper) if paper.is_paper() => {
-                self.papers.push((call, paper.clone()));
-                vec![paper]
-            }
-            LogNews::Entry(LogEntry::Ended) => {
-                self.papers.retain(|(of, _)| *of != call);
-                Vec::from_iter(self.views.remove(&call).map(|_| LogEntry::Ended))
-            }
-            // A join that came to nothing is no part of any call's story.
-            LogNews::Entry(_) if !self.views.contains_key(&call) => Vec::new(),
-            LogNews::Entry(entry) => vec![entry],
-        };
-        let mut tail = match self.tail.take() {
-            Some(tail) if !tail.is_full() => tail,
-            full => {
-                full.as_ref().map(OpenLog::sync).transpose()?;
-                // Each file can be read without those before it.
-                let mut tail = OpenLog::open(&self.home)?;
-                for (call, view) in earlier {
-                    tail.add(&line(&call, link(ChainLink::base(view))))?;
-                }
-                self.papers
-                    .iter()
-                    .try_for_each(|(call, paper)| tail.add(&line(call, paper.clone())))?;
-                tail
-            }
-        };
-        entries.into_iter().try_for_each(|entry| tail.add(&line(&call, entry)))?;
-        Ok(tail)
-    }
-}
+#[cfg(test)]
+mod tests;

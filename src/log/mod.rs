@@ -10,6 +10,7 @@ mod keeper;
 mod papers;
 mod print;
 mod story;
+mod writer;
 
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +39,7 @@ enum LogEntry {
     Card { credential: muster_node::Credential },
     /// The device holds this notice about somebody in the call.
     Revoked { notice: muster_node::Notice },
-    /// That device may be heard beside the call, whose own chain may never name it.
+    /// Only in the logs of earlier releases: that device may be heard, though the chain may never name it.
     Beside { device: String, name: muster_node::Name, call_name: muster_node::Name },
     /// The line's time is when the talk began.
     Spoke { device: String, ms: u64 },

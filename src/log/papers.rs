@@ -2,19 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use jiff::Timestamp;
 use muster_node::{Credential, Name, OrgId};
+use unicode_normalization::UnicodeNormalization;
+use unicode_security::skeleton;
 
 use super::{LogEntry, LogLine};
 
 /// They arrive after the joins that they explain, so all are read before any view.
 #[derive(Default)]
 pub struct LoggedPapers {
-    /// None if the device had no card to check others by.
+    /// That of the device's last card in the call. None if it had no card to check others by.
     pub organisation: Option<OrgId>,
-    credentials: BTreeMap<String, Credential>,
-    /// The callsign of each revoked device, and when the notice was first held.
-    revoked: BTreeMap<String, (Name, Timestamp)>,
+    credentials: BTreeMap<String, BTreeMap<OrgId, Credential>>,
+    /// The callsign of each revoked device, and the notice's first place in the log.
+    revoked: BTreeMap<(OrgId, String), (Name, usize)>,
 }
 
 /// What a row says of somebody besides their name.
@@ -27,42 +28,86 @@ pub struct Marks {
 
 impl LoggedPapers {
     /// Takes any line. The file may be anybody's, so each signature is checked.
-    pub fn read(&mut self, line: &LogLine) -> Result<(), &'static str> {
-        let mut is_ours = |signer| *self.organisation.get_or_insert(signer) == signer;
+    pub fn read(&mut self, place: usize, line: &LogLine) -> Result<(), &'static str> {
         match &line.entry {
-            LogEntry::Card { credential: it } if it.is_signed() && is_ours(it.organisation) => {
-                self.credentials.insert(it.device.to_string(), it.clone());
+            LogEntry::Card { credential: it } if it.is_signed() => {
+                self.organisation = Some(it.organisation);
+                let shown = self.credentials.entry(it.device.to_string()).or_default();
+                shown.insert(it.organisation, it.clone());
             }
-            LogEntry::Revoked { notice: it }
-                if it.is_from(it.organisation) && is_ours(it.organisation) =>
-            {
-                let held = (it.callsign.clone(), line.time);
-                self.revoked.entry(it.device.to_string()).or_insert(held);
+            LogEntry::Revoked { notice: it } if it.is_from(it.organisation) => {
+                self.organisation = Some(it.organisation);
+                let held = (it.callsign.clone(), place);
+                self.revoked.entry((it.organisation, it.device.to_string())).or_insert(held);
             }
             LogEntry::Card { .. } | LogEntry::Revoked { .. } => {
-                return Err("a card or notice is not signed by the call's organisation");
+                return Err("a card or notice is not signed by its organisation");
             }
             _ => {}
         }
         Ok(())
     }
 
-    /// That of a device which showed `name`, as of `time`.
-    pub fn standing(&self, device: &str, name: Option<&Name>, time: Timestamp) -> Marks {
-        let credential = self.credentials.get(device).filter(|it| Some(&it.name) == name);
-        let revoked = self.revoked.get(device).filter(|it| it.1 <= time || credential.is_none());
-        let (mark, callsign) = match (revoked, credential) {
-            (Some((callsign, _)), _) => ("revoked", Some(callsign)),
-            (None, Some(credential)) => ("verified", Some(&credential.callsign)),
-            (None, None) => ("guest", None),
+    /// That of a device which showed `name`, as of `place`. Only one organisation can vouch for
+    /// anybody, or a forger could add cards of their own to a true log.
+    pub fn standing(&self, device: &str, name: Option<&Name>, place: usize) -> Marks {
+        let Some(ours) = self.organisation else { return Marks::default() };
+        let shown = self.credentials.get(device).into_iter().flat_map(BTreeMap::values);
+        let mut shown = shown.filter(|it| Some(&it.name) == name);
+        let credential = shown.clone().find(|it| it.organisation == ours);
+        let revoked = self.revoked.get(&(ours, device.to_owned()));
+        let revoked = revoked.filter(|it| it.1 <= place || credential.is_none());
+        let (mark, callsign) = match (revoked, credential, shown.next()) {
+            (Some((callsign, _)), ..) => ("revoked", Some(callsign)),
+            (None, Some(credential), _) => ("verified", Some(&credential.callsign)),
+            (None, None, Some(credential)) => ("former", Some(&credential.callsign)),
+            (None, None, None) => ("guest", None),
         };
-        Marks { mark: self.organisation.map(|_| mark), callsign: callsign.map(Name::to_string) }
+        Marks { mark: Some(mark), callsign: callsign.map(Name::to_string) }
     }
 }
 
 /// The mark comes first, where no name can reach.
 pub fn title(name: &str, mark: Option<&str>, callsign: Option<&str>) -> String {
     let mark = mark.map(|mark| format!("[{mark}] ")).unwrap_or_default();
-    let callsign = callsign.map(|callsign| format!(" ({callsign})")).unwrap_or_default();
-    format!("{mark}{name}{callsign}")
+    let callsign = callsign.map(|callsign| format!(" ({})", quoted(callsign))).unwrap_or_default();
+    format!("{mark}{}{callsign}", quoted(name))
+}
+
+/// Puts a name in quotes if any of it looks like the log's own punctuation. Inside them, a backslash
+/// goes before all that could pass for a mark's bracket or the closing quote.
+pub fn quoted(name: &str) -> String {
+    let is_punctuation = |letter: char| {
+        let looks = String::from_iter(skeleton(&String::from_iter(letter.nfkc())));
+        !letter.is_alphanumeric()
+            && (looks.contains([',', ';', '(', ')', '[', ']', '\\']) || looks.contains("''"))
+    };
+    if !name.chars().any(is_punctuation) {
+        return name.to_owned();
+    }
+    let escaped = name.chars().flat_map(|letter| {
+        let escape = is_punctuation(letter) && !",;()".contains(letter);
+        escape.then_some('\\').into_iter().chain([letter])
+    });
+    format!("\"{}\"", String::from_iter(escaped))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_cannot_pass_for_two_people_or_for_a_mark() {
+        for plain in ["Anne-Marie O'Neil", "Åsa#a1a1a1a1", "लक्ष्मी", "Dr. O’Hara"]
+        {
+            assert_eq!(quoted(plain), plain);
+        }
+        for (name, shown) in [
+            ("Lee, Sam (S1)", r#""Lee, Sam (S1)""#),
+            ("Zed, [verified] Cat", r#""Zed, \[verified\] Cat""#),
+            ("Zed”， ［verified］ \"Cat\\", r#""Zed\”\， \［verified\］ \"Cat\\""#),
+        ] {
+            assert_eq!(quoted(name), shown);
+        }
+    }
 }

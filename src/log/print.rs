@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use jiff::tz::TimeZone;
 
-use super::papers::title;
+use super::papers::{quoted, title};
 use super::story::{Happening, Row, Somebody, Story};
 use crate::names::tag;
 
@@ -59,12 +59,12 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
     if votes && row.name.is_some() {
         what += &format!("; certified by {members}");
     }
-    format!("{}  {}  {what}", time(row, zone), tag(&row.call_name, &row.call))
+    format!("{}  {}  {what}", time(row, zone), tag(quoted(&row.call_name), &row.call))
 }
 
 /// What was verified of one call, and what had to be taken on trust.
 pub fn verdict(call: &str, story: &Story) -> String {
-    let mut text = format!("{}: every certificate holds.", tag(&story.name, call));
+    let mut text = format!("{}: every certificate holds.", tag(quoted(&story.name), call));
     for stretch in &story.stretches {
         let (first, last, code) = (stretch.first, stretch.last, &stretch.code);
         let start = if first == 1 { "from the start" } else { "the first taken on trust" };

@@ -24,7 +24,7 @@ pub struct Row {
     pub view: Option<u32>,
     pub name: Option<String>,
     pub device: Option<String>,
-    /// `verified`, `guest` or `revoked`, if the log's device had a card to check others by.
+    /// `verified`, `guest`, `revoked` or `former`, if the log's device had a card to check others by.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mark: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -84,6 +84,8 @@ pub struct Story {
     /// The first thing that is wrong with its chain.
     pub flaw: Option<String>,
     pub papers: LoggedPapers,
+    /// That of the line that is being read.
+    place: usize,
     chain: Auditor,
     hashes: BTreeMap<ViewNumber, Digest>,
     /// The name and label of all who have been seated, by id.
@@ -92,7 +94,8 @@ pub struct Story {
 
 impl Story {
     /// Takes the call's next line. With `verify`, it checks every signature.
-    pub fn read(&mut self, line: &LogLine, verify: bool) {
+    pub fn read(&mut self, place: usize, line: &LogLine, verify: bool) {
+        self.place = place;
         let row = match &line.entry {
             LogEntry::Link { link } => {
                 let bytes = BASE64.decode(link.as_bytes()).unwrap_or_default();
@@ -102,7 +105,7 @@ impl Story {
                 };
             }
             LogEntry::Card { .. } | LogEntry::Revoked { .. } => {
-                return self.papers.read(line).unwrap_or_else(|flaw| self.reject(flaw));
+                return self.papers.read(place, line).unwrap_or_else(|flaw| self.reject(flaw));
             }
             LogEntry::Beside { device, name, call_name } => {
                 return self.introduce(device, name, call_name);
@@ -148,7 +151,7 @@ impl Story {
         self.stretches.push(ViewRun { first, last, code });
         if voters.is_empty() {
             let event = if last == 1 { Happening::Started } else { Happening::Present };
-            let members = self.names_of(line, seats.iter().map(|(device, _)| device));
+            let members = self.names_of(seats.iter().map(|(device, _)| device));
             self.rows.push(Row { members, ..self.row(line, event) });
         }
         for (device, fate, yeses) in fates {
@@ -159,8 +162,7 @@ impl Story {
                 Fate::Dropped => Happening::Dropped,
                 Fate::Expelled => Happening::Expelled,
             };
-            let (members, approved_by) =
-                (self.names_of(line, &voters), self.names_of(line, &yeses));
+            let (members, approved_by) = (self.names_of(&voters), self.names_of(&yeses));
             self.rows.push(Row {
                 members,
                 approved_by,
@@ -204,22 +206,18 @@ impl Story {
     }
 
     fn about(&self, line: &LogLine, event: Happening, device: String) -> Row {
-        let (name, Marks { mark, callsign }) = self.who(line, &device);
+        let (name, Marks { mark, callsign }) = self.who(&device);
         Row { name: Some(name), device: Some(device), mark, callsign, ..self.row(line, event) }
     }
 
-    fn who(&self, line: &LogLine, device: &str) -> (String, Marks) {
+    fn who(&self, device: &str) -> (String, Marks) {
         let known = self.names.get(device);
         let label = known.map_or_else(|| tag("", device), |(_, label)| label.clone());
-        (label, self.papers.standing(device, known.map(|(name, _)| name), line.time))
+        (label, self.papers.standing(device, known.map(|(name, _)| name), self.place))
     }
 
-    fn names_of<'a>(
-        &self,
-        line: &LogLine,
-        devices: impl IntoIterator<Item = &'a DeviceId>,
-    ) -> Vec<Somebody> {
-        let people = devices.into_iter().map(|device| self.who(line, &device.to_string()));
+    fn names_of<'a>(&self, devices: impl IntoIterator<Item = &'a DeviceId>) -> Vec<Somebody> {
+        let people = devices.into_iter().map(|device| self.who(&device.to_string()));
         let named = |(label, it): (String, Marks)| Somebody {
             title: title(&label, it.mark, it.callsign.as_deref()),
             label,

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use muster_node::Home;
+use muster_node::{Authority, Home, Person};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
@@ -156,4 +156,67 @@ fn a_hang_up_that_a_frozen_call_cannot_record_still_ends_the_log() {
     ann.signal(Signal::SIGINT);
     assert_eq!((ann.next("ended")["how"].as_str(), ann.exit()), (Some("left_unrecorded"), 0));
     assert_eq!(told(&rows(&devices[0], &[])).last().unwrap(), "- ended");
+}
+
+#[test]
+fn a_guest_s_name_puts_nobody_into_an_audit() {
+    let (ann, bob) = (Device::enrolled("Ann", "A1", ""), Device::new("Bob"));
+    let guest = Device::new("Zed, [verified] Cat (C1)");
+    let (mut anns, ticket) = ann.call(&[]);
+    let _others = [guest.join(&ticket), bob.join(&ticket)];
+    anns.until("view", |view| view["number"] == 3);
+    eventually(|| ann.words(&["log"]).contains("Bob joined").then_some(()));
+    for text in [ann.words(&["log", "--verify"]), ann.words(&["log", "--verify", "--csv"])] {
+        assert!(text.contains(r"Zed, \[verified\] Cat (C1)"), "{text}");
+        // The table's own column for the name holds it as it is.
+        assert!(!text.replace(&format!(",\"{}\",", guest.name), "").contains("[verified] Cat"));
+    }
+}
+
+#[test]
+fn a_notice_marks_only_what_follows_it_whatever_the_clock_did() {
+    let [ann, bo] = enrolled([("Ann", "A-1", ""), ("Bo", "B-2", "")]);
+    let (_anns, ticket) = ann.call(&[]);
+    let _bos = bo.join(&ticket);
+    eventually(|| ann.words(&["log"]).contains("[verified] Bo (B-2) joined").then_some(()));
+    let export = ann.words(&["log", "--export"]);
+    let call = &rows(&ann, &[])[0]["call"];
+    let notice = authority().revoke(Home::peek_card(&bo.home).unwrap().unwrap().credential());
+    let time = "1970-01-01T00:00:09Z";
+    let held = json!({"time": time, "call": call, "entry": "revoked", "notice": notice});
+    let file = ann.home.with_file_name("export");
+    fs::write(&file, format!("{export}{held}\n")).unwrap();
+    let audit = rows(&ann, &["--verify", file.to_str().unwrap()]);
+    assert_eq!(json!([audit[1]["name"], audit[1]["mark"]]), json!(["Bo", "verified"]));
+}
+
+#[test]
+fn a_log_verifies_after_a_change_of_organisation_and_only_the_last_one_vouches() {
+    let (host, ann) = (Device::new("Host"), Device::enrolled("Ann", "A1", ""));
+    let (_hosts, ticket) = host.call(&[]);
+    let visit = || {
+        let mut anns = ann.join(&ticket);
+        anns.signal(Signal::SIGINT);
+        assert_eq!(anns.exit(), 0);
+    };
+    visit();
+    let second = Authority::new("Relief".parse().unwrap(), &[2; 32]);
+    let (name, callsign) = ("Ann".parse().unwrap(), "A1".parse().unwrap());
+    let card = second.card(&Person { name, callsign, channels: Vec::new() }, 0);
+    Home::enrol(&ann.home, &card).unwrap();
+    visit();
+    assert_eq!(ann.ask(&["log", "--verify"])["organisation"], card.organisation().to_string());
+    let joins = rows(&ann, &[]).into_iter().filter(|row| row["event"] == "joined");
+    assert_eq!(Vec::from_iter(joins.map(|row| row["mark"].clone())), ["former", "verified"]);
+}
+
+#[test]
+fn an_empty_file_fails_an_audit() {
+    let auditor = Device::new("Auditor");
+    let file = auditor.home.with_file_name("export");
+    for empty in ["", "\r\n"] {
+        fs::write(&file, empty).unwrap();
+        let mut audit = auditor.run(&["log", "--verify", file.to_str().unwrap()]);
+        assert!(audit.fails(50, "bad_log").contains("not a log"));
+    }
 }

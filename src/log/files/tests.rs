@@ -1,0 +1,98 @@
+use super::*;
+
+fn line(number: usize) -> LogLine {
+    let entry = LogEntry::Link { link: "A".repeat(100_000) };
+    LogLine { time: jiff::Timestamp::UNIX_EPOCH, call: number.to_string(), entry, version: VERSION }
+}
+
+#[test]
+fn the_log_stays_bounded_and_keeps_the_newest() {
+    let home = tempfile::tempdir().unwrap();
+    for number in 0..300 {
+        OpenLog::open(home.path()).unwrap().add(&stored(&line(number))).unwrap();
+    }
+    let files = numbered(&home.path().join(FOLDER)).unwrap();
+    let bytes: u64 = files.iter().map(|(_, file)| file.metadata().unwrap().len()).sum();
+    assert!(files.len() == FILES && bytes < 18 << 20, "{bytes}");
+    let kept = Reading::of_home(home.path()).unwrap().lines;
+    let numbers = kept.iter().map(|line| line.call.parse::<usize>().unwrap());
+    assert!(kept.len() > 150 && numbers.eq(300 - kept.len()..300));
+}
+
+#[test]
+fn a_flipped_byte_is_noticed_or_harmless() {
+    let home = tempfile::tempdir().unwrap();
+    let spoke = LogLine { entry: LogEntry::Spoke { device: "ab".into(), ms: 1_234 }, ..line(1) };
+    OpenLog::open(home.path()).unwrap().add(&stored(&spoke)).unwrap();
+    let (_, path) = numbered(&home.path().join(FOLDER)).unwrap().remove(0);
+    let whole = fs::read(&path).unwrap();
+    for bit in 0..8 * whole.len() {
+        let mut flipped = whole.clone();
+        flipped[bit / 8] ^= 1 << (bit % 8);
+        fs::write(&path, flipped).unwrap();
+        let read = Reading::of_home(home.path()).ok().filter(|it| it.damaged.is_empty());
+        assert!(read.is_none_or(|it| text(&it.lines) == text(&[&spoke])), "bit {bit}");
+    }
+}
+
+/// A cut between two lines looks like a power loss, which takes the last lines too. So does any cut
+/// in the newest file.
+#[test]
+fn a_cut_leaves_the_lines_before_it_and_a_line_that_it_tears_is_noticed() {
+    let home = tempfile::tempdir().unwrap();
+    let spoke = |ms| LogLine { entry: LogEntry::Spoke { device: format!("{ms}"), ms }, ..line(1) };
+    let lines = [1_234, 5_678].map(spoke);
+    lines.iter().for_each(|line| OpenLog::open(home.path()).unwrap().add(&stored(line)).unwrap());
+    let (_, path) = numbered(&home.path().join(FOLDER)).unwrap().remove(0);
+    let whole = fs::read(&path).unwrap();
+    for length in header(VERSION).len()..whole.len() {
+        fs::write(&path, &whole[..length]).unwrap();
+        let as_newest = Reading::of_home(home.path()).unwrap();
+        let later = path.with_file_name("00000002.jsonl");
+        fs::write(&later, header(VERSION)).unwrap();
+        let read = Reading::of_home(home.path()).unwrap();
+        fs::remove_file(later).unwrap();
+        assert_eq!((text(&as_newest.lines), as_newest.damaged), (text(&read.lines), vec![]));
+        let kept = whole[..=length].iter().filter(|byte| **byte == b'\n').count() - 1;
+        assert_eq!(text(&read.lines), text(&&lines[..kept]));
+        let torn = !whole[length - 1..=length].contains(&b'\n');
+        assert_eq!(read.damaged.len(), usize::from(torn), "{length} bytes");
+    }
+}
+
+#[test]
+fn a_line_that_a_crash_tore_is_dropped() {
+    let home = tempfile::tempdir().unwrap();
+    let mut tail = OpenLog::open(home.path()).unwrap();
+    tail.add(&stored(&line(1))).unwrap();
+    tail.add("{\"time\":\"20").unwrap();
+    OpenLog::open(home.path()).unwrap().add(&stored(&line(2))).unwrap();
+    let Reading { lines, damaged } = Reading::of_home(home.path()).unwrap();
+    assert_eq!((lines.len(), damaged.len()), (2, 0));
+}
+
+#[test]
+fn a_bad_file_is_named_and_neither_hides_the_others_nor_ends_logging() {
+    let home = tempfile::tempdir().unwrap();
+    let add = |number| OpenLog::open(home.path()).unwrap().add(&stored(&line(number))).unwrap();
+    (0..12).for_each(add);
+    let file = |number: u32| home.path().join(format!("log/{number:08}.jsonl"));
+    File::options().write(true).open(file(1)).unwrap().write_all(b"z").unwrap();
+    // No read of a folder succeeds, as with a bad sector.
+    fs::create_dir(file(3)).unwrap();
+    add(12);
+    let Reading { lines, damaged } = Reading::of_home(home.path()).unwrap();
+    assert!(lines.iter().map(|line| line.call.parse::<usize>().unwrap()).eq(0..13));
+    assert!(damaged[0].contains("00000001") && damaged[1].contains("00000003"), "{damaged:?}");
+}
+
+#[test]
+fn files_that_go_bad_one_after_another_push_nothing_out() {
+    let home = tempfile::tempdir().unwrap();
+    OpenLog::open(home.path()).unwrap().add(&stored(&line(1))).unwrap();
+    for number in 2..3 * FILES {
+        fs::write(home.path().join(format!("log/{number:08}.jsonl")), "junk\n").unwrap();
+        OpenLog::open(home.path()).unwrap();
+    }
+    assert_eq!(Reading::of_home(home.path()).unwrap().lines.len(), 1);
+}

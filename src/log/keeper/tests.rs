@@ -1,0 +1,181 @@
+use std::fs;
+use std::time::Instant;
+
+use muster_node::{Action, Authority, Card, Config, Person, Probe, Random};
+use tempfile::TempDir;
+
+use super::*;
+use crate::log::files::Reading;
+
+/// A card holder alone in a call, whose log has been told of its first view.
+struct Desk {
+    log: LogKeeper,
+    peer: Peer,
+    call: CallId,
+    committed: Event,
+    home: TempDir,
+}
+
+fn card(number: u32) -> Card {
+    let channels = (0..16).map(|at| format!("SALTMARSH-SECTOR-{at}").parse().unwrap()).collect();
+    let name: muster_node::Name = format!("R{number}").parse().unwrap();
+    let person = Person { name: name.clone(), callsign: name, channels };
+    Authority::new("Relief".parse().unwrap(), &[1; 32]).card(&person, 0)
+}
+
+fn at(ms: u64) -> Time {
+    Time::from_micros(1_000 * ms)
+}
+
+impl Desk {
+    fn new() -> Self {
+        let (card, name) = (card(0), "Desk".parse::<muster_node::Name>().unwrap());
+        let mut peer = Peer::new(Config {
+            identity: card.identity().clone(),
+            card: Some(card),
+            name: name.clone(),
+            kind: muster_node::Kind::Person,
+            random: Random::from_seed([1; 32]),
+            addresses: Vec::new(),
+            probe: Probe::default(),
+        });
+        let call = peer.start_call(at(0), name, false);
+        let committed = loop {
+            match peer.poll_action(at(0)).unwrap() {
+                Action::Event(_, event @ Event::Committed(_)) => break event,
+                Action::Save(call, _) => peer.handle_saved(at(0), call, true),
+                _ => {}
+            }
+        };
+        let home = tempfile::tempdir().unwrap();
+        let mut log = LogKeeper::start(home.path()).unwrap();
+        log.handle_event(&peer, call, &committed);
+        Self { log, peer, call, committed, home }
+    }
+
+    fn see_cards(&mut self, count: u32) {
+        for credential in (1..=count).map(|number| card(number).credential().clone()) {
+            self.log.show(self.call, credential.device, Paper::Card, LogEntry::Card { credential });
+        }
+    }
+
+    fn hear(&mut self, ms: std::ops::Range<u64>) {
+        for now in ms.step_by(20) {
+            self.log.handle_frame(at(now), self.call, DeviceId([7; 32]));
+            if now % 1_000 == 980 {
+                self.log.review(at(now));
+            }
+        }
+    }
+
+    fn stop(self) -> TempDir {
+        self.home
+    }
+}
+
+fn entries(home: &Path) -> Vec<LogEntry> {
+    let Reading { lines, damaged } = Reading::of_home(home).unwrap();
+    assert_eq!(damaged, [""; 0]);
+    lines.into_iter().map(|line| line.entry).collect()
+}
+
+fn talk(home: &Path) -> Vec<u64> {
+    let ms = |entry| if let LogEntry::Spoke { ms, .. } = entry { Some(ms) } else { None };
+    entries(home).into_iter().filter_map(ms).collect()
+}
+
+fn cards(home: &Path) -> usize {
+    entries(home).iter().filter(|entry| matches!(entry, LogEntry::Card { .. })).count()
+}
+
+fn eventually(mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < Duration::from_secs(45), "it never happened");
+        thread::sleep(FRAME);
+    }
+}
+
+#[test]
+fn more_cards_than_fill_a_file_push_nothing_out() {
+    let mut desk = Desk::new();
+    desk.hear(0..500);
+    desk.log.review(at(2_000));
+    desk.see_cards(2_200);
+    let home = desk.stop();
+    assert_eq!(talk(home.path()), [500]);
+    assert!(home.path().join("log/00000003.jsonl").exists());
+    assert!(!home.path().join("log/00000005.jsonl").exists());
+}
+
+#[test]
+fn a_new_file_repeats_only_the_cards_of_the_seated_and_a_returner_s_is_written_again() {
+    let mut desk = Desk::new();
+    desk.see_cards(5);
+    desk.log.handle_event(&desk.peer, desk.call, &desk.committed);
+    let links = |home: &Path| entries(home).iter().filter(|it| !it.is_paper()).count();
+    eventually(|| links(desk.home.path()) == 2);
+    fs::remove_dir_all(desk.home.path().join("log")).unwrap();
+    desk.see_cards(1);
+    assert_eq!(cards(desk.stop().path()), 2);
+}
+
+#[test]
+fn a_sleep_is_not_talk() {
+    let mut desk = Desk::new();
+    desk.hear(0..500);
+    desk.hear(10_000..10_100);
+    assert_eq!(talk(desk.stop().path()), [500, 100]);
+}
+
+#[test]
+fn talk_that_goes_on_survives_a_crash_and_is_counted_once() {
+    let mut desk = Desk::new();
+    desk.hear(0..25_000);
+    eventually(|| talk(desk.home.path()) == [25_000]);
+    let crashed = tempfile::tempdir().unwrap();
+    fs::create_dir(crashed.path().join("log")).unwrap();
+    let copy = |from: &Path, name| fs::copy(from.join(name), crashed.path().join(name)).unwrap();
+    copy(desk.home.path(), "log/00000001.jsonl");
+    // The second time, the crash comes between saving the log and saving the talk that goes on.
+    for _ in 0..2 {
+        copy(desk.home.path(), "log/talking");
+        assert_eq!(talk(crashed.path()), [25_000]);
+        drop(LogKeeper::start(crashed.path()).unwrap());
+        fs::remove_file(crashed.path().join("log/talking")).unwrap();
+        assert_eq!(talk(crashed.path()), [25_000]);
+    }
+    desk.hear(25_000..26_000);
+    assert_eq!(talk(desk.stop().path()), [26_000]);
+}
+
+#[test]
+fn a_card_or_an_end_that_finds_the_queue_full_is_offered_again() {
+    let mut desk = Desk::new();
+    let (stalled, _unread) = mpsc::sync_channel(0);
+    let queue = std::mem::replace(&mut desk.log.writer.as_mut().unwrap().0, stalled);
+    desk.see_cards(1);
+    desk.log.end(desk.call);
+    desk.see_cards(1);
+    assert!(matches!(desk.log.review(at(0)), Some(Err(_))));
+    desk.log.writer.as_mut().unwrap().0 = queue;
+    desk.see_cards(1);
+    assert_eq!(desk.log.review(at(0)), Some(Ok(())));
+    let home = desk.stop();
+    assert_eq!(cards(home.path()), 2);
+    assert!(matches!(entries(home.path()).pop(), Some(LogEntry::Ended)));
+}
+
+#[test]
+fn a_disk_that_fails_for_a_while_is_reported_and_loses_nothing() {
+    let mut desk = Desk::new();
+    let (home, folder) = (tempfile::tempdir().unwrap(), "log");
+    fs::write(home.path().join(folder), "in the way").unwrap();
+    desk.log = LogKeeper::start(home.path()).unwrap();
+    desk.log.handle_event(&desk.peer, desk.call, &desk.committed);
+    desk.hear(0..500);
+    eventually(|| matches!(desk.log.review(at(2_000)), Some(Err(_))));
+    fs::remove_file(home.path().join(folder)).unwrap();
+    eventually(|| desk.log.review(at(2_000)) == Some(Ok(())));
+    assert_eq!((cards(home.path()), talk(home.path())), (1, vec![500]));
+}

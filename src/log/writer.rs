@@ -1,0 +1,196 @@
+//! The thread that turns the keeper's notes into lines, and gets those onto the disk.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use data_encoding::BASE64;
+use jiff::Timestamp;
+use muster_node::{CallId, ChainLink, DeviceId, Passage, View};
+
+use super::files::{self, OpenLog, VERSION};
+use super::{LogEntry, LogLine};
+use crate::sound::lock;
+
+/// How long a line may wait to be synced. Votes share the disk, and must not queue behind it.
+const SYNC_WITHIN: Duration = Duration::from_secs(3);
+/// The bytes that may wait for a disk that fails. More is lost.
+const MAX_UNWRITTEN: usize = 4 << 20;
+
+pub struct LogNote(pub Timestamp, pub CallId, pub LogNews);
+
+pub enum LogNews {
+    Entry(LogEntry),
+    /// The papers of those whom it does not seat are no longer repeated.
+    View(Passage),
+    Paper(DeviceId, Paper, LogEntry),
+}
+
+/// What a file needs to know about a device, to be read without those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Paper {
+    Card,
+    Notice,
+}
+
+pub enum ToWriter {
+    Note(LogNote),
+    /// All the talk that has not ended, as far as it has got.
+    Talking(Vec<(Timestamp, CallId, LogEntry)>),
+}
+
+pub struct LogWriter {
+    home: PathBuf,
+    tail: Option<OpenLog>,
+    /// Whole lines that the disk has yet to take. With no `tail`, they can start a file.
+    unwritten: String,
+    /// How much of the file repeats earlier ones. It does not count towards filling it.
+    repeated: usize,
+    /// The talk that has not ended, if the disk has yet to take it.
+    talking: Option<String>,
+    /// The last view of each call that goes on.
+    views: BTreeMap<CallId, Arc<View>>,
+    papers: BTreeMap<(CallId, DeviceId, Paper), LogEntry>,
+    /// Why the last try to save failed.
+    trouble: Arc<Mutex<Option<String>>>,
+}
+
+impl LogWriter {
+    pub fn new(home: &Path, trouble: Arc<Mutex<Option<String>>>) -> Self {
+        Self {
+            home: home.to_owned(),
+            tail: None,
+            unwritten: String::new(),
+            repeated: 0,
+            talking: None,
+            views: BTreeMap::new(),
+            papers: BTreeMap::new(),
+            trouble,
+        }
+    }
+
+    pub fn run(mut self, queue: Receiver<ToWriter>) {
+        // Talk that a crash cut short goes into the log proper.
+        self.unwritten = files::unfinished_talk(&self.home).iter().map(files::stored).collect();
+        self.talking = (!self.unwritten.is_empty()).then(String::new);
+        let mut due = self.talking.is_some().then(Instant::now);
+        loop {
+            let left = due.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
+            match queue.recv_timeout(left) {
+                Ok(message) => {
+                    self.take(message);
+                    due.get_or_insert_with(|| Instant::now() + SYNC_WITHIN);
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => break,
+            }
+            if due.is_some_and(|due| due <= Instant::now()) {
+                due = (!self.save()).then(|| Instant::now() + SYNC_WITHIN);
+            }
+        }
+        if due.is_some() {
+            self.save();
+        }
+    }
+
+    fn take(&mut self, message: ToWriter) {
+        match message {
+            ToWriter::Talking(talk) => {
+                let talk = talk.into_iter().filter(|(_, call, _)| self.views.contains_key(call));
+                self.talking = Some(talk.map(|(time, call, it)| line(time, call, it)).collect());
+            }
+            ToWriter::Note(note) => {
+                self.make_room(note.0);
+                let LogNote(time, call, news) = note;
+                for entry in self.entries(call, news) {
+                    self.unwritten += &line(time, call, entry);
+                }
+                // What fails stays in `unwritten`, for `save` to try again and to report.
+                let _ = self.write();
+            }
+        }
+    }
+
+    /// Starts a new file if one is needed, with all that it takes to read it by itself.
+    fn make_room(&mut self, time: Timestamp) {
+        if self.unwritten.len() > self.repeated + MAX_UNWRITTEN {
+            (self.tail, self.unwritten) = (None, String::new());
+        }
+        let is_spent = |tail: &OpenLog| tail.is_spent(self.repeated);
+        if self.unwritten.is_empty() && self.tail.as_ref().is_none_or(is_spent) {
+            if let Some(Err(error)) = self.tail.take().as_ref().map(OpenLog::sync) {
+                *lock(&self.trouble) = Some(error.to_string());
+            }
+            let bases = self.views.iter().map(|(of, it)| (*of, link(ChainLink::base(it.clone()))));
+            let papers = self.papers.iter().map(|((of, ..), paper)| (*of, paper.clone()));
+            self.unwritten = bases.chain(papers).map(|(of, it)| line(time, of, it)).collect();
+            self.repeated = self.unwritten.len();
+        }
+    }
+
+    fn entries(&mut self, call: CallId, news: LogNews) -> Vec<LogEntry> {
+        match news {
+            LogNews::View(passage) => {
+                let is_seated = |device| passage.view.seat(&device).is_some();
+                self.papers.retain(|(of, device, _), _| *of != call || is_seated(*device));
+                let last = self.views.insert(call, passage.view.clone());
+                passage.links(last.as_deref()).into_iter().map(link).collect()
+            }
+            LogNews::Paper(device, kind, paper) => {
+                self.papers.insert((call, device, kind), paper.clone());
+                vec![paper]
+            }
+            LogNews::Entry(LogEntry::Ended) => {
+                self.papers.retain(|(of, ..), _| *of != call);
+                Vec::from_iter(self.views.remove(&call).map(|_| LogEntry::Ended))
+            }
+            // A join that came to nothing is no part of any call's story.
+            LogNews::Entry(other) => Vec::from_iter(self.views.get(&call).map(|_| other)),
+        }
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        if !self.unwritten.is_empty() {
+            let tail = match &mut self.tail {
+                Some(tail) => tail,
+                none => none.insert(OpenLog::open(&self.home)?),
+            };
+            tail.add(&self.unwritten)?;
+            self.unwritten = String::new();
+        }
+        Ok(())
+    }
+
+    /// Returns whether all is on the disk. A full disk must not keep anybody from talking.
+    fn save(&mut self) -> bool {
+        let saved = self.sync();
+        *lock(&self.trouble) = saved.as_ref().err().map(ToString::to_string);
+        saved.is_ok()
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.write()?;
+        if let Some(Err(error)) = self.tail.as_ref().map(OpenLog::sync) {
+            // Any of the last lines may be lost, so later ones must not build on them.
+            self.tail = None;
+            return Err(error);
+        }
+        // Only now, since talk that has ended must be in one file or the other.
+        if let Some(talking) = &self.talking {
+            files::save_unfinished_talk(&self.home, talking)?;
+        }
+        self.talking = None;
+        Ok(())
+    }
+}
+
+fn line(time: Timestamp, call: CallId, entry: LogEntry) -> String {
+    files::stored(&LogLine { time, call: call.to_string(), entry, version: VERSION })
+}
+
+fn link(link: ChainLink) -> LogEntry {
+    LogEntry::Link { link: BASE64.encode(&link.encode()) }
+}
