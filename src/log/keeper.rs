@@ -177,7 +177,7 @@ impl LogKeeper {
     }
 
     fn note(&mut self, time: Timestamp, call: CallId, news: LogNews) -> bool {
-        self.send(ToWriter::Note(LogNote(time, call, news)))
+        self.send(ToWriter::Note(LogNote(time, call, news).into()))
     }
 
     /// Returns whether there was room.

@@ -37,7 +37,7 @@ pub enum Paper {
 }
 
 pub enum ToWriter {
-    Note(LogNote),
+    Note(Box<LogNote>),
     /// All the talk that has not ended, as far as it has got.
     Talking(Vec<(Timestamp, CallId, LogEntry)>),
 }
@@ -104,7 +104,7 @@ impl LogWriter {
             }
             ToWriter::Note(note) => {
                 self.make_room(note.0);
-                let LogNote(time, call, news) = note;
+                let LogNote(time, call, news) = *note;
                 for entry in self.entries(call, news) {
                     self.unwritten += &line(time, call, entry);
                 }
