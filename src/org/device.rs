@@ -27,7 +27,8 @@ pub fn init(path: &Path, words: &[String], replace: bool) -> Result<OrgReport, F
         Ok(home) if home.identity().device() != card.credential().device => {
             make_way(&home, &card, replace)?
         }
-        Ok(_) | Err(HomeError::DamagedCard(_) | HomeError::DamagedIdentity(_)) => {}
+        Ok(home) => give_up_channels(&home, &card)?,
+        Err(HomeError::DamagedCard(_) | HomeError::DamagedIdentity(_)) => {}
         Err(error @ HomeError::InUse(_)) => {
             return Err(Reason::HomeInUse.because(format!("{error}: stop that one first")));
         }
@@ -58,6 +59,22 @@ fn make_way(home: &Home, card: &Card, replace: bool) -> Result<(), Failure> {
         )));
     }
     Ok(calls.iter().try_for_each(|record| store.forget(record.call))?)
+}
+
+/// A saved call would lead back, with no card, to a channel that the new card takes away.
+fn give_up_channels(home: &Home, card: &Card) -> Result<(), Failure> {
+    let Some(old) = home.card() else { return Ok(()) };
+    let mut store = Store::new(home.calls()?);
+    for record in store.load()? {
+        if let Some((organisation, channel)) = record.channel()
+            && organisation == old.organisation()
+            && old.channels().contains(&channel)
+            && !card.channels().contains(&channel)
+        {
+            store.forget(record.call)?;
+        }
+    }
+    Ok(())
 }
 
 /// The whole ones are taken even if others are damaged, and the command then fails.

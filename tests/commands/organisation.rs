@@ -222,6 +222,21 @@ fn init_gives_up_nothing_unasked() {
 }
 
 #[test]
+fn a_new_card_that_lacks_a_channel_does_not_go_back_to_its_call() {
+    let office = Office::new(ROSTER);
+    let sam = office.member("S1");
+    let mut before = sam.start(&["join", "MED-1", "--open"]);
+    before.next("view");
+    sam.ask(&["join", "LOG", "--open"]);
+    before.next("view");
+    drop(before);
+    office.enrol(ROSTER.replace("MED-1;LOG", "LOG"));
+    sam.ask(&["init", &office.card("S1")]);
+    let _after = sam.up(&[]);
+    assert_eq!(each(&sam.ask(&["status"])["calls"], "call_name"), ["LOG"]);
+}
+
+#[test]
 fn members_are_verified_and_no_typed_name_is() {
     let (office, rival) = (Office::new(ROSTER), Office::new(ROSTER));
     let ann = office.member("A1");

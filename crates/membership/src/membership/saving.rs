@@ -2,11 +2,17 @@
 
 use super::Membership;
 use crate::record::{AfterWrite, RecordItem, Restored};
-use crate::{Event, Output, Trace};
+use crate::{Event, Output, Trace, View};
 use muster_link::{Time, ms};
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 impl Membership {
+    /// The newest view in the entries of a record.
+    pub fn saved_view(entries: &[Vec<u8>]) -> Option<Arc<View>> {
+        Some(Restored::read(entries)?.history.view().clone())
+    }
+
     /// Writes `item`, and lets `held` happen only once it is on disk.
     pub(super) fn save(&mut self, item: RecordItem, held: impl IntoIterator<Item = AfterWrite>) {
         if let Some(record) = &mut self.record {
