@@ -134,6 +134,14 @@ pub enum Report {
     Unsaved {
         cause: Option<String>,
     },
+    /// The file of `--speaker` holds something, so the recording goes to this one.
+    RecordingTo {
+        file: String,
+    },
+    /// The log cannot be written, for this cause; or with none, it can again.
+    Log {
+        trouble: Option<String>,
+    },
     /// Nobody answered in a saved call, so a new one is started beside it.
     NoAnswer {
         call: String,

@@ -144,6 +144,15 @@ impl Narrator {
                 (call, "Hung up: the other person has been out of touch for a minute.".into())
             }
             Report::Ended { call, .. } => (call, "Hung up.".into()),
+            Report::RecordingTo { file } => {
+                return Some(format!(
+                    "Recording to {file:?}, since the file that was named is taken."
+                ));
+            }
+            Report::Log { trouble: Some(cause) } => {
+                return Some(format!("The log cannot be written: {cause}. The call goes on."));
+            }
+            Report::Log { trouble: None } => return Some("The log is being written again.".into()),
             Report::SettingLost { file } => {
                 return Some(format!(
                     "The setting {file:?} was damaged. Check your name and channels. `muster status` lists them."

@@ -39,10 +39,10 @@ impl Session {
             return false;
         };
         if cx.now >= until {
-            self.mute(id);
+            self.end_talk(id);
             self.sound.iter().for_each(|sound| sound.sound(Tone::Unheard));
         }
-        let live = self.is_live(id);
+        let live = cx.now < until && self.is_live(id);
         self.calls.entry(id).and_modify(|call| call.urgent_until = live.then_some(until));
         live
     }

@@ -34,7 +34,9 @@ impl Session {
         if self.next_second <= cx.now {
             self.next_second = cx.now + SECOND;
             self.report_hearing();
-            self.log.review(cx.now);
+            if let Some(state) = self.log.review(cx.now) {
+                self.audience.announce(Report::Log { trouble: state.err() });
+            }
         }
         let done = self
             .calls

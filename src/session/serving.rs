@@ -59,7 +59,10 @@ impl Session {
             }
             ControlRequest::Dial(dial) => return self.dial(cx, dial, sink),
             ControlRequest::Mute => {
-                self.audience.awaited(Until::Muted).into_iter().for_each(|call| self.mute(call));
+                self.audience
+                    .awaited(Until::Muted)
+                    .into_iter()
+                    .for_each(|call| self.end_talk(call));
                 return Ok(());
             }
             ControlRequest::Via(addresses) => ControlReply::Now(self.add_typed(cx, addresses)),

@@ -7,21 +7,22 @@ mod need;
 mod options;
 mod pace;
 mod pipes;
+mod recording;
 mod speaking;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
 use muster_node::{CallId, CallStatus, DeviceId, Frame, Handle, Phase, Time};
-use muster_voice::file::Writer;
 use muster_voice::{Block, Ears, EchoCanceller, Mouth, Spoken, Talk, Tone};
 
 pub use self::headset::Headset;
 use self::need::Need;
 pub use self::options::SoundOptions;
+use self::recording::Recording;
 use crate::report::{Condition, PhaseReport, Report, SoundPart, SoundState};
 use crate::session::Session;
 
@@ -43,7 +44,7 @@ pub struct Sound {
     inbox: SyncSender<ToPlay>,
     /// Only while the system's microphone is open.
     echo: Mutex<Option<EchoCanceller>>,
-    recording: Mutex<Option<Writer>>,
+    recording: Mutex<Option<Recording>>,
     /// The page that has the sound, and when it last exchanged any.
     lease: Mutex<Option<(u64, Time)>>,
     /// Whether that page has a microphone.
@@ -96,10 +97,9 @@ impl Sound {
         }
     }
 
-    /// Leaves a complete WAV file.
-    pub fn finish(&self) {
-        // A failure has been reported already, or there is nobody left to tell.
-        lock(&self.recording).take().map(|mut wav| wav.flush());
+    /// Leaves a complete WAV file on the disk.
+    pub fn finish(&self) -> io::Result<()> {
+        lock(&self.recording).take().map_or(Ok(()), Recording::finish)
     }
 
     /// The talk state. The peer's thread uses it too: let go at once.

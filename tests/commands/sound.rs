@@ -2,6 +2,7 @@
 
 use std::f32::consts::TAU;
 use std::io::{BufRead, BufReader, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -161,6 +162,41 @@ fn a_reader_that_stalls_is_left_less_than_a_second_to_catch_up() {
     stdout.read_exact(&mut [0; 160]).unwrap();
     std::thread::sleep(Duration::from_secs(2));
     assert!(stdout.read(&mut [0; 1 << 16]).unwrap() < 16_000);
+}
+
+#[test]
+fn a_recorder_never_replaces_a_file_and_keeps_its_own_private() {
+    let log = Device::new("Log");
+    let [first, second] = ["call.wav", "call-2.wav"].map(|name| log.home.with_file_name(name));
+    let record = || Process::spawn(peer(&log, &["call", "--new", "--speaker", "call.wav"]));
+    let has_sound = |path| WavReader::open(path).is_ok_and(|wav| wav.len() > 0).then_some(());
+    let crashing = record();
+    eventually(|| has_sound(&first));
+    drop(crashing);
+    let before = std::fs::read(&first).unwrap();
+    let mut again = record();
+    eventually(|| has_sound(&second));
+    assert_eq!(again.next("recording_to")["file"], "call-2.wav");
+    assert!(std::fs::read(&first).unwrap() == before);
+    assert_eq!([first, second].map(|path| path.metadata().unwrap().mode() & 0o777), [0o600; 2]);
+}
+
+#[test]
+fn a_gateway_goes_on_sending_after_a_talk() {
+    let [ann, radio] = ["Ann", "Radio"].map(Device::new);
+    let (mut anns, ticket) = ann.call(&[]);
+    let mut command = peer(&radio, &["join", &ticket, "--mic", "-"]);
+    command.stdin(std::fs::File::open("/dev/zero").unwrap());
+    let _gateway = Process::spawn(command);
+    anns.hears(&["Radio"]);
+    for args in [&["talk"][..], &["talk", "--urgent"]] {
+        radio.run(args).next("microphone");
+        // Dropping it has killed it. Three seconds of frames cannot all be from before that.
+        let frames = || ann.ask(&["status"])["calls"][0]["speakers"][0]["frames"].as_u64().unwrap();
+        let before = frames();
+        eventually(|| (frames() > before + 150).then_some(()));
+    }
+    eventually(|| (radio.ask(&["status"])["calls"][0]["urgent"] == json!([])).then_some(()));
 }
 
 #[test]
