@@ -9,7 +9,9 @@
 
 Looking for the same kind found two more. `enrol` replaced any `cards.html`, `CALLSIGN.png` or `CALLSIGN.card` in
 its folder, such as a photograph, and now stops. It also deleted `revoked.notices` before writing it again,
-unsynced, though an old backup depends on that file. Cards are still not synced: a rerun makes them again.
+unsynced, though an old backup depends on that file. Nor were the cards synced, which matters if the
+folder is a stick. Now they are: 6,000 rows took 2.5 and 3.7 s, against 1.6 and 1.8 s (debug build, ext4, a busy
+machine). That was checked with strace, and has no test.
 
 `init` took another person's card without `--replace` if the callsign was the same, and deleted the saved calls.
 It now compares the name too, so a person who was renamed needs `--replace`.

@@ -19,5 +19,5 @@ line's end must now stand in the file exactly as quoting it would give.
 
 **Tests.** `src/org/roster/tests.rs`.
 
-**Cost.** `MED-1 LOG` is refused if no cell has `LOG` apart, and so are notes in a column with no title. Channels
-that spill into a column with another title, such as `Notes`, are still not noticed.
+**Cost.** `MED-1 LOG` is refused if no cell has `LOG` apart, and so are notes in a column with no title. A channel
+that spills into a titled column is noticed only under `Notes` or the like, and if another row has it.

@@ -62,6 +62,14 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     if notices.summary().count > 0 && !is_there() {
         files::replace(&out.join(NOTICES), notices.text().as_bytes())?;
     }
+    // The folder may be a stick that is pulled out next. Syncs that follow all the writes share work.
+    in_parallel(&cards, |card| {
+        ["card", "png"]
+            .iter()
+            .try_for_each(|kind| files::sync(&out.join(sheet::file_name(card, kind))))
+    })?;
+    files::sync(&out.join(SHEET))?;
+    files::sync(out)?;
     let channels: BTreeSet<_> = cards.iter().flat_map(Card::channels).collect();
     Ok(OrgReport::Enrolled(EnrolReport {
         organisation: Organisation::of(&office.register),

@@ -38,7 +38,7 @@ impl Known {
         parts(cell).iter().any(|part| self.has(part))
     }
 
-    fn has(&self, word: &str) -> bool {
+    pub fn has(&self, word: &str) -> bool {
         self.0.contains(&word.to_uppercase())
     }
 

@@ -40,6 +40,8 @@ pub struct Columns {
     half: Option<usize>,
     /// The other columns that may hold channels.
     more_channels: Vec<usize>,
+    /// A column of notes just after the channels, into which those spill if they lack quotes.
+    notes: Option<usize>,
 }
 
 impl Columns {
@@ -86,9 +88,21 @@ impl Columns {
         let more_channels = (0..words.len())
             .filter(|at| has(*at, TITLES[2]) && !has(*at, &REMARKS) && !columns[2].contains(at))
             .collect();
+        let next = columns[2].first().map(|at| at + 1).filter(|at| *at < words.len());
+        let notes = next.filter(|at| has(*at, &REMARKS));
         let titled = row.cells.iter().map(|cell| !tidy(cell).is_empty()).collect();
         let Row { number: row, has_open_quote, .. } = *row;
-        Self { delimiter, row, titled, has_open_quote, columns, surname, half, more_channels }
+        Self {
+            delimiter,
+            row,
+            titled,
+            has_open_quote,
+            columns,
+            surname,
+            half,
+            more_channels,
+            notes,
+        }
     }
 
     fn missing(&self) -> usize {
@@ -125,6 +139,12 @@ impl Columns {
             let fix = "call the two \"First name\" and \"Surname\"";
             return Err(format!(
                 "another column has a part of the name that the name lacks: {fix}"
+            ));
+        }
+        let note = self.notes.map(|at| tidy(row.cell(at))).unwrap_or_default();
+        if known.has(&note) && !channels.to_uppercase().contains(&note.to_uppercase()) {
+            return Err(format!(
+                "{note:?} could be a note or a channel: put quotes around the channels, or reword the note"
             ));
         }
         if callsign.contains(is_text) && is_placeholder(callsign) {

@@ -68,6 +68,7 @@ fn no_cell_or_row_that_may_matter_is_dropped_in_silence() {
         ("Name,Callsign,Channels,Talkgroups\nAnn,A1,MED-1,LOG-2", "column 4 may hold channels"),
         ("Name,Callsign,Channels,,\nAnn,A1,MED-1,LOG-2,SAR-3", "column 4 has no title"),
         ("Callsign,Channels,Name,\nA1,MED-1,LOG-2,Ann", "column 4 has no title"),
+        ("name,callsign,channels,notes\nAnn,A1,MED,LOG\nBo,B1,LOG,log", "a note or a channel"),
         ("Name,Surname,Callsign,Channels\nAnn,Lee,A1,MED-1", "that the name lacks"),
         ("Name,First name,Callsign,Channels\nLee,Ann,A1,MED-1", "that the name lacks"),
         ("name,callsign,channels,notes\nAnn,A1,MED-1,\"Doc\nBo,B1,MED-1", "a quote is opened"),
