@@ -2,29 +2,30 @@
 //!
 //! A peer keeps what it has seen, which costs no traffic. It has a gap wherever it jumped, and
 //! lacks all that came before its first view, unless it is asked to be a keeper and fetches those.
+//! The successor of a closing also keeps the closed call's pages, for those who were dropped there.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use muster_link::{Digest, wire};
+use muster_link::{CallId, Digest, wire};
 
 use crate::history::{Certified, Chain, History};
 use crate::{View, ViewNumber};
 
-/// The most bytes of pages.
+/// The most bytes of pages, and of closed calls' pages.
 const ARCHIVE_BYTES: usize = 8 * 1024 * 1024;
 /// A page ends once it has this many bytes of steps, or this many steps.
 const PAGE_BYTES: usize = 32 * 1024;
 const PAGE_VIEWS: usize = 128;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Archive {
     /// By their first and last views. Each is an encoded [`Chain`] with its base. They may overlap.
     pages: BTreeMap<(ViewNumber, ViewNumber), Vec<u8>>,
     bytes: usize,
     /// The page that ends at the newest view, and the bytes of its steps.
     open: Option<(Chain, usize)>,
-    /// Nothing before this view is to be fetched: it is not needed, does not fit, or nobody has it.
+    /// Nothing before this view is to be fetched: it is not needed, or does not fit.
     pub floor: ViewNumber,
     /// The view before the last one seen to cancel every ticket.
     cancelled_at: ViewNumber,
@@ -32,6 +33,8 @@ pub(crate) struct Archive {
     unwritten: Vec<(ViewNumber, ViewNumber)>,
     /// How much the disk holds, pages that have since been dropped included.
     written: usize,
+    /// Those of the calls whose closings have led to this one, oldest first. They share our file.
+    closed: Vec<(CallId, Archive)>,
 }
 
 /// More of a call's long chain, for a file of its own. Losing it costs only traffic.
@@ -81,12 +84,40 @@ impl Archive {
     /// Takes back the pages of the file, up to the first that is damaged.
     pub fn restore(&mut self, file: &[u8]) {
         let (unwritten, mut rest) = (self.unwritten.len(), file);
+        let own = self.open.as_ref().and_then(|(page, _)| page.call());
         while let Some((page, more)) = unframe(rest) {
-            self.add(&page);
+            match page.call().filter(|call| Some(*call) != own) {
+                Some(call) => self.closed_mut(call).add(&page),
+                None => self.add(&page),
+            }
             rest = more;
         }
         self.unwritten.truncate(unwritten);
+        self.closed.iter_mut().for_each(|(_, closed)| closed.unwritten.clear());
         self.written = file.len() - rest.len();
+    }
+
+    /// Takes over the pages of `parent`, whose call is closed, that come before view `until`.
+    pub fn inherit(&mut self, parent: &Self, call: CallId, until: ViewNumber) {
+        let mut parent = parent.clone();
+        if let Some((open, _)) = parent.open.take() {
+            parent.add(&open);
+        }
+        parent.pages.retain(|(first, _), _| *first < until);
+        parent.bytes = parent.pages.values().map(Vec::len).sum();
+        self.closed = std::mem::take(&mut parent.closed);
+        self.closed.push((call, parent));
+        while self.closed_bytes() > ARCHIVE_BYTES {
+            self.closed.remove(0);
+        }
+        for (_, closed) in &mut self.closed {
+            closed.unwritten = closed.pages.keys().copied().collect();
+        }
+    }
+
+    /// What is left of a call whose closing has led to this one.
+    pub fn closed(&self, call: CallId) -> Option<&Self> {
+        self.closed.iter().find(|(it, _)| *it == call).map(|(_, closed)| closed)
     }
 
     /// Drops what neither a dropped member of `view` nor an open ticket can need, and what `recent`
@@ -96,6 +127,9 @@ impl Archive {
         let needed = dropped.fold(self.cancelled_at, Ord::min).min(recent);
         while self.pages.first_key_value().is_some_and(|((_, last), _)| *last <= needed) {
             self.drop_oldest();
+        }
+        if !misses_from_before(view) {
+            self.closed.clear();
         }
     }
 
@@ -140,16 +174,34 @@ impl Archive {
 
     /// The next change to the file.
     pub fn poll_write(&mut self) -> Option<Pages> {
-        if self.unwritten.is_empty() {
+        if self.unwritten.is_empty() && self.closed.iter().all(|(_, it)| it.unwritten.is_empty()) {
             return None;
         }
-        let unwritten = std::mem::take(&mut self.unwritten);
-        let afresh = self.written > 2 * self.bytes + 4 * PAGE_BYTES;
-        let due = self.pages.iter().filter(|(views, _)| afresh || unwritten.contains(views));
-        let bytes: Vec<_> = due.flat_map(|(_, page)| frame(page)).collect();
+        let afresh = self.written > 2 * (self.bytes + self.closed_bytes()) + 4 * PAGE_BYTES;
+        let bytes = self.take_frames(afresh);
         let offset = if afresh { 0 } else { self.written };
         self.written = offset + bytes.len();
         Some(Pages { offset: offset as u64, bytes })
+    }
+
+    /// The frames of the pages that the disk has yet to be given, or else of `all`.
+    fn take_frames(&mut self, all: bool) -> Vec<u8> {
+        let unwritten = std::mem::take(&mut self.unwritten);
+        let due = self.pages.iter().filter(|(views, _)| all || unwritten.contains(views));
+        let closed = self.closed.iter_mut().flat_map(|(_, closed)| closed.take_frames(all));
+        closed.chain(due.flat_map(|(_, page)| frame(page))).collect()
+    }
+
+    fn closed_bytes(&self) -> usize {
+        self.closed.iter().map(|(_, closed)| closed.bytes).sum()
+    }
+
+    fn closed_mut(&mut self, call: CallId) -> &mut Self {
+        let at = self.closed.iter().position(|(it, _)| *it == call).unwrap_or_else(|| {
+            self.closed.push((call, Self::default()));
+            self.closed.len() - 1
+        });
+        &mut self.closed[at].1
     }
 
     fn turn_page(&mut self, base: Arc<View>) {
@@ -182,6 +234,11 @@ impl Archive {
             self.pages.iter().filter(|((first, last), _)| (first..last).contains(&&number));
         open.or_else(|| wire::decode(closed.next_back()?.1))
     }
+}
+
+/// Whether `view` lists somebody as dropped who has had no seat since an earlier call.
+pub(crate) fn misses_from_before(view: &View) -> bool {
+    view.absent.iter().any(|gone| gone.dropped && gone.since == ViewNumber::default())
 }
 
 /// A page in the file: its length, its bytes and their hash.

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 pub(crate) use muster_consensus::Certified;
 use muster_consensus::Step;
-use muster_link::{DeviceId, wire};
+use muster_link::{CallId, DeviceId, wire};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::planning::Leg;
+pub(crate) use self::planning::{Leg, continues};
 use crate::limits::{HISTORY_BYTES, HISTORY_VIEWS};
 use crate::{View, ViewNumber};
 
@@ -42,6 +42,11 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
+    /// Its call, if it brings its base along.
+    pub fn call(&self) -> Option<CallId> {
+        self.base.as_ref().map(|base| base.call())
+    }
+
     /// The view that it leads to.
     pub fn last(&self) -> ViewNumber {
         ViewNumber(self.after.0.saturating_add(self.steps.len() as u32))

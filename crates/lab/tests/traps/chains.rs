@@ -5,7 +5,7 @@
 use muster_lab::sim::Incident;
 use muster_node::{Event, Phase, Refusal};
 
-use crate::{UNNOTICED, bars, call_by_hand, move_to_expel, took_path};
+use crate::{UNNOTICED, bars, call_by_hand, churn_views, move_to_expel, took_path};
 
 /// Peers 7 and 8 are cut off, after peer 9 was expelled. Meanwhile the others but the first `stayers`
 /// take turns to leave and join as newcomers. Gives them all, most senior first.
@@ -112,4 +112,27 @@ fn a_successor_merges_by_the_chain_from_where_it_parted() {
         call.advance(100).command(person, |peer, now, id| peer.regroup(now, id)).unwrap();
     }
     call.advance(20_000).heal().becomes_call_of("0-8", 3_000);
+}
+
+/// The second blackout leaves the first call's chain in no memory, and its own file is gone.
+#[test]
+fn a_minority_follows_two_closings_though_the_majority_was_replaced_before_them() {
+    let (mut call, _) = long_apart(0, 100);
+    for _ in 0..2 {
+        call.restart("0-6", "intact").becomes_call_of("0-6", 2_000).advance(20_000);
+    }
+    call.heal().becomes_call_of("0-8", 5_000);
+}
+
+#[test]
+fn the_trail_of_a_closing_outlives_its_signers() {
+    let mut call = call_by_hand(4);
+    churn_views(call.split(&["0-2,4-6", "3"]).advance(3_000), 0, 20);
+    call.advance(200).restart("0-2", "intact").becomes_call_of("0-2", 2_000);
+    let ticket = call.advance(500).invite(0);
+    call.join("4-6", &ticket).becomes_call_of("0-2,4-6", 2_000);
+    for signer in 0..3 {
+        call.advance(3_000).command(signer, |peer, now, id| peer.leave(now, id)).unwrap();
+    }
+    call.becomes_call_of("4-6", 2_000).advance(3_000).heal().becomes_call_of("3-6", 10_000);
 }

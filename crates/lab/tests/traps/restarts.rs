@@ -1,6 +1,7 @@
 //! Peers that come back, and may have forgotten what they said.
 
 mod closing;
+mod old_disks;
 
 use muster_lab::sim::Incident;
 use muster_node::{Event, Phase, Trace};

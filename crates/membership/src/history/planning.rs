@@ -35,6 +35,22 @@ impl Leg {
         }
     }
 
+    /// The view that it proves to a peer that believes `known`, and is to install none of it.
+    pub fn follow(&self, known: &Arc<View>) -> Option<Arc<View>> {
+        let (base, steps) = match self {
+            Leg::Chain(chain) => (known.clone(), &chain.steps),
+            Leg::Jump(changes, steps) => (Arc::new(changes.apply(known)?), steps),
+        };
+        let mut voters = 0;
+        let last = steps.iter().try_fold(base.clone(), |view, step| {
+            let next = step.check(&view)?;
+            voters |= step.certificate.endorsers(&view, known);
+            Some(next.view().clone())
+        })?;
+        let endorsed = || continues(&base, known) && known.is_majority(voters);
+        (base == *known || endorsed()).then_some(last)
+    }
+
     /// The view that it leads to.
     pub fn last(&self) -> ViewNumber {
         match self {
@@ -44,6 +60,11 @@ impl Leg {
             }
         }
     }
+}
+
+/// Whether `later` could be a view of the call that `known` is one of.
+pub(crate) fn continues(later: &View, known: &View) -> bool {
+    later.charter == known.charter && later.barred.starts_with(&known.barred)
 }
 
 impl History {
@@ -57,6 +78,10 @@ impl History {
             let Some(leg) = self.leg(known, self.last_base(needed, end), end) else { break };
             let Some(reached) = self.at(leg.last()) else { break };
             (known, bytes) = (reached, bytes + wire::encode(&leg).len());
+            // A jump may be two batches long, and has to fit in the message.
+            if bytes > 2 * BATCH_BYTES && !legs.is_empty() {
+                break;
+            }
             let (Leg::Chain(Chain { steps, .. }) | Leg::Jump(_, steps)) = &leg;
             checks += steps.len();
             match (legs.last_mut(), leg) {

@@ -6,7 +6,9 @@ use muster_link::{Time, ms};
 use super::Membership;
 use crate::message::Flag;
 use crate::presence::Reach;
-use crate::tuning::{BEAT, FEW, LEAVE_FOR, LINGER_FOR, PROBE_EVERY, UNSHOWN_AFTER, WISH_LIFE};
+use crate::tuning::{
+    BEAT, FEW, GUEST_LIFE, LEAVE_FOR, LINGER_FOR, PROBE_EVERY, UNSHOWN_AFTER, WISH_LIFE,
+};
 use crate::{Ending, Refusal, View};
 
 /// What the person wants.
@@ -14,6 +16,11 @@ use crate::{Ending, Refusal, View};
 pub(super) enum Intent {
     In,
     Leaving {
+        since: Time,
+    },
+    /// A move here was cut short. A leave would cost the right to return, so none is signed until
+    /// the link is back and the move has had time to start again.
+    Withdrawing {
         since: Time,
     },
     /// They hung up and asked to join again. The signed leave is out of our hands, so we stay silent
@@ -31,7 +38,7 @@ impl Intent {
     }
 
     pub fn wants_in(self) -> bool {
-        !matches!(self, Intent::Leaving { .. })
+        matches!(self, Intent::In | Intent::Rejoining)
     }
 }
 
@@ -43,6 +50,27 @@ impl Membership {
         }
     }
 
+    /// Gives up a call that the person never got into. False if that was done already.
+    pub fn withdraw(&mut self, now: Time) -> bool {
+        match self.intent {
+            Intent::In if !self.presence.is_quorate() => {
+                self.set_intent(Intent::Withdrawing { since: now })
+            }
+            Intent::In | Intent::Rejoining => self.leave(now),
+            Intent::Leaving { .. } | Intent::Withdrawing { .. } => return false,
+        }
+        true
+    }
+
+    /// Asks for a seat again, if we have hung up.
+    pub(super) fn want_in(&mut self) {
+        match self.intent {
+            Intent::Leaving { .. } => self.set_intent(Intent::Rejoining),
+            Intent::Withdrawing { .. } => self.set_intent(Intent::In),
+            Intent::In | Intent::Rejoining => {}
+        }
+    }
+
     /// Whether the person wants to be heard and to hear.
     pub fn is_off_hook(&self) -> bool {
         self.intent.is_in()
@@ -50,7 +78,7 @@ impl Membership {
 
     pub(super) fn set_intent(&mut self, intent: Intent) {
         (self.intent, self.refusal, self.stirred) = (intent, None, true);
-        self.notes.leaving = matches!(intent, Intent::Leaving { .. });
+        self.notes.leaving = !intent.wants_in();
         self.save_notes();
     }
 
@@ -86,7 +114,16 @@ impl Membership {
                     self.leave(now);
                 }
             }
-            (Intent::Leaving { since }, _) if now - since > LEAVE_FOR => self.end(Ending::Left),
+            (Intent::Leaving { since } | Intent::Withdrawing { since }, _)
+                if now - since > LEAVE_FOR =>
+            {
+                self.end(Ending::Left)
+            }
+            (Intent::Withdrawing { .. }, Some(_)) => {
+                if self.presence.quorate_for(now) > GUEST_LIFE {
+                    self.set_intent(Intent::leaving(now));
+                }
+            }
             (_, Some(seat)) => {
                 let act = Act::Leave(seat.since);
                 if !self.notices.iter().any(|notice| notice.act == act) {
@@ -97,7 +134,7 @@ impl Membership {
                 }
             }
             (Intent::Rejoining, None) => self.take_back_leave(),
-            (Intent::Leaving { since }, None) => {
+            (Intent::Leaving { since } | Intent::Withdrawing { since }, None) => {
                 self.wake_by(now + PROBE_EVERY);
                 let may_be_seated =
                     self.may_yet_be_seated(now, view.as_deref()) && now - since < LINGER_FOR;

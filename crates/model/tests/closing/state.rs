@@ -4,6 +4,7 @@
 //! ballot names every restarted device that runs when it opens, and may be given up for another.
 
 use std::collections::{BTreeSet, HashSet};
+use std::ops::Range;
 
 use muster_consensus::{Say, Signer, Standing, is_quorum};
 
@@ -24,6 +25,7 @@ pub enum Lapse {
     HidesItsVote,
     ClaimsARecord,
     SignsAStaleEntry,
+    InheritsTwice,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +44,10 @@ pub struct Model {
     /// Whether a sure member may claim only a record, as it does when it sees that others have
     /// retired. Here it may at any time, and need not say the same when it signs.
     pub modest: bool,
+    /// The call is the successor of a closing, and its last so many members restarted before they
+    /// heard the end of that. They start with only the closed call's record, which may outlast this
+    /// call's.
+    pub unheard: usize,
 }
 
 #[derive(Debug, Default)]
@@ -65,6 +71,8 @@ struct Device {
     stage: Stage,
     /// Whether that is on disk.
     has_record: bool,
+    /// It has the closed call's record, and that does not say that it ever had one of this call.
+    may_inherit: bool,
     signer: Signer,
     has_signed: bool,
 }
@@ -85,6 +93,10 @@ impl Model {
     pub fn check(&self, papers: &mut Papers) -> Report {
         let mut start = State::default();
         start.devices[..papers.members].iter_mut().for_each(|device| device.has_record = true);
+        for who in self.unheard() {
+            start.lives[who] = 1;
+            start.devices[who] = Device { may_inherit: true, ..Device::default() };
+        }
         let (mut seen, mut open) = (HashSet::from([start.clone()]), vec![start]);
         let (mut report, mut judged) = (Report::default(), HashSet::new());
         while let Some(state) = open.pop() {
@@ -107,6 +119,11 @@ impl Model {
             }
             for who in 0..papers.devices() {
                 let mut next = self.restarts(&state, who);
+                if state.devices[who].may_inherit && !state.devices[who].has_record {
+                    next.push(self.inherit(&state, who));
+                    open.extend(next.into_iter().filter(|next| seen.insert(next.clone())));
+                    continue;
+                }
                 next.extend(self.vote(papers, &state, who));
                 for modest in [false].into_iter().chain(self.modest.then_some(true)) {
                     next.extend(self.close(papers, &state, who, modest));
@@ -119,24 +136,40 @@ impl Model {
         report
     }
 
+    fn unheard(&self) -> Range<usize> {
+        self.disks.len() - self.unheard..self.disks.len()
+    }
+
+    /// Begins a record at the first view, before anything else is done in the call.
+    fn inherit(&self, state: &State, who: usize) -> State {
+        let mut next = state.clone();
+        next.devices[who].has_record = true;
+        next.devices[who].may_inherit = self.lapse == Some(Lapse::InheritsTwice);
+        next
+    }
+
     fn restarts(&self, state: &State, who: usize) -> Vec<State> {
         let disk = self
             .disks
             .get(who)
             .copied()
             .unwrap_or(self.disks.iter().copied().fold(Disk::Empty, Disk::min));
-        let Device { stage, has_record, has_signed, .. } = state.devices[who];
+        let Device { stage, has_record, may_inherit, has_signed, .. } = state.devices[who];
         let kept = (if has_record { stage } else { Stage::First }, has_record);
         let wiped = (disk >= Disk::Empty).then_some((Stage::First, false));
         let old = [Stage::First, Stage::Voted]
             .into_iter()
             .filter(|old| disk == Disk::Old && *old < kept.0);
         let disks = old.map(|old| (old, true)).chain(wiped).chain([kept]);
-        let disks = disks.filter(|_| state.lives[who] < self.restarts);
-        let restart = |(stage, has_record)| {
+        let restarted = state.lives[who] - u8::from(self.unheard().contains(&who));
+        let disks = disks.filter(|_| restarted < self.restarts);
+        let disks =
+            disks.flat_map(|it| [(it, may_inherit), (it, may_inherit && disk == Disk::Intact)]);
+        let restart = |((stage, has_record), may_inherit)| {
             let mut next = state.clone();
             next.lives[who] += 1;
-            next.devices[who] = Device { stage, has_record, signer: Signer::default(), has_signed };
+            next.devices[who] =
+                Device { stage, has_record, may_inherit, signer: Signer::default(), has_signed };
             next
         };
         disks.map(restart).collect()

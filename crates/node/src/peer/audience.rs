@@ -30,6 +30,8 @@ pub(super) struct Audience {
     mark: Time,
     /// When it lately gained listeners, and the last view before each time. Oldest first.
     gains: VecDeque<(Time, ViewNumber)>,
+    /// The last view that the person was shown, if they have gone on to another call.
+    left: Option<Arc<View>>,
 }
 
 /// So many gains are remembered. Sound from before them all is sent to nobody.
@@ -82,10 +84,25 @@ impl Audience {
     }
 
     /// Notes whose microphone it hears. To another call's, all its seats are new.
-    pub fn follow(&mut self, now: Time, hears: Option<CallId>) {
+    pub fn follow(&mut self, now: Time, hears: Option<CallId>, view: Option<&Arc<View>>) {
         if std::mem::replace(&mut self.hears, hears) != hears {
             (self.mark, self.gains) = (now, [(now, ViewNumber::default())].into());
+            let is_left = |view: &Arc<View>| hears.is_some_and(|call| call != view.call());
+            self.left = self.left.take().or(view.cloned()).filter(is_left);
         }
+    }
+
+    /// The view at which the person left this call, if it has since seated a device that they were
+    /// not shown.
+    pub fn outgrown(&self) -> Option<ViewNumber> {
+        let (left, view) = self.left.as_ref().zip(self.view.as_ref())?;
+        view.seats.iter().any(|seat| left.seat(&seat.device).is_none()).then_some(left.number)
+    }
+
+    /// Whether `device` was given a seat after the person had left this call.
+    pub fn has_reseated(&self, device: &DeviceId) -> bool {
+        let seat = self.view.as_ref().and_then(|view| view.seat(device));
+        seat.zip(self.left.as_ref()).is_some_and(|(seat, left)| seat.since > left.number)
     }
 
     /// The last view all of whose seats are older than sound that [`Self::admits`] refuses. View 0

@@ -1,8 +1,10 @@
 //! Leading those who missed a closing to its successor: the dropped, and signers who restarted.
 //!
 //! The signers keep the closed call's last views and its deed. Whoever still knocks at that call
-//! checks them from its own view on, and then follows unasked, as it would have returned.
+//! checks them from its own view on, a message at a time, and then follows unasked, as it would have
+//! returned.
 
+use std::cmp::Reverse;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,8 +14,10 @@ use muster_keys::Holder;
 use muster_link::{CallId, DeviceId, Incarnation, Time, ms, wire};
 
 use super::{Close, Membership};
+use crate::history::Leg;
+use crate::membership::serving::FAR_VIEWS;
 use crate::message::{Answer, Message};
-use crate::record::{Stretch, Trail};
+use crate::record::{RecordItem, Stretch, Trail};
 use crate::tuning::REPEAT_EVERY;
 use crate::{Ending, Ticket, Trace, View, ViewNumber};
 
@@ -22,21 +26,24 @@ const TRAIL_PATIENCE: Duration = ms(1_500);
 
 /// Our search for a trail.
 pub(super) struct Tracking {
-    began_at: Time,
+    /// Until when the person is not told. That is put off for as long as the trail leads on.
+    patient_until: Time,
     ask_at: Time,
-    /// The first view of the call that it has led to.
+    /// The last view that it has proven, in our call or a successor.
     reached: Option<Arc<View>>,
     /// Leads to a member of that call who has just answered.
     ticket: Option<Ticket>,
 }
 
 impl Membership {
-    /// The trail of the successor that `deed` makes of the `closed` view.
-    pub(super) fn trail_to_successor(&self, closed: &View, deed: SignedClosing) -> Trail {
-        let stretch = self.history.as_ref().map(|history| Stretch::new(history, closed, deed));
-        let mut trail: Trail = self.notes.trail.iter().cloned().chain(stretch).collect();
+    /// Gives `heir` our trail, and the way on from the `closed` view that `deed` makes.
+    pub(super) fn leave_trail(&self, heir: &mut Self, closed: &View, deed: SignedClosing) {
+        let Some(history) = &self.history else { return };
+        let stretch = Stretch::new(history, closed, deed);
+        heir.keeper.archive.inherit(&self.keeper.archive, self.call, stretch.after);
+        let mut trail: Trail = self.notes.trail.iter().cloned().chain([stretch]).collect();
         trail.drain(..trail.len().saturating_sub(MAX_ANCESTORS));
-        trail
+        heir.notes.trail = trail;
     }
 
     /// Opens a link to one who knocks at a closed call's `gate`, so that it can ask for the trail.
@@ -50,7 +57,7 @@ impl Membership {
     ) -> bool {
         let straggler = (request.claim.device, request.claim.incarnation);
         let met = self.closings.stragglers.get(&straggler.1) == Some(&straggler.0);
-        let shown = self.trail_for(straggler, gate).first();
+        let shown = self.stretch_for(&straggler.0, gate);
         shown.is_some_and(|it| met || request.is_signed(&it.charter))
             && self.meet_as_stranger(now, straggler, from)
     }
@@ -69,30 +76,31 @@ impl Membership {
     }
 
     pub(super) fn show_trail(&mut self, now: Time, asker: Holder, call: CallId, have: ViewNumber) {
-        let asker = (self.closings.stragglers.get(&asker.1).copied().unwrap_or(asker.0), asker.1);
-        if let Some((first, rest)) = self.trail_for(asker, call).split_first()
-            && let Some(first) = first.from(have)
-        {
-            let trail = [&[first], rest].concat();
-            self.send(now, asker.1, Message::Close(Close::Trail(trail)));
+        let device = self.closings.stragglers.get(&asker.1).unwrap_or(&asker.0);
+        let Some(stretch) = self.stretch_for(device, call) else { return };
+        let piece = match stretch.from(have) {
+            Some(last) => Some((vec![Leg::Chain(last)], Some(stretch.deed.clone()))),
+            None => self.legs_to(stretch, have).map(|legs| (legs, None)),
+        };
+        if let Some((legs, deed)) = piece {
+            self.send(now, asker.1, Message::Close(Close::Trail(call, legs, deed)));
         }
     }
 
-    /// What `asker` may see of the trail from `call` on. One who has no place here sees only a
-    /// closing that it signed.
-    fn trail_for(&self, (asker, _): Holder, call: CallId) -> &[Stretch] {
-        let Some(at) = self.notes.trail.iter().position(|it| it.charter.call == call) else {
-            return &[];
-        };
-        let mut signers =
-            self.notes.trail[at].deed.closing.roll.iter().map(|entry| entry.seat.device);
-        match self.view() {
-            Some(view) if view.seat(&asker).is_some() || view.dropped(&asker) => {
-                &self.notes.trail[at..]
-            }
-            _ if signers.any(|signer| signer == asker) => &self.notes.trail[at..=at],
-            _ => &[],
-        }
+    /// Part of the way from view `have` to where `stretch` begins.
+    fn legs_to(&self, stretch: &Stretch, have: ViewNumber) -> Option<Vec<Leg>> {
+        let views = self.keeper.archive.closed(stretch.charter.call)?.read(have, FAR_VIEWS)?;
+        let legs = views.plan(views.at(have)?, None, stretch.after.min(views.view().number));
+        Some(legs).filter(|legs| !legs.is_empty())
+    }
+
+    /// The end of `call`, if `asker` may see it. One who has no place here sees only a closing that
+    /// it signed.
+    fn stretch_for(&self, asker: &DeviceId, call: CallId) -> Option<&Stretch> {
+        let stretch = self.notes.trail.iter().find(|it| it.charter.call == call)?;
+        let belongs = self.view().is_some_and(|it| it.seat(asker).is_some() || it.dropped(asker));
+        let signed = stretch.deed.closing.roll.iter().any(|entry| entry.seat.device == *asker);
+        (belongs || signed).then_some(stretch)
     }
 
     /// Takes an answer from a successor, and follows if a trail has led there. False if only the
@@ -111,23 +119,38 @@ impl Membership {
             return false;
         }
         let way = self.ticket_to(from, answer).without_secret();
-        let fresh = Tracking { began_at: now, ask_at: now, reached: None, ticket: None };
+        let patient_until = now + self.trail_patience();
+        let fresh = Tracking { patient_until, ask_at: now, reached: None, ticket: None };
         let tracking = self.closings.tracking.get_or_insert(fresh);
-        if let Some(first) = tracking.reached.clone().filter(|first| first.call() == answer.call) {
+        let is_first = |view: &Arc<View>| view.call() == answer.call && view.number.0 == 1;
+        if let Some(first) = tracking.reached.clone().filter(is_first) {
             // The answerer may be anybody, so only the view is believed.
             let mut ticket = way.proven_from(first.number, first.print());
             ticket.asks = first.charter.ask;
-            tracking.ticket = Some(ticket);
+            (tracking.ticket, tracking.patient_until) = (Some(ticket), patient_until);
             return true;
         }
-        let patient = now - tracking.began_at < TRAIL_PATIENCE + 4 * self.presence.round_trip();
+        let patient = now < tracking.patient_until;
         if now >= tracking.ask_at {
-            tracking.ask_at = now + if patient { REPEAT_EVERY } else { TRAIL_PATIENCE };
-            let ask = Message::Close(Close::Whither(self.call, self.number()));
+            // Old disks can close a call twice, so the way so far may not be the answerer's.
+            tracking.reached.take_if(|_| !patient);
             self.meet_as_stranger(now, (answer.device, answer.incarnation), from);
-            self.send(now, answer.incarnation, ask);
+            self.ask_the_way(now, answer.incarnation);
         }
         patient
+    }
+
+    fn trail_patience(&self) -> Duration {
+        TRAIL_PATIENCE + 4 * self.presence.round_trip()
+    }
+
+    fn ask_the_way(&mut self, now: Time, guide: Incarnation) {
+        let own = (self.call, self.number());
+        let Some(tracking) = &mut self.closings.tracking else { return };
+        let patient = now < tracking.patient_until;
+        tracking.ask_at = now + if patient { REPEAT_EVERY } else { TRAIL_PATIENCE };
+        let (call, have) = tracking.reached.as_ref().map_or(own, |it| (it.call(), it.number));
+        self.send(now, guide, Message::Close(Close::Whither(call, have)));
     }
 
     /// A ticket for the call that this one is proven to go on in, each time that one answers.
@@ -135,26 +158,59 @@ impl Membership {
         self.closings.tracking.as_mut()?.ticket.take().filter(|_| self.intent.is_in())
     }
 
-    pub(super) fn handle_trail(&mut self, now: Time, view: &Arc<View>, trail: Trail) {
-        let Some(Stretch { deed, .. }) = trail.first().filter(|_| self.closings.tracking.is_some())
-        else {
-            return;
-        };
-        if trail.len() == 1 && self.handle_done(now, deed.closing.hash(), deed.signatures.clone()) {
+    pub(super) fn handle_trail(
+        &mut self,
+        now: Time,
+        view: &Arc<View>,
+        guide: Incarnation,
+        (call, legs, deed): (CallId, Vec<Leg>, Option<SignedClosing>),
+    ) {
+        let Some(tracking) = &self.closings.tracking else { return };
+        let start = tracking.reached.clone().unwrap_or(view.clone());
+        if let Some(deed) = deed.as_ref().filter(|_| call == self.call)
+            && self.handle_done(now, deed.closing.hash(), deed.signatures.clone())
+        {
             return;
         }
-        let Some(first) = trail.iter().try_fold(view.clone(), |view, stretch| stretch.follow(view))
-        else {
+        if (call, legs.first().and_then(Leg::needs)) != (start.call(), Some(start.number)) {
             return;
+        }
+        let last = legs.iter().try_fold(start.clone(), |view, leg| leg.follow(&view));
+        let reached = match &deed {
+            Some(deed) => last.and_then(|last| deed.verify(&last)).map(Arc::new),
+            None => last.filter(|last| last.number > start.number),
         };
-        self.trace(Trace::Rare("trail"));
-        if first.barred.contains(&self.me.0) {
-            self.end(Ending::Expelled);
-        } else if !self.intent.wants_in() {
-            self.end(Ending::Left);
-        } else if let Some(tracking) = &mut self.closings.tracking {
-            tracking.reached = Some(first);
+        let Some(reached) = reached else { return };
+        if deed.is_some() {
+            self.trace(Trace::Rare("trail"));
+            if reached.barred.contains(&self.me.0) {
+                return self.end(Ending::Expelled);
+            } else if !self.intent.wants_in() {
+                return self.end(Ending::Left);
+            }
             self.seeker.start_over();
+        }
+        let patient_until = now + self.trail_patience();
+        if let Some(tracking) = &mut self.closings.tracking {
+            tracking.reached = Some(reached);
+            if now < tracking.patient_until {
+                tracking.patient_until = patient_until;
+            }
+        }
+        self.ask_the_way(now, guide);
+    }
+
+    /// Keeps a stretch that a member hands on to us, as a keeper.
+    pub(super) fn keep_stretch(&mut self, view: &View, stretch: Stretch) {
+        let age = |it: &Stretch| {
+            let mut ancestors = view.charter.ancestors.iter();
+            ancestors.position(|(call, _)| *call == it.charter.call).unwrap_or(MAX_ANCESTORS)
+        };
+        let trail = &mut self.notes.trail;
+        if trail.len() < MAX_ANCESTORS && trail.iter().all(|it| it.charter != stretch.charter) {
+            trail.push(stretch);
+            trail.sort_by_key(|it| Reverse(age(it)));
+            self.save(RecordItem::Trail(self.notes.trail.clone()), None);
         }
     }
 }

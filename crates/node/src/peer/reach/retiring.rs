@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use muster_link::{CallId, Time, ms};
-use muster_membership::Event;
+use muster_membership::{Ending, Event};
 
-use super::{PATIENCE, Part, Since};
+use super::{Cause, PATIENCE, Part, Since};
 use crate::peer::{Action, Peer};
 
 /// How long the old call is kept at least. While somebody stays behind there, it is [`PATIENCE`].
@@ -68,8 +68,17 @@ impl Peer {
         let needed = there.view.is_none() || here.iter().any(|it| !old.shut_out.contains(it));
         if next.moves_to(old.id()) {
             return false;
+        } else if old.audience.has_reseated(&self.who.identity.device()) && !old.is_retired() {
+            // We tried to go back, and that call now counts on our vote.
+            self.actions.push_back(Action::Event(old.id(), Event::Ended(Ending::Moved)));
+            old.part = Part::Trial(None);
         } else if now - since > if needed { PATIENCE } else { OVERLAP } {
             old.close(&mut self.actions);
+        } else if old.membership.has_outlived_closing() && next.is_stalled() {
+            // We closed a past view. To go back is the return that we had asked for.
+            old.membership.resume(now);
+            let (into, until) = (old.id(), now + PATIENCE);
+            next.part = Part::Merging { into, until, cause: Cause::Person };
         } else if !old.is_retired() {
             old.membership.retire();
         } else {
