@@ -227,7 +227,7 @@ fn a_new_card_that_lacks_a_channel_does_not_go_back_to_its_call() {
     let sam = office.member("S1");
     let mut before = sam.start(&["join", "MED-1", "--open"]);
     before.next("view");
-    sam.ask(&["join", "LOG", "--open"]);
+    sam.ask(&["join", "LOG", "--open", "--add"]);
     before.next("view");
     drop(before);
     office.enrol(ROSTER.replace("MED-1;LOG", "LOG"));
