@@ -258,16 +258,17 @@ fn a_gap_over_500_ms_breaks_time_unless_a_link_is_rough() {
 }
 
 #[test]
-fn a_dropped_member_is_owed_audio_unless_no_quorum_can_seat_it_again() {
-    let dropped = |frozen: bool| {
+fn a_dropped_member_is_owed_audio_until_the_speaker_knows_and_is_still_to_be_heard() {
+    let dropped = |lost: Option<_>| {
         let mut story = Story::new(3, 4000);
         story.commit(Change { dropped: vec![2], ..change(2000, &[0, 1], &[0, 1]) });
-        story.deed(2100, if frozen { Deed::Kill(1) } else { Deed::Other });
+        story.lost.extend(lost);
         story.check()
     };
-    assert!(dropped(false).broke(Promise::Time));
-    let report = dropped(true);
+    let report = dropped(None);
     assert!(!report.broke(Promise::Time) && report.timed.gap_ms.max > Some(1900.0), "{report}");
+    assert!(dropped(Some((0, 2, 1400..2000))).broke(Promise::Time));
+    assert!(dropped(Some((2, 0, 2500..3500))).broke(Promise::Time));
 }
 
 #[test]
