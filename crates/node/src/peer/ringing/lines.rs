@@ -1,15 +1,17 @@
 //! Sealed lines to devices that are in no call with us, on which both ends prove who they are.
 //!
 //! A knock and its answer carry only the two incarnations and the callee's nonce. All else passes
-//! over the link between those. Each end repeats its latest [`LineState`], with its credential and its
-//! signature of that line, so no message depends on another. The caller speaks first.
+//! over the link between those. Each end repeats its latest [`LineState`], with a [`Paper`] and its
+//! signature of that line, so no message depends on another. The caller speaks first, and gives its
+//! name last: a credential is shown only to an end that has proved a card that is not revoked.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use muster_link::{CallId, Incarnation, LinkEvent, Links, Random, Role, Signature, Time, ms, wire};
+use muster_link::{CallId, DeviceId, Incarnation, LinkEvent, Links, Random, Role, Signature};
+use muster_link::{Time, ms, wire};
 use muster_membership::Ticket;
-use muster_org::{Card, Credential, Notices};
+use muster_org::{Card, Credential, Notice, Notices, Pass};
 use serde::{Deserialize, Serialize};
 
 use super::{Direction, Miss};
@@ -35,9 +37,19 @@ pub enum LineState {
     Over(Miss),
 }
 
+/// What one end shows of the organisation's word.
+#[derive(Serialize, Deserialize)]
+enum Paper {
+    /// The sender has a card. It does not say whose.
+    Pass(DeviceId, Pass),
+    Credential(Credential),
+    /// The receiver's card is revoked.
+    Notice(Notice),
+}
+
 #[derive(Serialize, Deserialize)]
 struct LineMessage {
-    credential: Credential,
+    paper: Paper,
     signature: Signature,
     word: LineState,
 }
@@ -55,7 +67,9 @@ pub struct Line {
     pub peer: Incarnation,
     /// Where its knock came from, or ours went.
     pub address: SocketAddr,
-    /// None until the other end has proved it.
+    /// None until the other end has proved that it has a card.
+    device: Option<DeviceId>,
+    /// None until it has shown whose that is.
     pub who: Option<Credential>,
     pub heard: LineState,
     said: LineState,
@@ -89,6 +103,11 @@ impl Lines {
             .filter_map(|line| Some((line, line.who.as_ref().filter(|_| !line.ended)?)))
     }
 
+    /// Whether somebody has shown the notice that revokes our card, in the place of a name.
+    pub fn are_refused(&self) -> bool {
+        self.lines.iter().any(|it| it.who.is_none() && it.heard == LineState::Over(Miss::Revoked))
+    }
+
     pub fn knock(&mut self, now: Time, gate: CallId, to: SocketAddr) {
         self.links.knock(now, gate, to, &wire::encode(&self.links.incarnation()));
     }
@@ -98,8 +117,7 @@ impl Lines {
         while let Some(event) = self.links.poll_event() {
             self.handle(now, event);
         }
-        let revoked =
-            |line: &&mut Line| line.who.as_ref().is_some_and(|who| notices.revokes(&who.device));
+        let revoked = |line: &&mut Line| line.device.is_some_and(|it| notices.revokes(&it));
         self.lines.iter_mut().filter(revoked).for_each(|line| line.end(now, Some(Miss::Revoked)));
         for line in self.lines.extract_if(.., |line| line.closes_at <= now) {
             self.links.close(&line.peer);
@@ -107,16 +125,23 @@ impl Lines {
     }
 
     /// Says what is new, or due to be repeated.
-    pub fn speak(&mut self, now: Time) {
+    pub fn speak(&mut self, now: Time, notices: &Notices) {
         let (me, direction) = (self.links.incarnation(), self.direction);
         for line in self.lines.iter_mut().filter(|line| line.say_at <= now) {
             line.say_at = now + REPEAT_EVERY;
-            if direction == Direction::Incoming && line.who.is_none() {
-                continue;
-            }
+            let ours = self.card.credential();
+            let paper = match (line.device.map(|it| notices.get(&it)), direction) {
+                (None, Direction::Incoming) => continue,
+                (Some(Some(notice)), _) => Paper::Notice(notice.clone()),
+                (Some(None), Direction::Incoming) => Paper::Credential(ours.clone()),
+                (Some(None), _) if matches!(line.said, LineState::Ring(_)) => {
+                    Paper::Credential(ours.clone())
+                }
+                _ => Paper::Pass(ours.device, ours.pass()),
+            };
             let sign = || self.card.identity().sign(PURPOSE, &(me, line.peer, line.nonce));
             let message = LineMessage {
-                credential: self.card.credential().clone(),
+                paper,
                 signature: *line.signature.get_or_insert_with(sign),
                 word: line.said.clone(),
             };
@@ -158,13 +183,13 @@ impl Lines {
         at: SocketAddr,
     ) -> Option<()> {
         if let Some(line) = self.lines.iter_mut().find(|line| line.peer == peer) {
-            if line.who.is_none() && line.nonce != nonce {
+            if line.device.is_none() && line.nonce != nonce {
                 (line.nonce, line.signature, line.say_at) = (nonce, None, now);
             }
             return Some(());
         }
         if self.lines.len() == MAX_LINES {
-            let idle = self.lines.iter().enumerate().filter(|(_, l)| l.who.is_none() || l.ended);
+            let idle = self.lines.iter().enumerate().filter(|(_, l)| l.device.is_none() || l.ended);
             let (oldest, _) = idle.min_by_key(|(_, line)| line.address.ip() != at.ip())?;
             self.links.close(&self.lines.remove(oldest).peer);
         }
@@ -173,6 +198,7 @@ impl Lines {
         self.lines.push(Line {
             peer,
             address: at,
+            device: None,
             who: None,
             heard: LineState::Here,
             said: LineState::Here,
@@ -187,17 +213,38 @@ impl Lines {
 
     fn handle_message(&mut self, now: Time, peer: Incarnation, bytes: &[u8]) -> Option<()> {
         let (me, card) = (self.links.incarnation(), self.card.clone());
+        let is_callee = self.direction == Direction::Incoming;
         let line = self.get(&peer)?;
-        let LineMessage { credential, signature, word } = wire::decode(bytes)?;
-        if line.who.is_none() {
-            let proven = card.recognises(&credential)
-                && credential.device.signed(PURPOSE, &(peer, me, line.nonce), &signature);
-            if !proven {
+        let LineMessage { paper, signature, word } = wire::decode(bytes)?;
+        let signed = (peer, me, line.nonce);
+        let speaks_for = |device: &DeviceId| match line.device {
+            Some(proven) => proven == *device,
+            None => device.signed(PURPOSE, &signed, &signature),
+        };
+        match paper {
+            Paper::Notice(notice)
+                if notice.device == card.credential().device && card.heeds(&notice) =>
+            {
+                line.heard = LineState::Over(Miss::Revoked);
+                return Some(());
+            }
+            Paper::Credential(_) if line.who.is_some() => {}
+            Paper::Pass(..) if line.device.is_some() => {}
+            Paper::Credential(who) if card.recognises(&who) && speaks_for(&who.device) => {
+                (line.device, line.who, line.say_at) = (Some(who.device), Some(who), now);
+            }
+            Paper::Pass(device, pass)
+                if is_callee
+                    && pass.is_signed(card.organisation(), &device)
+                    && speaks_for(&device) =>
+            {
+                (line.device, line.say_at) = (Some(device), now);
+            }
+            _ => {
                 // One try for each knock, because only knocks are rate-limited.
                 (line.ended, line.closes_at) = (true, now);
                 return None;
             }
-            (line.who, line.say_at) = (Some(credential), now);
         }
         line.closes_at = now + SILENCE;
         if word.rank() > line.heard.rank() {
@@ -247,11 +294,47 @@ mod tests {
         let caller = Links::new(Random::from_seed([2; 32])).incarnation();
         doorbell.open(now, caller, [0; 16], ([192, 0, 2, 1], 1).into());
         let line = (caller, doorbell.links.incarnation(), [change; 16]);
-        let (credential, signature) =
-            (shown.credential().clone(), signer.identity().sign(PURPOSE, &line));
-        let message = wire::encode(&LineMessage { credential, signature, word: LineState::Here });
+        let (paper, signature) =
+            (Paper::Credential(shown.credential().clone()), signer.identity().sign(PURPOSE, &line));
+        let message = wire::encode(&LineMessage { paper, signature, word: LineState::Here });
         doorbell.handle_message(now, caller, &message);
         doorbell.proven().count() == 1
+    }
+
+    /// What `answerer` has learnt of Ana, who holds `notices`, once she has knocked at its gate.
+    fn shown_to(answerer: &Card, notices: &Notices, rings: bool) -> Option<Credential> {
+        let address = SocketAddr::from(([192, 0, 2, 1], 1));
+        let mut ends =
+            [(Direction::Outgoing, card(1, "Ana"), 1), (Direction::Incoming, answerer.clone(), 2)]
+                .map(|(direction, card, seed)| {
+                    Lines::new(direction, card, Random::from_seed([seed; 32]))
+                });
+        let gate = gate(answerer, "ben");
+        ends[1].links.set_gates(&[gate]);
+        ends[0].knock(Time::default(), gate, address);
+        for now in (0..200).map(|tick| Time::default() + ms(5 * tick)) {
+            for (end, notices) in [notices, &Notices::default()].into_iter().enumerate() {
+                ends[end].links.handle_timeout(now);
+                ends[end].listen(now, notices);
+                let met = ends[0].lines.iter_mut().filter(|line| rings && line.who.is_some());
+                met.for_each(|line| line.say(now, LineState::Ring(address)));
+                ends[end].speak(now, notices);
+                while let Some(mut sent) = ends[end].links.poll_transmit(now) {
+                    ends[1 - end].links.handle_datagram(now, address, &mut sent.bytes);
+                }
+            }
+        }
+        ends[1].lines[0].who.clone()
+    }
+
+    #[test]
+    fn a_caller_gives_its_name_only_to_whom_it_rings_and_never_to_a_revoked_device() {
+        let (ben, none) = (card(1, "Ben"), Notices::default());
+        let authority = muster_org::Authority::new(ben.organisation_name().clone(), &[1; 32]);
+        let revoked = Notices::from_iter([authority.revoke(ben.credential())]);
+        assert_eq!(shown_to(&ben, &none, true).as_ref(), Some(card(1, "Ana").credential()));
+        assert_eq!(shown_to(&ben, &none, false), None);
+        assert_eq!(shown_to(&ben, &revoked, true), None);
     }
 
     #[test]

@@ -132,7 +132,7 @@ impl Phone {
         }
         self.say_state(now, peer);
         self.end_spare_lines(now);
-        self.lines().for_each(|lines| lines.speak(now));
+        self.lines().for_each(|lines| lines.speak(now, peer.notices()));
         self.placed.take_if(|lines| lines.lines.is_empty() && self.current.is_none());
     }
 
@@ -144,6 +144,9 @@ impl Phone {
             return;
         };
         let With::Nobody(search) = with else { return };
+        if lines.are_refused() {
+            return self.enter(now, peer, RingState::Missed(Miss::Revoked));
+        }
         let mut addresses = peer.neighbours().ranked().to_vec();
         addresses.retain(|address| lines.proven().all(|(line, _)| line.address != *address));
         for address in search.due(now, &addresses, peer.uplink()) {
