@@ -21,7 +21,7 @@ found! {
     deep_queue_12: "Thin links have gaps", "breaks time";
     deep_queue_40: "Thin links have gaps", "breaks time";
     first_word: "Thin links have gaps", "breaks time";
-    forged_camp: "Thin links have gaps", "breaks time";
+    forged_camp;
     late_view_locks_out: "Thin links have gaps", "breaks time";
     relay_starves_own_voice: "Thin links have gaps", "breaks time";
     too_many_talkers: "Thin links have gaps", "breaks time";

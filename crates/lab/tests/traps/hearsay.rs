@@ -25,3 +25,20 @@ fn a_queue_that_is_claimed_in_one_call_holds_up_no_join_in_another() {
     }
     assert!(call.hears(20, 1) && call.hears(1, 20));
 }
+
+/// An entrant has no key, and so reads the radio's queue from such claims. What it loses on the way
+/// in would be sent again only after a multiple of that.
+#[test]
+fn a_queue_that_is_claimed_to_an_entrant_does_not_hold_up_its_join() {
+    let join = |loss, is_forged| {
+        let mut call = call_by_hand(20);
+        let ticket = call.invite(0);
+        let claim = if is_forged { claim_of_a_queue(ticket.call()) } else { vec![0] };
+        call.step(&format!("do = 'network', who = 20, loss_percent = {loss}")).join("20", &ticket);
+        let waits = |_: &u32| !call.inject(25, 20, &claim).advance(5).all_hear("0-20");
+        5 * (0..2_000).take_while(waits).count()
+    };
+    let [usual, forged]: [usize; 2] =
+        [false, true].map(|it| (10..40).map(|loss| join(loss, it)).sum());
+    assert!(forged < 3 * usual, "thirty joins took {forged} ms, and not {usual}");
+}

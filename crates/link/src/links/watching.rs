@@ -39,7 +39,7 @@ impl Links {
 
     pub(super) fn handle_late(&mut self, now: Time, slot: Slot, late: Late) {
         let (link, mut device) = (&self.table[slot], self.common.uplink.device());
-        let found = device.take_watched(link.peer, late.sent).filter(|_| link.is_member());
+        let found = device.take_watched(link.peer, late.sent);
         let Some(place @ Place { at, .. }) = found else { return };
         let wait = ms(late.wait_ms.into()).min(now - at);
         // A link's own estimate may have been made behind a queue.

@@ -134,12 +134,13 @@ impl Links {
         }
     }
 
-    /// Keeps those who answer, and fills the places of the rest: by members, if there are any.
+    /// Keeps the members who answer, and fills the places of the rest.
     fn choose_witnesses(&mut self, now: Time) {
         let only = self.uplink_camp();
         let (serving, table) = (&mut self.witnesses.serving, &self.table);
         let can_serve = |link: &Link| {
-            matches!(link.paths.route(), Some(Path::Direct(_)))
+            link.is_member()
+                && matches!(link.paths.route(), Some(Path::Direct(_)))
                 && (only.is_none() || link.reception.camp == only)
         };
         let patience = WITNESS_SILENCE + 2 * self.common.round_trip().mean;
@@ -157,8 +158,7 @@ impl Links {
             let mut links: Vec<_> = links.filter(free).collect();
             self.common.random.shuffle(&mut links);
             links.retain(|link| link.present_since.is_some());
-            let flaws = |link: &&&Link| (link.is_failing(now), !link.is_member());
-            let Some(link) = links.iter().min_by_key(flaws) else { return };
+            let Some(link) = links.iter().min_by_key(|link| link.is_failing(now)) else { return };
             let (offset, least, at_rest, wait, unanswered) = Default::default();
             serving.push(QueueWitness {
                 peer: link.peer,

@@ -7,7 +7,12 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::timers::{FULL_QUEUE, PASSING_QUEUE, STANDING_QUEUE, UTMOST_STRAIN};
+use crate::timers::{
+    ALARMS, CROWDING_LASTS, FULL_QUEUE, PASSING_QUEUE, STANDING_QUEUE, UTMOST_STRAIN,
+};
+
+/// A claim is believed up to this part of the time for which we have gone by claims.
+const WAIT_PARTS: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Strain {
@@ -16,6 +21,10 @@ pub(super) struct Strain {
     pub seen_at: Option<Time>,
     /// For how long it has stood, less the time since in which it has not.
     stood: Duration,
+    /// Since when it has only been claimed, as anybody could.
+    claimed_since: Option<Time>,
+    /// The longest queue that a claim is believed of, and until when.
+    bound: (Duration, Time),
 }
 
 impl Strain {
@@ -25,7 +34,26 @@ impl Strain {
             true => (self.stood(now) + age.min(self.memory())).min(PASSING_QUEUE + UTMOST_STRAIN),
             false => self.stood.saturating_sub(age),
         };
-        (self.queue, self.seen_at) = (queue, Some(now));
+        (self.queue, self.seen_at, self.claimed_since) = (queue, Some(now), None);
+    }
+
+    /// Takes a queue that was not seen, as far as our own wait bears it out. So a false claim leaves
+    /// the first retries as quick as they were.
+    pub fn add_claim(&mut self, now: Time, queue: Duration) {
+        let (bound, until) = self.bound;
+        let is_refuted = now < until && queue > bound;
+        let since = self.claimed_since.filter(|_| self.unseen(now) < ALARMS).unwrap_or(now);
+        let credible = ((now - since) / WAIT_PARTS).max(self.queue(now));
+        self.add(now, if is_refuted { Duration::ZERO } else { queue.min(credible) });
+        self.claimed_since = Some(if is_refuted { now } else { since });
+    }
+
+    /// Takes a round trip across the radio. Claims of a longer queue are false, past and to come.
+    pub fn bound_claims(&mut self, now: Time, trip: Duration) {
+        self.bound = (trip, now + CROWDING_LASTS);
+        if self.claimed_since.is_some() && self.queue > trip {
+            (self.queue, self.stood) = Default::default();
+        }
     }
 
     /// The queue itself.
