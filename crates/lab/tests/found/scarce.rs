@@ -2,7 +2,7 @@
 
 found! {
     channel_collapse_halow: "A radio can fill itself", "breaks progress";
-    channel_collapse_wifi: "A radio can fill itself", "breaks progress";
+    channel_collapse_wifi: "A radio can fill itself", "breaks time";
     channel_collapse_wifi_50: "A radio can fill itself", "breaks progress";
     camp_returns: "A radio can fill itself", "breaks time";
     camp_and_rest: "A radio can fill itself", "breaks time";
