@@ -139,16 +139,16 @@ impl Links {
         let only = self.uplink_camp();
         let (serving, table) = (&mut self.witnesses.serving, &self.table);
         let can_serve = |link: &Link| {
-            link.is_member()
-                && matches!(link.paths.route(), Some(Path::Direct(_)))
+            matches!(link.paths.route(), Some(Path::Direct(_)))
                 && (only.is_none() || link.reception.camp == only)
         };
+        let is_heeded = |link: &Link| link.is_member() && link.present_since.is_some();
         let patience = WITNESS_SILENCE + 2 * self.common.round_trip().mean;
         serving.retain(|witness| {
             let silent = |(count, since)| count >= UNANSWERED && now - since > patience;
             table
                 .find(&witness.peer)
-                .is_some_and(|slot| can_serve(&table[slot]) && table[slot].present_since.is_some())
+                .is_some_and(|slot| can_serve(&table[slot]) && is_heeded(&table[slot]))
                 && !witness.unanswered.is_some_and(silent)
         });
         while serving.len() < WITNESSES {
@@ -157,7 +157,7 @@ impl Links {
                 |link: &&Link| can_serve(link) && serving.iter().all(|it| it.peer != link.peer);
             let mut links: Vec<_> = links.filter(free).collect();
             self.common.random.shuffle(&mut links);
-            links.retain(|link| link.present_since.is_some());
+            links.retain(|link| is_heeded(link));
             let Some(link) = links.iter().min_by_key(|link| link.is_failing(now)) else { return };
             let (offset, least, at_rest, wait, unanswered) = Default::default();
             serving.push(QueueWitness {
