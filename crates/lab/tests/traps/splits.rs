@@ -97,3 +97,15 @@ fn a_lost_tablet_can_be_barred_after_its_drop_and_a_regroup_keeps_the_bar() {
     assert!(endings(&mut call, 4).contains(&Ending::Refused(Refusal::Barred)));
     assert!(call.is_call_of("2,3") && call.are_apart("2,3", "4"));
 }
+
+/// Each such key costs both ends a key agreement, just when the heal doubles their audio.
+#[test]
+fn a_majority_asks_for_no_key_that_it_erased_during_a_split() {
+    let mut call = Incident::with_members(21);
+    call.split(&["0-10", "11-20"]).advance(8_000).take_traces();
+    call.heal().becomes_call_of("0-20", 2_000).advance(1_000);
+    let handed =
+        |(peer, trace): &&(usize, Trace)| *peer <= 10 && matches!(trace, Trace::SpeakerSecret(..));
+    assert_eq!(call.take_traces().iter().filter(handed).count(), 0);
+    call.finish();
+}
