@@ -284,16 +284,17 @@ impl Presence {
         self.contacts.entry(*peer).and_modify(|contact| contact.answered_at = Some(now));
     }
 
-    /// Whether the members in touch that pass `counts` are a quorum.
+    /// Whether the members that can vote and pass `counts` are a quorum.
     pub fn has_quorum(&self, counts: impl Fn(&Reach) -> bool) -> bool {
         has_quorum(&self.seats, &self.doubted, counts)
     }
 
     /// Whether there would be a quorum if all the silent came back as they were.
     pub fn could_have_quorum(&self) -> bool {
-        are_quorum(&self.seats, &self.doubted, |_| true)
+        are_quorum(&self.seats, &self.doubted, |seat| !seat.status.is(Flag::Closed))
     }
 
+    /// Whether we reach a quorum, and so does somebody who can propose to it.
     pub fn is_quorate(&self) -> bool {
         self.quorate_since.is_some()
     }
@@ -385,17 +386,17 @@ impl Presence {
     }
 }
 
-/// Whether those of `seats` that are in touch and pass `counts` are a quorum.
+/// Whether those of `seats` that can vote and pass `counts` are a quorum.
 pub(crate) fn has_quorum(
     seats: &[Reach],
     doubted: &[DeviceId],
     counts: impl Fn(&Reach) -> bool,
 ) -> bool {
-    are_quorum(seats, doubted, |seat| seat.in_touch && counts(seat))
+    are_quorum(seats, doubted, |seat| seat.can_vote() && counts(seat))
 }
 
 fn are_quorum(seats: &[Reach], doubted: &[DeviceId], counts: impl Fn(&Reach) -> bool) -> bool {
-    let present = seats.iter().filter(|seat| !seat.status.is(Flag::Closed) && counts(seat));
+    let present = seats.iter().filter(|seat| counts(seat));
     let voice =
         |seat: &Reach| Say { standing: seat.standing, doubted: doubted.contains(&seat.device) };
     is_quorum(seats.len(), present.map(voice))
@@ -409,7 +410,12 @@ impl Reach {
 
     /// Whether it is there, and would answer a ballot.
     pub fn can_vote(&self) -> bool {
-        self.in_touch && !self.status.is(Flag::Closed)
+        self.in_touch && !self.status.is(Flag::Closed) && !self.status.is(Flag::Unwritable)
+    }
+
+    /// Whether it could start one too, which one that has restarted cannot.
+    fn can_propose(&self) -> bool {
+        self.can_vote() && self.standing == Standing::Sure
     }
 
     /// Whether it is there, and says that it has the key.
