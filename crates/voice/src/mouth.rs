@@ -23,7 +23,7 @@ pub struct Mouth {
     captured_at: Option<Time>,
     /// None of `pending` was captured before this time.
     pending_from: Time,
-    /// The marks that the sound has yet to reach.
+    /// The marks that the sound has yet to reach, and the last that it has: its clock may step back.
     marks: Vec<Time>,
     newest_mark: Time,
     spurt: Option<Spurt>,
@@ -106,7 +106,8 @@ impl Mouth {
     fn encode(&mut self, talking: bool) -> Option<Spoken> {
         self.spurt.take_if(|spurt| spurt.tail == 0);
         let from = self.pending_from;
-        let reached = self.marks.extract_if(.., |mark| *mark <= from).max();
+        let reached = self.marks.iter().copied().filter(|mark| *mark <= from).max();
+        self.marks.retain(|mark| Some(*mark) >= reached);
         let spurt = self.spurt.as_mut()?;
         if reached.is_some_and(|mark| spurt.began < mark) {
             (spurt.encoder, spurt.began) = (Encoder::new(), from);

@@ -1,3 +1,4 @@
+use muster_link::{CallId, Time};
 use muster_voice::{BLOCK, FRAME, FRAME_BYTES, Microphone, Mouth, Talk};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -134,4 +135,17 @@ fn a_file_talks_with_no_button_and_no_limit() {
     talk.set_calls(&[OPS]);
     talk.tick(at(600_000));
     assert_eq!(talk.target(), Some(OPS));
+}
+
+/// A pipe's estimate of when its sound was captured can step back.
+#[test]
+fn a_source_whose_clock_steps_back_over_a_mark_is_heard_again() {
+    let (mut mouth, call) = (Mouth::default(), Some(CallId([1; 16])));
+    let at = |ms: u64| Time::from_micros(1_000 * ms);
+    let began = [980, 1_000, 995, 1_015, 1_035].map(|captured| {
+        // The peer gives the same mark with each frame that it refuses.
+        mouth.cut(at(1_000));
+        mouth.capture(at(1_100), at(captured), &[0.1; FRAME], call).pop().unwrap().began
+    });
+    assert_eq!(began, [980, 1_000, 995, 1_015, 1_015].map(at));
 }
