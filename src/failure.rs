@@ -72,7 +72,7 @@ impl From<Refusal> for Failure {
             }
             Refusal::NoCall => Reason::NoCall,
             Refusal::CutOff => Reason::CutOff,
-            Refusal::Full => Reason::Full,
+            Refusal::Full | Refusal::TooManyBars => Reason::Full,
             Refusal::Cancelled | Refusal::Apart | Refusal::Unproven => Reason::Cancelled,
             Refusal::Barred => Reason::Barred,
             Refusal::Revoked => Reason::Revoked,

@@ -11,6 +11,8 @@ pub(crate) const GUESTS_OF_ONE_DEVICE: usize = 3;
 pub(crate) const MAX_WISHES: usize = 256;
 /// The most questions to the people, open or lately closed.
 pub(crate) const MAX_POLLS: usize = 256;
+/// With this many of those open, no more are asked about the bars of other calls.
+pub(crate) const OLD_BARS_AT_ONCE: usize = 64;
 /// The most messages that wait for an earlier view.
 pub(crate) const MAX_EARLY: usize = 64;
 /// The most commits that a laggard follows. Further behind, a new seat is quicker.

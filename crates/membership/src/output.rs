@@ -176,6 +176,11 @@ pub enum Refusal {
     /// Another device with the same identity has the seat.
     #[error("another device with the same card or identity has taken this one's place")]
     Twin,
+    /// This call should merge into a relative, which has no room for its bars.
+    #[error(
+        "the others are in a call of their own, and the two have expelled too many devices to merge: start a new call"
+    )]
+    TooManyBars,
 }
 
 /// Why a call ended for this peer.
@@ -270,6 +275,12 @@ pub enum CommandError {
     /// The subject's own vote would be needed.
     #[error("a call of two cannot expel a member: hang up instead")]
     TooSmallToExpel,
+    /// The list of bars is full.
+    #[error("this call has expelled as many devices as it can: start a new call")]
+    TooManyBars,
+    /// No more questions fit.
+    #[error("too many votes are open: answer some of them first")]
+    TooManyPolls,
     /// The subject is this peer.
     #[error("a member cannot expel itself: hang up instead")]
     ExpelSelf,

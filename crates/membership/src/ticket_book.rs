@@ -9,12 +9,19 @@ use crate::View;
 use crate::ticket::TicketSecret;
 use crate::tuning::PROBE_EVERY;
 
+/// The most cancelled tickets that are remembered.
+const MAX_CANCELLED: usize = 8 * MAX_TICKETS;
+
 #[derive(Default)]
 pub(crate) struct TicketBook {
     /// In the order in which they were learned.
     held: Vec<(TicketSecret, Identity)>,
     /// Those of our proposals for the next view.
     proposed: Vec<TicketSecret>,
+    /// The public halves of those that the newest view has open.
+    listed: Vec<DeviceId>,
+    /// The same of those that this call, or a relative that we come from, has cancelled.
+    cancelled: Vec<DeviceId>,
     /// When to ask a member for a secret, and how often we have.
     asking: Option<(Time, usize)>,
 }
@@ -45,9 +52,30 @@ impl TicketBook {
     }
 
     pub fn handle_view(&mut self, view: &View) {
+        let before = std::mem::replace(&mut self.listed, view.tickets.clone());
+        if !before.iter().any(|ticket| view.tickets.contains(ticket)) {
+            self.note_cancelled(&before);
+        }
         std::mem::take(&mut self.proposed)
             .into_iter()
             .for_each(|secret| self.learn_if_open(secret, view));
+    }
+
+    fn note_cancelled(&mut self, tickets: &[DeviceId]) {
+        for ticket in tickets {
+            if !self.cancelled.contains(ticket) {
+                self.cancelled.push(*ticket);
+            }
+            // A relative parted either long ago or lately, so both ends are kept.
+            if self.cancelled.len() > MAX_CANCELLED {
+                self.cancelled.remove(MAX_CANCELLED / 2);
+            }
+        }
+    }
+
+    /// Whether `relative` has a ticket open that we know to be cancelled.
+    pub fn is_reopened_by(&self, relative: &View) -> bool {
+        relative.tickets.iter().any(|ticket| self.cancelled.contains(ticket))
     }
 
     /// The secret of a ticket that `view` has open. A successor hands out an inherited one, so that
@@ -67,6 +95,7 @@ impl TicketBook {
 
     /// Takes the secrets of an earlier call, as older than our own.
     pub fn inherit(&mut self, earlier: &Self) {
+        self.note_cancelled(&earlier.cancelled);
         let own = std::mem::replace(&mut self.held, earlier.held.clone());
         own.into_iter().for_each(|(secret, _)| self.learn(secret));
     }

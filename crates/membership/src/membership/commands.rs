@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_consensus::{Act, Question, SignedAct};
+use muster_consensus::{Act, MAX_BARRED, Question, SignedAct};
 use muster_keys::Holder;
 use muster_link::{DeviceId, Signature, Time, wire};
 
@@ -12,7 +12,7 @@ use crate::message::{Flag, Message};
 use crate::presence::Reach;
 use crate::ticket::TicketSecret;
 use crate::tuning::{BUSY_TICK, FEW, PROBE_EVERY};
-use crate::{CommandError, Event, Name, PollId, Ticket, View};
+use crate::{CommandError, Event, Motion, Name, PollId, Ticket, View};
 
 impl Membership {
     /// A ticket that leads to the leader, to us at `addresses`, and to other members if they fit.
@@ -59,22 +59,22 @@ impl Membership {
         } else if seat.is_some() && view.seats.len() == 2 {
             return Err(CommandError::TooSmallToExpel);
         }
-        Ok(self.move_to_expel(now, subject, name.clone()))
+        self.move_to_expel(now, subject, name.clone()).inspect(|id| self.polls.insist(*id))
     }
 
-    pub(super) fn move_to_expel(&mut self, now: Time, subject: DeviceId, name: Name) -> PollId {
-        let id = self.polls.expelling(&subject).unwrap_or_else(|| {
-            let mut attempts = (self.polls.times_spared(&subject)..)
-                .map(|failed| Question::expel(subject, name.clone(), failed));
-            let question = attempts
-                .find(|question| !self.polls.has_failed(question.id))
-                .expect("few have failed");
-            self.polls.open(now, &question);
-            question.id
-        });
+    pub(super) fn move_to_expel(
+        &mut self,
+        now: Time,
+        subject: DeviceId,
+        name: Name,
+    ) -> Result<PollId, CommandError> {
+        if self.view().is_some_and(|view| view.barred.len() >= MAX_BARRED) {
+            return Err(CommandError::TooManyBars);
+        }
+        let id = self.polls.ask_to_expel(now, subject, name).ok_or(CommandError::TooManyPolls)?;
         // An error only says that we have answered this question before.
         _ = self.answer_poll(id, true);
-        id
+        Ok(id)
     }
 
     /// Answers a question. An answer cannot be changed.
@@ -89,11 +89,20 @@ impl Membership {
     pub(super) fn handle_poll(
         &mut self,
         now: Time,
-        member: DeviceId,
+        (member, voice): Holder,
         question: &Question,
         answer: Option<(bool, Signature)>,
     ) {
-        if !self.polls.open(now, question) {
+        // Whoever came after an expulsion had failed asks again under the same id. It is sent the
+        // question back with no answer, and takes the next id.
+        if question.motion == Motion::Expel && answer.is_none() {
+            if self.polls.close_as_lost(now, question.id) {
+                _ = self.expel(now, question.subject);
+            }
+            return;
+        } else if self.polls.is_long_lost(now, question.id) && answer.is_some_and(|it| it.0) {
+            return self.send(now, voice, Message::Poll(question.clone(), None));
+        } else if !self.polls.open(now, question) {
             return;
         }
         let counts = |(yes, signature): &(bool, Signature)| {

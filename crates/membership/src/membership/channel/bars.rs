@@ -1,4 +1,5 @@
-//! The bars of a channel, or of a call and its successors. They outlive the call that voted them.
+//! Whom this device shuts out, and above all the bars of a channel, or of a call and its successors.
+//! They outlive the call that voted them.
 //!
 //! A call that this device opens starts with them. In one that it enters they are only its opinion:
 //! it asks the people, and says nothing aloud while one of the barred has a seat.
@@ -40,33 +41,67 @@ impl Membership {
         self.lasting_bars().iter().copied().filter(seated)
     }
 
-    /// Whether we know `device` to be barred or revoked.
-    pub(in crate::membership) fn shuts_out(&self, device: &DeviceId) -> bool {
+    /// Whether `device` is to be kept from hearing us: it is barred here or in a relative, or is
+    /// revoked, or our last vote would expel it and may have won.
+    pub fn shuts_out(&self, device: &DeviceId) -> bool {
         self.view().is_some_and(|view| view.barred.contains(device))
             || self.lasting_bars().contains(device)
             || self.revoked(device)
+            || self.doubts(device)
     }
 
-    pub(in crate::membership) fn lasting_bars(&self) -> &[DeviceId] {
+    /// All whom we shut out, oldest first, for a call that we found. Of the revoked it has only
+    /// those who could return on their own signatures: the door refuses the rest.
+    pub(in crate::membership) fn all_shut_out(&self) -> Vec<DeviceId> {
+        let listed = self.view().into_iter().flat_map(|view| {
+            let absent = view.absent.iter().map(|gone| gone.device);
+            view.seats.iter().map(|seat| seat.device).chain(absent)
+        });
+        let voted = self.view().into_iter().flat_map(|view| view.barred.iter());
+        let barred = voted.chain(self.lasting_bars()).copied();
+        let named = barred.chain(listed).chain(self.voter.acceptor().doubted());
+        let mut seen = BTreeSet::new();
+        named.filter(|device| self.shuts_out(device) && seen.insert(*device)).collect()
+    }
+
+    fn lasting_bars(&self) -> &[DeviceId] {
         self.barring.all.get(&self.family()).map_or(&[], Vec::as_slice)
     }
 
-    /// Asks once about each of the barred, and again for as long as one has a seat.
+    /// Asks once about each of the barred, newest first, and again for as long as one has a seat.
     pub(super) fn uphold_bars(&mut self, now: Time, view: &View) {
         let lacking = self.lasting_bars().iter().filter(|device| !view.barred.contains(device));
-        for device in lacking.copied().collect::<Vec<_>>() {
+        for device in lacking.rev().copied().collect::<Vec<_>>() {
             let due = match view.seat(&device) {
                 // A call of two cannot expel.
                 Some(_) => {
                     view.seats.len() > 2
                         && self.polls.last_defended(&device).is_none_or(|at| now - at >= MOVE_AGAIN)
                 }
-                None => self.barring.asked.insert(device),
+                None => !self.barring.asked.contains(&device),
             };
-            let answered = |id| self.polls.unanswered(id, &self.me.0).is_none();
-            if due && !self.polls.expelling(&device).is_some_and(answered) {
-                self.move_to_bar(now, view, device);
+            if due && self.second_bar(now, view, device) && view.seat(&device).is_none() {
+                self.barring.asked.insert(device);
             }
         }
+    }
+
+    /// Says yes to expelling a device that `view` may never have heard of, and asks if nobody has.
+    /// False if that must wait for room. One that has a seat does not wait behind those that have none.
+    pub(in crate::membership) fn second_bar(
+        &mut self,
+        now: Time,
+        view: &View,
+        device: DeviceId,
+    ) -> bool {
+        let seat = view.seat(&device).map(|seat| &seat.name);
+        match self.polls.expelling(&device) {
+            Some(id) if self.polls.unanswered(id, &self.me.0).is_none() => return true,
+            None if seat.is_none() && !self.polls.has_room_for_old_bar() => return false,
+            _ => {}
+        }
+        let name = seat.or(view.absentee(&device).map(|gone| &gone.name)).cloned();
+        let name = name.unwrap_or_else(|| format!("{device:.8}").parse().expect("hex is a name"));
+        self.move_to_expel(now, device, name).is_ok()
     }
 }
