@@ -1,5 +1,7 @@
 # Side calls, and the fresh press
 
+Side calls have since been deleted, because [they let a minority take people in](bugs/minority-admits.md).
+
 ## The problem
 
 A minority changes nothing in its call, so whoever restarted, was dropped or came to relieve a team was mute

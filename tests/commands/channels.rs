@@ -114,6 +114,37 @@ fn relief_and_the_member_who_is_left_are_both_told_and_talk_once_both_regroup() 
 }
 
 #[test]
+fn after_a_blackout_those_who_are_back_are_told_of_each_other_and_can_send_no_urgent_press() {
+    let site = Site::of(&["Ann", "Bob", "Cy"]);
+    let join = |person| site.start(person, &["join", "MED-1"]);
+    [0, 1, 2].map(join).iter_mut().for_each(|process| drop(process.until("view", seats(3))));
+
+    let mut back = [0, 1].map(join);
+    for (process, device) in back.iter_mut().zip(&site.devices) {
+        process.until("refused", |event| event["reason"] == "cut_off");
+        let status = device.words(&["status"]);
+        assert!(status.contains("muster regroup") && !status.contains("nobody within"), "{status}");
+        device.run(&["talk", "--urgent"]).fails(3, "not_possible");
+    }
+}
+
+#[test]
+fn whoever_leaves_a_cut_off_call_and_joins_again_hears_those_in_reach() {
+    let site = Site::of(&["Ann", "Bob", "Cy", "Di"]);
+    let join = |person| site.start(person, &["join", "MED-1"]);
+    let (mut ann, mut bob, others) = (site.start(0, &["up"]), join(1), [2, 3].map(join));
+    _ = [&mut ann, &mut bob].map(|process| process.until("view", seats(4)));
+    drop(others);
+    ann.phase("cut_off");
+    assert_eq!(site.devices[0].ask(&["leave", "MED-1"])["how"], "left_unrecorded");
+    ann.next("ended");
+
+    let _joining = site.devices[0].run(&["join", "MED-1"]);
+    ann.until("view", seats(4));
+    ann.hears(&["Bob"]);
+}
+
+#[test]
 fn a_call_that_has_just_merged_cannot_be_regrouped() {
     let site = Site::of(&["Ann", "Bob"]);
     site.part(&[1]);

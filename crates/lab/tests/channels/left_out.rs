@@ -5,9 +5,9 @@ use muster_lab::report::{Promise, RunReport};
 use muster_lab::scenario::{Peers, Scenario};
 use muster_lab::sim::{Incident, Options, Sim};
 use muster_node::Opening::{Alone, WithCompany};
-use muster_node::{CommandError, Peer, Sabotage, Trace};
+use muster_node::{CommandError, Peer, Refusal, Sabotage, Trace};
 
-use crate::{MED, UNNOTICED, expel, follow, for_seeds, gather, open, site};
+use crate::{MED, UNNOTICED, expel, follow, for_seeds, gather, open, refusal, site};
 
 /// The longest that anybody may be left out untold, and the time to be one call again.
 const SOON: u64 = 3_000;
@@ -325,11 +325,90 @@ fn a_bar_or_a_notice_that_anybody_present_knows_is_kept() {
     assert!(site.all_hear("0,4"));
 }
 
+#[test]
+fn a_minority_refuses_the_leave_and_the_join_and_the_member_hears_on() {
+    for_seeds(0..8, |seed| {
+        let mut site = if seed % 2 == 0 { by_ticket(4, seed) } else { site(4, seed) };
+        if seed % 2 == 1 {
+            gather(&mut site, "0-3");
+        }
+        let (ticket, person) = (site.invite(0), seed as usize / 2 % 2);
+        let frozen = site.split(&["0,1", "2,3"]).advance(3_000).status(0).unwrap().view;
+        site.command(person, Peer::leave).unwrap();
+        assert_eq!(refusal(site.advance(3_000), person), Some(Refusal::CutOff));
+        match seed % 2 {
+            0 => site.join(&person.to_string(), &ticket),
+            _ => site.join_channel(&person.to_string(), MED, WithCompany),
+        };
+        site.within(SOON, |site| site.all_hear("0,1"));
+        assert!(site.listen().advance(5_000).longest_gap("0,1") <= UNNOTICED);
+        assert_eq!(site.status(person).unwrap().view, frozen);
+        site.heal().becomes_call_of("0-3", SOON);
+    });
+}
+
+#[test]
+fn a_cut_off_member_who_holds_a_bar_follows_and_is_heard_once_the_people_have_answered() {
+    for expels in [true, false] {
+        let mut site = site(5, 1);
+        gather(&mut site, "0-3");
+        expel(&mut site, &[0, 1, 2], 3);
+        site.advance(500).make("1,2", "kill").restart("3", "empty").show_lan("3", 0);
+        gather(site.split(&["0", "3,4"]), "3,4");
+        follow(site.heal(), 0);
+        site.within(1_000, |site| site.hears(0, 4));
+        for _ in 0..200 {
+            assert!(!site.press("0").advance(100).hears(3, 0));
+        }
+        assert_eq!(site.command(0, |peer, _, call| peer.barred_listeners(call).len()), 1);
+        site.vote("4", expels).becomes_call_of(if expels { "0,4" } else { "0,3,4" }, 1_000);
+    }
+}
+
+#[test]
+fn whoever_regroups_towards_a_call_that_has_gone_starts_one() {
+    for_seeds(0..4, |seed| {
+        let mut call = if seed % 2 == 0 { by_ticket(5, seed) } else { site(5, seed) };
+        if seed % 2 == 1 {
+            gather(&mut call, "0-4");
+        }
+        call.make("2-4", "kill").advance(3_000).command(0, Peer::regroup).unwrap();
+        follow(are_told(&mut call, "1").make("0", "kill"), 1);
+        call.within(SOON, |call| call.members(1) == [1]);
+    });
+}
+
+#[test]
+fn a_large_side_that_has_regrouped_is_back_soon_after_the_heal() {
+    for_seeds(0..4, |seed| {
+        let mut site = site(60, seed);
+        gather(&mut site, "0-59");
+        site.split(&["0-32", "33-59"]).advance(3_000).command(40, Peer::regroup).unwrap();
+        (33..60).filter(|person| *person != 40).for_each(|person| follow(&mut site, person));
+        site.becomes_call_of("33-59", SOON).advance(2_000).heal().becomes_call_of("0-59", SOON);
+    });
+}
+
+/// The bounds in its file allow nobody any time to act. Its people take a second to regroup, and the
+/// others a second to follow.
+#[test]
+fn teams_adrift_are_mute_for_no_longer_than_their_bounds_and_two_taps() {
+    for_seeds(1..3, |seed| {
+        let text = include_str!("../../../../scenarios/teams_adrift.toml")
+            .replace("seed = 1", &format!("seed = {seed}"))
+            .replace("p99\" = 3000", "p99\" = 5000")
+            .replace("max\" = 5000", "max\" = 7000");
+        let report = play(&text, None);
+        assert_eq!(report.exit_status(), 0, "{report}");
+    });
+}
+
 fn play(text: &str, sabotage: Option<Sabotage>) -> RunReport {
     let scenario = Scenario::parse(text, None).unwrap();
     Sim::new(scenario, Options { sabotage, ..Options::default() }).run().check()
 }
 
+/// `merge_ms` is over its bound: it lasts until all sixty have been heard, and they cannot all talk at once.
 #[test]
 fn a_split_of_33_and_27_with_a_restart_on_the_small_side_keeps_every_promise() {
     let report = play(include_str!("../../../../scenarios/split_and_restart.toml"), None);
