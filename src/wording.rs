@@ -17,7 +17,7 @@ use crate::ring_news::{MissedRing, RingNews};
 const MAX_NAMES: usize = 8;
 pub const UNPROVEN_OFFER: &str = "Somebody with a ticket says that this call has gone on, but cannot prove it. Your next press takes their word.";
 const OFFER: &str = "Others have gone on in a new call. `muster regroup` follows them.";
-const UNVERIFIED: &str = "Whoever gave you the ticket has not vouched for this call, so your \
+const UNVERIFIED: &str = "Nobody has vouched for who is in this call, so your \
     microphone is closed. Check who is in it before you talk.";
 const TWIN: &str = "Another device is using this card or identity, and only the later one stays in \
     the call. If that device is not yours, have the card revoked.";

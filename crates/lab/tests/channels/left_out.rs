@@ -436,19 +436,19 @@ fn the_check_of_minority_fails_if_a_regroup_forgets_a_bar() {
 /// Person 2 is led to a successor by somebody other than its ticket's issuer, and never presses.
 #[test]
 fn a_restart_is_no_fresh_press_in_a_call_that_an_old_ticket_was_led_to() {
-    muster_known::issue(
-        "A microphone moves unasked",
-        "its open microphone is heard with no press",
-        || {
-            let mut call = by_ticket(2, 1);
-            let ticket = call.invite(0);
-            call.make("0", "kill").advance(3_000);
-            call.command(1, |peer, now, id| peer.regroup(now, id)).unwrap();
-            call.join("2", &ticket).within(SOON, |call| call.hears(2, 1));
-            assert!(!call.advance(2_000).hears(1, 2));
+    let mut call = by_ticket(2, 1);
+    let ticket = call.invite(0);
+    call.make("0", "kill").advance(3_000);
+    call.command(1, |peer, now, id| peer.regroup(now, id)).unwrap();
+    call.join("2", &ticket).within(SOON, |call| call.hears(2, 1));
+    assert!(!call.advance(2_000).hears(1, 2));
 
-            call.restart("2", "intact").advance(300).within(SOON, |call| call.hears(2, 1));
-            assert!(!call.advance(1_000).hears(1, 2), "its open microphone is heard with no press");
-        },
-    );
+    call.restart("2", "intact").advance(300).within(SOON, |call| call.hears(2, 1));
+    assert!(!call.advance(1_000).hears(1, 2), "its open microphone is heard with no press");
+
+    call.restart("1,2", "intact").advance(300).within(SOON, |call| call.hears(2, 1));
+    call.restart("2", "intact").advance(300).within(SOON, |call| call.hears(2, 1));
+    assert!(!call.advance(1_000).hears(1, 2), "nor is a closing a press");
+    call.press("2").becomes_call_of("1,2", 500).restart("2", "intact").advance(300);
+    call.becomes_call_of("1,2", SOON);
 }

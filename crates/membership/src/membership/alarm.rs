@@ -54,6 +54,7 @@ impl Membership {
         let signers = both.iter().filter_map(|device| view.seat(device)).map(Arc::clone).collect();
         let (number, was_member) = (view.number.next(), view.seat(&peer.0).is_some());
         self.forked = true;
+        self.set_awaits_press(true);
         self.emit(Event::Forked { view: number, signers });
         if was_member {
             self.send(now, peer.1, Message::Rival(ours));

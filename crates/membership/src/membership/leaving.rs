@@ -9,7 +9,10 @@ use crate::presence::Reach;
 use crate::tuning::{
     BEAT, FEW, GUEST_LIFE, LEAVE_FOR, LINGER_FOR, PROBE_EVERY, UNSHOWN_AFTER, WISH_LIFE,
 };
-use crate::{Ending, Refusal, View};
+use crate::{Ending, Event, Passage, Refusal, View};
+
+/// How long somebody who asks again has to be led to a successor, before their leave is taken back.
+const TAKE_BACK_AFTER: std::time::Duration = ms(900);
 
 /// What the person wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +68,10 @@ impl Membership {
     /// Asks for a seat again, if we have hung up.
     pub(super) fn want_in(&mut self) {
         match self.intent {
-            Intent::Leaving { .. } => self.set_intent(Intent::Rejoining),
+            Intent::Leaving { .. } => {
+                self.set_intent(Intent::Rejoining);
+                self.seeker.start_over();
+            }
             Intent::Withdrawing { .. } => self.set_intent(Intent::In),
             Intent::In | Intent::Rejoining => {}
         }
@@ -94,6 +100,11 @@ impl Membership {
         self.notices.clear();
         self.agenda.withdraw_leave(self.me.0);
         self.set_intent(Intent::In);
+        // No new view will say that we are back.
+        if let Some(view) = self.seated_view() {
+            self.emit(Event::Committed(Passage { view: view.clone(), made_by: None }));
+            self.emit(Event::View(view));
+        }
     }
 
     pub(super) fn pursue_leave(&mut self, now: Time) {
@@ -123,6 +134,14 @@ impl Membership {
                 if self.presence.quorate_for(now) > GUEST_LIFE {
                     self.set_intent(Intent::leaving(now));
                 }
+            }
+            // A minority refuses both the leave and the join, so they stay the member that they were.
+            (Intent::Rejoining, Some(_))
+                if self.is_stranded(now)
+                    && self.seeker.unsponsored_for(now) > TAKE_BACK_AFTER
+                    && self.has_leave_lapsed(now) =>
+            {
+                self.take_back_leave()
             }
             (_, Some(seat)) => {
                 let act = Act::Leave(seat.since);

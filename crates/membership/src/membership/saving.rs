@@ -25,6 +25,19 @@ impl Membership {
         self.save(RecordItem::Notes(self.notes.clone()), None);
     }
 
+    /// Whether the microphone must wait for a fresh press. A restart does not change that.
+    pub fn awaits_press(&self) -> bool {
+        self.notes.awaits_press
+    }
+
+    /// Sets [`Self::awaits_press`]. Before there is a record, it goes into the first write.
+    pub fn set_awaits_press(&mut self, awaits: bool) {
+        if std::mem::replace(&mut self.notes.awaits_press, awaits) != awaits {
+            self.save(RecordItem::AwaitsPress(awaits), None);
+            self.stirred = true;
+        }
+    }
+
     pub(super) fn write(&mut self, now: Time) {
         let (Some(record), Some(history)) = (&mut self.record, &self.history) else { return };
         let write =

@@ -36,7 +36,10 @@ impl Peer {
                 [old, new] if old != new => new,
                 _ => deeper || old.descends_from(new.id()),
             };
-            let given_up = if keeps_old { new } else { old };
+            let (kept, given_up) = if keeps_old { (old, new) } else { (new, old) };
+            if !given_up.membership.was_retired() {
+                kept.inherit_wait(given_up);
+            }
             given_up.part = Part::Trial(None);
             if given_up.membership.was_retired() {
                 given_up.close(&mut self.actions);
@@ -47,7 +50,7 @@ impl Peer {
     /// Gives a relative that we are entering what our own call knows. It must be in the first
     /// write: a restart may leave us only the new call.
     pub(super) fn prepare_relative(&mut self, now: Time, at: usize, own: usize) {
-        self.inherit_from(at, own);
+        self.take_over(at, own);
         let post = self.calls[own].membership.post();
         self.calls[at].membership.take_over_post(now, post);
     }
@@ -55,16 +58,21 @@ impl Peer {
     /// A person who hung up in one call and joined its relative still knows where its people were.
     pub(in crate::peer) fn inherit_from_relatives(&mut self, at: usize) {
         let Some(root) = self.calls[at].root() else { return };
-        for other in (0..self.calls.len()).filter(|other| *other != at) {
-            if self.calls[other].root() == Some(root) {
-                self.inherit_from(at, other);
+        for other in 0..self.calls.len() {
+            if let Ok([heir, relative]) = self.calls.get_disjoint_mut([at, other])
+                && relative.root() == Some(root)
+            {
+                heir.membership.inherit(&relative.membership);
             }
         }
     }
 
-    pub(super) fn inherit_from(&mut self, heir: usize, relative: usize) {
-        let [heir, relative] = self.calls.get_disjoint_mut([heir, relative]).expect("two calls");
-        heir.membership.inherit(&relative.membership);
+    /// Gives the call at `heir` all that goes with the person from their `own`.
+    pub(super) fn take_over(&mut self, heir: usize, own: usize) {
+        if let Ok([heir, own]) = self.calls.get_disjoint_mut([heir, own]) {
+            heir.membership.inherit(&own.membership);
+            heir.inherit_wait(own);
+        }
     }
 }
 

@@ -17,10 +17,10 @@ const OVERLAP: Duration = ms(3_000);
 
 impl Peer {
     pub(super) fn retire(&mut self, now: Time, call: CallId, successor: CallId) {
-        let at = self.position(call).expect("a call that the peer is in");
-        let next = self.position(successor).expect("entered before the old call is left");
-        self.inherit_from(next, at);
-        self.calls[next].consent = self.calls[at].consent;
+        let Some((at, next)) = self.position(call).zip(self.position(successor)) else {
+            return debug_assert!(false, "the successor is entered before the old call is left");
+        };
+        self.take_over(next, at);
         self.calls[at].membership.retire();
         let view = self.calls[next].membership.view().map(|view| view.number).unwrap_or_default();
         self.calls[at].part = Part::Retired { successor, since: (now, view) };

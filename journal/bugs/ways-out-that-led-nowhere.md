@@ -1,0 +1,11 @@
+# Three ways out of a frozen call led nowhere
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A cut-off member who held a bar regrouped towards a call that seated the barred device. She was told "Carrying on", and then heard nobody and was shown nothing, for good if the others said no | The move waited, unseen, for that call to take over her bars | A move that a person asks for does not wait. She enters as any newcomer with a bar does: her microphone is withheld, she is told why, and the people are asked |
+| She left a cut-off call and joined again. She was heard, but `status` and `hearing` showed nobody | The leave was taken back, so no new view came, and the program waited for one. In a call by ticket the leave was never taken back, and she stayed silent until the heal | Any leave that cannot be recorded is taken back once she asks again, and the view is reported afresh |
+| She regrouped towards a call whose only member had just died, and nothing happened | The attempt lapsed | Whoever finds nobody to follow starts a call |
+
+The second looked like a fault of media, but the simulator played every frame on a channel.
+
+**Tests.** `crates/lab/tests/channels/left_out.rs`, and `whoever_leaves_a_cut_off_call_and_joins_again_hears_those_in_reach`.
