@@ -35,6 +35,8 @@ def morning(scene: Scene) -> None:
         members = list(day)
         for text, returning in (("two", evening[:2]), ("the rest", evening[2:])):
             members += [person.start("join", CHANNEL) for person in returning]
+            for person in returning:
+                come_back(scene, person)
             scene.whole(TOPIC, f"{text} with last night's call saved enter today's", members)
         scene.claim(TOPIC, "another organisation's MED-1 is apart", not foreigner.seated)
         check_wire(scene, list(network.datagrams))

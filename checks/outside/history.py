@@ -4,6 +4,7 @@ import math
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import dataclass
 from operator import attrgetter
 
 from record import Entry
@@ -16,7 +17,18 @@ DISTURBANCES = BEGINS | HALTS | PARTINGS
 ACTS = {"regrouping", "opening"}
 """What a person does on purpose to leave a frozen call."""
 SILENCERS = {"muting", "withheld", "unverified", "disk_full"}
+SYNC_S = 0.1
 TIME = attrgetter("at")
+
+
+@dataclass
+class Span:
+    """A stretch in which one peer's views seat another."""
+
+    voted: float
+    """When anybody first reported the view that begins it. A peer uses a view before it is saved."""
+    start: float
+    end: float = math.inf
 
 
 class History:
@@ -39,7 +51,7 @@ class History:
             for split in self.all("split")
         ]
         self._seated: dict[tuple[str, float], set[str]] = {}
-        self._seatings: dict[tuple[str | None, str], dict[str, list[list[float]]]] = {}
+        self._seatings: dict[tuple[str | None, str], dict[str, list[Span]]] = {}
 
     def all(self, what: str, who: str | None = None) -> list[Entry]:
         return self._index[who, what]
@@ -63,27 +75,40 @@ class History:
     def views(self, who: str, call: str) -> list[Entry]:
         return [view for view in self.all("view", who) if view.data["call"] == call]
 
-    def seatings(self, who: str | None, other: str, call: str) -> list[list[float]]:
+    def seatings(self, who: str | None, other: str, call: str) -> list[Span]:
         """The spans in which the latest view of `who`, or else of anybody, seated `other`."""
         if (who, call) not in self._seatings:
             firsts = [view for (of, _), view in sorted(self.first_reports.items()) if of == call]
-            spans: dict[str, list[list[float]]] = defaultdict(list)
+            views = [v for v in self.views(who, call) if not self.is_stale(v)] if who else firsts
+            spans: dict[str, list[Span]] = defaultdict(list)
             before: set[str] = set()
-            for view in self.views(who, call) if who else firsts:
+            for view in views:
+                voted = self.first_reports[call, view.data["number"]].at
                 for gone in before - self.seated(view):
-                    spans[gone][-1][1] = view.at
+                    spans[gone][-1].end = view.at
                 for new in self.seated(view) - before:
-                    spans[new].append([view.at, math.inf])
+                    spans[new].append(Span(max([voted, *(s.end for s in spans[new])]), view.at))
                 before = self.seated(view)
             self._seatings[who, call] = spans
         return self._seatings[who, call][other]
+
+    def is_stale(self, view: Entry) -> bool:
+        """Whether its reporter had been dropped already, and came by it while catching up."""
+        return any(
+            first.at < view.at and view.who not in self.seated(first)
+            for (call, number), first in self.first_reports.items()
+            if call == view.data["call"] and number > view.data["number"]
+        ) and bool(self.views(view.who, view.data["call"]).index(view))
 
     def seconds_seating(self, who: str, other: str, call: str, since: float, until: float) -> float:
         """For how much of the span the latest view of `who` seated `other`."""
         # With a full or slow disk it talks under views that it has yet to report.
         lags = self.is_full(who, since, until) or self.all("disk_slow", who)
-        spans = self.seatings(None if lags else who, other, call)
-        return sum(max(min(end, until) - max(start, since), 0) for start, end in spans)
+        seconds = overlap(self.seatings(None if lags else who, other, call), since, until)
+        # It may also be killed before it has saved the view that it talks under.
+        killed = self.latest(who, {"kill"}, until)
+        last = max(since, killed - SYNC_S), killed + SYNC_S
+        return max(seconds, overlap(self.seatings(None, other, call), *last))
 
     def seats_since(self, who: str, other: str, call: str, at: float) -> float:
         """Since when this life of `who` has been in the call with `other`. Infinite if it is not."""
@@ -91,7 +116,7 @@ class History:
         left = [e.at for e in partings if e.data["call"] == call and e.at <= at]
         after = max([self.latest(who, {"start"}, at), *left])
         entered = (v.at for v in self.all("view", who) if v.at > after and v.data["call"] == call)
-        spans = (start for start, end in self.seatings(who, other, call) if start <= at < end)
+        spans = (s.start for s in self.seatings(who, other, call) if s.start <= at < s.end)
         return max(next(entered, math.inf), next(spans, math.inf))
 
     def talks_since(self, who: str, at: float) -> float:
@@ -175,3 +200,7 @@ class History:
             born = self.latest(entry.who, {"start"}, entry.at)
             yield max(previous.get(key, born), born), entry
             previous[key] = entry.at
+
+
+def overlap(spans: list[Span], since: float, until: float) -> float:
+    return sum(max(min(span.end, until) - max(span.voted, since), 0) for span in spans)

@@ -183,13 +183,19 @@ def minority_starts_nothing(history: History) -> Iterator[Finding]:
                 new = [
                     seat
                     for seat in seats
-                    if since < seat.at < until
+                    if since < decided(history, seat)
+                    and seat.at < until
                     and (seat.data.get("beside") or seat.data["call"] not in known)
                     and any(remembers(history, member, since, seat.at) for member in frozen)
                 ]
                 unasked = [seat for seat in new if not asked(history, seat, began, side, frozen)]
                 where = unasked[0] if unasked else Entry(began, who, "", {})
                 yield Finding(not unasked, where, f"a `{where.what}` that nobody asked for")
+
+
+def decided(history: History, seat: Entry) -> float:
+    """A mover may report, during a split, a seat that was voted before it."""
+    return history.first_reports.get((seat.data["call"], seat.data.get("number", 0)), seat).at
 
 
 def is_in_a_minority(history: History, who: str, side: set[str], at: float) -> bool:
@@ -278,13 +284,14 @@ def awaits_its_seat(history: History, hearing: Entry, speaker: str, since: float
     """Whether a companion has had a view without the listener since then."""
     if not are_companions(history, hearing, speaker):
         return False
-    dropped = history.seatings(None, speaker, hearing.data["call"])
+    seats = [span.start for span in history.seatings(None, speaker, hearing.data["call"])]
     spans = history.seatings(speaker, hearing.who, hearing.data["call"])
-    until = hearing.at + SLACK_S
-    ends = [*(start for start, _ in spans[1:]), math.inf]
+    returns = [*(span.start for span in spans[1:]), math.inf]
     return any(
-        omitted < until and since < seated and any(abs(omitted - s) < REKEY_S for s, _ in dropped)
-        for (_, omitted), seated in zip(spans, ends)
+        span.end < hearing.at + SLACK_S
+        and since < returned
+        and any(abs(span.end - seat) < REKEY_S for seat in seats)
+        for span, returned in zip(spans, returns)
     )
 
 

@@ -1,5 +1,6 @@
 """The brief's three failures at their own size, with everybody talking."""
 
+import os
 import time
 
 from channels import leader
@@ -82,8 +83,19 @@ def split(scene: Scene, is_channel: bool) -> None:
             scene.exits("commands", "Ctrl-C ends a peer within 3 s", leaver, 0, limit=3.5)
             ended = leaver.last("ended").get("how")
             scene.claim("minority", "only the majority records a leave", ended == how, ended)
+        before = cores_used([*large, *small])
         network.heal()
+        after = cores_used([*large, *small])
+        cores = f"{before:.1f} and {after:.1f}, of {len(os.sched_getaffinity(0))}"
+        scene.figure("cores in use just before and just after the heal", cores)
         scene.whole("minority", "the sides merge unaided", [*large, *small, welcome, waiting])
+
+
+def cores_used(peers: list[Peer]) -> float:
+    """Over the next 1.5 s. Near the number of cores, a gap measures the machine too."""
+    began, before = time.monotonic(), sum(peer.cpu_seconds() for peer in peers)
+    time.sleep(1.5)
+    return (sum(peer.cpu_seconds() for peer in peers) - before) / (time.monotonic() - began)
 
 
 def storm_of_50(scene: Scene) -> None:

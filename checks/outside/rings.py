@@ -166,7 +166,11 @@ def staying_muted(scene: Scene) -> None:
 
     def all_listen(text: str) -> None:
         since, people = time.monotonic(), near + far
-        scene.soon("up", text, lambda: all(each.hears(talkers, since) for each in people), 12)
+        is_in = lambda each: len(each.seated) == len(people) and each.hears(talkers, since)
+        scene.soon("up", text, lambda: all(map(is_in, people)), 12)
+
+    def has_an_offer(person: Peer) -> bool:
+        return bool(person.last("regroup_offered"))
 
     with Network(scene, near, far) as network:
         network.split()
@@ -184,7 +188,10 @@ def staying_muted(scene: Scene) -> None:
             time.sleep(0.5)
         scene.soon("up", "and a regroup", lambda: all(len(each.seated) == 3 for each in near))
         network.heal()
-        all_listen("those who are up follow a merge")
+        scene.soon("regroup", "the others get an offer", lambda: all(map(has_an_offer, far)))
+        for person in far:
+            scene.regroup(person)
+        all_listen("and so do those who come later")
         for person in near + far:
             person.kill()
         for person in near + far:
