@@ -40,8 +40,19 @@ fn a_minority_talks_on_but_admits_and_releases_nobody() {
         assert_eq!(call.status(waiting).unwrap().refusal, Some(Refusal::CutOff));
     }
     assert!(call.is_call_of("0-3") && call.are_apart("4,5", "6,7"));
-    call.heal().becomes_call_of("0-5,7", 2_000);
-    assert!(call.longest_gap("4,5") <= UNNOTICED && call.longest_gap("0-3") <= UNNOTICED);
+    // The one that is seated again first says nothing to the other, until that has its seat too.
+    let mut omitted_ms = [0; 2];
+    call.heal();
+    for _ in 0..2_000 {
+        for (omitted, (listener, speaker)) in omitted_ms.iter_mut().zip([(4, 5), (5, 4)]) {
+            let members = call.members(speaker);
+            *omitted += u128::from(members.contains(&speaker) && !members.contains(&listener));
+        }
+        call.advance(1);
+    }
+    assert!(call.is_call_of("0-5,7") && call.longest_gap("0-3") <= UNNOTICED);
+    assert!(call.gap(4, 5) <= omitted_ms[0] + UNNOTICED, "{omitted_ms:?}");
+    assert!(call.gap(5, 4) <= omitted_ms[1] + UNNOTICED, "{omitted_ms:?}");
     call.finish();
 }
 
