@@ -19,6 +19,7 @@ mod holds;
 mod keyless;
 mod keys;
 mod mute;
+mod removed;
 mod script;
 mod seating;
 mod secrecy;
@@ -27,6 +28,7 @@ mod spans;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod unasked;
 mod witness;
 mod world;
 
@@ -79,9 +81,11 @@ fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex) -> Findings
     certificate::check(case, &mut findings);
     admission::check(case, &mut findings);
     bars::check(case, &mut findings);
+    unasked::check(case, &mut findings);
     mute::check(case, &mut findings);
     disk::check(case, &mut findings);
     secrecy::check(case, &mut findings);
+    removed::check(case, &mut findings);
     audio::check(case, air, &mut findings);
     changes::check(case, air, &mut findings);
     findings

@@ -2,18 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_node::{CallId, DeviceId};
+use muster_node::DeviceId;
 
 use super::chain::Commit;
 use super::findings::Findings;
+use super::unasked::{follows_closing, was_agreed};
 use super::witness::{CastIndex, SealedLane};
-use super::{Case, MS, Micros, NEVER};
+use super::{Case, Micros, NEVER};
 use crate::record::entry::Note;
 use crate::record::{Deed, DiskState};
 use crate::report::Promise;
 
-/// A call that merges loses its quorum as its people move. One that had it this lately has chosen to.
-const LATELY: Micros = 500 * MS;
 /// Above this bit, a key id counts the keys that its speaker has drawn.
 const DRAW_SHIFT: u32 = 40;
 
@@ -72,7 +71,7 @@ fn leak(
     lane: &SealedLane,
     view: &Commit,
 ) -> Option<&'static str> {
-    let Case { cast, chain, world, .. } = case;
+    let Case { cast, chain, .. } = case;
     let (witness, device) = (&cast[speaker], &cast[listener].device);
     let notes = witness.notes.iter().filter(|noted| noted.life == lane.life);
 
@@ -100,18 +99,7 @@ fn leak(
     let asked = presses.clone().any(|noted| noted.call == lane.call);
     let pressed = presses.next_back().filter(|_| !asked)?;
     let moved = notes.clone().rfind(|it| it.note == Note::Moved(lane.call))?.at;
-    let had_quorum = |call, at: Micros| {
-        world.time(at - LATELY..at, |it| it.peers[speaker].home == Some(call)) > 0
-    };
-    // The way there may take longer than the quorum lasts, and its first movers are still part of it.
-    let was_agreed = |from: CallId, to: CallId, at: Micros| {
-        let ancestors = chain.last(to, at).into_iter().flat_map(|it| &it.view.charter.ancestors);
-        let ways: Vec<_> = ancestors.map(|it| it.0).chain([to]).map(Note::Seconded).collect();
-        let mut seconded = notes.clone().filter(|it| it.call == from && ways.contains(&it.note));
-        had_quorum(from, at)
-            || seconded
-                .any(|it| had_quorum(from, it.at) || follows_majority(case, speaker, from, it.at))
-    };
+    let was_agreed = |from, to, at| was_agreed(case, speaker, notes.clone(), from, to, at);
     // A closing or a vote may have taken it elsewhere since the press.
     let on_the_way = notes.clone().filter(|it| (pressed.at..moved).contains(&it.at));
     let from = on_the_way.fold(pressed.call, |from, noted| match noted.note {
@@ -165,27 +153,9 @@ fn is_withheld(
         && !drawn_keys(listener).any(|held| drawn_keys(speaker).any(|own| own == held))
 }
 
-/// Whether some members had left `call` by a move, and were a majority with those whom `who` reached.
-fn follows_majority(case: &Case, who: CastIndex, call: CallId, at: Micros) -> bool {
-    let Some(view) = case.chain.last(call, at) else { return false };
-    let has_moved = |member: CastIndex| {
-        let mut notes = case.cast[member].notes_until(at).iter();
-        notes.any(|it| it.call == call && matches!(it.note, Note::Moved(_)))
-    };
-    let reached = |member| case.world.time(at - LATELY..at, |it| it.reach(who, member)) > 0;
-    let members = || view.seats.keys().copied();
-    members().any(has_moved)
-        && 2 * members().filter(|&it| has_moved(it) || reached(it)).count() > view.seats.len()
-}
-
-/// Only a closing gives a first view a step.
-fn follows_closing(case: &Case, call: CallId) -> bool {
-    case.chain.get(call, 1).is_some_and(|first| first.view.step.0 != [0; 32])
-}
-
 /// Since when that life of the peer has known of each bar: from a call that has seated it, or that an
 /// earlier life saved on the disk that it still has.
-fn known_bars(case: &Case, who: CastIndex, life: usize) -> BTreeMap<DeviceId, Micros> {
+pub fn known_bars(case: &Case, who: CastIndex, life: usize) -> BTreeMap<DeviceId, Micros> {
     let witness = &case.cast[who];
     let restarts = &witness.part.restarts[..life.min(witness.part.restarts.len())];
     let same_disk = restarts.iter().rposition(|(_, disk)| *disk != DiskState::Intact);

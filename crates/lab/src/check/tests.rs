@@ -4,5 +4,7 @@ mod figures;
 mod holds;
 mod promises;
 mod relatives;
+mod removed;
 mod speech;
 mod story;
+mod unasked;

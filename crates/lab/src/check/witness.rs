@@ -77,6 +77,8 @@ pub struct SealedLane<'a> {
     /// Each set of seats that it was for in turn, from their first frame to their last.
     pub audiences: Vec<(&'a [u8], Range<Micros>)>,
     pub counters: Vec<u64>,
+    /// Each frame's sequence number, and when it was encrypted.
+    pub frames: Vec<(u32, Micros)>,
     /// From its first encryption to its last.
     pub used: Range<Micros>,
     /// Whole frames, with their sequence numbers.
@@ -246,6 +248,7 @@ impl<'a> Cast<'a> {
                         key_id,
                         audiences: Vec::new(),
                         counters: Vec::new(),
+                        frames: Vec::new(),
                         used: Range { start: NEVER, end: 0 },
                         samples: Vec::new(),
                         sequence: 0,
@@ -365,6 +368,7 @@ impl<'a> Witness<'a> {
         let at = self.captured(sequence) + Play { sequence, delay }.delay();
         let lane = &mut self.lanes[lane];
         lane.counters.push(lane.counters.last().unwrap_or(&0).wrapping_add_signed(counter));
+        lane.frames.push((sequence, at));
         (lane.sequence, lane.used) = (sequence, lane.used.start.min(at)..lane.used.end.max(at));
         if let Some((_, used)) = lane.audiences.last_mut() {
             *used = used.start.min(at)..used.end.max(at);

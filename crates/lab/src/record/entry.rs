@@ -93,6 +93,10 @@ pub(crate) enum Note {
     Pressed,
     /// The peer says that a quorum has agreed to a move to this call.
     Seconded(CallId),
+    /// Its person has chosen Regroup or Open, or has given it a ticket.
+    Acted,
+    /// The peer says that it is hanging up.
+    Leaving,
 }
 
 /// The entries of a record, up to its end or its first damage.

@@ -99,6 +99,13 @@ impl<S: Sink> Recorder<S> {
         }
     }
 
+    /// The person has chosen Regroup or Open in `call`, or has given the peer its ticket.
+    pub fn acted(&mut self, now: Time, call: CallId) {
+        if let Some(slot) = self.slot(call) {
+            self.note(now, slot, Note::Acted);
+        }
+    }
+
     /// The write of the last [`Action::Save`] is really synced, or has failed. Call this before
     /// telling the peer.
     pub fn write_done(&mut self, now: Time, call: CallId, synced: bool) {
@@ -257,6 +264,9 @@ impl<S: Sink> Recorder<S> {
             }
             Event::Phase(phase) => {
                 self.note(now, slot, Note::Live(matches!(phase, Phase::Live | Phase::CutOff)));
+                if *phase == Phase::Leaving {
+                    self.note(now, slot, Note::Leaving);
+                }
             }
             Event::Held(held) => self.note(now, slot, Note::Held(*held)),
             Event::Ended(_) => self.note(now, slot, Note::Ended),

@@ -8,7 +8,7 @@ use crate::record::{Deed, DiskState, LinkSetting};
 use crate::report::{Promise, RunReport};
 
 #[track_caller]
-fn assert_breaks(story: Story, promise: Promise, words: &str) {
+pub fn assert_breaks(story: Story, promise: Promise, words: &str) {
     let report = story.check();
     let mut violations = report.violations.iter();
     assert!(violations.any(|v| v.promise == promise && v.detail.contains(words)), "{report}");

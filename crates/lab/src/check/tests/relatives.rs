@@ -12,7 +12,7 @@ use crate::record::{Deed, PeerIndex, next_sequence};
 use crate::report::Promise;
 
 const SECRET: [u8; 32] = [9; 32];
-const RELATIVE: CallId = CallId([9; 16]);
+pub const RELATIVE: CallId = CallId([9; 16]);
 
 fn as_first(content: Content) -> Arc<View> {
     let number = ViewNumber(1);
@@ -22,6 +22,17 @@ fn as_first(content: Content) -> Arc<View> {
     Arc::new(View::unchecked(Content { number, seats, ..content }))
 }
 
+/// The first of these `members` starts a relative with them at 3,000.
+pub fn found_relative(story: &mut Story, members: &[PeerIndex], barred: &[PeerIndex]) -> Arc<View> {
+    let draft =
+        story.draft(&Change { barred: barred.into(), ..change(3000, &members[..1], members) });
+    let ancestors = vec![(CALL, story.last().number.into())];
+    let charter = Arc::new(Charter { call: RELATIVE, ancestors, ..Charter::clone(&draft.charter) });
+    let view = as_first(Content { charter, ..Content::clone(&draft) });
+    story.act(3000, members[0], Action::Trace(RELATIVE, Trace::Installed(view.clone(), None)));
+    view
+}
+
 /// Peer 0 seals a frame in a relative with these `members`, of whom the `keyed` have its secret.
 fn talk_elsewhere(
     story: &mut Story,
@@ -29,11 +40,8 @@ fn talk_elsewhere(
     barred: &[PeerIndex],
     keyed: &[PeerIndex],
 ) {
-    let draft = story.draft(&Change { barred: barred.into(), ..change(3000, &[0], members) });
-    let ancestors = vec![(CALL, story.last().number.into())];
-    let charter = Arc::new(Charter { call: RELATIVE, ancestors, ..Charter::clone(&draft.charter) });
-    let view = as_first(Content { charter, ..Content::clone(&draft) });
-    story.act(3000, 0, Action::Trace(RELATIVE, Trace::Installed(view.clone(), None)));
+    members.iter().for_each(|&peer| story.regroup(2900, peer));
+    let view = found_relative(story, members, barred);
     for &peer in keyed {
         let secret = EpochSecret(SECRET.into());
         story.act(3000, peer, Action::Trace(RELATIVE, Trace::Secret(view.clone(), secret)));

@@ -2,7 +2,7 @@
 //!
 //! Times are in milliseconds. The call has formed by 1,000, when the scenario's clock starts. Every
 //! peer speaks under the newest view that it has saved, and is heard 30 ms later by every member of
-//! that view who has saved it too. So a story only has to say what is out of the ordinary.
+//! that view who has saved it too, unless the speaker knows that they are out. So a story only has to say what is out of the ordinary.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -41,6 +41,7 @@ enum Moment {
     Action(Action),
     Synced,
     Pressed(CallId),
+    Acted,
 }
 
 /// One view change: proposed at `at`, voted 20 ms later, chosen at 40, installed at 60, saved at 70.
@@ -126,6 +127,11 @@ impl Story {
 
     pub fn press(&mut self, at: u64, peer: PeerIndex, call: CallId) {
         self.moments.push((ms(at), peer, Moment::Pressed(call)));
+    }
+
+    /// The peer's person chooses Regroup.
+    pub fn regroup(&mut self, at: u64, peer: PeerIndex) {
+        self.moments.push((ms(at), peer, Moment::Acted));
     }
 
     pub fn trace(&mut self, at: u64, peer: PeerIndex, trace: Trace) {
@@ -306,6 +312,7 @@ impl Story {
                 Moment::Action(action) => recorder.action(now, action),
                 Moment::Synced => recorder.write_done(now, CALL, true),
                 Moment::Pressed(call) => recorder.pressed(now, *call),
+                Moment::Acted => recorder.acted(now, CALL),
             }
         }
         let records = recorders.into_iter().map(|((peer, _), recorder)| record::LifeRecord {
@@ -337,13 +344,31 @@ impl Story {
                     (*from, *to) == (speaker, listener)
                         && (ms(when.start)..ms(when.end)).contains(&at)
                 });
-                if keyed && !lost && !self.parted(speaker, listener, at) {
+                if keyed
+                    && !lost
+                    && !self.shuts_out(speaker, listener, at)
+                    && !self.parted(speaker, listener, at)
+                {
                     let play = Action::Play(CALL, device, self.frame(speaker, sequence));
                     moments.push((heard, listener, Moment::Action(play)));
                 }
             }
         }
         moments
+    }
+
+    /// Whether the newest view that the speaker has installed omits the listener, or it has chosen a bar.
+    fn shuts_out(&self, speaker: PeerIndex, listener: PeerIndex, at: Time) -> bool {
+        let device = &self.log.devices[listener];
+        let own = self.moments.iter().filter(|(time, who, _)| *who == speaker && *time <= at);
+        let views = own.filter_map(|(time, _, moment)| match moment {
+            Moment::Action(Action::Trace(CALL, Trace::Installed(view, _))) => Some((time, view)),
+            Moment::Action(Action::Trace(CALL, Trace::Chosen(view))) => {
+                view.barred.contains(device).then_some((time, view))
+            }
+            _ => None,
+        });
+        views.max_by_key(|(time, _)| *time).is_some_and(|(_, view)| view.seat(device).is_none())
     }
 
     fn deeds(&self, until: Time) -> impl DoubleEndedIterator<Item = &Deed> {

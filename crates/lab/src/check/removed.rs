@@ -1,0 +1,104 @@
+//! Holds every frame that was played against what its speaker knew when it sealed it: nobody hears a
+//! seated speaker from outside that speaker's newest view, or one who knows them to be barred.
+
+use std::collections::BTreeMap;
+
+use muster_node::{CallId, DeviceId};
+
+use super::bars::known_bars;
+use super::chain::Commit;
+use super::findings::Findings;
+use super::witness::{CastIndex, SealedLane};
+use super::{Case, Micros};
+use crate::record::entry::{DELAY_UNIT_US, Note};
+use crate::report::Promise;
+
+/// A frame as it was sealed in one call. While its speaker moves, it is sealed in two.
+struct Seal<'a> {
+    sequence: u32,
+    at: Micros,
+    life: usize,
+    /// The speaker's newest view of that call, if that seats this incarnation.
+    seated_in: Option<&'a Commit>,
+}
+
+pub fn check(case: &Case, findings: &mut Findings) {
+    let Case { script, cast, .. } = case;
+    for (speaker, witness) in cast.iter().enumerate() {
+        let mut seats = BTreeMap::new();
+        let mut bars = BTreeMap::new();
+        let mut seals = Vec::new();
+        for SealedLane { life, call, frames, .. } in &witness.lanes {
+            let (life, call) = (*life, *call);
+            let seats = seats
+                .entry((life, call))
+                .or_insert_with(|| seat_changes(case, speaker, life, call));
+            bars.entry(life).or_insert_with(|| known_bars(case, speaker, life));
+            // The record rounds times up, so either of two may be the true one.
+            let times =
+                frames.iter().flat_map(|&(n, at)| [(n, at - DELAY_UNIT_US as Micros), (n, at)]);
+            seals.extend(times.map(|(sequence, at)| {
+                let known = &seats[..seats.partition_point(|(since, _)| *since <= at)];
+                Seal { sequence, at, life, seated_in: known.last().and_then(|(_, view)| *view) }
+            }));
+        }
+        seals.sort_by_key(|seal| seal.sequence);
+        for (who, listener) in cast.iter().enumerate() {
+            let mut rest = &seals[..];
+            let mut leaks = listener.heard[speaker].iter().filter_map(|play| {
+                rest = &rest[rest.iter().take_while(|it| it.sequence < play.sequence).count()..];
+                let copies = rest.iter().take_while(|it| it.sequence == play.sequence);
+                let mut flaws = copies.map(|it| flaw(it, who, &listener.device, &bars[&it.life]));
+                let first = flaws.next()??;
+                flaws.all(|it| it.is_some()).then_some((play.sequence, first))
+            });
+            let Some((sequence, flaw)) = leaks.next() else { continue };
+            let (frames, from) = (1 + leaks.count(), script.clock(witness.captured(sequence)));
+            let (listener, speaker) = (listener.peer, witness.peer);
+            let detail = format!(
+                "peer {listener} played {frames} frames of peer {speaker} from {from}, {flaw}"
+            );
+            findings.violate(Promise::Secrecy, detail);
+        }
+    }
+}
+
+/// Why `seal` was not for that listener.
+fn flaw(
+    seal: &Seal,
+    listener: CastIndex,
+    device: &DeviceId,
+    bars: &BTreeMap<DeviceId, Micros>,
+) -> Option<&'static str> {
+    if bars.get(device).is_some_and(|since| *since <= seal.at) {
+        return Some("who knew it to be barred");
+    }
+    let omits = seal.seated_in.is_some_and(|view| !view.seats.contains_key(&listener));
+    omits.then_some("whose newest view omits it")
+}
+
+/// Each time that this life's newest view of `call`, or its incarnation there, changed: that view, if it
+/// seats that incarnation.
+fn seat_changes<'a>(
+    case: &Case<'a>,
+    who: CastIndex,
+    life: usize,
+    call: CallId,
+) -> Vec<(Micros, Option<&'a Commit>)> {
+    let witness = &case.cast[who];
+    let (mut newest, mut incarnation) = (None, None);
+    let notes = witness.notes.iter().filter(|noted| (noted.life, noted.call) == (life, call));
+    let changes = notes.filter_map(|noted| {
+        match noted.note {
+            Note::Installed(id, _) => newest = case.chain.get(call, id.number),
+            Note::Incarnation(new) => incarnation = Some(new),
+            _ => return None,
+        }
+        let seats = |commit: &&Commit| {
+            let seat = commit.view.seat(&witness.device);
+            seat.is_some_and(|seat| incarnation.is_none_or(|own| own == seat.incarnation))
+        };
+        Some((noted.at, newest.filter(seats)))
+    });
+    changes.collect()
+}

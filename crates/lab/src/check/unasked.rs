@@ -1,0 +1,142 @@
+//! Nothing happens unasked beside a frozen call. A device that holds a call gets a seat in another
+//! only by its person's act, a closing or its call's quorum, and no call opens by itself in reach of one.
+
+use std::collections::BTreeSet;
+
+use muster_node::CallId;
+
+use super::chain::Commit;
+use super::findings::Findings;
+use super::witness::{CastIndex, Noted};
+use super::world::Period;
+use super::{Case, MS, Micros, SECOND};
+use crate::record::entry::Note;
+use crate::report::Promise;
+
+/// A call that merges loses its quorum as its people move. One that had it this lately has chosen to.
+const LATELY: Micros = 500 * MS;
+/// Whoever has been in reach for this long has been found by a search for the channel's calls.
+const IN_REACH: Micros = 2 * SECOND;
+
+pub fn check(case: &Case, findings: &mut Findings) {
+    let Case { script, cast, chain, .. } = case;
+    for commit in &chain.commits {
+        let new = commit.seats.iter().filter(|(_, seat)| seat.since == commit.id.number);
+        // A request may outlive its sender's wish. And no call of only the barred counts as healthy.
+        let owes = |who: CastIndex| !chain.barred.contains_key(&cast[who].device);
+        for (&who, seat) in new.filter(|(who, seat)| seat.claimed && owes(**who)) {
+            let notes = cast[who].notes_until(commit.at).iter().filter(|it| it.life == seat.life);
+            let notes: Vec<_> = notes.copied().collect();
+            let Some(how) = flaw(case, who, &notes, commit) else { continue };
+            let (peer, at) = (cast[who].peer, script.clock(commit.at));
+            let (number, call) = (commit.id.number, commit.call);
+            let detail =
+                format!("peer {peer} was seated at {at} in view {number} of {call:.4}, {how}");
+            findings.violate(Promise::Minority, detail);
+        }
+    }
+}
+
+/// Why the life that wrote `notes` should not have asked for its new seat in `view`.
+fn flaw(case: &Case, who: CastIndex, notes: &[Noted], view: &Commit) -> Option<String> {
+    let held = held(notes);
+    let since = held.last().map_or(0, |it| it.at);
+    let acted = notes.iter().any(|it| it.note == Note::Acted && it.at >= since);
+    if acted || follows_closing(case, view.call) || held.iter().any(|it| it.call == view.call) {
+        return None;
+    }
+    let Some(own) = held.last() else {
+        let beside = frozen_in_reach(case, who, view.at).filter(|_| view.id.number == 1)?;
+        return Some(format!("which it opened unasked beside peer {}", case.cast[beside].peer));
+    };
+    let notes = &notes[notes.partition_point(|it| it.at < since)..];
+    // One who cannot talk in their own call follows an offer by an ordinary press.
+    let mut has_voice = false;
+    let pressed = notes.iter().any(|it| match it.note {
+        Note::Live(live) if it.call == own.call => {
+            has_voice = live;
+            false
+        }
+        note => note == Note::Pressed && it.call != own.call && !has_voice,
+    });
+    (!pressed && !was_agreed(case, who, notes, own.call, view.call, view.at))
+        .then(|| format!("though it held {:.4}, had no quorum and was not asked to", own.call))
+}
+
+/// The note with which each call that the life holds last became its own, in that order. A move
+/// frees it of none, or it could go anywhere by dropping its record first.
+fn held(notes: &[Noted]) -> Vec<Noted> {
+    let (mut held, mut moved) = (Vec::<Noted>::new(), BTreeSet::new());
+    for noted in notes {
+        let is_own = held.last().is_some_and(|own| own.call == noted.call);
+        match noted.note {
+            Note::Restored(_) | Note::Live(true) if !is_own => {
+                held.retain(|it| it.call != noted.call);
+                held.push(*noted);
+                moved.remove(&noted.call);
+            }
+            Note::Moved(_) => _ = moved.insert(noted.call),
+            Note::Leaving | Note::Ended if !moved.contains(&noted.call) => {
+                held.retain(|it| it.call != noted.call && !moved.contains(&it.call));
+            }
+            _ => {}
+        }
+    }
+    held
+}
+
+/// Somebody with a seat in a call that had no quorum, whom `who` reached on good links until `at`.
+fn frozen_in_reach(case: &Case, who: CastIndex, at: Micros) -> Option<CastIndex> {
+    let Case { cast, world, .. } = case;
+    let window = at - IN_REACH..at;
+    (0..cast.len()).filter(|&other| other != who).find(|&other| {
+        let notes = cast[other].notes_until(window.start).iter();
+        let life = cast[other].part.life_at(at);
+        let notes: Vec<_> = notes.filter(|it| it.life == life).copied().collect();
+        let is_frozen = |epoch: &Period| {
+            let is_direct = epoch.reach(who, other) && !epoch.splits(who, other);
+            is_direct && epoch.peers[other].wanted && !epoch.peers[other].connected
+        };
+        !held(&notes).is_empty()
+            && ![who, other].iter().any(|&it| cast[it].rough.touches(window.clone()))
+            && world.during(window.clone()).iter().all(is_frozen)
+    })
+}
+
+/// Whether a quorum of `from` had agreed to go to `to`, by the `notes` of `who` and by the world.
+///
+/// The way there may take longer than the quorum lasts, and its first movers are still part of it.
+pub fn was_agreed<'a>(
+    case: &Case,
+    who: CastIndex,
+    notes: impl IntoIterator<Item = &'a Noted>,
+    from: CallId,
+    to: CallId,
+    at: Micros,
+) -> bool {
+    let had_quorum =
+        |at: Micros| case.world.time(at - LATELY..at, |it| it.peers[who].home == Some(from)) > 0;
+    let ancestors = case.chain.last(to, at).into_iter().flat_map(|it| &it.view.charter.ancestors);
+    let ways: Vec<_> = ancestors.map(|it| it.0).chain([to]).map(Note::Seconded).collect();
+    let mut seconded = notes.into_iter().filter(|it| it.call == from && ways.contains(&it.note));
+    had_quorum(at)
+        || seconded.any(|it| had_quorum(it.at) || follows_majority(case, who, from, it.at))
+}
+
+/// Whether some members had left `call` by a move, and were a majority with those whom `who` reached.
+fn follows_majority(case: &Case, who: CastIndex, call: CallId, at: Micros) -> bool {
+    let Some(view) = case.chain.last(call, at) else { return false };
+    let has_moved = |member: CastIndex| {
+        let mut notes = case.cast[member].notes_until(at).iter();
+        notes.any(|it| it.call == call && matches!(it.note, Note::Moved(_)))
+    };
+    let reached = |member| case.world.time(at - LATELY..at, |it| it.reach(who, member)) > 0;
+    let members = || view.seats.keys().copied();
+    members().any(has_moved)
+        && 2 * members().filter(|&it| has_moved(it) || reached(it)).count() > view.seats.len()
+}
+
+/// Only a closing gives a first view a step.
+pub fn follows_closing(case: &Case, call: CallId) -> bool {
+    case.chain.get(call, 1).is_some_and(|first| first.view.step.0 != [0; 32])
+}
