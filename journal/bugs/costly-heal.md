@@ -21,3 +21,16 @@ packets. One simulated heal hands over 752 keys, down from 2,281.
 Sixty who all talk need four cores by themselves, so the scenario needs more than four to have any slack.
 
 **Failed try.** Waiting 260 ms for a view's key, in place of 50, before drawing one made no difference that could be seen.
+
+## Returners came back in more views than they needed
+
+A seated speaker sends nothing to those who have no seat yet, so each extra view at a heal is a gap. Three things caused one.
+
+- The leader is meant to wait for a side that was dropped together. It grouped the dropped by `Absentee::since`, which
+  is the view of their last *seat*. It now awaits whoever shared the returner's last view, for two round trips and 120 ms at most.
+  That wait is the cost, for somebody who returns while another stays away.
+- Every newcomer needed a majority to have been heard since its own request, even one that raised the majority by nothing.
+- A returner that had promised a ballot on its own side asked for a bare certificate, which is given only to the seated. It lost 80 ms, on links of 10 ms.
+
+`nobody_is_dropped_once_they_are_heard_again` and `a_minority_talks_on_but_admits_and_releases_nobody` failed without these.
+They do not shorten the simulated gap of 60 members, which stays at 180 to 240 ms.
