@@ -33,4 +33,4 @@ A seated speaker sends nothing to those who have no seat yet, so each extra view
 - A returner that had promised a ballot on its own side asked for a bare certificate, which is given only to the seated. It lost 80 ms, on links of 10 ms.
 
 `nobody_is_dropped_once_they_are_heard_again` and `a_minority_talks_on_but_admits_and_releases_nobody` failed without these.
-They do not shorten the simulated gap of 60 members, which stays at 180 to 240 ms.
+With 60 members most now return in one view. The longest simulated gap stays at 180 to 240 ms, since a few stragglers take a later one.

@@ -290,6 +290,9 @@ pub enum CommandError {
     /// Regrouping is for a call without a quorum.
     #[error("the call still has its majority, so there is nothing to regroup")]
     HasQuorum,
+    /// A device that cannot save cannot vote.
+    #[error("this device cannot save, so it could not vote in a new call: free its disk first")]
+    Unwritable,
     /// Channels are for the people of an organisation.
     #[error("this device has no card, so it has no channels")]
     NoCard,
