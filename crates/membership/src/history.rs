@@ -10,7 +10,7 @@ use muster_consensus::Step;
 use muster_link::{CallId, DeviceId, wire};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::planning::{Leg, continues};
+pub(crate) use self::planning::{Leg, continues, is_endorsed};
 use crate::limits::{HISTORY_BYTES, HISTORY_VIEWS};
 use crate::{View, ViewNumber};
 

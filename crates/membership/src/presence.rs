@@ -139,6 +139,17 @@ impl Presence {
         true
     }
 
+    /// Takes `peer` from another device that has only claimed it, for one that has a right to a seat.
+    /// Nothing in a request proves its incarnation, and former members can read everybody's knocks.
+    pub fn reclaim(&mut self, now: Time, (device, peer): Holder) {
+        let is_squatter = |it: &&mut Contact| {
+            it.device != device && it.role == Role::Guest && now >= it.admitted_until
+        };
+        if let Some(contact) = self.contacts.get_mut(&peer).filter(is_squatter) {
+            *contact = Contact::new(now, device);
+        }
+    }
+
     /// Closes the stalest guest of `device`, if it has its share, or of all who are not admitted, if
     /// there are too many. So nobody can crowd out a joiner by knocking under many incarnations.
     fn make_room(&mut self, now: Time, links: &mut Links, device: DeviceId) -> bool {

@@ -34,7 +34,7 @@ pub struct Ticket {
     view: Print,
     /// The issuer's incarnation. Its key is never saved, so no disk can speak for the issuer.
     incarnation: Print,
-    /// The issuer's device, which may lead on to a successor.
+    /// The [`mark`] of the issuer's device, which may lead on to a successor.
     device: [u8; 7],
     /// Only hints: whoever answers there must prove what it says.
     places: Vec<TicketAddress>,
@@ -80,7 +80,8 @@ impl Ticket {
         (issued, view): (ViewNumber, Print),
         addresses: impl IntoIterator<Item = SocketAddr>,
     ) -> Self {
-        let (device, incarnation, places) = (start(&device.0), start(&incarnation.0), Vec::new());
+        let (device, incarnation, places) =
+            (mark(&secret, &device), start(&incarnation.0), Vec::new());
         let mut ticket =
             Self { call, secret, issued, asks: false, view, incarnation, device, places };
         ticket.lead_to(addresses, MAX_CHARS);
@@ -106,12 +107,12 @@ impl Ticket {
         ticket
     }
 
-    /// Adds those that are new, until one would make it longer than `limit`.
     /// Whether a chain that fails to prove itself by one would fail by the `other`.
     pub(crate) fn vouches_like(&self, other: &Self) -> bool {
         (self.issued, self.view, self.incarnation) == (other.issued, other.view, other.incarnation)
     }
 
+    /// Adds those that are new, until one would make it longer than `limit`.
     fn lead_to(&mut self, addresses: impl IntoIterator<Item = SocketAddr>, limit: usize) {
         for address in addresses {
             if self.addresses().any(|named| named == address) {
@@ -189,7 +190,7 @@ impl Ticket {
     }
 
     pub(crate) fn is_by(&self, device: &DeviceId) -> bool {
-        device.0.starts_with(&self.device)
+        mark(&self.secret, device) == self.device
     }
 
     pub(crate) fn leads_to(&self, address: SocketAddr) -> bool {
@@ -201,6 +202,11 @@ impl Ticket {
         let (body, check) = bytes.split_last_chunk()?;
         (*check == checksum(body)).then(|| wire::decode(body))?
     }
+}
+
+/// There is room for few bytes, so they depend on the secret: no key can be made to fit in advance.
+fn mark(secret: &TicketSecret, device: &DeviceId) -> [u8; 7] {
+    start(&Digest::of("muster ticket issuer", &(secret, device)).0)
 }
 
 fn checksum(body: &[u8]) -> [u8; CHECK_BYTES] {

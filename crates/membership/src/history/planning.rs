@@ -27,6 +27,12 @@ pub(crate) enum Leg {
 }
 
 impl Leg {
+    /// Whether `legs` are no more work than an answer that was planned here, with room to spare.
+    pub fn are_one_answer(legs: &[Self]) -> bool {
+        let steps = |(Leg::Chain(Chain { steps, .. }) | Leg::Jump(_, steps)): &Self| steps.len();
+        legs.len() + legs.iter().map(steps).sum::<usize>() <= 4 * BATCH_STEPS
+    }
+
     /// The view that its receiver must have, unless it brings one along.
     pub fn needs(&self) -> Option<ViewNumber> {
         match self {
@@ -41,14 +47,10 @@ impl Leg {
             Leg::Chain(chain) => (known.clone(), &chain.steps),
             Leg::Jump(changes, steps) => (Arc::new(changes.apply(known)?), steps),
         };
-        let mut voters = 0;
-        let last = steps.iter().try_fold(base.clone(), |view, step| {
-            let next = step.check(&view)?;
-            voters |= step.certificate.endorsers(&view, known);
-            Some(next.view().clone())
-        })?;
-        let endorsed = || continues(&base, known) && known.is_majority(voters);
-        (base == *known || endorsed()).then_some(last)
+        if base != *known && !is_endorsed(&base, steps, known) {
+            return None;
+        }
+        steps.iter().try_fold(base, |view, step| Some(step.check(&view)?.view().clone()))
     }
 
     /// The view that it leads to.
@@ -65,6 +67,25 @@ impl Leg {
 /// Whether `later` could be a view of the call that `known` is one of.
 pub(crate) fn continues(later: &View, known: &View) -> bool {
     later.charter == known.charter && later.barred.starts_with(&known.barred)
+}
+
+/// Whether a majority of `known` has voted on top of `base` in the first of `steps`. Anybody can make
+/// a chain among keys of their own, so only a certificate that claims a new voter of ours is checked.
+pub(crate) fn is_endorsed(base: &View, steps: &[Arc<Certified>], known: &View) -> bool {
+    let (mut reached, mut voters) = (None, 0);
+    for certified in steps.iter().take(BATCH_STEPS).take_while(|_| continues(base, known)) {
+        let view = reached.as_ref().unwrap_or(base);
+        let Some(next) = certified.step.apply(view) else { break };
+        let new = certified.certificate.endorsers(view, known) & !voters;
+        if new != 0 && !certified.certificate.certifies(view, &next) {
+            break;
+        }
+        (reached, voters) = (Some(next), voters | new);
+        if known.is_majority(voters) {
+            return true;
+        }
+    }
+    false
 }
 
 impl History {

@@ -79,3 +79,16 @@ fn the_error_names_the_cause() {
     }
     assert_eq!("muster2".repeat(100_000).parse::<Ticket>(), Err(TicketError::Damaged));
 }
+
+/// Device keys last for years, and seven bytes of any of thousands could be matched ahead of time.
+#[test]
+fn a_key_that_begins_like_the_issuers_is_not_the_issuer() {
+    let (mut dice, issuer) = (dice(3), DeviceId([7; 32]));
+    let mut like = issuer;
+    like.0[31] = 8;
+    let holder = (issuer, Incarnation(dice.bytes()));
+    let secret = TicketSecret::new(&mut dice);
+    let ticket = Ticket::new(CallId([1; 16]), secret, holder, Default::default(), []);
+    assert!(ticket.is_by(&issuer) && !ticket.is_by(&like));
+    assert!(!ticket.counterfeit(&mut dice).is_by(&issuer), "a match serves one secret only");
+}
