@@ -152,14 +152,17 @@ fn talk_that_goes_on_survives_a_crash_and_is_counted_once() {
 #[test]
 fn a_card_or_an_end_that_finds_the_queue_full_is_offered_again() {
     let mut desk = Desk::new();
-    let (stalled, _unread) = mpsc::sync_channel(0);
-    let queue = std::mem::replace(&mut desk.log.writer.as_mut().unwrap().0, stalled);
-    desk.see_cards(1);
+    let (mut other, _unread) = mpsc::sync_channel(0);
+    let mut stall_or_resume =
+        |desk: &mut Desk| std::mem::swap(&mut desk.log.writer.as_mut().unwrap().0, &mut other);
+    for _ in 0..2 {
+        stall_or_resume(&mut desk);
+        desk.see_cards(1);
+    }
+    stall_or_resume(&mut desk);
     desk.log.end(desk.call);
-    desk.see_cards(1);
     assert!(matches!(desk.log.review(at(0)), Some(Err(_))));
-    desk.log.writer.as_mut().unwrap().0 = queue;
-    desk.see_cards(1);
+    stall_or_resume(&mut desk);
     assert_eq!(desk.log.review(at(0)), Some(Ok(())));
     let home = desk.stop();
     assert_eq!(cards(home.path()), 2);
