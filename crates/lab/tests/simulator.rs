@@ -134,6 +134,7 @@ fn a_slice_of_the_fault_search_finds_nothing() {
         let report = Sim::new(scenario, Options::default()).run().check();
         let is_slow = |promise| matches!(promise, Promise::Time | Promise::Progress);
         assert!(report.violations.iter().all(|it| is_slow(it.promise)), "seed {seed}: {report}");
+        assert!(report.failures.is_empty(), "seed {seed}: {report}");
         Default::default()
     };
     let findings = search.run(play, |_, _| {});

@@ -6,18 +6,20 @@ found! {
     false_hold_1: "Talkers are held for no reason", "breaks time";
     false_hold_2: "Talkers are held for no reason", "breaks time";
     false_cap;
-    co_movers_1: "Two who move together lose each other", "breaks time";
+    co_movers_1;
     co_movers_2;
-    co_movers_3: "Two who move together lose each other", "breaks time";
+    co_movers_3;
     co_movers_unseated_third_1: "Two who move together lose each other", "breaks time";
     co_movers_unseated_third_2: "Two who move together lose each other", "breaks time";
-    move_together: "Two who move together lose each other", "breaks time";
+    move_together;
     dropped_in_two_views: "One side of a split loses its own", "breaks time";
     unheard_group: "One side of a split loses its own", "breaks time";
     parted_relatives_1;
     parted_relatives_2: "One side of a split loses its own", "breaks time";
     unlucky_beats;
     woken_talker;
+    late_signer;
+    bar_known_to_one;
     narrow_camps: "A narrow path loses long packets", "misses a bound";
     narrow_frames: "A narrow path loses long packets", "ends unchecked";
 }
