@@ -17,7 +17,15 @@ to people who hold cards. The row is refused only if the name lacks the surname.
 The CSV reader forgives any quote, so counting delimiters in a cell missed short rows. A cell that runs over a
 line's end must now stand in the file exactly as quoting it would give.
 
+A second look found more of the kind. `(CMD-1)`, `CMD-1?`, `MED-*`, `MED-1–MED-3`, `No` and a name whose quotes had survived
+each became a channel of its own. And the check of surnames refused sound rosters: a `Display name`, a surname of `N/A`, and
+every Chinese name, which has no space to find the surname by.
+
 **Tests.** `src/org/roster/tests.rs`.
 
-**Cost.** `MED-1 LOG` is refused if no cell has `LOG` apart, and so are notes in a column with no title. A channel
-that spills into a titled column is noticed only under `Notes` or the like, and if another row has it.
+**Cost.** `MED-1 LOG` is refused if no cell has `LOG` apart, and so are notes in a column with no title.
+
+**What no reader can tell.** `Ann,A1,MED,LOG` under `name,callsign,channels,team` is, byte for byte, both a sound row and two
+channels that lack their quotes. So a spill is refused only under a title where no channel belongs, such as `Notes` or `Phone`,
+and if it looks like one: another row has it, or it is `MED-2` after `MED-1`. Otherwise the card has too few channels, never
+too many. Likewise `MED-1-3` is a sound name.

@@ -10,6 +10,9 @@ use super::{is_placeholder, tidy};
 const ONE_WORD: &str = "a channel's name is one word, such as MED-1, and commas part several";
 /// With the commas and semicolons of Chinese, Japanese and Arabic keyboards.
 const SEPARATORS: [char; 9] = [',', ';', '|', '\n', '，', '、', '；', '،', '؛'];
+/// What quotes, denies or doubts a name, and would make it another channel's.
+const OPENERS: [char; 7] = ['"', '\'', '(', '[', '{', '!', '-'];
+const CLOSERS: [char; 3] = ['"', '?', '.'];
 /// How many channels of one, with the same numbers, are each compared with all the others.
 const MAX_COMPARED: usize = 200;
 
@@ -38,22 +41,38 @@ impl Known {
         parts(cell).iter().any(|part| self.has(part))
     }
 
-    pub fn has(&self, word: &str) -> bool {
+    /// Whether `next` may be one more of the channels in `cell`, cut off for want of quotes.
+    pub fn may_follow(&self, cell: &str, next: &str) -> bool {
+        let (listed, next) = (parts(&cell.to_uppercase()), tidy(next).to_uppercase());
+        let mut words = listed.iter().flat_map(|part| part.split(' '));
+        !words.clone().any(|word| word == next)
+            && (self.has(&next) || words.any(|word| are_siblings(word, &next)))
+    }
+
+    fn has(&self, word: &str) -> bool {
         self.0.contains(&word.to_uppercase())
     }
 
     pub fn parse(&self, cell: &str) -> Result<Vec<Channel>, String> {
         let parts = parts(cell);
-        if let Some(part) = parts.iter().find(|part| is_placeholder(part)) {
+        if let Some(part) =
+            parts.iter().find(|it| is_placeholder(it) || it.eq_ignore_ascii_case("no"))
+        {
             return Err(format!("{part:.40?} could be a channel or none: leave the cell empty"));
         }
         let is_unclear = |part: &&String| {
-            part.contains(['/', '&', '+', '…'])
+            part.contains(['/', '\\', '&', '+', '…', '~', '*'])
                 || part.contains("..")
+                || part.match_indices('-').any(|(at, _)| are_siblings(&part[..at], &part[at + 1..]))
                 || part.contains(' ') && (parts.len() > 1 || !self.is_list(part))
         };
         if let Some(part) = parts.iter().find(is_unclear) {
             return Err(format!("{part:.80?} could be one channel or several: {ONE_WORD}"));
+        }
+        let mut words = parts.iter().flat_map(|part| part.split(' '));
+        if let Some(word) = words.find(|word| word.starts_with(OPENERS) || word.ends_with(CLOSERS))
+        {
+            return Err(format!("{word:.40?} has a mark beside the channel's name: take it away"));
         }
         if let Some(part) = shorthand(&parts).iter().find(|it| is_number(it) && !self.has(it)) {
             return Err(format!(
@@ -92,6 +111,12 @@ fn shorthand(parts: &[String]) -> &[String] {
 /// Like MED-1, and unlike 1st.
 fn is_numbered(word: &str) -> bool {
     word.starts_with(char::is_alphabetic) && word.contains(char::is_numeric) && has_letters(word)
+}
+
+/// Like MED-1 and MED-3.
+fn are_siblings(one: &str, other: &str) -> bool {
+    let stem = |word: &str| word.trim_end_matches(char::is_numeric).to_uppercase();
+    is_numbered(one) && is_numbered(other) && stem(one) == stem(other)
 }
 
 fn is_number(word: &str) -> bool {

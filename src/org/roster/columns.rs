@@ -20,6 +20,10 @@ const HALVES: [&[&str]; 2] =
 const MAX_TITLE_ROWS: usize = 50;
 /// What a column about channels is called if it lists none.
 const REMARKS: [&str; 3] = ["note", "comment", "remark"];
+/// What else a column is called in which no channel belongs. Under "Team" one may well stand.
+const CONTACTS: [&str; 4] = ["phone", "mobile", "mail", "address"];
+/// The titles that promise a whole name.
+const WHOLE: [&str; 2] = ["fullname", "displayname"];
 /// What spreadsheets show for a formula that has failed.
 const ERRORS: [&str; 9] =
     ["#REF!", "#N/A", "#NAME?", "#VALUE!", "#DIV/0!", "#NULL!", "#NUM!", "#SPILL!", "#ERROR!"];
@@ -40,7 +44,7 @@ pub struct Columns {
     half: Option<usize>,
     /// The other columns that may hold channels.
     more_channels: Vec<usize>,
-    /// A column of notes just after the channels, into which those spill if they lack quotes.
+    /// A column of notes or the like just after the channels, into which those spill if they lack quotes.
     notes: Option<usize>,
 }
 
@@ -85,11 +89,12 @@ impl Columns {
             columns[0] = first;
         }
         let has = |at: usize, any: &[&str]| any.iter().any(|word| words[at].contains(word));
+        let half = half.filter(|_| !columns[0].iter().any(|at| has(*at, &WHOLE)));
         let more_channels = (0..words.len())
             .filter(|at| has(*at, TITLES[2]) && !has(*at, &REMARKS) && !columns[2].contains(at))
             .collect();
         let next = columns[2].first().map(|at| at + 1).filter(|at| *at < words.len());
-        let notes = next.filter(|at| has(*at, &REMARKS));
+        let notes = next.filter(|at| has(*at, &REMARKS) || has(*at, &CONTACTS));
         let titled = row.cells.iter().map(|cell| !tidy(cell).is_empty()).collect();
         let Row { number: row, has_open_quote, .. } = *row;
         Self {
@@ -133,16 +138,14 @@ impl Columns {
         if ours().any(|cell| cell.contains(char::REPLACEMENT_CHARACTER)) {
             return Err(format!("a letter is in an older encoding: {SAVE_AS}"));
         }
-        let words = |text: &str| Vec::from_iter(tidy(text).split([' ', ',']).map(letters));
-        let half = self.half.map(|at| words(row.cell(at))).unwrap_or_default();
-        if half.iter().any(|word| !word.is_empty() && !words(name).contains(word)) {
+        if self.half.is_some_and(|at| !includes(name, row.cell(at))) {
             let fix = "call the two \"First name\" and \"Surname\"";
             return Err(format!(
                 "another column has a part of the name that the name lacks: {fix}"
             ));
         }
         let note = self.notes.map(|at| tidy(row.cell(at))).unwrap_or_default();
-        if known.has(&note) && !channels.to_uppercase().contains(&note.to_uppercase()) {
+        if known.may_follow(channels, &note) {
             return Err(format!(
                 "{note:?} could be a note or a channel: put quotes around the channels, or reword the note"
             ));
@@ -181,6 +184,14 @@ impl Columns {
             return Ok(());
         })
     }
+}
+
+/// Whether `name` has every word of `half`. Scripts with no capitals may put no space between them.
+fn includes(name: &str, half: &str) -> bool {
+    let words = |text: &str| Vec::from_iter(tidy(text).split([' ', ',', '-']).map(letters));
+    let is_run_in =
+        |word: &String| !word.contains(char::is_lowercase) && letters(name).contains(word);
+    is_placeholder(half) || words(half).iter().all(|it| words(name).contains(it) || is_run_in(it))
 }
 
 fn parse_name(column: &str, cell: &str) -> Result<Name, String> {

@@ -39,6 +39,16 @@ fn a_bad_row_is_named_with_its_cause() {
         ("Bo,B1,MED-1 and LOG-2", "one channel or several"),
         ("Bo,B1,MED-1 to MED-3", "one channel or several"),
         ("Bo,B1,MED-1..3", "one channel or several"),
+        ("Bo,B1,MED-1\u{2013}MED-3", "one channel or several"),
+        ("Bo,B1,MED-1~3", "one channel or several"),
+        ("Bo,B1,MED-*", "one channel or several"),
+        ("Bo,B1,MED\\LOG", "one channel or several"),
+        ("Bo,B1, \"MED-1\"", "a mark beside"),
+        ("Bo,B1,\"['MED','LOG']\"", "a mark beside"),
+        ("Bo,B1,(CMD-1)", "a mark beside"),
+        ("Bo,B1,MED-1 CMD-1?", "a mark beside"),
+        ("Bo,B1,MED;LOG.", "a mark beside"),
+        ("Bo,B1,No", "a channel or none"),
         ("Bo,B1,1st Aid", "one channel or several"),
         ("Bo,B1,1st MED", "one channel or several"),
         ("Bo,B1,not CMD-1", "one channel or several"),
@@ -69,6 +79,9 @@ fn no_cell_or_row_that_may_matter_is_dropped_in_silence() {
         ("Name,Callsign,Channels,,\nAnn,A1,MED-1,LOG-2,SAR-3", "column 4 has no title"),
         ("Callsign,Channels,Name,\nA1,MED-1,LOG-2,Ann", "column 4 has no title"),
         ("name,callsign,channels,notes\nAnn,A1,MED,LOG\nBo,B1,LOG,log", "a note or a channel"),
+        ("name,callsign,channels,notes\nAnn,A1,MED-10,MED-1", "a note or a channel"),
+        ("name,callsign,channels,phone\nAnn,A1,MED,LOG\nBo,B1,LOG,555", "a note or a channel"),
+        ("Name,Surname,Callsign,Channels\nAshlee,Lee,A1,MED-1", "that the name lacks"),
         ("Name,Surname,Callsign,Channels\nAnn,Lee,A1,MED-1", "that the name lacks"),
         ("Name,First name,Callsign,Channels\nLee,Ann,A1,MED-1", "that the name lacks"),
         ("name,callsign,channels,notes\nAnn,A1,MED-1,\"Doc\nBo,B1,MED-1", "a quote is opened"),
@@ -81,6 +94,20 @@ fn no_cell_or_row_that_may_matter_is_dropped_in_silence() {
     ] {
         let problem = parse(text).unwrap_err();
         assert!(problem.starts_with("row 2: ") && problem.contains(cause), "{text}: {problem}");
+    }
+}
+
+#[test]
+fn a_name_that_is_whole_is_taken_whatever_stands_beside_it() {
+    for (titles, name, half) in [
+        ("Full name,First name", "William Lee", "Bill"),
+        ("Display name,Surname", "Doc", "Lee"),
+        ("Name,Surname", "王小明", "王"),
+        ("Name,Surname", "Ann Lee-Wu", "Lee Wu"),
+        ("Name,Surname", "Cher", "N/A"),
+    ] {
+        let text = format!("{titles},callsign,channels,team\n{name},{half},A1,OPS(N);A-1-2,LOG");
+        assert_eq!(parse(&text).unwrap()[0].name.as_str(), name);
     }
 }
 
