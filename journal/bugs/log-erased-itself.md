@@ -18,3 +18,7 @@ lines deleted everything.
 `files_that_go_bad_one_after_another_push_nothing_out`.
 
 **Cost.** With 16 full calls of the largest cards a file is a little over 2 MB, and not 1.
+
+**A second way.** After each failed sync the writer repeated every view and card, in case earlier lines were lost. Where writes
+succeed and syncs keep failing, that is up to a megabyte every 3 s, which pushes all else out. It now repeats them at the first
+failure and at the recovery (`syncs_that_keep_failing_do_not_fill_the_log_with_repeats`). This was found by reading.

@@ -17,3 +17,7 @@ the gap. Moving the old file aside renames what is not ours.
 `a_sync_that_fails_ends_the_recording_and_is_reported`.
 
 **Cost.** A script that reuses one name must delete the file first, or read the event.
+
+**What that fix broke.** A start that fails leaves a header with no sound. The next try then went to `call-2.wav`, and left
+the person an empty `call.wav`. Such a file is now used again, and any file that is used gets mode 600
+(`a_file_that_a_failed_start_left_is_used_and_made_private`).

@@ -49,6 +49,8 @@ pub struct LogWriter {
     unwritten: String,
     /// How much of the file repeats earlier ones. It does not count towards filling it.
     repeated: usize,
+    /// Whether the last sync did.
+    sync_failed: bool,
     /// The talk that has not ended, if the disk has yet to take it.
     talking: Option<String>,
     /// The last view of each call that goes on.
@@ -65,6 +67,7 @@ impl LogWriter {
             tail: None,
             unwritten: String::new(),
             repeated: 0,
+            sync_failed: false,
             talking: None,
             views: BTreeMap::new(),
             papers: BTreeMap::new(),
@@ -173,10 +176,13 @@ impl LogWriter {
 
     fn sync(&mut self) -> io::Result<()> {
         self.write()?;
-        if let Some(Err(error)) = self.tail.as_ref().map(OpenLog::sync) {
-            // Any of the last lines may be lost, so later ones must not build on them.
-            self.tail = None;
-            return Err(error);
+        if let Some(synced) = self.tail.as_ref().map(OpenLog::sync) {
+            // Any line before a failed sync may be lost, so later ones must not build on them. But to
+            // start afresh after each of many failures would fill the log with repeats.
+            if std::mem::replace(&mut self.sync_failed, synced.is_err()) != synced.is_err() {
+                self.tail = None;
+            }
+            synced?;
         }
         // Only now, since talk that has ended must be in one file or the other.
         if let Some(talking) = &self.talking {
@@ -193,4 +199,25 @@ fn line(time: Timestamp, call: CallId, entry: LogEntry) -> String {
 
 fn link(link: ChainLink) -> LogEntry {
     LogEntry::Link { link: BASE64.encode(&link.encode()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn syncs_that_keep_failing_do_not_fill_the_log_with_repeats() {
+        let home = tempfile::tempdir().unwrap();
+        std::fs::create_dir(home.path().join("log")).unwrap();
+        // It takes every write, and fails every sync.
+        std::os::unix::fs::symlink("/dev/null", home.path().join("log/00000001.jsonl")).unwrap();
+        let mut writer = LogWriter::new(home.path(), Arc::default());
+        let starts_afresh = |number: &u8| {
+            let paper = LogNews::Paper(DeviceId([*number; 32]), Paper::Card, LogEntry::InTouch);
+            writer.take(ToWriter::Note(LogNote(Timestamp::now(), CallId([0; 16]), paper).into()));
+            assert!(!writer.save());
+            writer.tail.is_none()
+        };
+        assert_eq!(Vec::from_iter((0..10).filter(starts_afresh)), [0]);
+    }
 }
