@@ -17,3 +17,7 @@ machine). That was checked with strace, and has no test.
 It now compares the name too, so a person who was renamed needs `--replace`.
 
 **Tests.** `tests/commands/organisation/paperwork.rs`.
+
+`org backup /dev/stdout | gpg` never ended, and nor did `revoke --out /dev/stdout`: each reads the file that it will replace,
+and so waited on its own pipe. Whatever is no ordinary file is now refused first
+(`a_pipe_is_refused_as_a_file_to_write_and_nobody_is_revoked`).

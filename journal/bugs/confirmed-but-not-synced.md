@@ -23,5 +23,5 @@ before anything in it counts as durable.
 `a_notice_is_confirmed_only_once_both_copies_are_durable`, `notices_that_come_at_once_each_wait_their_turn` and
 `nothing_is_durable_until_the_name_of_every_new_folder_is`.
 
-**Cost.** After a power loss, a start may rewrite each record once. `notice` waits for as long as the disk does.
+**Cost.** After a power loss, a start may rewrite each record once. `notice` waits for the disk, [for 15 s at most](stalled-disk-hangs-commands.md).
 A later process does not know that an earlier one failed to sync a new folder's name.

@@ -10,3 +10,6 @@ It cannot be left to the start, since by then nothing tells this device from a c
 **Test.** `commands`, `a_new_card_that_lacks_a_channel_does_not_go_back_to_its_call`.
 
 **Cost.** The others drop the device, as after any crash. As before, only a revocation keeps out somebody who has kept the old card.
+
+At first it passed over records of format 1, which `init` meets if it comes before the new release's first start
+(`a_record_of_format_1_tells_its_channel`).

@@ -15,5 +15,8 @@ the reply names the replacement's id.
 **Tests.** `a_mistyped_callsign_is_never_taken_for_an_id` and
 `a_replacement_is_revoked_by_its_id_even_from_a_backup_that_lacks_it`.
 
-**Cost.** A person's second lost tablet takes a second command. A backup from before the first revocation still
-knows only the first card.
+**Cost.** A person's second lost tablet takes a second command.
+
+**A backup from before the first revocation** is the same file whether or not a replacement was made later, so no design can
+tell from it which card a callsign means. `revoke` takes the only one that it knows, and prints the command for the next. The
+next card's id is accepted at once too (`a_backup_from_before_any_revocation_can_revoke_a_replacement`).

@@ -4,13 +4,16 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use muster_node::{Card, Entry, Home, HomeError, Kept, Notice, Notices, PaperError, Store};
+use muster_node::{
+    Card, Entry, Home, HomeError, Kept, Name, Notice, Notices, PaperError, Store, read_setting,
+};
 
 use super::files;
 use super::news::{Cardholder, Disowned, OrgReport};
 use crate::control;
 use crate::failure::{Failure, Reason};
 use crate::output::Printer;
+use crate::process::NAME;
 use crate::session::ControlRequest;
 
 /// How many notices one request takes to a running peer, whose audio waits while it checks them.
@@ -25,10 +28,11 @@ pub fn init(path: &Path, words: &[String], replace: bool) -> Result<OrgReport, F
     }
     match Home::open(path) {
         Ok(home) if home.identity().device() != card.credential().device => {
-            make_way(&home, &card, replace)?
+            make_way(path, home.card(), &card, replace)?
         }
-        Ok(home) => give_up_channels(&home, &card)?,
-        Err(HomeError::DamagedCard(_) | HomeError::DamagedIdentity(_)) => {}
+        Ok(home) => give_up_channels(path, home.card(), &card)?,
+        Err(HomeError::DamagedCard(_)) => mend(path, &card, replace)?,
+        Err(HomeError::DamagedIdentity(_)) => make_way(path, None, &card, replace)?,
         Err(error @ HomeError::InUse(_)) => {
             return Err(Reason::HomeInUse.because(format!("{error}: stop that one first")));
         }
@@ -40,10 +44,10 @@ pub fn init(path: &Path, words: &[String], replace: bool) -> Result<OrgReport, F
 
 /// The home becomes another device, and its saved calls are of no use to that. A person's own
 /// replacement card needs no leave, and nor does a home with nothing to lose.
-fn make_way(home: &Home, card: &Card, replace: bool) -> Result<(), Failure> {
-    let mut store = Store::new(home.calls()?);
+fn make_way(home: &Path, old: Option<&Card>, card: &Card, replace: bool) -> Result<(), Failure> {
+    let mut store = Store::new(Home::calls_of(home)?);
     let calls = store.load()?;
-    let (held, new) = (home.card().map(Card::credential), card.credential());
+    let (held, new) = (old.map(Card::credential), card.credential());
     // A callsign may have passed to somebody else.
     let holder = |it: &Entry| (it.organisation, it.callsign.folded(), it.name.folded());
     let same_holder = held.filter(|held| holder(held) == holder(new));
@@ -61,14 +65,27 @@ fn make_way(home: &Home, card: &Card, replace: bool) -> Result<(), Failure> {
     Ok(calls.iter().try_for_each(|record| store.forget(record.call))?)
 }
 
-/// A saved call would lead back, with no card, to a channel that the new card takes away.
-fn give_up_channels(home: &Home, card: &Card) -> Result<(), Failure> {
-    let Some(old) = home.card() else { return Ok(()) };
-    let mut store = Store::new(home.calls()?);
+/// With its card damaged, a home tells whose it is by the name that it last used and by its calls.
+/// The calls alone would not do: they seat that person's colleagues too.
+fn mend(home: &Path, card: &Card, replace: bool) -> Result<(), Failure> {
+    let Entry { name, device, .. } = &**card.credential();
+    let last = read_setting(home, NAME).ok().flatten().and_then(|it| it.parse::<Name>().ok());
+    let calls = Store::new(Home::calls_of(home)?).load()?;
+    let is_named = last.is_some_and(|last| last.folded() == name.folded());
+    match is_named && calls.iter().any(|record| record.seats(device)) {
+        true => give_up_channels(home, None, card),
+        false => make_way(home, None, card, replace),
+    }
+}
+
+/// A saved call would lead back, with no card, to a channel that the new card takes away. An old
+/// card that cannot be read may have had any.
+fn give_up_channels(home: &Path, old: Option<&Card>, card: &Card) -> Result<(), Failure> {
+    let mut store = Store::new(Home::calls_of(home)?);
     for record in store.load()? {
         if let Some((organisation, channel)) = record.channel()
-            && organisation == old.organisation()
-            && old.channels().contains(&channel)
+            && organisation == card.organisation()
+            && old.is_none_or(|old| old.channels().contains(&channel))
             && !card.channels().contains(&channel)
         {
             store.forget(record.call)?;

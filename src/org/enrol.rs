@@ -23,7 +23,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
             .because(format!("no card was written, because of {roster:?}:\n  {problem}"))
     })?;
     Folder::open(out).map_err(|error| files::unwritable(out, error))?;
-    if out.join(NOTICES).exists() {
+    if files::is_there(&out.join(NOTICES))? {
         office.recall_from(&out.join(NOTICES))?;
     }
     ours_to_replace(&out.join(SHEET), sheet::HEAD.as_bytes())?;

@@ -81,17 +81,29 @@ impl Office {
         if !issued.is_empty() {
             return issued;
         }
-        // Another copy of the key may have made a replacement.
+        if id.len() < least || !id.chars().all(|digit| digit.is_ascii_hexdigit()) {
+            return Vec::new();
+        }
+        // Another copy of the key may have made a replacement, after a revocation that this one missed.
+        let next = |Entry { name, callsign, issue, .. }: &Entry| {
+            let card =
+                self.register.authority().card(&holder(name, callsign), issue.saturating_add(1));
+            Entry::clone(card.credential())
+        };
         let revoked =
             self.register.issued().filter(|it| self.register.notices().revokes(&it.device));
-        let replacements = revoked.map(|entry| self.replacement(entry)).filter(fits);
+        let replacements = revoked.map(|entry| self.replacement(entry));
+        let replacements = replacements.chain(self.register.issued().map(next)).filter(fits);
         BTreeMap::from_iter(replacements.map(|entry| (entry.device, entry))).into_values().collect()
     }
 
     /// The card that any copy of the key makes next for the holder of a revoked one.
     pub(super) fn replacement(&self, Entry { name, callsign, .. }: &Entry) -> Entry {
-        let person =
-            Person { name: name.clone(), callsign: callsign.clone(), channels: Vec::new() };
-        Entry::clone(self.register.card(&person).credential())
+        Entry::clone(self.register.card(&holder(name, callsign)).credential())
     }
+}
+
+/// A device's key does not depend on its channels.
+fn holder(name: &Name, callsign: &Name) -> Person {
+    Person { name: name.clone(), callsign: callsign.clone(), channels: Vec::new() }
 }

@@ -166,7 +166,9 @@ impl Display for OrgReport {
                 write!(
                     f,
                     "{verb}: {holder}.\n{spread} send members this:\n  muster notice {notice}\n\
-                     `muster org enrol` now makes a replacement card, device {replacement:.8}. Back up the key again."
+                     `muster org enrol` now makes a replacement card, device {replacement:.8}. Back up the key again.\n\
+                     If another copy of the key has made that card already, and it is the lost one:\n  \
+                     muster org revoke {replacement:.8}"
                 )
             }
             Self::BackedUp { organisation, file } => write!(

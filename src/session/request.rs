@@ -62,6 +62,11 @@ pub enum CallRequest {
 }
 
 impl ControlRequest {
+    /// Whether its last reply waits for the peer's disk.
+    pub fn waits_for_disk(&self) -> bool {
+        matches!(self, Self::Sync | Self::Order { order: CallRequest::Leave, .. })
+    }
+
     /// What the client's going away comes to, if it has not had its last report.
     pub fn undoing(&self) -> Option<Self> {
         match self {

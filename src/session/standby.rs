@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use muster_node::{
-    Channel, Context, DamagedSetting, Home, Opening, Time, read_setting, save_setting,
+    Channel, Context, DamagedSetting, Home, Opening, Time, read_setting, reserve_setting,
+    save_setting,
 };
 
 use super::Session;
@@ -38,6 +39,8 @@ impl Standby {
                 home.card().iter().flat_map(|card| card.channels()).cloned().collect()
             }
         };
+        // A full disk must not keep anybody from talking.
+        let _ = home.card().map(|_| reserve_setting(home.path(), LEFT));
         Self { home: home.path().to_owned(), left, asked: BTreeMap::new(), changed: false }
     }
 
@@ -46,7 +49,9 @@ impl Standby {
         if self.changed {
             let lines: String = self.left.iter().map(|channel| format!("{channel}\n")).collect();
             let home = self.home.clone();
-            cx.keep(LEFT, move || save_setting(&home, LEFT, &lines));
+            cx.keep(LEFT, move || {
+                save_setting(&home, LEFT, &lines).inspect(|()| _ = reserve_setting(&home, LEFT))
+            });
         }
         std::mem::take(&mut self.changed)
     }

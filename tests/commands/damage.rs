@@ -1,11 +1,13 @@
 //! Damage to the small files of a home. The records and the notices have tests beside the store.
 
 use std::fs;
+use std::process::Command;
 
-use muster_node::{Home, Register, read_setting};
+use muster_node::{Home, Register, Store, read_setting};
+use nix::sys::signal::Signal;
 
 use crate::saved_homes::saved;
-use crate::support::{Device, enrolled, eventually};
+use crate::support::{Device, call_of, enrolled, eventually};
 
 /// Flips each byte of `file`, and cuts it to each length. `read` must then refuse, or give what
 /// it gave before.
@@ -113,4 +115,80 @@ fn what_the_disk_refuses_is_reported_and_saved_later() {
     assert_eq!(bob.ask(&["status"])["channels"][0]["place"], "out");
     bob.ask(&["join", "MED", "--open", "--add"]);
     dan.start(&["join", "MED", "--via", &address]).fails(15, "barred");
+}
+
+#[test]
+fn no_command_waits_for_ever_for_a_disk_that_has_stalled() {
+    let ann = saved("Ann");
+    let notice = ann.ask(&["notice"])["notices"][0]["notice"].as_str().unwrap().to_owned();
+    let list = ann.home.join("left-channels");
+    fs::remove_file(&list).unwrap();
+    let _running = ann.up(&[]);
+    ann.ask(&["status"]);
+    // Whoever opens a pipe that has no other end waits, as on a disk that has stalled.
+    assert!(Command::new("mkfifo").arg(&list).status().unwrap().success());
+    let mut leave = ann.run(&["leave", "MED-1"]);
+    leave.next("staying_out");
+    for mut command in [ann.run(&["notice", &notice]), leave] {
+        assert!(command.fails(23, "bad_home").contains("disk has not answered"));
+    }
+}
+
+#[test]
+fn a_leave_is_saved_in_room_that_was_set_aside() {
+    let [ann] = enrolled([("Ann", "A1", "MED LOG")]);
+    let _running = ann.up(&[]);
+    ann.ask(&["status"]);
+    for (channel, list) in [("MED", "MED\n"), ("LOG", "LOG\nMED\n")] {
+        let mut room = fs::File::open(ann.home.join("left-channels.new")).unwrap();
+        assert!(room.metadata().unwrap().len() >= 1_024);
+        ann.ask(&["leave", channel]);
+        assert_eq!(read_setting(&ann.home, "left-channels").unwrap().unwrap(), list);
+        assert!(std::io::read_to_string(&mut room).unwrap().starts_with(list));
+    }
+}
+
+#[test]
+fn a_damaged_card_gives_its_calls_to_nobody_else() {
+    let devices = enrolled([("Ann", "A1", ""), ("Bob", "B1", "")]);
+    let [anns, bobs] =
+        devices.each_ref().map(|it| fs::read_to_string(it.home.join("card")).unwrap());
+    call_of(&devices).iter().for_each(|process| process.signal(Signal::SIGSTOP));
+    let ann = &devices[0];
+    let calls = || Store::new(Home::calls_of(&ann.home).unwrap()).load().unwrap().len();
+    let init = |args: &[&str]| {
+        fs::write(ann.home.join("card"), &anns[..40]).unwrap();
+        (ann.run(&[&["init"], args].concat()).exit(), calls())
+    };
+    assert_eq!(init(&[&bobs]), (3, 1));
+    assert_eq!(init(&[&anns]), (0, 1));
+    assert_eq!(init(&["--replace", &bobs]), (0, 0));
+
+    let guest = saved("Bob");
+    fs::write(guest.home.join("identity"), "muster-").unwrap();
+    assert!(guest.run(&["init", &bobs]).fails(3, "not_possible").contains("--replace"));
+}
+
+#[test]
+fn a_new_card_takes_a_channel_away_though_the_old_one_is_damaged() {
+    let [ann] = enrolled([("Ann", "A1", "MED LOG")]);
+    let mut before = ann.start(&["join", "MED", "--open"]);
+    before.next("view");
+    ann.ask(&["join", "LOG", "--open", "--add"]);
+    drop(before);
+    fs::write(ann.home.join("card"), "").unwrap();
+    let [anew] = enrolled([("Ann", "A1", "LOG")]);
+    ann.ask(&["init", anew.home.join("card").to_str().unwrap()]);
+    assert_eq!(saved_channels(&ann), ["LOG"]);
+}
+
+/// `init` goes by this, and may come before the first start of a new release.
+#[test]
+fn a_record_of_format_1_tells_its_channel() {
+    assert_eq!(saved_channels(&saved("Cat")), ["MED-1"]);
+}
+
+fn saved_channels(device: &Device) -> Vec<String> {
+    let records = Store::new(Home::calls_of(&device.home).unwrap()).load().unwrap();
+    records.iter().filter_map(|record| Some(record.channel()?.1.to_string())).collect()
 }

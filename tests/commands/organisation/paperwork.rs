@@ -147,3 +147,29 @@ fn a_notice_is_confirmed_only_once_both_copies_are_durable() {
     fs::remove_dir(obstacle).unwrap();
     assert_eq!(ann.ask(&["notice", &notice])["held"], 1);
 }
+
+#[test]
+fn a_backup_from_before_any_revocation_can_revoke_a_replacement() {
+    let (office, spare) = (Office::new(ROSTER), Device::new("spare"));
+    office.device.ask(&["org", "backup", &office.path("backup")]);
+    office.revoke("A1");
+    office.enrol(ROSTER);
+    let second = device_of(&office, "A1");
+    spare.ask(&["org", "restore", &office.path("backup")]);
+    let words = spare.words(&["org", "revoke", "A1"]);
+    assert!(words.contains(&format!("muster org revoke {second:.8}")), "{words}");
+
+    let spare = Device::new("spare");
+    spare.ask(&["org", "restore", &office.path("backup")]);
+    assert_eq!(device(&spare.ask(&["org", "revoke", &second[..8]])), second);
+}
+
+#[test]
+fn a_pipe_is_refused_as_a_file_to_write_and_nobody_is_revoked() {
+    let office = Office::new(ROSTER);
+    for command in [&["org", "backup"][..], &["org", "revoke", "A1", "--out"]] {
+        let mut refused = office.device.run(&[command, &["/dev/stdout"]].concat());
+        assert!(refused.fails(1, "other").contains("not an ordinary file"));
+    }
+    assert_eq!(office.enrol(ROSTER)["revoked"], 0);
+}
