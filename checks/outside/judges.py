@@ -47,12 +47,15 @@ def majority_was_there(history: History) -> Iterator[Finding]:
 
 def only_the_seated_hear(history: History) -> Iterator[Finding]:
     """A listener plays no more frames than were spoken while the speaker's view seated it."""
+    second_before: dict[tuple[str, str], int] = {}
     for began, hearing in history.seconds_heard():
         # A stopped listener finds older frames waiting in its socket.
         if history.latest(hearing.who, {"cont"}, hearing.at) > began - SLACK_S:
             began = min(began, history.latest(hearing.who, {"stop"}, hearing.at))
         since, until = began - SLACK_S, hearing.at + SLACK_S
         for heard in hearing.data["speakers"]:
+            late = max(50 - second_before.get((hearing.who, heard["device"]), 50), 0)
+            second_before[hearing.who, heard["device"]] = heard["recent"]
             if not heard["recent"]:
                 continue
             speaker = history.homes.get(heard["device"], "a stranger")
@@ -73,6 +76,9 @@ def only_the_seated_hear(history: History) -> Iterator[Finding]:
                         spoken, listed = max(spoken, 50 * seconds), True
             # A speaker that has no seat yet may talk to those who were dropped with it.
             listed = listed or are_companions(history, hearing, speaker)
+            # A listener that is short of CPU, and seated all along, plays a second's frames late.
+            if spoken > 50 * (until - since) - 1:
+                spoken += late
             # The frame that is being captured at either end of a seat may count or not.
             held = listed and spoken > 0 and heard["recent"] <= spoken + 2
             yield Finding(held, hearing, f"{heard['recent']} frames of {speaker}'s {spoken:.0f}")
