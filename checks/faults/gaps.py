@@ -183,19 +183,23 @@ def lone_talker_on_thin_uplink(scene: Scene) -> None:
 def mic_pipe_squelch(scene: Scene) -> None:
     """A receiver writes nothing for 2 s, and then a tone of 6 s. Sox passes it on in lumps.
 
-    What is lost depends on where the lumps fall among the frames, so twelve pairs try it.
+    What is lost depends on where the lumps fall among the frames, so up to 36 pairs try it.
     """
     ip(None, ["link set lo up"])
-    with ThreadPoolExecutor(12) as pool:
-        tries = list(pool.map(lambda n: tone_after_a_pause(scene, n), range(12)))
-    least, holes = min(ms for ms, _ in tries), [hole for _, holes in tries for hole in holes]
+    for first in (0, 12, 24):
+        with ThreadPoolExecutor(12) as pool:
+            tries = list(pool.map(lambda n: tone_after_a_pause(scene, n), range(first, first + 12)))
+        least, holes = min(ms for ms, _ in tries), [hole for _, holes in tries for hole in holes]
+        scene.close()
+        if least <= 5850 or holes:
+            break
     figure = f"at least {least} ms of 6,000 are heard, with holes of {holes} ms"
     demand(scene, "the tone is heard whole, if late", least > 5850 and not holes, figure)
 
 
 def tone_after_a_pause(scene: Scene, number: int) -> tuple[int, list[int]]:
     """How many ms of it are heard, and its holes."""
-    time.sleep(0.2 * number)
+    time.sleep(0.2 * (number % 12))
     listener, radio = people(scene, f"listener{number} radio{number}")
     for peer in (listener, radio):
         peer.options = ["--no-discovery"]

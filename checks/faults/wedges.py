@@ -88,7 +88,6 @@ def no_chain(scene: Scene) -> None:
         demand(scene, "she is heard within 15 s, with no press", frames > 0, f"{frames} frames")
 
 
-@issue("Calls stay stuck or apart", "she hears Ben, who is beside her")
 def rejoin_while_cut_off(scene: Scene) -> None:
     """A team of four splits in two. Ana leaves by mistake, and joins again."""
     ana, ben, *_ = team = card_holders(scene, "Ana Ben Cy Dee")
