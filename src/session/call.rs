@@ -29,10 +29,6 @@ pub struct ShownCall {
     pub doubted_since: Option<Time>,
     /// The channel's call that the peer moved here from.
     pub came_from: Option<CallId>,
-    /// When it did so, if that call could have been regrouped. A merge is no regroup.
-    pub regrouped_at: Option<Time>,
-    /// Whether the person was last told that it is cut off, or has a successor.
-    pub frozen: bool,
     /// The last view that seated this peer.
     pub view: Option<Arc<View>>,
     pub hearing: SpeakerCounts,
@@ -80,8 +76,6 @@ impl ShownCall {
             rung: false,
             doubted_since: None,
             came_from: None,
-            regrouped_at: None,
-            frozen: false,
             view: None,
             hearing: SpeakerCounts::default(),
             milestones: Milestones::default(),

@@ -25,11 +25,6 @@ impl Session {
             self.mute(id);
         }
         let entry = self.calls.get_mut(&id).expect("it was just entered");
-        match event {
-            Event::Phase(Phase::CutOff) | Event::RegroupOffered { .. } => entry.frozen = true,
-            Event::Phase(Phase::Live) => entry.frozen = false,
-            _ => {}
-        }
         let report = match event {
             Event::Ended(ending) => {
                 // To go back onto the channel by itself would put the twin out in turn.
@@ -108,7 +103,6 @@ impl Session {
         // To the person, finding a channel's call is no move.
         let found = old.channel.is_some() && old.view.is_none();
         new.came_from = (old.channel.is_some() && !found).then_some(id);
-        new.regrouped_at = old.frozen.then_some(cx.now);
         new.channel = old.channel;
         if new.is_shown() && !found {
             self.audience.announce(moved(id, successor));

@@ -101,14 +101,11 @@ impl Session {
             }
             CallRequest::Regroup => {
                 self.fallback = None;
-                // A press or a closing may have moved the peer just before its person asks.
-                let shown = &self.calls[&call];
-                let lately = shown.regrouped_at.is_some_and(|at| now - at < PATIENCE);
-                let followed = shown.came_from.filter(|_| lately);
-                ControlReply::Now(match (cx.peer.regroup(now, call), followed) {
-                    (Err(CommandError::HasQuorum), Some(from)) => moved(from, call),
-                    (successor, _) => moved(call, successor?),
-                })
+                match cx.peer.regroup(now, call)? {
+                    // It asks for its seat back, on somebody's word.
+                    successor if successor == call => ControlReply::Now(moved(call, call)),
+                    _ => ControlReply::Later(call, Until::Moved(now + PATIENCE)),
+                }
             }
         })
     }

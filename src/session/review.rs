@@ -53,7 +53,7 @@ impl Session {
         }
         self.audience.release(cx.now);
         let pending = |call: &ShownCall| {
-            call.owes_ticket && call.is_shown()
+            (call.owes_ticket || call.doubted_since.is_some()) && call.is_shown()
                 || matches!(call.stage, CallStage::Joining(_)) && call.channel.is_none()
                 || matches!(call.stage, CallStage::Leaving(_))
         };
