@@ -22,7 +22,7 @@ who took seats there to listen within 1.3 s, and followed by an ordinary press.
 | A restarted member of a ticket call was told nothing, nor were two frozen relatives that met | The refusal needed a ticket | One place, `left_out.rs`, tells all who are in reach of somebody with whom they share no key |
 | Told at once, everybody regrouped after a blackout, and swamped the closing | | Nobody is told while members are still gathering, or for 3 s once all are in touch |
 | Open, repeated each second, never opened | Each began the sweep again | A repeat changes nothing |
-| Newcomers who had waited for minutes would open beside the frozen call | Their knocks had grown rarer than a sighting lasts | Whoever has seen a call sweeps again before opening. Sweeping before every opening was tried, and cost two newcomers 1.5 s |
+| Newcomers who had waited for minutes would open beside the frozen call | Their knocks had grown rarer than a sighting lasts | Whoever has been told of one opens none unasked, ever. A second sweep before opening was tried, but on HaLow its answers were lost (search seed 127) |
 | Of three who regrouped at once, one stayed alone for over 3 s | Each told the others in the old call, which they had left | A founder also knocks at those who were in touch |
 | A follower went after a rival that had merged away | The first offer was kept while fresh | A newer offer from the same address replaces it, and a regroup that is under way turns there |
 | After a regroup, 33 and 27 took 15 s to merge | Each of the 27 had swept on entering, and then rested 27 s from every address, all at the same time | The first rest is a random part of the usual one. They merge in 1.4 s |

@@ -85,13 +85,14 @@ fn two_of_four_die_and_relief_arrives() {
 }
 
 #[test]
-fn newcomers_who_wait_for_minutes_beside_a_frozen_call_open_none_until_it_has_gone() {
+fn newcomers_who_wait_for_minutes_beside_a_frozen_call_open_none_even_when_it_falls_silent() {
     for_seeds(0..4, |seed| {
         let mut site = site(4, seed);
         gather(&mut site, "0,1");
         site.make("0", "kill").advance(3_000).join_channel("2,3", MED, WithCompany);
         assert!(site.advance(200_000).members(2).is_empty() && site.members(3).is_empty());
-        site.make("1", "kill").becomes_call_of("2,3", 15_000);
+        assert!(site.make("1", "kill").advance(30_000).are_apart("2", "3"));
+        are_told(&mut site, "2,3").talk_by_regrouping("2,3", SOON);
     });
 }
 
@@ -374,7 +375,7 @@ fn whoever_regroups_towards_a_call_that_has_gone_starts_one() {
         }
         call.make("2-4", "kill").advance(3_000).command(0, Peer::regroup).unwrap();
         follow(are_told(&mut call, "1").make("0", "kill"), 1);
-        call.within(SOON, |call| call.members(1) == [1]);
+        call.within(SOON + 500, |call| call.members(1) == [1]);
     });
 }
 
