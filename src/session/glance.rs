@@ -31,6 +31,7 @@ impl Session {
             let call = self.calls.get(&status.call).filter(|call| call.is_shown())?;
             let quiet = call.doubted_since.is_some()
                 || matches!(status.refusal, None | Some(Refusal::NoCall | Refusal::Unreachable));
+            let quiet = quiet && status.regroup_offer.is_none();
             let hidden = call.is_waiting() && quiet || self.rings.is_connecting(status.call);
             let mut state = call.state(cx, status, self.device);
             if let Some(other) = call.partner(self.device) {

@@ -74,6 +74,23 @@ test("a ring is heard, answered, talked on and hung up, or else declined or miss
   assert.equal(await bens.locator("body b").count(), 0);
 });
 
+test("a member who comes back after the others have regrouped is offered their call", async (t) => {
+  const [ana, ben] = enrol(t, "Ana Silva,A-1,MED-1", "Ben Okafor,B-2,MED-1");
+  await ben.up(await ana.up());
+  for (const peer of [ana, ben]) {
+    await eventually("a call of two", () => peer.ask("status").calls[0]?.members.length === 2);
+  }
+  ana.child?.kill("SIGKILL");
+  await eventually("it is frozen", () => ben.ask("status").calls[0].phase === "cut_off");
+  ben.ask("regroup");
+
+  const anas = await (await ana.up(ben)).page();
+  await sees(anas, "Others have gone on in a new call.");
+  await button(anas, "Regroup").tap();
+  await confirm(anas, "Regroup");
+  await button(anas, "MED-1 2 on the air").waitFor();
+});
+
 test("channels are opened, joined muted, talked on, left and joined again", async (t) => {
   const channels = "MED-1 LOG-1 SEARCH-AND-RESCUE-NORTH-VALLEY-2";
   const [ana, ben] = enrol(t, `Ana Silva,A-1,${channels}`, `Ben Okafor,B-2,${channels}`);

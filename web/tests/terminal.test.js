@@ -91,6 +91,23 @@ test("holding Space talks, and letting go stops", async (t) => {
   await terminal.shows(/status 0\s+restored/);
 });
 
+test("a terminal that is left out of a frozen call says so, and regroups", async (t) => {
+  const ben = await new Peer(t, "Ben").start("call");
+  const ana = await ben.admit("Ana");
+  const lost = [await ben.admit("Cy", "--audio=none"), await ben.admit("Di", "--audio=none")];
+  await eventually("a call of four", () => ana.ask("status").calls[0].members.length === 4);
+  for (const peer of [ana, ...lost]) peer.child?.kill("SIGKILL");
+  await eventually("it is frozen", () => ben.ask("status").calls[0].phase === "cut_off");
+
+  const terminal = inTerminal(ana, "join");
+  await terminal.shows(/Somebody in reach cannot talk with you[\s\S]*r: regroup/);
+  terminal.type("r", "y");
+  await terminal.shows(/Alone in the call/);
+  await eventually("it is offered", () => ben.ask("status").calls[0].regroup_offer);
+  ben.ask("regroup");
+  await terminal.shows(/2 in the call/);
+});
+
 test("a terminal that is up opens a channel, rings, and answers", async (t) => {
   const [ana, ben] = enrol(t, "Ana Silva,A-1,MED-1", "Ben Okafor,B-2,MED-1");
   await ben.start("up", "--audio=synthetic");
