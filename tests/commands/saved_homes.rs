@@ -12,10 +12,12 @@ use crate::support::{Device, Process, eventually};
 /// Homes as format 1 has them. They stay as they are for as long as it is read.
 /// Their keys were made for these tests, and guard nothing.
 const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/1");
+/// The same, of format 2.
+const SECOND: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2");
 /// The same, of today's format.
-const TODAYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2");
+const TODAYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/3");
 
-/// Of that format too: Bob has a notice, saw Dan expelled from MED, and left it. With a backup.
+/// Of format 2: Bob has a notice, saw Dan expelled from MED, and left it. With a backup.
 const BARRED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2-barred");
 
 /// Every file under `folder`, by its path from there.
@@ -98,8 +100,17 @@ fn the_homes_of_format_1_open_whole() {
 
 #[test]
 fn the_homes_of_format_2_open_whole() {
-    // The blackout closes the saved call, and its successor starts with both.
-    open_whole(TODAYS, |log| log.matches(r#""started""#).count() == 3);
+    open_whole(SECOND, has_successor);
+}
+
+#[test]
+fn the_homes_of_format_3_open_whole() {
+    open_whole(TODAYS, has_successor);
+}
+
+/// The blackout closes the saved call, and its successor starts with both.
+fn has_successor(log: &str) -> bool {
+    log.matches(r#""started""#).count() == 3
 }
 
 fn open_whole(format: &str, are_back: fn(&str) -> bool) {
@@ -123,7 +134,7 @@ fn open_whole(format: &str, are_back: fn(&str) -> bool) {
     assert_eq!(status["channels"][0]["place"], "out");
     assert_eq!(status["calls"].as_array().map(Vec::len), Some(1));
     assert_eq!(bob.ask(&["status"])["name"], "Bob");
-    assert_eq!(fs::read_to_string(bob.home.join("format")).unwrap(), "muster-home 2\n");
+    assert_eq!(fs::read_to_string(bob.home.join("format")).unwrap(), "muster-home 3\n");
 
     // The old links and the new verify side by side, at home and in an export.
     eventually(|| are_back(&ann.words(&["log", "--json"])).then_some(()));
@@ -211,7 +222,7 @@ fn a_file_of_a_later_version_is_refused_and_left_as_it_is() {
     for (name, file, label, command, status) in cases {
         let device = saved(name);
         let ours = fs::read_to_string(device.home.join(file)).unwrap();
-        let later = ours.replacen(&format!("{label}1"), &format!("{label}3"), 1);
+        let later = ours.replacen(&format!("{label}1"), &format!("{label}4"), 1);
         assert_ne!(later, ours, "{file}");
         fs::write(device.home.join(file), later).unwrap();
         let before = files(&device.home);

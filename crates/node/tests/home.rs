@@ -58,7 +58,7 @@ fn an_upgrade_that_cannot_write_loses_no_setting() {
     fs::create_dir(file("name.new")).unwrap();
     assert_eq!(open(), ["Ann", "LOG", "muster-home 1\n"]);
     fs::remove_dir(file("name.new")).unwrap();
-    assert_eq!(open(), ["Ann", "LOG", "muster-home 2\n"]);
+    assert_eq!(open(), ["Ann", "LOG", "muster-home 3\n"]);
     fs::write(file("name"), "Ann").unwrap();
     assert!(read_setting(home.path(), "name").is_err());
 }
@@ -73,4 +73,15 @@ fn a_home_of_format_1_whose_notices_are_refused_is_not_converted() {
     for (name, text) in files {
         assert_eq!(fs::read_to_string(home.path().join(name)).unwrap(), text);
     }
+}
+
+#[test]
+fn the_upgrade_from_format_2_takes_no_damaged_setting_for_an_old_one() {
+    let home = tempfile::tempdir().unwrap();
+    fs::write(home.path().join("format"), "muster-home 2\n").unwrap();
+    fs::write(home.path().join("left-channels"), "LO").unwrap();
+    assert!(read_setting(home.path(), "left-channels").is_err());
+    drop(Home::open(&home).unwrap());
+    assert!(read_setting(home.path(), "left-channels").is_err());
+    assert_eq!(fs::read_to_string(home.path().join("format")).unwrap(), "muster-home 3\n");
 }
