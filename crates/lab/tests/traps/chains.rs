@@ -136,3 +136,34 @@ fn the_trail_of_a_closing_outlives_its_signers() {
     }
     call.becomes_call_of("4-6", 2_000).advance(3_000).heal().becomes_call_of("3-6", 10_000);
 }
+
+fn is_unproven(call: &mut Incident, peer: usize) -> bool {
+    call.status(peer).unwrap().refusal == Some(Refusal::Unproven)
+}
+
+/// Peer 1 has forgotten the call and joined again, and its closing needs peer 0, whose disk is old.
+#[test]
+fn a_regroup_brings_together_a_frozen_call_and_a_member_for_whom_it_has_no_chain() {
+    let mut call = call_by_hand(2);
+    call.advance(500)
+        .make("0", "snapshot")
+        .command(1, |peer, now, id| peer.leave(now, id))
+        .unwrap();
+    churn_views(call.advance(1_000), 0, 3);
+    let ticket = call.invite(0);
+    call.join("1", &ticket).within(500, |call| call.view_number(1) > 0);
+    call.restart("0", "old").restart("1", "intact").within(5_000, |call| is_unproven(call, 0));
+    call.command(0, |peer, now, id| peer.regroup(now, id)).unwrap();
+    call.within(3_000, |call| call.status(1).unwrap().regroup_offer.is_some());
+    call.press("1").becomes_call_of("0,1", 1_000);
+}
+
+#[test]
+fn the_last_keepers_hand_on_the_chain_though_they_all_hang_up_at_once() {
+    let (mut call, members) = long_apart(0, 100);
+    for keeper in &members[..3] {
+        call.command(*keeper, |peer, now, id| peer.leave(now, id)).unwrap();
+    }
+    call.within(5_000, |call| members[..3].iter().all(|keeper| call.calls(*keeper).is_empty()));
+    call.heal().becomes_call_of(&format!("7,8,{}", list(&members[3..])), 3_000);
+}

@@ -105,3 +105,17 @@ fn whoever_has_moved_to_a_call_with_a_bar_seals_nothing_under_a_key_of_the_barre
         assert_eq!(call.advance(50).speaks_in(5), [own]);
     }
 }
+
+#[test]
+fn relatives_that_are_too_large_for_one_call_both_stay_whole() {
+    let mut call = Incident::by_hand(131);
+    let ticket = call.fall_silent().start(0, false);
+    call.join("1,100", &ticket).within(1_000, |call| call.members(100).len() == 3);
+    call.split(&["0-99", "100-130"]).advance(3_000);
+    regroup(&mut call, &[100]);
+    let tickets = [0, 100].map(|host| call.advance(100).invite(host));
+    call.join("2-99", &tickets[0]).join("101-130", &tickets[1]).advance(5_000);
+    let sizes = |call: &mut Incident| [0, 100, 130].map(|peer| call.members(peer).len());
+    assert_eq!(sizes(&mut call), [100, 31, 31]);
+    assert_eq!(sizes(call.heal().advance(30_000)), [100, 31, 31]);
+}

@@ -1,5 +1,7 @@
 //! Hanging up. It is silent at once, but the vote stays until the call can do without it.
 
+use std::sync::Arc;
+
 use muster_consensus::{Act, Objection, SignedAct};
 use muster_link::{Time, ms};
 
@@ -157,7 +159,9 @@ impl Membership {
                 self.wake_by(now + PROBE_EVERY);
                 let may_be_seated =
                     self.may_yet_be_seated(now, view.as_deref()) && now - since < LINGER_FOR;
-                if !may_be_seated && view.is_none_or(|view| self.is_dispensable(now, &view)) {
+                let may_go =
+                    |view: Arc<View>| self.is_dispensable(now, &view) && !self.hands_on(now, &view);
+                if !may_be_seated && view.is_none_or(may_go) {
                     self.end(Ending::Left);
                 }
             }

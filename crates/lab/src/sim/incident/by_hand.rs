@@ -31,6 +31,12 @@ impl Incident {
         incident
     }
 
+    /// Ends all talk, which a very large call has no time for.
+    pub fn fall_silent(&mut self) -> &mut Self {
+        self.next_frame = Some(u32::MAX);
+        self
+    }
+
     /// Has `founder` start a call, and gives its ticket.
     pub fn start(&mut self, founder: PeerIndex, ask: bool) -> Ticket {
         self.operate(founder, |peer, now| {

@@ -161,3 +161,23 @@ fn a_signer_that_has_entered_the_successor_by_ticket_stays_when_the_roll_comes()
         assert!(newest > 0 && call.hears(2, 0) && call.hears(0, 2));
     }
 }
+
+#[test]
+fn a_signer_that_has_asked_for_a_seat_when_the_end_comes_does_not_displace_itself() {
+    let blacked_out = || {
+        let mut call = call_by_hand(3);
+        call.step("do = 'network', delay_ms = 80").advance(1_000).restart("0-2", "intact");
+        call
+    };
+    let mut rehearsal = blacked_out();
+    let id = rehearsal.calls(0);
+    let closes_at = rehearsal.within(5_000, |call| call.calls(0) != id).as_millis() as u64;
+    for late in (100..1_000).step_by(100) {
+        let mut call = blacked_out();
+        let ticket =
+            call.advance(closes_at - 3).split(&["0,1", "2"]).advance(late).heal().invite(0);
+        let events = call.join("2", &ticket).advance(5_000).take_events();
+        assert!(!events.iter().any(|(_, event)| matches!(event, Event::Twin)), "{late} ms");
+        assert!(call.all_hear("0-2") && call.calls(2) == [ticket.call()], "{late} ms");
+    }
+}

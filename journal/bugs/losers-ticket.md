@@ -1,0 +1,13 @@
+# A ticket from the loser of a merge led nowhere
+
+**How it showed.** Somebody who was invited to a successor, and came after it had merged back, was told for ever that nobody answers.
+
+**Cause.** A call answers at its ancestors' gates. The loser is no ancestor of the winner.
+
+**Fix.** A member notes the relatives of which it has had a record, and answers at the gates of the last two. The newcomer is led on as from an ancestor.
+A successor hands out an inherited ticket if it has one, which the winner admits unless it has cancelled it. Any other is refused at once as cancelled. For a mover
+to vouch for its holder would have undone the winner's expulsions.
+
+**Test.** `a_ticket_of_a_successor_still_admits_after_the_merge` in `traps`.
+
+**Cost.** A record has one new kind of item, which earlier programs cannot read. Junk costs up to two more symmetric checks.
