@@ -73,6 +73,8 @@ pub(crate) struct Contact {
     pub admitted_until: Time,
     /// We still heard it when it lost its seat, so its knocks are no sign that it hears us.
     pub may_be_deaf: bool,
+    /// We have told it where the leader is.
+    pub introduced: bool,
     /// When it and we last came to be seated together. Nobody is expected to be heard before.
     seated_at: Option<Time>,
     /// When it last answered a ballot of ours, which shows as much as a beat.
@@ -445,6 +447,7 @@ impl Contact {
             admitted_until,
             met_at: now,
             may_be_deaf: false,
+            introduced: false,
             seated_at: None,
             answered_at: None,
             deposed_at: None,

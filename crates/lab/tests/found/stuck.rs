@@ -9,4 +9,5 @@ found! {
     two_groups;
     no_address_1;
     no_address_2;
+    moved_before_a_blackout;
 }
