@@ -15,6 +15,7 @@ use muster_link::{CallId, DeviceId, Incarnation, Time, ms, wire};
 
 use super::{Close, Membership};
 use crate::history::Leg;
+use crate::limits::BATCH_BYTES;
 use crate::membership::serving::FAR_VIEWS;
 use crate::message::{Answer, Message};
 use crate::record::{RecordItem, Stretch, Trail};
@@ -79,12 +80,22 @@ impl Membership {
         let device = self.closings.stragglers.get(&asker.1).unwrap_or(&asker.0);
         let Some(stretch) = self.stretch_for(device, call) else { return };
         let piece = match stretch.from(have) {
-            Some(last) => Some((vec![Leg::Chain(last)], Some(stretch.deed.clone()))),
-            None => self.legs_to(stretch, have).map(|legs| (legs, None)),
+            Some(first) => Some(Close::Trail(self.trail_from(first, device))),
+            None => self.legs_to(stretch, have).map(|legs| Close::Approach(call, legs)),
         };
-        if let Some((legs, deed)) = piece {
-            self.send(now, asker.1, Message::Close(Close::Trail(call, legs, deed)));
-        }
+        piece.into_iter().for_each(|piece| self.send(now, asker.1, Message::Close(piece)));
+    }
+
+    /// `first`, and the stretches after it that `asker` may see and that fit in the message.
+    fn trail_from(&self, first: Stretch, asker: &DeviceId) -> Trail {
+        let later = self.notes.trail.iter().skip_while(|it| it.charter != first.charter).skip(1);
+        let mut bytes = wire::encode(&first).len();
+        let later = later.take_while(|it| {
+            bytes += wire::encode(it).len();
+            bytes < 2 * BATCH_BYTES && self.stretch_for(asker, it.charter.call).is_some()
+        });
+        let later = Vec::from_iter(later.cloned());
+        [vec![first], later].concat()
     }
 
     /// Part of the way from view `have` to where `stretch` begins.
@@ -163,33 +174,53 @@ impl Membership {
         now: Time,
         view: &Arc<View>,
         guide: Incarnation,
-        (call, legs, deed): (CallId, Vec<Leg>, Option<SignedClosing>),
+        trail: Trail,
     ) {
-        let Some(tracking) = &self.closings.tracking else { return };
-        let start = tracking.reached.clone().unwrap_or(view.clone());
-        if let Some(deed) = deed.as_ref().filter(|_| call == self.call)
+        let Some(start) = self.reached(view) else { return };
+        if let [Stretch { deed, .. }] = &trail[..]
             && self.handle_done(now, deed.closing.hash(), deed.signatures.clone())
         {
             return;
         }
-        if (call, legs.first().and_then(Leg::needs)) != (start.call(), Some(start.number)) {
-            return;
-        }
-        let last = legs.iter().try_fold(start.clone(), |view, leg| leg.follow(&view));
-        let reached = match &deed {
-            Some(deed) => last.and_then(|last| deed.verify(&last)).map(Arc::new),
-            None => last.filter(|last| last.number > start.number),
-        };
-        let Some(reached) = reached else { return };
-        if deed.is_some() {
-            self.trace(Trace::Rare("trail"));
-            if reached.barred.contains(&self.me.0) {
-                return self.end(Ending::Expelled);
-            } else if !self.intent.wants_in() {
-                return self.end(Ending::Left);
-            }
+        // A later stretch may not reach back to its call's first view, and is then asked for.
+        let firsts = trail.iter().scan(start, |view, stretch| {
+            *view = stretch.follow(view.clone())?;
+            Some(view.clone())
+        });
+        let Some(first) = firsts.last() else { return };
+        self.trace(Trace::Rare("trail"));
+        if first.barred.contains(&self.me.0) {
+            self.end(Ending::Expelled);
+        } else if !self.intent.wants_in() {
+            self.end(Ending::Left);
+        } else {
             self.seeker.start_over();
+            self.go_on_from(now, guide, first);
         }
+    }
+
+    pub(super) fn handle_approach(
+        &mut self,
+        now: Time,
+        view: &Arc<View>,
+        guide: Incarnation,
+        call: CallId,
+        legs: &[Leg],
+    ) {
+        let needs = legs.first().and_then(Leg::needs);
+        let start = self.reached(view).filter(|it| (it.call(), Some(it.number)) == (call, needs));
+        let last = start.and_then(|start| legs.iter().try_fold(start, |it, leg| leg.follow(&it)));
+        if let Some(last) = last.filter(|last| Some(last.number) > needs) {
+            self.go_on_from(now, guide, last);
+        }
+    }
+
+    /// How far a trail has led from our `view`, if we are asking for one.
+    fn reached(&self, view: &Arc<View>) -> Option<Arc<View>> {
+        Some(self.closings.tracking.as_ref()?.reached.as_ref().unwrap_or(view).clone())
+    }
+
+    fn go_on_from(&mut self, now: Time, guide: Incarnation, reached: Arc<View>) {
         let patient_until = now + self.trail_patience();
         if let Some(tracking) = &mut self.closings.tracking {
             tracking.reached = Some(reached);
