@@ -10,4 +10,4 @@ to vouch for its holder would have undone the winner's expulsions.
 
 **Test.** `a_ticket_of_a_successor_still_admits_after_the_merge` in `traps`.
 
-**Cost.** A record has one new kind of item, which earlier programs cannot read. Junk costs up to two more symmetric checks.
+**Cost.** A record has one new kind of item, which earlier programs cannot read. A knock costs up to two more hashes.

@@ -162,7 +162,9 @@ pub enum Refusal {
     )]
     Apart,
     /// The call has gone on since our view or our ticket, and nobody has the chain that shows how.
-    #[error("nobody can prove that those who answer are this call: ask a member for a new ticket")]
+    #[error(
+        "nobody can prove that those who answer are this call: ask a member for a new ticket, or if you cannot get one, regroup"
+    )]
     Unproven,
     /// The device was expelled.
     #[error("this device has been expelled from the call")]
