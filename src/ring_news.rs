@@ -170,7 +170,9 @@ fn message(ring: &Ring) -> String {
         (Miss::Declined, _) => format!("{who} declined"),
         (Miss::NoAnswer, _) => format!("{who} did not answer"),
         (Miss::Cancelled, _) => format!("you stopped ringing {who}"),
-        (Miss::Busy, _) => format!("{who} is busy with somebody else, and can see that you rang"),
+        (Miss::Busy, _) => {
+            format!("{who} is already in a call or a ring, and can see that you rang")
+        }
         (Miss::TooOften, _) => format!("you have rung {who} three times: wait a minute"),
         (Miss::Revoked, _) => "this device's card has been revoked: ask for a new one".into(),
         (Miss::Lost, _) => format!("lost contact with {who}: try again"),

@@ -23,8 +23,7 @@ const TWIN: &str = "Another device is using this card or identity, and only the 
     the call. If that device is not yours, have the card revoked.";
 const HELD: &str = "The network is full, so nobody hears you. Wait for room.";
 const TURNED_AWAY: &str = "has a cancelled ticket. If they belong here, invite them again. `muster invite` gives a new one.";
-pub const UNWRITABLE: &str =
-    "Cannot write to the home folder: is the disk full? This device takes no part in votes.";
+pub const UNWRITABLE: &str = "Cannot write to the home folder: is the disk full? This device cannot join a call, and takes no part in votes.";
 
 /// Remembers what it has said, so that it tells only what is new.
 #[derive(Clone, Default)]
@@ -287,9 +286,14 @@ pub fn without_commands(text: &str) -> String {
 
 fn state(call: &CallState) -> String {
     let view = &call.view;
+    let standing = match (call.phase, view.members.len(), call.in_touch.len()) {
+        (PhaseReport::Live, 1, _) => "Alone in the call.",
+        (PhaseReport::Live, _, 0 | 1) => "Out of touch.",
+        (phase, ..) => standing(phase),
+    };
     let mut lines = vec![match &call.refusal {
         Some(why) if why.reason == Reason::NoCall => format!("{}: No call yet.", view.call_name),
-        _ => format!("{}: {}", tag(&view.call_name, &view.call), standing(call.phase)),
+        _ => format!("{}: {standing}", tag(&view.call_name, &view.call)),
     }];
     if view.number > 0 {
         let (reached, count) = (call.in_touch.len(), view.members.len());
@@ -307,6 +311,7 @@ fn state(call: &CallState) -> String {
             (*kind == Kind::Gateway, "  gateway"),
             (*name == view.leader, "  leader"),
             (heard.contains(name), "  heard"),
+            (call.urgent.contains(device), "  URGENT"),
             (!call.in_touch.contains(name), "  out of touch"),
             (call.not_following.contains(device), "  cannot hear"),
         ];

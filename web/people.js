@@ -18,7 +18,9 @@ export function drawPeople(section, call, send) {
     if (key === "Enter") find(document, "#talk").focus();
   };
   const words = plain(search.value).split(" ");
-  const found = call.people.filter(({ name }) => words.every((word) => plain(name).includes(word)));
+  const found = call.people.filter(({ name, spelling }) =>
+    words.every((word) => `${plain(name)} ${spelling}`.includes(word)),
+  );
   write(
     find(section, ".nobody"),
     search.value && !found.length ? "Nobody here has that name." : "",

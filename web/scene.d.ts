@@ -65,6 +65,7 @@ export interface Person {
   id: string;
   name: string;
   cited: string;
+  spelling: string;
   callsign: string | null;
   marks: string[];
   me: boolean;

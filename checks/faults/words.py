@@ -45,7 +45,6 @@ def long_mdns(scene: Scene) -> None:
     demand(scene, "no packet is over 1,280 bytes", longest <= 1280, f"the longest has {longest}")
 
 
-@issue("Some messages are untrue", "the news does not call him a guest")
 def expelled_member_called_guest(scene: Scene) -> None:
     """Max, whose name is verified, is expelled."""
     ana, ben, cy, outcast = team = card_holders(scene, "Ana Ben Cy Max")
@@ -88,7 +87,6 @@ def heard_by_while_merging(scene: Scene) -> None:
             demand(scene, "`heard_by` counts only those who hear", said <= real, figure)
 
 
-@issue("Some messages are untrue", "she is heard, or is not told that the microphone is open")
 def talk_says_open_while_withheld(scene: Scene) -> None:
     """Ana expelled Max yesterday, and finds him on the channel today. She talks urgently."""
     ana, ben, cy, outcast, eli = everybody = card_holders(scene, "Ana Ben Cy Max Eli")
@@ -118,7 +116,6 @@ def ring_ben(ana: Peer, ben: Peer) -> subprocess.Popen[bytes]:
     return ring
 
 
-@issue("Some messages are untrue", "he is not told that she is busy with somebody else")
 def ring_busy_with_the_caller(scene: Scene) -> None:
     """Ben's tablet reboots during a rung call with Ana, and he rings her again."""
     ana, ben = team = card_holders(scene, "Ana Ben")
@@ -134,7 +131,6 @@ def ring_busy_with_the_caller(scene: Scene) -> None:
         demand(scene, text, "somebody else" not in said, repr(said))
 
 
-@issue("Some messages are untrue", "`ring` exits with 35")
 def ring_cancelled_status(scene: Scene) -> None:
     """Ana rings Ben beside `muster up`, and gives up with Ctrl-C."""
     ana, ben = team = card_holders(scene, "Ana Ben")

@@ -23,6 +23,8 @@ pub struct LinkFacts {
     pub number: ViewNumber,
     pub hash: Digest,
     pub seats: Vec<(DeviceId, Name)>,
+    /// Those of `fates` whom the view before lists, as members or as absent.
+    pub listed: Vec<DeviceId>,
     pub voters: Vec<DeviceId>,
     pub fates: Vec<(DeviceId, Fate, Vec<DeviceId>)>,
 }
@@ -40,6 +42,10 @@ impl Auditor {
         let Finding { view, voters, fates } =
             ChainLink::follow(self.last.as_deref(), link, verify)?;
         let seats = view.seats.iter().map(|seat| (seat.device, seat.name.clone())).collect();
+        let is_listed = |it: &View, who| it.seat(who).is_some() || it.absentee(who).is_some();
+        let subjects = fates.iter().map(|(who, ..)| who);
+        let listed = subjects.filter(|who| self.last.as_ref().is_some_and(|it| is_listed(it, who)));
+        let listed = listed.copied().collect();
         let (name, number, hash) = (view.charter.name.clone(), view.number, view.hash());
         Ok(LinkFacts {
             call: self.last.insert(view).call(),
@@ -47,6 +53,7 @@ impl Auditor {
             number,
             hash,
             seats,
+            listed,
             voters,
             fates,
         })
@@ -73,6 +80,7 @@ impl Auditor {
             number: ViewNumber(view.number),
             hash: view.hash(),
             seats: view.members().map(|(device, name)| (device, name.clone())).collect(),
+            listed: fates.iter().map(|(who, ..)| *who).collect(),
             voters,
             fates: fates.into_iter().map(|(who, fate, yeses)| (who, today(fate), yeses)).collect(),
         })

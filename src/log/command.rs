@@ -1,6 +1,6 @@
 //! `muster log`. It reads files only, so it works with or without a running peer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
@@ -9,7 +9,7 @@ use jiff::tz::TimeZone;
 use serde_json::json;
 
 use super::files::{self, Reading};
-use super::story::Story;
+use super::story::{Happening, Story};
 use super::{LogEntry, LogLine, print};
 use crate::args::HomeArgs;
 use crate::failure::{Failure, Reason};
@@ -115,8 +115,17 @@ fn tell(lines: &[LogLine], verify: bool) -> BTreeMap<String, Story> {
     let together = lines.chunk_by(|one, next| one.time == next.time).enumerate();
     let placed = together.flat_map(|(place, lines)| lines.iter().map(move |line| (place, line)));
     let (papers, others): (Vec<_>, Vec<_>) = placed.partition(|(_, line)| line.entry.is_paper());
+    let mut expelled = BTreeSet::new();
     for (place, line) in papers.into_iter().chain(others) {
-        stories.entry(line.call.clone()).or_default().read(place, line, verify);
+        let story = stories.entry(line.call.clone()).or_default();
+        let told = story.rows.len();
+        story.read(place, line, verify);
+        for row in story.rows[told..].iter_mut().filter(|row| row.event == Happening::Expelled) {
+            // Devices that remember the earlier expulsion say yes by themselves.
+            if !expelled.insert((row.call_name.clone(), row.device.clone())) {
+                row.upheld_by.append(&mut row.approved_by);
+            }
+        }
     }
     stories.retain(|_, story| !story.rows.is_empty() || story.flaw.is_some());
     stories

@@ -8,7 +8,7 @@ use super::papers::{quoted, title};
 use super::story::{Happening, Row, Somebody, Story};
 use crate::names::tag;
 
-const COLUMNS: [&str; 12] = [
+const COLUMNS: [&str; 13] = [
     "time",
     "call",
     "view",
@@ -21,6 +21,7 @@ const COLUMNS: [&str; 12] = [
     "successor",
     "mark",
     "callsign",
+    "upheld_by",
 ];
 
 /// One line. With `votes`, it says who voted.
@@ -55,6 +56,9 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
     }
     if !row.approved_by.is_empty() {
         what += &format!(", on the word of {}", list(&row.approved_by));
+    }
+    if !row.upheld_by.is_empty() {
+        what += &format!(", upheld by the devices of {}", list(&row.upheld_by));
     }
     if votes && row.name.is_some() {
         what += &format!("; certified by {members}");
@@ -95,6 +99,7 @@ pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()
             id(&row.successor),
             row.mark.unwrap_or_default().to_owned(),
             row.callsign.clone().unwrap_or_default(),
+            list(&row.upheld_by),
         ];
         table.write_record(cells.map(|cell| defused(&cell)))?;
     }

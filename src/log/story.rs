@@ -34,6 +34,10 @@ pub struct Row {
     pub members: Vec<Somebody>,
     /// Whose people said yes, where they were asked.
     pub approved_by: Vec<Somebody>,
+    /// Whose devices said yes, where a device that knew of a revocation or an earlier expulsion
+    /// did so without asking its person.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub upheld_by: Vec<Somebody>,
     pub successor: Option<String>,
 }
 
@@ -129,7 +133,7 @@ impl Story {
     }
 
     fn take(&mut self, line: &LogLine, shown: LinkFacts) {
-        let LinkFacts { call, name, number, hash, seats, voters, fates } = shown;
+        let LinkFacts { call, name, number, hash, seats, listed, voters, fates } = shown;
         let known = self.hashes.insert(number, hash);
         if call.to_string() != line.call {
             return self.reject(format!("view {number} is of another call"));
@@ -163,11 +167,14 @@ impl Story {
                 Fate::Expelled => Happening::Expelled,
             };
             let (members, approved_by) = (self.names_of(&voters), self.names_of(&yeses));
-            self.rows.push(Row {
-                members,
-                approved_by,
-                ..self.about(line, event, device.to_string())
-            });
+            let mut row =
+                Row { members, approved_by, ..self.about(line, event, device.to_string()) };
+            // No person can ask to expel a device that the call does not list.
+            let unasked = row.mark == Some("revoked") || !listed.contains(&device);
+            if event == Happening::Expelled && unasked {
+                row.upheld_by = std::mem::take(&mut row.approved_by);
+            }
+            self.rows.push(row);
         }
     }
 
@@ -201,6 +208,7 @@ impl Story {
             seconds: None,
             members: Vec::new(),
             approved_by: Vec::new(),
+            upheld_by: Vec::new(),
             successor: None,
         }
     }

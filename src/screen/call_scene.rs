@@ -7,7 +7,7 @@ use crate::names::sort;
 use crate::report::{CallState, MotionReport, PhaseReport, PollReport, SafetyCode};
 use crate::session::Glance;
 use crate::wording::{self, without_commands};
-use muster_node::{CallId, Kind};
+use muster_node::{CallId, Kind, Name};
 use serde::Serialize;
 
 #[derive(Clone, PartialEq, Serialize)]
@@ -48,6 +48,8 @@ pub struct MemberRow {
     pub name: String,
     /// The name for a sentence, where no marks show.
     pub cited: String,
+    /// The name as a plain keyboard would type it, to search by.
+    pub spelling: String,
     /// What to ring, if this is somebody else of the organisation.
     pub callsign: Option<String>,
     pub marks: Vec<&'static str>,
@@ -215,6 +217,7 @@ fn people(
             id: id.clone(),
             name: call.vetting.title(name, id),
             cited: call.vetting.cite(name, id),
+            spelling: Name::plain(name),
             callsign,
             marks,
             me,
@@ -227,6 +230,7 @@ fn people(
         id: tag.clone(),
         name: tag.clone(),
         cited: tag.clone(),
+        spelling: Name::plain(tag),
         callsign: None,
         marks: vec!["dropped"],
         me: false,

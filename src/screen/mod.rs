@@ -167,6 +167,8 @@ impl Screens {
             Gesture::Order(call, order) => {
                 return self.ask(ControlRequest::Order { call: Some(call), order });
             }
+            // Only a page with no call offers it, so this one was sent before the page knew better.
+            Gesture::Start if !self.session.call(Session::glance)?.calls.is_empty() => {}
             Gesture::Start => {
                 return self.ask(ControlRequest::Call { title: None, ask: false, new: true });
             }

@@ -1,10 +1,11 @@
 //! What a session keeps track of in one call.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use muster_node::{
-    CallId, CallStatus, Channel, Context, DeviceId, Name, Phase, Poll, Refusal, Time, View,
+    CallId, CallStatus, Channel, Context, DeviceId, Motion, Name, Phase, Poll, Refusal, Time, View,
 };
 
 use super::hearing::SpeakerCounts;
@@ -37,6 +38,8 @@ pub struct ShownCall {
     pub overheard_by: Vec<DeviceId>,
     /// The barred members for whom the person has been told that the microphone is closed.
     pub withheld_from: Vec<String>,
+    /// How the subject of each open vote was last cited.
+    pub subjects: BTreeMap<DeviceId, String>,
     /// Whether people come in by ticket, so that each new one is printed unasked.
     pub invites: bool,
     /// Whether a ticket is to be printed as soon as there is one.
@@ -81,6 +84,7 @@ impl ShownCall {
             milestones: Milestones::default(),
             overheard_by: Vec::new(),
             withheld_from: Vec::new(),
+            subjects: BTreeMap::new(),
             invites: false,
             owes_ticket: false,
             ticket_round: 0,
@@ -154,6 +158,26 @@ impl ShownCall {
             None => names::tag(&poll.name, poll.subject),
         };
         PollReport::new(id, poll, me, subject)
+    }
+
+    /// News of a vote. Once it is carried, its subject's card no longer counts, so the result
+    /// names the subject as the question did.
+    pub fn follow_vote(
+        &mut self,
+        cx: &Context,
+        id: CallId,
+        poll: &Poll,
+        me: DeviceId,
+    ) -> PollReport {
+        let asked = self.subjects.remove(&poll.subject);
+        if poll.outcome == Some(true) && poll.motion == Motion::Expel {
+            let subject = asked.unwrap_or_else(|| names::tag(&poll.name, poll.subject));
+            return PollReport::new(id, poll, me, subject);
+        }
+        let report = self.question(cx, id, poll, me);
+        self.subjects
+            .extend(poll.outcome.is_none().then(|| (poll.subject, report.subject.clone())));
+        report
     }
 
     pub fn state(&self, cx: &Context, status: &CallStatus, me: DeviceId) -> CallState {

@@ -67,7 +67,7 @@ impl Session {
             // The others end the attempt, and are reported as its failure.
             Event::Refused(_) if matches!(entry.stage, CallStage::Joining(_)) => return,
             Event::Refused(refusal) => Report::Refused { why: refusal.into(), call },
-            Event::Poll(poll) => Report::Poll(entry.question(cx, id, &poll, self.device)),
+            Event::Poll(poll) => Report::Poll(entry.follow_vote(cx, id, &poll, self.device)),
             Event::RegroupOffered { successor } => {
                 Report::RegroupOffered { successor: successor.to_string(), call }
             }

@@ -12,6 +12,7 @@ use super::serving::ControlReply;
 use super::{CallRequest, Session, Subscriber};
 use crate::failure::{Failure, Reason};
 use crate::names::{find, tag};
+use crate::org::Vetting;
 use crate::report::Report;
 
 /// How long a command waits for a new ticket or for its vote to be counted.
@@ -77,9 +78,14 @@ impl Session {
                     return Err(CommandError::NotSeated.into());
                 }
                 self.open_microphone(cx, call)?;
-                let report = Arc::new(Report::Microphone { open: true, call: call.to_string() });
-                sink.send(report.clone());
-                self.audience.announce(report);
+                let barred = Vetting::barred(cx.peer, status);
+                if barred.is_empty() {
+                    let open = Arc::new(Report::Microphone { open: true, call: call.to_string() });
+                    sink.send(open.clone());
+                    self.audience.announce(open);
+                } else {
+                    sink.send(Report::Withheld { barred, call: call.to_string() });
+                }
                 if matches!(order, CallRequest::Urgent) {
                     self.press_urgent(cx, call);
                 }

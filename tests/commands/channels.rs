@@ -20,6 +20,8 @@ fn one_person_is_told_that_nobody_is_there_and_may_open_the_call() {
     assert_eq!(site.devices[0].ask(&["status"])["calls"][0]["call_name"], "MED-1");
 
     assert_eq!(site.devices[0].ask(&["join", "MED-1", "--open"])["call_name"], "MED-1");
+    let alone = || site.devices[0].words(&["status"]).contains(": Alone in the call.");
+    eventually(|| alone().then_some(()));
     let mut bob = site.start(1, &["join", "Med-1"]);
     bob.hears(&["Ann"]);
     assert!(!bob.printed("refused") && !bob.printed("moved") && !bob.printed("ticket"));
@@ -226,9 +228,29 @@ fn whoever_remembers_a_bar_is_told_that_the_microphone_is_closed_and_when_it_wor
     assert_eq!(ann.next("withheld")["barred"], serde_json::json!(["Eve"]));
     di.next("poll");
     assert!(!di.has_seen(|event| event["speakers"].to_string().contains("Ann")));
+    let mut talk = site.devices[0].run(&["talk"]);
+    assert_eq!(talk.next("withheld")["barred"], serde_json::json!(["Eve"]));
+    assert!(!talk.printed("microphone"));
     site.devices[3].ask(&["vote", "yes"]);
-    assert_eq!(ann.next("withheld")["barred"], serde_json::json!([]));
+    for process in [&mut ann, &mut talk] {
+        assert_eq!(process.next("withheld")["barred"], serde_json::json!([]));
+    }
     site.one_call(&[0, 3]);
+
+    // Ann's device said yes the second time, and did not ask her.
+    let approvals = |person: usize, count: usize| {
+        eventually(|| {
+            let log = site.devices[person].words(&["log", "--json"]);
+            let rows = log.lines().map(|row| serde_json::from_str::<Value>(row).unwrap());
+            let rows: Vec<_> = rows.filter(|row| row["event"] == "expelled").collect();
+            (rows.len() == count).then(|| rows[count - 1]["approved_by"].to_string())
+        })
+    };
+    assert!(!approvals(0, 2).contains("Ann"));
+    let in_dis_log = approvals(3, 1);
+    muster_known::issue("A device's own yes can be logged as its person's", "never asked", || {
+        assert!(!in_dis_log.contains("Ann"), "{in_dis_log} has somebody who was never asked");
+    });
 }
 
 fn seats(count: usize) -> impl Fn(&Value) -> bool {

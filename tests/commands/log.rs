@@ -71,7 +71,10 @@ fn the_log_tells_a_card_holder_from_a_guest_and_a_revocation_from_an_expulsion()
         }
     }
     assert_eq!(rows(&ann, &[])[0]["members"], json!(["Ann"]));
-    assert!(ann.words(&["log", "--csv"]).contains(",revoked,D-3\n"));
+    assert!(ann.words(&["log", "--csv"]).contains(",revoked,D-3,\"[verified] Ann"));
+    let expulsion = rows(&ann, &[]).into_iter().find(|row| row["event"] == "expelled").unwrap();
+    assert_eq!(expulsion["approved_by"], json!([]), "nobody was asked");
+    assert_eq!(expulsion["upheld_by"], json!(["Ann", "Bo"]));
 }
 
 #[test]

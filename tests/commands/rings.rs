@@ -56,10 +56,11 @@ fn each_way_to_fail_has_its_own_status() {
     assert_eq!(ben.ask(&["decline"])["state"], "declined");
     assert_eq!(declined.fails(30, "declined"), "Ben Okafor (LOG-2) declined");
 
-    let interrupted = ana.run(&["ring", "log-2"]);
+    let mut interrupted = ana.run(&["ring", "log-2"]);
     ring(&mut bens, "ringing");
     // Not SIGINT, which a shell makes its background jobs and their children ignore.
     interrupted.signal(Signal::SIGTERM);
+    interrupted.fails(35, "ring_cancelled");
     ring(&mut bens, "cancelled");
     assert!(ben.words(&["status"]).contains("Missed: Ana Silva (MED-1)"));
 
@@ -68,7 +69,8 @@ fn each_way_to_fail_has_its_own_status() {
     ana.ask(&["answer"]);
     assert_eq!(back.exit(), 0);
     assert_eq!(ben.ask(&["status"])["missed"], json!([]));
-    ben.run(&["ring", "MED-1"]).fails(32, "busy");
+    let busy = ben.run(&["ring", "MED-1"]).fails(32, "busy");
+    assert!(busy.starts_with("Ana Silva (MED-1) is already in a call or a ring"), "{busy}");
 }
 
 #[test]

@@ -17,6 +17,9 @@ fn an_urgent_press_is_told_to_everybody_once_and_logged() {
         let urgent = peer.next("urgent");
         assert_eq!((&urgent["name"], &urgent["device"]), (&json!("Ann"), &ann));
         assert_eq!(device.ask(&["status"])["calls"][0]["urgent"], json!([ann]));
+        let status = device.words(&["status"]);
+        let marked = Vec::from_iter(status.lines().filter(|line| line.contains("URGENT")));
+        assert!(marked.len() == 1 && marked[0].contains("Ann"), "{status}");
     }
     press.signal(Signal::SIGINT);
     peers[0].until("microphone", |event| event["open"] == false);

@@ -25,15 +25,19 @@ async function keepsInView(page, ...texts) {
 
 test("one of 60 is quick to find, and the state, a vote and the speaker stay in view", async (t) => {
   const ana = await new Peer(t, "Ana").start("call", "--call=North bridge");
-  const teams = Array.from({ length: 56 }, (_, at) => `TEAM-${at + 1}`);
+  const others = { lukasz: "Łukasz", oneil: "O’Neil", soren: "Søren" };
+  const teams = Array.from({ length: 53 }, (_, at) => `TEAM-${at + 1}`);
   const long = "लक्ष्मीनारायण वेंकटसुब्रमण्यम कृष्णमूर्ति";
   const jose = await ana.admit("José Núñez", "--audio=none");
-  for (const name of [long, ...teams.toReversed()]) await ana.invite(name, "--audio=none");
+  for (const name of [long, ...teams.toReversed(), ...Object.values(others)]) {
+    await ana.invite(name, "--audio=none");
+  }
   await ana.admit("Zoe", "--audio=none");
   const page = await ana.page();
   await sees(page, "60 in the call.");
   const names = () => page.locator(".name").allTextContents();
-  assert.deepEqual(await names(), ["Ana", "José Núñez", ...teams, "Zoe", long]);
+  const sorted = ["Ana", "José Núñez", ...Object.values(others), ...teams, "Zoe", long];
+  assert.deepEqual(await names(), sorted);
   await sees(page, "Hold to talk");
   await shoot(page, "crowd");
   await isUsable(page);
@@ -41,6 +45,10 @@ test("one of 60 is quick to find, and the state, a vote and the speaker stay in 
   await page.getByRole("searchbox").tap();
   await page.keyboard.type("nunez jo");
   assert.deepEqual(await names(), ["José Núñez"]);
+  for (const [typed, name] of Object.entries(others)) {
+    await page.getByRole("searchbox").fill(typed);
+    assert.deepEqual(await names(), [name]);
+  }
   await page.getByRole("searchbox").clear();
   assert.equal((await names()).length, 60);
 
@@ -90,9 +98,13 @@ test("two tablets with no card start and join a call without a command", async (
   await isUsable(bens);
   await enter("hello");
   await eventually("it says why not", () => bens.innerText("#notices"));
-  await button(anas, "Start a call").tap();
-  await button(anas, "Invite").tap();
+  // Both clicks come before the page hears of the call.
+  await button(anas, "Start a call").evaluate((start) => {
+    for (const _ of [1, 2]) start.dispatchEvent(new MouseEvent("click"));
+  });
+  await button(anas, "Invite").first().tap();
   await sees(anas, "Scan to join");
+  assert.equal(ana.ask("status").calls.length, 1);
   await enter(`Here it is: ${await anas.innerText(".ticket")}`);
   await sees(bens, "2 in the call.");
   for (const page of [anas, bens]) {
