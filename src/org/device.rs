@@ -23,6 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 pub fn init(path: &Path, words: &[String], replace: bool) -> Result<OrgReport, Failure> {
     let card: Card = files::read_words(words, Reason::BadCard)?.parse().map_err(bad_card)?;
+    crate::destination::conceal(words);
     if Home::peek_notices(path)?.iter().any(|notice| notice.device == card.credential().device) {
         return Err(muster_node::Refusal::Revoked.into());
     }

@@ -200,6 +200,20 @@ fn a_gateway_goes_on_sending_after_a_talk() {
 }
 
 #[test]
+fn a_gateway_goes_on_sending_after_an_urgent_press_has_run_out() {
+    let [ann, radio] = ["Ann", "Radio"].map(Device::new);
+    let (mut anns, ticket) = ann.call(&[]);
+    let mut command = peer(&radio, &["join", &ticket, "--mic", "-"]);
+    command.stdin(std::fs::File::open("/dev/zero").unwrap());
+    let _gateway = Process::spawn(command);
+    anns.hears(&["Radio"]);
+    assert_eq!(radio.run(&["talk", "--urgent"]).exit(), 0);
+    let frames = || ann.ask(&["status"])["calls"][0]["speakers"][0]["frames"].as_u64().unwrap();
+    let before = frames();
+    eventually(|| (frames() > before + 150).then_some(()));
+}
+
+#[test]
 fn raw_sound_can_be_added_to_a_file() {
     let log = Device::new("Log");
     let path = log.home.with_file_name("call.raw");

@@ -62,6 +62,12 @@ impl Window {
         self.keys.write_all(keys.as_bytes()).unwrap();
     }
 
+    /// Begins an escape sequence, as Alt-[ does, and never ends it.
+    fn breaks_off(&mut self) {
+        self.types("\x1b[");
+        eventually(|| (rustix::io::ioctl_fionread(&self.terminal) == Ok(0)).then_some(()));
+    }
+
     fn stall(&self) {
         tcflow(&self.terminal, Action::OOff).unwrap();
     }
@@ -126,4 +132,19 @@ fn a_peer_that_is_told_to_outlive_its_window_goes_on_muted_and_at_rest() {
     window.anns.hears(&[]);
     eventually(|| (!reads_keys()).then_some(()));
     assert_eq!(window.devices[1].ask(&["status"])["calls"][0]["number"], 2);
+}
+
+#[test]
+fn a_window_that_closes_in_half_an_escape_sequence_leaves_the_peer_muted_and_at_rest() {
+    let mut window = Window::open("trap '' HUP");
+    window.open_microphone();
+    window.breaks_off();
+    drop(window.keys);
+    window.anns.hears(&[]);
+    let tasks = format!("/proc/{}/task", window.bobs.child.id());
+    let spins = || {
+        let stats = fs::read_dir(&tasks).unwrap().flatten().map(|task| task.path().join("stat"));
+        stats.flat_map(fs::read_to_string).any(|stat| stat.contains("(muster-input) R"))
+    };
+    eventually(|| (0..100).all(|_| !spins()).then_some(()));
 }

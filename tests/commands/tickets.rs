@@ -183,3 +183,15 @@ fn other_users_cannot_read_the_ticket_in_the_list_of_processes() {
     assert!(!listed.contains(start) && !listed.contains(end), "{listed}");
     assert!(listed.contains("\0join\0") && listed.contains("\0--name\0Bob\0"), "{listed}");
 }
+
+#[test]
+fn nor_can_they_read_a_card_while_init_waits_for_the_disk() {
+    let (ann, new) = (Device::enrolled("Ann", "A1", ""), Device::new("new"));
+    let card = std::fs::read_to_string(ann.home.join("card")).unwrap();
+    std::fs::create_dir_all(new.home.join("calls")).unwrap();
+    let stall = new.home.join("calls/notices");
+    assert!(std::process::Command::new("mkfifo").arg(stall).status().unwrap().success());
+    let init = new.run(&["init", &card]);
+    let listed = || std::fs::read_to_string(format!("/proc/{}/cmdline", init.child.id())).unwrap();
+    crate::support::eventually(|| listed().contains(&"x".repeat(card.len())).then_some(()));
+}
