@@ -20,7 +20,7 @@ and the other is mended from that one.
 
 **A disk that stays full** until the process ends still lost `left-channels`, and failed the `leave`. Now `left-channels.new`
 holds 4 KB in hand. A setting is written over its draft, which needs no new block, and a fresh draft takes the block that the
-old list frees. A file system that never writes in place gives no such room, and there `leave` fails and says so.
+old list frees. So the list exists from the first start: without that, the second `leave` failed on a real tmpfs. A file system that never writes in place gives no such room, and there `leave` fails and says so.
 
 **Tests.** `a_leave_is_saved_in_room_that_was_set_aside`, `crates/node/tests/store/failing.rs`, and `what_the_disk_refuses_is_reported_and_saved_later` in
 `tests/commands/damage.rs`. A folder in the place of a draft fails a write without root.

@@ -1,7 +1,8 @@
 //! Keeping a peer that is up on every channel of its card, except those that the person has left.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use muster_node::{
@@ -32,15 +33,20 @@ pub struct Standby {
 impl Standby {
     /// If the list is damaged, it stays out of every channel: any of them may have been left.
     pub fn new(home: &Home, damaged: &mut Vec<DamagedSetting>) -> Self {
-        let left = match read_setting(home.path(), LEFT) {
+        let list = read_setting(home.path(), LEFT);
+        // Even an empty list takes room, which it gives to the draft after next. If the disk is full
+        // already, that must not keep anybody from talking.
+        let _ = home.card().map(|_| match list {
+            Ok(None) => keep(home.path(), ""),
+            _ => reserve_setting(home.path(), LEFT),
+        });
+        let left = match list {
             Ok(list) => list.iter().flat_map(|it| it.lines()).flat_map(str::parse).collect(),
             Err(damage) => {
                 damaged.push(damage);
                 home.card().iter().flat_map(|card| card.channels()).cloned().collect()
             }
         };
-        // A full disk must not keep anybody from talking.
-        let _ = home.card().map(|_| reserve_setting(home.path(), LEFT));
         Self { home: home.path().to_owned(), left, asked: BTreeMap::new(), changed: false }
     }
 
@@ -49,12 +55,15 @@ impl Standby {
         if self.changed {
             let lines: String = self.left.iter().map(|channel| format!("{channel}\n")).collect();
             let home = self.home.clone();
-            cx.keep(LEFT, move || {
-                save_setting(&home, LEFT, &lines).inspect(|()| _ = reserve_setting(&home, LEFT))
-            });
+            cx.keep(LEFT, move || keep(&home, &lines));
         }
         std::mem::take(&mut self.changed)
     }
+}
+
+/// Saves the list, and sets room aside for the next if there is any.
+fn keep(home: &Path, lines: &str) -> io::Result<()> {
+    save_setting(home, LEFT, lines).inspect(|()| _ = reserve_setting(home, LEFT))
 }
 
 impl Session {

@@ -125,6 +125,7 @@ fn no_command_waits_for_ever_for_a_disk_that_has_stalled() {
     fs::remove_file(&list).unwrap();
     let _running = ann.up(&[]);
     ann.ask(&["status"]);
+    fs::remove_file(&list).unwrap();
     // Whoever opens a pipe that has no other end waits, as on a disk that has stalled.
     assert!(Command::new("mkfifo").arg(&list).status().unwrap().success());
     let mut leave = ann.run(&["leave", "MED-1"]);
@@ -142,6 +143,7 @@ fn a_leave_is_saved_in_room_that_was_set_aside() {
     for (channel, list) in [("MED", "MED\n"), ("LOG", "LOG\nMED\n")] {
         let mut room = fs::File::open(ann.home.join("left-channels.new")).unwrap();
         assert!(room.metadata().unwrap().len() >= 1_024);
+        assert!(ann.home.join("left-channels").exists(), "it would free no room for the next");
         ann.ask(&["leave", channel]);
         assert_eq!(read_setting(&ann.home, "left-channels").unwrap().unwrap(), list);
         assert!(std::io::read_to_string(&mut room).unwrap().starts_with(list));
