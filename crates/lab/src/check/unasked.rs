@@ -130,7 +130,9 @@ fn follows_majority(case: &Case, who: CastIndex, call: CallId, at: Micros) -> bo
         let mut notes = case.cast[member].notes_until(at).iter();
         notes.any(|it| it.call == call && matches!(it.note, Note::Moved(_)))
     };
-    let reached = |member| case.world.time(at - LATELY..at, |it| it.reach(who, member)) > 0;
+    // It may have been suspended until just now.
+    let reached =
+        |member| member == who || case.world.time(at - LATELY..at, |it| it.reach(who, member)) > 0;
     let members = || view.seats.keys().copied();
     members().any(has_moved)
         && 2 * members().filter(|&it| has_moved(it) || reached(it)).count() > view.seats.len()

@@ -182,6 +182,17 @@ fn newcomers_open_no_call_beside_the_record_of_one() {
     });
 }
 
+/// The sleeper answers the knocks that have waited for it before it finds that it has no quorum.
+#[test]
+fn a_sponsor_who_has_slept_keeps_nobody_from_being_told() {
+    for_seeds(0..8, |seed| {
+        let mut call = by_ticket(3, seed);
+        call.split(&["0,1", "2"]).advance(4_000).make("1", "pause").make("0", "kill");
+        call.heal().restart("2", "intact").advance(2_500).make("1", "resume").advance(100);
+        are_told(&mut call, "1,2").talk_by_regrouping("1,2", SOON);
+    });
+}
+
 #[test]
 fn asking_to_open_again_and_again_does_not_put_it_off() {
     let mut site = site(3, 1);
