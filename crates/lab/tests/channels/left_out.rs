@@ -7,7 +7,7 @@ use muster_lab::sim::{Incident, Options, Sim};
 use muster_node::Opening::{Alone, WithCompany};
 use muster_node::{CommandError, Peer, Refusal, Sabotage, Trace};
 
-use crate::{MED, UNNOTICED, expel, follow, for_seeds, gather, open, refusal, site};
+use crate::{MED, UNNOTICED, expel, follow, for_seeds, gather, open, refusal, site, site_with};
 
 /// The longest that anybody may be left out untold, and the time to be one call again.
 const SOON: u64 = 3_000;
@@ -191,6 +191,31 @@ fn a_sponsor_who_has_slept_keeps_nobody_from_being_told() {
         call.heal().restart("2", "intact").advance(2_500).make("1", "resume").advance(100);
         are_told(&mut call, "1,2").talk_by_regrouping("1,2", SOON);
     });
+}
+
+/// Those who have moved still answer in the old call, so for a moment it seems to have its quorum.
+#[test]
+fn an_offer_that_was_made_at_a_heal_can_be_taken() {
+    let is_withdrawn = |seed: &u64| {
+        let mut site = site_with(6, *seed, "delay_ms = 1");
+        gather(&mut site, "0-5");
+        site.split(&["0-2", "3-5"]).advance(3_000).command(0, Peer::regroup).unwrap();
+        _ = [1, 2].map(|person| follow(site.advance(500), person));
+        site.advance(20 * seed).heal();
+        let mut offered = [false; 6];
+        let withdrawn = (0..200).find_map(|_| {
+            site.advance(5);
+            (3..6).find(|&person| {
+                let offer = site.status(person).unwrap().regroup_offer.is_some();
+                std::mem::replace(&mut offered[person], offer) && !offer
+            })
+        });
+        let Some(person) = withdrawn else { return false };
+        site.command(person, Peer::regroup).unwrap();
+        site.talk_by_regrouping("0-5", BY_HAND);
+        true
+    };
+    assert!((0..40).filter(is_withdrawn).count() > 0);
 }
 
 #[test]
