@@ -16,10 +16,12 @@ from running import Story, parse, play_isolated, played_inside
 
 # Longest first. They mostly wait.
 SHARING: list[Story] = [
+    leaks.old_disks_race,
     gaps.listener_without_multicast,
     gaps.base_on_two_networks,
     wedges.newcomers_freeze,
     wedges.stranded_by_a_bar,
+    wedges.stranded_by_a_refused_bar,
     words.heard_by_while_merging,
     wedges.rejoin_while_cut_off,
     leaks.dropped_hears_on,
@@ -39,8 +41,8 @@ IN_PAIRS: list[Story] = [
     gaps.restarts_twice,
     words.long_mdns,
 ]
-# One shows its bug only by chance, and one needs three cores to itself.
-ON_REQUEST: list[Story] = [leaks.old_disks_race, gaps.crowded_radio]
+# It needs three cores to itself.
+ON_REQUEST: list[Story] = [gaps.crowded_radio]
 STORIES = {story.__name__: story for story in SHARING + IN_PAIRS + ON_REQUEST}
 
 

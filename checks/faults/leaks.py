@@ -5,7 +5,7 @@ import subprocess
 import time
 
 from air import Air
-from marks import demand, issue
+from marks import demand
 from network import Network
 from office import CHANNEL, Office, introduce
 from peer import Peer
@@ -64,7 +64,6 @@ def minority_admits(scene: Scene) -> None:
         demand(scene, text, not views and not frames, f"{views} views, and {frames} frames")
 
 
-@issue("A microphone moves unasked", "both end up in the live call")
 def old_disks_race(scene: Scene) -> None:
     """Two come back with disks on which they were the whole call, while six others go on."""
     office = Office(scene)

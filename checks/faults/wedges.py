@@ -109,11 +109,15 @@ def rejoin_while_cut_off(scene: Scene) -> None:
         demand(scene, "she hears Ben, who is beside her", frames > 100, figure)
 
 
-@issue(
-    "Calls stay stuck or apart",
-    "they hear each other, or Eli is still asked and `regroup` claims no success",
-)
 def stranded_by_a_bar(scene: Scene) -> None:
+    meet_the_barred(scene, "yes")
+
+
+def stranded_by_a_refused_bar(scene: Scene) -> None:
+    meet_the_barred(scene, "no")
+
+
+def meet_the_barred(scene: Scene, answer: str) -> None:
     """Ana's team expels Max, and dies. She meets Eli, who has opened the channel with Max."""
     ana, ben, cy, outcast, eli = everybody = card_holders(scene, "Ana Ben Cy Max Eli")
     with Network(scene, everybody, [], tapped=False) as network:
@@ -129,13 +133,15 @@ def stranded_by_a_bar(scene: Scene) -> None:
         for _ in range(2):
             press(ana, [eli])
             time.sleep(3)
-        status = scene.regroup(ana)
+        scene.regroup(ana)
         time.sleep(5)
-        frames = press(ana, [eli]) + press(eli, [ana], "--urgent")
+        [to_max], [to_ana] = press(ana, [outcast]), press(eli, [ana], "--urgent")
         is_asked = bool(call_status(eli)["polls"])
-        demand(
-            scene,
-            "they hear each other, or Eli is still asked and `regroup` claims no success",
-            min(frames) > 50 or (is_asked and status != 0),
-            f"frames of 100 each way: {frames}; Eli is asked: {is_asked}; `regroup` gave {status}",
-        )
+        text = "after `regroup` she hears Eli, he is asked about Max, and Max hears nothing of her"
+        figure = f"{to_ana} frames of 100 from Eli, {to_max} to Max, and Eli is asked: {is_asked}"
+        demand(scene, text, to_ana > 50 and is_asked and not to_max, figure)
+        eli.command("vote", answer)
+        time.sleep(2)
+        frames = press(ana, [eli]) + press(eli, [ana])
+        text = "once Eli has voted they hear each other"
+        demand(scene, text, min(frames) > 50, f"then {frames} each way")
