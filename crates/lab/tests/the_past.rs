@@ -1,7 +1,7 @@
 //! A peer takes no sound that is older than its knowledge of a listener.
 
 use muster_lab::sim::Incident;
-use muster_node::{Frame, Time};
+use muster_node::{Frame, SpeakError, Time};
 
 fn call_of(peers: &str) -> Incident {
     let mut call = Incident::by_hand(6);
@@ -18,8 +18,11 @@ fn now(call: &mut Incident) -> Time {
 fn takes(call: &mut Incident, speaker: usize, began: Time) -> bool {
     call.command(speaker, |peer, now, id| {
         let frame = Frame { sequence: (now.as_micros() / 20_000) as u32, payload: vec![0; 80] };
-        let refusal = peer.speak(now, id, &frame, began).err();
-        refusal.inspect(|stale| peer.speak(now, id, &frame, stale.mark).unwrap()).is_none()
+        let spoken = peer.speak(now, id, &frame, began);
+        if let Err(SpeakError::Stale(stale)) = spoken {
+            peer.speak(now, id, &frame, stale.mark).unwrap();
+        }
+        spoken.is_ok()
     })
 }
 

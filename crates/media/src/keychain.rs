@@ -24,6 +24,8 @@ const MAX_STAGED: usize = 8;
 pub struct Keychain {
     pub me: Holder,
     pub companions: Companions,
+    /// The members and companions who get none of our frames, whatever the views say.
+    shut_out: Vec<DeviceId>,
     certified: Option<Arc<View>>,
     /// Who is seated in `certified`.
     members: LiteMap<Incarnation, DeviceId>,
@@ -47,7 +49,24 @@ impl Keychain {
     pub fn new(me: Holder) -> Self {
         let (companions, certified, members, adopted, adopted_at, seated_since, keys) =
             Default::default();
-        Self { me, companions, certified, members, adopted, adopted_at, seated_since, keys }
+        let shut_out = Vec::new();
+        Self {
+            me,
+            companions,
+            shut_out,
+            certified,
+            members,
+            adopted,
+            adopted_at,
+            seated_since,
+            keys,
+        }
+    }
+
+    /// Notes which of the members and companions pass `test`.
+    pub fn shut_out(&mut self, test: impl Fn(&DeviceId) -> bool) {
+        let companions = self.companions.all().map(|(_, device)| device);
+        self.shut_out = self.members.values().copied().chain(companions).filter(test).collect();
     }
 
     /// Takes the key of a proposed view.
@@ -161,21 +180,26 @@ impl Keychain {
 
     /// Those of `view` who may get our frames as members.
     pub fn audience(&self, view: &View) -> Seats {
-        Seats::matching(view, |it| it.incarnation != self.me.1 && !self.is_leaving(&it.device))
+        let gets = |device| !self.is_leaving(&device) && !self.shut_out.contains(&device);
+        Seats::matching(view, |it| it.incarnation != self.me.1 && gets(it.device))
     }
 
     /// The companions who may get our frames, each with a view that seats us both.
     pub fn companion_audiences(&self, now: Time, links: &Links) -> Vec<(Arc<View>, Seats)> {
-        match self.seated_in() {
-            Some(_) => Vec::new(),
-            None => self.companions.audiences(now, links, |peer| self.is_member(peer)),
+        if self.seated_in().is_some() {
+            return Vec::new();
         }
+        let mut all = self.companions.audiences(now, links, |peer| self.is_member(peer));
+        for (view, seats) in &mut all {
+            *seats = seats.filter(view, |seat| !self.shut_out.contains(&seat.device));
+        }
+        all
     }
 
     /// The device of `peer`, if it may be sent our frames and their keys.
     pub fn listener(&self, peer: &Incarnation) -> Option<DeviceId> {
         let allowed = self.seated_in().is_none() || self.is_member(peer);
-        self.with(ViewNumber::default(), peer).filter(|_| allowed)
+        self.with(ViewNumber::default(), peer).filter(|it| allowed && !self.shut_out.contains(it))
     }
 
     /// Whether another's frame of `view` may be passed to `peer`, who has a seat in that view.

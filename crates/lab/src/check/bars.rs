@@ -153,33 +153,18 @@ fn is_withheld(
         && !drawn_keys(listener).any(|held| drawn_keys(speaker).any(|own| own == held))
 }
 
-/// Since when that life of the peer has known of each bar: from a call that has seated it, or that an
+/// Since when that life of the peer has known of each bar: from a view that it believed, or that an
 /// earlier life saved on the disk that it still has.
 pub fn known_bars(case: &Case, who: CastIndex, life: usize) -> BTreeMap<DeviceId, Micros> {
     let witness = &case.cast[who];
     let restarts = &witness.part.restarts[..life.min(witness.part.restarts.len())];
     let same_disk = restarts.iter().rposition(|(_, disk)| *disk != DiskState::Intact);
     let earlier = same_disk.map_or(0, |at| at + 1)..life;
-    let (mut known, mut records) = (BTreeMap::new(), BTreeSet::new());
+    let mut known = BTreeMap::new();
     for noted in &witness.notes {
         let saved = matches!(noted.note, Note::Saved(_)) && earlier.contains(&noted.life);
         let id = noted.note.committed().filter(|_| saved || noted.life == life);
         let view = id.and_then(|id| case.chain.get(noted.call, id.number).filter(|it| it.id == id));
-        match noted.note {
-            Note::Saved(_) | Note::Restored(_) => _ = records.insert((noted.life, noted.call)),
-            Note::Forgot => _ = records.remove(&(noted.life, noted.call)),
-            _ => {}
-        }
-        // A stranger has only somebody's word for a view, and must not take lasting bars from it.
-        // Nor is it seated by a view that still lists it from before it hung up.
-        let seated = |view: &Commit| {
-            let mut notes = witness.notes_until(noted.at).iter().rev();
-            let now =
-                notes.find(|it| it.call == noted.call && matches!(it.note, Note::Incarnation(_)));
-            let seat = view.view.seat(&witness.device).map(|it| Note::Incarnation(it.incarnation));
-            seat.is_some() && seat == now.map(|it| it.note)
-        };
-        let view = view.filter(|it| records.contains(&(noted.life, noted.call)) || seated(it));
         for device in view.iter().flat_map(|commit| commit.view.barred.iter()) {
             known.entry(*device).or_insert(noted.at);
         }

@@ -1,7 +1,9 @@
 //! Cards and notices: who looks verified, how a notice spreads, and what it can and cannot do.
 
 use muster_lab::sim::Incident;
-use muster_node::{Authority, Digest, Ending, Notice, Opening, Person, Phase, Random, Refusal};
+use muster_node::{
+    Authority, Digest, Ending, Event, Notice, Opening, Person, Phase, Random, Refusal,
+};
 
 use crate::{UNNOTICED, bars, endings};
 
@@ -93,7 +95,7 @@ fn a_notice_outlives_a_power_cut_and_shuts_the_door_of_another_call() {
 }
 
 #[test]
-fn a_cut_off_side_says_that_the_lost_device_hears_it_until_the_heal() {
+fn a_cut_off_side_sends_the_lost_device_nothing_and_warns_of_it_until_the_heal() {
     let mut call = people(7);
     gather(&mut call, 7).split(&["0-3", "4-6"]).becomes_call_of("0-3", 4_000);
     let frozen = call.view_number(4);
@@ -101,7 +103,8 @@ fn a_cut_off_side_says_that_the_lost_device_hears_it_until_the_heal() {
     // For longer than a question lives.
     call.advance(310_000);
     assert_eq!((call.phase(5), call.view_number(5)), (Some(Phase::CutOff), frozen));
-    assert!(call.hears(6, 5) && overheard(&mut call, 4) && overheard(&mut call, 5));
+    assert!(call.all_hear("4,5") && !call.hears(6, 4) && !call.hears(6, 5));
+    assert!(overheard(&mut call, 4) && overheard(&mut call, 5));
     assert_eq!(held(&mut call, 0), 0);
 
     call.heal().within(3_000, |call| bars(call, 0, 6));
@@ -125,9 +128,16 @@ fn holders_who_are_a_minority_remove_nobody_until_a_guest_agrees() {
     gather(&mut call, 5);
     give(&mut call, 0, [notice_about(2)]);
     call.advance(5_000);
-    assert!(call.is_call_of("0-4") && overheard(&mut call, 1));
+    // Only the guests, who have no notice, still talk to it.
+    let stays = |call: &mut Incident| {
+        let hears = [0, 1, 3, 4].map(|speaker| call.hears(2, speaker));
+        call.members(0).len() == 5
+            && call.all_hear("0,1,3,4")
+            && hears == [false, false, true, true]
+    };
+    assert!(stays(&mut call) && overheard(&mut call, 1));
     call.vote("3,4", false).advance(30_000);
-    assert!(call.is_call_of("0-4") && call.status(3).unwrap().polls.is_empty());
+    assert!(stays(&mut call) && call.status(3).unwrap().polls.is_empty());
     call.within(40_000, |call| !call.status(3).unwrap().polls.is_empty());
     call.advance(500).vote("3", true).becomes_call_of("0,1,3,4", 1_000);
 }
@@ -214,4 +224,25 @@ fn a_lost_tablet_is_put_out_whatever_else_goes_wrong() {
         // Frames that left before the removal may take 20 ms to arrive.
         assert!(call.advance(20).are_apart(&rest.join(","), &lost.to_string()));
     }
+}
+
+/// Peers 3 and 4 learn that they were dropped, from a member who cannot seat them.
+#[test]
+fn a_revoked_companion_hears_nothing_and_raises_no_alarm() {
+    let mut call = people(5);
+    gather(&mut call, 5).split(&["0-2", "3,4"]).becomes_call_of("0-2", 5_000);
+    call.make("1,2", "kill").heal();
+    assert!(call.advance(3_000).all_hear("3,4"));
+    give(&mut call, 3, [notice_about(4)]);
+    call.take_events();
+    call.command(4, |peer, _, id| peer.set_urgent(id, true));
+    assert!(call.advance(1_000).are_apart("3", "4"));
+    assert!(!call.take_events().iter().any(|event| matches!(event, (3, Event::Urgent(_)))));
+}
+
+#[test]
+fn a_revoked_member_that_cannot_be_put_out_is_sent_nothing() {
+    let mut call = people(2);
+    give(gather(&mut call, 2), 0, [notice_about(1)]);
+    assert!(!call.advance(1_000).hears(1, 0) && overheard(&mut call, 0));
 }

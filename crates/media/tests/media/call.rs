@@ -338,7 +338,7 @@ impl Peer {
         }
         while let Some(event) = self.media.poll_event() {
             match event {
-                MediaEvent::Play(speaker, played) => {
+                MediaEvent::Play(speaker, played, _) => {
                     let speaker = peer_of(&speaker);
                     assert_eq!(played, frame(speaker, played.sequence), "not what was said");
                     let before = self.played.insert((speaker, played.sequence), now);

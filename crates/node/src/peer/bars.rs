@@ -52,6 +52,11 @@ impl Peer {
             if let Some(barred) = self.calls[at].new_bars.take() {
                 self.keep_bars(self.calls[at].id(), &barred, false);
             }
+            // The people have said yes, and whoever goes may never learn how the vote ended.
+            let call = &self.calls[at];
+            if !(call.is_shown() && call.membership.is_off_hook()) {
+                self.keep_bars(call.id(), &call.membership.doubted(), false);
+            }
         }
     }
 

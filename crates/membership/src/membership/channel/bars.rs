@@ -50,6 +50,11 @@ impl Membership {
             || self.doubts(device)
     }
 
+    /// Those whom our last vote would expel.
+    pub fn doubted(&self) -> Vec<DeviceId> {
+        self.voter.acceptor().doubted()
+    }
+
     /// All whom we shut out, oldest first, for a call that we found. Of the revoked it has only
     /// those who could return on their own signatures: the door refuses the rest.
     pub(in crate::membership) fn all_shut_out(&self) -> Vec<DeviceId> {
@@ -59,7 +64,7 @@ impl Membership {
         });
         let voted = self.view().into_iter().flat_map(|view| view.barred.iter());
         let barred = voted.chain(self.lasting_bars()).copied();
-        let named = barred.chain(listed).chain(self.voter.acceptor().doubted());
+        let named = barred.chain(listed).chain(self.doubted());
         let mut seen = BTreeSet::new();
         named.filter(|device| self.shuts_out(device) && seen.insert(*device)).collect()
     }

@@ -1,123 +1,101 @@
 //! While people move between related calls, one frame can come through both. It is played once.
+//!
+//! A speaker marks such frames with its [`Life`], in which no two have one number. So a window of
+//! numbers tells a copy, however late it comes, and the frames of a restarted speaker are not taken for any.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
-use muster_link::{CallId, DeviceId, Time, ms};
-use muster_media::Frame;
+use muster_link::{CallId, DeviceId, Time, Window};
+use muster_media::Life;
 
-/// Longer than a copy can wait for its key.
-const REMEMBER_FOR: Duration = ms(3_000);
-/// A copy can also wait for as long as we are suspended, or its speaker is. So a longer break
-/// between two frames of a speaker ages what is remembered of it by only this much.
-const LONGEST_STEP: Duration = ms(500);
-/// A new move forgets the speakers who have been silent this long.
-const GONE_AFTER: Duration = ms(3_600_000);
+use crate::Peer;
 
-/// The original call, and the speaker's device.
-type SpeakerId = (CallId, DeviceId);
-/// A frame's sequence number and a hash of its sound, since a speaker that restarts counts anew.
-type FrameId = (u32, u64);
+/// The most lives that are remembered, of which the longest unheard goes.
+const MAX_LIVES: usize = 512;
 
-/// The frames lately played during a move.
-#[derive(Default)]
-pub(in crate::peer) struct Overlap {
-    speakers: BTreeMap<SpeakerId, PlayedFrames>,
-    /// Frames that came before a move ended may be played after.
-    watch_until: Time,
-}
+/// A family of calls, and one life of a speaker there.
+type Voice = (CallId, DeviceId, Life);
 
-/// Those of one speaker.
-#[derive(Default)]
-struct PlayedFrames {
-    ids: BTreeSet<FrameId>,
-    /// The same, oldest first, with the time played until then.
-    by_age: VecDeque<(Duration, FrameId)>,
-    /// How long its frames have been played, and when the last was.
-    clock: (Duration, Time),
-}
+/// The marked frames that have been played. Clones are the same, and each call has one.
+#[derive(Clone, Default)]
+pub(in crate::peer) struct Overlap(Arc<Mutex<BTreeMap<Voice, (Time, Window)>>>);
 
 impl Overlap {
-    /// Notes that a move is under way.
-    pub fn watch(&mut self, now: Time) {
-        if now >= self.watch_until {
-            self.speakers.retain(|_, played| now - played.clock.1 < GONE_AFTER);
+    /// Whether the frame of this number has been played. If not, it now counts as played.
+    pub fn repeats(&self, now: Time, voice: Voice, sequence: u32) -> bool {
+        let mut voices = self.0.lock().expect("only one thread has it");
+        let (heard_at, played) = voices.entry(voice).or_insert_with(|| (now, Window::new(0)));
+        *heard_at = now;
+        if played.has_seen(sequence.into()) {
+            return true;
         }
-        self.watch_until = now + REMEMBER_FOR;
-    }
-
-    pub fn is_idle(&self, now: Time) -> bool {
-        now >= self.watch_until && self.speakers.is_empty()
-    }
-
-    /// Whether `frame` has been played. If not, it now counts as played.
-    pub fn repeats(&mut self, now: Time, speaker: SpeakerId, frame: &Frame) -> bool {
-        let watching = now < self.watch_until;
-        if !watching && !self.speakers.contains_key(&speaker) {
-            return false;
+        played.insert(sequence.into());
+        if voices.len() > MAX_LIVES {
+            let oldest = voices.iter().min_by_key(|(_, (at, _))| *at).map(|(voice, _)| *voice);
+            oldest.inspect(|voice| _ = voices.remove(voice));
         }
-        let played = self.speakers.entry(speaker).or_default();
-        played.age(now);
-        let sound = BuildHasherDefault::<DefaultHasher>::new().hash_one(&frame.payload);
-        let id = (frame.sequence, sound);
-        let repeats = played.ids.contains(&id);
-        if watching && !repeats {
-            played.ids.insert(id);
-            played.by_age.push_back((played.clock.0, id));
-        } else if played.ids.is_empty() {
-            self.speakers.remove(&speaker);
-        }
-        repeats
+        false
     }
 }
 
-impl PlayedFrames {
-    fn age(&mut self, now: Time) {
-        let clock = self.clock.0 + (now - self.clock.1).min(LONGEST_STEP);
-        self.clock = (clock, now);
-        while let Some((_, old)) = self.by_age.pop_front_if(|(at, _)| clock - *at > REMEMBER_FOR) {
-            self.ids.remove(&old);
+impl Peer {
+    /// Marks the next frame of each call whose relative may carry it too.
+    pub(in crate::peer) fn mark_overlaps(&mut self, now: Time) {
+        let family = |it: &super::Call| it.membership.view().map(|_| it.membership.family());
+        for at in 0..self.calls.len() {
+            let own = family(&self.calls[at]);
+            if own.is_some() && self.calls.iter().filter(|it| family(it) == own).count() > 1 {
+                // Any one of our incarnations is new at each start.
+                let [a, b, c, d, ..] = self.calls[at].membership.links().incarnation().0;
+                self.calls[at].media.speak_twice(now, *self.life.get_or_insert(Life([a, b, c, d])));
+            }
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use muster_link::ms;
+
     use super::*;
 
     /// Whether a frame that comes after `millis` is a repeat.
-    fn repeats(overlap: &mut Overlap, millis: u64, speaker: u8, sequence: u32, sound: u8) -> bool {
-        let speaker = (CallId([0; 16]), DeviceId([speaker; 32]));
-        let frame = Frame { sequence, payload: vec![sound] };
-        overlap.repeats(Time::default() + ms(millis), speaker, &frame)
+    fn repeats(overlap: &Overlap, millis: u64, speaker: u8, life: u8, sequence: u32) -> bool {
+        let voice = (CallId([0; 16]), DeviceId([speaker; 32]), Life([life; 4]));
+        overlap.repeats(Time::default() + ms(millis), voice, sequence)
     }
 
     /// A move in which frame 1 of speaker 0 has been played.
     fn moving() -> Overlap {
-        let mut overlap = Overlap::default();
-        overlap.watch(Time::default());
-        assert!(!repeats(&mut overlap, 0, 0, 1, 0));
+        let overlap = Overlap::default();
+        assert!(!repeats(&overlap, 0, 0, 0, 1));
         overlap
     }
 
     #[test]
-    fn a_copy_that_outwaits_a_suspension_is_still_a_repeat() {
-        let mut overlap = moving();
-        assert!(repeats(&mut overlap, 60_000, 0, 1, 0));
-        (0..200).for_each(|n| _ = repeats(&mut overlap, 60_000 + 20 * n, 0, 2, 0));
-        assert!(overlap.is_idle(Time::default() + ms(64_000)));
-    }
-
-    #[test]
-    fn a_copy_from_a_speaker_that_was_suspended_while_others_talked_is_a_repeat() {
-        let mut overlap = moving();
-        (0..500).for_each(|n| assert!(!repeats(&mut overlap, 20 * u64::from(n), 1, n, 0)));
-        assert!(repeats(&mut overlap, 10_000, 0, 1, 0));
+    fn a_copy_is_a_repeat_however_long_it_has_waited_and_whoever_has_talked() {
+        let overlap = moving();
+        for (speaker, sequence) in (2..2_000).flat_map(|it| [(0, it), (1, it)]) {
+            assert!(!repeats(&overlap, 20 * u64::from(sequence), speaker, 0, sequence));
+            assert!(repeats(&overlap, 20 * u64::from(sequence), 0, 0, 1));
+        }
+        assert!(repeats(&overlap, 86_400_000, 0, 0, 1));
     }
 
     #[test]
     fn a_speaker_that_restarts_and_counts_anew_is_heard() {
-        assert!(!repeats(&mut moving(), 10_000, 0, 1, 7));
+        let overlap = moving();
+        assert!(!repeats(&overlap, 1_000, 0, 1, 1) && repeats(&overlap, 1_000, 0, 0, 1));
+    }
+
+    #[test]
+    fn the_longest_unheard_are_forgotten() {
+        let overlap = moving();
+        for at in 1..1_000 {
+            assert!(!repeats(&overlap, at, 1 + (at / 256) as u8, at as u8, 1));
+        }
+        assert_eq!(overlap.0.lock().unwrap().len(), MAX_LIVES);
+        assert!(repeats(&overlap, 1_000, 4, 999_u64 as u8, 1));
     }
 }

@@ -3,7 +3,6 @@
 //! For a few seconds the peer is in both. It speaks in the old call to all who have not moved
 //! too, and keeps its seat there, so that it can go back at once if that call wins after all.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use muster_link::{CallId, Time, ms};
@@ -48,14 +47,15 @@ impl Peer {
             return true;
         };
         let (here, there) = (old.membership.status(now).in_touch, next.membership.status(now));
-        let mut shut_out = next.membership.view().map(|it| it.barred.clone()).unwrap_or_default();
         for revoked in old.membership.revoked_listeners() {
-            if !old.shut_out.contains(&revoked.device) {
+            if !old.told.contains(&revoked.device) {
+                old.told.push(revoked.device);
                 old.membership.tell_revoked(now, &revoked);
             }
-            Arc::make_mut(&mut shut_out).push(revoked.device);
         }
-        old.shut_out = shut_out;
+        let seats = old.membership.view().into_iter().flat_map(|view| &view.seats);
+        let shut_out = seats.map(|seat| seat.device).filter(|it| old.membership.shuts_out(it));
+        let shut_out: Vec<_> = shut_out.collect();
         // Its notice may have come only after the move.
         if there.view.as_ref().is_some_and(|view| old.membership.endangers(view)) {
             _ = next.membership.cancel_tickets();
@@ -64,8 +64,8 @@ impl Peer {
         let left = gone.filter(|it| !it.dropped && it.since > from_view).map(|it| it.device);
         // Whoever still takes part in the old call is listening there, whatever the new one records.
         let moved = there.in_touch.iter().copied().chain(left).filter(|it| !here.contains(it));
-        old.media.exclude(&Vec::from_iter(moved.chain(old.shut_out.iter().copied())));
-        let needed = there.view.is_none() || here.iter().any(|it| !old.shut_out.contains(it));
+        old.media.exclude(&Vec::from_iter(moved.chain(shut_out.iter().copied())));
+        let needed = there.view.is_none() || here.iter().any(|it| !shut_out.contains(it));
         if next.moves_to(old.id()) {
             return false;
         } else if old.audience.has_reseated(&self.who.identity.device()) && !old.is_retired() {
