@@ -28,6 +28,8 @@ pub(crate) struct Effort {
     pub ballot: Ballot,
     pub began_at: Time,
     pub sent_at: Time,
+    /// Who had answered when we last looked.
+    pub answered: muster_consensus::Seats,
     pub retry: Retry,
     pub outbid_at: Option<Time>,
     /// Those who have promised a higher ballot.
@@ -70,6 +72,15 @@ impl Campaign {
 impl Effort {
     pub fn new(now: Time, ballot: Ballot) -> Self {
         let (retry, outbid_at, refusers, asked_ourselves) = Default::default();
-        Self { ballot, began_at: now, sent_at: now, retry, outbid_at, refusers, asked_ourselves }
+        Self {
+            ballot,
+            began_at: now,
+            sent_at: now,
+            answered: 0,
+            retry,
+            outbid_at,
+            refusers,
+            asked_ourselves,
+        }
     }
 }

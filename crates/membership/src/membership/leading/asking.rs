@@ -75,6 +75,11 @@ impl Membership {
             }
             _ => return,
         };
+        // A repeat that brings answers is no reason to back off. Its wait may date from a queue, too.
+        if std::mem::replace(&mut effort.answered, answered) != answered && effort.retry.tries() > 1
+        {
+            effort.retry.reset();
+        }
         if effort.retry.tries() == 0 {
             effort.retry.tried(now, first, most, &mut self.random);
         }
