@@ -19,7 +19,11 @@ up to 10 s. `Disk::refresh` syncs the folder when the bytes are unchanged.
 making `run/` failed on its sync, and `notice` ran alone. A folder now opens in spite of that, and owes the sync
 before anything in it counts as durable.
 
-**Tests.** `what_a_failed_sync_left_readable_is_written_again_before_it_is_trusted`,
+**`leave` too.** It waited only for `left-channels`, and asked before the call had ended. So a record that could not be deleted
+gave status 0. It now asks the disk last.
+
+**Tests.** `a_hang_up_that_a_restart_would_undo_is_not_confirmed`,
+`what_a_failed_sync_left_readable_is_written_again_before_it_is_trusted`,
 `a_notice_is_confirmed_only_once_both_copies_are_durable`, `notices_that_come_at_once_each_wait_their_turn` and
 `nothing_is_durable_until_the_name_of_every_new_folder_is`.
 

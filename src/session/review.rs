@@ -6,6 +6,7 @@ use muster_node::{CallStatus, Context, Refusal};
 
 use super::call::{CallStage, HANG_UP, ShownCall};
 use super::orders::ticket;
+use super::serving::fail_unless_kept;
 use super::{Farewell, SECOND, Session};
 use crate::org::Disowned;
 use crate::report::{HowEnded, Report};
@@ -38,6 +39,7 @@ impl Session {
                 self.audience.announce(Report::Log { trouble: state.err() });
             }
         }
+        self.audience.take_leavers().into_iter().for_each(|sink| fail_unless_kept(cx, sink));
         let done = self
             .calls
             .values()

@@ -80,9 +80,7 @@ impl Session {
             ControlRequest::Order { call, order } => {
                 let status = self.pick(cx, call)?;
                 let reply = self.obey(cx, &status, order, &mut sink)?;
-                if self.standby.save(cx) {
-                    fail_unless_kept(cx, sink.clone());
-                }
+                self.standby.save(cx);
                 reply
             }
         };
@@ -147,7 +145,7 @@ impl Session {
 }
 
 /// Keeps a command from finishing before what it asked for is durable.
-fn fail_unless_kept(cx: &mut Context, mut sink: Subscriber) {
+pub(super) fn fail_unless_kept(cx: &mut Context, mut sink: Subscriber) {
     cx.once_kept(move |result| {
         if let Err(error) = result {
             sink.send(Report::Error(Reason::BadHome.because(format!(

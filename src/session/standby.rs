@@ -50,14 +50,13 @@ impl Standby {
         Self { home: home.path().to_owned(), left, asked: BTreeMap::new(), changed: false }
     }
 
-    /// Has the list saved, if it has changed. True if so.
-    pub(super) fn save(&mut self, cx: &mut Context) -> bool {
-        if self.changed {
+    /// Has the list saved, if it has changed.
+    pub(super) fn save(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.changed) {
             let lines: String = self.left.iter().map(|channel| format!("{channel}\n")).collect();
             let home = self.home.clone();
             cx.keep(LEFT, move || keep(&home, &lines));
         }
-        std::mem::take(&mut self.changed)
     }
 }
 

@@ -194,3 +194,16 @@ fn saved_channels(device: &Device) -> Vec<String> {
     let records = Store::new(Home::calls_of(&device.home).unwrap()).load().unwrap();
     records.iter().filter_map(|record| Some(record.channel()?.1.to_string())).collect()
 }
+
+#[test]
+fn a_hang_up_that_a_restart_would_undo_is_not_confirmed() {
+    for stays_up in [false, true] {
+        let ann = Device::new("Ann");
+        let _running = stays_up.then(|| ann.up(&[]));
+        let mut call = ann.start(&["call"]);
+        let id = call.next("ticket")["call"].as_str().unwrap().to_owned();
+        // It cannot be deleted as a file, and the record's turn comes after it.
+        fs::create_dir(ann.home.join(format!("calls/{id}.damaged"))).unwrap();
+        assert!(ann.run(&["leave"]).fails(23, "bad_home").contains("a restart would undo"));
+    }
+}
