@@ -325,3 +325,17 @@ CI's slice still excuses `time` and `progress` on radios and capped links. That 
 | --- | --- |
 | The test of cut-off SFrame headers went with our own parser (`286b418`) | The library's parser gets every first byte at every length |
 | "One call with a new id" also held for one new id beside an old one | It demands one id. The claim before it already implied that |
+
+## A review of the store's and the log's tests
+
+Model-reviewed, by a model that wrote none of these. It read the changes since `8284b24` and ran the tests.
+
+| Change | As strict? |
+| --- | --- |
+| Damage to the notices of format 1: every bit is flipped, and cuts have a test of their own (`f1c25b0`) | **Stricter** for flips, which were one a byte. **Looser on purpose** for cuts: refusing a torn last line was the bug. Only that line may be lost, and it is reported |
+| The spreadsheet roster no longer has `med-1 log` or `LOG MED-1` (`d493217`) | **The requirement changed.** They have the shape of `not CMD-1`, and the manual never listed spaces. Spaces are still tested, with a known `LOG` |
+| Its `x` under a blank last title moved to a first column (`d493217`) | **Yes.** The old form is now demanded to be refused. A column of remarks needs a title, which the old manual did not ask |
+| The store's disk in memory can be full, unreadable, or fail a sync (`f1c25b0`) | **Yes.** The modes are off in the older tests |
+| A cut in the log is noticed only in an older file (`1c148fc`) | **Yes** there, and it now tells the two lines apart. **Looser on purpose** in the newest, where a crash leaves the same bytes. The lines before the cut are still demanded |
+| The terminal's test waits for the dial sheet before typing a name (`7fe5e26`) | **Slightly looser.** The assertions stand, but `c` and a name in one burst are now a paste, and are ignored with a message |
+| CI installs its packages before the tests (`8d65e25`) | **Yes.** No check was dropped |
