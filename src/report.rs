@@ -284,6 +284,12 @@ pub struct CallState {
     pub playing: Vec<String>,
     /// While this peer talks, how many listeners report that they play it.
     pub heard_by: Option<usize>,
+    /// The devices that play this peer's sound, or would if it talked.
+    #[serde(default)]
+    pub listeners: Vec<String>,
+    /// Those of them who are not on the call's list, by tagged name.
+    #[serde(default)]
+    pub unlisted: Vec<String>,
     /// Whether what this peer says is held back, because the network is full.
     pub held: bool,
     /// The devices that have lately begun an urgent press, and this one while its own lasts.
@@ -375,15 +381,33 @@ impl From<Phase> for PhaseReport {
 }
 
 impl CallState {
-    /// A sentence on each revoked device that can still hear.
+    /// Sentences on those who can hear, and should not or are not listed.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
-        self.vetting.warnings(self.view.members.len(), self.phase != PhaseReport::Live)
+        let unlisted = (!self.unlisted.is_empty()).then(|| {
+            format!("{} can still hear you, from outside the list.", self.unlisted.join(", "))
+        });
+        self.vetting
+            .warnings(self.view.members.len(), self.phase != PhaseReport::Live)
+            .chain(unlisted)
+    }
+
+    /// Whether a member is in touch, or at least hears or is heard, as for a while after it has moved on.
+    pub fn reaches(&self, name: &String, device: &String) -> bool {
+        self.in_touch.contains(name)
+            || self.listeners.contains(device)
+            || self.playing.contains(device)
+    }
+
+    /// How many members it [reaches](Self::reaches), itself included.
+    pub fn reached(&self) -> usize {
+        let members = self.view.members.iter().zip(&self.view.devices);
+        members.filter(|(name, device)| self.reaches(name, device)).count()
     }
 
     /// None unless frames are going out.
     pub fn heard(&self) -> Option<Heard> {
-        // Those who were dropped together still hear each other, though no view lists them.
-        self.heard_by.map(|by| Heard { by, of: self.view.members.len().saturating_sub(1).max(by) })
+        let of = self.view.members.len().saturating_sub(1) + self.unlisted.len();
+        self.heard_by.map(|by| Heard { by, of })
     }
 }
 

@@ -286,7 +286,7 @@ pub fn without_commands(text: &str) -> String {
 
 fn state(call: &CallState) -> String {
     let view = &call.view;
-    let standing = match (call.phase, view.members.len(), call.in_touch.len()) {
+    let standing = match (call.phase, view.members.len(), call.reached()) {
         (PhaseReport::Live, 1, _) => "Alone in the call.",
         (PhaseReport::Live, _, 0 | 1) => "Out of touch.",
         (phase, ..) => standing(phase),
@@ -296,7 +296,7 @@ fn state(call: &CallState) -> String {
         _ => format!("{}: {standing}", tag(&view.call_name, &view.call)),
     }];
     if view.number > 0 {
-        let (reached, count) = (call.in_touch.len(), view.members.len());
+        let (reached, count) = (call.reached(), view.members.len());
         lines.push(format!("View {}. In touch with {reached} of {count}.", view.number));
     }
     lines.extend(call.heard().map(|Heard { by, of }| format!("Heard by {by} of {of}.")));
@@ -312,7 +312,7 @@ fn state(call: &CallState) -> String {
             (*name == view.leader, "  leader"),
             (heard.contains(name), "  heard"),
             (call.urgent.contains(device), "  URGENT"),
-            (!call.in_touch.contains(name), "  out of touch"),
+            (!call.reaches(name, device), "  out of touch"),
             (call.not_following.contains(device), "  cannot hear"),
         ];
         let notes: String = notes.iter().filter(|note| note.0).map(|note| note.1).collect();

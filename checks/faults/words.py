@@ -1,8 +1,10 @@
 """Stories in which the program says something untrue, or does what the manual rules out."""
 
+import json
 import signal
 import subprocess
 import time
+from datetime import datetime
 
 from air import Air
 from marks import demand, issue
@@ -57,7 +59,6 @@ def expelled_member_called_guest(scene: Scene) -> None:
         demand(scene, "the news does not call him a guest", "guest" not in subject, repr(subject))
 
 
-@issue("Some messages are untrue", "`heard_by` counts only those who hear")
 def heard_by_while_merging(scene: Scene) -> None:
     """Two calls meet. The one that stays seats Max, whom the other has expelled, so both wait."""
     office = Office(scene)
@@ -84,7 +85,21 @@ def heard_by_while_merging(scene: Scene) -> None:
                 said = heard_by(talker, after_s=4)
             real = sum(each.frames(talker, since) > 0 for each in everybody)
             figure = f"{said} are said to hear, and {real} do"
-            demand(scene, "`heard_by` counts only those who hear", said <= real, figure)
+            demand(scene, "`heard_by` counts just those who hear", said == real, figure)
+        for voter in staying:
+            voter.command("vote", "yes")
+        in_one_call(others)
+        time.sleep(4)
+        late = abs(joined_at(moving[0], staying[0]) - joined_at(staying[0], staying[0]))
+        demand(scene, "a mover's log has the join when it happened", late < 2, f"{late:.1f} s off")
+
+
+def joined_at(keeper: Peer, member: Peer) -> float:
+    """When the log of `keeper` has the last join in the call of `member`."""
+    rows = map(json.loads, keeper.command("log").out.splitlines())
+    call = member.last("view")["call"]
+    joins = [row for row in rows if row["call"] == call and row["event"] in ("joined", "present")]
+    return max(datetime.fromisoformat(row["time"]).timestamp() for row in joins)
 
 
 def talk_says_open_while_withheld(scene: Scene) -> None:

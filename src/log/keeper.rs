@@ -79,7 +79,10 @@ impl LogKeeper {
                         || view.seat(device).is_some()
                         || *kind == Paper::Notice && view.barred.contains(device)
                 });
-                LogNews::View(passage.clone())
+                let now = Timestamp::now();
+                let time = now.checked_sub(passage.age).unwrap_or(now);
+                self.note(time, call, LogNews::View(passage.clone()));
+                return;
             }
             Event::Phase(Phase::CutOff) if self.cut_off.insert(call) => {
                 LogNews::Entry(LogEntry::CutOff)

@@ -132,8 +132,11 @@ pub fn title(call: &CallState) -> String {
 /// It is good news only if somebody is there, and could hear.
 fn standing(call: &CallState, voice: Audibility) -> Banner {
     const FROZEN: &str = "Nobody can join or be removed.";
-    const ALONE: &str = "Nobody can hear you.";
-    let (reached, count) = (call.in_touch.len(), call.view.members.len());
+    let (reached, count) = (call.reached(), call.view.members.len());
+    let alone = match &call.unlisted[..] {
+        [] => "Nobody can hear you.",
+        _ => "Nobody on the list can hear you.",
+    };
     let why =
         call.refusal.as_ref().map(|why| without_commands(&format!("Waiting: {}.", why.message)));
     let (mood, headline, detail) = match call.phase {
@@ -149,10 +152,10 @@ fn standing(call: &CallState, voice: Audibility) -> Banner {
             (Mood::Doubtful, headline, format!("You can talk. {FROZEN}"))
         }
         PhaseReport::CutOff => {
-            (Mood::Bad, format!("Cut off: {reached} of {count}"), format!("{ALONE} {FROZEN}"))
+            (Mood::Bad, format!("Cut off: {reached} of {count}"), format!("{alone} {FROZEN}"))
         }
-        _ if count == 1 => (Mood::Doubtful, "Alone in the call".into(), ALONE.into()),
-        _ if reached <= 1 => (Mood::Bad, "Out of touch".into(), ALONE.into()),
+        _ if count == 1 => (Mood::Doubtful, "Alone in the call".into(), alone.into()),
+        _ if reached <= 1 => (Mood::Bad, "Out of touch".into(), alone.into()),
         _ if voice == Audibility::Missing => {
             (Mood::Doubtful, "Listening only".into(), company(call))
         }
@@ -169,7 +172,7 @@ fn standing(call: &CallState, voice: Audibility) -> Banner {
 
 /// Recorders and gateways are counted here too, because a long list can hide their marks.
 fn company(call: &CallState) -> String {
-    let mut text = match (call.in_touch.len(), call.view.members.len()) {
+    let mut text = match (call.reached(), call.view.members.len()) {
         (reached, count) if reached == count => format!("{count} in the call."),
         (reached, count) => format!("{reached} of {count} in touch."),
     };
@@ -191,7 +194,7 @@ fn people(
 ) -> Vec<MemberRow> {
     let view = &call.view;
     let member = |((name, id), kind): ((&String, &String), &Kind)| {
-        let (me, away) = (id == me, !call.in_touch.contains(name));
+        let (me, away) = (id == me, !call.reaches(name, id));
         // One device can share several calls with this one, and talks on only one of them.
         let here = call.playing.contains(id);
         let speaking = if me {
@@ -281,9 +284,13 @@ mod tests {
     use crate::report::{Heard, ViewReport};
 
     fn call(phase: PhaseReport, reached: usize, count: usize) -> CallState {
-        let names = |count| vec![String::new(); count];
+        let names = |count| (0..count).map(|at: usize| at.to_string()).collect();
         CallState {
-            view: ViewReport { members: names(count), ..ViewReport::default() },
+            view: ViewReport {
+                members: names(count),
+                devices: names(count),
+                ..ViewReport::default()
+            },
             phase,
             vetting: Default::default(),
             in_touch: names(reached),
@@ -291,6 +298,8 @@ mod tests {
             speakers: Vec::new(),
             playing: Vec::new(),
             heard_by: None,
+            listeners: Vec::new(),
+            unlisted: Vec::new(),
             held: false,
             urgent: Vec::new(),
             not_following: Vec::new(),

@@ -193,7 +193,15 @@ impl ShownCall {
         let dropped = |view: &View| {
             names(view, &mut view.absent.iter().filter(|one| one.dropped).map(|one| &one.device))
         };
+        let listeners = cx.peer.listeners(cx.now, status.call);
+        let unlisted =
+            listeners.iter().filter(|it| view.is_none_or(|view| view.seat(it.0).is_none()));
+        let tag = |(device, name): (&DeviceId, &Option<Name>)| {
+            names::tag(name.as_ref().map_or("", Name::as_str), device)
+        };
         CallState {
+            listeners: listeners.keys().map(DeviceId::to_string).collect(),
+            unlisted: unlisted.map(tag).collect(),
             view: view.map_or_else(unseated, names::members),
             phase: status.phase.into(),
             vetting: Vetting {

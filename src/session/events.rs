@@ -45,7 +45,7 @@ impl Session {
             }
             Event::Committed(_) => return,
             Event::Held(held) => return self.handle_held(id, held),
-            Event::Urgent(speaker) => return self.handle_urgent(cx, id, speaker),
+            Event::Urgent(speaker, first) => return self.handle_urgent(cx, id, speaker, first),
             Event::Moved { successor } => return self.move_on(cx, id, successor),
             _ if entry.stage == CallStage::Over => return,
             Event::View(view) => {

@@ -29,6 +29,8 @@ impl Session {
             return;
         };
         call.urgent_until = Some(cx.now + URGENT_LIMIT);
+        // No frame may have come since the last press, to end it.
+        cx.peer.set_urgent(id, false);
         self.sound.iter().for_each(|sound| sound.sound(Tone::Urgent));
         self.report_urgent(cx, id, self.device);
     }
@@ -47,9 +49,15 @@ impl Session {
         live
     }
 
-    pub(super) fn handle_urgent(&mut self, cx: &mut Context, id: CallId, speaker: DeviceId) {
+    pub(super) fn handle_urgent(
+        &mut self,
+        cx: &mut Context,
+        id: CallId,
+        speaker: DeviceId,
+        first: u32,
+    ) {
         let call = self.calls.get_mut(&id).filter(|call| call.is_shown());
-        if call.is_some_and(|call| call.hearing.mark_urgent(cx.now, speaker)) {
+        if call.is_some_and(|call| call.hearing.mark_urgent(cx.now, speaker, first)) {
             self.sound.iter().for_each(|sound| sound.play_tone(Tone::Urgent));
             self.report_urgent(cx, id, speaker);
         }

@@ -11,15 +11,13 @@ use crate::report::SpeakerReport;
 
 /// How long after a frame its speaker counts as being played.
 const LATELY: Duration = Duration::from_millis(500);
-/// Urgent talk that resumes within this time is the same press: a full network leaves long gaps.
-const SAME_PRESS: Duration = Duration::from_secs(3);
 
 /// The speakers of one call.
 #[derive(Default)]
 pub struct SpeakerCounts {
     counts: BTreeMap<DeviceId, FrameCount>,
-    /// When each one's urgent talk last began or resumed.
-    urgent: BTreeMap<DeviceId, Time>,
+    /// When each one's last urgent press was announced, and its first frame.
+    urgent: BTreeMap<DeviceId, (Time, u32)>,
 }
 
 struct FrameCount {
@@ -52,18 +50,22 @@ impl SpeakerCounts {
         count.last_frame = now;
     }
 
-    /// Takes the start of urgent talk, before its frames. Returns whether it is a new press.
-    pub fn mark_urgent(&mut self, now: Time, speaker: DeviceId) -> bool {
-        self.urgent.retain(|_, since| now < *since + URGENT_LIMIT + SAME_PRESS);
-        let resumes = self.urgent.contains_key(&speaker)
-            && self.counts.get(&speaker).is_some_and(|count| now < count.last_frame + SAME_PRESS);
-        self.urgent.insert(speaker, now);
-        !resumes
+    /// Takes word of an urgent press that began at frame `first`. Returns whether it is news.
+    pub fn mark_urgent(&mut self, now: Time, speaker: DeviceId, first: u32) -> bool {
+        self.urgent.retain(|_, (since, _)| now < *since + 2 * URGENT_LIMIT);
+        let is_new = self.urgent.get(&speaker).is_none_or(|(_, known)| *known != first);
+        if is_new {
+            self.urgent.insert(speaker, (now, first));
+        }
+        is_new
     }
 
     /// Those who have lately made an urgent press. A short one must not be gone when people look.
     pub fn urgent(&self, now: Time) -> impl Iterator<Item = DeviceId> {
-        self.urgent.iter().filter(move |(_, since)| now < **since + URGENT_LIMIT).map(|it| *it.0)
+        self.urgent
+            .iter()
+            .filter(move |(_, (since, _))| now < *since + URGENT_LIMIT)
+            .map(|it| *it.0)
     }
 
     /// Starts the next second, and forgets those who are both gone and silent.

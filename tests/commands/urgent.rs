@@ -47,4 +47,26 @@ fn an_urgent_press_that_is_forgotten_ends_by_itself() {
     assert!(began.elapsed() >= Duration::from_secs(30));
     assert_eq!(press.exit(), 0);
     assert_eq!(devices[0].ask(&["status"])["calls"][0]["urgent"], json!([]));
+
+    let _again = devices[0].run(&["talk", "--urgent"]);
+    bob.next("urgent");
+}
+
+#[test]
+fn each_urgent_press_is_told_and_logged_however_soon_it_follows() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let [mut ann, mut bob] = call_of(&devices);
+    // The third follows ordinary talk.
+    for options in [&["--urgent"][..], &["--urgent"], &[], &["--urgent"]] {
+        let press = devices[0].run(&[&["talk"], options].concat());
+        if !options.is_empty() {
+            bob.next("urgent");
+        }
+        bob.next("hearing");
+        drop(press);
+        ann.until("microphone", |event| event["open"] == false);
+    }
+    bob.signal(Signal::SIGTERM);
+    bob.exit();
+    assert_eq!(devices[1].words(&["log"]).matches("Ann made an URGENT press").count(), 3);
 }

@@ -106,15 +106,15 @@ impl Stream {
         fresh
     }
 
-    /// Takes the word of a bundle whose frames up to `newest` have opened, and returns whether it
-    /// tells of an urgent press that has not been announced.
-    pub fn announce(&mut self, newest: u32, talk: TalkNotice) -> bool {
+    /// Takes the word of a bundle whose frames up to `newest` have opened, and returns the first
+    /// frame of an urgent press that has not been announced.
+    pub fn announce(&mut self, newest: u32, talk: TalkNotice) -> Option<u32> {
         let press = talk.urgent.then(|| newest.saturating_sub(talk.lasted));
         let is_new = press > self.announced && !self.played.has_seen(newest.into());
         if is_new {
             self.announced = press;
         }
-        is_new
+        press.filter(|_| is_new)
     }
 
     /// Takes the word of a bundle that `came_at` some time with frames up to `newest`, before those

@@ -1,6 +1,7 @@
 //! The chain of views as an auditor reads it, with no part in the call and none of its secrets.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use muster_consensus::{Act, Change, SignedAct};
 use muster_link::{DeviceId, wire};
@@ -14,6 +15,8 @@ use crate::{View, ViewNumber};
 pub struct Passage {
     /// The view.
     pub view: Arc<View>,
+    /// How long ago it was committed. Those of a relative are told only once the peer has moved there.
+    pub age: Duration,
     /// The view before it, and the vote. View 1 has none, and nor has one that was jumped to.
     pub(crate) made_by: Option<(Arc<View>, Arc<Certified>)>,
 }
@@ -69,6 +72,10 @@ pub enum Flaw {
 }
 
 impl Passage {
+    pub(crate) fn new(view: Arc<View>, made_by: Option<(Arc<View>, Arc<Certified>)>) -> Self {
+        Self { view, age: Duration::ZERO, made_by }
+    }
+
     /// The links that lead here, for a chain that ends at `last`.
     pub fn links(&self, last: Option<&View>) -> Vec<ChainLink> {
         let Some((previous, certified)) = &self.made_by else {

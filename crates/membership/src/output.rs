@@ -109,8 +109,8 @@ pub enum Event {
     Writable(bool),
     /// Whether this person's speech is held back, since the network cannot carry every talker.
     Held(bool),
-    /// This member has begun an urgent press.
-    Urgent(DeviceId),
+    /// This member has begun an urgent press, at the frame of this number. A move can tell of one twice.
+    Urgent(DeviceId, u32),
     /// Two different lists have certificates for one view number, so somebody runs altered code or
     /// has copied a seat key. It is told once. The call goes on, and gets no audio until a fresh press.
     Forked {

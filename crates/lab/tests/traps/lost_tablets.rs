@@ -237,7 +237,7 @@ fn a_revoked_companion_hears_nothing_and_raises_no_alarm() {
     call.take_events();
     call.command(4, |peer, _, id| peer.set_urgent(id, true));
     assert!(call.advance(1_000).are_apart("3", "4"));
-    assert!(!call.take_events().iter().any(|event| matches!(event, (3, Event::Urgent(_)))));
+    assert!(!call.take_events().iter().any(|event| matches!(event, (3, Event::Urgent(..)))));
 }
 
 #[test]

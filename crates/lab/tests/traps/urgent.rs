@@ -35,7 +35,7 @@ impl Crowd {
             match event {
                 Event::Held(true) => self.held.insert(peer),
                 Event::Held(false) => self.held.remove(&peer),
-                Event::Urgent(_) => self.alerted.insert(peer),
+                Event::Urgent(..) => self.alerted.insert(peer),
                 _ => false,
             };
         }

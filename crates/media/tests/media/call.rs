@@ -345,7 +345,7 @@ impl Peer {
                     assert_eq!(before, None, "played twice");
                 }
                 MediaEvent::Held(held) => self.held = held,
-                MediaEvent::Urgent(speaker) => self.urgent.push(peer_of(&speaker)),
+                MediaEvent::Urgent(speaker, _) => self.urgent.push(peer_of(&speaker)),
                 MediaEvent::Behind(..) => self.behind += 1,
                 MediaEvent::Secret(.., secret) => self.secrets.push(*secret.0),
                 MediaEvent::Sealed(new) => {

@@ -104,7 +104,7 @@ impl Membership {
         self.set_intent(Intent::In);
         // No new view will say that we are back.
         if let Some(view) = self.seated_view() {
-            self.emit(Event::Committed(Passage { view: view.clone(), made_by: None }));
+            self.emit(Event::Committed(Passage::new(view.clone(), None)));
             self.emit(Event::View(view));
         }
     }

@@ -4,13 +4,14 @@
 //! a queue, and an encoder carries it into every later frame. So a call notes when it last gained a
 //! listener, and a frame that sound from before then has shaped goes only to the earlier ones.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use muster_link::{CallId, DeviceId, Time};
-use muster_membership::{KeyEvent, Seat, View, ViewNumber};
+use muster_media::Earshot;
+use muster_membership::{KeyEvent, Name, Seat, View, ViewNumber};
 
-use super::Peer;
+use super::{Call, Peer};
 
 /// A frame that not everybody was sent, because the call has gained a listener since its sound began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -44,19 +45,56 @@ impl Peer {
         playing.for_each(|held| held.listening = listening);
     }
 
+    /// Who plays what is spoken in `call`, with a name if a view has one. They may be outside its
+    /// list: dropped with us, or still in a call that we have only just left.
+    pub fn listeners(&self, now: Time, call: CallId) -> BTreeMap<DeviceId, Option<Name>> {
+        let mut listeners = BTreeMap::new();
+        for (held, earshot) in self.earshots(now, call) {
+            for device in earshot.following {
+                let name = held.membership.view().and_then(|view| {
+                    let seated = view.seat(&device).map(|seat| &seat.name);
+                    seated.or(view.absentee(&device).map(|gone| &gone.name))
+                });
+                listeners.insert(device, name.cloned());
+            }
+        }
+        listeners
+    }
+
+    /// How many [listeners](Self::listeners) get the frames that are going out, if any are.
+    pub(super) fn heard_by(&self, now: Time, call: CallId) -> Option<usize> {
+        let sending = self.earshots(now, call).filter(|(_, it)| it.heard_by.is_some());
+        let each = sending.map(|(_, it)| BTreeSet::from_iter(it.following));
+        each.reduce(|all, more| &all | &more).map(|all| all.len())
+    }
+
+    fn earshots(&self, now: Time, call: CallId) -> impl Iterator<Item = (&Call, Earshot)> {
+        let carrying = self.calls.iter().filter(move |held| held.heard_as() == Some(call));
+        let carrying = carrying.filter(|held| !held.is_over());
+        carrying.map(move |held| (held, held.media.hearing(now, held.membership.links_now())))
+    }
+
     /// The members who are known to be unable to follow the call.
     pub fn not_following(&self, now: Time, call: CallId) -> Vec<DeviceId> {
+        let listeners = self.listeners(now, call);
         let Some(call) = self.position(call).map(|at| &self.calls[at]) else { return Vec::new() };
         let mut deaf = call.media.hearing(now, call.membership.links_now()).not_following;
+        deaf.retain(|device| !listeners.contains_key(device));
         deaf.extend((!call.listening).then(|| self.who.identity.device()));
         deaf
     }
 
     /// Says whether what is spoken from now on is an urgent press. That displaces ordinary talk
-    /// where not all fit, and every listener gets [`crate::Event::Urgent`].
+    /// where not all fit, and every listener gets [`crate::Event::Urgent`]. A press lasts, through
+    /// pauses and moves, until this is called with `false`.
     pub fn set_urgent(&mut self, call: CallId, urgent: bool) {
-        let speaking = self.calls.iter_mut().filter(|held| held.heard_as() == Some(call));
-        speaking.for_each(|held| held.media.set_urgent(urgent));
+        let speaks = |held: &Call| held.heard_as() == Some(call);
+        let press =
+            self.calls.iter().filter(|it| speaks(it)).filter_map(|it| it.media.press()).min();
+        for held in self.calls.iter_mut().filter(|held| speaks(held)) {
+            press.inspect(|press| held.media.carry_press(*press));
+            held.media.set_urgent(urgent);
+        }
     }
 }
 
