@@ -40,7 +40,10 @@ pub fn check(case: &Case, findings: &mut Findings) {
 /// Why the life that wrote `notes` should not have asked for its new seat in `view`.
 fn flaw(case: &Case, who: CastIndex, notes: &[Noted], view: &Commit) -> Option<String> {
     let held = held(notes);
-    let since = held.last().map_or(0, |it| it.at);
+    // A hang-up that is taken back undoes nothing that the person or the quorum had asked for.
+    let entries = notes.iter().rev().filter(|it| is_entry(it.note));
+    let stay = entries.take_while(|it| held.last().is_some_and(|own| own.call == it.call));
+    let since = stay.last().map_or(held.last().map_or(0, |own| own.at), |first| first.at);
     let acted = notes.iter().any(|it| it.note == Note::Acted && it.at >= since);
     if acted || follows_closing(case, view.call) || held.iter().any(|it| it.call == view.call) {
         return None;
@@ -53,8 +56,8 @@ fn flaw(case: &Case, who: CastIndex, notes: &[Noted], view: &Commit) -> Option<S
     // One who cannot talk in their own call follows an offer by an ordinary press.
     let mut has_voice = false;
     let pressed = notes.iter().any(|it| match it.note {
-        Note::Live(live) if it.call == own.call => {
-            has_voice = live;
+        Note::Live(_) | Note::Ended if it.call == own.call => {
+            has_voice = it.note == Note::Live(true);
             false
         }
         note => note == Note::Pressed && it.call != own.call && !has_voice,
@@ -70,7 +73,7 @@ fn held(notes: &[Noted]) -> Vec<Noted> {
     for noted in notes {
         let is_own = held.last().is_some_and(|own| own.call == noted.call);
         match noted.note {
-            Note::Restored(_) | Note::Live(true) if !is_own => {
+            note if is_entry(note) && !is_own => {
                 held.retain(|it| it.call != noted.call);
                 held.push(*noted);
                 moved.remove(&noted.call);
@@ -83,6 +86,10 @@ fn held(notes: &[Noted]) -> Vec<Noted> {
         }
     }
     held
+}
+
+fn is_entry(note: Note) -> bool {
+    matches!(note, Note::Restored(_) | Note::Live(true))
 }
 
 /// Somebody with a seat in a call that had no quorum, whom `who` reached on good links until `at`.
