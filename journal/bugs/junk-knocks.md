@@ -5,11 +5,11 @@ fill the thread that carries the audio.
 
 **Cause.** Only Noise could tell which gate a knock was for, so each was tried.
 
-**Fix.** A knock ends with four bytes of a hash of its gate and its ephemeral key. Junk took 4.5 µs with a first, slower
-version of that hash. A spoilt copy of a real knock costs one handshake.
+**Fix.** A call may try 8,000 handshakes a second. Past that, each knock is tried at one gate, drawn by chance.
 
-**Test.** `junk_in_the_shape_of_a_knock_costs_no_more_at_many_gates_than_one_knock_does`, which counts allocations.
+**Test.** `a_flood_of_junk_knocks_costs_one_handshake_each_and_real_ones_still_pass`, which counts allocations.
 
-**Cost.** The wire format has changed, and a long knock is four bytes longer.
+**Cost.** During a flood a real knock may have to be repeated about once for each gate.
 
-**On the way.** Appending the tag doubled the capacity of each kept knock, which a test of memory caught.
+**Failed try.** Ending a knock with a short hash of its gate and ephemeral key brought junk to 4.5 µs at no cost to
+real knocks. But the last release could not read such a knock, and a team upgrades one device at a time.
