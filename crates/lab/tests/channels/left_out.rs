@@ -186,9 +186,9 @@ fn newcomers_open_no_call_beside_the_record_of_one() {
 #[test]
 fn a_sponsor_who_has_slept_keeps_nobody_from_being_told() {
     for_seeds(0..8, |seed| {
-        let mut call = by_ticket(3, seed);
-        call.split(&["0,1", "2"]).advance(4_000).make("1", "pause").make("0", "kill");
-        call.heal().restart("2", "intact").advance(2_500).make("1", "resume").advance(100);
+        let mut call = by_ticket(12, seed);
+        call.split(&["0,1,3-11", "2"]).advance(8_000).make("1", "pause").make("0,3-11", "kill");
+        call.heal().advance(6_000).make("1", "resume").advance(100);
         are_told(&mut call, "1,2").talk_by_regrouping("1,2", SOON);
     });
 }
@@ -336,7 +336,7 @@ fn whoever_follows_one_of_two_rival_regroups_ends_up_in_the_one_that_stays() {
         call.make("3-6", "kill").advance(3_000);
         _ = [0, 1].map(|person| call.command(person, Peer::regroup).unwrap());
         follow(call.advance(50 * seed), 2);
-        call.becomes_call_of("0-2", 2_000);
+        call.becomes_call_of("0-2", 800);
     });
 }
 
