@@ -183,8 +183,9 @@ fn newcomers_open_no_call_beside_the_record_of_one() {
 }
 
 /// The sleeper answers the knocks that have waited for it before it finds that it has no quorum.
+/// Both then regroup at once, and each has ten dead members to look for.
 #[test]
-fn a_sponsor_who_has_slept_keeps_nobody_from_being_told() {
+fn a_member_who_has_slept_and_one_who_was_dropped_are_told_and_find_each_other() {
     for_seeds(0..8, |seed| {
         let mut call = by_ticket(12, seed);
         call.split(&["0,1,3-11", "2"]).advance(8_000).make("1", "pause").make("0,3-11", "kill");
