@@ -25,6 +25,7 @@ who took seats there to listen within 1.3 s, and followed by an ordinary press.
 | Newcomers who had waited for minutes would open beside the frozen call | Their knocks had grown rarer than a sighting lasts | Whoever has been told of one opens none unasked, ever. A second sweep before opening was tried, but on HaLow its answers were lost (search seed 127) |
 | Of three who regrouped at once, one stayed alone for over 3 s | Each told the others in the old call, which they had left | A founder also knocks at those who were in touch, or had answered |
 | A follower went after a rival that had merged away | The first offer was kept while fresh | A newer offer from the same address replaces it, and a regroup that is under way turns there |
+| Of rivals in a call by ticket, one waited 2 s at a call that was itself leaving | Only on a channel did a merging call of one turn others away, and word of a second call was dropped during a trial | Any does, and that word is kept until the trial ends. Watching for the leader to say that it had retired was tried: the trial never hears it |
 | After a regroup, 33 and 27 took 15 s to merge | Each of the 27 had swept on entering, and then rested 27 s from every address, all at the same time | The first rest is a random part of the usual one. They merge in 1.4 s |
 | A sponsor who had slept was believed for seconds | Only a side call's greeting said that it had no quorum | Any such answer does, and so does its own request for a seat |
 
