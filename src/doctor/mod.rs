@@ -22,6 +22,9 @@ pub struct Doctor {
     /// A ticket, or a device's address, to test the way to
     #[arg(value_name = "TICKET|ADDRESS")]
     target: Vec<String>,
+    // Gains a check that opens no sound device. Off, because a dead microphone is worth finding.
+    // Turn it on where there is no such device. The gain was not measured. See
+    // journal/first-walk.md.
     /// Leave the microphone and the loudspeaker alone
     #[arg(long)]
     no_sound: bool,

@@ -22,12 +22,18 @@ pub struct LogCommand {
     /// Only calls of this name, or the one whose id starts so
     #[arg(long, value_name = "NAME")]
     call: Option<String>,
+    // Gains a table to sort and filter. Off, because sentences are easier to read. Turn it on for a
+    // spreadsheet. The gain was not measured. See journal/log.md.
     /// Print a table for a spreadsheet
     #[arg(long, conflicts_with = "json")]
     csv: bool,
+    // Gains proof that nobody edited who came and went. Off, because it is slow: 3.1 s against 0.2
+    // s, for 3,475 views of a call of 60. Turn it on for an inquiry. See journal/log.md.
     /// Check the chain of certificates, and show who voted whom in and out
     #[arg(long)]
     verify: bool,
+    // Gains a copy that others can verify without trusting this device. Off, because people cannot
+    // read it. Turn it on to hand a log over. The gain was not measured. See journal/log.md.
     /// Print the chain of certificates, for somebody else to verify
     #[arg(long, conflicts_with_all = ["csv", "json", "verify"])]
     export: bool,

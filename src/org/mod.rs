@@ -31,6 +31,9 @@ pub enum EnrolmentCommand {
         /// The .card file, or the text of its QR code; - reads standard input
         #[arg(required = true)]
         card: Vec<String>,
+        // Gains a device that can go to another person. Off, because the old card and calls are
+        // lost. Turn it on to hand a device over. The gain was not measured. See
+        // journal/bugs/damaged-card-hands-over-calls.md.
         /// Give up the card and the saved calls that this home has now
         #[arg(long)]
         replace: bool,

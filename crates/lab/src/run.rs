@@ -66,12 +66,18 @@ pub struct Places {
     #[arg(long, value_name = "SET/SET/..", value_delimiter = '/', requires = "hosts")]
     #[arg(value_parser = peers_or_none)]
     place: Vec<Peers>,
+    // Keeps the director from falling behind, as it did beside 100 to 250 peers. Off, because it
+    // takes a host. Turn it on for a thousand peers or more. The gain was not measured by itself.
+    // See journal/real-machines.md.
     /// Deal no peers to the first host: directing thousands takes a core of its own
     #[arg(long, requires = "hosts", conflicts_with = "place")]
     spare_first: bool,
     /// The first of the ports to use on each host
     #[arg(long, default_value_t = 6000, requires = "hosts")]
     port: u16,
+    // Lets a run outlive a host's power loss. Off, because a new run has nothing to go back to.
+    // Turn it on when such a host starts again. The gain was not measured. See
+    // journal/lab-with-real-processes.md.
     /// Return to a run after this machine lost power
     #[arg(long, requires = "hosts")]
     resume: bool,

@@ -223,8 +223,14 @@ pub struct Churn {
     pub weights: Vec<(Absence, f64)>,
     /// How long a peer stays away.
     pub away: RangeInclusive<Duration>,
+    // Gains figures for churn alone, with no failover in them. Off, because real leaders fail too.
+    // Turn it on in a benchmark of joins and leaves. The gain was not measured. See
+    // journal/simulator-and-search.md.
     /// Whether it passes over leaders.
     pub spare_leader: bool,
+    // Gains runs in which calls freeze and regroup. Off, because the promise of time needs a
+    // majority. Turn it on to test what happens without one. The gain was not measured. See
+    // journal/search-regrouping.md.
     /// Whether it may leave a call without a quorum.
     pub allow_minority: bool,
 }

@@ -30,6 +30,8 @@ pub struct SearchArgs {
     /// Replay this one seed, and print its report
     #[arg(long, value_name = "N", conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
+    // Gains a scenario to edit or keep as a test. Off, because nothing is played. Turn it on for a
+    // seed that fails. The gain was not measured. See journal/simulator-and-search.md.
     /// Print the seed's scenario instead of playing it
     #[arg(long, requires = "seed")]
     toml: bool,
@@ -51,6 +53,9 @@ pub struct SearchArgs {
     /// Play nothing, but add up the --json files of searches over different seeds
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["seed", "seeds", "from"])]
     sum: Vec<PathBuf>,
+    // Keeps a seed that aborts or hangs from ending the search. Off, because only the search turns
+    // it on, for each seed that it starts. The gain was not measured. See
+    // journal/simulator-and-search.md.
     /// One seed of a search, which starts it
     #[arg(long, hide = true, requires = "seed")]
     confined: bool,
