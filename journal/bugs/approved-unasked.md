@@ -1,5 +1,7 @@
 # The log named people who were never asked
 
+**Found by** the check from outside.
+
 **How it showed.** "Max was expelled, on the word of Ana, Ben", when their devices had said yes by themselves, for a
 revocation or for a bar from an earlier call.
 

@@ -1,5 +1,7 @@
 # `org backup` said "Saved", and had not
 
+**Found by** the review of the operating system's edge.
+
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | Through a link, the stick stayed stale | The rename replaced the link | The link is resolved. One that leads nowhere is an error |

@@ -1,5 +1,7 @@
 # A new call or a merge undid an expulsion
 
+**Found by** the reviews of merges and of endurance.
+
 **How they showed.**
 
 - An expulsion was certified at the leader, which died before its certificate left. The other voter regrouped, and the expelled device

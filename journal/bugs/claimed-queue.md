@@ -1,5 +1,7 @@
 # A forged claim of a full radio slowed a join
 
+**Found by** an earlier review, which listed it as a known fault.
+
 **Seen.** An entrant has no key, and reads the radio's queue from a byte in the clear. With that forged and 17 to 39%
 loss, most joins to a call of 20 took 1.5 to 10 s, against about 0.2 s. With no loss nothing is repeated, and it made no difference.
 

@@ -1,5 +1,7 @@
 # Confirmed, but not synced
 
+**Found by** the review of the operating system's edge.
+
 **How it showed.** With every sync failing under strace, a second `muster notice` said "Nothing new" and exited 0.
 `org create` on a new machine synced one of the folders that it made. Eight `notice` commands at once failed with
 "no peer is running".

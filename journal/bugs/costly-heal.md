@@ -1,5 +1,7 @@
 # The gap at a heal grew with the machine's load
 
+**Found by** the review of the checks.
+
 **How it showed.** With real processes on five cores, the minority of `split_33_27` missed 220 to 520 ms
 of each other at the heal, against 120 to 220 simulated. On four busy cores it was 620 to 1,340.
 

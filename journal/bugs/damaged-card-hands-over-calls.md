@@ -1,5 +1,7 @@
 # A damaged card handed its calls to the next one
 
+**Found by** the model that tried to break the fixes of the store.
+
 **How it showed.** Over a damaged card, `init` took a colleague's card without `--replace`, and left the saved calls there.
 A record does not say whose it is, so the new device would have started from the other's promises and votes. And the owner's
 own new card kept the call of [a channel that it had lost](new-card-old-channel.md).

@@ -1,5 +1,7 @@
 # A dropped member heard a seated speaker without limit
 
+**Found by** the check from outside.
+
 **How it showed.** Of five real processes, d and e were cut off and dropped. For a moment d reached the rest and was
 seated again. Then the cut came back. e played all 950 frames that d spoke in the next 19 s, though d's view did not list e.
 

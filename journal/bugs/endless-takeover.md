@@ -1,5 +1,7 @@
 # A takeover never ended
 
+**Found by** the tracing of the search's failures.
+
 **How it showed.** After a heal nobody was seated again, though a majority was healthy.
 
 **Cause.** A member began a first phase, and the leader promised. Those who were a view behind saw a

@@ -1,5 +1,7 @@
 # Expulsions that silently never happened
 
+**Found by** the review of endurance.
+
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | At 1,024 bars a unanimous expulsion was never proposed, and was reported lost after five minutes | Only the proposer knew of the limit | `expel` is refused, and says to start a new call. A question that is open when the list fills is closed |

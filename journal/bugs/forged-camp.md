@@ -1,5 +1,7 @@
 # A forged label joined two radios into one camp
 
+**Found by** the tracing of the search's failures.
+
 **Seen.** Ten people on two radios restart while an expelled member multicasts. Afterwards each radio multicasts to
 the other, and the gaps recur: `lab/tests/found/forged_camp.toml`.
 

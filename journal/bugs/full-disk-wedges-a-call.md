@@ -1,5 +1,7 @@
 # A seat that could not vote counted toward the quorum
 
+**Found by** the review of closings, regroups and merges.
+
 **How it showed.** One full disk in a call of two left newcomers joining for ever, with no refusal, while
 `regroup` said that the call had its majority. On a channel that kept everybody off. Likewise a restarted member that alone
 reached a majority told the others that it had a quorum, so they stopped looking for each other.

@@ -1,5 +1,7 @@
 # A channel's gate sent back more than it was sent
 
+**Found by** the review of secrecy and the guards.
+
 **Seen.** 90,600 replayed bytes, from forged addresses, drew 162,200.
 
 **Cause.** A knock at the gate is answered, and also returned, so that both ends learn of each other's call.

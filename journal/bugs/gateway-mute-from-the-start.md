@@ -1,5 +1,7 @@
 # A gateway sent two frames, and then nothing for good
 
+**Found by** a failing test, while other faults were mended.
+
 **How it showed.** On a busy machine, a gateway that joined a channel with `--mic -` was heard for one to three frames, and never
 again, not even with `muster talk`. It said "On the air". That was 9 starts in about 75, in clusters.
 

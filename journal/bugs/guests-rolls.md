@@ -1,5 +1,7 @@
 # A guest's junk displaced what was under way
 
+**Found by** the review of endurance.
+
 **Seen.** With 200 empty rolls a second, an expelled member kept a call of 12 from closing. Its false certificate also pushed
 out a true one that had overtaken its proposal, which then had to be fetched.
 

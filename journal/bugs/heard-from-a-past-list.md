@@ -1,5 +1,7 @@
 # A peer closed a past list, and was heard by people whom it did not show
 
+**Found by** the check from outside.
+
 **How it showed.** Two real processes came back with disks from when they were the whole channel. One showed a cut-off call
 of two, while the six in the live call heard it for 15 s. After that it needed a press to get back.
 

@@ -1,5 +1,7 @@
 # One host starved all knocks
 
+**Found by** the review of secrecy and the guards.
+
 **Seen.** A recorded knock, replayed 10,000 times a second from many ports, let 4 of 100 other hosts' first knocks pass.
 
 **Cause.** Sockets shared 128 buckets, which were charged before the host's was asked. Asking the host first is not

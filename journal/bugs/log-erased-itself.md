@@ -1,5 +1,7 @@
 # The log erased itself
 
+**Found by** the review of the operating system's edge.
+
 **How it showed.** A desk stayed up on 16 channels while 70 card holders came and went. The newest file was number 4
 after 50 people and 648 after 70, and none of 1,120 joins was left.
 

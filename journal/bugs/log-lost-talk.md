@@ -1,5 +1,7 @@
 # A crash lost a talk in progress from the log
 
+**Found by** the trial of a deployment.
+
 **How it showed.** A device was killed after hearing 25 s of talk. Its log had none of it, where the manual said that 5 s are lost.
 
 **Cause.** Talk was written when it ended, or after 60 s.

@@ -1,5 +1,7 @@
 # A little damage hid the log, or ended it
 
+**Found by** the review of the operating system's edge.
+
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | One flipped bit in a header hid all 16 files | The first error ended the reading | A bad file or line is named, and the rest is printed. A line that passes its check needs no header |

@@ -1,5 +1,7 @@
 # The log said untrue things
 
+**Found by** the review of the operating system's edge.
+
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | A guest named `Zed, [verified] Cat (C1)` put Cat among those who certified a view | Names were joined by commas as they were | A name that holds the log's punctuation, or a lookalike, is quoted, with brackets and quotes escaped. So are callsigns and calls' names | `a_guest_s_name_puts_nobody_into_an_audit` |

@@ -1,5 +1,7 @@
 # A ticket from the loser of a merge led nowhere
 
+**Found by** the review of closings, regroups and merges.
+
 **How it showed.** Somebody who was invited to a successor, and came after it had merged back, was told for ever that nobody answers.
 
 **Cause.** A call answers at its ancestors' gates. The loser is no ancestor of the winner.

@@ -1,5 +1,7 @@
 # Microphones that opened, stayed open or stayed shut unasked
 
+**Found by** the reviews of the operating system's edge and of endurance, and the trial of a deployment.
+
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | Closing the page after answering a ring left the system's microphone live | Only a press counted as the page's doing | Ringing and answering count. So does Open after a Release, which had cleared the same flag |

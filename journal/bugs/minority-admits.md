@@ -1,5 +1,7 @@
 # A minority took people in
 
+**Found by** the check from outside.
+
 **How it showed.** Five split three to two. A card holder who had never been in the call walked up to the two, was
 seated in a side call under a new key, and played 150 frames. A member whom the three had expelled could do the same, and heard an
 open microphone at once. When the two restarted, they and the newcomer opened a new call, and nobody had asked.

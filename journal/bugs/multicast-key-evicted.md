@@ -1,5 +1,7 @@
 # The multicast key in use was pushed out
 
+**Found by** the review of secrecy and the guards.
+
 **Seen.** After twelve staged proposals a member could neither open nor send multicast. Following a dozen older commits
 did the same to a borrowed key.
 

@@ -1,5 +1,7 @@
 # Newcomers who died while joining froze a healthy call
 
+**Found by** the check from outside.
+
 **How it showed.** Eight knocked at a call of three and died within 75 ms. Two views seated six of
 them, and the three were a minority of nine for good.
 

@@ -1,5 +1,7 @@
 # No relay was sought to a member who seemed absent
 
+**Found by** the review of merges, and the fault search.
+
 **How it showed.** After a heal that left one link broken, or after both ends had moved, two members
 stayed deaf to each other for good while both showed Live. In a large call whose leader lost two
 members together, those stood in as hub, the two hubs duelled, and members in reach were dropped.

@@ -1,5 +1,7 @@
 # Merges that rested too long, or not at all
 
+**Found by** the review of closings, regroups and merges.
+
 **How it showed.** Meeting an expelled member's call kept a channel's call from merging with any other for ten minutes. People who refused
 a successor's newcomer were asked again 56 times a minute. Relatives of 100 and 60 merged in part: 28 moved, and 32 were left without a quorum.
 

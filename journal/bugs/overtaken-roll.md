@@ -1,5 +1,7 @@
 # A signer forgot the roll that was finished
 
+**Found by** the fault search.
+
 **How it showed.** The search found a successor that was frozen from its first view, with two of its seats empty.
 
 **Cause.** A founder drew up a second roll, and the two crossed on the way. Each signer kept only the last to come, and ignored the end of the other.

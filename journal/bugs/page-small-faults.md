@@ -1,5 +1,7 @@
 # Three small faults of the page
 
+**Found by** a walk through the page as a new user.
+
 - **A double click on Start a call made two calls.** Both clicks came before the page heard of the first call. The peer now
   ignores that gesture while it shows a call. Test: `two tablets with no card…`.
 - **Find a person missed Søren, Łukasz and O’Neil** for `soren`, `lukasz` and `oneil`. Unicode does not take those letters

@@ -1,5 +1,7 @@
 # A recorder emptied its recording
 
+**Found by** the review of the operating system's edge.
+
 **How it showed.** A recorder that was started again after a crash left 44 bytes. `--speaker - >> FILE` wrote nothing, with
 status 0. Recordings had mode 644, and were never synced.
 

@@ -1,5 +1,7 @@
 # Rosters misread in silence
 
+**Found by** the review of the operating system's edge.
+
 **How it showed.** Nine ordinary rosters gave wrong cards with status 0. `not CMD-1` granted that channel, and
 everybody who wrote `MED-1 and LOG-2` shared a channel `AND`.
 

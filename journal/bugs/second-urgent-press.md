@@ -1,5 +1,7 @@
 # A second urgent press was silent
 
+**Found by** a walk through the page as a new user.
+
 **How it showed.** A press soon after another, or after ordinary talk that followed one, gave listeners no siren and no row in the log.
 
 **Causes.** The listener took any frame of the last 3 s as proof that the same press went on. And the speaker ended a press only at a

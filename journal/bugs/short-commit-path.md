@@ -1,5 +1,7 @@
 # A commit with a short path aborted the process
 
+**Found by** the review of secrecy and the guards.
+
 **Seen.** `Epoch::follow` panicked inside mls-rs 0.57 on a well-signed commit whose path had no nodes. Release builds
 abort, with every other call. Whoever makes the commits of a call that we are in could do it, and that includes a
 former member's false call. Separately, a Welcome's tree of 128 KB of blank nodes deflates to almost nothing, and the

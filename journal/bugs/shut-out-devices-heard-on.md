@@ -1,5 +1,7 @@
 # A device that the speaker knew to be barred or revoked still heard it
 
+**Found by** the reviews of secrecy and of endurance.
+
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | Two were dropped together, and one knew the other to be barred or revoked. It heard on as a companion, and could raise the urgent alarm | Media knew only the view's own bars, and the microphone looked only at the view's seats | Before each frame media is told whom `Membership::shuts_out` names. They get no frame, repair or key. Their frames and alarms count only while they have a seat in the person's own call |

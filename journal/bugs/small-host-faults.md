@@ -1,5 +1,7 @@
 # Three small faults at the system's edge
 
+**Found by** the review of the operating system's edge.
+
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | After 12 s without descriptors, discovery had ended and tickets said 127.0.0.1 | A failed `getifaddrs` or `if_nametoindex` read as "no network", and nothing looked again | The last list stands, and the look is repeated every 2 s. Addresses come from that one look | `a_look_that_fails_changes_nothing_and_is_tried_again` |

@@ -1,5 +1,7 @@
 # A stalled terminal made the peer deaf, and a closed one killed it
 
+**Found by** the review of the operating system's edge.
+
 **How it showed.** With output stalled, as over a dead SSH link, three SIGTERMs did nothing and the sound went on. Closing
 the window froze a call of two, or took a whole core where SIGHUP was ignored.
 

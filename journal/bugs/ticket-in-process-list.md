@@ -1,5 +1,7 @@
 # Any local user could read a ticket
 
+**Found by** the review of the operating system's edge.
+
 **How it showed.** `/proc/PID/cmdline` held the ticket of `muster join TICKET` for the whole call.
 
 **Fix.** Once the words have parsed as a ticket, `join` and `doctor` overwrite them, through `/proc/self/mem`. That needs no

@@ -1,5 +1,7 @@
 # A trail was too long to send, too short to follow, or gone
 
+**Found by** the reviews of merges and of endurance.
+
 **How it showed.** A dropped member needed a person's act to follow a closing in three cases, though the proof had existed:
 after four closings of a busy call of 60, after a split of 200 views, and once the signers had hung up.
 

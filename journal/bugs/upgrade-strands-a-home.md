@@ -1,5 +1,7 @@
 # The upgrade could strand a home
 
+**Found by** the review of the operating system's edge.
+
 **How it showed.** A home of format 1 whose last notice was torn was refused, after `format` had become 2, so
 neither release ran it. One ENOSPC during the upgrade made good settings read as damaged, and took the device off
 all its channels. A saved rung call came back as an ordinary one, which never hangs up.

@@ -1,5 +1,7 @@
 # Ways out of a frozen call led nowhere
 
+**Found by** the trial of a deployment, and the work on the minority.
+
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | A cut-off member who held a bar regrouped towards a call that seated the barred device. She was told "Carrying on", and then heard nobody and was shown nothing, for good if the others said no | The move waited, unseen, for that call to take over her bars | A move that a person asks for does not wait. She enters as any newcomer with a bar does: her microphone is withheld, she is told why, and the people are asked |

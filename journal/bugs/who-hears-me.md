@@ -1,5 +1,7 @@
 # The screens were wrong about who hears
 
+**Found by** the trial of a deployment.
+
 **How it showed.**
 
 - While a merge waited for a vote on a bar, a talker was told "Heard by 6" when 3 heard.
