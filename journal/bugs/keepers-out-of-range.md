@@ -13,6 +13,9 @@ The chain was also lost when the three hung up together, as at the end of a shif
 lingers and tells the most senior, who fetch from it. It has no seat by then, so its leave is as quick as ever, and each page is checked against the asker's own view.
 At first a leaver's "I lack that" raised no floor, and nobody became a keeper again. It now counts for views from before anybody was dropped.
 
+That test found a third way. If tickets had been cancelled meanwhile, keepers trimmed the chain at the moment that the returner got its seat, since nobody was then
+dropped, and before it had fetched a page. They now remember what it needs until it reports the view of its seat. They also keep 128 views from before a drop, where they kept none.
+
 **Tests.** `the_chain_is_handed_on_though_its_keepers_were_once_out_of_range` and `the_last_keepers_hand_on_the_chain_though_they_all_hang_up_at_once` in `traps`.
 
 **Cost.** Such a leaver's call ends half a second after its last page, and after 30 s at most. Where the chain is really lost, the three most senior send each newcomer one short question.

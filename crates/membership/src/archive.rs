@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use muster_consensus::Absentee;
 use muster_link::{CallId, Digest, wire};
 
 use crate::history::{Certified, Chain, History};
@@ -123,7 +124,7 @@ impl Archive {
     /// Drops what neither a dropped member of `view` nor an open ticket can need, and what `recent`
     /// no longer covers either.
     pub fn trim(&mut self, view: &View, recent: ViewNumber) {
-        let dropped = view.absent.iter().filter(|gone| gone.dropped).map(|gone| gone.since);
+        let dropped = view.absent.iter().filter(|gone| gone.dropped).map(|gone| last_seen(gone));
         let needed = dropped.fold(self.cancelled_at, Ord::min).min(recent);
         while self.pages.first_key_value().is_some_and(|((_, last), _)| *last <= needed) {
             self.drop_oldest();
@@ -234,6 +235,12 @@ impl Archive {
             self.pages.iter().filter(|((first, last), _)| (first..last).contains(&&number));
         open.or_else(|| wire::decode(closed.next_back()?.1))
     }
+}
+
+/// The earliest view that a dropped member is taken to have. It was silent for a while before it was
+/// dropped, and missed the views of that time.
+pub(crate) fn last_seen(gone: &Absentee) -> ViewNumber {
+    ViewNumber(gone.since.0.saturating_sub(PAGE_VIEWS as u32))
 }
 
 /// Whether `view` lists somebody as dropped who has had no seat since an earlier call.
