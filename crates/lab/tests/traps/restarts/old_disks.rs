@@ -5,6 +5,9 @@ use muster_node::Opening::WithCompany;
 
 use crate::took_path;
 
+/// The first byte of a datagram that carries messages, as no knock or answer does.
+const CONTROL: u8 = 0x21;
+
 /// Peers 0 and 1 have just come back, cut off, with disks from when they were the whole channel.
 fn back_from_the_past() -> Incident {
     let mut site = Incident::by_hand_with(5, "network.delay_ms = 30");
@@ -23,8 +26,12 @@ fn find_the_channel(site: &mut Incident, peers: &str) {
 #[test]
 fn a_peer_that_is_told_of_a_later_view_catches_up_and_closes_nothing() {
     let mut site = back_from_the_past();
+    // The two meet, and are then held up until the live call has answered. Its views come last.
+    let is_view = |from, to, bytes: &[u8]| from > 1 && to < 2 && bytes[0] == CONTROL;
+    site.advance(70).drop_datagrams(move |from, to, it| from + to == 1 || is_view(from, to, it));
     find_the_channel(site.heal(), "0,1");
-    assert!(!took_path(site.becomes_call_of("0-4", 2_000), "closing"));
+    site.advance(300).drop_datagrams(is_view).advance(1_000).drop_nothing();
+    assert!(!took_path(site.becomes_call_of("0-4", 3_000), "closing"));
 }
 
 /// One of the two can finish the closing while the other, who has signed it, catches up.
