@@ -9,7 +9,7 @@ now a call of two, stayed frozen for good.
 signature. And if the trial was the life that had just regrouped away, it was closed with no leave at all, and took its vote with it.
 
 **Fix.** A trial that is given up without a quorum *withdraws*: it is silent, asks for no seat and keeps its vote, but signs nothing. If the call drops it, it ends.
-If the link comes back, the merge takes it up again, and only after 5 s without that does it sign. A retired call that has been tried again goes the same way.
+If the link comes back, the merge takes it up again, and only after 5 s without that does it sign. A retired call that has been tried again keeps its vote, and goes the same way.
 A trial that was given up twice used to stay for ever, and is now ended too.
 
 A new act that gives up a seat and keeps the right to return would have done as well, but changes what views hash.

@@ -3,6 +3,7 @@
 //! `MUSTER_TURNOVERS` makes them longer. 12,600 is an hour of seven changes a second: more than is kept.
 
 use muster_lab::sim::Incident;
+use muster_node::Opening::WithCompany;
 use muster_node::{Event, Phase, Refusal};
 
 use crate::{UNNOTICED, bars, call_by_hand, churn_views, move_to_expel, took_path};
@@ -160,10 +161,43 @@ fn a_regroup_brings_together_a_frozen_call_and_a_member_for_whom_it_has_no_chain
 
 #[test]
 fn the_last_keepers_hand_on_the_chain_though_they_all_hang_up_at_once() {
-    let (mut call, members) = long_apart(0, 100);
-    for keeper in &members[..3] {
-        call.command(*keeper, |peer, now, id| peer.leave(now, id)).unwrap();
+    let mut call = call_by_hand(4);
+    call.split(&["0-2,4-7", "3"]).becomes_call_of("0-2", 4_000);
+    // With new seat keys they can no longer speak for the view that peer 3 has.
+    for keeper in ["0", "1", "2"] {
+        call.restart(keeper, "intact").becomes_call_of("0-2", 3_000);
     }
-    call.within(5_000, |call| members[..3].iter().all(|keeper| call.calls(*keeper).is_empty()));
-    call.heal().becomes_call_of(&format!("7,8,{}", list(&members[3..])), 3_000);
+    churn_views(&mut call, 0, 1_000);
+    let ticket = call.advance(500).invite(0);
+    call.join("4-7", &ticket).becomes_call_of("0-2,4-7", 3_000).advance(3_000);
+    for keeper in 0..3 {
+        call.command(keeper, |peer, now, id| peer.leave(now, id)).unwrap();
+    }
+    call.within(500, |call| call.members(4) == [4, 5, 6, 7]);
+    call.within(5_000, |call| (0..3).all(|keeper| call.calls(keeper).is_empty()));
+    call.heal().becomes_call_of("3-7", 10_000);
+}
+
+/// The three who saw the split begin die together, and the rest were handed only the last pages.
+#[test]
+fn on_a_channel_one_regroup_brings_back_somebody_for_whom_nobody_has_a_chain() {
+    for apart in ["0", "0,1"] {
+        let mut site = Incident::by_hand(9);
+        site.issue_cards("0-8", &["OPS"]).show_lan("0-8", 0);
+        let (first, all) = (format!("{apart},2-4"), format!("{apart},5-8"));
+        site.join_channel(&first, "OPS", WithCompany).becomes_call_of(&first, 5_000);
+        site.split(&[apart, "2-8"]).becomes_call_of("2-4", 5_000);
+        for keeper in ["2", "3", "4"] {
+            site.restart(keeper, "intact").becomes_call_of("2-4", 3_000);
+        }
+        churn_views(&mut site, 2, 400);
+        site.join_channel("5-8", "OPS", WithCompany).becomes_call_of("2-8", 5_000);
+        site.make("2-4", "kill").becomes_call_of("5-8", 4_000);
+        site.heal().within(10_000, |site| is_unproven(site, 0));
+        site.advance(1_000).command(0, |peer, now, id| peer.regroup(now, id)).unwrap();
+        if apart != "0" {
+            site.advance(200).command(1, |peer, now, id| peer.regroup(now, id)).unwrap();
+        }
+        site.becomes_call_of(&all, 3_000);
+    }
 }

@@ -4,8 +4,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use muster_lab::sim::Incident;
+use muster_node::Trace;
 
-use crate::{bars, call_by_hand, move_to_expel};
+use crate::{bars, call_by_hand, churn_views, move_to_expel};
 
 fn regroup(call: &mut Incident, people: &[usize]) {
     for &person in people {
@@ -118,4 +119,21 @@ fn relatives_that_are_too_large_for_one_call_both_stay_whole() {
     let sizes = |call: &mut Incident| [0, 100, 130].map(|peer| call.members(peer).len());
     assert_eq!(sizes(&mut call), [100, 31, 31]);
     assert_eq!(sizes(call.heal().advance(30_000)), [100, 31, 31]);
+}
+
+/// Peer 2 has only just regrouped, so it goes back as the life that it was, and is seated again.
+#[test]
+fn a_mover_that_is_cut_off_on_its_way_back_keeps_its_vote_in_the_call_that_it_had_left() {
+    let seconded = |(_, trace): &(_, Trace)| matches!(trace, Trace::Seconded(_));
+    let fails = |healed_ms: &u64| {
+        let mut call = call_by_hand(3);
+        call.split(&["0,1", "2"]).advance(3_000);
+        call.command(1, |peer, now, id| peer.leave(now, id)).unwrap();
+        churn_views(call.advance(500), 0, 1);
+        regroup(&mut call, &[2]);
+        call.heal().within(2_000, |call| call.take_traces().iter().any(seconded));
+        call.advance(*healed_ms).split(&["0", "2"]).advance(20_000).heal();
+        !(0..200).any(|_| call.advance(100).is_call_of("0,2"))
+    };
+    assert_eq!(Vec::from_iter((0..100).step_by(5).filter(fails)), [0; 0]);
 }

@@ -137,12 +137,6 @@ impl Audience {
         view.seats.iter().any(|seat| left.seat(&seat.device).is_none()).then_some(left.number)
     }
 
-    /// Whether `device` was given a seat after the person had left this call.
-    pub fn has_reseated(&self, device: &DeviceId) -> bool {
-        let seat = self.view.as_ref().and_then(|view| view.seat(device));
-        seat.zip(self.left.as_ref()).is_some_and(|(seat, left)| seat.since > left.number)
-    }
-
     /// The last view all of whose seats are older than sound that [`Self::admits`] refuses. View 0
     /// seats nobody.
     pub fn view_at(&self, began: Time) -> ViewNumber {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use muster_link::{CallId, Time, ms};
-use muster_membership::{Ending, Event};
+use muster_membership::{Ending, Event, Refusal};
 
 use super::{Cause, PATIENCE, Part, Since};
 use crate::peer::{Action, Peer};
@@ -66,21 +66,24 @@ impl Peer {
         let moved = there.in_touch.iter().copied().chain(left).filter(|it| !here.contains(it));
         old.media.exclude(&Vec::from_iter(moved.chain(shut_out.iter().copied())));
         let needed = there.view.is_none() || here.iter().any(|it| !shut_out.contains(it));
+        let is_due = now - since > if needed { PATIENCE } else { OVERLAP };
+        let has_tried_back = !old.is_retired();
         if next.moves_to(old.id()) {
             return false;
-        } else if old.audience.has_reseated(&self.who.identity.device()) && !old.is_retired() {
-            // We tried to go back, and that call now counts on our vote.
+        } else if has_tried_back && old.membership.status(now).refusal == Some(Refusal::Unproven) {
+            // Our view there would stand in the way of every further attempt.
+            old.close(&mut self.actions);
+        } else if is_due && has_tried_back {
+            // It may have given us a seat, and count on our vote.
             self.actions.push_back(Action::Event(old.id(), Event::Ended(Ending::Moved)));
             old.part = Part::Trial(None);
-        } else if now - since > if needed { PATIENCE } else { OVERLAP } {
+        } else if is_due {
             old.close(&mut self.actions);
         } else if old.membership.has_outlived_closing() && next.is_stalled() {
             // We closed a past view. To go back is the return that we had asked for.
             old.membership.resume(now);
             let (into, until) = (old.id(), now + PATIENCE);
             next.part = Part::Merging { into, until, cause: Cause::Person };
-        } else if !old.is_retired() {
-            old.membership.retire();
         } else {
             return false;
         }
