@@ -82,12 +82,11 @@ impl Archive {
         }
     }
 
-    /// Takes back the pages of the file, up to the first that is damaged.
-    pub fn restore(&mut self, file: &[u8]) {
+    /// Takes back the pages of the file of call `own`, up to the first that is damaged.
+    pub fn restore(&mut self, own: CallId, file: &[u8]) {
         let (unwritten, mut rest) = (self.unwritten.len(), file);
-        let own = self.open.as_ref().and_then(|(page, _)| page.call());
         while let Some((page, more)) = unframe(rest) {
-            match page.call().filter(|call| Some(*call) != own) {
+            match page.call().filter(|call| *call != own) {
                 Some(call) => self.closed_mut(call).add(&page),
                 None => self.add(&page),
             }

@@ -255,7 +255,7 @@ fn past_8_mb_the_oldest_of_the_chain_goes_and_is_not_fetched_again() {
         assert!(file.len() < 17 * MB);
     }
     let mut restored = Archive::default();
-    restored.restore(&file);
+    restored.restore(view.call(), &file);
     restored.resume(&History::new(view.clone()));
     for archive in [&archive, &restored] {
         let holds = |megabytes: u32| {
