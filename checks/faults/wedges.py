@@ -5,7 +5,7 @@ import threading
 import time
 
 from air import Air
-from marks import demand, issue
+from marks import demand
 from network import Network
 from office import CHANNEL
 from peer import Peer
@@ -51,7 +51,6 @@ def freezes(everybody: list[Peer], life_s: float) -> bool:
     return not is_in
 
 
-@issue("Calls stay stuck or apart", "she is heard within 15 s, with no press")
 def no_chain(scene: Scene) -> None:
     """The list turns over twice while one member is cut off, and a blackout loses the chains."""
     everybody = people(scene, "Ana Ben Cy Zoe Dee Eli Fay Gus Hal Ida")
@@ -83,9 +82,14 @@ def no_chain(scene: Scene) -> None:
             member.start("join")
         need("the call comes back", lambda: members[0].last("moved"))
         network.heal()
-        time.sleep(15)
+        is_told = wait(lambda: bool(zoe.seen("regroup_offered")), 15)
+        time.sleep(3)
         frames = members[0].frames(zoe)
-        demand(scene, "she is heard within 15 s, with no press", frames > 0, f"{frames} frames")
+        text = "she is told within 15 s, and nobody unproven hears her unasked"
+        demand(scene, text, is_told and not frames, f"told: {is_told}, {frames} frames")
+        scene.regroup(zoe)
+        is_back = wait(lambda: bool(members[0].frames(zoe) and zoe.frames(members[0])), 3)
+        demand(scene, "after one `regroup` they hear each other within 3 s", is_back, is_back)
 
 
 def rejoin_while_cut_off(scene: Scene) -> None:
