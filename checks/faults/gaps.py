@@ -36,7 +36,6 @@ def demand_no_gap(scene: Scene, gaps_ms: Iterable[float]) -> None:
     demand(scene, NO_GAP, longest <= 500, f"the longest is {longest:.0f} ms")
 
 
-@issue("A member who restarts twice is unheard", NO_GAP)
 def restarts_twice(scene: Scene) -> None:
     """Two of three restart, so that the call closes and goes on. One soon crashes again."""
     ana, ben, cy = members = people(scene, "Ana Ben Cy")
