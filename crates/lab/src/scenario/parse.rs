@@ -18,6 +18,7 @@ pub(super) const NETWORK_KEYS: &[&str] = &[
     "duplicate_percent",
     "corrupt_percent",
     "uplink_kbit",
+    "burst_bytes",
     "queue_ms",
     "mtu",
 ];
@@ -66,6 +67,7 @@ pub(super) fn patch(table: TomlTable) -> Result<Patch> {
         duplicate: table.read("duplicate_percent", TomlField::chance)?,
         corrupt: table.read("corrupt_percent", TomlField::chance)?,
         uplink_kbit: table.read("uplink_kbit", |field| field.number(0.0..=1e9))?,
+        burst_bytes: table.read("burst_bytes", |field| Ok(field.whole(0..=1 << 30)? as usize))?,
         queue: table.read("queue_ms", TomlField::millis)?,
         mtu: table.read("mtu", |field| Ok(field.whole(68..=65_536)? as usize))?,
     })
