@@ -25,3 +25,23 @@ fn a_test_that_passes_or_fails_otherwise_does_not() {
 fn a_mark_needs_its_line() {
     issue("No such line", "a gap", || panic!("a gap"));
 }
+
+#[test]
+fn each_line_has_a_mark() {
+    let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let code: String =
+        ["checks", "crates", "src", "tests"].map(|it| code_in(&root.join(it))).concat();
+    for title in titles() {
+        assert!(code.contains(&format!("\"{title}\"")), "no test shows {title:?}");
+    }
+}
+
+fn code_in(path: &std::path::Path) -> String {
+    if path.is_dir() {
+        path.read_dir().unwrap().map(|entry| code_in(&entry.unwrap().path())).collect()
+    } else if path.extension().is_some_and(|it| it == "rs" || it == "py") {
+        std::fs::read_to_string(path).unwrap()
+    } else {
+        String::new()
+    }
+}
