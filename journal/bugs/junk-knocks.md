@@ -13,5 +13,8 @@ fill the thread that carries the audio.
 
 **Cost.** During a flood a real knock may have to be repeated about once for each gate.
 
+**What that fix broke.** One host that replayed a real knock used up all the tries, and other hosts' knocks then passed only by chance
+(`a_noisy_socket_or_host_starves_nobody_else`). A host now has half of them at most.
+
 **Failed try.** Ending a knock with a short hash of its gate and ephemeral key brought junk to 4.5 µs at no cost to
 real knocks. But the last release could not read such a knock, and a team upgrades one device at a time.
