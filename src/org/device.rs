@@ -14,7 +14,7 @@ use crate::control;
 use crate::failure::{Failure, Reason};
 use crate::output::Printer;
 use crate::process::NAME;
-use crate::session::ControlRequest;
+use crate::session::{ControlRequest, Standby};
 
 /// How many notices one request takes to a running peer, whose audio waits while it checks them.
 const AT_ONCE: usize = 32;
@@ -62,6 +62,9 @@ fn make_way(home: &Path, old: Option<&Card>, card: &Card, replace: bool) -> Resu
         return Err(Reason::NotPossible.because(format!(
             "this home has {loss}: --replace gives that up, and --home makes a second device"
         )));
+    }
+    if replace && same_holder.is_none() {
+        Standby::forget(home).map_err(|error| HomeError::Io(home.to_owned(), error))?;
     }
     Ok(calls.iter().try_for_each(|record| store.forget(record.call))?)
 }

@@ -26,14 +26,10 @@ impl Office {
                 .ok_or(Reason::NotPossible.because("that card is another organisation's"));
         }
         let wanted = roster::tidy(who).to_uppercase();
-        let called = |word: fn(&Entry) -> &Name| {
-            Vec::from_iter(self.register.issued().filter(|it| word(it).folded() == wanted).cloned())
-        };
-        let mut named = [called(|it| &it.callsign), called(|it| &it.name)].into_iter();
-        let (fits, by_id) = match named.find(|fits| !fits.is_empty()) {
-            Some(fits) => (fits, false),
-            None => (self.with_id(&wanted), true),
-        };
+        let is_called = |it: &&Entry| [&it.callsign, &it.name].map(Name::folded).contains(&wanted);
+        let called = Vec::from_iter(self.register.issued().filter(is_called).cloned());
+        let by_id = called.is_empty();
+        let fits = if by_id { self.with_id(&wanted) } else { called };
         let is_revoked = |entry: &Entry| self.register.notices().revokes(&entry.device);
         let (revoked, valid): (Vec<_>, Vec<_>) = fits.iter().partition(|entry| is_revoked(entry));
         let last = revoked.into_iter().max_by_key(|entry| entry.issue);

@@ -9,7 +9,7 @@ use csv::StringRecord;
 use muster_node::Person;
 use unicode_normalization::UnicodeNormalization;
 
-use self::channels::Known;
+use self::channels::{Known, is_code};
 pub use self::channels::{NearMiss, strays};
 use self::columns::Columns;
 
@@ -51,8 +51,10 @@ pub fn parse(text: &str) -> Result<Vec<Person>, String> {
     let (mut people, mut first_use) = (Vec::new(), HashMap::new());
     let mut problems = HashMap::<String, Vec<usize>>::new();
     // Sorting a sheet can move its header down among the people.
-    for row in above.iter().filter(|row| known.has_any(header.channels(row))) {
-        if header.person(row, &known).is_ok() {
+    for row in &above {
+        if header.person(row, &known).is_ok_and(|person| {
+            known.has_any(header.channels(row)) || is_code(person.callsign.as_str())
+        }) {
             let problem = "it stands above the header, where nobody gets a card".to_owned();
             problems.entry(problem).or_default().push(row.number);
         }

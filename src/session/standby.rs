@@ -50,6 +50,11 @@ impl Standby {
         Self { home: home.path().to_owned(), left, asked: BTreeMap::new(), changed: false }
     }
 
+    /// Empties the list of a home that passes to somebody else.
+    pub fn forget(home: &Path) -> io::Result<()> {
+        keep(home, "")
+    }
+
     /// Has the list saved, if it has changed.
     pub(super) fn save(&mut self, cx: &mut Context) {
         if std::mem::take(&mut self.changed) {

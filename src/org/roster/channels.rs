@@ -13,6 +13,8 @@ const SEPARATORS: [char; 9] = [',', ';', '|', '\n', '，', '、', '；', '،', '
 /// What quotes, denies or doubts a name, and would make it another channel's.
 const OPENERS: [char; 7] = ['"', '\'', '(', '[', '{', '!', '-'];
 const CLOSERS: [char; 3] = ['"', '?', '.'];
+/// What says something of the channels beside it, and is none.
+const JOINERS: [&str; 6] = ["and", "but", "except", "not", "or", "to"];
 /// How many channels of one, with the same numbers, are each compared with all the others.
 const MAX_COMPARED: usize = 200;
 
@@ -63,6 +65,7 @@ impl Known {
         let is_unclear = |part: &&String| {
             part.contains(['/', '\\', '&', '+', '…', '~', '*'])
                 || part.contains("..")
+                || JOINERS.contains(&&*part.to_lowercase())
                 || part.match_indices('-').any(|(at, _)| are_siblings(&part[..at], &part[at + 1..]))
                 || part.contains(' ') && (parts.len() > 1 || !self.is_list(part))
         };
@@ -110,7 +113,12 @@ fn shorthand(parts: &[String]) -> &[String] {
 
 /// Like MED-1, and unlike 1st.
 fn is_numbered(word: &str) -> bool {
-    word.starts_with(char::is_alphabetic) && word.contains(char::is_numeric) && has_letters(word)
+    is_code(word) && has_letters(word)
+}
+
+/// Like MED-1 or A1, and unlike a date.
+pub fn is_code(word: &str) -> bool {
+    word.starts_with(char::is_alphabetic) && word.contains(char::is_numeric) && !word.contains(' ')
 }
 
 /// Like MED-1 and MED-3.

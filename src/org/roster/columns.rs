@@ -126,13 +126,13 @@ impl Columns {
     }
 
     pub fn person(&self, row: &Row, known: &Known) -> Result<Person, String> {
-        self.check_shape(row)?;
         let [name, callsign, channels] = self.columns.each_ref().map(|at| row.cell(at[0]));
         let surname = self.surname.map_or("", |at| row.cell(at));
-        let mut cells = [name, surname, callsign, channels].into_iter();
-        if let Some(error) = cells.find(|cell| ERRORS.contains(&cell.trim())) {
-            return Err(format!("{:?} is a spreadsheet's error: mend the formula", error.trim()));
+        let cells = [name, surname, callsign, channels];
+        if let Some(error) = ERRORS.iter().find(|it| cells.iter().any(|cell| cell.contains(*it))) {
+            return Err(format!("{error:?} is a spreadsheet's error: mend the formula"));
         }
+        self.check_shape(row)?;
         let name = &format!("{name} {surname}")[..];
         let ours = || [name, callsign, channels].into_iter();
         if ours().any(|cell| cell.contains(char::REPLACEMENT_CHARACTER)) {
@@ -170,11 +170,22 @@ impl Columns {
         let first = self.columns.iter().map(|at| at[0]).min().unwrap_or_default();
         let mut untitled = (first..width).filter(|at| !self.titled[*at]);
         let quote = format!("put quotes around a cell that holds {delimiter:?}");
+        let [name, callsign, _] = self.columns.each_ref().map(|at| at[0]);
+        let titles = Self::of(self.delimiter, row);
+        let is_title = |at| titles.columns[..2].iter().any(|it| it.contains(&at));
+        // "Lee, Sam" pushes the row's last cell out, and that may be empty.
+        let is_name_cut = row.cells.len() > width && row.cell(name + 1).starts_with(' ');
+        let is_joined_by = |mark: &u8| {
+            let rest = row.cell(0).split(char::from(*mark)).skip(1);
+            *mark != self.delimiter && rest.filter(|it| !it.starts_with(' ')).count() > 1
+        };
         Err(if row.has_open_quote || row.cells.iter().any(|it| it.lines().skip(1).any(is_a_row)) {
             OPEN_QUOTE.into()
-        } else if Self::of(self.delimiter, row).missing() <= 1 {
+        } else if name == 0 && DELIMITERS.iter().any(is_joined_by) {
+            format!("its cells are parted by another mark than the header's {delimiter:?}")
+        } else if titles.missing() <= 1 || is_title(name) || is_title(callsign) {
             format!("it names other columns than row {} does: give all rows one order", self.row)
-        } else if (width..row.cells.len()).any(|at| is_filled(&at)) {
+        } else if is_name_cut || (width..row.cells.len()).any(|at| is_filled(&at)) {
             format!("it has more cells than the header: {quote}")
         } else if let Some(at) = untitled.find(is_filled) {
             format!("column {} has no title: give it one, or list all channels in one cell", at + 1)

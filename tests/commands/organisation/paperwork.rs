@@ -173,3 +173,56 @@ fn a_pipe_is_refused_as_a_file_to_write_and_nobody_is_revoked() {
     }
     assert_eq!(office.enrol(ROSTER)["revoked"], 0);
 }
+
+#[test]
+fn a_word_that_is_one_person_s_name_and_another_s_callsign_revokes_neither() {
+    let office = Office::new("name,callsign,channels\nMax,M7,\nDan Hill,MAX,\nKim,KIM,");
+    let message = office.device.run(&["org", "revoke", "Max"]).fails(3, "not_possible");
+    assert!(message.contains("M7") && message.contains("Dan Hill"), "{message}");
+    assert_eq!(office.device.ask(&["org", "revoke", "kim"])["name"], "Kim");
+}
+
+#[test]
+fn a_file_with_more_than_our_papers_is_not_replaced() {
+    let (office, other) = (Office::new(ROSTER), Office::new(ROSTER));
+    let backup = |office: &Office| {
+        office.device.ask(&["org", "backup", &office.path("backup")]);
+        fs::read_to_string(office.path("backup")).unwrap()
+    };
+    for (command, text) in [
+        (
+            &["org", "revoke", "S1", "--out"][..],
+            format!("Lost at the ford\n{}", office.revoke("A1")),
+        ),
+        (&["org", "backup"], backup(&office) + &backup(&other)),
+        (&["org", "backup"], backup(&office) + "The spare is in the safe"),
+    ] {
+        let theirs = office.file("theirs", &text);
+        assert_ne!(office.device.run(&[command, &[&theirs]].concat()).exit(), 0, "{command:?}");
+        assert_eq!(fs::read_to_string(theirs).unwrap(), text);
+    }
+}
+
+#[test]
+fn init_mends_a_card_with_a_bad_sector() {
+    let office = Office::new(ROSTER);
+    let ann = office.member("A1");
+    fs::remove_file(ann.home.join("card")).unwrap();
+    // Reading this gives EIO.
+    symlink("/proc/self/mem", ann.home.join("card")).unwrap();
+    assert!(ann.start(&["up"]).fails(23, "bad_home").contains("muster init"));
+    ann.ask(&["init", &office.card("A1")]);
+    assert_eq!(Home::peek_card(&ann.home).unwrap().unwrap().credential().name.as_str(), "Ann");
+}
+
+#[test]
+fn a_device_s_next_holder_stays_out_of_no_channel_that_the_last_one_left() {
+    let office = Office::new(ROSTER);
+    let tablet = office.member("A1");
+    muster_node::save_setting(&tablet.home, "left-channels", "MED-1\n").unwrap();
+    let left = || muster_node::read_setting(&tablet.home, "left-channels").unwrap().unwrap();
+    tablet.ask(&["init", &office.card("A1")]);
+    assert_eq!(left(), "MED-1\n");
+    tablet.ask(&["init", "--replace", &office.card("S1")]);
+    assert_eq!(left(), "");
+}
