@@ -23,6 +23,9 @@ pub struct LinkFacts {
     pub number: ViewNumber,
     pub hash: Digest,
     pub seats: Vec<(DeviceId, Name)>,
+    pub absent: Vec<(DeviceId, Name)>,
+    /// The calls that it regroups. A channel's calls all have its gate among them.
+    pub ancestors: Vec<CallId>,
     /// Those of `fates` whom the view before lists, as members or as absent.
     pub listed: Vec<DeviceId>,
     pub voters: Vec<DeviceId>,
@@ -48,6 +51,8 @@ impl Auditor {
         let listed = listed.copied().collect();
         let (name, number, hash) = (view.charter.name.clone(), view.number, view.hash());
         Ok(LinkFacts {
+            absent: view.absent.iter().map(|it| (it.device, it.name.clone())).collect(),
+            ancestors: view.charter.ancestors.iter().map(|(call, _)| *call).collect(),
             call: self.last.insert(view).call(),
             name,
             number,
@@ -80,6 +85,8 @@ impl Auditor {
             number: ViewNumber(view.number),
             hash: view.hash(),
             seats: view.members().map(|(device, name)| (device, name.clone())).collect(),
+            absent: view.absentees().map(|(device, name)| (device, name.clone())).collect(),
+            ancestors: view.charter.ancestors.iter().map(|(call, _)| *call).collect(),
             listed: fates.iter().map(|(who, ..)| *who).collect(),
             voters,
             fates: fates.into_iter().map(|(who, fate, yeses)| (who, today(fate), yeses)).collect(),

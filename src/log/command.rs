@@ -128,7 +128,8 @@ fn tell(lines: &[LogLine], verify: bool) -> BTreeMap<String, Story> {
         story.read(place, line, verify);
         for row in story.rows[told..].iter_mut().filter(|row| row.event == Happening::Expelled) {
             // Devices that remember the earlier expulsion say yes by themselves.
-            if !expelled.insert((row.call_name.clone(), row.device.clone())) {
+            let new = story.family.iter().filter(|it| expelled.insert((**it, row.device.clone())));
+            if new.count() < story.family.len() {
                 row.upheld_by.append(&mut row.approved_by);
             }
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use data_encoding::BASE64;
 use jiff::Timestamp;
-use muster_node::{DeviceId, Digest, Fate, Name, ViewNumber};
+use muster_node::{CallId, DeviceId, Digest, Fate, Name, ViewNumber};
 use serde::Serialize;
 
 use super::chain::{Auditor, LinkFacts};
@@ -83,6 +83,8 @@ pub struct ViewRun {
 #[derive(Default)]
 pub struct Story {
     pub name: String,
+    /// Its own id and its ancestors'. Calls that share one may share their bars.
+    pub family: Vec<CallId>,
     pub rows: Vec<Row>,
     pub stretches: Vec<ViewRun>,
     /// The first thing that is wrong with its chain.
@@ -133,7 +135,8 @@ impl Story {
     }
 
     fn take(&mut self, line: &LogLine, shown: LinkFacts) {
-        let LinkFacts { call, name, number, hash, seats, listed, voters, fates } = shown;
+        let LinkFacts { call, name, number, hash, seats, absent, ancestors, listed, voters, fates } =
+            shown;
         let known = self.hashes.insert(number, hash);
         if call.to_string() != line.call {
             return self.reject(format!("view {number} is of another call"));
@@ -145,7 +148,10 @@ impl Story {
             let label = label_among(seats.iter().map(|(_, name)| name), name, device);
             self.names.insert(device.to_string(), (name.clone(), label));
         }
-        self.name = name.to_string();
+        absent
+            .iter()
+            .for_each(|(device, former)| self.introduce(&device.to_string(), former, &name));
+        (self.name, self.family) = (name.to_string(), [vec![call], ancestors].concat());
         if known.is_some() {
             return;
         }
@@ -178,7 +184,7 @@ impl Story {
         }
     }
 
-    /// Names somebody of a side call. What the chain says goes first.
+    /// Names somebody who has no seat. What the seats say goes first.
     fn introduce(&mut self, device: &str, name: &Name, call_name: &Name) {
         let known = self.names.values().map(|(name, _)| name);
         let label = label_among(known.chain([name]), name, device);

@@ -223,3 +223,38 @@ fn an_empty_file_fails_an_audit() {
         assert!(audit.fails(50, "bad_log").contains("not a log"));
     }
 }
+
+#[test]
+fn an_expulsion_from_an_unrelated_call_of_the_same_name_is_still_the_people_s() {
+    let devices = ["Ann", "Bob", "Dan"].map(Device::new);
+    for _ in 0..2 {
+        let [mut ann, mut bob, mut dan] = call_of(&devices);
+        devices[0].ask(&["expel", "Dan"]);
+        bob.next("poll");
+        devices[1].ask(&["vote", "yes"]);
+        ann.view_of(&["Ann", "Bob"]);
+        dan.exit();
+        for process in [&mut bob, &mut ann] {
+            process.signal(Signal::SIGINT);
+            process.exit();
+        }
+    }
+    let expulsions = rows(&devices[0], &[]).into_iter().filter(|row| row["event"] == "expelled");
+    let yeses = expulsions.map(|row| row["approved_by"].as_array().unwrap().len());
+    assert_eq!(Vec::from_iter(yeses), [2, 2]);
+}
+
+#[test]
+fn the_log_names_somebody_who_left_before_it_began_and_was_expelled() {
+    let devices = ["Ann", "Gus"].map(Device::new);
+    let [mut ann, gus] = call_of(&devices);
+    gus.signal(Signal::SIGINT);
+    ann.view_of(&["Ann"]);
+    let cat = Device::new("Cat");
+    let _cats = cat.join(&devices[0].invite(&[]));
+    cat.ask(&["expel", "Gus"]);
+    ann.next("poll");
+    devices[0].ask(&["vote", "yes"]);
+    let row = eventually(|| rows(&cat, &[]).into_iter().find(|row| row["event"] == "expelled"));
+    assert_eq!(row["name"], "Gus");
+}

@@ -148,6 +148,11 @@ impl View {
         self.seats.iter().map(|seat| (seat.device, &seat.name))
     }
 
+    /// The former members that it still listed.
+    pub fn absentees(&self) -> impl Iterator<Item = (DeviceId, &Name)> {
+        self.absent.iter().map(|it| (it.device, &it.name))
+    }
+
     /// Who could have had a seat for the asking: the dropped, and then the seated.
     pub(crate) fn belonging(&self) -> impl Iterator<Item = (DeviceId, &Name)> {
         let dropped = self.absent.iter().filter(|gone| gone.dropped);
