@@ -59,10 +59,7 @@ impl Session {
             }
             ControlRequest::Dial(dial) => return self.dial(cx, dial, sink),
             ControlRequest::Mute => {
-                self.audience
-                    .awaited(Until::Muted)
-                    .into_iter()
-                    .for_each(|call| self.end_talk(call));
+                self.end_stopped_talk(cx);
                 return Ok(());
             }
             ControlRequest::Via(addresses) => ControlReply::Now(self.add_typed(cx, addresses)),

@@ -77,6 +77,9 @@ impl Session {
         };
         if resumes {
             self.restage(CallStage::Spare, CallStage::Wanted);
+        } else if self.is_gateway() {
+            let spare = self.calls.values_mut().filter(|call| call.stage == CallStage::Spare);
+            spare.for_each(|call| call.muted = true);
         }
         if !self.stays(cx) && !self.calls.values().any(ShownCall::is_open) {
             let problem = "no call is saved: give a channel or a ticket";

@@ -70,3 +70,17 @@ fn each_urgent_press_is_told_and_logged_however_soon_it_follows() {
     bob.exit();
     assert_eq!(devices[1].words(&["log"]).matches("Ann made an URGENT press").count(), 3);
 }
+
+#[test]
+fn a_talk_that_was_stopped_does_not_end_the_next() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let [_ann, mut bob] = call_of(&devices);
+    let frames = || devices[1].ask(&["status"])["calls"][0]["speakers"][0]["frames"].as_u64();
+    // Each starts as soon as the last is dead.
+    for _ in 0..5 {
+        let _press = devices[0].run(&["talk", "--urgent"]);
+        bob.next("urgent");
+        let before = frames().unwrap_or(0);
+        eventually(|| frames().filter(|frames| *frames > before + 25));
+    }
+}

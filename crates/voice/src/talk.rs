@@ -14,7 +14,7 @@ const ASLEEP: Duration = ms(2_500);
 pub struct Talk {
     /// Oldest first.
     calls: Vec<CallId>,
-    /// One of `calls`, unless there is none.
+    /// One of `calls`, unless there is none, or a file's has ended.
     selected: Option<CallId>,
     /// The one that was selected before it.
     previous: Option<CallId>,
@@ -86,9 +86,12 @@ impl Talk {
     }
 
     /// Takes the calls that the person is in. A new one mutes, and so does the end of the chosen
-    /// one, whose place goes to the one chosen before it, or else the oldest.
+    /// one, whose place goes to the one chosen before it, or else the oldest. A file cannot be muted,
+    /// so its place goes to no call that was there already.
     pub fn set_calls(&mut self, calls: &[CallId]) {
         self.calls.retain(|call| calls.contains(call));
+        let passed_over =
+            if self.microphone == Microphone::Unattended { self.calls.len() } else { 0 };
         for call in calls {
             if !self.calls.contains(call) {
                 self.calls.push(*call);
@@ -96,8 +99,9 @@ impl Talk {
             }
         }
         if self.selected.is_none_or(|call| !calls.contains(&call)) {
-            let previous = self.previous.take().filter(|call| calls.contains(call));
-            self.selected = previous.or(self.calls.first().copied());
+            let heirs = &self.calls[passed_over..];
+            let previous = self.previous.take().filter(|call| heirs.contains(call));
+            self.selected = previous.or(heirs.first().copied());
             self.mute();
         }
     }

@@ -137,6 +137,20 @@ fn a_file_talks_with_no_button_and_no_limit() {
     assert_eq!(talk.target(), Some(OPS));
 }
 
+#[test]
+fn a_file_never_moves_on_to_another_call_by_itself() {
+    let (asked, saved) = (CallId([8; 16]), CallId([9; 16]));
+    let mut talk = Talk::unattended();
+    talk.set_calls(&[asked]);
+    talk.set_calls(&[asked, saved]);
+    for _ in 0..2 {
+        talk.set_calls(&[saved]);
+        assert_eq!(talk.target(), None);
+    }
+    talk.select(saved);
+    assert_eq!(talk.target(), Some(saved));
+}
+
 /// A pipe's estimate of when its sound was captured can step back.
 #[test]
 fn a_source_whose_clock_steps_back_over_a_mark_is_heard_again() {
