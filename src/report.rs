@@ -294,6 +294,9 @@ pub struct CallState {
     pub held: bool,
     /// The devices that have lately begun an urgent press, and this one while its own lasts.
     pub urgent: Vec<String>,
+    /// Those of them who have no seat, by name.
+    #[serde(default)]
+    pub urgent_unseated: Vec<String>,
     /// The devices that are known to be unable to follow.
     pub not_following: Vec<String>,
     /// The current view's first.

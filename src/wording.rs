@@ -319,6 +319,8 @@ fn state(call: &CallState) -> String {
         let mark = call.vetting.mark(device).map(|mark| format!("{mark:10}")).unwrap_or_default();
         lines.push(format!("  {mark}{:width$}  {device:.8}{notes}", title((name, device))));
     }
+    let gone = |name| format!("URGENT press by {name}, who has no seat.");
+    lines.extend(call.urgent_unseated.iter().map(gone));
     lines.extend(call.warnings());
     lines.extend((!call.dropped.is_empty()).then(|| format!("Dropped: {}.", list(&call.dropped))));
     lines.extend(call.refusal.iter().map(|why| format!("Waiting: {}.", why.message)));

@@ -87,6 +87,10 @@ impl Button {
         Self::useless("In no call", "Muted")
     }
 
+    pub fn on_a_silent_channel() -> Self {
+        Self::useless("Muted", "The chosen channel has no call yet")
+    }
+
     fn useless(headline: &str, detail: &str) -> Self {
         Self {
             state: Switch::Useless,

@@ -302,6 +302,7 @@ mod tests {
             unlisted: Vec::new(),
             held: false,
             urgent: Vec::new(),
+            urgent_unseated: Vec::new(),
             not_following: Vec::new(),
             safety_codes: Vec::new(),
             polls: Vec::new(),

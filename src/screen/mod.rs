@@ -138,6 +138,7 @@ impl Screens {
         }
         let urgent = call.is_some_and(|call| call.urgent.contains(&glance.device));
         let button = match call {
+            None if chosen.is_some() && glance.ring.is_none() => Button::on_a_silent_channel(),
             None => Button::without_call(),
             Some(_) if !sound.has_microphone() => Button { urgent, ..Button::without_microphone() },
             Some(call) => Button::new(microphone, heard, call, urgent, glance.calls.len() > 1),
@@ -197,7 +198,7 @@ impl Screens {
             let before = talk.microphone();
             how(talk, now);
             if let Some(call) = talk.target().filter(|_| talk.microphone() != before) {
-                self.session.post(move |_, cx| cx.peer.press(cx.now, call, now));
+                self.session.post(move |session, cx| session.press(cx, call, now));
             }
         });
     }

@@ -72,7 +72,7 @@ impl Scene {
         Self {
             me: glance.name.clone(),
             button,
-            alarm: alarm(&calls),
+            alarm: alarm(&calls, glance),
             ring: glance.ring.as_ref().map(RingScene::new),
             standby: calls.is_empty().then(|| desk::standby(desk.as_ref())),
             desk,
@@ -111,11 +111,12 @@ impl Banner {
     }
 }
 
-fn alarm(calls: &[CallScene]) -> Option<String> {
-    let names = Vec::from_iter(calls.iter().flat_map(|call| {
+fn alarm(calls: &[CallScene], glance: &Glance) -> Option<String> {
+    let names = Vec::from_iter(calls.iter().zip(&glance.calls).flat_map(|(call, (_, state))| {
         let place = if calls.len() > 1 { format!(" on {}", call.name) } else { String::new() };
         let urgent = call.people.iter().filter(|person| person.urgent && !person.me);
-        urgent.map(move |person| format!("{}{place}", person.cited))
+        let names = urgent.map(|person| &person.cited).chain(&state.urgent_unseated);
+        names.map(move |name| format!("{name}{place}"))
     }));
     (!names.is_empty()).then(|| format!("URGENT: {}", names.join(", ")))
 }

@@ -52,6 +52,8 @@ pub struct ShownCall {
     pub held: bool,
     /// When this peer's urgent press ends at the latest.
     pub urgent_until: Option<Time>,
+    /// Whether no frame of that press has gone out yet.
+    pub is_urgent_unsent: bool,
     /// The call that it has moved to, and that its last frames count towards.
     pub successor: Option<CallId>,
 }
@@ -91,6 +93,7 @@ impl ShownCall {
             muted: false,
             held: false,
             urgent_until: None,
+            is_urgent_unsent: false,
             successor: None,
         }
     }
@@ -217,9 +220,14 @@ impl ShownCall {
             urgent: Vec::from_iter(
                 self.hearing
                     .urgent(cx.now)
+                    .map(|(device, _)| device)
                     .chain(self.urgent_until.map(|_| me))
                     .map(|it| it.to_string()),
             ),
+            urgent_unseated: (self.hearing.urgent(cx.now))
+                .filter(|(device, _)| view.is_none_or(|view| view.seat(device).is_none()))
+                .map(|(_, cited)| cited.to_owned())
+                .collect(),
             not_following: Vec::from_iter(
                 cx.peer.not_following(cx.now, status.call).iter().map(DeviceId::to_string),
             ),

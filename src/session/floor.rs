@@ -6,7 +6,7 @@ use muster_node::{CallId, Context, DeviceId};
 use muster_voice::Tone;
 
 use super::Session;
-use crate::names::label;
+use crate::names::{label, tag};
 use crate::org::Vetting;
 use crate::report::Report;
 
@@ -28,11 +28,18 @@ impl Session {
         let Some(call) = self.calls.get_mut(&id).filter(|it| it.urgent_until.is_none()) else {
             return;
         };
-        call.urgent_until = Some(cx.now + URGENT_LIMIT);
+        (call.urgent_until, call.is_urgent_unsent) = (Some(cx.now + URGENT_LIMIT), true);
         // No frame may have come since the last press, to end it.
         cx.peer.set_urgent(id, false);
-        self.sound.iter().for_each(|sound| sound.sound(Tone::Urgent));
-        self.report_urgent(cx, id, self.device);
+        self.sound.iter().for_each(|sound| sound.carry_urgent(id));
+    }
+
+    /// A frame of this peer's urgent press has gone out. Only now is there a press to tell of.
+    pub(super) fn handle_urgent_sent(&mut self, cx: &mut Context, id: CallId) {
+        if self.calls.get_mut(&id).is_some_and(|call| std::mem::take(&mut call.is_urgent_unsent)) {
+            self.sound.iter().for_each(|sound| sound.sound(Tone::Urgent));
+            self.report_urgent(cx, id, self.device);
+        }
     }
 
     /// Ends a press whose microphone has closed or whose time is up, and says if one goes on.
@@ -56,18 +63,26 @@ impl Session {
         speaker: DeviceId,
         first: u32,
     ) {
+        let cited = self.cite(cx, id, speaker).map_or_else(|| tag("", speaker), |(_, it)| it);
         let call = self.calls.get_mut(&id).filter(|call| call.is_shown());
-        if call.is_some_and(|call| call.hearing.mark_urgent(cx.now, speaker, first)) {
+        if call.is_some_and(|call| call.hearing.mark_urgent(cx.now, speaker, first, cited)) {
             self.sound.iter().for_each(|sound| sound.play_tone(Tone::Urgent));
             self.report_urgent(cx, id, speaker);
         }
     }
 
     fn report_urgent(&mut self, cx: &mut Context, id: CallId, speaker: DeviceId) {
-        let Some(view) = self.calls[&id].view.as_ref() else { return };
-        let (name, device) = (label(view, &speaker), speaker.to_string());
-        let subject = Vetting::new(cx.peer, view.call()).cite(&name, &device);
+        let Some((name, subject)) = self.cite(cx, id, speaker) else { return };
+        let (device, call) = (speaker.to_string(), id.to_string());
         self.log.handle_urgent(id, speaker);
-        self.audience.tell(id, Report::Urgent { name, device, subject, call: id.to_string() });
+        self.audience.tell(id, Report::Urgent { name, device, subject, call });
+    }
+
+    /// A speaker's label, and its name for a sentence.
+    fn cite(&self, cx: &Context, id: CallId, speaker: DeviceId) -> Option<(String, String)> {
+        let view = self.calls.get(&id)?.view.as_ref()?;
+        let name = label(view, &speaker);
+        let cited = Vetting::new(cx.peer, view.call()).cite(&name, &speaker.to_string());
+        Some((name, cited))
     }
 }

@@ -29,15 +29,11 @@ impl Session {
     pub fn glance(&mut self, cx: &mut Context) -> Glance {
         let state = |status: &CallStatus| {
             let call = self.calls.get(&status.call).filter(|call| call.is_shown())?;
-            let quiet = call.doubted_since.is_some()
-                || matches!(status.refusal, None | Some(Refusal::NoCall | Refusal::Unreachable));
-            let quiet = quiet && status.regroup_offer.is_none();
-            let hidden = call.is_waiting() && quiet || self.rings.is_connecting(status.call);
             let mut state = call.state(cx, status, self.device);
             if let Some(other) = call.partner(self.device) {
                 state.view.call_name = other.to_string();
             }
-            (!hidden).then_some((status.call, state))
+            (!self.is_hidden(status)).then_some((status.call, state))
         };
         Glance {
             name: self.name.to_string(),
@@ -48,6 +44,16 @@ impl Session {
             missed: self.rings.missed(cx.now),
             news: self.audience.news(),
         }
+    }
+
+    /// Whether there is nothing to say yet of a call that the person asks to be in.
+    pub(super) fn is_hidden(&self, status: &CallStatus) -> bool {
+        let is_quiet = |call: &ShownCall| {
+            let is_untold = call.doubted_since.is_some()
+                || matches!(status.refusal, None | Some(Refusal::NoCall | Refusal::Unreachable));
+            call.is_waiting() && is_untold && status.regroup_offer.is_none()
+        };
+        self.calls.get(&status.call).is_some_and(is_quiet) || self.rings.is_connecting(status.call)
     }
 
     pub(super) fn status(&self, cx: &mut Context, name: Option<String>) -> Result<Report, Failure> {

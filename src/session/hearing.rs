@@ -16,8 +16,15 @@ const LATELY: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub struct SpeakerCounts {
     counts: BTreeMap<DeviceId, FrameCount>,
-    /// When each one's last urgent press was announced, and its first frame.
-    urgent: BTreeMap<DeviceId, (Time, u32)>,
+    urgent: BTreeMap<DeviceId, UrgentPress>,
+}
+
+/// A speaker's last one.
+struct UrgentPress {
+    announced_at: Time,
+    first_frame: u32,
+    /// Kept here, because whoever is in danger may well lose their seat next.
+    cited: String,
 }
 
 struct FrameCount {
@@ -51,21 +58,20 @@ impl SpeakerCounts {
     }
 
     /// Takes word of an urgent press that began at frame `first`. Returns whether it is news.
-    pub fn mark_urgent(&mut self, now: Time, speaker: DeviceId, first: u32) -> bool {
-        self.urgent.retain(|_, (since, _)| now < *since + 2 * URGENT_LIMIT);
-        let is_new = self.urgent.get(&speaker).is_none_or(|(_, known)| *known != first);
+    pub fn mark_urgent(&mut self, now: Time, speaker: DeviceId, first: u32, cited: String) -> bool {
+        self.urgent.retain(|_, press| now < press.announced_at + 2 * URGENT_LIMIT);
+        let is_new = self.urgent.get(&speaker).is_none_or(|known| known.first_frame != first);
         if is_new {
-            self.urgent.insert(speaker, (now, first));
+            self.urgent
+                .insert(speaker, UrgentPress { announced_at: now, first_frame: first, cited });
         }
         is_new
     }
 
     /// Those who have lately made an urgent press. A short one must not be gone when people look.
-    pub fn urgent(&self, now: Time) -> impl Iterator<Item = DeviceId> {
-        self.urgent
-            .iter()
-            .filter(move |(_, (since, _))| now < *since + URGENT_LIMIT)
-            .map(|it| *it.0)
+    pub fn urgent(&self, now: Time) -> impl Iterator<Item = (DeviceId, &str)> {
+        let recent = self.urgent.iter().filter(move |it| now < it.1.announced_at + URGENT_LIMIT);
+        recent.map(|(device, press)| (*device, press.cited.as_str()))
     }
 
     /// Starts the next second, and forgets those who are both gone and silent.

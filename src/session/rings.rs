@@ -117,6 +117,9 @@ impl Session {
                 self.calls
                     .insert(call, ShownCall { muted: true, ..ShownCall::new(CallStage::Wanted) });
                 self.rings.connecting = Some((ring.id, call));
+                // What is said from now on is meant for one person.
+                let talk = self.sound.iter().map(|sound| sound.talk());
+                talk.filter(|it| it.microphone() == Microphone::Open).for_each(|mut it| it.mute());
             }
             RingState::Answered(call) if self.rings.deserted == Some(ring.id) => {
                 self.choose(cx, call);

@@ -40,6 +40,8 @@ pub struct Sound {
     mouth: Mutex<Mouth>,
     /// For [`Mouth::cut`], in microseconds: the peer's thread must not wait for the encoder.
     mark: AtomicU64,
+    /// When the microphone last gave a block, in microseconds.
+    captured_at: AtomicU64,
     ears: Mutex<(Ears, Receiver<ToPlay>)>,
     inbox: SyncSender<ToPlay>,
     /// Only while the system's microphone is open.
@@ -74,6 +76,7 @@ impl Sound {
             options,
             mouth: Mutex::default(),
             mark: AtomicU64::new(0),
+            captured_at: AtomicU64::new(0),
             ears: Mutex::new((Ears::default(), heard)),
             inbox,
             echo: Mutex::default(),
@@ -225,8 +228,19 @@ impl Sound {
         file.is_none() && self.is_lent()
     }
 
+    /// An urgent press travels on frames. Where no sound comes, this gives it some silence to go on.
+    pub fn carry_urgent(self: &Arc<Self>, call: CallId) {
+        let sound = self.clone();
+        thread::spawn(move || speaking::fill_in(&sound, call));
+    }
+
     /// Takes a block of which nothing is from before `captured`.
     fn capture(&self, captured: Time, block: &Block) {
+        self.captured_at.store(muster_node::now().as_micros(), Ordering::Relaxed);
+        self.encode(captured, block);
+    }
+
+    fn encode(&self, captured: Time, block: &Block) {
         let call = self.talk().target();
         // Held while posting, so that frames stay in order when the source changes.
         let mut mouth = lock(&self.mouth);

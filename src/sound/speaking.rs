@@ -2,9 +2,10 @@
 
 use std::path::Path;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 use std::{io, thread};
 
-use muster_node::now;
+use muster_node::{CallId, Time, now};
 use muster_voice::device::Capture;
 use muster_voice::file::Reader;
 use muster_voice::{BLOCK, BLOCK_TIME, EchoCanceller, earlier};
@@ -13,6 +14,11 @@ use super::options::is_pipe;
 use super::pace::{self, Ticker};
 use super::{RETRY, Sound, lock, pipes};
 use crate::report::{Condition, SoundPart};
+
+/// A microphone that has given nothing for this long is pausing, or has failed.
+const PAUSE: Duration = Duration::from_millis(200);
+/// For how many blocks an urgent press is sure of frames: enough to outlast a lossy link.
+const URGENT_BLOCKS: usize = 200;
 
 pub fn run(sound: &Sound) {
     let Some(path) = &sound.options.mic else { return watch_device(sound) };
@@ -31,6 +37,17 @@ pub fn run(sound: &Sound) {
         Err(error) => (Condition::Failed, format!("Cannot read {name}: {error}")),
     };
     sound.report(SoundPart::Microphone, condition, format!("{message}. Still listening."));
+}
+
+/// Stands in for a microphone that gives nothing, while the talk on `call` lasts.
+pub fn fill_in(sound: &Sound, call: CallId) {
+    let mut pace = Ticker::new(BLOCK_TIME);
+    for _ in (0..URGENT_BLOCKS).take_while(|_| sound.talk().target() == Some(call)) {
+        if now() >= Time::from_micros(sound.captured_at.load(Ordering::Relaxed)) + PAUSE {
+            sound.encode(now(), &[0.0; BLOCK]);
+        }
+        pace.wait();
+    }
 }
 
 /// A file is said as it is sent, so it waits until its first word will be heard.

@@ -5,6 +5,7 @@ mod calls;
 mod channels;
 mod damage;
 mod log;
+mod microphone;
 mod networks;
 mod organisation;
 mod page;

@@ -12,14 +12,14 @@ use tungstenite::{ClientRequestBuilder, WebSocket};
 
 use crate::support::{Device, Process, call_of, enrolled, eventually};
 
-struct Page {
+pub struct Page {
     host: String,
     key: String,
     proof: String,
 }
 
 impl Page {
-    fn of(device: &Device) -> Self {
+    pub fn of(device: &Device) -> Self {
         Self::at(device.ask(&["page"])["address"].as_str().unwrap())
     }
 
@@ -37,7 +37,7 @@ impl Page {
         lines.take_while(|line| !line.is_empty()).collect::<Vec<_>>().join("\n")
     }
 
-    fn watch(&self) -> WebSocket<TcpStream> {
+    pub fn watch(&self) -> WebSocket<TcpStream> {
         let request =
             ClientRequestBuilder::new(format!("ws://{}/scene", self.host).parse().unwrap())
                 .with_header("Origin", format!("http://{}", self.host))
@@ -50,7 +50,7 @@ impl Page {
     }
 }
 
-fn scene(socket: &mut WebSocket<TcpStream>, test: impl Fn(&Value) -> bool) -> Value {
+pub fn scene(socket: &mut WebSocket<TcpStream>, test: impl Fn(&Value) -> bool) -> Value {
     let read = || serde_json::from_slice::<Value>(&socket.read().unwrap().into_data()).unwrap();
     std::iter::repeat_with(read).map(|word| word["scene"].clone()).find(test).unwrap()
 }

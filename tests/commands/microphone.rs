@@ -1,0 +1,89 @@
+//! The microphone does what the screens say, and an urgent press is never missed.
+
+use std::process::Stdio;
+
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+
+use crate::page::{Page, scene};
+use crate::support::{Device, Process, call_of, enrolled, eventually};
+
+/// `up`, with a microphone.
+fn up(device: &Device, address: &str) -> Process {
+    let mut up = device.command(&["up", "--listen", "127.0.0.1:0", "--via", address]);
+    up.env("ALSA_CONFIG_PATH", device.null_sound_card());
+    let mut process = Process::spawn(up);
+    process.next("started");
+    process
+}
+
+fn shown(page: &Page, test: impl Fn(&Value) -> bool) -> Value {
+    eventually(|| Some(scene(&mut page.watch(), |_| true)).filter(&test))
+}
+
+#[test]
+fn a_microphone_cannot_be_left_open_on_a_channel_that_has_no_call() {
+    let [ann, bob] = enrolled([("Ann", "A1", "LOG"), ("Bob", "B1", "LOG")]);
+    let (mut bobs, address) = bob.up(&[]);
+    bob.ask(&["leave", "LOG"]);
+    let mut anns = up(&ann, &address);
+    let _waiting = ann.run(&["join", "LOG"]);
+    let page = Page::of(&ann);
+    shown(&page, |scene| scene["button"]["detail"].as_str().unwrap().contains("no call yet"));
+    let mut socket = page.watch();
+    // The second is refused, which shows that the first has been dealt with.
+    for act in [json!("open"), json!({"ticket": "none"})] {
+        socket.send(act.to_string().into()).unwrap();
+    }
+    while !socket.read().unwrap().to_text().unwrap().contains("ticket") {}
+    let _joining = bob.run(&["join", "LOG"]);
+    bobs.view_of(&["Ann", "Bob"]);
+    anns.view_of(&["Ann", "Bob"]);
+    let scene = shown(&page, |scene| scene["calls"] != json!([]));
+    assert_eq!(scene["button"]["state"], "muted");
+}
+
+#[test]
+fn answering_a_ring_closes_a_microphone_that_is_open_on_another_call() {
+    let [ann, bob] = enrolled([("Ann", "A1", ""), ("Bob", "B1", "")]);
+    let (bobs, address) = bob.up(&[]);
+    let mut anns = up(&ann, &address);
+    let page = Page::of(&ann);
+    let mut socket = page.watch();
+    let mut act = |act: Value, state: &str| {
+        socket.send(act.to_string().into()).unwrap();
+        shown(&page, |scene| scene["button"]["state"] == state)
+    };
+    act(json!("start"), "muted");
+    act(json!("open"), "open");
+    let _ringing = bob.run(&["ring", "A1"]);
+    anns.until("ring", |ring| ring["state"] == "ringing");
+    bobs.signal(Signal::SIGSTOP);
+    act(json!({"dial": {"answer": null}}), "muted");
+}
+
+#[test]
+fn an_urgent_press_stays_on_the_screens_after_its_speaker_has_gone() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let [ann, mut bob] = call_of(&devices);
+    let _press = devices[0].run(&["talk", "--urgent"]);
+    bob.next("urgent");
+    ann.signal(Signal::SIGINT);
+    bob.view_of(&["Bob"]);
+    assert_eq!(scene(&mut Page::of(&devices[1]).watch(), |_| true)["alarm"], "URGENT: Ann");
+    assert!(devices[1].words(&["status"]).contains("URGENT press by Ann"));
+}
+
+#[test]
+fn an_urgent_press_with_no_sound_still_sounds_the_siren() {
+    let [ann, radio] = ["Ann", "Radio"].map(Device::new);
+    let (mut anns, ticket) = ann.call(&[]);
+    let mut command = radio.command(&["join", &ticket, "--mic", "-", "--name", "Radio"]);
+    command.args(["--listen", "127.0.0.1:0"]).env("ALSA_CONFIG_PATH", "/dev/null");
+    command.stdin(Stdio::piped());
+    let mut gateway = Process::spawn(command);
+    gateway.view_of(&["Ann", "Radio"]);
+    let _press = radio.run(&["talk", "--urgent"]);
+    assert_eq!(anns.next("urgent")["name"], "Radio");
+    assert_eq!(gateway.next("urgent")["name"], "Radio");
+}
