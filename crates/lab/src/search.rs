@@ -5,6 +5,7 @@ mod faults;
 mod findings;
 mod former;
 mod invent;
+mod lasting;
 mod setting;
 mod watchdog;
 

@@ -343,7 +343,7 @@ fn provoke_ballot(draft: &mut Sketch) {
 }
 
 /// Two or three sides. Some peers may be on none, which makes links partial.
-fn split_keys(draft: &mut Sketch) -> String {
+pub(super) fn split_keys(draft: &mut Sketch) -> String {
     let mut peers: Vec<_> = (0..draft.peers).collect();
     peers.shuffle(&mut draft.dice);
     if draft.chance(0.25) {

@@ -1,8 +1,8 @@
 //! Scenarios from seeds.
 //!
 //! Each seed uses only a few kinds of fault, so that over all seeds every kind is sometimes absent,
-//! sometimes alone and sometimes piled on itself. Every scenario ends by putting all things right,
-//! after which the checker demands progress.
+//! sometimes alone and sometimes piled on itself. Every scenario then puts all things right,
+//! after which the checker demands progress. Some go on to a fault that lasts.
 
 use std::fmt::{Arguments, Write};
 use std::ops::Range;
@@ -12,8 +12,8 @@ use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::seq::IndexedRandom;
 
 use super::faults::{ANYWHERE, BAD_DISKS, DUELS, Fault, STEADY, turnover};
-use super::former;
 use super::setting::{Setting, multicast_trouble, write_setting};
+use super::{former, lasting};
 use crate::dice::{self, Dice};
 use crate::scenario::Peers;
 
@@ -23,6 +23,9 @@ const SIZES: [(Range<usize>, u32); 5] =
 /// Milliseconds between faults: within one ballot, within one takeover, and either side of a drop.
 const GAPS: [(Range<u32>, u32); 5] =
     [(0..1, 15), (1..40, 20), (40..300, 30), (300..1_500, 22), (1_500..3_200, 13)];
+
+/// Seeds below this, which CI plays, draw no lasting fault: each costs up to 90 s of simulated time.
+const FIRST_LASTING_SEED: u64 = 1_000;
 
 /// A scenario in the making.
 pub(super) struct Sketch {
@@ -66,9 +69,13 @@ pub fn invent(seed: u64) -> String {
     }
     draft.put_right();
     if draft.chance(0.15) {
-        // The only absence that lasts, so the only one whose drop the checker can demand.
+        // An absence that lasts, so that the checker can demand its drop.
         let who = draft.some(1);
         draft.step(1_000, format_args!("do = 'kill', who = '{who}'"));
+    }
+    if seed >= FIRST_LASTING_SEED && dice::new(seed, "lasting", 0).random_bool(0.15) {
+        draft.now = draft.end + draft.range(1_000..6_000);
+        draft.pick(lasting::EPISODES)(&mut draft);
     }
     let Sketch { peers, end, text, .. } = draft;
     format!("seed = {seed}\nduration_s = {}\npeers = {}\n{text}", seconds(end + 100), peers + 1)
