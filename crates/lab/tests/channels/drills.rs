@@ -28,7 +28,7 @@ fn the_morning_after_a_blackout_five_others_are_in_one_call_within_ten_seconds()
         // Last night's people come back with their disks: one alone, then the rest together.
         for (late, all) in [("0", "0,4-8"), ("1-3", "0-8")] {
             site.restart(late, "intact").show_lan(late, strangers);
-            site.join_channel(late, MED, WithCompany).talk_by_regrouping(all, 10_000);
+            site.join_channel(late, MED, WithCompany).talk_by_regrouping(all, 9_000);
             site.becomes_call_of(all, 1_000);
         }
         assert!(site.longest_gap("4-8") <= PROMISED_GAP, "{} ms", site.longest_gap("4-8"));
@@ -44,7 +44,7 @@ fn last_nights_frozen_call_is_not_in_the_way_of_this_mornings() {
 
         // Two of them are there first, and nobody has asked them for anything.
         site.restart("0,1", "intact").show_lan("0,1", 0).advance(3_000);
-        site.join_channel("4-8", MED, WithCompany).talk_by_regrouping("0,1,4-8", 10_000);
+        site.join_channel("4-8", MED, WithCompany).talk_by_regrouping("0,1,4-8", 9_000);
         site.becomes_call_of("0,1,4-8", 1_000);
     });
 }

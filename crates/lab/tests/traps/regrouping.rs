@@ -74,7 +74,7 @@ fn a_minority_that_regrouped_with_an_expelled_member_rejoins_without_it() {
 
     // Their microphones are closed from when they see the bar until its subject has no seat.
     let mut withheld_ms = 0;
-    call.heal().listen().within(5_000, |call| {
+    call.heal().listen().within(4_000, |call| {
         let withheld = |peer| call.command(peer, |peer, _, id| peer.barred_listeners(id).len());
         withheld_ms += u128::from([5, 6].map(withheld) != [0; 2]);
         call.calls(5) == original && call.calls(6) == original
