@@ -8,12 +8,14 @@
 
 mod admission;
 mod air;
+mod alarms;
 mod audio;
 mod bars;
 mod certificate;
 mod chain;
 mod changes;
 mod disk;
+mod ending;
 mod findings;
 mod holds;
 mod keyless;
@@ -80,6 +82,7 @@ fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex) -> Findings
     let air = &Air::new(case, &mut findings);
     certificate::check(case, &mut findings);
     admission::check(case, &mut findings);
+    alarms::check(case, &mut findings);
     bars::check(case, &mut findings);
     unasked::check(case, &mut findings);
     mute::check(case, &mut findings);
@@ -88,5 +91,6 @@ fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex) -> Findings
     removed::check(case, &mut findings);
     audio::check(case, air, &mut findings);
     changes::check(case, air, &mut findings);
+    ending::check(case, &mut findings);
     findings
 }

@@ -8,6 +8,7 @@ mod deeds;
 mod former;
 mod invitations;
 mod news;
+mod rescue;
 mod stages;
 mod steps;
 mod talk;

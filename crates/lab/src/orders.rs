@@ -135,6 +135,8 @@ pub enum News {
     Committed(Lineup),
     /// It goes on in this successor.
     Moved(CallId),
+    /// Its call means to go on in this relative.
+    Bound(CallId),
     /// Its request was refused.
     Refused(Refusal),
     /// The call is over for it.

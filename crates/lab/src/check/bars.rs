@@ -6,7 +6,7 @@ use muster_node::DeviceId;
 
 use super::chain::Commit;
 use super::findings::Findings;
-use super::unasked::{follows_closing, was_agreed};
+use super::unasked::was_agreed;
 use super::witness::{CastIndex, SealedLane};
 use super::{Case, Micros, NEVER};
 use crate::record::entry::Note;
@@ -28,7 +28,7 @@ pub fn check(case: &Case, findings: &mut Findings) {
         let known = known.iter().filter(|(_, since)| **since < first.at);
         // A closing's bars are those that its call has voted, and its founder has no say in them.
         let (parent, closes) =
-            (first.view.charter.ancestors.first(), follows_closing(case, first.call));
+            (first.view.charter.ancestors.first(), chain.follows_closing(first.call));
         let closed = parent.and_then(|(call, parting)| chain.get(*call, parting.number.0));
         let owed = |device| !closes || closed.is_none_or(|it| it.view.barred.contains(device));
         let forgotten =
@@ -89,7 +89,7 @@ fn leak(
     }
 
     // All the first seats of a closing's successor signed, and were in one call before.
-    if together == 1 && follows_closing(case, lane.call) {
+    if together == 1 && chain.follows_closing(lane.call) {
         return None;
     }
 
@@ -105,7 +105,7 @@ fn leak(
     let from = on_the_way.fold(pressed.call, |from, noted| match noted.note {
         Note::Moved(to)
             if noted.call == from
-                && (follows_closing(case, to) || was_agreed(from, to, noted.at)) =>
+                && (chain.follows_closing(to) || was_agreed(from, to, noted.at)) =>
         {
             to
         }
@@ -114,7 +114,7 @@ fn leak(
     // So may a closing that it had no seat in, if the listener was a member of the view that closed.
     let parent = view.view.charter.ancestors.first().filter(|(call, _)| *call == from);
     let closed = parent.and_then(|(call, parting)| chain.get(*call, parting.number.0));
-    if follows_closing(case, lane.call) && closed.is_some_and(|it| it.seats.contains_key(&listener))
+    if chain.follows_closing(lane.call) && closed.is_some_and(|it| it.seats.contains_key(&listener))
     {
         return None;
     }

@@ -96,6 +96,11 @@ impl Commits {
         self.numbered.get(&(call, number)).map(|&at| &self.commits[at])
     }
 
+    /// Only a closing gives a first view a step.
+    pub fn follows_closing(&self, call: CallId) -> bool {
+        self.get(call, 1).is_some_and(|first| first.view.step.0 != [0; 32])
+    }
+
     /// The view whose members decided `commit`.
     pub fn before(&self, commit: &Commit) -> Option<&Commit> {
         self.get(commit.call, commit.id.number.checked_sub(1)?)

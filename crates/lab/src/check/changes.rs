@@ -7,6 +7,7 @@ use muster_node::{CallId, Refusal};
 use super::air::Air;
 use super::chain::Commit;
 use super::findings::{Findings, Measure, Timing};
+use super::keyless::without_any_address;
 use super::keys::KeyTimes;
 use super::witness::{CastIndex, Witness};
 use super::world::{Period, expelled_at, voted_at};
@@ -16,6 +17,8 @@ use crate::record::entry::Note;
 use crate::report::Promise;
 
 pub const LONGEST_REKEY: Micros = 2 * SECOND;
+/// A drop rests on about this much silence, so poor links or lost addresses this recent can cause one.
+const SILENCE: Micros = 3 * SECOND;
 /// At the end of a run, a view this recent may still be on its way.
 const SETTLING_ROUND_TRIPS: Micros = 10;
 
@@ -66,11 +69,12 @@ impl ChangeTimer<'_> {
         }
         for (who, done) in members.into_iter().filter(|(_, done)| done - at > LONGEST_REKEY) {
             let window = self.covered_from(before, view, at)..done.min(end);
-            let longest = self.between_faults(window).map(|stretch| {
+            let lost = without_any_address(self.case, who, before);
+            let longest = self.between_faults(who, window).map(|stretch| {
                 let served = world.when(stretch.clone(), |epoch| {
                     epoch.peers[who].must_rekey() && epoch.healthy_ids.contains(&view.call)
                 });
-                (served.without(&cast[who].rough).length(), stretch.start)
+                (served.without(&cast[who].rough).without(&lost).length(), stretch.start)
             });
             if let Some((micros, from)) =
                 longest.max().filter(|(micros, _)| *micros > LONGEST_REKEY)
@@ -98,10 +102,16 @@ impl ChangeTimer<'_> {
         if rough { known } else { voted }
     }
 
-    fn between_faults(&self, window: Range<Micros>) -> impl Iterator<Item = Range<Micros>> {
+    /// A fault that hits `who` starts its clock again. One that hits another member does not.
+    fn between_faults(
+        &self,
+        who: CastIndex,
+        window: Range<Micros>,
+    ) -> impl Iterator<Item = Range<Micros>> {
         let Range { start, end } = window;
-        let faults =
-            self.case.world.faults.iter().copied().filter(move |at| (start..end).contains(at));
+        let faults = self.case.world.faults.iter().filter_map(move |&(at, victim)| {
+            ((start..end).contains(&at) && victim.is_none_or(|it| it == who)).then_some(at)
+        });
         let starts = [start].into_iter().chain(faults.clone());
         starts.zip(faults.chain([end])).map(|(start, end)| start..end)
     }
@@ -176,7 +186,9 @@ impl ChangeTimer<'_> {
         // A leave that was held up is still a leave, though the peer has since asked to rejoin.
         let seated_at =
             chain.get(view.call, before.seats[&who].since).map_or(0, |seating| seating.proposed);
-        let gave_up = world.during(seated_at..view.at).iter().any(|epoch| !epoch.peers[who].wanted);
+        let has_left =
+            |epoch: &Period| !epoch.peers[who].wanted || epoch.peers[who].joins != state.joins;
+        let gave_up = world.during(seated_at..view.at).iter().any(has_left);
         // Once the run is over the lab itself ends the peers, and they drop each other rightly.
         if view.at > script.finished || !view.view.dropped(&cast[who].device) && gave_up {
             return;
@@ -185,16 +197,35 @@ impl ChangeTimer<'_> {
             |epoch: &Period| epoch.peers[who].reachable && epoch.peers[who].life == state.life;
         let last_second = world.during(view.at - SECOND..view.at);
         if last_second.iter().all(fine) {
-            if last_second.iter().all(|epoch| epoch.peers[who].wanted) {
+            // A seat that its holder has lost, given up or left for a relative is rightly freed.
+            let (since, witness) = (view.at - SECOND, &cast[who]);
+            let mut lately = witness.notes_from(since).iter().take_while(|it| it.at < view.at);
+            let is_used = before.seats[&who].life == state.life as usize
+                && witness.live_from(view.call, since) == Some(since)
+                && witness.home(view.at) == Some(view.call)
+                && !lately.any(|it| (it.call, it.note) == (view.call, Note::Leaving));
+            if is_used && last_second.iter().all(|epoch| epoch.peers[who].wanted) {
                 let (peer, number, at) = (cast[who].peer, view.id.number, script.clock(view.at));
                 let proposed = script.clock(view.proposed.min(view.at));
                 // Consensus must finish a drop that somebody rightly voted for.
-                let is_late = view.votes.iter().any(|(voted, ..)| !fine(world.at(*voted)));
-                let drops =
-                    if is_late { &mut findings.dropped_late } else { &mut findings.evicted };
-                drops.push(format!(
-                    "view {number}, proposed at {proposed}, dropped peer {peer} at {at}"
-                ));
+                let is_late = view.votes.iter().any(|&(voted, voter, _)| {
+                    let epoch = world.at(voted);
+                    !fine(epoch) || !epoch.reach(voter, who)
+                });
+                let detail =
+                    format!("view {number}, proposed at {proposed}, dropped peer {peer} at {at}");
+                if is_late {
+                    return findings.dropped_late.push(detail);
+                }
+                let silence = view.at - SILENCE..view.at;
+                let is_excused = |it: CastIndex| {
+                    cast[it].rough.touches(silence.clone())
+                        || without_any_address(self.case, it, before).touches(silence.clone())
+                };
+                if !is_excused(who) && !is_excused(view.by) {
+                    findings.violate(Promise::Time, format!("{detail}, who was in reach"));
+                }
+                findings.evicted.push(detail);
             }
             return;
         }

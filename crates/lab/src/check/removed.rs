@@ -1,5 +1,6 @@
 //! Holds every frame that was played against what its speaker knew when it sealed it: nobody hears a
-//! seated speaker from outside that speaker's newest view, or one who knows them to be barred.
+//! seated speaker from outside that speaker's newest view, or one who knows them to be barred, or any
+//! from outside the view whose key it used.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +19,8 @@ struct Seal<'a> {
     sequence: u32,
     at: Micros,
     life: usize,
+    /// The view whose key it is under.
+    under: Option<&'a Commit>,
     /// The speaker's newest view of that call, if that seats this incarnation.
     seated_in: Option<&'a Commit>,
 }
@@ -28,8 +31,8 @@ pub fn check(case: &Case, findings: &mut Findings) {
         let mut seats = BTreeMap::new();
         let mut bars = BTreeMap::new();
         let mut seals = Vec::new();
-        for SealedLane { life, call, frames, .. } in &witness.lanes {
-            let (life, call) = (*life, *call);
+        for SealedLane { life, call, view, frames, .. } in &witness.lanes {
+            let (life, call, under) = (*life, *call, case.chain.get(*call, *view));
             let seats = seats
                 .entry((life, call))
                 .or_insert_with(|| seat_changes(case, speaker, life, call));
@@ -39,7 +42,13 @@ pub fn check(case: &Case, findings: &mut Findings) {
                 frames.iter().flat_map(|&(n, at)| [(n, at - DELAY_UNIT_US as Micros), (n, at)]);
             seals.extend(times.map(|(sequence, at)| {
                 let known = &seats[..seats.partition_point(|(since, _)| *since <= at)];
-                Seal { sequence, at, life, seated_in: known.last().and_then(|(_, view)| *view) }
+                Seal {
+                    sequence,
+                    at,
+                    life,
+                    under,
+                    seated_in: known.last().and_then(|(_, view)| *view),
+                }
             }));
         }
         seals.sort_by_key(|seal| seal.sequence);
@@ -73,8 +82,11 @@ fn flaw(
     if bars.get(device).is_some_and(|since| *since <= seal.at) {
         return Some("who knew it to be barred");
     }
-    let omits = seal.seated_in.is_some_and(|view| !view.seats.contains_key(&listener));
-    omits.then_some("whose newest view omits it")
+    let omits = |view: &Commit| !view.seats.contains_key(&listener);
+    if seal.seated_in.is_some_and(omits) {
+        return Some("whose newest view omits it");
+    }
+    seal.under.is_some_and(omits).then_some("under a view that omits it")
 }
 
 /// Each time that this life's newest view of `call`, or its incarnation there, changed: that view, if it

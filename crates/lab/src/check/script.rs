@@ -12,9 +12,10 @@ use crate::record::{Deed, DiskState, LinkSetting, Log, PeerIndex};
 const SMOOTH_DELAY_MS: f64 = 100.0;
 const SMOOTH_LOSS_PERCENT: f64 = 5.0;
 const SMOOTH_SYNC_MS: f64 = 250.0;
-/// A link that loses more than this, or cannot carry full packets, is neither up nor down.
+/// A link that loses more than this, or cannot carry the packets that IPv4 guarantees, is neither up
+/// nor down.
 const USABLE_LOSS_PERCENT: f64 = 50.0;
-const FULL_PACKET: u32 = 1280;
+const SMALLEST_MTU: u32 = 576;
 /// A change takes two syncs in turn, for the vote and the view, and is allowed 10 s.
 const STALLED_SYNC_MS: f64 = 5_000.0;
 
@@ -177,7 +178,7 @@ fn loss_percent(link: &LinkSetting) -> f64 {
 }
 
 fn is_narrow(link: &LinkSetting) -> bool {
-    (1..FULL_PACKET).contains(&link.mtu)
+    (1..SMALLEST_MTU).contains(&link.mtu)
 }
 
 pub fn micros(time: Time) -> Micros {

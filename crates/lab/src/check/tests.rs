@@ -2,6 +2,7 @@
 
 mod figures;
 mod holds;
+mod oversights;
 mod promises;
 mod relatives;
 mod removed;

@@ -23,7 +23,8 @@ pub fn check(case: &Case, findings: &mut Findings) {
     for commit in &chain.commits {
         let new = commit.seats.iter().filter(|(_, seat)| seat.since == commit.id.number);
         // A request may outlive its sender's wish. And no call of only the barred counts as healthy.
-        let owes = |who: CastIndex| !chain.barred.contains_key(&cast[who].device);
+        let owes =
+            |who: CastIndex| chain.barred.get(&cast[who].device).is_none_or(|at| *at > commit.at);
         for (&who, seat) in new.filter(|(who, seat)| seat.claimed && owes(**who)) {
             let notes = cast[who].notes_until(commit.at).iter().filter(|it| it.life == seat.life);
             let notes: Vec<_> = notes.copied().collect();
@@ -43,15 +44,32 @@ fn flaw(case: &Case, who: CastIndex, notes: &[Noted], view: &Commit) -> Option<S
     // A hang-up that is taken back undoes nothing that the person or the quorum had asked for.
     let entries = notes.iter().rev().filter(|it| is_entry(it.note));
     let stay = entries.take_while(|it| held.last().is_some_and(|own| own.call == it.call));
-    let since = stay.last().map_or(held.last().map_or(0, |own| own.at), |first| first.at);
+    // An act that has led to a seat is spent.
+    let entered =
+        held.last().or(notes.iter().rfind(|it| is_entry(it.note) && it.call != view.call));
+    let since = stay.last().or(entered).map_or(0, |first| first.at);
     let acted = notes.iter().any(|it| it.note == Note::Acted && it.at >= since);
-    if acted || follows_closing(case, view.call) || held.iter().any(|it| it.call == view.call) {
+    if acted || case.chain.follows_closing(view.call) || held.iter().any(|it| it.call == view.call)
+    {
         return None;
     }
     let Some(own) = held.last() else {
         let beside = frozen_in_reach(case, who, view.at).filter(|_| view.id.number == 1)?;
         return Some(format!("which it opened unasked beside peer {}", case.cast[beside].peer));
     };
+    // A request from when it held this call, or none, may be granted after that has changed.
+    let seat = view.view.seat(&case.cast[who].device).map(|it| Note::Incarnation(it.incarnation));
+    let asked = notes.iter().find(|it| it.call == view.call && Some(it.note) == seat);
+    let then =
+        asked.map(|asked| self::held(&notes[..notes.partition_point(|it| it.at <= asked.at)]));
+    let was_free = |held: Vec<Noted>| held.is_empty() || held.iter().any(|it| it.call == view.call);
+    if view.id.number > 1 && then.is_some_and(was_free) {
+        return None;
+    }
+    // Its call's quorum may agree to a move before this member is live there.
+    let is_end = |it: &Noted| it.call == own.call && matches!(it.note, Note::Forgot | Note::Ended);
+    let forgot = notes.iter().rfind(|it| it.at < since && is_end(it)).map_or(0, |it| it.at);
+    let seconded = &notes[notes.partition_point(|it| it.at < forgot)..];
     let notes = &notes[notes.partition_point(|it| it.at < since)..];
     // One who cannot talk in their own call follows an offer by an ordinary press.
     let mut has_voice = false;
@@ -62,7 +80,7 @@ fn flaw(case: &Case, who: CastIndex, notes: &[Noted], view: &Commit) -> Option<S
         }
         note => note == Note::Pressed && it.call != own.call && !has_voice,
     });
-    (!pressed && !was_agreed(case, who, notes, own.call, view.call, view.at))
+    (!pressed && !was_agreed(case, who, seconded, own.call, view.call, view.at))
         .then(|| format!("though it held {:.4}, had no quorum and was not asked to", own.call))
 }
 
@@ -143,9 +161,4 @@ fn follows_majority(case: &Case, who: CastIndex, call: CallId, at: Micros) -> bo
     let members = || view.seats.keys().copied();
     members().any(has_moved)
         && 2 * members().filter(|&it| has_moved(it) || reached(it)).count() > view.seats.len()
-}
-
-/// Only a closing gives a first view a step.
-pub fn follows_closing(case: &Case, call: CallId) -> bool {
-    case.chain.get(call, 1).is_some_and(|first| first.view.step.0 != [0; 32])
 }

@@ -345,7 +345,7 @@ impl<'a> Witness<'a> {
 
     /// The id of the call in which it had last been live by `time`, or to which it had moved.
     pub fn home(&self, time: Micros) -> Option<CallId> {
-        self.moves.iter().rfind(|(at, _)| *at <= time).map(|(_, call)| *call)
+        self.moves[..self.moves.partition_point(|(at, _)| *at <= time)].last().map(|it| it.1)
     }
 
     /// The first moment from `time` at which it says that it has a seat and a key in `call`.

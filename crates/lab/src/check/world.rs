@@ -19,11 +19,13 @@ use super::{Micros, SECOND};
 const PATIENCE: Micros = 10 * SECOND;
 const PATIENCE_ROUND_TRIPS: Micros = 50;
 
+/// When a fault hit, and whom. A split hits everybody.
+type Fault = (Micros, Option<CastIndex>);
+
 pub struct World {
     /// From time zero to the end of the run, with no holes.
     pub epochs: Vec<Period>,
-    /// When a fault hit any of the call's peers.
-    pub faults: Vec<Micros>,
+    pub faults: Vec<Fault>,
     round_trips: Vec<(Micros, Micros)>,
 }
 

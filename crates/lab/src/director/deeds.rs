@@ -228,6 +228,7 @@ impl Director {
         if person.process == ProcessState::Down || std::mem::replace(&mut person.paused, true) {
             return self.note(Deed::Other);
         }
+        person.slept = Some(self.now..self.now);
         self.note(Deed::Pause(peer));
         self.command(Directive::Pause(peer));
         self.went_away(peer);
@@ -237,6 +238,7 @@ impl Director {
         if !std::mem::take(&mut self.cast.peers[peer].paused) {
             return self.note(Deed::Other);
         }
+        self.cast.peers[peer].slept.iter_mut().for_each(|sleep| sleep.end = self.now);
         self.note(Deed::Resume(peer));
         self.command(Directive::Resume(peer));
         self.came_back(peer);

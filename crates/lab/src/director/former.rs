@@ -16,7 +16,7 @@ impl Director {
     /// Hands a thief the snapshot of `peer`, for those ids of `call` that no longer seat it. With
     /// the key of one who is still a member, it would be a member that runs altered code.
     pub(super) fn steal(&mut self, call: CallIndex, peer: PeerIndex) {
-        self.note(Deed::Other);
+        self.note(Deed::Steal(peer));
         let lineups = self.cast.calls[call].lineups.values();
         let left: Vec<_> = lineups.filter(|it| !it.seats.contains(&peer)).map(|it| it.id).collect();
         let person = &self.cast.peers[peer];

@@ -34,6 +34,8 @@ pub(super) struct Asking {
     refused: bool,
     /// The call that it is in, if it needs the ticket of a relative.
     pub stranded_in: Option<CallId>,
+    /// It was told that its call cannot merge, so only that other call's ticket will do.
+    apart: bool,
     hosts_failed: usize,
     old_tickets_tried: usize,
     /// When to fetch another.
@@ -61,10 +63,14 @@ impl Director {
     }
 
     /// For a peer whose ticket is cancelled. If it was not asking, it tried to enter a relative.
-    pub(super) fn ask_outside(&mut self, call: CallIndex, peer: PeerIndex) {
+    pub(super) fn ask_outside(&mut self, call: CallIndex, peer: PeerIndex, apart: bool) {
         let member = self.cast.member(call, peer);
         if member.belongs() {
-            member.asking.get_or_insert(Asking { stranded_in: member.id, ..Asking::default() });
+            member.asking.get_or_insert(Asking {
+                stranded_in: member.id,
+                apart,
+                ..Asking::default()
+            });
         }
         self.refused(call, peer);
     }
@@ -73,21 +79,24 @@ impl Director {
     /// knew and that still belongs. Then nobody has an address that works, and only a person with a ticket can help.
     pub(super) fn has_lost_the_way(&self, call: CallIndex, peer: PeerIndex) -> bool {
         let members = &self.cast.calls[call].members;
+        // One that wakes to find itself cut off was last in touch before it slept.
+        let noticed = members[&peer].lost_at;
+        let sleep = self.cast.peers[peer].slept.clone();
+        let sleep = sleep.filter(|it| (it.start..it.end + NOTICES_A_CUT).contains(&noticed));
+        let lost_at = sleep.map_or(noticed, |it| it.start);
         let moved = |who: &PeerIndex| {
-            self.cast.peers[*who]
-                .moved_at
-                .is_some_and(|at| at + NOTICES_A_CUT > members[&peer].lost_at)
+            self.cast.peers[*who].moved_at.is_some_and(|at| at + NOTICES_A_CUT > lost_at)
         };
         let is_out = |who: &PeerIndex| members.get(who).is_some_and(|member| !member.belongs());
         let lost = |who: &PeerIndex| moved(who) || !self.cast.peers[*who].is_up() || is_out(who);
         moved(&peer) && members[&peer].knew.iter().all(lost)
     }
 
-    /// One who is cut off keeps its seat, so no refusal tells that it has lost the way.
+    /// One who is cut off, or whose ticket names only old addresses, gets no refusal to tell of that.
     pub(super) fn help_strays(&mut self) {
         for call in 0..self.cast.calls.len() {
-            let cut_off = |member: &Member| member.belongs() && member.phase == Some(Phase::CutOff);
-            for peer in self.cast.present(call, cut_off) {
+            let is_out = |it: &Member| it.belongs() && it.phase.is_some_and(|it| it != Phase::Live);
+            for peer in self.cast.present(call, is_out) {
                 if self.has_lost_the_way(call, peer) {
                     self.ask_again(call, peer);
                 }
@@ -138,7 +147,9 @@ impl Director {
         let CallCast { members, tickets, id, .. } = &mut self.cast.calls[call];
         // A successor can vanish with the disks that held it.
         let is_held = |call| members.values().any(|m| m.id == Some(call) && m.asking.is_none());
-        let named = id.filter(|id| is_held(*id));
+        // Nobody hangs up on the call that they hold in order to try an old ticket for another.
+        let own = members.get(&guest).filter(|it| it.holds_a_call()).and_then(|it| it.id);
+        let named = own.or(id.filter(|id| is_held(*id)));
         let mut tickets: Vec<_> = tickets.iter().collect();
         tickets.retain(|ticket| named.is_none_or(|id| ticket.call() == id));
         let Some(member) = members.get_mut(&guest).filter(|_| is_up) else { return };
@@ -194,18 +205,22 @@ impl Director {
         &mut self,
         call: CallIndex,
         guest: PeerIndex,
-        Asking { via, stranded_in, .. }: Asking,
+        Asking { via, stranded_in, apart, .. }: Asking,
     ) -> Option<PeerIndex> {
         if via.is_some_and(|via| self.cast.is(call, via, Member::has_key)) {
             return via;
         }
         let id = self.cast.calls[call].id;
+        let asked_for = self.cast.member(call, guest).bound_for.filter(|_| apart);
         let best_first: [&dyn Fn(&Member) -> bool; 3] =
             [&|member| member.has_key() && member.id == id, &Member::has_key, &|member| {
                 !member.barred && member.phase.is_some()
             }];
         best_first.into_iter().find_map(|test| {
-            let outside = |member: &Member| stranded_in.is_none() || member.id != stranded_in;
+            let outside = |member: &Member| {
+                stranded_in.is_none()
+                    || member.id != stranded_in && asked_for.is_none_or(|it| member.id == Some(it))
+            };
             let mut hosts = self.cast.present(call, |member| test(member) && outside(member));
             hosts.retain(|&host| host != guest && self.cast.network.connects(guest, host));
             hosts.choose(&mut self.dice).copied()

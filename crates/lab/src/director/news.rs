@@ -79,7 +79,10 @@ impl Director {
                 let member = self.cast.member(call, peer);
                 (member.view, member.regrouping) = (0, false);
             }
-            News::Refused(Refusal::Cancelled | Refusal::Apart) => self.ask_outside(call, peer),
+            News::Bound(relative) => self.cast.member(call, peer).bound_for = Some(relative),
+            News::Refused(refusal @ (Refusal::Cancelled | Refusal::Apart)) => {
+                self.ask_outside(call, peer, refusal == Refusal::Apart)
+            }
             News::Refused(_) if self.has_lost_the_way(call, peer) => self.ask_again(call, peer),
             News::Refused(_) => self.refused(call, peer),
             News::Ended(ending) => {

@@ -97,6 +97,10 @@ pub(crate) enum Note {
     Acted,
     /// The peer says that it is hanging up.
     Leaving,
+    /// The peer warns of two views with one number.
+    Forked,
+    /// The peer warns that another device has its identity.
+    Twin,
 }
 
 /// The entries of a record, up to its end or its first damage.

@@ -126,6 +126,8 @@ pub enum Deed {
     },
     /// A step that changes nothing for the checker: a snapshot, or a change of a clock or radio.
     Other,
+    /// A thief has a copy of the peer's disk.
+    Steal(PeerIndex),
 }
 
 impl Deed {
@@ -146,6 +148,7 @@ impl Deed {
             | Self::Cut(peer)
             | Self::Mend(peer)
             | Self::Move(peer)
+            | Self::Steal(peer)
             | Self::Disk { peer, .. } => Some(peer),
             Self::Split { .. } | Self::Heal | Self::Network(..) | Self::Other => None,
         }

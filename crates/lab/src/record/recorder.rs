@@ -270,6 +270,8 @@ impl<S: Sink> Recorder<S> {
             }
             Event::Held(held) => self.note(now, slot, Note::Held(*held)),
             Event::Ended(_) => self.note(now, slot, Note::Ended),
+            Event::Forked { .. } => self.note(now, slot, Note::Forked),
+            Event::Twin => self.note(now, slot, Note::Twin),
             Event::RegroupOffered { successor } => self.bind_successor(slot, *successor),
             Event::Moved { successor } => {
                 self.bind_successor(slot, *successor);

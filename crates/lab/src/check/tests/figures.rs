@@ -146,11 +146,12 @@ fn a_death_is_timed_to_its_drop_and_a_restart_to_the_air() {
 }
 
 #[test]
-fn a_peer_that_is_dropped_for_nothing_still_stays() {
+fn a_peer_that_is_dropped_for_nothing_breaks_time_and_still_stays() {
     let mut story = Story::new(3, 4000);
     story.commit(Change { dropped: vec![2], ..change(2000, &[0, 1], &[0, 1]) });
     story.commit(change(2300, &[0, 1], &[0, 1, 2]));
-    let report = assert_holds(story);
+    let report = story.check();
+    assert!(matches!(&report.violations[..], [it] if it.detail.ends_with("who was in reach")));
     assert_eq!((report.false_evictions, report.timed.drop_ms.count), (1, 0));
     assert!(report.timed.gap_ms.max >= Some(300.0), "{report}");
 }

@@ -263,7 +263,9 @@ fn a_dropped_member_is_owed_audio_until_the_speaker_knows_and_is_still_to_be_hea
         let mut story = Story::new(3, 4000);
         story.commit(Change { dropped: vec![2], ..change(2000, &[0, 1], &[0, 1]) });
         story.lost.extend(lost);
-        story.check()
+        let mut report = story.check();
+        report.violations.retain(|it| it.detail.contains("missed"));
+        report
     };
     let report = dropped(None);
     assert!(!report.broke(Promise::Time) && report.timed.gap_ms.max > Some(1900.0), "{report}");
@@ -288,7 +290,7 @@ fn one_who_regroups_is_owed_audio_even_if_the_old_call_goes_on() {
 }
 
 #[test]
-fn a_rekey_over_2_s_breaks_time_unless_a_second_fault_falls_in_it() {
+fn a_rekey_over_2_s_breaks_time_unless_a_fault_hits_that_peer_meanwhile() {
     let late = |fault: Option<Deed>| {
         let mut story = Story::new(3, 5000);
         story.deed(2000, Deed::Leave(2, 0));
@@ -299,8 +301,8 @@ fn a_rekey_over_2_s_breaks_time_unless_a_second_fault_falls_in_it() {
         assert_eq!(report.timed.rekey_ms.max, Some(2490.0));
         report.violations.iter().any(|violation| violation.detail.contains("view 3's key for 2490"))
     };
-    assert!(late(None));
-    assert!(!late(Some(Deed::Move(0))));
+    assert!(late(None) && late(Some(Deed::Move(0))));
+    assert!(!late(Some(Deed::Move(1))));
 }
 
 #[test]

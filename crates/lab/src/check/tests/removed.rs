@@ -1,6 +1,6 @@
 //! What the removed played.
 
-use muster_node::Action;
+use muster_node::{Action, Trace};
 
 use super::promises::{assert_breaks, assert_holds};
 use super::story::{CALL, Change, Story, change, ms};
@@ -31,4 +31,17 @@ fn a_frame_from_after_its_speaker_knows_of_a_bar_breaks_secrecy() {
     let removal = Change { barred: vec![2], ..change(2000, &[0, 1], &[0, 1]) };
     assert_holds(overheard(removal.clone(), 2010));
     assert_breaks(overheard(removal, 2070), Promise::Secrecy, "who knew it to be barred");
+}
+
+#[test]
+fn a_speaker_with_no_seat_is_heard_only_within_the_view_whose_key_it_uses() {
+    let mut story = Story::new(3, 3000);
+    story.deed(1000, Deed::Join(3, 0));
+    let drop = Change { dropped: vec![2], untold: vec![2], ..change(2000, &[0, 1], &[0, 1]) };
+    let proof = story.commit(drop);
+    story.trace(2100, 2, Trace::Installed(story.last(), Some(proof)));
+    let speaker = story.log.devices[2];
+    let frame = story.frame(2, next_sequence(&speaker, ms(2500)));
+    story.act(2600, 3, Action::Play(CALL, speaker, frame));
+    assert_breaks(story, Promise::Secrecy, "under a view that omits it");
 }

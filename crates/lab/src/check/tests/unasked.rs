@@ -1,6 +1,6 @@
 //! New seats on the small side of a split.
 
-use muster_node::{Action, EpochSecret, Event, Trace};
+use muster_node::{Action, EpochSecret, Event, Phase, Trace};
 
 use super::promises::{assert_breaks, split};
 use super::relatives::{RELATIVE, found_relative};
@@ -52,4 +52,19 @@ fn a_newcomer_may_open_no_call_unasked_beside_a_frozen_one() {
     };
     assert!(!opened([&[5], &[0, 1, 2, 3, 4]]).check().broke(Promise::Minority));
     assert_breaks(opened([&[0, 1, 5], &[2, 3, 4]]), Promise::Minority, "opened unasked beside");
+}
+
+#[test]
+fn an_act_that_led_to_one_call_opens_no_other_after_a_hang_up() {
+    let mut story = Story::new(5, 4000);
+    story.deed(500, split(&[0, 1, 5], &[2, 3, 4]));
+    story.deed(500, Deed::Join(5, 0));
+    story.regroup(600, 5);
+    for (at, phase) in [(700, Phase::Live), (800, Phase::Leaving)] {
+        story.act(at, 5, Action::Event(CALL, Event::Phase(phase)));
+    }
+    let view = found_relative(&mut story, &[5], &[]);
+    let key = Trace::Secret(view, EpochSecret([9; 32].into()));
+    story.act(3000, 5, Action::Trace(RELATIVE, key));
+    assert_breaks(story, Promise::Minority, "opened unasked beside");
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use muster_node::CallId;
 
-use super::{PeerState, Period};
+use super::{Fault, PeerState, Period};
 use crate::check::certificate::{Standing, VoteCount};
 use crate::check::chain::{Commit, Commits, ListVote};
 use crate::check::script::{Script, is_dead};
@@ -15,13 +15,15 @@ use crate::record::{Deed, DiskState};
 
 const MOST_SEATS: usize = 128;
 
-/// The epochs of a call, and the times of its faults.
-pub fn replay(script: &Script, cast: &Cast, chain: &Commits) -> (Vec<Period>, Vec<Micros>) {
+/// The epochs of a call, and its faults.
+pub fn replay(script: &Script, cast: &Cast, chain: &Commits) -> (Vec<Period>, Vec<Fault>) {
     let turns = turns(script, cast, chain);
-    let faults = turns.iter().filter(|(_, turn)| turn.is_fault()).map(|(at, _)| *at).collect();
+    let victim = |turn: &Turn| if let Turn::Deed(who, _) = turn { Some(*who) } else { None };
+    let faults = turns.iter().filter(|(_, turn)| turn.is_fault());
+    let faults = faults.map(|(at, turn)| (*at, victim(turn))).collect();
     let now = Period { peers: vec![PeerState::default(); cast.len()], ..Period::default() };
-    let (last, gone, ended) = Default::default();
-    let mut builder = Builder { cast, chain, now, at: 0, last, gone, ended };
+    let (last, gone, ended, closed) = Default::default();
+    let mut builder = Builder { cast, chain, now, at: 0, last, gone, ended, closed };
     let (mut turns, mut epochs, mut at) = (turns.into_iter().peekable(), Vec::new(), 0);
     while at <= script.finished {
         while let Some((at, turn)) = turns.next_if(|(time, _)| *time <= at) {
@@ -62,6 +64,8 @@ struct Builder<'a> {
     gone: BTreeSet<(CastIndex, CallId)>,
     /// When each peer last forgot each call id.
     ended: BTreeMap<(CastIndex, CallId), Micros>,
+    /// The call ids that a closing has ended.
+    closed: BTreeSet<CallId>,
 }
 
 impl<'a> Builder<'a> {
@@ -75,6 +79,9 @@ impl<'a> Builder<'a> {
             }
             Turn::Commit(commit) => {
                 self.last.insert(commit.call, commit);
+                if commit.id.number == 1 && self.chain.follows_closing(commit.call) {
+                    self.closed.extend(commit.view.charter.ancestors.first().map(|it| it.0));
+                }
                 let is_new = |who: &CastIndex| {
                     commit.seats.get(who).is_some_and(|seat| seat.since == commit.id.number)
                 };
@@ -272,8 +279,10 @@ impl<'a> Builder<'a> {
     fn standing(&self, view: &Commit, who: CastIndex) -> Option<Standing> {
         let (seat, life) = (view.seats[&who], self.now.peers[who].life as usize);
         let ended = self.ended.get(&(who, view.call));
-        // A leaver owes its vote until the next view is safe. One that never learned of its seat owes none.
-        let released = self.last[&view.call].id != view.id && ended.is_some_and(|at| *at > view.at);
+        // A leaver owes its vote until the next view is safe, or the call has closed. One that never
+        // learned of its seat owes none.
+        let is_over = self.last[&view.call].id != view.id || self.closed.contains(&view.call);
+        let released = is_over && ended.is_some_and(|at| *at > view.at);
         let given = self.chain.get(view.call, seat.since).map_or(0, |given| given.at);
         // One that knew of its seat may give up its record only to go on in a relative.
         let moved = self.cast[who]
