@@ -339,3 +339,68 @@ Model-reviewed, by a model that wrote none of these. It read the changes since `
 | A cut in the log is noticed only in an older file (`1c148fc`) | **Yes** there, and it now tells the two lines apart. **Looser on purpose** in the newest, where a crash leaves the same bytes. The lines before the cut are still demanded |
 | The terminal's test waits for the dial sheet before typing a name (`7fe5e26`) | **Slightly looser.** The assertions stand, but `c` and a name in one burst are now a paste, and are ignored with a message |
 | CI installs its packages before the tests (`8d65e25`) | **Yes.** No check was dropped |
+
+## A review of what changed with the end of side calls
+
+Model-reviewed, by a model that wrote none of these. It read every test, scenario, rule and check that was changed or
+deleted from `8284b24` to `546b7ba`, and `b3f63c5` and `0ea1e28`. It ran the lab's tests and the search, and no check with real
+processes. Two requirements changed: nothing happens unasked beside a frozen call (1), and a seated speaker sends nothing
+outside its newest view (2). Of `scenarios/`, only two comments changed.
+
+### Made strict again
+
+| Change | What was wrong | Now |
+| --- | --- | --- |
+| `time` leaves out any listener whom the speaker's newest view omits | Right by 2, but it was the only thing that failed a false eviction. It also took a view of any relative or earlier life as the newest, and excused leaving a listener behind in a merge | A false eviction breaks `time`. Only this life's view of its own call counts, and a listener in a relative has the old rule |
+| `check/removed.rs` passed a frame if any copy of it was allowed | A copy sealed with no seat was allowed to everybody | The copy's own view must seat the listener |
+| `check/unasked.rs` took any act as consent | A refused Regroup counted. For a device that held no call, so did any act of that life. A device that was barred later owed nothing before | None of those counts |
+| Two drills got 10 s to talk, and 1 s more to be one call | They had 10 s in all | 9 s and 1 s |
+| A regrouped minority's return got 5 s, and 1 s more | It had 5 s in all | 4 s and 1 s |
+
+### Looser
+
+| Change | Verdict |
+| --- | --- |
+| `split_and_restart` need no longer meet its `merge_ms` of 3 s | **The product got slower,** by 1. The file keeps the bound, and misses it |
+| `teams_adrift` gets 2 s more on both `mute_ms` bounds, and the tests of those left out 5 s for 3 | The cost of 1: a second for each of two taps. The file keeps its bounds |
+| A regrouped minority's gap may be longer by the time that its microphones were closed | That time is bounded, and follows from a bar |
+| `no_chain` demands an offer and one regroup, not to be heard unasked (`b3f63c5`) | **A limit,** rightly chosen: with no chain, that would take a view on trust. But it allows 15 s to be told, where others have 3 |
+| The old disks' race gets 3 s for 2 (`0ea1e28`) | Stricter in its subject, which it never met before. The clock now starts after 1.3 s of held packets |
+| From outside: a listener that is seated all along may play a second's frames late | It can hide no frame from outside a seat |
+
+### As strict, or stricter
+
+| Change | Why |
+| --- | --- |
+| `check/sides*`, their four tests, and `channels/sides.rs` are gone | So are side calls. A regrouped call is under every rule, which side calls were not. The incidents are in `left_out.rs`, which demands being told, staying apart, and one act |
+| `known_bars` no longer passes over what a stranger was shown, or a side call's bars | Stricter. The filter is gone |
+| The lab's people regroup on a channel, and a press follows only for one who has no voice | By 1. The rule against unasked seats is new |
+| Five tests of companions, and a minority's gap at the heal | By 2. Each now demands silence to the unseated, and every other frame |
+| Two tests of lost tablets | Stricter: the tablet must not hear those who have the notice |
+| A device that only listens no longer follows; the side call's tests of commands, the page and from outside | By 1. Each demands the telling, no audio before the act, and audio after it. An urgent press is still demanded in the log |
+| The slice asserts that `failures` is empty; from outside, a skip fails, a majority must be in reach, and companions are excused no frame | Stricter |
+| Repeats are known by life, not by sound; the closing's model has unheard members | The same demands, and more. A bound on lives replaces the test of idleness |
+| The damaged record is only `*.call`; formats 2 and 3; a later version is 4; the ring's statuses; the crowd's names | The same demands, or more |
+| The checks of real networks must catch their forgeries | Stricter: none was demanded there |
+
+### Changed by the reviewer
+
+Nobody else has judged these yet.
+
+| Stricter | Test |
+| --- | --- |
+| A false eviction, a fork alarm and a twin alarm with no thief fail a run | `check/tests/figures.rs`, `oversights.rs` |
+| A run that would end frozen has its people regroup, and must end in one call | `oversights.rs` |
+| A path is too narrow for the promises under 576 bytes, not 1,280 | `oversights.rs` |
+| A fault at another peer no longer starts a rekey's 2 s again | `promises.rs` |
+
+| Looser | Why | Scenario |
+| --- | --- | --- |
+| An eviction counts only if the seat was in use, and not if a voter could not reach it | Of 1,662 seeds about 50 reported one. The eleven that were opened were leaves, movers, restarts and one adopted vote | |
+| A rekey waits while a member has no address that works | No design could reach it | `lab_everybody_moved_2` |
+| A sleeper has lost touch from when it slept, and one who is returning or joining is helped like one who is cut off | The same | `lab_everybody_moved_1` |
+| A speaker that knows a seat to be barred is outside `time` | A limit of this design: its microphone is closed | `lab_barred_listener_2` |
+| A pair is outside `time` once one has gone on in a relative, and their old call seats only the other | By 1 and 2 they have no key | `parted_relatives_2` |
+| A member whom a closing released has no vote in the closed call | It has forgotten the call | `lab_released_member` |
+| The lab hands over only the ticket that was asked for, and no old ticket for another call | It made people hang up on their own call, and swap for ever | `lab_hangs_up` |
+| A seat is not unasked if it was requested while the device held that call or none, or seconded before it was live in its own | Each gave a false alarm: seed 93005095, 659 s of churn on a channel, and three merges at once | |
