@@ -2,8 +2,11 @@
 
 use muster_lab::sim::Incident;
 use muster_node::Opening::{Alone, WithCompany};
+use muster_node::Refusal;
 
-use crate::{MED, UNNOTICED, bars, expel, follow, for_seeds, gather, open, site, site_with};
+use crate::{
+    MED, UNNOTICED, bars, expel, follow, for_seeds, gather, open, refusal, site, site_with,
+};
 
 /// Two calls that know nothing of each other.
 fn apart(people: usize, seed: u64, sides: [&str; 2]) -> Incident {
@@ -130,4 +133,17 @@ fn a_call_of_sixty_and_a_call_of_two_become_one_whichever_goes_on() {
         site.heal().listen().within(5_000, |site| site.advance(99).is_call_of("0-61"));
         assert!(site.advance(3_500).longest_gap("0-59") <= UNNOTICED);
     });
+}
+
+#[test]
+fn somebody_with_last_nights_call_is_not_told_that_nobody_is_on_a_live_channel() {
+    let mut site = site(6, 0);
+    gather(&mut site, "0-2");
+    site.make("0-2", "kill");
+    gather(&mut site, "3-5");
+    site.restart("0", "intact").show_lan("0", 0).join_channel("0", MED, WithCompany);
+    for _ in 0..80 {
+        assert_ne!(refusal(site.advance(100), 0), Some(Refusal::NoCall));
+    }
+    assert!(site.status(0).unwrap().regroup_offer.is_some());
 }

@@ -54,6 +54,7 @@ impl Membership {
         let mut others =
             self.presence.seats().iter().filter(|seat| seat.in_touch && seat.device != self.me.0);
         self.left_out.met_at.is_some_and(|at| now - at < GUEST_LIFE)
+            || self.offer.is_some() && !self.has_voice()
             || others.any(|seat| !(self.has_voice() && self.is_voiced(seat)))
     }
 
