@@ -181,3 +181,27 @@ fn a_signer_that_has_asked_for_a_seat_when_the_end_comes_does_not_displace_itsel
         assert!(call.all_hear("0-2") && call.calls(2) == [ticket.call()], "{late} ms");
     }
 }
+
+/// The leader's own vote goes with its disk, so the other member knows nothing of the proposal.
+#[test]
+fn a_call_is_closed_though_only_its_subject_has_voted_for_an_expulsion() {
+    let mut call = crate::call_by_hand(3);
+    crate::move_to_expel(call.advance(500).make("0", "snapshot"), 0, 1);
+    call.drop_datagrams(|from, to, _| [(0, 2), (1, 0)].contains(&(from, to)));
+    call.vote("2", true).advance(30).make("0", "kill").drop_nothing().restart("0", "old");
+    assert!(crate::bars(call.becomes_call_of("0,2", 6_000), 2, 1));
+}
+
+/// The ballot names the life that died, and has been open for so long that its proposer is suspected.
+#[test]
+fn a_call_of_two_goes_on_though_a_member_died_while_it_was_being_reseated() {
+    let is_stuck = |life_ms: &u64| {
+        let mut call = Incident::by_hand_with(2, "network.delay_ms = 10");
+        let ticket = call.start(0, false);
+        call.join("1", &ticket).becomes_call_of("0,1", 1_000).advance(500);
+        call.restart("1", "intact").advance(*life_ms).make("1", "kill").split(&["0", "1"]);
+        call.advance(2_000).restart("1", "intact").advance(6_000).heal();
+        !(0..30).any(|_| call.advance(100).is_call_of("0,1"))
+    };
+    assert_eq!(Vec::from_iter((0..150).step_by(5).filter(is_stuck)), [0; 0]);
+}
