@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use muster_link::{CallId, Time, ms};
-use muster_membership::{Ending, Event, Refusal};
+use muster_membership::{Ending, Event};
 
 use super::{Cause, PATIENCE, Part, Since};
 use crate::peer::{Action, Peer};
@@ -70,9 +70,6 @@ impl Peer {
         let has_tried_back = !old.is_retired();
         if next.moves_to(old.id()) {
             return false;
-        } else if has_tried_back && old.membership.status(now).refusal == Some(Refusal::Unproven) {
-            // Our view there would stand in the way of every further attempt.
-            old.close(&mut self.actions);
         } else if is_due && has_tried_back {
             // It may have given us a seat, and count on our vote.
             self.actions.push_back(Action::Event(old.id(), Event::Ended(Ending::Moved)));

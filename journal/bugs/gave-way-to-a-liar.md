@@ -1,0 +1,16 @@
+# A successor gave way to a liar, without end
+
+**Found by** the fault search. It was the commonest break of `progress` on links with no radio or cap.
+
+**How it showed.** A call of one refused every newcomer as `CutOff` for 13 s or more. Two successors in reach of each other never merged.
+In each run a thief with a former member's disk answered for the original, or the original was frozen.
+
+**Cause.** Anybody may answer for an ancestor, since the chain is checked afterwards. But a call of one admits nobody while it tries a merge, and the
+attempts followed each other for ever. And the ancestor ranks first, so its leads kept replacing the lead to the true relative.
+
+**Fix.** A call of one gives way only for its first 3 s at one relative. A lead to the relative that was tried last does not replace one to another.
+An ancestor that has given no seat in 3 s gives up its turn.
+
+**Tests.** `thief_shuts_a_call` and `thief_takes_every_turn` in `found`. Directed tests with the lab's thief passed without the fix, since it was found out in 2 s, and were dropped.
+
+**Cost.** On a slow radio a call of one may admit somebody in the middle of a merge, who then moves too.
