@@ -421,9 +421,14 @@ impl Reach {
         self.own_silence < BEAT + PATIENCE
     }
 
+    /// Whether it is there, and has not closed the call.
+    pub fn takes_part(&self) -> bool {
+        self.in_touch && !self.status.is(Flag::Closed)
+    }
+
     /// Whether it is there, and would answer a ballot.
     pub fn can_vote(&self) -> bool {
-        self.in_touch && !self.status.is(Flag::Closed) && !self.status.is(Flag::Unwritable)
+        self.takes_part() && !self.status.is(Flag::Unwritable)
     }
 
     /// Whether it could start one too, which one that has restarted cannot.
