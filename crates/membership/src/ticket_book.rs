@@ -61,7 +61,11 @@ impl TicketBook {
             .for_each(|secret| self.learn_if_open(secret, view));
     }
 
-    fn note_cancelled(&mut self, tickets: &[DeviceId]) {
+    pub fn cancelled(&self) -> &[DeviceId] {
+        &self.cancelled
+    }
+
+    pub fn note_cancelled(&mut self, tickets: &[DeviceId]) {
         for ticket in tickets {
             if !self.cancelled.contains(ticket) {
                 self.cancelled.push(*ticket);

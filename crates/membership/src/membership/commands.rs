@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_consensus::{Act, MAX_BARRED, Question, SignedAct};
+use muster_consensus::{Act, MAX_BARRED, Mandate, Question, SignedAct};
 use muster_keys::Holder;
 use muster_link::{DeviceId, Signature, Time, wire};
 
@@ -105,14 +105,48 @@ impl Membership {
         } else if !self.polls.open(now, question) {
             return;
         }
-        let counts = |(yes, signature): &(bool, Signature)| {
-            self.polls.unanswered(question.id, &member).is_some()
-                && question.is_answered(self.call, &member, *yes, signature)
-        };
         match answer {
-            Some(answer) if counts(&answer) => self.polls.answer(question.id, member, answer),
-            Some(_) => {}
+            Some(answer) => self.count_answer(question, member, answer),
             None => _ = self.polls.renew(now, question.id),
+        }
+    }
+
+    pub(super) fn handle_mandate(&mut self, now: Time, view: &View, mandate: &Mandate) {
+        if mandate.yeses.len() == view.majority() && self.polls.open(now, &mandate.question) {
+            for (seat, yes) in &mandate.yeses {
+                let Some(seat) = view.at(*seat) else { return };
+                self.count_answer(&mandate.question, seat.device, (true, *yes));
+            }
+        }
+    }
+
+    fn count_answer(&mut self, question: &Question, member: DeviceId, answer: (bool, Signature)) {
+        if self.polls.unanswered(question.id, &member).is_some()
+            && question.is_answered(self.call, &member, answer.0, &answer.1)
+        {
+            self.polls.answer(question.id, member, answer);
+        }
+    }
+
+    /// Gives again the answers to expulsions that are still open in the call that we come from.
+    pub fn answer_again(&mut self, now: Time, earlier: &Self) {
+        for (question, yes) in earlier.polls.open_expulsions(&self.me.0) {
+            let is_done = self.view().is_some_and(|view| view.barred.contains(&question.subject));
+            if !is_done && self.polls.open(now, question) {
+                // An error only says that we have answered here before.
+                _ = self.answer_poll(question.id, yes);
+            }
+        }
+    }
+
+    /// Members repeat only their own answers, and a restart forgets those. So the leader may lack some.
+    fn show_mandate(&mut self, now: Time, view: &View, question: &Question) {
+        let mandate = self.polls.mandates(view).into_iter().find(|it| it.question == *question);
+        let leader = view.seat(&view.leader).filter(|it| it.device != self.me.0);
+        if let (Some(mandate), Some(leader)) = (mandate, leader)
+            && self.random.below(view.seats.len()) < FEW
+        {
+            self.send(now, leader.incarnation, Message::Mandate(view.number, mandate));
         }
     }
 
@@ -120,6 +154,9 @@ impl Membership {
         let (changed, repeats) = self.polls.update(now, view, &self.me.0);
         changed.into_iter().for_each(|poll| self.emit(Event::Poll(poll)));
         for (question, answer, first) in repeats {
+            if !first {
+                self.show_mandate(now, view, &question);
+            }
             let (message, seats) = (Message::Poll(question, Some(answer)), view.seats.len());
             if seats <= FEW {
                 self.send_to_members(now, &message);

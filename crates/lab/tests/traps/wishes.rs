@@ -1,0 +1,56 @@
+//! What people have asked for or decided is not forgotten on the way.
+
+use muster_node::Peer;
+
+use crate::{bars, call_by_hand, churn_views, move_to_expel};
+
+#[test]
+fn a_cancelled_ticket_stays_so_through_two_blackouts_and_a_merge() {
+    let mut call = call_by_hand(5);
+    let leaked = call.invite(3);
+    call.split(&["0-2", "3,4"]).advance(3_000);
+    for person in [3, 4] {
+        call.advance(100).command(person, Peer::regroup).unwrap();
+    }
+    churn_views(call.becomes_call_of("3,4", 1_000), 3, 1);
+    for _ in 0..2 {
+        call.advance(1_000).make("3,4", "kill").restart("3,4", "intact");
+        call.becomes_call_of("3,4", 5_000);
+    }
+    call.heal().becomes_call_of("0-4", 15_000).advance(5_000);
+    assert!(!call.join("5", &leaked).advance(3_000).hears(5, 3));
+}
+
+#[test]
+fn a_vote_to_expel_goes_on_after_a_closing() {
+    let mut call = call_by_hand(5);
+    let before = call.calls(0);
+    move_to_expel(&mut call, 0, 4);
+    call.vote("1", true).advance(500).make("2-4", "kill").restart("2-4", "intact");
+    call.within(10_000, |call| call.calls(0) != before && call.is_call_of("0-4"));
+    call.advance(2_000).vote("2", true).within(3_000, |call| bars(call, 0, 4));
+}
+
+#[test]
+fn a_yes_that_only_its_giver_and_the_leader_have_forgotten_still_counts() {
+    let mut call = call_by_hand(5);
+    move_to_expel(&mut call, 1, 4);
+    for forgetful in ["1", "0"] {
+        call.advance(500).make(forgetful, "kill").restart(forgetful, "intact");
+        call.becomes_call_of("0-4", 5_000);
+    }
+    call.advance(2_000);
+    let asked = |call: &mut muster_lab::sim::Incident, peer| call.status(peer).unwrap().polls.len();
+    assert_eq!([2, 3].map(|peer| asked(&mut call, peer)), [1, 1]);
+    call.vote("2,3", true).within(5_000, |call| bars(call, 0, 4));
+}
+
+#[test]
+fn a_full_disk_in_a_call_of_three_keeps_no_newcomer_out() {
+    let mut call = call_by_hand(3);
+    call.step("do = 'disk', who = '2', full = true");
+    churn_views(&mut call, 0, 1);
+    let ticket = call.advance(3_000).invite(0);
+    assert!(!call.status(2).unwrap().writable);
+    call.join("3", &ticket).within(2_000, |call| call.all_hear("0,1,3"));
+}

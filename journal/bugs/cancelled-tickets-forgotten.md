@@ -1,0 +1,15 @@
+# A cancelled ticket admitted again after two restarts
+
+**Found by** the tester of the core.
+
+**How it showed.** Two regrouped, cancelled the tickets, had two blackouts and merged back. The old ticket then got a seat, and
+played 149 frames.
+
+**Cause.** [The fix for merges](bars-lost-by-founders.md) kept the cancelled tickets in memory, and rebuilt them from the views of
+the present call alone. What came from a closed call was lost at the next restart.
+
+**Fix.** What a call inherits is saved in its record.
+
+**Test.** `a_cancelled_ticket_stays_so_through_two_blackouts_and_a_merge`.
+
+**Cost.** One more kind of item in a record of format 3.
