@@ -44,6 +44,8 @@ pub struct ShownCall {
     pub invites: bool,
     /// Whether a ticket is to be printed as soon as there is one.
     pub owes_ticket: bool,
+    /// The tickets that the person has asked to cancel, until a view has none of them open.
+    pub cancelling: Vec<DeviceId>,
     /// How often the tickets have changed.
     pub ticket_round: u32,
     /// Whether sound that has no button, a file's or synthetic, is kept out of it.
@@ -89,6 +91,7 @@ impl ShownCall {
             subjects: BTreeMap::new(),
             invites: false,
             owes_ticket: false,
+            cancelling: Vec::new(),
             ticket_round: 0,
             muted: false,
             held: false,

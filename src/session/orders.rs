@@ -35,10 +35,8 @@ impl Session {
             }
             CallRequest::CancelTickets => {
                 cx.peer.cancel_tickets(now, call)?;
-                // The ticket still owed, if any, is one of those being cancelled.
-                self.calls
-                    .entry(call)
-                    .and_modify(|call| (call.invites, call.owes_ticket) = (true, false));
+                let open = status.view.iter().flat_map(|view| view.tickets.clone()).collect();
+                self.calls.entry(call).and_modify(|it| (it.invites, it.cancelling) = (true, open));
                 ControlReply::Later(call, Until::Ticket(now + PATIENCE))
             }
             CallRequest::Expel(name) => {

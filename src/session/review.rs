@@ -6,7 +6,7 @@ use muster_node::{CallStatus, Context, Refusal};
 
 use super::call::{CallStage, HANG_UP, ShownCall};
 use super::orders::ticket;
-use super::serving::fail_unless_kept;
+use super::serving::{fail_unless_kept, unsaved};
 use super::{Farewell, SECOND, Session};
 use crate::org::Disowned;
 use crate::report::{HowEnded, Report};
@@ -39,7 +39,13 @@ impl Session {
                 self.audience.announce(Report::Log { trouble: state.err() });
             }
         }
-        self.audience.take_leavers().into_iter().for_each(|sink| fail_unless_kept(cx, sink));
+        for (call, mut sink) in self.audience.take_leavers() {
+            // A leave that the members have not recorded lives only in the call's record.
+            match statuses.iter().any(|status| status.call == call && !status.writable) {
+                true => _ = sink.send(unsaved("its disk refuses the call's record")),
+                false => fail_unless_kept(cx, sink),
+            }
+        }
         let done = self
             .calls
             .values()
@@ -77,7 +83,16 @@ impl Session {
         let synthetic = self.metronome.is_some();
         cx.peer.set_listening(id, self.sound.as_ref().map_or(synthetic, |it| it.has_speaker()));
         call.rung |= cx.peer.is_rung(id);
+        if let Some(view) = call.view.as_ref().filter(|_| !call.cancelling.is_empty()) {
+            if view.tickets.iter().any(|open| call.cancelling.contains(open)) {
+                // The request stays behind when the peer moves to a relative, which has those tickets too.
+                let _ = cx.peer.cancel_tickets(cx.now, id);
+            } else {
+                (call.cancelling, call.owes_ticket) = (Vec::new(), true);
+            }
+        }
         if call.owes_ticket
+            && call.cancelling.is_empty()
             && call.is_shown()
             && let Ok(report) = ticket(cx, id)
         {

@@ -207,3 +207,24 @@ fn a_hang_up_that_a_restart_would_undo_is_not_confirmed() {
         assert!(ann.run(&["leave"]).fails(23, "bad_home").contains("a restart would undo"));
     }
 }
+
+#[test]
+fn a_leave_that_neither_the_members_nor_the_disk_have_taken_fails() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let processes = crate::support::call_of(&devices);
+    let call = devices[1].ask(&["status"])["calls"][0]["call"].as_str().unwrap().to_owned();
+    drop(processes);
+    fs::create_dir(devices[1].home.join(format!("calls/{call}.new"))).unwrap();
+    let mut bobs = devices[1].start(&["join"]);
+    bobs.next("started");
+    assert!(devices[1].run(&["leave"]).fails(23, "bad_home").contains("cannot save"));
+}
+
+#[test]
+fn up_does_not_go_back_to_the_saved_call_of_a_channel_that_was_left() {
+    let [ann] = enrolled([("Ann", "A1", "MED")]);
+    ann.start(&["join", "MED", "--open"]).next("view");
+    muster_node::save_setting(&ann.home, "left-channels", "MED\n").unwrap();
+    let _anns = ann.up(&[]);
+    assert_eq!(ann.ask(&["status"])["channels"][0]["place"], "out");
+}

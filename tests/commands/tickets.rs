@@ -195,3 +195,18 @@ fn nor_can_they_read_a_card_while_init_waits_for_the_disk() {
     let listed = || std::fs::read_to_string(format!("/proc/{}/cmdline", init.child.id())).unwrap();
     crate::support::eventually(|| listed().contains(&"x".repeat(card.len())).then_some(()));
 }
+
+#[test]
+fn tickets_that_are_cancelled_as_the_call_closes_are_cancelled_in_its_successor() {
+    let devices = ["Ann", "Bob", "Cat"].map(Device::new);
+    let [anns, bobs, _cats] = crate::support::call_of(&devices);
+    let old = devices[2].invite(&[]);
+    drop((anns, bobs));
+    let mut cancel = devices[2].run(&["invite", "--cancel"]);
+    let _back = [0, 1].map(|at| devices[at].start(&["join"]));
+    // On a slow machine the call may be known to be cut off first.
+    match cancel.exit() {
+        0 => _ = Device::new("Max").start(&["join", &old]).fails(11, "cancelled"),
+        status => assert_eq!(status, 13),
+    }
+}
