@@ -46,6 +46,8 @@ pub struct ShownCall {
     pub owes_ticket: bool,
     /// The tickets that the person has asked to cancel, until a view has none of them open.
     pub cancelling: Vec<DeviceId>,
+    /// Whether that has yet to be asked of this call: the request stays behind at a move.
+    pub owes_cancel: bool,
     /// How often the tickets have changed.
     pub ticket_round: u32,
     /// Whether sound that has no button, a file's or synthetic, is kept out of it.
@@ -92,6 +94,7 @@ impl ShownCall {
             invites: false,
             owes_ticket: false,
             cancelling: Vec::new(),
+            owes_cancel: false,
             ticket_round: 0,
             muted: false,
             held: false,

@@ -85,10 +85,9 @@ impl Session {
         call.rung |= cx.peer.is_rung(id);
         if let Some(view) = call.view.as_ref().filter(|_| !call.cancelling.is_empty()) {
             if view.tickets.iter().any(|open| call.cancelling.contains(open)) {
-                // The request stays behind when the peer moves to a relative, which has those tickets too.
-                let _ = cx.peer.cancel_tickets(cx.now, id);
+                call.owes_cancel = call.owes_cancel && cx.peer.cancel_tickets(cx.now, id).is_err();
             } else {
-                (call.cancelling, call.owes_ticket) = (Vec::new(), true);
+                (call.cancelling, call.owes_cancel, call.owes_ticket) = (Vec::new(), false, true);
             }
         }
         if call.owes_ticket

@@ -214,7 +214,7 @@ fn a_leave_that_neither_the_members_nor_the_disk_have_taken_fails() {
     let processes = crate::support::call_of(&devices);
     let call = devices[1].ask(&["status"])["calls"][0]["call"].as_str().unwrap().to_owned();
     drop(processes);
-    fs::create_dir(devices[1].home.join(format!("calls/{call}.new"))).unwrap();
+    fs::create_dir(devices[1].home.join(format!("calls/{call}.call.new"))).unwrap();
     let mut bobs = devices[1].start(&["join"]);
     bobs.next("started");
     assert!(devices[1].run(&["leave"]).fails(23, "bad_home").contains("cannot save"));

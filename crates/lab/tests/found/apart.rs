@@ -2,11 +2,16 @@
 
 found! {
     closed_for_good;
-    no_chain_in_a_frozen_call: "Calls stay stuck or apart", "breaks progress";
-    no_chain_on_a_channel_1: "Calls stay stuck or apart", "breaks progress";
+    no_chain_in_a_frozen_call;
+    no_chain_on_a_channel_1;
     no_chain_on_a_channel_2;
     overtaken_roll;
     stale_trail_1;
     stale_trail_2;
     stranger_relative;
+    stale_heir;
+    thief_takes_every_turn;
+    thief_shuts_a_call;
+    unproven_trial;
+    only_the_barred_finds_it;
 }

@@ -5,7 +5,7 @@ found! {
     false_hold: "Talkers are held for no reason", "breaks time";
     false_hold_1: "Talkers are held for no reason", "breaks time";
     false_hold_2: "Talkers are held for no reason", "breaks time";
-    false_cap;
+    false_cap: "Talkers are held for no reason", "breaks time";
     co_movers_1;
     co_movers_2;
     co_movers_3;
@@ -15,7 +15,7 @@ found! {
     dropped_in_two_views: "One side of a split loses its own", "breaks time";
     unheard_group: "One side of a split loses its own", "breaks time";
     parted_relatives_1;
-    parted_relatives_2: "One side of a split loses its own", "breaks time";
+    parted_relatives_2;
     unlucky_beats;
     woken_talker;
     late_signer;

@@ -20,7 +20,7 @@ found! {
     cap_not_found_channel: "Thin links have gaps", "breaks time";
     deep_queue_12: "Thin links have gaps", "breaks time";
     deep_queue_40: "Thin links have gaps", "breaks time";
-    first_word: "Thin links have gaps", "breaks time";
+    first_word;
     forged_camp;
     late_view_locks_out: "Thin links have gaps", "breaks time";
     relay_starves_own_voice: "Thin links have gaps", "breaks time";

@@ -10,4 +10,5 @@ found! {
     no_address_1;
     no_address_2;
     moved_before_a_blackout;
+    disk_stays_full;
 }
