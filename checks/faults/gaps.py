@@ -57,7 +57,6 @@ def restarts_twice(scene: Scene) -> None:
         demand_no_gap(scene, (s["gap_ms"] - away_ms for s in seconds([ana, ben], [cy], seated)))
 
 
-@issue("Multicast that fails costs audio", NO_GAP)
 def multicast_stops(scene: Scene) -> None:
     """Ten talk on links of 90 ms. Three times multicast stops, and no unicast is lost."""
     members = [scene.peer(f"member{n}") for n in range(10)]
@@ -74,7 +73,6 @@ def multicast_stops(scene: Scene) -> None:
         demand_no_gap(scene, (second["gap_ms"] for second in heard))
 
 
-@issue("A narrow path loses long packets", "97% is played, with no gap over 500 ms")
 def narrow_multicast(scene: Scene) -> None:
     """Twelve talk on a radio that carries multicast, but no packet over 576 bytes."""
     members = [scene.peer(f"member{n}") for n in range(12)]
@@ -130,7 +128,6 @@ def crowded_radio(scene: Scene) -> None:
         demand_no_gap(scene, (second["gap_ms"] for second in seconds(staying, talkers, since)))
 
 
-@issue("Multicast that fails costs audio", NO_GAP)
 def listener_without_multicast(scene: Scene) -> None:
     """The laptop that opens a channel has a firewall against multicast. Five others press twice."""
     base, *tablets = team = card_holders(scene, "Base Ana Ben Cy Dee Eli")
@@ -143,7 +140,6 @@ def listener_without_multicast(scene: Scene) -> None:
         demand_no_gap(scene, (20 * (other - own) for own, other in heard))
 
 
-@issue("Multicast that fails costs audio", NO_GAP)
 def base_on_two_networks(scene: Scene) -> None:
     """A router that passes no multicast joins two LANs. A laptop is on both, and four on each."""
     world = World(scene, tapped=False)

@@ -7,7 +7,7 @@ import time
 from datetime import datetime
 
 from air import Air
-from marks import demand, issue
+from marks import demand
 from network import Network
 from office import Office
 from peer import Peer
@@ -24,7 +24,6 @@ from teams import (
 )
 
 
-@issue("Multicast DNS packets can be too long", "no packet is over 1,280 bytes")
 def long_mdns(scene: Scene) -> None:
     """Fifty-two neighbours join one call."""
     first, *rest = everybody = [scene.peer(f"peer{n}") for n in range(52)]

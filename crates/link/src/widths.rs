@@ -1,16 +1,17 @@
 //! Which paths drop long datagrams, for all of a device's calls.
 //!
-//! Nothing is tested until a link says that it is stuck: the peer hears it, and yet its messages do
-//! not arrive. Then a long hail and a short one are sent. If only the short one is answered, long
-//! datagrams go there in slices, until a later long hail is answered. So neither a dead peer nor a
-//! full queue, which lose both, make anybody send more packets.
+//! A path is tested when media too long for a narrow one first takes it, when a listener misses such
+//! media, or when a link says that it is stuck: the peer hears it, and yet its messages do not arrive.
+//! A long hail and a short one are sent. If only the short one is answered, long datagrams go there in
+//! slices, until a later long hail is answered. So neither a dead peer nor a full queue, which lose
+//! both, make anybody send more packets. A multicast is sliced if any of its listeners needs that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::slices::{NARROW, cut};
-use crate::{Hail, Random, Time, Transmit, ms};
+use crate::{Hail, Random, Time, Transmit, is_media, ms};
 
 /// The least time between a path's first two tests. It doubles while they leave it narrow.
 const FIRST_PAUSE: Duration = ms(250);
@@ -20,12 +21,27 @@ const WIDE_PAUSE: Duration = ms(2_000);
 /// Fewer tests that leave a path narrow may be bad luck.
 const CONVINCING: u8 = 2;
 const MAX_PATHS: usize = 512;
+/// A new path's test takes so many long datagrams of media to earn, and so many tests may be saved up.
+const PRICE: usize = 8;
+const MAX_SAVED: usize = 2;
+/// Paths that wait for that test are taken to be narrow for this long after another was. It is
+/// mostly our own end that is.
+const ALIKE_FOR: Duration = ms(3_000);
+/// A listener's loss may be due to length for this long after long media has left.
+pub(crate) const LATELY: Duration = ms(1_000);
+/// A listener who leaves so many tests in a row unanswered has gone.
+const GONE: u8 = 3;
 
 /// The last stop of every datagram on its way out. Drain [`Self::poll_transmit`] after each call.
 #[derive(Default)]
 pub struct Widths {
     paths: BTreeMap<SocketAddr, Width>,
     ready: VecDeque<Transmit>,
+    /// The new paths whose test has been earned, and the datagrams that count toward the next.
+    untested: Vec<SocketAddr>,
+    credit: usize,
+    /// When a path was last found narrow.
+    narrow_at: Option<Time>,
 }
 
 struct Width {
@@ -35,38 +51,86 @@ struct Width {
     test: (u8, bool),
     /// How many tests in a row have had only their short hail answered.
     narrow: u8,
+    /// Whether any was ever answered, and how many in a row have not been.
+    has_answered: bool,
+    unanswered: u8,
+    /// Whether our multicast takes this path too.
+    near: bool,
+    /// When long media last took it.
+    long_at: Option<Time>,
     rests_until: Time,
 }
 
 impl Widths {
-    /// Takes an address from [`Links::poll_stuck`](crate::Links::poll_stuck).
-    pub fn suspect(&mut self, now: Time, to: SocketAddr, random: &mut Random) {
+    /// Takes an address from [`Links::poll_stuck`](crate::Links::poll_stuck), which is `near` if our
+    /// multicast goes there.
+    pub fn suspect(&mut self, now: Time, to: SocketAddr, near: bool, random: &mut Random) {
         if self.paths.len() == MAX_PATHS && !self.paths.contains_key(&to) {
             let idlest = self.paths.iter().min_by_key(|(_, it)| (it.narrow > 0, it.rests_until));
             idlest.map(|(at, _)| *at).map(|at| self.paths.remove(&at));
         }
-        let (test, narrow, rests_until) = Default::default();
-        let new = || Width { secret: random.bytes(), test, narrow, rests_until };
-        self.ready.extend(self.paths.entry(to).or_insert_with(new).test(now, to));
+        let path = self.paths.entry(to).or_insert_with(|| Width::new(random));
+        self.ready.extend(path.test(now, to));
+        path.near |= near;
+    }
+
+    /// Takes an address from [`Links::take_missed`](crate::Links::take_missed).
+    pub fn handle_missed(&mut self, now: Time, to: SocketAddr) {
+        let was_long = |path: &&mut Width| path.long_at.is_some_and(|at| now - at < LATELY);
+        if let Some(path) = self.paths.get_mut(&to).filter(was_long) {
+            self.ready.extend(path.test(now, to));
+        }
+    }
+
+    /// The next address to which long media has begun to go, for [`Self::suspect`].
+    pub fn poll_untested(&mut self) -> Option<SocketAddr> {
+        self.untested.pop()
     }
 
     /// Gives the datagram back if it may leave as it is.
     pub fn fit(&mut self, now: Time, transmit: Transmit) -> Option<Transmit> {
-        let path = (transmit.bytes.len() > NARROW).then(|| self.paths.get_mut(&transmit.to));
-        let Some(path) = path.flatten().filter(|path| path.narrow > 0) else {
+        let Transmit { to, ref bytes } = transmit;
+        if bytes.len() <= NARROW {
             return Some(transmit);
+        }
+        let seems_narrow = is_media(bytes)
+            && self.await_test(now, to)
+            && self.narrow_at.is_some_and(|at| now - at < ALIKE_FOR);
+        let narrow = match to.ip().is_multicast() {
+            true => self.paths.iter_mut().find(|(_, path)| path.near && path.narrow > 0),
+            false => self.paths.range_mut(to..=to).find(|(_, path)| path.narrow > 0),
         };
-        self.ready.extend(cut(&transmit).chain(path.test(now, transmit.to)));
+        if narrow.is_none() && !seems_narrow {
+            return Some(transmit);
+        }
+        let hails = narrow.map(|(to, path)| path.test(now, *to)).unwrap_or_default();
+        self.ready.extend(cut(&transmit).chain(hails));
         None
+    }
+
+    /// Counts a long datagram of media. Returns whether its path has yet to answer any test.
+    fn await_test(&mut self, now: Time, to: SocketAddr) -> bool {
+        self.credit = (self.credit + 1).min(MAX_SAVED * PRICE);
+        self.paths.entry(to).and_modify(|path| path.long_at = Some(now));
+        let path = self.paths.get(&to);
+        let is_new = path.is_none_or(|path| !path.has_answered);
+        let rests = path.is_some_and(|path| now < path.rests_until) || self.untested.contains(&to);
+        if is_new && !rests && self.credit >= PRICE {
+            self.credit -= PRICE;
+            self.untested.push(to);
+        }
+        is_new
     }
 
     /// Takes the reply to any hail.
     pub fn handle_reply(&mut self, now: Time, Hail([secret @ .., test, long]): Hail) {
         let Some(path) = self.paths.values_mut().find(|path| path.secret == secret) else { return };
+        (path.has_answered, path.unanswered) = (true, 0);
         if long == 1 {
             (path.narrow, path.test.1, path.rests_until) = (0, false, now + WIDE_PAUSE);
         } else if path.test == (test, true) {
             (path.narrow, path.test.1) = (path.narrow.saturating_add(1), false);
+            self.narrow_at = (path.narrow >= CONVINCING).then_some(now).or(self.narrow_at);
         }
     }
 
@@ -82,12 +146,29 @@ impl Widths {
 }
 
 impl Width {
+    fn new(random: &mut Random) -> Self {
+        let (test, narrow, has_answered, unanswered, near, long_at, rests_until) =
+            Default::default();
+        Self {
+            secret: random.bytes(),
+            test,
+            narrow,
+            has_answered,
+            unanswered,
+            near,
+            long_at,
+            rests_until,
+        }
+    }
+
     /// The two hails, unless it is too soon. The long one is first, so its reply usually is too.
     fn test(&mut self, now: Time, to: SocketAddr) -> Vec<Transmit> {
         if now < self.rests_until {
             return Vec::new();
         }
         self.rests_until = now + FIRST_PAUSE * (1 << self.narrow.min(MAX_DOUBLINGS));
+        self.unanswered = self.unanswered.saturating_add(self.test.1.into());
+        self.near &= self.unanswered < GONE;
         // A test stands until it is answered, however long the round trip.
         self.test = (self.test.0.wrapping_add(u8::from(!self.test.1)), true);
         let [a, b, c, d, e, f] = self.secret;

@@ -119,3 +119,64 @@ fn a_talker_gives_up_multicast_that_stops_arriving_and_takes_it_up_again() {
     let frames = meanwhile.start..frames.end;
     assert_eq!((call.gap_ms(0..MEMBERS, &frames), ways), (0, [vec![], all()]));
 }
+
+/// The longest gap in a press of one second by each of `talkers`.
+fn presses(call: &mut Call, talkers: impl IntoIterator<Item = usize>) -> Vec<usize> {
+    let press = |talker| {
+        call.talk([talker]);
+        let frames = call.listen(1_000);
+        let gap = call.gap_ms(0..call.peers.len(), &frames);
+        call.talk([]);
+        call.run(2_000);
+        gap
+    };
+    talkers.into_iter().map(press).collect()
+}
+
+#[test]
+fn a_listener_who_gets_no_multicast_misses_little_of_a_first_press_and_none_of_the_next() {
+    for deaf in [0, 4, 9] {
+        let mut call = Call::camped(MEMBERS);
+        call.network.ports[deaf].gets_no_multicast = true;
+        let gaps = presses(&mut call, [1, 2, 1, 2]);
+        assert!(gaps.iter().all(|gap| *gap <= 300) && gaps[2..] == [0, 0], "{deaf}: {gaps:?} ms");
+    }
+}
+
+#[test]
+fn a_listener_who_gets_no_multicast_leaves_a_large_camp_and_draws_nobody_along() {
+    for deaf in [0, 7, 19] {
+        let mut call = Call::camped(20);
+        call.network.ports[deaf].gets_no_multicast = true;
+        call.run(8_000);
+        assert_eq!(presses(&mut call, 1..6), [0; 5], "{deaf}");
+        let camps: Vec<_> = call.peers.iter().map(|peer| peer.links.camp()).collect();
+        assert!((0..20).all(|at| (camps[at] == camps[1]) == (at != deaf)), "{camps:?}");
+    }
+}
+
+#[test]
+fn two_lans_that_one_member_joins_into_a_camp_hear_each_other() {
+    for members in [9, 25] {
+        let mut call = Call::camped(members);
+        for (at, port) in call.network.ports.iter_mut().enumerate() {
+            port.lan = (at != members / 2).then_some(usize::from(at > members / 2));
+        }
+        let gaps = presses(&mut call, [0, 1, 2, members - 3, members - 2, members - 1, 1]);
+        assert!(gaps.iter().all(|gap| *gap <= 500), "{members}: {gaps:?} ms");
+    }
+}
+
+#[test]
+fn multicast_that_stops_on_a_slow_path_is_given_up_at_the_first_complaints() {
+    for phase in [0, 20, 40, 60] {
+        let mut call = Call::camped(MEMBERS);
+        call.network.ports.iter_mut().for_each(|port| port.delay_ms = 90);
+        call.talk([0]);
+        call.run(8_000 + phase);
+        call.network.ports.iter_mut().for_each(|port| port.gets_no_multicast = true);
+        let frames = call.listen(1_500);
+        let gap = call.gap_ms(0..MEMBERS, &frames);
+        assert!(gap <= 420, "{gap} ms");
+    }
+}

@@ -24,6 +24,8 @@ pub struct Port {
     pub uplink_kbit: Option<u64>,
     pub side: usize,
     pub gets_no_multicast: bool,
+    /// Multicast does not pass between two LANs. With none, it is on all.
+    pub lan: Option<usize>,
     pub bytes: usize,
     idle_at: Time,
 }
@@ -50,7 +52,8 @@ impl Network {
             return self.carry(now, from, usize::from(to.port() - 1), bytes);
         }
         for to in 0..self.ports.len() {
-            if to != from && !self.ports[to].gets_no_multicast {
+            let apart = self.ports[from].lan.zip(self.ports[to].lan).is_some_and(|(a, b)| a != b);
+            if to != from && !self.ports[to].gets_no_multicast && !apart {
                 self.carry(now, from, to, bytes.clone());
             }
         }

@@ -133,9 +133,13 @@ impl Peer {
     pub(super) fn test_stuck_paths(&mut self, now: Time) {
         let calls = self.calls.iter_mut().map(|call| call.membership.links());
         for links in calls.chain(self.ringing.links()) {
+            links.take_missed().into_iter().for_each(|it| self.widths.handle_missed(now, it));
             while let Some(address) = links.poll_stuck() {
-                self.widths.suspect(now, address, &mut self.random);
+                self.widths.suspect(now, address, links.is_in_camp(address), &mut self.random);
             }
+        }
+        while let Some(address) = self.widths.poll_untested() {
+            self.widths.suspect(now, address, false, &mut self.random);
         }
     }
 
