@@ -361,8 +361,8 @@ outside its newest view (2). Of `scenarios/`, only two comments changed.
 
 | Change | Verdict |
 | --- | --- |
-| `split_and_restart` need no longer meet its `merge_ms` of 3 s | **The product got slower,** by 1. The file keeps the bound, and misses it |
-| `teams_adrift` gets 2 s more on both `mute_ms` bounds, and the tests of those left out 5 s for 3 | The cost of 1: a second for each of two taps. The file keeps its bounds |
+| `split_and_restart` need no longer meet its `merge_ms` of 3 s | **The product got slower,** by 1. The file keeps the bound, and takes 5.5 s |
+| `teams_adrift` gets 2 s more on both `mute_ms` bounds, and the tests of those left out 5 s for 3 | The cost of 1: a second for each of two taps. The file keeps its bounds, and misses that of the 99th percentile on two seeds of six |
 | A regrouped minority's gap may be longer by the time that its microphones were closed | That time is bounded, and follows from a bar |
 | `no_chain` demands an offer and one regroup, not to be heard unasked (`b3f63c5`) | **A limit,** rightly chosen: with no chain, that would take a view on trust. But it allows 15 s to be told, where others have 3 |
 | The old disks' race gets 3 s for 2 (`0ea1e28`) | Stricter in its subject, which it never met before. The clock now starts after 1.3 s of held packets |
@@ -401,6 +401,7 @@ Nobody else has judged these yet.
 | A sleeper has lost touch from when it slept, and one who is returning or joining is helped like one who is cut off | The same | `lab_everybody_moved_1` |
 | A speaker that knows a seat to be barred is outside `time` | A limit of this design: its microphone is closed | `lab_barred_listener_2` |
 | A pair is outside `time` once one has gone on in a relative, and their old call seats only the other | By 1 and 2 they have no key | `parted_relatives_2` |
+| Nobody waits for a peer that needs a new seat and has a full disk. Its person takes the offer again once there is room | It cannot save the view | Seeds 94001139, 94001644 |
 | A member whom a closing released has no vote in the closed call | It has forgotten the call | `lab_released_member` |
 | The lab hands over only the ticket that was asked for, and no old ticket for another call | It made people hang up on their own call, and swap for ever | `lab_hangs_up` |
 | A seat is not unasked if it was requested while the device held that call or none, or seconded before it was live in its own | Each gave a false alarm: seed 93005095, 659 s of churn on a channel, and three merges at once | |

@@ -75,7 +75,7 @@ pub struct PeerState {
     pub reachable: bool,
     /// It reaches a quorum that has room for it, and can write: its clocks run.
     pub served: bool,
-    /// It is doubtful, or is served only thanks to peers who are.
+    /// It is doubtful, is served only thanks to peers who are, or needs a seat that it cannot save.
     pub in_doubt: bool,
 }
 

@@ -122,7 +122,11 @@ impl<'a> Builder<'a> {
     /// Also works out who would have no quorum if the doubtful peers were cut off.
     fn assess_with_doubt(&mut self, at: Micros) -> Micros {
         let news = self.assess(at);
-        self.now.peers.iter_mut().for_each(|state| state.in_doubt = state.doubtful);
+        for (state, witness) in self.now.peers.iter_mut().zip(self.cast.iter()) {
+            // A new seat must be saved before it is used.
+            let is_left_behind = state.home.is_none() || state.home != witness.home(at);
+            state.in_doubt = state.doubtful || state.full && is_left_behind;
+        }
         if !self.now.peers.iter().any(|state| state.doubtful) {
             return news;
         }
