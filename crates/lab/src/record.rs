@@ -11,8 +11,8 @@ mod log;
 mod recorder;
 
 pub use file::RecordFile;
-pub(crate) use frames::is_intact;
 pub use frames::{FRAME_US, capture_time, frame, next_sequence};
+pub(crate) use frames::{clock_sequence, is_intact};
 pub use log::{Applied, CallPlan, Deed, DiskState, Expect, LinkSetting, Log};
 pub use recorder::Recorder;
 

@@ -49,7 +49,7 @@ impl SyntheticVoice {
     pub fn hear(&mut self, now: Time, device: &DeviceId, frame: &Frame) -> Option<PeerIndex> {
         let at = self.awaited.iter().position(|(speaker, _)| speaker.device == *device)?;
         let (speaker, since) = self.awaited[at];
-        let captured = record::capture_time(device, frame.sequence);
+        let captured = record::capture_time(device, record::clock_sequence(frame));
         let counts = captured >= since && now - captured < speaker.within;
         counts.then(|| self.awaited.swap_remove(at).0.peer)
     }

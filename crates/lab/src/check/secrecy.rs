@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_node::{Digest, Frame};
+use muster_node::Digest;
 
 use super::chain::Commit;
 use super::findings::Findings;
@@ -151,8 +151,7 @@ impl<'a> SecrecyTrial<'a> {
         let speaker = &self.case.cast[sent.speaker].device;
         keys.find(|key| {
             key.open(sent.sframe, b"").is_some_and(|payload| {
-                let frame = Frame { sequence: sent.sequence, payload };
-                is_intact(speaker, self.case.cast.call, frame.payload.len(), &frame)
+                is_intact(speaker, self.case.cast.call, payload.len(), (sent.sequence, &payload))
             })
         })
     }

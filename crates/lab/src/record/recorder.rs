@@ -27,6 +27,8 @@ const RECENT: usize = 8;
 pub struct Recorder<S> {
     out: RecordWriter<S>,
     device: DeviceId,
+    /// The clock's number of the frame that this peer numbers 0.
+    born: u32,
     calls: Vec<RecordedCall>,
     streams: usize,
     lanes: usize,
@@ -74,7 +76,25 @@ impl<S: Sink> Recorder<S> {
     pub fn new(sink: S, now: Time, peer: PeerIndex, device: DeviceId) -> Self {
         let mut out = RecordWriter { sink, clock: now.as_micros() };
         out.put(&RecordEntry::Born { peer, at: now.as_micros() });
-        Self { out, device, calls: Vec::new(), streams: 0, lanes: 0, traffic: Traffic::default() }
+        Self {
+            out,
+            device,
+            born: 0,
+            calls: Vec::new(),
+            streams: 0,
+            lanes: 0,
+            traffic: Traffic::default(),
+        }
+    }
+
+    /// From now on this peer counts its frames from 0, as a real one does when it starts.
+    pub fn count_from(&mut self, now: Time) {
+        self.born = frames::next_sequence(&self.device, now);
+    }
+
+    /// A frame of ours, which has the clock's number, as the peer counts it.
+    pub fn counted(&self, frame: Frame) -> Frame {
+        frames::counted(frame, self.born)
     }
 
     /// Says which of the scenario's calls `id` is. Successors are bound without being told.
@@ -205,13 +225,13 @@ impl<S: Sink> Recorder<S> {
             at
         });
         let RecordedStream { id: stream, next, .. } = call.streams[at];
-        if frame.sequence != next {
-            self.out
-                .put(&RecordEntry::Skip { stream, by: frame.sequence.wrapping_sub(next) as i32 });
+        let sequence = frames::clock_sequence(frame);
+        if sequence != next {
+            self.out.put(&RecordEntry::Skip { stream, by: sequence.wrapping_sub(next) as i32 });
         }
-        call.streams[at].next = frame.sequence.wrapping_add(1);
-        self.out.put(&RecordEntry::Played { stream, delay: delay(now, speaker, frame.sequence) });
-        if !frames::is_intact(speaker, call.index, call.frame_bytes, frame) {
+        call.streams[at].next = sequence.wrapping_add(1);
+        self.out.put(&RecordEntry::Played { stream, delay: delay(now, speaker, sequence) });
+        if !frames::is_intact(speaker, call.index, call.frame_bytes, (sequence, &frame.payload)) {
             self.out.put(&RecordEntry::Garbled { stream });
         }
     }
@@ -222,6 +242,8 @@ impl<S: Sink> Recorder<S> {
         };
         let view = sealed.view.0;
         let key = (view, key_id);
+        let origin = frames::origin(self.born, self.calls[slot].frame_bytes);
+        let sequence = sealed.sequence.wrapping_add(origin);
         let lanes = &mut self.calls[slot].lanes;
         let at = lanes.iter().position(|lane| lane.key == key).unwrap_or_else(|| {
             self.out.put(&RecordEntry::Lane { slot, view, key_id });
@@ -245,14 +267,14 @@ impl<S: Sink> Recorder<S> {
         }
         self.out.put(&RecordEntry::Sealed {
             lane: lane.id,
-            sequence: sealed.sequence.wrapping_sub(lane.sequence) as i32,
+            sequence: sequence.wrapping_sub(lane.sequence) as i32,
             counter: counter.wrapping_sub(lane.counter) as i64,
-            delay: delay(now, &self.device, sealed.sequence),
+            delay: delay(now, &self.device, sequence),
         });
         if lane.frames.is_multiple_of(SAMPLE_EVERY) {
             self.out.put(&RecordEntry::Sample { lane: lane.id, sframe: &sealed.sframe });
         }
-        (lane.sequence, lane.counter, lane.frames) = (sealed.sequence, counter, lane.frames + 1);
+        (lane.sequence, lane.counter, lane.frames) = (sequence, counter, lane.frames + 1);
     }
 
     fn event(&mut self, now: Time, slot: CallSlot, event: &Event) {

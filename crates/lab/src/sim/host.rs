@@ -28,6 +28,8 @@ pub(super) struct SimHost {
     pub address: SocketAddr,
     /// Only in a test, since the checker knows a peer by the key that the seed gives it.
     pub card: Option<Card>,
+    /// When its latest life began.
+    pub started_at: Time,
     process: Option<Box<SimProcess>>,
     store: Store<SimDisk>,
     sync: Duration,
@@ -63,9 +65,20 @@ pub(super) enum SimInput {
 
 impl SimHost {
     pub fn new(address: SocketAddr, dice: Dice) -> Self {
-        let (sync, snapshot, records, failure) = Default::default();
+        let (started_at, sync, snapshot, records, failure) = Default::default();
         let store = Store::new(SimDisk::default());
-        Self { address, card: None, process: None, store, sync, snapshot, dice, records, failure }
+        Self {
+            address,
+            card: None,
+            started_at,
+            process: None,
+            store,
+            sync,
+            snapshot,
+            dice,
+            records,
+            failure,
+        }
     }
 
     pub fn start(&mut self, now: Time, briefing: &Briefing, disk: DiskState) {
@@ -74,6 +87,7 @@ impl SimHost {
             DiskState::Old => self.snapshot.clone(),
             DiskState::Empty => SimDisk::default(),
         });
+        self.started_at = now;
         self.store.disk().fuse = None;
         self.set_disk(now, briefing.disk);
         let mut config = briefing.config(self.address);

@@ -115,8 +115,11 @@ impl Incident {
         let due = |sequence: u32| Time::default() + FRAME * sequence;
         while let Some(sequence) = self.next_frame.filter(|&sequence| due(sequence) <= end) {
             self.run_until(due(sequence));
-            let frame = Frame { sequence, payload: vec![0; 80] };
             for speaker in 0..self.scenario.peers - 1 {
+                // Each life counts from 0, and says the same as the last.
+                let lived = due(sequence) - self.sim.hosts[speaker].started_at;
+                let count = (lived.as_micros() / FRAME.as_micros()) as u32;
+                let frame = Frame { sequence: count, payload: vec![0; 80] };
                 for call in self.calls(speaker) {
                     self.operate(speaker, |peer, now| peer.speak(now, call, &frame, now)).unwrap();
                 }
