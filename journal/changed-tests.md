@@ -392,6 +392,7 @@ Nobody else has judged these yet.
 | A false eviction, a fork alarm and a twin alarm with no thief fail a run | `check/tests/figures.rs`, `oversights.rs` |
 | A run that would end frozen has its people regroup, and must end in one call | `oversights.rs` |
 | A path is too narrow for the promises under 576 bytes, not 1,280 | `oversights.rs` |
+| Simulated speakers count their frames from 0 at each start. Another model wrote that, and the reviewer read it | `traps/moves.rs` |
 | A fault at another peer no longer starts a rekey's 2 s again | `promises.rs` |
 
 | Looser | Why | Scenario |
@@ -402,6 +403,7 @@ Nobody else has judged these yet.
 | A speaker that knows a seat to be barred is outside `time` | A limit of this design: its microphone is closed | `lab_barred_listener_2` |
 | A pair is outside `time` once one has gone on in a relative, and their old call seats only the other | By 1 and 2 they have no key | `parted_relatives_2` |
 | Nobody waits for a peer that needs a new seat and has a full disk. Its person takes the offer again once there is room | It cannot save the view | Seeds 94001139, 94001644 |
+| A call that a device enters and ends in one instant is not held | Somebody had hung up and asked again, and was led to a successor just as their leave was taken back. **Made after CI's seed 74 failed** | Seed 74 |
 | A member whom a closing released has no vote in the closed call | It has forgotten the call | `lab_released_member` |
 | The lab hands over only the ticket that was asked for, and no old ticket for another call | It made people hang up on their own call, and swap for ever | `lab_hangs_up` |
 | A seat is not unasked if it was requested while the device held that call or none, or seconded before it was live in its own | Each gave a false alarm: seed 93005095, 659 s of churn on a channel, and three merges at once | |

@@ -88,9 +88,13 @@ fn flaw(case: &Case, who: CastIndex, notes: &[Noted], view: &Commit) -> Option<S
 /// frees it of none, or it could go anywhere by dropping its record first.
 fn held(notes: &[Noted]) -> Vec<Noted> {
     let (mut held, mut moved) = (Vec::<Noted>::new(), BTreeSet::new());
-    for noted in notes {
+    for (at, noted) in notes.iter().enumerate() {
         let is_own = held.last().is_some_and(|own| own.call == noted.call);
+        let mut at_once = notes[at..].iter().take_while(|it| it.at == noted.at);
         match noted.note {
+            // One who hung up and asks again may be led on in the instant that its leave is taken back.
+            Note::Live(true)
+                if at_once.any(|it| (it.call, it.note) == (noted.call, Note::Ended)) => {}
             note if is_entry(note) && !is_own => {
                 held.retain(|it| it.call != noted.call);
                 held.push(*noted);
