@@ -20,6 +20,6 @@ found! {
     woken_talker;
     late_signer;
     bar_known_to_one;
-    narrow_camps: "A narrow path loses long packets", "misses a bound";
-    narrow_frames: "A narrow path loses long packets", "ends unchecked";
+    narrow_camps;
+    narrow_frames;
 }
