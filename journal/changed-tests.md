@@ -404,6 +404,7 @@ Nobody else has judged these yet.
 | A pair is outside `time` once one has gone on in a relative, and their old call seats only the other | By 1 and 2 they have no key | `parted_relatives_2` |
 | Nobody waits for a peer that needs a new seat and has a full disk. Its person takes the offer again once there is room | It cannot save the view | Seeds 94001139, 94001644 |
 | A call that a device enters and ends in one instant is not held | Somebody had hung up and asked again, and was led to a successor just as their leave was taken back. **Made after CI's seed 74 failed** | Seed 74 |
+| A frame is held against each view that was its speaker's newest in those 100 µs, not only the first and last | A waking speaker installed three at once. The timeline shows the frames sealed and sent under the second, which seats the listener, before the third. **Made after seed 600870 failed** | `three_views_at_once` |
 | A member whom a closing released has no vote in the closed call | It has forgotten the call | `lab_released_member` |
 | The lab hands over only the ticket that was asked for, and no old ticket for another call | It made people hang up on their own call, and swap for ever | `lab_hangs_up` |
 | A seat is not unasked if it was requested while the device held that call or none, or seconded before it was live in its own | Each gave a false alarm: seed 93005095, 659 s of churn on a channel, and three merges at once | |

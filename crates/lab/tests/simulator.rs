@@ -249,6 +249,12 @@ fn a_call_that_ends_as_it_opens_old_frames_plays_none_that_a_relative_has() {
 }
 
 #[test]
+fn a_frame_that_is_sealed_between_two_views_of_one_instant_is_no_leak() {
+    let report = play(include_str!("found/three_views_at_once.toml"), 600_870, None).check();
+    assert!(!report.broke(Promise::Secrecy), "{report}");
+}
+
+#[test]
 fn a_run_outlasts_the_limit_of_a_wait_that_began_on_a_slow_network() {
     let mut call = Incident::with_members(2);
     call.step("do = 'network', delay_ms = 200").drop_datagrams(|_, _, _| true);

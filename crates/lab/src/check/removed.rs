@@ -37,19 +37,21 @@ pub fn check(case: &Case, findings: &mut Findings) {
                 .entry((life, call))
                 .or_insert_with(|| seat_changes(case, speaker, life, call));
             bars.entry(life).or_insert_with(|| known_bars(case, speaker, life));
-            // The record rounds times up, so either of two may be the true one.
-            let times =
-                frames.iter().flat_map(|&(n, at)| [(n, at - DELAY_UNIT_US as Micros), (n, at)]);
-            seals.extend(times.map(|(sequence, at)| {
-                let known = &seats[..seats.partition_point(|(since, _)| *since <= at)];
-                Seal {
+            for &(sequence, latest) in frames {
+                // The record rounds times up, so any view that was the newest within that may be the one.
+                let earliest = latest - DELAY_UNIT_US as Micros;
+                let [from, until] =
+                    [earliest, latest].map(|at| seats.partition_point(|it| it.0 <= at));
+                let first = (earliest, seats[..from].last().and_then(|(_, view)| *view));
+                let moments = [first].into_iter().chain(seats[from..until].iter().copied());
+                seals.extend(moments.map(|(at, seated_in)| Seal {
                     sequence,
                     at,
                     life,
                     under,
-                    seated_in: known.last().and_then(|(_, view)| *view),
-                }
-            }));
+                    seated_in,
+                }));
+            }
         }
         seals.sort_by_key(|seal| seal.sequence);
         for (who, listener) in cast.iter().enumerate() {
