@@ -241,7 +241,7 @@ impl Sound {
     }
 
     fn encode(&self, captured: Time, block: &Block) {
-        let call = self.talk().target();
+        let call = self.talk().target_of(captured);
         // Held while posting, so that frames stay in order when the source changes.
         let mut mouth = lock(&self.mouth);
         mouth.cut(Time::from_micros(self.mark.load(Ordering::Relaxed)));

@@ -8,6 +8,8 @@ use muster_link::{CallId, Time, ms};
 pub const PRESS_LIMIT: Duration = ms(60_000);
 /// A longer time without [`Talk::tick`] means that the device was asleep.
 const ASLEEP: Duration = ms(2_500);
+/// A longer time without one means a stall, through which a gesture may be waiting to be read.
+const STALLED: Duration = ms(250);
 
 /// The talk state, which every screen drives. It starts muted, and is never saved.
 #[derive(Debug, Default)]
@@ -20,6 +22,10 @@ pub struct Talk {
     previous: Option<CallId>,
     microphone: Microphone,
     ticked_at: Time,
+    /// The target at the last tick.
+    last_target: Option<CallId>,
+    /// Older sound may have been meant for another call, or for none.
+    settled_at: Time,
 }
 
 /// Whether the microphone is live, and why.
@@ -116,6 +122,7 @@ impl Talk {
     /// Follows a regroup. It is the same conversation, so a sentence goes on.
     pub fn follow(&mut self, call: CallId, successor: CallId) {
         let held = self.calls.iter_mut().chain(&mut self.selected).chain(&mut self.previous);
+        let held = held.chain(&mut self.last_target);
         held.filter(|held| **held == call).for_each(|held| *held = successor);
     }
 
@@ -127,13 +134,29 @@ impl Talk {
         if overdue || now - self.ticked_at > ASLEEP {
             self.mute();
         }
-        self.ticked_at = now;
+        if now - self.ticked_at > STALLED && self.microphone != Microphone::Unattended {
+            self.settled_at = now;
+        } else if self.last_target != self.target() {
+            self.settled_at = self.ticked_at;
+        }
+        (self.ticked_at, self.last_target) = (now, self.target());
         self.microphone != before
     }
 
     /// The call that hears the microphone, as of the last [`Self::tick`].
     pub fn target(&self) -> Option<CallId> {
         self.selected.filter(|_| !matches!(self.microphone, Microphone::Muted | Microphone::Stuck))
+    }
+
+    /// The call that hears sound which was `captured` no earlier than this. Sound waits in other
+    /// queues than the gestures do, so either can overtake the other.
+    ///
+    /// A pipe's sound counts as old only for a while: a source that writes whole messages seems
+    /// for ever behind.
+    pub fn target_of(&self, captured: Time) -> Option<CallId> {
+        let is_excused =
+            self.microphone == Microphone::Unattended && self.ticked_at > self.settled_at + ASLEEP;
+        self.target().filter(|_| captured >= self.settled_at || is_excused)
     }
 
     /// The call that the button talks on.

@@ -163,3 +163,43 @@ fn a_source_whose_clock_steps_back_over_a_mark_is_heard_again() {
     });
     assert_eq!(began, [980, 1_000, 995, 1_015, 1_015].map(at));
 }
+
+#[test]
+fn sound_that_a_gesture_has_overtaken_goes_to_nobody() {
+    let mut talk = in_both_calls();
+    talk.tick(at(990));
+    talk.press(at(1_000));
+    talk.tick(at(1_010));
+    assert_eq!([990, 1_000].map(|ms| talk.target_of(at(ms))), [None, Some(OPS)]);
+    talk.release();
+    talk.select(MEDICS);
+    talk.press(at(1_100));
+    talk.tick(at(1_110));
+    assert_eq!([1_090, 1_100].map(|ms| talk.target_of(at(ms))), [None, Some(MEDICS)]);
+    talk.follow(MEDICS, OPS);
+    talk.tick(at(1_120));
+    assert_eq!(talk.target_of(at(1_100)), Some(OPS), "a regroup cuts no word");
+}
+
+#[test]
+fn sound_that_may_have_overtaken_a_gesture_in_a_stall_goes_to_nobody() {
+    let mut talk = in_both_calls();
+    talk.press(at(0));
+    talk.tick(at(10));
+    talk.tick(at(1_200));
+    assert_eq!([500, 1_200].map(|ms| talk.target_of(at(ms))), [None, Some(OPS)]);
+}
+
+#[test]
+fn a_pipe_s_backlog_stays_out_of_the_next_call_but_a_slow_clock_does_not_mute_it() {
+    let mut talk = Talk::unattended();
+    talk.set_calls(&[OPS, MEDICS]);
+    talk.tick(at(0));
+    talk.tick(at(1_000));
+    assert_eq!(talk.target_of(at(500)), Some(OPS));
+    talk.select(MEDICS);
+    talk.tick(at(1_010));
+    assert_eq!(talk.target_of(at(500)), None);
+    talk.tick(at(4_000));
+    assert_eq!(talk.target_of(at(510)), Some(MEDICS));
+}
