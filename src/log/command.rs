@@ -63,6 +63,10 @@ impl LogCommand {
             Some(format!("{}: {}", tag(&story.name, call), story.flaw.as_ref()?))
         });
         let flaw = damaged.into_iter().chain(flaws).next();
+        let flaw = flaw.map(|flaw| match stories.values().map(|story| story.unread).sum() {
+            0_usize => flaw,
+            unread => format!("{flaw}. Views whose joins and leaves are not shown: {unread}"),
+        });
         if self.verify && stories.is_empty() && flaw.is_none() {
             return Err(Reason::NotPossible.because("the log holds no call to verify"));
         }

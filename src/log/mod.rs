@@ -28,6 +28,9 @@ struct LogLine {
     /// That of the header above it.
     #[serde(skip)]
     version: u32,
+    /// How many lines and files before it could not be read.
+    #[serde(skip)]
+    gaps: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -89,7 +89,11 @@ pub struct Story {
     pub stretches: Vec<ViewRun>,
     /// The first thing that is wrong with its chain.
     pub flaw: Option<String>,
+    /// How many of its links could not be followed.
+    pub unread: usize,
     pub papers: LoggedPapers,
+    /// Those before its last link.
+    gaps: usize,
     /// That of the line that is being read.
     place: usize,
     chain: Auditor,
@@ -105,9 +109,14 @@ impl Story {
         let row = match &line.entry {
             LogEntry::Link { link } => {
                 let bytes = BASE64.decode(link.as_bytes()).unwrap_or_default();
-                return match self.chain.follow(line.version, &bytes, verify) {
+                // Only its signatures tell whether a step is the next, or the lost line was.
+                let after_gap = std::mem::replace(&mut self.gaps, line.gaps) != line.gaps;
+                return match self.chain.follow(line.version, &bytes, verify || after_gap) {
                     Ok(finding) => self.take(line, finding),
-                    Err(flaw) => self.reject(flaw),
+                    Err(flaw) => {
+                        self.unread += 1;
+                        self.reject(flaw)
+                    }
                 };
             }
             LogEntry::Card { .. } | LogEntry::Revoked { .. } => {

@@ -19,6 +19,8 @@ use crate::sound::lock;
 const SYNC_WITHIN: Duration = Duration::from_secs(3);
 /// The bytes that may wait for a disk that fails. More is lost.
 const MAX_UNWRITTEN: usize = 4 << 20;
+/// Every so many views one is written whole. Steps cannot be read past a damaged one until then.
+const WHOLE_EVERY: u32 = 16;
 
 pub struct LogNote(pub Timestamp, pub CallId, pub LogNews);
 
@@ -140,7 +142,9 @@ impl LogWriter {
                 let is_seated = |device| passage.view.seat(&device).is_some();
                 self.papers.retain(|(of, device, _), _| *of != call || is_seated(*device));
                 let last = self.views.insert(call, passage.view.clone());
-                passage.links(last.as_deref()).into_iter().map(link).collect()
+                let is_due = passage.view.number.0.is_multiple_of(WHOLE_EVERY);
+                let whole = is_due.then(|| ChainLink::base(passage.view.clone()));
+                passage.links(last.as_deref()).into_iter().chain(whole).map(link).collect()
             }
             LogNews::Paper(device, kind, paper) => {
                 self.papers.insert((call, device, kind), paper.clone());
@@ -194,7 +198,7 @@ impl LogWriter {
 }
 
 fn line(time: Timestamp, call: CallId, entry: LogEntry) -> String {
-    files::stored(&LogLine { time, call: call.to_string(), entry, version: VERSION })
+    files::stored(&LogLine { time, call: call.to_string(), entry, version: VERSION, gaps: 0 })
 }
 
 fn link(link: ChainLink) -> LogEntry {

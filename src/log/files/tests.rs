@@ -2,7 +2,13 @@ use super::*;
 
 fn line(number: usize) -> LogLine {
     let entry = LogEntry::Link { link: "A".repeat(100_000) };
-    LogLine { time: jiff::Timestamp::UNIX_EPOCH, call: number.to_string(), entry, version: VERSION }
+    LogLine {
+        time: jiff::Timestamp::UNIX_EPOCH,
+        call: number.to_string(),
+        entry,
+        version: VERSION,
+        gaps: 0,
+    }
 }
 
 #[test]
