@@ -148,3 +148,24 @@ fn a_window_that_closes_in_half_an_escape_sequence_leaves_the_peer_muted_and_at_
     };
     eventually(|| (0..100).all(|_| !spins()).then_some(()));
 }
+
+#[test]
+fn a_ticket_leaves_the_screen_when_it_is_cancelled() {
+    let mut window = Window::open("");
+    // The key does nothing until the screen has the seat.
+    eventually(|| {
+        window.types("i");
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        let _ = window.keys.read_to_end(&mut window.shown);
+        String::from_utf8_lossy(&window.shown).contains("muster join").then_some(())
+    });
+    window.shown.clear();
+    window.devices[0].invite(&["--cancel"]);
+    window.shows("2 in the call");
+
+    // Somebody who is alone is shown a ticket unasked.
+    window.devices[0].ask(&["leave"]);
+    window.shows("muster join");
+    let command = format!("muster join {}", window.devices[1].invite(&["--cancel"]));
+    command.as_bytes().chunks(100).for_each(|row| window.shows(str::from_utf8(row).unwrap()));
+}

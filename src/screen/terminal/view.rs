@@ -1,5 +1,6 @@
 //! What the terminal is showing, and what its keys do.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -69,7 +70,14 @@ impl TerminalView {
         if self.held_until.is_some_and(|until| until <= now) {
             self.let_go();
         }
+        let before = self.ticket_rounds();
         self.scene = self.screens.scene().or(self.scene.take());
+        let rounds = self.ticket_rounds();
+        let is_cancelled = |it: &Invitation| before.get(&it.call) != rounds.get(&it.call);
+        self.first_invitation.take_if(|(_, it)| is_cancelled(it));
+        if matches!(&self.sheet, Sheet::Invitation(it) if is_cancelled(it)) {
+            self.sheet = Sheet::None;
+        }
         let ring = self.ring().map(|ring| format!("{:?}", ring.id));
         let question = ring.or(self.question().map(|(_, ask)| ask.question.clone()));
         if question.as_ref() != self.asked.as_ref().map(|asked| &asked.0) {
@@ -255,6 +263,11 @@ impl TerminalView {
             KeyCode::Char('s') => self.sheet = Sheet::SafetyCodes(call),
             _ => {}
         }
+    }
+
+    fn ticket_rounds(&self) -> BTreeMap<String, u32> {
+        let calls = self.scene.iter().flat_map(|scene| &scene.calls);
+        calls.map(|call| (call.id.clone(), call.ticket_round)).collect()
     }
 
     fn is_open(&self) -> bool {
