@@ -3,7 +3,7 @@
 use super::button::{Button, Switch};
 use super::scene::{Banner, Mood};
 use crate::failure::Reason;
-use crate::names::sort;
+use crate::names::{self, sort};
 use crate::report::{CallState, MotionReport, PhaseReport, PollReport, SafetyCode};
 use crate::session::Glance;
 use crate::wording::{self, without_commands};
@@ -193,15 +193,12 @@ fn people(
     talking: bool,
 ) -> Vec<MemberRow> {
     let view = &call.view;
+    // One device can share several calls with this one, and talks on only one of them.
+    let speaks =
+        |id: &String| call.playing.contains(id) && speaking.is_none_or(|all| all.contains(id));
     let member = |((name, id), kind): ((&String, &String), &Kind)| {
         let (me, away) = (id == me, !call.reaches(name, id));
-        // One device can share several calls with this one, and talks on only one of them.
-        let here = call.playing.contains(id);
-        let speaking = if me {
-            talking && !call.held
-        } else {
-            here && speaking.is_none_or(|all| all.contains(id))
-        };
+        let speaking = if me { talking && !call.held } else { speaks(id) };
         let urgent = call.urgent.contains(id);
         let marks = [
             (me, "you"),
@@ -229,17 +226,24 @@ fn people(
             away,
         }
     };
-    let dropped = |tag: &String| MemberRow {
-        id: tag.clone(),
-        name: tag.clone(),
-        cited: tag.clone(),
-        spelling: Name::plain(tag),
-        callsign: None,
-        marks: vec!["dropped"],
-        me: false,
-        speaking: false,
-        urgent: false,
-        away: true,
+    // After a regroup, or beside a frozen call, they may still be heard.
+    let dropped = |tag: &String| {
+        let is_theirs = |id: &&String| tag.ends_with(&names::tag("", id));
+        let speaking = call.playing.iter().filter(is_theirs).any(speaks);
+        let urgent = call.urgent.iter().any(|id| is_theirs(&id));
+        let marks = [(urgent, "urgent"), (speaking, "speaking"), (true, "dropped")];
+        MemberRow {
+            id: tag.clone(),
+            name: tag.clone(),
+            cited: tag.clone(),
+            spelling: Name::plain(tag),
+            callsign: None,
+            marks: marks.iter().filter(|mark| mark.0).map(|mark| mark.1).collect(),
+            me: false,
+            speaking,
+            urgent,
+            away: !speaking,
+        }
     };
     let members = view.members.iter().zip(&view.devices).zip(&view.kinds).map(member);
     let mut people = members.chain(call.dropped.iter().map(dropped)).collect();

@@ -114,7 +114,8 @@ impl Banner {
 fn alarm(calls: &[CallScene], glance: &Glance) -> Option<String> {
     let names = Vec::from_iter(calls.iter().zip(&glance.calls).flat_map(|(call, (_, state))| {
         let place = if calls.len() > 1 { format!(" on {}", call.name) } else { String::new() };
-        let urgent = call.people.iter().filter(|person| person.urgent && !person.me);
+        let seated = call.people.iter().filter(|person| state.view.devices.contains(&person.id));
+        let urgent = seated.filter(|person| person.urgent && !person.me);
         let names = urgent.map(|person| &person.cited).chain(&state.urgent_unseated);
         names.map(move |name| format!("{name}{place}"))
     }));

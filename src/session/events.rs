@@ -90,10 +90,17 @@ impl Session {
     }
 
     fn move_on(&mut self, cx: &mut Context, id: CallId, successor: CallId) {
-        let moved_on = ShownCall { successor: Some(successor), ..ShownCall::new(CallStage::Over) };
-        let old = self.calls.insert(id, moved_on).expect("each event has its call");
+        let old = self.calls.remove(&id).expect("each event has its call");
+        let moved_on = ShownCall { view: old.view.clone(), ..ShownCall::new(CallStage::Over) };
+        self.calls.insert(id, ShownCall { successor: Some(successor), ..moved_on });
+        if old.is_shown() {
+            self.take_leave_back(successor);
+        }
         // The peer may be going back to a call that it has only just moved on from.
         self.calls.retain(|held, call| *held != successor || call.stage != CallStage::Over);
+        for earlier in self.calls.values_mut().filter(|call| call.successor == Some(id)) {
+            earlier.successor = Some(successor);
+        }
         let new = self.calls.entry(successor).or_insert_with(|| ShownCall::new(old.stage));
         if !old.is_open() {
             new.stage = old.stage;

@@ -66,21 +66,26 @@ impl Session {
         let cited = self.cite(cx, id, speaker).map_or_else(|| tag("", speaker), |(_, it)| it);
         let call = self.calls.get_mut(&id).filter(|call| call.is_shown());
         if call.is_some_and(|call| call.hearing.mark_urgent(cx.now, speaker, first, cited)) {
-            self.sound.iter().for_each(|sound| sound.play_tone(Tone::Urgent));
-            self.report_urgent(cx, id, speaker);
+            self.raise_alarm(cx, id, speaker);
         }
+    }
+
+    /// Somebody else has begun an urgent press.
+    pub(super) fn raise_alarm(&mut self, cx: &mut Context, id: CallId, speaker: DeviceId) {
+        self.sound.iter().for_each(|sound| sound.play_tone(Tone::Urgent));
+        self.report_urgent(cx, id, speaker);
     }
 
     fn report_urgent(&mut self, cx: &mut Context, id: CallId, speaker: DeviceId) {
         let Some((name, subject)) = self.cite(cx, id, speaker) else { return };
         let (device, call) = (speaker.to_string(), id.to_string());
-        self.log.handle_urgent(id, speaker);
+        self.log.handle_urgent(self.view_of(id, &speaker).map_or(id, |it| it.call()), speaker);
         self.audience.tell(id, Report::Urgent { name, device, subject, call });
     }
 
     /// A speaker's label, and its name for a sentence.
     fn cite(&self, cx: &Context, id: CallId, speaker: DeviceId) -> Option<(String, String)> {
-        let view = self.calls.get(&id)?.view.as_ref()?;
+        let view = self.view_of(id, &speaker)?;
         let name = label(view, &speaker);
         let cited = Vetting::new(cx.peer, view.call()).cite(&name, &speaker.to_string());
         Some((name, cited))

@@ -23,6 +23,11 @@ pub struct SpeakerCounts {
 struct UrgentPress {
     announced_at: Time,
     first_frame: u32,
+    /// The highest number that has been played since.
+    last_frame: Option<u32>,
+    /// Whether it has just been announced again. That is another call's word of the same press if the
+    /// numbers go on, and a new press if they start over, as they do after a restart.
+    is_repeated: bool,
     /// Kept here, because whoever is in danger may well lose their seat next.
     cited: String,
 }
@@ -43,7 +48,14 @@ struct Second {
 }
 
 impl SpeakerCounts {
-    pub fn play(&mut self, now: Time, speaker: DeviceId, view: Option<&View>) {
+    /// Returns whether the frame shows an urgent press to be new that looked like the last one.
+    pub fn play(
+        &mut self,
+        now: Time,
+        speaker: DeviceId,
+        sequence: u32,
+        view: Option<&View>,
+    ) -> bool {
         let count = self.counts.entry(speaker).or_insert_with(|| FrameCount {
             name: view.map_or_else(|| tag("", speaker), |view| label(view, &speaker)),
             frames: 0,
@@ -55,17 +67,31 @@ impl SpeakerCounts {
         count.this_second.frames += 1;
         count.this_second.gap = count.this_second.gap.max(now - count.last_frame);
         count.last_frame = now;
+        let Some(press) = self.urgent.get_mut(&speaker) else { return false };
+        let is_new = std::mem::take(&mut press.is_repeated) && Some(sequence) <= press.last_frame;
+        if is_new {
+            (press.announced_at, press.last_frame) = (now, None);
+        }
+        press.last_frame = press.last_frame.max(Some(sequence));
+        is_new
     }
 
     /// Takes word of an urgent press that began at frame `first`. Returns whether it is news.
     pub fn mark_urgent(&mut self, now: Time, speaker: DeviceId, first: u32, cited: String) -> bool {
         self.urgent.retain(|_, press| now < press.announced_at + 2 * URGENT_LIMIT);
-        let is_new = self.urgent.get(&speaker).is_none_or(|known| known.first_frame != first);
-        if is_new {
-            self.urgent
-                .insert(speaker, UrgentPress { announced_at: now, first_frame: first, cited });
+        if let Some(known) = self.urgent.get_mut(&speaker).filter(|it| it.first_frame == first) {
+            known.is_repeated = true;
+            return false;
         }
-        is_new
+        let press = UrgentPress {
+            announced_at: now,
+            first_frame: first,
+            last_frame: None,
+            is_repeated: false,
+            cited,
+        };
+        self.urgent.insert(speaker, press);
+        true
     }
 
     /// Those who have lately made an urgent press. A short one must not be gone when people look.

@@ -29,11 +29,10 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use muster_node::{Action, App, CallId, Context, DeviceId, Event, Metronome, Name, Time};
+use muster_node::{Action, App, CallId, Context, DeviceId, Event, Metronome, Name, Time, View};
 
 use self::audience::Readers;
 pub use self::audience::Subscriber;
-pub use self::call::HANG_UP;
 use self::call::{CallStage, ShownCall};
 pub use self::glance::Glance;
 pub use self::request::{CallRequest, ControlRequest};
@@ -159,6 +158,23 @@ impl Session {
         }
     }
 
+    /// The peer is going back into a call. If it was hanging up there, that is over.
+    fn take_leave_back(&mut self, id: CallId) {
+        if self.calls.get(&id).is_some_and(|call| matches!(call.stage, CallStage::Leaving(_))) {
+            self.calls.remove(&id);
+            self.audience.fail_leavers(id);
+        }
+    }
+
+    /// The view that says who a speaker in call `id` is. Whoever has not followed us there is heard
+    /// through a call that we have moved on from.
+    fn view_of(&self, id: CallId, speaker: &DeviceId) -> Option<&Arc<View>> {
+        let own = self.calls.get(&id)?.view.as_ref();
+        let earlier = self.calls.values().filter(|call| call.successor == Some(id));
+        let mut views = own.into_iter().chain(earlier.filter_map(|call| call.view.as_ref()));
+        views.find(|view| view.seat(speaker).is_some()).or(own)
+    }
+
     /// Whether there is a reason to go on besides the calls.
     fn stays(&self, cx: &Context) -> bool {
         self.stays_up || self.rings.is_awaited() || cx.peer.current_ring().is_some()
@@ -174,12 +190,15 @@ impl App for Session {
         match action {
             Action::Play(id, speaker, frame) => {
                 let id = self.calls.get(&id).and_then(|call| call.successor).unwrap_or(id);
-                if let Some(call) = self.calls.get_mut(&id) {
-                    self.log.handle_frame(cx.now, id, speaker);
-                    call.hearing.play(cx.now, speaker, call.view.as_deref());
-                    if let Some(sound) = self.sound.as_ref().filter(|_| call.is_shown()) {
-                        sound.handle_frame(speaker, frame);
-                    }
+                let view = self.view_of(id, &speaker).cloned();
+                let Some(call) = self.calls.get_mut(&id) else { return };
+                self.log.handle_frame(cx.now, view.as_ref().map_or(id, |it| it.call()), speaker);
+                let is_urgent = call.hearing.play(cx.now, speaker, frame.sequence, view.as_deref());
+                if let Some(sound) = self.sound.as_ref().filter(|_| call.is_shown()) {
+                    sound.handle_frame(speaker, frame);
+                }
+                if is_urgent {
+                    self.raise_alarm(cx, id, speaker);
                 }
             }
             Action::Event(id, event) if self.next_review.is_none() => self.early.push((id, event)),

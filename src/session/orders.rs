@@ -68,7 +68,10 @@ impl Session {
                         .because("the vote is about this device, so it has no say"));
                 }
                 unanswered(poll)?;
-                cx.peer.vote(now, call, poll.id, yes)?;
+                for asked in status.polls.iter().filter(|it| it.mine.is_none() && is_same(it, poll))
+                {
+                    cx.peer.vote(now, call, asked.id, yes)?;
+                }
                 ControlReply::Later(call, Until::Counted(poll.subject, now + PATIENCE))
             }
             CallRequest::Talk | CallRequest::Urgent => {
@@ -158,15 +161,22 @@ fn unanswered(poll: &Poll) -> Result<(), Failure> {
 }
 
 fn pick_poll(status: &CallStatus, about: Option<String>) -> Result<&Poll, Failure> {
-    let subjects: Vec<_> = status.polls.iter().map(|p| (p.name.as_str(), p.subject)).collect();
+    let mut subjects: Vec<_> = status.polls.iter().map(|p| (p.name.as_str(), p.subject)).collect();
+    subjects.sort_by_key(|(_, subject)| *subject);
     let subject = match (about, &subjects[..]) {
         (_, []) => return Err(Reason::NotPossible.because("no vote is open")),
         (Some(name), _) => find("subject of a vote", &name, &subjects)?,
-        (None, [(_, only)]) => *only,
+        (None, [(_, only), rest @ ..]) if rest.iter().all(|(_, other)| other == only) => *only,
         (None, _) => {
             let problem = "several votes are open: add whom you mean, as `muster vote` lists them";
             return Err(Reason::NotPossible.because(problem));
         }
     };
-    Ok(status.polls.iter().find(|poll| poll.subject == subject).ok_or(CommandError::NoSuchPoll)?)
+    let polls = status.polls.iter().filter(|poll| poll.subject == subject);
+    Ok(polls.min_by_key(|poll| poll.mine.is_some()).ok_or(CommandError::NoSuchPoll)?)
+}
+
+/// Each try of a newcomer opens a vote, and nobody can tell which of them is still waited for.
+fn is_same(one: &Poll, other: &Poll) -> bool {
+    (one.motion, one.subject, &one.name) == (other.motion, other.subject, &other.name)
 }

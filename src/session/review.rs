@@ -50,7 +50,9 @@ impl Session {
             .calls
             .values()
             .all(|call| matches!(call.stage, CallStage::Spare | CallStage::Over));
-        if done && !self.stays(cx) {
+        let done = done && !self.stays(cx);
+        // A hang-up that nobody has recorded may be waiting for its turn to be saved.
+        if done && !cx.peer.is_saving() {
             // A join that failed must not cost the person the calls that were saved.
             if self.failure.is_none() {
                 self.hang_up_all(cx);
@@ -65,7 +67,8 @@ impl Session {
                 || matches!(call.stage, CallStage::Joining(_)) && call.channel.is_none()
                 || matches!(call.stage, CallStage::Leaving(_))
         };
-        let brisk = self.calls.values().any(pending)
+        let brisk = done
+            || self.calls.values().any(pending)
             || self.audience.is_waiting()
             || cx.peer.current_ring().is_some();
         let next = if brisk || self.fallback.is_some() { cx.now + BRISK } else { self.next_second };

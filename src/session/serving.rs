@@ -1,6 +1,6 @@
 //! Carrying out a request, and replying now or later.
 
-use muster_node::{CallId, CallStatus, Context, Name, Ticket};
+use muster_node::{CallId, CallStatus, Context, Name, Phase, Ticket};
 
 use super::audience::{Until, Waiter};
 use super::call::{CallStage, ShownCall};
@@ -98,7 +98,8 @@ impl Session {
     fn once_seated(&mut self, cx: &mut Context, call: CallId) -> ControlReply {
         self.attend(cx, call);
         match self.open_calls(cx).into_iter().find(|status| status.call == call) {
-            Some(CallStatus { view: Some(view), .. }) => {
+            // Whoever has just hung up may still hold a seat that is about to go.
+            Some(CallStatus { view: Some(view), phase, .. }) if phase != Phase::Joining => {
                 ControlReply::Now(Report::View(names::members(&view)))
             }
             _ => ControlReply::Later(call, Until::Seated),
@@ -125,6 +126,7 @@ impl Session {
 
     /// Notes that the person has asked to be in this call.
     pub(super) fn want(&mut self, cx: &mut Context, id: CallId) -> &mut ShownCall {
+        self.take_leave_back(id);
         let call = self.calls.entry(id).or_insert_with(|| ShownCall::new(CallStage::Over));
         match call.stage {
             CallStage::Wanted | CallStage::Spare => call.stage = CallStage::Wanted,

@@ -168,3 +168,16 @@ fn audio_goes_on_when_standard_output_is_closed() {
     caller.signal(Signal::SIGINT);
     assert_eq!(caller.exit(), 0);
 }
+
+#[test]
+fn one_answer_is_enough_for_a_newcomer_who_has_tried_again() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let (mut anns, ticket) = ann.call(&["--ask"]);
+    let first = bob.start(&["join", &ticket]);
+    anns.next("poll");
+    drop(first);
+    let mut bobs = bob.start(&["join", &ticket]);
+    anns.next("poll");
+    ann.ask(&["vote", "yes"]);
+    bobs.view_of(&["Ann", "Bob"]);
+}

@@ -228,3 +228,33 @@ fn up_does_not_go_back_to_the_saved_call_of_a_channel_that_was_left() {
     let _anns = ann.up(&[]);
     assert_eq!(ann.ask(&["status"])["channels"][0]["place"], "out");
 }
+
+#[test]
+fn a_signal_s_hang_up_waits_for_a_slow_disk_and_fails_on_one_that_has_stalled() {
+    for recovers in [true, false] {
+        let (ann, bob) = (Device::enrolled("Ann", "A1", "MED"), Device::new("Bob"));
+        let (bobs, ticket) = bob.call(&[]);
+        let (mut anns, _) = ann.up(&[]);
+        ann.ask(&["join", &ticket]);
+        anns.hears(&["Bob"]);
+        drop(bobs);
+        let [list, pipe] = ["left-channels", "pipe"].map(|name| ann.home.join(name));
+        fs::remove_file(&list).unwrap();
+        assert!(Command::new("mkfifo").arg(&list).status().unwrap().success());
+        let _leave = ann.run(&["leave", "MED"]);
+        anns.next("staying_out");
+        anns.signal(Signal::SIGTERM);
+        anns.until("ended", |it| it["call_name"] == "Bob's call");
+        if recovers {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            assert!(anns.child.try_wait().unwrap().is_none(), "nothing is saved yet");
+            fs::rename(&list, &pipe).unwrap();
+            fs::write(&pipe, "").unwrap();
+            assert_eq!(anns.exit(), 0);
+            let _again = ann.up(&[]);
+            assert_eq!(ann.ask(&["status"])["calls"], serde_json::json!([]));
+        } else {
+            assert_eq!(anns.exit(), 23);
+        }
+    }
+}

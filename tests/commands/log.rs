@@ -6,6 +6,7 @@ use muster_node::{Authority, Home, Person};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
+use crate::page::{Page, scene};
 use crate::support::{Device, authority, call_of, enrolled, eventually};
 
 fn rows(device: &Device, options: &[&str]) -> Vec<Value> {
@@ -257,4 +258,62 @@ fn the_log_names_somebody_who_left_before_it_began_and_was_expelled() {
     devices[0].ask(&["vote", "yes"]);
     let row = eventually(|| rows(&cat, &[]).into_iter().find(|row| row["event"] == "expelled"));
     assert_eq!(row["name"], "Gus");
+}
+
+#[test]
+fn a_damaged_step_makes_no_row_false_and_hides_only_those_up_to_the_next_whole_view() {
+    let devices = ["Ann", "Bob", "Cat", "Dan"].map(Device::new);
+    let [mut ann, bob, cat, _dan] = call_of(&devices);
+    bob.signal(Signal::SIGINT);
+    ann.view_of(&["Ann", "Cat", "Dan"]);
+    drop(cat);
+    ann.view_of(&["Ann", "Dan"]);
+    let ticket = devices[0].invite(&[]);
+    for _ in 0..6 {
+        let guest = Device::new("Guest");
+        let mut visit = guest.join(&ticket);
+        visit.signal(Signal::SIGINT);
+        visit.exit();
+    }
+    ann.signal(Signal::SIGINT);
+    ann.exit();
+    let changes = || {
+        let rows = rows(&devices[0], &[]).into_iter();
+        Vec::from_iter(rows.filter(|row| row["device"].is_string() && row["view"].is_u64()))
+    };
+    let mut expected = changes();
+    let path = devices[0].home.join("log/00000001.jsonl");
+    let text = fs::read_to_string(&path).unwrap();
+    let bobs_leaving =
+        text.lines().filter(|line| line.contains(r#""entry":"link""#)).nth(4).unwrap();
+    fs::write(&path, text.replace(bobs_leaving, &bobs_leaving.replace("link", "limk"))).unwrap();
+    expected.retain(|row| !(5..=16).contains(&row["view"].as_u64().unwrap()));
+    assert_eq!(changes(), expected);
+    assert!(expected.len() >= 5);
+    assert!(devices[0].run(&["log"]).fails(50, "bad_log").ends_with("not shown: 11"));
+}
+
+#[test]
+fn somebody_who_is_heard_after_a_regroup_is_shown_and_logged_in_the_call_that_seats_them() {
+    let devices = ["Ann", "Bob", "Cat", "Dan"].map(Device::new);
+    let [mut ann, _bob, cat, dan] = call_of(&devices);
+    drop((cat, dan));
+    ann.phase("cut_off");
+    let old = devices[0].ask(&["regroup"])["call"].clone();
+    ann.view_of(&["Ann"]);
+    let _press = devices[1].run(&["talk", "--urgent"]);
+    assert_eq!(ann.next("urgent")["name"], "Bob");
+    ann.next("hearing");
+    let shown = scene(&mut Page::of(&devices[0]).watch(), |_| true);
+    assert_eq!(shown["alarm"], "URGENT: Bob");
+    let people = shown["calls"][0]["people"].as_array().unwrap().iter();
+    let bob = Vec::from_iter(people.filter(|it| it["name"].as_str().unwrap().starts_with("Bob")));
+    assert_eq!(bob[0]["marks"], json!(["urgent", "speaking", "dropped"]));
+    ann.signal(Signal::SIGINT);
+    ann.exit();
+    let his = devices[1].ask(&["status"])["device"].clone();
+    let mut rows = rows(&devices[0], &[]);
+    rows.retain(|row| row["device"] == his);
+    assert!(rows.iter().any(|row| row["event"] == "urgent"));
+    assert!(rows.iter().all(|row| row["name"] == "Bob" && row["call"] == old), "{rows:?}");
 }

@@ -87,3 +87,21 @@ fn an_urgent_press_with_no_sound_still_sounds_the_siren() {
     assert_eq!(anns.next("urgent")["name"], "Radio");
     assert_eq!(gateway.next("urgent")["name"], "Radio");
 }
+
+#[test]
+fn a_restarted_gateway_s_urgent_press_is_not_taken_for_its_last() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let [mut ann, _bob] = call_of(&devices);
+    let (radio, ticket) = (Device::new("Radio"), devices[0].invite(&[]));
+    // It has sent nothing else, so each press begins at frame 0.
+    for join in [&["join", &ticket][..], &["join"]] {
+        let mut command = radio.command(join);
+        command.args(["--mic", "-", "--name", "Radio", "--listen", "127.0.0.1:0"]);
+        command.env("ALSA_CONFIG_PATH", "/dev/null").stdin(Stdio::piped());
+        let mut gateway = Process::spawn(command);
+        gateway.hears(&["Ann", "Bob"]);
+        let _press = radio.run(&["talk", "--urgent"]);
+        assert_eq!(ann.next("urgent")["name"], "Radio");
+        (0..2).for_each(|_| ann.hears(&["Bob", "Radio"]));
+    }
+}

@@ -117,3 +117,33 @@ fn up_says_why_its_only_call_has_ended() {
     let said = std::io::read_to_string(up.child.stdout.take().unwrap()).unwrap();
     assert!(said.contains("Not in the call: "), "{said}");
 }
+
+#[test]
+fn a_join_that_overtakes_a_leave_takes_it_back() {
+    for by_ticket in [false, true] {
+        let [ann, ben, cy] =
+            enrolled([("Ann", "A1", "MED"), ("Ben", "B1", "MED"), ("Cy", "C1", "MED")]);
+        let (mut bens, address) = ben.up(&[]);
+        ben.ask(&["join", "MED", "--open"]);
+        let (cys, _) = cy.up(&["--via", &address]);
+        bens.view_of(&["Ben", "Cy"]);
+        let (mut anns, _) = ann.up(&["--via", &address]);
+        anns.hears(&["Ben"]);
+        let way_in = if by_ticket { ben.invite(&[]) } else { "MED".into() };
+
+        [&bens, &cys].iter().for_each(|it| it.signal(Signal::SIGSTOP));
+        let mut leave = ann.run(&["leave", "MED"]);
+        anns.phase("leaving");
+        let mut join = ann.run(&["join", &way_in]);
+        eventually(|| (ann.ask(&["status"])["channels"][0]["place"] != "out").then_some(()));
+        [&bens, &cys].iter().for_each(|it| it.signal(Signal::SIGCONT));
+        assert_eq!(join.exit(), 0);
+        // On a busy machine the leave may have run out first.
+        assert!([0, 3].contains(&leave.exit()));
+        let frames = || ann.ask(&["status"])["calls"][0]["speakers"][0]["frames"].as_u64();
+        eventually(|| {
+            assert_eq!(ann.ask(&["status"])["channels"][0]["place"], "in");
+            frames().filter(|frames| *frames > 200)
+        });
+    }
+}
