@@ -4,10 +4,15 @@
 //! too, but not in proportion. A longer route, a pause and others' traffic delay them all alike, and
 //! no clock or resting delay need be known. So one line is fitted through the latest trains, and one
 //! test finds a cap, corrects it and drops it: is the slope too far from what we believe to be chance?
+//!
+//! A token bucket is the exception. After a rest it passes the start of a burst at once, so only a
+//! train that meets a queue shows its rate. The others would drop the cap as soon as it is kept to.
+
+use std::time::Duration;
 
 use super::LEAST_BURST;
 use super::trains::{Train, Trains};
-use crate::Time;
+use crate::{Time, ms};
 
 /// A higher rate, in bits a second, is no limit.
 const WIDE: f32 = 25e6;
@@ -25,6 +30,11 @@ const PRIOR: f32 = 3.0;
 /// Any jitter gives a short burst a steep slope. So it takes this many spacings, enough to show their
 /// own jitter, and a rate that a radio could have, to find a cap from such bursts alone.
 const MANY: f32 = 6.0;
+
+/// Trains that are further apart than this may have met different caps.
+const SAME_CAP: Duration = ms(5_000);
+/// A train on an idle uplink must be so many times as long as a token bucket to tell of the cap.
+const BUCKETS: f32 = 4.0;
 
 pub(super) struct CapEstimate {
     /// In bits a second.
@@ -51,7 +61,8 @@ pub(super) fn judge(trains: &Trains, cap: Option<u32>, sending: u32) -> Option<C
     let believed = cap.map_or(0.0, |cap| 8_000.0 / cap as f32);
     let (mut fit, mut boldest) = (LeastSquares::default(), None::<(f32, LeastSquares)>);
     for train in trains.since(trains.fit_from) {
-        if fit.add(train, trains.is_late(train)) {
+        let fits_bucket = !train.met_queue() && train.length() <= BUCKETS * trains.bucket(train.at);
+        if !(cap.is_some() && fits_bucket) && fit.add(train, trains.is_late(train)) {
             let surprise = (fit.slope() - believed).abs() / fit.error(trains.noise());
             // A rate far above what we send does not explain a queue: that one is others' doing.
             let explains = fit.late && fit.slope() * sending as f32 > 8_000.0 / 2.0;
@@ -71,6 +82,22 @@ pub(super) fn judge(trains: &Trains, cap: Option<u32>, sending: u32) -> Option<C
     let rate = Some(8_000.0 / fit.slope()).filter(|rate| clear(&fit, LIKELY) && *rate < WIDE);
     let found = rate.map(|rate| rate.max(SLOWEST) as u32);
     found.or(cap).map(|_| CapEstimate { cap: found, since: fit.since })
+}
+
+/// The bytes that a token bucket passes at once, if the trains before one that met a queue `at` some
+/// time show such a bucket: under the same cap, those that met none were spread less.
+pub(super) fn find_bucket(trains: &Trains, at: Time) -> Option<f32> {
+    let recent = || trains.since(Time::default()).filter(|it| it.at <= at && at - it.at < SAME_CAP);
+    let is_spread = |train: &&Train| train.spread().is_some_and(|it| it >= LEAST_SPREAD);
+    let capped_from = recent().filter(|it| it.met_queue() || is_spread(it)).last()?.at;
+    let [mut rested, mut queued] = [LeastSquares::default(); 2];
+    for train in recent().filter(|train| train.at >= capped_from && train.head().is_some()) {
+        if train.met_queue() { &mut queued } else { &mut rested }.add(train, false);
+    }
+    let error = rested.error(trains.noise()).hypot(queued.error(trains.noise()));
+    let is_bucket =
+        rested.xx > 0.0 && queued.xx > 0.0 && queued.slope() - rested.slope() > SURE * error;
+    is_bucket.then(|| rested.longest * (1.0 - rested.slope().max(0.0) / queued.slope()))
 }
 
 /// What the trains of one burst at `at` show by `now`, in bits a second, if that is a limit. A mark

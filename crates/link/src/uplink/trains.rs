@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::Time;
+use crate::{Time, ms};
 
 const MAX_TRAINS: usize = 40;
 /// So many late trains in a row seldom lose their last mark by chance.
@@ -14,6 +14,9 @@ const ROUGH: (usize, f32) = (24, 25.0);
 /// The jitter of one datagram, as a deviation: at first, and at least.
 const USUAL_NOISE: f32 = 4.0;
 const LEAST_NOISE: f32 = 2.5;
+
+/// A token bucket is remembered for this long.
+const BUCKET_LASTS: Duration = ms(900_000);
 
 pub(crate) type MarkId = u16;
 
@@ -51,6 +54,8 @@ pub(super) struct Trains {
     next_id: MarkId,
     /// Of one datagram's delay.
     variance: f32,
+    /// The bytes that the uplink passes at once after a rest, and when that was last seen.
+    bucket: (f32, Time),
     /// Earlier trains met another rate.
     pub fit_from: Time,
     /// The waits of earlier trains have been acted on.
@@ -65,6 +70,20 @@ impl Train {
 
     pub fn head(&self) -> Option<TrainSample> {
         self.marks[0].1
+    }
+
+    pub fn met_queue(&self) -> bool {
+        self.head().is_some_and(|head| head.waits.out > super::queue::LATE / 2.0)
+    }
+
+    /// The bytes ahead of its last mark.
+    pub fn length(&self) -> f32 {
+        self.marks.last().map_or(0.0, |(bytes, _)| *bytes)
+    }
+
+    /// How much longer that mark took than the head.
+    pub fn spread(&self) -> Option<f32> {
+        Some(self.marks.last()?.1?.delays.out - self.head()?.delays.out)
     }
 
     /// How much longer than foreseen the head waited.
@@ -109,7 +128,18 @@ impl Trains {
         let memory = if square > 9.0 * self.variance { 3.0 } else { 12.0 };
         self.variance += (square.min(100.0 * self.variance) - self.variance) / memory;
         self.variance = self.variance.max(LEAST_NOISE.powi(2));
+        let at = train.at;
+        if train.met_queue()
+            && let Some(bytes) = super::rate::find_bucket(self, at)
+        {
+            self.bucket = (bytes.max(self.bucket(at)), at);
+        }
         place == 0
+    }
+
+    /// The bytes that the uplink is known to pass at once after a rest.
+    pub fn bucket(&self, now: Time) -> f32 {
+        if now - self.bucket.1 < BUCKET_LASTS { self.bucket.0 } else { 0.0 }
     }
 
     /// The jitter of one datagram, as a deviation.
@@ -166,7 +196,7 @@ impl Trains {
 
 impl Default for Trains {
     fn default() -> Self {
-        let (all, next_id, fit_from, queue_from) = Default::default();
-        Self { all, next_id, variance: USUAL_NOISE.powi(2), fit_from, queue_from }
+        let (all, next_id, bucket, fit_from, queue_from) = Default::default();
+        Self { all, next_id, variance: USUAL_NOISE.powi(2), bucket, fit_from, queue_from }
     }
 }
