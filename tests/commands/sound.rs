@@ -155,6 +155,31 @@ fn a_newcomer_hears_nothing_that_waited_in_a_stalled_gateway() {
 }
 
 #[test]
+fn what_waited_in_a_named_pipe_before_the_gateway_started_is_not_sent() {
+    let [radio, log] = ["Radio", "Log"].map(Device::new);
+    let mut recorder = Process::spawn(peer(&log, &["call", "--speaker", "out.wav"]));
+    let path = radio.home.with_file_name("fifo");
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let mut fifo = std::fs::File::options().read(true).write(true).open(&path).unwrap();
+    fifo.write_all(&pcm(tune(8_000).take(3 * 4_000))).unwrap();
+    let mut command = peer(&radio, &["join", &recorder.ticket(), "--mic", "-", "--rate", "8000"]);
+    command.stdin(std::fs::File::open(&path).unwrap());
+    let mut gateway = Process::spawn(command);
+    gateway.view_of(&["Log", "Radio"]);
+
+    let heard = eventually(|| {
+        for block in pcm(tune(8_000).skip(3 * 4_000)).chunks(160) {
+            std::thread::sleep(Duration::from_millis(10));
+            fifo.write_all(block).unwrap();
+        }
+        let mut wav = WavReader::open(log.home.with_file_name("out.wav")).ok()?;
+        let notes = notes(&Vec::from_iter(wav.samples().map_while(Result::ok)), 48_000);
+        notes.contains(&TUNE[3]).then_some(notes)
+    });
+    assert_eq!(heard, TUNE[3..]);
+}
+
+#[test]
 fn a_reader_that_stalls_is_left_less_than_a_second_to_catch_up() {
     let log = Device::new("Log");
     let mut recorder = Process::unread(peer(&log, &["call", "--speaker", "-", "--rate", "8000"]));
