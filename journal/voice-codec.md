@@ -43,7 +43,8 @@ encoding thread was 3.
 | 3 | 228 | 0.989 | 0.976 |
 | 5 | 271 | 0.991 | 0.979 |
 
-It is now 1, and the same speaker uses about 9%. Most of the rest is sending to 59 listeners.
+At 1 the same speaker used about 9%. Most of the rest is sending to 59 listeners. But that level
+[drops the start of sudden sounds](bugs/sudden-sound-dropped.md), so it is now 3.
 
 ## Surprises
 

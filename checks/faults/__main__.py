@@ -37,12 +37,12 @@ IN_PAIRS: list[Story] = [
     gaps.multicast_stops,
     gaps.lone_talker_on_thin_uplink,
     gaps.narrow_multicast,
-    gaps.mic_pipe_squelch,
     gaps.restarts_twice,
     words.long_mdns,
 ]
-# It needs three cores to itself.
-ON_REQUEST: list[Story] = [gaps.crowded_radio]
+# The first needs three cores to itself. The second fails if any of 72 processes stalls for 50 ms,
+# or by the encoder's luck, so the tests of the voice crate stand for it.
+ON_REQUEST: list[Story] = [gaps.crowded_radio, gaps.mic_pipe_squelch]
 STORIES = {story.__name__: story for story in SHARING + IN_PAIRS + ON_REQUEST}
 
 

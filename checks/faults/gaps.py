@@ -158,7 +158,6 @@ def base_on_two_networks(scene: Scene) -> None:
     demand_no_gap(scene, (20 * (max(frames) - min(frames)) for frames in heard))
 
 
-@issue("A token bucket starves a lone talker", "97% of her frames arrive")
 def lone_talker_on_thin_uplink(scene: Scene) -> None:
     """Of twelve without multicast, only Ana talks. A token bucket holds her to 384 kbit/s."""
     ana, ben, *rest = team = Office(scene).people("member", 12)
@@ -174,11 +173,10 @@ def lone_talker_on_thin_uplink(scene: Scene) -> None:
         demand(scene, "97% of her frames arrive", share >= 97, f"the best listener got {share}%")
 
 
-@issue("A pipe loses sound after a pause", "the tone is heard whole, if late")
 def mic_pipe_squelch(scene: Scene) -> None:
     """A receiver writes nothing for 2 s, and then a tone of 6 s. Sox passes it on in lumps.
 
-    What is lost depends on where the lumps fall among the frames, so up to 36 pairs try it.
+    What is lost depends on where in a frame the tone begins, so up to 36 pairs try it.
     """
     ip(None, ["link set lo up"])
     for first in (0, 12, 24):

@@ -8,8 +8,8 @@ use crate::{FRAME, RATE};
 pub const FRAME_BYTES: usize = 80;
 /// Sets the share of each frame that goes to the copy.
 const EXPECTED_LOSS_PERCENT: i32 = 10;
-/// A third of the work of level 5, for under 0.01 of STOI.
-const COMPLEXITY: i32 = 1;
+/// Lower levels often fail to fit a sudden loud sound into its frames, and then drop or overshoot it.
+const COMPLEXITY: i32 = 3;
 
 pub struct Encoder(Box<OpusEncoder>);
 

@@ -1,6 +1,6 @@
 use muster_link::DeviceId;
 use muster_media::Frame;
-use muster_voice::{BLOCK, Block, Ears, EchoCanceller, FRAME, Mouth, Reception, Tone};
+use muster_voice::{BLOCK, Block, Ears, EchoCanceller, FRAME, Mouth, Reception, Resampler, Tone};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -52,6 +52,31 @@ fn a_steady_stream_plays_untouched_one_frame_after_it_arrives() {
     assert_eq!((holes(&heard.samples), heard.last_wait), (0, 20));
     assert!((level(&heard.samples[FRAME..101 * FRAME]) / level(&vowel(2)) - 1.0).abs() < 0.2);
     assert_eq!(level(&heard.samples[106 * FRAME..]), 0.0, "concealment ends in silence");
+}
+
+/// A tone at 8 kHz must be heard with no hole, wherever in a frame it begins.
+fn sudden_tone_is_whole(hertz: f32) {
+    let wave = |n: usize| 0.4 * (std::f32::consts::TAU * hertz * n as f32 / 8_000.0).sin();
+    let loud = |block: &[f32]| if level(block) > 0.05 { '#' } else { ' ' };
+    for begins in (4_000..4_160).step_by(2) {
+        let narrow: Vec<_> = (0..6_400_usize).map(|n| wave(n.saturating_sub(begins))).collect();
+        let heard = hear(&encode(&Resampler::new(8_000, 16_000).convert(&narrow)), steady).samples;
+        let marks: String = heard.chunks(BLOCK).take(75).map(loud).collect();
+        assert!(marks.contains('#'), "it is not heard");
+        assert!(!marks.trim().contains(' '), "a hole in {hertz} Hz from {begins}: {marks}");
+    }
+}
+
+#[test]
+fn a_sudden_low_tone_from_a_radio_is_heard_with_no_hole() {
+    [300.0, 500.0].into_iter().for_each(sudden_tone_is_whole);
+}
+
+#[test]
+fn a_sudden_high_tone_from_a_radio_is_heard_with_no_hole() {
+    muster_known::issue("A pipe loses sound after a pause", "a hole in", || {
+        sudden_tone_is_whole(1_000.0)
+    });
 }
 
 #[test]

@@ -1,0 +1,26 @@
+# The start of a sudden sound was dropped
+
+**Found by** a trial of a radio gateway with real processes.
+
+**How it showed.** A tone of 6 s that came through `sox` after a pause had a hole of 30 ms, in about half of the tries.
+
+**Wrong guess.** That the pipe ran dry between two lumps, or the pause upset the jitter buffer. A simulation of that had no hole, and
+a trace showed no frame late or missing. The hole was always 10 ms into the tone. The pause only moved that start within its frame.
+
+**Cause.** The encoder. At complexity 1 it often drops or overshoots the start of a loud, narrow sound in frames of a fixed 80 bytes.
+Of 240 starts of a tone at 8 kHz, over three levels of noise, so many had a hole:
+
+| Complexity | 300 Hz | 500 Hz | 1,000 Hz | Longest hole |
+| --- | --- | --- | --- | --- |
+| 1 | 25 | 21 | 35 | 90 ms |
+| 2 | 0 | 3 | 3 | 30 ms |
+| 3 | 0 | 0 | 10 | 30 ms |
+| 5 | 0 | 2 | 10 | 40 ms |
+| 8 | 0 | 0 | 2 | 20 ms |
+
+**Fix.** Complexity 3. At 8 and 10 a concealed frame had a hole instead, in `a_bundle_that_is_repeated_with_the_next_is_played_and_leaves_no_delay`.
+
+**Tests.** `a_sudden_low_tone_from_a_radio_is_heard_with_no_hole`. It stands in CI for `mic_pipe_squelch` of `checks/faults`, which
+runs in real time and still had one hole of 30 ms on a busy machine, where it had six or more in twelve tries.
+
+**Cost.** A frame takes about 230 µs to encode, instead of 95. **Left:** no level is free of it at 1,000 Hz, and that test is marked.
