@@ -1,0 +1,100 @@
+//! A queue anywhere on our paths, from round trips that are longer than they have lately been.
+//!
+//! Stamps show the queue of a camp's radio, and marks that of our own uplink. Neither shows a
+//! backhaul's, or any to a device that has just started, has moved or gets no multicast. Round trips
+//! do, but cannot tell it from a longer route. So this queue is soon put down to the route, only ever
+//! makes us send less, and neither holds a talker back nor drops a frame.
+
+use std::time::Duration;
+
+use super::strain::Strain;
+use crate::timers::{FULL_QUEUE, QUICKEST_LASTS, SIGNAL_QUEUE};
+use crate::{Time, ms};
+
+/// A round trip that is this much longer than the quickest has met a queue. Under a cap, the second
+/// allows for what pacing itself lets stand, at both ends.
+const QUEUED: [Duration; 2] = [ms(70), SIGNAL_QUEUE.saturating_add(ms(55))];
+/// One that is this much longer has crossed a pause.
+const PAUSED: Duration = ms(600);
+/// The first round trip may have met a queue. So a device's is expected to take no longer than this.
+const FIRST: Duration = ms(200);
+/// And a link's no more than this beyond the device's quickest.
+const FURTHER: Duration = ms(60);
+/// A prompt reply this soon after a late one only shows that the queue is on another path.
+const ELSEWHERE: Duration = ms(100);
+
+#[derive(Default)]
+pub(super) struct Trips {
+    quickest: Quickest,
+    queue: Strain,
+}
+
+/// The least round trip of the window before and of this one, and when this one began.
+#[derive(Default)]
+pub(crate) struct Quickest(Option<([Duration; 2], Time)>);
+
+impl Trips {
+    pub fn queue(&self, now: Time) -> Duration {
+        self.queue.queue(now)
+    }
+
+    /// Takes a round trip, however surprising, on the link whose quickest is `link`.
+    pub fn add(&mut self, now: Time, trip: Duration, link: &mut Quickest, capped: bool) {
+        let usual = self.quickest.add(now, trip, FIRST);
+        let excess = trip.saturating_sub(link.add(now, trip, usual + FURTHER).max(usual));
+        if excess <= QUEUED[usize::from(capped)] {
+            if self.queue.seen_at.is_none_or(|at| now - at > ELSEWHERE) {
+                self.queue.add(now, Duration::ZERO);
+            }
+        } else if excess <= PAUSED {
+            self.add_wait(now, excess);
+        }
+    }
+
+    /// Takes a wait that was seen on one way alone.
+    pub fn add_wait(&mut self, now: Time, wait: Duration) {
+        self.queue.add(now, wait.min(FULL_QUEUE));
+    }
+}
+
+impl Quickest {
+    /// Takes a round trip, and gives the least. Before any, there has been one of `first`.
+    fn add(&mut self, now: Time, trip: Duration, first: Duration) -> Duration {
+        let (least, began) = self.0.get_or_insert(([first; 2], now));
+        if now - *began >= QUICKEST_LASTS {
+            (*least, *began) = ([least[1], trip], now);
+        }
+        least[1] = least[1].min(trip);
+        least[0].min(least[1])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The queue in milliseconds after each of `spans`, in which one link has a trip every 50 ms.
+    fn queues<const N: usize>(spans: [(u64, u64); N]) -> [u128; N] {
+        let (mut trips, mut link, mut now) =
+            (Trips::default(), Quickest::default(), Time::default());
+        spans.map(|(span, trip)| {
+            for _ in 0..span / 50 {
+                now = now + ms(50);
+                trips.add(now, ms(trip), &mut link, false);
+            }
+            trips.queue(now).as_millis()
+        })
+    }
+
+    #[test]
+    fn longer_round_trips_are_a_queue_until_they_end_or_have_lasted() {
+        assert_eq!(queues([(1_000, 40), (500, 100), (500, 240), (200, 40)]), [0, 0, 200, 0]);
+        assert_eq!(queues([(1_000, 40), (1_000, 240), (3_200, 240)]), [0, 200, 0]);
+    }
+
+    #[test]
+    fn a_device_that_starts_behind_a_queue_sees_it_and_a_pause_is_none() {
+        assert_eq!(queues([(100, 500)]), [230]);
+        assert_eq!(queues([(1_000, 40), (100, 900)]), [0, 0]);
+    }
+}
