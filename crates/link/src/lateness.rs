@@ -85,10 +85,15 @@ impl Waits {
         Duration::from_secs_f32(self.latest / 1e3)
     }
 
+    /// Whether they fall as no queue lets them.
+    pub fn is_erratic(&self) -> bool {
+        self.falls >= ERRATIC
+    }
+
     /// Whether the sender should hear of the latest wait, which is more than it expected.
     pub fn take_news(&mut self, now: Time) -> bool {
         let (told, at) = self.told;
-        let news = self.falls < ERRATIC && (self.latest() >= told + GROWTH || now - at >= RETELL);
+        let news = !self.is_erratic() && (self.latest() >= told + GROWTH || now - at >= RETELL);
         self.told = if news { (self.latest(), now) } else { self.told };
         news
     }

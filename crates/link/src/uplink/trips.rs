@@ -16,6 +16,8 @@ use crate::{Time, ms};
 const QUEUED: [Duration; 2] = [ms(70), SIGNAL_QUEUE.saturating_add(ms(55))];
 /// One that is this much longer has crossed a pause.
 const PAUSED: Duration = ms(600);
+/// What is usual over this long is the weather, and a queue must be three times that.
+const WEATHER: Duration = ms(10_000);
 /// The first round trip may have met a queue. So a device's is expected to take no longer than this.
 const FIRST: Duration = ms(200);
 /// And a link's no more than this beyond the device's quickest.
@@ -27,6 +29,8 @@ const ELSEWHERE: Duration = ms(100);
 pub(super) struct Trips {
     quickest: Quickest,
     queue: Strain,
+    /// By how much round trips exceed the quickest on average, and when the last came.
+    jitter: (Duration, Time),
 }
 
 /// The least round trip of the window before and of this one, and when this one began.
@@ -42,11 +46,17 @@ impl Trips {
     pub fn add(&mut self, now: Time, trip: Duration, link: &mut Quickest, capped: bool) {
         let usual = self.quickest.add(now, trip, FIRST);
         let excess = trip.saturating_sub(link.add(now, trip, usual + FURTHER).max(usual));
-        if excess <= QUEUED[usize::from(capped)] {
+        if excess > PAUSED {
+            return;
+        }
+        let (jitter, at) = self.jitter;
+        let weight = (now - at).min(FULL_QUEUE).div_duration_f32(WEATHER);
+        self.jitter = (jitter.mul_f32(1.0 - weight) + excess.mul_f32(weight), now);
+        if excess <= QUEUED[usize::from(capped)].max(3 * jitter) {
             if self.queue.seen_at.is_none_or(|at| now - at > ELSEWHERE) {
                 self.queue.add(now, Duration::ZERO);
             }
-        } else if excess <= PAUSED {
+        } else {
             self.add_wait(now, excess);
         }
     }
@@ -90,6 +100,12 @@ mod tests {
     fn longer_round_trips_are_a_queue_until_they_end_or_have_lasted() {
         assert_eq!(queues([(1_000, 40), (500, 100), (500, 240), (200, 40)]), [0, 0, 200, 0]);
         assert_eq!(queues([(1_000, 40), (1_000, 240), (3_200, 240)]), [0, 200, 0]);
+    }
+
+    #[test]
+    fn lasting_jitter_is_no_queue() {
+        let spans: [_; 300] = std::array::from_fn(|at| (50, [40, 300, 170, 400][at % 4]));
+        assert_eq!(queues(spans)[280..], [0; 20]);
     }
 
     #[test]
