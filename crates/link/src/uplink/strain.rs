@@ -66,7 +66,7 @@ impl Strain {
         self.queue(now) + self.stood(now).saturating_sub(PASSING_QUEUE) / 2
     }
 
-    fn stood(&self, now: Time) -> Duration {
+    pub fn stood(&self, now: Time) -> Duration {
         self.stood.saturating_sub(self.unseen(now))
     }
 

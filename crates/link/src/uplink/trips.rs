@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use super::strain::Strain;
-use crate::timers::{FULL_QUEUE, QUICKEST_LASTS, SIGNAL_QUEUE};
+use crate::timers::{DETOUR, FULL_QUEUE, SIGNAL_QUEUE};
 use crate::{Time, ms};
 
 /// A round trip that is this much longer than the quickest has met a queue. Under a cap, the second
@@ -22,6 +22,8 @@ const WEATHER: Duration = ms(10_000);
 const FIRST: Duration = ms(200);
 /// And a link's no more than this beyond the device's quickest.
 const FURTHER: Duration = ms(60);
+/// Searches and repairs stop for no longer than this. After that they are only paced.
+const YOUNG: Duration = ms(700);
 /// A prompt reply this soon after a late one only shows that the queue is on another path.
 const ELSEWHERE: Duration = ms(100);
 
@@ -40,6 +42,11 @@ pub(crate) struct Quickest(Option<([Duration; 2], Time)>);
 impl Trips {
     pub fn queue(&self, now: Time) -> Duration {
         self.queue.queue(now)
+    }
+
+    /// The same, unless it has stood for so long that a link which is really cut must be tried again.
+    pub fn young_queue(&self, now: Time) -> Duration {
+        if self.queue.stood(now) < YOUNG { self.queue(now) } else { Duration::ZERO }
     }
 
     /// Takes a round trip, however surprising, on the link whose quickest is `link`.
@@ -71,7 +78,7 @@ impl Quickest {
     /// Takes a round trip, and gives the least. Before any, there has been one of `first`.
     fn add(&mut self, now: Time, trip: Duration, first: Duration) -> Duration {
         let (least, began) = self.0.get_or_insert(([first; 2], now));
-        if now - *began >= QUICKEST_LASTS {
+        if now - *began >= DETOUR {
             (*least, *began) = ([least[1], trip], now);
         }
         least[1] = least[1].min(trip);
@@ -99,7 +106,7 @@ mod tests {
     #[test]
     fn longer_round_trips_are_a_queue_until_they_end_or_have_lasted() {
         assert_eq!(queues([(1_000, 40), (500, 100), (500, 240), (200, 40)]), [0, 0, 200, 0]);
-        assert_eq!(queues([(1_000, 40), (1_000, 240), (3_200, 240)]), [0, 200, 0]);
+        assert_eq!(queues([(1_000, 40), (1_000, 240), (1_500, 240)]), [0, 200, 0]);
     }
 
     #[test]
