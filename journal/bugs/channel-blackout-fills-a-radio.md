@@ -1,0 +1,23 @@
+# After a blackout, a channel filled its radio
+
+**Found by** the review of failures on radios.
+
+**How it showed.** Thirty or fifty on one Wi-Fi restarted within 2 s. The radio stayed full, rival calls were opened, and with
+fifty it had not cleared after a minute.
+
+**Cause.** Each restarted device swept every address at 800 knocks a second, and knocked at all who answered four times a second.
+Each answer opened a link, so everybody met everybody. The saved call's own knocks need none of that, since they all go to the leader.
+
+**Fix.** A device that is getting back into a saved call leaves that call's members out of its sweep, for 8 s if others have
+restarted too or a queue has been seen. A sweep of few addresses is spread over half a second. The more have answered, the less
+often each is asked again. Sweeps also wait [behind a queue](unseen-queues.md).
+
+**Test.** `channel_collapse_wifi` in `found`.
+
+**Cost.** If members of a frozen call have opened another, a restarted device may find that only when its members knock, or after 8 s.
+
+**Tried in vain.** Leaving the members out only once a queue was seen came too late. Always leaving them out kept a lone
+restarter off the air for a second longer, since its sweep is what tells a frozen call that somebody is left out.
+
+**What is left.** Fifty on Wi-Fi still have gaps, and on some seeds take over 10 s. Fourteen on HaLow do not recover: the
+closing is not done before people regroup, and each rival call adds its own control.
