@@ -51,6 +51,8 @@ impl Trips {
 
     /// Takes a round trip, however surprising, on the link whose quickest is `link`.
     pub fn add(&mut self, now: Time, trip: Duration, link: &mut Quickest, capped: bool) {
+        // A settled call has no round trips, and its route may have changed meanwhile.
+        self.quickest.0.take_if(|(_, began)| now - *began >= 2 * DETOUR);
         let usual = self.quickest.add(now, trip, FIRST);
         let excess = trip.saturating_sub(link.add(now, trip, usual + FURTHER).max(usual));
         if excess > PAUSED {
