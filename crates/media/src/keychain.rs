@@ -83,7 +83,7 @@ impl Keychain {
     }
 
     /// Takes a certified view, and returns whether it is the newest so far.
-    pub fn certify(&mut self, now: Time, links: &Links, view: Arc<View>) -> bool {
+    pub fn certify(&mut self, now: Time, links: &mut Links, view: Arc<View>) -> bool {
         if view.number <= self.certified_number() {
             return false;
         }
@@ -98,6 +98,7 @@ impl Keychain {
         self.seated_since = view.seat_of(self.me).map(|seat| seat.since).unwrap_or_default();
         if let Some(last) = self.certified.replace(view.clone()) {
             self.companions.handle_view(now, links, self.me, (last, &view));
+            self.companions.tell_links(links);
         }
         true
     }

@@ -246,7 +246,9 @@ impl Presence {
         self.contacts.retain(|peer, contact| {
             let seat = view.seat(&contact.device);
             let seated = seat.is_some_and(|seat| seat.incarnation == *peer);
-            let companion = former_side((contact.device, *peer));
+            // Media hears of a view after we do.
+            let companion = former_side((contact.device, *peer))
+                || (links.is_companion(peer) && (seated || view.dropped(&contact.device)));
             let heard_at =
                 || links.health(peer).and_then(|health| health.heard_at).unwrap_or_default();
             if seated || companion {

@@ -1,4 +1,4 @@
-//! What presence knows of each member, and media needs. The links only keep it for them.
+//! What presence and media tell each other of each member. The links only keep it for them.
 
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,18 @@ impl Links {
         if let Some(slot) = self.table.find(peer) {
             self.table[slot].voice = voice;
         }
+    }
+
+    /// Says with whom audio still passes, though a view has parted us.
+    pub fn set_companions(&mut self, test: impl Fn(&Incarnation) -> bool) {
+        for slot in 0..self.table.bound() {
+            self.table.get_mut(slot).into_iter().for_each(|it| it.is_companion = test(&it.peer));
+        }
+    }
+
+    /// What [`Self::set_companions`] last said of `peer`.
+    pub fn is_companion(&self, peer: &Incarnation) -> bool {
+        self.table.find(peer).is_some_and(|slot| self.table[slot].is_companion)
     }
 
     /// Says whether `peer` is in touch, with us or with our hub. A new link's peer is.

@@ -36,6 +36,7 @@ const NOTHING: ListenerReport =
 impl Listening {
     /// Answers a speaker who doubts that we listen.
     pub fn handle_hello(&mut self, cx: &mut MediaContext, speaker: Incarnation) {
+        cx.keys.companions.handle_stranger(cx.now, cx.links, &speaker);
         if !self.on_hook && cx.keys.with(Default::default(), &speaker).is_some() {
             let (now, stream) = (cx.now, self.streams.get_mut(&speaker));
             let report = stream.map(|stream| stream.report(now, !stream.is_talking(now)));
@@ -61,6 +62,7 @@ impl Listening {
 
     /// Reports the streams that have stalled, and the talkers whom we do not hear at all.
     pub fn watch(&mut self, cx: &mut MediaContext) {
+        cx.keys.companions.tell_links(cx.links);
         if cx.now >= self.roll_call.0 {
             self.call_roll(cx);
         }
