@@ -81,11 +81,14 @@ impl Listening {
         for (speaker, (envoy, first_hand, repeats), before, answered, report) in
             stalled.collect::<Vec<_>>()
         {
+            cx.keys.companions.handle_stranger(now, cx.links, &speaker);
             let link = cx
                 .links
                 .health(&speaker)
                 .filter(|_| cx.keys.with(Default::default(), &speaker).is_some());
-            if link.is_none_or(|link| link.present_since.is_none() && before > 0) {
+            // No hub speaks for a companion.
+            let gone = before > 0 && cx.keys.companions.device(&speaker).is_none();
+            if link.is_none_or(|link| link.present_since.is_none() && gone) {
                 continue;
             }
             let locked_out = cx.links.is_locked_out(now, &envoy.unwrap_or(speaker));
