@@ -242,3 +242,29 @@ fn a_companion_is_sent_nothing_that_was_said_before_its_seat() {
     let after = call.listen(400);
     assert_eq!(call.heard(4, 5, &after), after.len());
 }
+
+#[test]
+fn a_returner_that_has_a_seat_and_no_key_is_heard_however_long_it_was_out() {
+    let mut call = split();
+    call.install(4..7, &call.view.clone());
+    call.run(11_000);
+    let view = call.decide([Join(4)]);
+    call.install(0..4, &view);
+    call.tell(4, KeyEvent::Certified(view.0));
+    call.run(200);
+    let frames = call.listen(500);
+    assert_eq!(call.heard(4, 0, &frames), frames.len());
+}
+
+/// Peers 5 and 6 are out of the majority's reach, but 5 has yet to find that out.
+#[test]
+fn a_member_that_the_leader_does_not_answer_listens_to_the_dropped() {
+    let mut call = Call::new(7, 7);
+    let start = call.run(2_000).end;
+    let view = call.commit([Drop(6)]);
+    (5..7).for_each(|cut_off| call.network.ports[cut_off].side = 1);
+    call.install([6], &view);
+    let end = call.listen(2_000).end;
+    let missed = (end - start) as usize - call.heard(6, 5, &(start..end));
+    assert!(missed * 20 <= 400, "{missed} frames");
+}
