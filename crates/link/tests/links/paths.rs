@@ -261,3 +261,29 @@ fn a_network_that_is_poor_everywhere_is_seldom_relayed_but_a_cut_in_it_is() {
         assert!(net.frames(1).last().is_some_and(|(_, at)| net.now - at < ms(1_000)));
     }
 }
+
+/// The listener gets none of the talk, so only the speaker can know. The last member alone is a bridge.
+#[test]
+fn a_talk_that_begins_across_a_cut_finds_the_one_bridge() {
+    for count in [4, 30] {
+        let mut net = Net::call(count, CALM, 1);
+        (1..count - 1).for_each(|other| net.cut(0, other));
+        net.run(ms(1_000));
+        net.streams.push((0, 1));
+        net.run(ms(400));
+        assert!(net.frames(1).next().is_some(), "in a call of {count}");
+    }
+}
+
+#[test]
+fn a_member_that_is_reached_through_a_relay_answers_that_way_too() {
+    let mut net = Net::call(4, CALM, 1);
+    net.cut(0, 1);
+    net.streams.push((0, 2));
+    net.probe(0, 1);
+    net.run(ms(500));
+    net.cut(0, 3);
+    net.streams.push((0, 3));
+    net.run(ms(700));
+    assert!(!net.health(0, 3).direct && !net.health(3, 0).direct);
+}
