@@ -10,6 +10,9 @@ the present call alone. What came from a closed call was lost at the next restar
 
 **Fix.** What a call inherits is saved in its record.
 
+**What that missed,** as the tester who tried to break it found: a call's own cancels were lost once they lay over 512 views back.
+The whole list is now saved whenever it changes (`a_cancelled_ticket_stays_so_when_the_record_no_longer_reaches_back_to_it`).
+
 **Test.** `a_cancelled_ticket_stays_so_through_two_blackouts_and_a_merge`.
 
 **Cost.** One more kind of item in a record of format 3.

@@ -25,4 +25,6 @@ found! {
     late_view_locks_out: "Thin links have gaps", "breaks time";
     relay_starves_own_voice: "Thin links have gaps", "breaks time";
     too_many_talkers: "Thin links have gaps", "breaks time";
+    token_bucket;
+    token_bucket_deep;
 }

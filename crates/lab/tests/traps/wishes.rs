@@ -54,3 +54,43 @@ fn a_full_disk_in_a_call_of_three_keeps_no_newcomer_out() {
     assert!(!call.status(2).unwrap().writable);
     call.join("3", &ticket).within(2_000, |call| call.all_hear("0,1,3"));
 }
+
+#[test]
+fn a_cancelled_ticket_stays_so_when_the_record_no_longer_reaches_back_to_it() {
+    let mut call = call_by_hand(5);
+    let leaked = call.invite(3);
+    call.split(&["0-2", "3,4,6"]).advance(3_000);
+    for person in [3, 4] {
+        call.advance(100).command(person, Peer::regroup).unwrap();
+    }
+    churn_views(call.becomes_call_of("3,4", 1_000), 3, 1_200);
+    call.advance(1_000).make("3,4", "kill").restart("3,4", "intact");
+    call.becomes_call_of("3,4", 5_000);
+    call.heal().becomes_call_of("0-4", 15_000).advance(5_000);
+    assert!(!call.join("5", &leaked).advance(3_000).hears(5, 3));
+}
+
+#[test]
+fn whoever_the_people_have_voted_out_hears_nothing_while_a_full_disk_holds_that_up() {
+    let mut call = call_by_hand(3);
+    call.step("do = 'disk', who = '1', full = true");
+    churn_views(&mut call, 0, 1);
+    move_to_expel(call.advance(3_000), 0, 2);
+    call.vote("1", true).advance(3_000);
+    assert!(call.all_hear("0,1") && !call.hears(2, 0) && !call.hears(2, 1));
+    call.step("do = 'disk', who = '1', full = false").within(3_000, |call| bars(call, 0, 2));
+}
+
+#[test]
+fn a_ticket_outlives_any_number_of_regroups() {
+    let mut call = call_by_hand(2);
+    let mut ticket = call.invite(0);
+    for _ in 0..10 {
+        ticket = call.invite(0);
+        call.split(&["0", "1"]).advance(3_000).command(0, Peer::regroup).unwrap();
+        call.heal().within(5_000, |call| call.status(1).unwrap().regroup_offer.is_some());
+        call.command(1, Peer::regroup).unwrap();
+        call.becomes_call_of("0,1", 5_000).advance(20_000);
+    }
+    call.join("2", &ticket).becomes_call_of("0-2", 3_000);
+}

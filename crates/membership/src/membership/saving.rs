@@ -39,6 +39,11 @@ impl Membership {
     }
 
     pub(super) fn write(&mut self, now: Time) {
+        // The saved views show only what this call has lately cancelled.
+        if self.notes.cancelled != self.tickets.cancelled() {
+            self.notes.cancelled = self.tickets.cancelled().to_vec();
+            self.save(RecordItem::Cancelled(self.notes.cancelled.clone()), None);
+        }
         let (Some(record), Some(history)) = (&mut self.record, &self.history) else { return };
         let write =
             record.poll_write(now, || Restored::items(history, self.voter.acceptor(), &self.notes));

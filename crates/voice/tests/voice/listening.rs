@@ -74,7 +74,7 @@ fn a_sudden_low_tone_from_a_radio_is_heard_with_no_hole() {
 
 #[test]
 fn a_sudden_high_tone_from_a_radio_is_heard_with_no_hole() {
-    muster_known::issue("A pipe loses sound after a pause", "a hole in", || {
+    muster_known::issue("A sudden tone can lose its start", "a hole in", || {
         sudden_tone_is_whole(1_000.0)
     });
 }

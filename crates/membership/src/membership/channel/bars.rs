@@ -42,9 +42,10 @@ impl Membership {
     }
 
     /// Whether `device` is to be kept from hearing us: it is barred here or in a relative, or is
-    /// revoked, or our last vote would expel it and may have won.
+    /// revoked, or the people have voted it out, or our last vote would expel it and may have won.
     pub fn shuts_out(&self, device: &DeviceId) -> bool {
-        self.view().is_some_and(|view| view.barred.contains(device))
+        self.view()
+            .is_some_and(|view| view.barred.contains(device) || self.polls.condemns(view, device))
             || self.lasting_bars().contains(device)
             || self.revoked(device)
             || self.doubts(device)
