@@ -1,19 +1,19 @@
 //! Gaps in audio on links that have room.
 
 found! {
-    stalls_mute_a_call: "Talkers are held for no reason", "breaks time";
-    false_hold: "Talkers are held for no reason", "breaks time";
-    false_hold_1: "Talkers are held for no reason", "breaks time";
+    stalls_mute_a_call;
+    false_hold;
+    false_hold_1;
     false_hold_2: "Talkers are held for no reason", "breaks time";
-    false_cap: "Talkers are held for no reason", "breaks time";
+    false_cap;
     co_movers_1;
     co_movers_2;
     co_movers_3;
     co_movers_unseated_third_1: "Two who move together lose each other", "breaks time";
     co_movers_unseated_third_2: "Two who move together lose each other", "breaks time";
     move_together;
-    dropped_in_two_views: "One side of a split loses its own", "breaks time";
-    unheard_group: "One side of a split loses its own", "breaks time";
+    dropped_in_two_views;
+    unheard_group;
     parted_relatives_1;
     parted_relatives_2;
     unlucky_beats;
@@ -22,4 +22,6 @@ found! {
     bar_known_to_one;
     narrow_camps;
     narrow_frames;
+    bridged_turns;
+    bridged_large;
 }
