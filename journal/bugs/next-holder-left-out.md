@@ -11,3 +11,5 @@
 **Test.** `a_device_s_next_holder_stays_out_of_no_channel_that_the_last_one_left`.
 
 **Cost.** None.
+
+At first it missed a home with a damaged card and no saved call, as the tester who tried to break it found.

@@ -15,3 +15,8 @@ Jan 2027` must still pass as a title.
 
 **Cost.** No channel can be called AND, BUT, EXCEPT, NOT, OR or TO. Above the header, a person with a callsign of letters alone
 and no channel that another has still looks like a title.
+
+**What that fix broke,** as the tester who tried to break it found. A title such as `Incident:,INC-2027-014` looked like a code,
+and a row with a space after every comma looked like a name that was cut. Now a callsign must have the shape of one below the
+header, and only one cell may begin with a space. `Lee, Sam,S1` and `Cy; C1; MED,OPS` still pass: each has just as many cells as a
+sound row.

@@ -76,6 +76,9 @@ fn mend(home: &Path, card: &Card, replace: bool) -> Result<(), Failure> {
     let last = read_setting(home, NAME).ok().flatten().and_then(|it| it.parse::<Name>().ok());
     let calls = Store::new(Home::calls_of(home)?).load()?;
     let is_named = last.is_some_and(|last| last.folded() == name.folded());
+    if !is_named && (replace || calls.is_empty()) {
+        Standby::forget(home).map_err(|error| HomeError::Io(home.to_owned(), error))?;
+    }
     match is_named && calls.iter().any(|record| record.seats(device)) {
         true => give_up_channels(home, None, card),
         false => make_way(home, None, card, replace),

@@ -3,13 +3,13 @@
 mod channels;
 mod columns;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use csv::StringRecord;
 use muster_node::Person;
 use unicode_normalization::UnicodeNormalization;
 
-use self::channels::{Known, is_code};
+use self::channels::Known;
 pub use self::channels::{NearMiss, strays};
 use self::columns::Columns;
 
@@ -51,13 +51,17 @@ pub fn parse(text: &str) -> Result<Vec<Person>, String> {
     let (mut people, mut first_use) = (Vec::new(), HashMap::new());
     let mut problems = HashMap::<String, Vec<usize>>::new();
     // Sorting a sheet can move its header down among the people.
-    for row in &above {
-        if header.person(row, &known).is_ok_and(|person| {
-            known.has_any(header.channels(row)) || is_code(person.callsign.as_str())
-        }) {
-            let problem = "it stands above the header, where nobody gets a card".to_owned();
-            problems.entry(problem).or_default().push(row.number);
-        }
+    let shapes = HashSet::<_>::from_iter(rows.iter().map(|row| shape(header.callsign(row))));
+    let is_a_person = |row: &&Row| {
+        let callsign = header.callsign(row);
+        known.fits_any(header.channels(row)) && header.person(row, &known).is_ok()
+            || row.cells.len() > 2
+                && callsign.contains(char::is_numeric)
+                && shapes.contains(&shape(callsign))
+    };
+    for row in above.iter().filter(is_a_person) {
+        let problem = "it stands above the header, where nobody gets a card".to_owned();
+        problems.entry(problem).or_default().push(row.number);
     }
     for (row, cells) in rows.iter().map(|row| (row.number, row)) {
         let person = header.person(cells, &known).and_then(|person| {
@@ -105,6 +109,19 @@ fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
         Some(Row { number, cells, has_open_quote })
     });
     rows.filter(|row| row.cells.as_slice().contains(is_text))
+}
+
+/// What callsigns of one scheme have in common: MED-12 and L-3 are both "A-0".
+fn shape(callsign: &str) -> Vec<char> {
+    let class = |c: char| match c {
+        _ if c.is_numeric() => '0',
+        _ if c.is_uppercase() => 'A',
+        _ if c.is_alphabetic() => 'a',
+        _ => c,
+    };
+    let mut shape = Vec::from_iter(tidy(callsign).chars().map(class));
+    shape.dedup();
+    shape
 }
 
 fn is_text(c: char) -> bool {

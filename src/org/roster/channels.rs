@@ -39,8 +39,9 @@ impl Known {
         Self(cells.flat_map(clear).map(|word| word.to_uppercase()).collect())
     }
 
-    pub fn has_any(&self, cell: &str) -> bool {
-        parts(cell).iter().any(|part| self.has(part))
+    /// Whether the cell has one of them, or a word that is numbered as channels are.
+    pub fn fits_any(&self, cell: &str) -> bool {
+        parts(cell).iter().any(|part| self.has(part) || is_numbered(part))
     }
 
     /// Whether `next` may be one more of the channels in `cell`, cut off for want of quotes.
@@ -113,12 +114,7 @@ fn shorthand(parts: &[String]) -> &[String] {
 
 /// Like MED-1, and unlike 1st.
 fn is_numbered(word: &str) -> bool {
-    is_code(word) && has_letters(word)
-}
-
-/// Like MED-1 or A1, and unlike a date.
-pub fn is_code(word: &str) -> bool {
-    word.starts_with(char::is_alphabetic) && word.contains(char::is_numeric) && !word.contains(' ')
+    word.starts_with(char::is_alphabetic) && word.contains(char::is_numeric) && has_letters(word)
 }
 
 /// Like MED-1 and MED-3.

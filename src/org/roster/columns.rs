@@ -25,8 +25,10 @@ const CONTACTS: [&str; 4] = ["phone", "mobile", "mail", "address"];
 /// The titles that promise a whole name.
 const WHOLE: [&str; 2] = ["fullname", "displayname"];
 /// What spreadsheets show for a formula that has failed.
-const ERRORS: [&str; 9] =
-    ["#REF!", "#N/A", "#NAME?", "#VALUE!", "#DIV/0!", "#NULL!", "#NUM!", "#SPILL!", "#ERROR!"];
+const ERRORS: [&str; 11] = [
+    "#REF!", "#N/A", "#NAME?", "#VALUE!", "#DIV/0!", "#NULL!", "#NUM!", "#SPILL!", "#ERROR!",
+    "#CALC!", "Err:5",
+];
 const OPEN_QUOTE: &str = "a quote is opened and not closed";
 
 /// The row that names the columns.
@@ -121,6 +123,10 @@ impl Columns {
         layout(&Self::of(self.delimiter, row)) == layout(self) && !row.has_open_quote
     }
 
+    pub fn callsign<'a>(&self, row: &'a Row) -> &'a str {
+        row.cell(self.columns[1][0])
+    }
+
     pub fn channels<'a>(&self, row: &'a Row) -> &'a str {
         row.cell(self.columns[2][0])
     }
@@ -174,7 +180,10 @@ impl Columns {
         let titles = Self::of(self.delimiter, row);
         let is_title = |at| titles.columns[..2].iter().any(|it| it.contains(&at));
         // "Lee, Sam" pushes the row's last cell out, and that may be empty.
-        let is_name_cut = row.cells.len() > width && row.cell(name + 1).starts_with(' ');
+        let is_name_cut = row.cells.len() > width
+            && row.cell(name + 1).starts_with(' ')
+            && is_filled(&(name + 2))
+            && !row.cell(name + 2).starts_with(' ');
         let is_joined_by = |mark: &u8| {
             let rest = row.cell(0).split(char::from(*mark)).skip(1);
             *mark != self.delimiter && rest.filter(|it| !it.starts_with(' ')).count() > 1

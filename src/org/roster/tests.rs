@@ -10,7 +10,8 @@ fn a_roster_as_spreadsheets_save_it_gives_the_same_people() {
     assert_eq!(clean.iter().map(read).collect::<Vec<_>>(), ["Åsa Berg/M7/2", "Lee, Jo/007/0"]);
     for saved in [
         "name;callsign;channels\r\nÅsa Berg;M7;MED-1,LOG\r\nLee, Jo;007;\r\n",
-        "Updated:,5 Jan 2027,\nRelief, 2027\nname,callsign,channels\nÅsa Berg,M7,LOG;MED-1\n\"Lee, Jo\",007",
+        "name, callsign, channels\nÅsa Berg, M7, LOG;MED-1,\n\"Lee, Jo\", 007,",
+        "Incident:,INC-2027-014\nVersion,v2\nContact,ops1@relief.org\nUpdated:,5 Jan 2027,\nRelief, 2027\nname,callsign,channels\nÅsa Berg,M7,LOG;MED-1\n\"Lee, Jo\",007",
         "name\tcallsign\tchannels\rÅsa Berg\tM7\tmed-1，log\rLee, Jo\t007",
         "sep=;\nVolunteers, by name;;\n;;\n\nNAME;Call sign;Channel(s)\n;;\nÅsa Berg;M7;\"LOG;MED-1\"\n\nLee, Jo;007;\n ;;",
         ",Channels,Phone,Callsign,Name,\n,\"LOG\nMED-1\nlog\",1,M7, A\u{30a}sa\u{a0} Berg ,\n2,,2,007\u{200b},\"Lee, Jo\",\n",
@@ -60,6 +61,7 @@ fn a_bad_row_is_named_with_its_cause() {
         ("Bo;B1;MED-1,LOG-2", "parted by another mark"),
         ("Call,Name,Nets", "other columns than row 3"),
         ("Bo,B1,\"MED-1\nnot\nCMD-1\"", "one channel or several"),
+        ("Bo,B1,Err:502", "a spreadsheet's error"),
         ("#NAME?,B1,LOG", "a spreadsheet's error"),
         ("Callsign,Name,Channels", "other columns than row 3"),
         ("Bo,B1,N/A", "a channel or none"),
@@ -98,6 +100,8 @@ fn no_cell_or_row_that_may_matter_is_dropped_in_silence() {
         ("Title\nname,callsign,channels,\"notes\nAnn,A1,\"MED\"\nBo,B1,MED", "a quote is opened"),
         ("Title\nAnn,A1,\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
         ("Title\nAnn,A1,AIR-1\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
+        ("Title\nAnn,Medic 1,AIR-1\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
+        ("Title\nAnn,A1,MED and OPS\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
         ("Title\nAnn,A1,MED\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
     ] {
         let problem = parse(text).unwrap_err();

@@ -225,4 +225,20 @@ fn a_device_s_next_holder_stays_out_of_no_channel_that_the_last_one_left() {
     assert_eq!(left(), "MED-1\n");
     tablet.ask(&["init", "--replace", &office.card("S1")]);
     assert_eq!(left(), "");
+    muster_node::save_setting(&tablet.home, "left-channels", "MED-1\n").unwrap();
+    fs::write(tablet.home.join("card"), "rot").unwrap();
+    tablet.ask(&["init", &office.card("A1")]);
+    assert_eq!(left(), "");
+}
+
+#[test]
+fn the_register_in_a_later_version_s_home_is_left_as_it_is() {
+    let office = Office::new(ROSTER);
+    office.device.start(&["call"]).next("view");
+    let format = office.device.home.join("format");
+    fs::write(&format, fs::read_to_string(&format).unwrap().trim_end().to_owned() + "0\n").unwrap();
+    let register = || fs::read(office.device.home.join("organisation/register")).unwrap();
+    let before = register();
+    assert_eq!(office.device.run(&["org", "revoke", "A1"]).exit(), 23);
+    assert_eq!(register(), before);
 }
