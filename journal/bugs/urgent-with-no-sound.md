@@ -13,3 +13,7 @@ command was the other way, but somebody in danger with a dead microphone needs t
 **Test.** `an_urgent_press_with_no_sound_still_sounds_the_siren`.
 
 **Cost.** The speaker's own event and tone come one frame later, and not at all while the microphone is withheld or held back.
+
+**What that fix missed,** as the tester who tried to break it found. Each press had a thread of its own, tied to one call's id:
+four presses sent 200 frames a second, and one that followed a regroup sent none. There is now one, which runs until 2 s after the
+first frame has gone (`quick_urgent_presses_with_no_sound_…`, `an_urgent_press_with_no_sound_follows_a_regroup`).

@@ -128,11 +128,12 @@ impl Session {
         else {
             return;
         };
-        let failure = refusal.map(Failure::from);
+        let (failure, channel) = (refusal.map(Failure::from), call.channel.clone());
         if std::mem::replace(&mut call.stage, CallStage::Over) != CallStage::Spare {
             self.audience.end(id, call.title(), how, failure.as_ref());
             self.failure = failure.filter(|_| !self.stays_up);
         }
+        channel.iter().filter(|_| how == HowEnded::Left).for_each(|it| self.ask_at_once(it));
     }
 }
 

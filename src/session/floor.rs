@@ -31,7 +31,6 @@ impl Session {
         (call.urgent_until, call.is_urgent_unsent) = (Some(cx.now + URGENT_LIMIT), true);
         // No frame may have come since the last press, to end it.
         cx.peer.set_urgent(id, false);
-        self.sound.iter().for_each(|sound| sound.carry_urgent(id));
     }
 
     /// A frame of this peer's urgent press has gone out. Only now is there a press to tell of.

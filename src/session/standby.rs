@@ -28,8 +28,6 @@ pub struct Standby {
     asked: BTreeMap<Channel, (Time, Duration)>,
     /// Whether the disk has yet to be given [`Self::left`].
     changed: bool,
-    /// False if the list was damaged, and so is only a guess.
-    is_whole: bool,
 }
 
 impl Standby {
@@ -42,7 +40,6 @@ impl Standby {
             Ok(None) => keep(home.path(), ""),
             _ => reserve_setting(home.path(), LEFT),
         });
-        let is_whole = list.is_ok();
         let left = match list {
             Ok(list) => list.iter().flat_map(|it| it.lines()).flat_map(str::parse).collect(),
             Err(damage) => {
@@ -50,13 +47,7 @@ impl Standby {
                 home.card().iter().flat_map(|card| card.channels()).cloned().collect()
             }
         };
-        Self {
-            home: home.path().to_owned(),
-            left,
-            asked: BTreeMap::new(),
-            changed: false,
-            is_whole,
-        }
+        Self { home: home.path().to_owned(), left, asked: BTreeMap::new(), changed: false }
     }
 
     /// Empties the list of a home that passes to somebody else.
@@ -97,16 +88,9 @@ impl Session {
         changed.then(|| Report::StayingOut { channel: channel.to_string() })
     }
 
-    /// The list of channels may have been saved where their calls' records could not be.
-    pub(super) fn leave_left_channels(&mut self, cx: &mut Context) {
-        let (left, is_whole) = (self.standby.left.clone(), self.standby.is_whole);
-        for channel in left.iter().filter(|_| is_whole) {
-            if let Some((id, _)) =
-                self.calls.iter().find(|it| it.1.channel.as_ref() == Some(channel))
-            {
-                self.hang_up(cx, *id);
-            }
-        }
+    /// A call that ends with no refusal is no reason to rest before asking again.
+    pub(super) fn ask_at_once(&mut self, channel: &Channel) {
+        self.standby.asked.remove(channel);
     }
 
     pub(super) fn review_channels(&mut self, cx: &mut Context) {

@@ -45,7 +45,6 @@ impl Session {
             ControlRequest::Up => {
                 self.stays_up = true;
                 self.calls.values_mut().for_each(|call| call.muted = true);
-                self.leave_left_channels(cx);
                 true
             }
             ControlRequest::Call { title, ask, new: false }

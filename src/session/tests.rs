@@ -1,23 +1,27 @@
-//! Events that no honest peer can cause, and so no test of the commands.
+//! Events that no test of the commands can bring about at will.
 
 use std::sync::mpsc;
 
-use muster_node::{Event, Home, Name, Node, ViewNumber};
+use muster_node::{Authority, Channel, Event, Home, Name, Node, Person, ViewNumber};
 
 use super::{Audio, Session, Standby, Subscriber};
 use crate::log::LogKeeper;
-use crate::report::Report;
+use crate::report::{HowEnded, Report};
 
-#[test]
-fn a_fork_is_reported_and_closes_the_microphone_until_the_person_opens_it() {
-    let folder = tempfile::tempdir().unwrap();
-    let (home, name) = (Home::open(folder.path()).unwrap(), "Ann".parse::<Name>().unwrap());
+fn start(home: Home) -> Node<Session> {
+    let name = "Ann".parse::<Name>().unwrap();
     let (log, standby) =
         (LogKeeper::start(home.path()).unwrap(), Standby::new(&home, &mut Vec::new()));
     let (device, (finished, _farewell)) = (home.identity().device(), mpsc::channel());
     let session =
         Session::new(name.clone(), device, Audio::Synthetic, None, log, standby, finished);
-    let node = Node::start(home, name, "127.0.0.1:0".parse().ok(), session).unwrap();
+    Node::start(home, name, "127.0.0.1:0".parse().ok(), session).unwrap()
+}
+
+#[test]
+fn a_fork_is_reported_and_closes_the_microphone_until_the_person_opens_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let node = start(Home::open(folder.path()).unwrap());
     let (sink, reports) = Subscriber::new();
     let muted = node.handle().call(|session, cx| {
         session.audience.follow(sink);
@@ -31,4 +35,22 @@ fn a_fork_is_reported_and_closes_the_microphone_until_the_person_opens_it() {
     });
     assert_eq!(muted, Ok([false, true, false]));
     assert!(reports.try_iter().any(|it| matches!(*it, Report::Forked { view: 7, .. })));
+}
+
+/// As when the others record a hang-up from before a restart.
+#[test]
+fn a_channel_is_asked_for_again_at_once_when_its_call_ends_with_no_refusal() {
+    let (folder, channel) = (tempfile::tempdir().unwrap(), "MED".parse::<Channel>().unwrap());
+    let [name, callsign, organisation] = ["Ann", "A1", "Relief"].map(|it| it.parse().unwrap());
+    let person = Person { name, callsign, channels: vec![channel.clone()] };
+    let card = Authority::new(organisation, &[1; 32]).card(&person, 0);
+    let node = start(Home::enrol(folder.path(), &card).unwrap());
+    let is_on = node.handle().call(move |session, cx| {
+        session.stays_up = true;
+        session.review_channels(cx);
+        session.end(*session.on(&channel).unwrap().0, HowEnded::Left, None);
+        session.review_channels(cx);
+        session.is_on(&channel)
+    });
+    assert_eq!(is_on, Ok(true));
 }

@@ -30,6 +30,8 @@ use crate::session::Session;
 const BACKLOG: usize = 3_000;
 /// A page that exchanges no sound for this long gives the devices back.
 const LEASE: Duration = Duration::from_millis(500);
+/// How long an urgent press is sure of frames after its first: enough to outlast a lossy link.
+const FILL: Duration = Duration::from_secs(2);
 /// How often a missing device is looked for again.
 const RETRY: Duration = Duration::from_secs(2);
 
@@ -42,6 +44,8 @@ pub struct Sound {
     mark: AtomicU64,
     /// When the microphone last gave a block, in microseconds.
     captured_at: AtomicU64,
+    /// Set while a thread stands in for the microphone.
+    fills_until: Mutex<Option<Time>>,
     ears: Mutex<(Ears, Receiver<ToPlay>)>,
     inbox: SyncSender<ToPlay>,
     /// Only while the system's microphone is open.
@@ -76,6 +80,7 @@ impl Sound {
             options,
             mouth: Mutex::default(),
             mark: AtomicU64::new(0),
+            fills_until: Mutex::default(),
             captured_at: AtomicU64::new(0),
             ears: Mutex::new((Ears::default(), heard)),
             inbox,
@@ -229,9 +234,11 @@ impl Sound {
     }
 
     /// An urgent press travels on frames. Where no sound comes, this gives it some silence to go on.
-    pub fn carry_urgent(self: &Arc<Self>, call: CallId) {
-        let sound = self.clone();
-        thread::spawn(move || speaking::fill_in(&sound, call));
+    pub fn carry_urgent(self: &Arc<Self>) {
+        if lock(&self.fills_until).replace(muster_node::now() + FILL).is_none() {
+            let sound = self.clone();
+            thread::spawn(move || speaking::fill_in(&sound));
+        }
     }
 
     /// Takes a block of which nothing is from before `captured`.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{io, thread};
 
-use muster_node::{CallId, Time, now};
+use muster_node::{Time, now};
 use muster_voice::device::Capture;
 use muster_voice::file::Reader;
 use muster_voice::{BLOCK, BLOCK_TIME, EchoCanceller, earlier};
@@ -17,8 +17,6 @@ use crate::report::{Condition, SoundPart};
 
 /// A microphone that has given nothing for this long is pausing, or has failed.
 const PAUSE: Duration = Duration::from_millis(200);
-/// For how many blocks an urgent press is sure of frames: enough to outlast a lossy link.
-const URGENT_BLOCKS: usize = 200;
 
 pub fn run(sound: &Sound) {
     let Some(path) = &sound.options.mic else { return watch_device(sound) };
@@ -39,10 +37,10 @@ pub fn run(sound: &Sound) {
     sound.report(SoundPart::Microphone, condition, format!("{message}. Still listening."));
 }
 
-/// Stands in for a microphone that gives nothing, while the talk on `call` lasts.
-pub fn fill_in(sound: &Sound, call: CallId) {
+/// Stands in for a microphone that gives nothing, for as long as it is asked to.
+pub fn fill_in(sound: &Sound) {
     let mut pace = Ticker::new(BLOCK_TIME);
-    for _ in (0..URGENT_BLOCKS).take_while(|_| sound.talk().target() == Some(call)) {
+    while lock(&sound.fills_until).take_if(|until| now() >= *until).is_none() {
         if now() >= Time::from_micros(sound.captured_at.load(Ordering::Relaxed)) + PAUSE {
             sound.encode(now(), &[0.0; BLOCK]);
         }

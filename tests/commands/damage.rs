@@ -221,12 +221,11 @@ fn a_leave_that_neither_the_members_nor_the_disk_have_taken_fails() {
 }
 
 #[test]
-fn up_does_not_go_back_to_the_saved_call_of_a_channel_that_was_left() {
+fn up_goes_back_to_a_channel_that_was_left_and_then_joined_by_itself() {
     let [ann] = enrolled([("Ann", "A1", "MED")]);
-    ann.start(&["join", "MED", "--open"]).next("view");
     muster_node::save_setting(&ann.home, "left-channels", "MED\n").unwrap();
-    let _anns = ann.up(&[]);
-    assert_eq!(ann.ask(&["status"])["channels"][0]["place"], "out");
+    ann.start(&["join", "MED", "--open"]).next("view");
+    ann.up(&[]).0.view_of(&["Ann"]);
 }
 
 #[test]

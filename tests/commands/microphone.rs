@@ -78,10 +78,7 @@ fn an_urgent_press_stays_on_the_screens_after_its_speaker_has_gone() {
 fn an_urgent_press_with_no_sound_still_sounds_the_siren() {
     let [ann, radio] = ["Ann", "Radio"].map(Device::new);
     let (mut anns, ticket) = ann.call(&[]);
-    let mut command = radio.command(&["join", &ticket, "--mic", "-", "--name", "Radio"]);
-    command.args(["--listen", "127.0.0.1:0"]).env("ALSA_CONFIG_PATH", "/dev/null");
-    command.stdin(Stdio::piped());
-    let mut gateway = Process::spawn(command);
+    let mut gateway = silent_gateway(&radio, &[&ticket]);
     gateway.view_of(&["Ann", "Radio"]);
     let _press = radio.run(&["talk", "--urgent"]);
     assert_eq!(anns.next("urgent")["name"], "Radio");
@@ -104,4 +101,43 @@ fn a_restarted_gateway_s_urgent_press_is_not_taken_for_its_last() {
         assert_eq!(ann.next("urgent")["name"], "Radio");
         (0..2).for_each(|_| ann.hears(&["Bob", "Radio"]));
     }
+}
+
+/// A gateway whose source is in a pause.
+fn silent_gateway(device: &Device, args: &[&str]) -> Process {
+    let mut command =
+        device.command(&[&["join"], args, &["--mic", "-", "--name", "Radio"]].concat());
+    command.args(["--listen", "127.0.0.1:0"]).env("ALSA_CONFIG_PATH", "/dev/null");
+    command.stdin(Stdio::piped());
+    Process::spawn(command)
+}
+
+#[test]
+fn quick_urgent_presses_with_no_sound_send_no_more_than_one_does() {
+    let [ann, radio] = ["Ann", "Radio"].map(Device::new);
+    let (mut anns, ticket) = ann.call(&[]);
+    let mut gateway = silent_gateway(&radio, &[&ticket]);
+    gateway.view_of(&["Ann", "Radio"]);
+    let began = std::time::Instant::now();
+    for _ in 0..4 {
+        let _press = radio.run(&["talk", "--urgent"]);
+        anns.next("urgent");
+    }
+    anns.next("hearing");
+    anns.next("hearing");
+    let frames = ann.ask(&["status"])["calls"][0]["speakers"][0]["frames"].as_u64().unwrap();
+    assert!(u128::from(frames) <= began.elapsed().as_millis() / 20 + 1, "{frames}");
+}
+
+#[test]
+fn an_urgent_press_with_no_sound_follows_a_regroup() {
+    let devices = ["Ann", "Radio", "Cat", "Dan"].map(Device::new);
+    let [mut anns, radios, cats, dans] = call_of(&devices);
+    drop((radios, cats, dans));
+    anns.phase("cut_off");
+    devices[0].ask(&["regroup"]);
+    let mut gateway = silent_gateway(&devices[1], &[]);
+    gateway.next("regroup_offered");
+    let _press = devices[1].run(&["talk", "--urgent"]);
+    assert_eq!(anns.next("urgent")["name"], "Radio");
 }
