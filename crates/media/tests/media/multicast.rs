@@ -180,3 +180,16 @@ fn multicast_that_stops_on_a_slow_path_is_given_up_at_the_first_complaints() {
         assert!(gap <= 420, "{gap} ms");
     }
 }
+
+#[test]
+fn a_listener_in_a_large_camp_who_has_just_lost_multicast_misses_little_of_a_press() {
+    let title = "A large camp is slow to notice a listener without multicast";
+    muster_known::issue(title, "the gaps are", || {
+        let gaps = [5, 10, 15].map(|deaf| {
+            let mut call = Call::camped(20);
+            call.network.ports[deaf].gets_no_multicast = true;
+            presses(&mut call, [1])[0]
+        });
+        assert!(gaps.iter().all(|gap| *gap <= 500), "the gaps are {gaps:?} ms");
+    });
+}
