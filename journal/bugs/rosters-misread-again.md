@@ -8,15 +8,12 @@ all taken.
 
 **Cause.** [The first fix](rosters-misread.md) looked at whole cells, and forgave what was empty.
 
-**Fix.** Each is refused by its row. Above the header, a row is a person's if its callsign looks like a code, since `Updated:,5
-Jan 2027` must still pass as a title.
+**Fix.** Each is refused by its row.
 
 **Test.** `a_bad_row_is_named_with_its_cause`, `no_cell_or_row_that_may_matter_is_dropped_in_silence`.
 
-**Cost.** No channel can be called AND, BUT, EXCEPT, NOT, OR or TO. Above the header, a person with a callsign of letters alone
-and no channel that another has still looks like a title.
+**Cost.** No channel can be called AND, BUT, EXCEPT, NOT, OR or TO. A title of three cells that reads as a person is refused.
 
 **What that fix broke,** as the tester who tried to break it found. A title such as `Incident:,INC-2027-014` looked like a code,
-and a row with a space after every comma looked like a name that was cut. Now a callsign must have the shape of one below the
-header, and only one cell may begin with a space. `Lee, Sam,S1` and `Cy; C1; MED,OPS` still pass: each has just as many cells as a
-sound row.
+and a row with a space after every comma looked like a name that was cut. Now a row above the header is a person's if it has a
+channel, or a callsign of the shape of one below. A cut name is one after which only the next cell begins with a space.

@@ -54,7 +54,9 @@ pub fn parse(text: &str) -> Result<Vec<Person>, String> {
     let shapes = HashSet::<_>::from_iter(rows.iter().map(|row| shape(header.callsign(row))));
     let is_a_person = |row: &&Row| {
         let callsign = header.callsign(row);
-        known.fits_any(header.channels(row)) && header.person(row, &known).is_ok()
+        header
+            .person(row, &known)
+            .is_ok_and(|it| !it.channels.is_empty() && !it.name.as_str().ends_with(':'))
             || row.cells.len() > 2
                 && callsign.contains(char::is_numeric)
                 && shapes.contains(&shape(callsign))

@@ -39,11 +39,6 @@ impl Known {
         Self(cells.flat_map(clear).map(|word| word.to_uppercase()).collect())
     }
 
-    /// Whether the cell has one of them, or a word that is numbered as channels are.
-    pub fn fits_any(&self, cell: &str) -> bool {
-        parts(cell).iter().any(|part| self.has(part) || is_numbered(part))
-    }
-
     /// Whether `next` may be one more of the channels in `cell`, cut off for want of quotes.
     pub fn may_follow(&self, cell: &str, next: &str) -> bool {
         let (listed, next) = (parts(&cell.to_uppercase()), tidy(next).to_uppercase());

@@ -179,18 +179,20 @@ impl Columns {
         let [name, callsign, _] = self.columns.each_ref().map(|at| at[0]);
         let titles = Self::of(self.delimiter, row);
         let is_title = |at| titles.columns[..2].iter().any(|it| it.contains(&at));
-        // "Lee, Sam" pushes the row's last cell out, and that may be empty.
-        let is_name_cut = row.cells.len() > width
+        // "Lee, Sam" pushes the other cells along, and the last may be empty or left out.
+        let is_name_cut = (row.cells.len() > width
+            || name + 1 == callsign && !row.cell(callsign).contains(char::is_numeric))
             && row.cell(name + 1).starts_with(' ')
             && is_filled(&(name + 2))
             && !row.cell(name + 2).starts_with(' ');
         let is_joined_by = |mark: &u8| {
             let rest = row.cell(0).split(char::from(*mark)).skip(1);
-            *mark != self.delimiter && rest.filter(|it| !it.starts_with(' ')).count() > 1
+            *mark != self.delimiter
+                && rest.filter(|it| *mark != b',' || !it.starts_with(' ')).count() > 1
         };
         Err(if row.has_open_quote || row.cells.iter().any(|it| it.lines().skip(1).any(is_a_row)) {
             OPEN_QUOTE.into()
-        } else if name == 0 && DELIMITERS.iter().any(is_joined_by) {
+        } else if name.min(callsign) == 0 && DELIMITERS.iter().any(is_joined_by) {
             format!("its cells are parted by another mark than the header's {delimiter:?}")
         } else if titles.missing() <= 1 || is_title(name) || is_title(callsign) {
             format!("it names other columns than row {} does: give all rows one order", self.row)

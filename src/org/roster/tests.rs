@@ -62,6 +62,8 @@ fn a_bad_row_is_named_with_its_cause() {
         ("Call,Name,Nets", "other columns than row 3"),
         ("Bo,B1,\"MED-1\nnot\nCMD-1\"", "one channel or several"),
         ("Bo,B1,Err:502", "a spreadsheet's error"),
+        ("Lee, Sam,S1", "more cells than the header"),
+        ("Bo; B1; MED,OPS", "parted by another mark"),
         ("#NAME?,B1,LOG", "a spreadsheet's error"),
         ("Callsign,Name,Channels", "other columns than row 3"),
         ("Bo,B1,N/A", "a channel or none"),
@@ -102,6 +104,8 @@ fn no_cell_or_row_that_may_matter_is_dropped_in_silence() {
         ("Title\nAnn,A1,AIR-1\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
         ("Title\nAnn,Medic 1,AIR-1\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
         ("Title\nAnn,A1,MED and OPS\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
+        ("Title\nCy,101,OPS\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
+        ("callsign,name,channels\nC1;Cy;MED,OPS", "parted by another mark"),
         ("Title\nAnn,A1,MED\nname,callsign,channels\nZoe,Z1,MED", "above the header"),
     ] {
         let problem = parse(text).unwrap_err();
