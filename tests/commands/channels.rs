@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
+use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
@@ -206,8 +207,8 @@ fn a_crowd_that_waits_is_not_told_that_a_new_call_is_cut_off() {
     }
 }
 
-#[test]
-fn whoever_remembers_a_bar_is_told_that_the_microphone_is_closed_and_when_it_works_again() {
+/// Eve, whom Ann has helped to expel, is on the channel with Di. Gives Di's process and Eve's.
+fn barred_and_back() -> (Site, [Process; 2]) {
     let site = Site::of(&["Ann", "Bob", "Eve", "Di"]);
     let join = |person| site.start(person, &["join", "MED-1"]);
     let [mut ann, mut bob, mut eve] = [0, 1, 2].map(join);
@@ -222,12 +223,41 @@ fn whoever_remembers_a_bar_is_told_that_the_microphone_is_closed_and_when_it_wor
     }
 
     // Di knows of no bar.
-    let (mut di, _eve) = (join(3), join(2));
+    let processes = [3, 2].map(join);
     site.one_call(&[2, 3]);
-    let mut ann = join(0);
+    (site, processes)
+}
+
+#[test]
+fn a_silent_urgent_press_that_is_withheld_is_told_of_only_once_it_has_gone_out() {
+    let (site, [mut di, _eve]) = barred_and_back();
+    let mut command = site.devices[0].command(&["join", "MED-1", "--mic", "-"]);
+    command.args(["--listen", "127.0.0.1:0"]).env("ALSA_CONFIG_PATH", "/dev/null");
+    command.stdin(Stdio::piped());
+    let mut ann = site.plug_in(0, command);
+    ann.next("withheld");
+    di.next("poll");
+    site.is_seated(0);
+    let mut press = site.devices[0].run(&["talk", "--urgent"]);
+    press.next("withheld");
+    // Longer than the silence that is sent for a press.
+    thread::sleep(Duration::from_secs(3));
+    site.devices[3].ask(&["vote", "yes"]);
+    ann.next("withheld");
+    assert!(!ann.printed("urgent") && !di.printed("urgent"));
+    for process in [&mut ann, &mut di] {
+        assert_eq!(process.next("urgent")["name"], "Ann");
+    }
+}
+
+#[test]
+fn whoever_remembers_a_bar_is_told_that_the_microphone_is_closed_and_when_it_works_again() {
+    let (site, [mut di, _eve]) = barred_and_back();
+    let mut ann = site.start(0, &["join", "MED-1"]);
     assert_eq!(ann.next("withheld")["barred"], serde_json::json!(["Eve"]));
     di.next("poll");
     assert!(!di.has_seen(|event| event["speakers"].to_string().contains("Ann")));
+    site.is_seated(0);
     let mut talk = site.devices[0].run(&["talk"]);
     assert_eq!(talk.next("withheld")["barred"], serde_json::json!(["Eve"]));
     assert!(!talk.printed("microphone"));
@@ -289,7 +319,10 @@ impl Site {
     }
 
     fn start(&self, person: usize, args: &[&str]) -> Process {
-        let mut command = self.devices[person].peer(args);
+        self.plug_in(person, self.devices[person].peer(args))
+    }
+
+    fn plug_in(&self, person: usize, mut command: Command) -> Process {
         for (_, port) in self.switch.ports.iter().enumerate().filter(|(at, _)| *at != person) {
             command.args(["--via", &port.local_addr().unwrap().to_string()]);
         }
@@ -297,6 +330,11 @@ impl Site {
         let address = process.next("started")["listen"].as_str().unwrap().parse().unwrap();
         self.switch.people.lock().unwrap().insert(person, address);
         process
+    }
+
+    fn is_seated(&self, person: usize) {
+        let phase = || self.devices[person].ask(&["status"])["calls"][0]["phase"].take();
+        eventually(|| (phase() == "live").then_some(()));
     }
 
     /// Cuts these people off from the others.
