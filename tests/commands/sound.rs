@@ -190,6 +190,20 @@ fn a_reader_that_stalls_is_left_less_than_a_second_to_catch_up() {
 }
 
 #[test]
+fn a_reader_that_has_hung_does_not_count_as_hearing() {
+    let [ann, log] = ["Ann", "Log"].map(Device::new);
+    let (_anns, ticket) = ann.call(&[]);
+    let mut recorder = Process::unread(peer(&log, &["join", &ticket, "--speaker", "-"]));
+    let is_told = |text| eventually(|| ann.words(&["status"]).contains(text).then_some(()));
+    is_told("  cannot hear");
+    eventually(|| log.words(&["status"]).contains("is not being read").then_some(()));
+    is_told("Heard by 0 of 1.");
+    let mut stdout = recorder.child.stdout.take().unwrap();
+    std::thread::spawn(move || std::io::copy(&mut stdout, &mut std::io::sink()));
+    is_told("Heard by 1 of 1.");
+}
+
+#[test]
 fn a_recorder_never_replaces_a_file_and_keeps_its_own_private() {
     let log = Device::new("Log");
     let [first, second] = ["call.wav", "call-2.wav"].map(|name| log.home.with_file_name(name));
