@@ -19,3 +19,6 @@ If such a cap is lifted, that can go unseen until it is forgotten, which takes a
 lifting of a plain cap that had just been lowered. Bundles are longer meanwhile.
 
 **Not taken.** Allowing every uplink a fixed burst. It would hide the lifting of every low cap, and not cover a deep bucket.
+
+**Failed try.** Comparing the trains of 5 s, by 4.5 standard errors. That was enough until bundles became full after any queue. Fewer
+trains then met one, and the real story lost 4 to 12% in most runs, though the lab's did not. It is now 20 s, and 3.

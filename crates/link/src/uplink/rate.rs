@@ -32,7 +32,10 @@ const PRIOR: f32 = 3.0;
 const MANY: f32 = 6.0;
 
 /// Trains that are further apart than this may have met different caps.
-const SAME_CAP: Duration = ms(5_000);
+const SAME_CAP: Duration = ms(20_000);
+/// The standard errors by which their slopes must differ to show a token bucket. Few trains meet a
+/// queue, and a bucket that is not there only delays the lifting of a cap.
+const BUCKET_PROOF: f32 = 3.0;
 /// A train on an idle uplink must be so many times as long as a token bucket to tell of the cap.
 const BUCKETS: f32 = 4.0;
 
@@ -95,8 +98,9 @@ pub(super) fn find_bucket(trains: &Trains, at: Time) -> Option<f32> {
         if train.met_queue() { &mut queued } else { &mut rested }.add(train, false);
     }
     let error = rested.error(trains.noise()).hypot(queued.error(trains.noise()));
-    let is_bucket =
-        rested.xx > 0.0 && queued.xx > 0.0 && queued.slope() - rested.slope() > SURE * error;
+    let is_bucket = rested.xx > 0.0
+        && queued.xx > 0.0
+        && queued.slope() - rested.slope() > BUCKET_PROOF * error;
     is_bucket.then(|| rested.longest * (1.0 - rested.slope().max(0.0) / queued.slope()))
 }
 
