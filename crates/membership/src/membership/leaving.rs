@@ -145,6 +145,7 @@ impl Membership {
             {
                 self.take_back_leave()
             }
+            (Intent::Rejoining, Some(_)) if self.is_indispensable() => self.take_back_leave(),
             (_, Some(seat)) => {
                 let act = Act::Leave(seat.since);
                 if !self.notices.iter().any(|notice| notice.act == act) {
@@ -166,6 +167,14 @@ impl Membership {
                 }
             }
         }
+    }
+
+    /// Whether a full disk would leave the rest without a majority, so that no leave of ours is proposed.
+    fn is_indispensable(&self) -> bool {
+        let rest = self.presence.seats().iter().filter(|seat| seat.device != self.me.0);
+        let full = rest.clone().filter(|seat| seat.in_touch && seat.status.is(Flag::Unwritable));
+        let full = full.count();
+        self.presence.is_quorate() && full > 0 && 2 * full >= rest.count()
     }
 
     /// Whether a request of ours could still be in a ballot. To forget the call then would leave a
