@@ -14,3 +14,8 @@ An ancestor that has given no seat in 3 s gives up its turn.
 **Tests.** `thief_shuts_a_call` and `thief_takes_every_turn` in `found`. Directed tests with the lab's thief passed without the fix, since it was found out in 2 s, and were dropped.
 
 **Cost.** On a slow radio a call of one may admit somebody in the middle of a merge, who then moves too.
+
+## Regroup led to the liar too
+
+The thief's call was on offer, so Regroup followed it, and nothing came of that however often the person tapped. An attempt that a person has asked for now ends in a new call
+if it proves to have no chain, if it lapses, or if an ancestor has given no seat in 3 s. A real ancestor is then merged with. The test is `regroup_towards_a_thief`.
