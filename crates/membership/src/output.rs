@@ -38,6 +38,8 @@ pub enum Output {
     Successor(Box<crate::Membership>),
     /// This call has met a relative that goes before it, and this leads there.
     Merge(Ticket),
+    /// Such a relative is said to be in reach, and only a ticket from its people can lead there.
+    Apart(muster_link::CallId),
 }
 
 /// What media needs to know of views and their keys.

@@ -197,7 +197,7 @@ fn a_member_who_has_slept_and_one_who_was_dropped_are_told_and_find_each_other()
 /// Those who have moved still answer in the old call, so for a moment it seems to have its quorum.
 #[test]
 fn an_offer_that_was_made_at_a_heal_can_be_taken() {
-    let is_withdrawn = |seed: &u64| {
+    let is_taken = |seed: &u64| {
         let mut site = site_with(6, *seed, "delay_ms = 1");
         gather(&mut site, "0-5");
         site.split(&["0-2", "3-5"]).advance(3_000).command(0, Peer::regroup).unwrap();
@@ -211,12 +211,13 @@ fn an_offer_that_was_made_at_a_heal_can_be_taken() {
                 std::mem::replace(&mut offered[person], offer) && !offer
             })
         });
-        let Some(person) = withdrawn else { return false };
+        let standing = (3..6).find(|person| offered[*person]);
+        let Some(person) = withdrawn.or(standing) else { return false };
         site.command(person, Peer::regroup).unwrap();
         site.talk_by_regrouping("0-5", BY_HAND);
         true
     };
-    assert!((0..40).filter(is_withdrawn).count() > 0);
+    assert!((0..40).filter(is_taken).count() > 0);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use muster_lab::sim::Incident;
-use muster_node::Trace;
+use muster_node::{Event, Phase, Refusal, Trace};
 
 use crate::{bars, call_by_hand, churn_views, move_to_expel};
 
@@ -136,4 +136,49 @@ fn a_mover_that_is_cut_off_on_its_way_back_keeps_its_vote_in_the_call_that_it_ha
         !(0..200).any(|_| call.advance(100).is_call_of("0,2"))
     };
     assert_eq!(Vec::from_iter((0..100).step_by(5).filter(fails)), [0; 0]);
+}
+
+/// Peer 1's successor lists peer 0 as having left, and has no ticket in common with the one that it is in.
+#[test]
+fn a_successor_is_told_of_a_relative_of_strangers_and_merges_by_one_ticket() {
+    let mut call = call_by_hand(3);
+    call.split(&["0", "1", "2"]).advance(3_000);
+    regroup(&mut call, &[1, 2]);
+    // The closing makes it the one that gives way.
+    call.advance(5_000).restart("0", "empty").restart("1", "intact").advance(500);
+    for (host, sides, leaver) in [(1, ["0,1", "2"], 0), (2, ["0,2", "1"], 2)] {
+        let ticket = call.split(&sides).invite(host);
+        call.join("0", &ticket).becomes_call_of(sides[0], 2_000).advance(1_000);
+        call.command(leaver, |peer, now, id| peer.leave(now, id)).unwrap();
+        call.within(2_000, |call| call.calls(leaver).is_empty());
+    }
+    [0, 1].into_iter().for_each(|member| churn_views(&mut call, member, 1));
+    let is_told = |it: &(_, Event)| matches!(it, (1, Event::Refused(Refusal::Apart)));
+    call.advance(20_000).heal().within(6_000, |call| call.take_events().iter().any(is_told));
+    assert!(call.advance(3_000).are_apart("0", "1"));
+    let ticket = call.invite(0);
+    call.join("1", &ticket).becomes_call_of("0,1", 3_000);
+}
+
+/// Peers 1 and 2 are the original's only quorum, and peer 1 still has its seat there.
+#[test]
+fn a_call_that_needs_a_regroupers_vote_does_not_flap_after_the_heal() {
+    let flaps = |&(delay_ms, healed_ms): &(u64, u64)| {
+        let mut call = Incident::by_hand_with(4, &format!("network.delay_ms = {delay_ms}"));
+        let ticket = call.start(0, false);
+        call.join("1", &ticket).becomes_call_of("0,1", 2_000);
+        call.join("2", &ticket).becomes_call_of("0-2", 2_000);
+        call.split(&["0,2", "1,3"]).advance(500).make("0", "kill").advance(3_000);
+        regroup(call.restart("0", "intact").advance(1_200), &[1]);
+        let ticket = call.invite(1);
+        call.join("3", &ticket).becomes_call_of("1,3", 2_000).advance(healed_ms).take_events();
+        let events = call.heal().advance(8_000).take_events();
+        let cuts =
+            events.iter().filter(|it| matches!(it, (2, Event::Phase(Phase::CutOff)))).count();
+        call.talk_by_regrouping("0-3", 5_000);
+        cuts > 2
+    };
+    let cases =
+        [10, 20, 40].into_iter().flat_map(|delay| [0, 400, 800, 1_200].map(|it| (delay, it)));
+    assert_eq!(Vec::from_iter(cases.filter(flaps)), []);
 }

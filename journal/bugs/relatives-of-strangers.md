@@ -1,0 +1,12 @@
+# Two live successors stayed apart, and nobody was told
+
+**Found by** the fault search, and by the tester of the core with real processes.
+
+**Cause.** The call that should give way listed none of the other's members, and shared no ticket with it. Neither descended from the other, so there was no chain to check.
+Such an answer must not move anybody, and it was dropped. A ticket from the other call did not lead to a merge either.
+
+**Fix.** If a device that we once knew has answered so for 3 s, the person is told `Apart`, and a ticket from that call merges the two.
+
+**Test.** `a_successor_is_told_of_a_relative_of_strangers_and_merges_by_one_ticket` in `traps`.
+
+**Cost.** It takes a person. A former member can make that message appear, once in 30 s, as it could by posing as the original.
