@@ -89,6 +89,7 @@ impl Director {
                 let member = self.cast.member(call, peer);
                 (member.phase, member.seated, member.held) = (None, false, false);
                 member.barred |= ending == Ending::Expelled;
+                member.asking.iter_mut().for_each(|asking| asking.stranded_in = None);
                 if member.wanted && self.uses_card(call, peer) {
                     self.stand_by_later(call, peer);
                 }
