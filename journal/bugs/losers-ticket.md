@@ -13,3 +13,6 @@ to vouch for its holder would have undone the winner's expulsions.
 **Test.** `a_ticket_of_a_successor_still_admits_after_the_merge` in `traps`.
 
 **Cost.** A record has one new kind of item, which earlier programs cannot read. A knock costs up to two more hashes.
+
+**Still open on channels.** A tester found that there such a ticket is `unreachable`, since card holders keep no loser's gate. A new ticket works.
+`a_ticket_from_the_loser_of_a_merge_leads_to_the_winner` in `channels` is marked as expected to fail.

@@ -147,3 +147,18 @@ fn somebody_with_last_nights_call_is_not_told_that_nobody_is_on_a_live_channel()
     }
     assert!(site.status(0).unwrap().regroup_offer.is_some());
 }
+
+#[test]
+fn a_ticket_from_the_loser_of_a_merge_leads_to_the_winner() {
+    let mut site = Incident::by_hand(6);
+    site.issue_cards("0-4", &[MED]).show_lan("0-4", 0);
+    gather(&mut site, "0-4");
+    site.split(&["0-2", "3,4"]).advance(3_000);
+    site.command(3, |peer, now, id| peer.regroup(now, id)).unwrap();
+    follow(site.advance(500), 4);
+    let ticket = site.becomes_call_of("3,4", 3_000).invite(3);
+    site.heal().becomes_call_of("0-4", 10_000).advance(20_000).join("5", &ticket).advance(5_000);
+    muster_known::issue("Calls stay stuck or apart", "nobody answers", || {
+        assert_ne!(refusal(&mut site, 5), Some(Refusal::Unreachable), "nobody answers");
+    });
+}
