@@ -491,3 +491,17 @@ fn a_restart_is_no_fresh_press_in_a_call_that_an_old_ticket_was_led_to() {
     call.press("2").becomes_call_of("1,2", 500).restart("2", "intact").advance(300);
     call.becomes_call_of("1,2", SOON);
 }
+
+#[test]
+fn a_press_follows_a_regroup_though_the_regrouper_stalls() {
+    for stall_ms in [400, 600, 1_000, 2_000] {
+        let mut site = site(4, 0);
+        gather(&mut site, "0-3");
+        site.make("2,3", "kill").make("1", "kill").advance(3_000);
+        reboot(&mut site, "1");
+        are_told(&mut site, "0,1").command(0, Peer::regroup).unwrap();
+        site.within(SOON, |site| site.status(1).unwrap().regroup_offer.is_some());
+        site.make("0", "pause").press("1").advance(stall_ms).make("0", "resume");
+        site.within(1_000, |site| site.hears(0, 1));
+    }
+}
