@@ -13,7 +13,7 @@ life. That needs no clock and no hash, so the listener's guess at whether a move
 
 **Tests.** `traps`, `a_frame_that_comes_through_two_calls_…`, and those in `overlap.rs`. With real processes, `restarts_twice`.
 
-**Cost.** Six bytes in each bundle during a move. They pose as a frame that cannot be read, so the last release skips them. That release sends none, so during a
-move a few of its frames can be played twice.
+**Cost.** Six bytes in each bundle during a move. They pose as a frame that cannot be read, so the last release skips them. That release sends none, so
+[its copies are known another way](release-played-twice.md).
 
 **Turned down.** Incarnations differ from call to call, so they cannot tell a restart from a move. Starting each process's numbers at random lengthens every frame.
