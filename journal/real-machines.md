@@ -138,10 +138,10 @@ What changed between the two has not been looked for.
 At `73e97ac`, `fleet` was started on 16 hosts of 8 cores, which is 47 peers to a core. It did not form: about 300
 processes waited on each host, and the first host took the others for lost. So 12 hosts, and a host lost at the
 peak, were not tried. `fleet_2000` on the same hosts, with the first spared, is in
-[the performance page](../docs/performance.md#the-fleet). It had 13 violations, and the twelve that were read began within
+[that release's figures](second-release-figures.md#the-fleet). It had 13 violations, and the twelve that were read began within
 0.4 s of the heal. Its p99 of 1,087 ms is worse than the release's 450 or less on 4-core hosts. The cause was not traced.
 
 The cause was probably [the wakes](wakes.md#the-roster-ended-patience). After they were mended no hosts could be had for `fleet`. So
 `fleet_2000` was played on one machine of 32 cores, in turn with the release, and
-[both broke their promises](../docs/performance.md#the-fleet). The two violations that were read of each new run began 1 to 2.3 s after the heal.
+[both broke their promises](second-release-figures.md#the-fleet). The two violations that were read of each new run began 1 to 2.3 s after the heal.
 The machine's cores also waited for their physical host, for 140 to 280 s in each turn of 75 s. What a heal costs was not profiled.

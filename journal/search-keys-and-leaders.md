@@ -111,7 +111,7 @@ five at 10 ms, a leave that the leader could not propose was committed after 1.4
 that the next join takes under 0.5 s. It was not run against the code without the fix. The member on the
 narrow path still cannot follow views.
 
-Time to be on the air in the simulator, p50 / p99 in ms, seeds 1 to 3. "After" has all of this round but
+Time to be on the air in the simulator, p50 / p99 in ms, seeds 1 to 3. "After" has all of these changes but
 the knocks at leavers, and other changes of the same hour. The leader's flag alone changed no figure.
 
 | Scenario | `db3d86c` | After |

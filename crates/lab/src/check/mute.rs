@@ -1,4 +1,7 @@
-//! How long people on one channel, in reach of each other, went unheard. Nothing excuses that.
+//! How long people on one channel, in reach of each other, went unheard.
+//!
+//! Every run of 100 ms or more counts in the figure, with or without a majority. It breaks `progress`
+//! only if two who have no quorum wait too long for a regroup.
 
 use std::ops::Range;
 
