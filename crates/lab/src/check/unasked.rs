@@ -90,11 +90,8 @@ fn held(notes: &[Noted]) -> Vec<Noted> {
     let (mut held, mut moved) = (Vec::<Noted>::new(), BTreeSet::new());
     for (at, noted) in notes.iter().enumerate() {
         let is_own = held.last().is_some_and(|own| own.call == noted.call);
-        let mut at_once = notes[at..].iter().take_while(|it| it.at == noted.at);
         match noted.note {
-            // One who hung up and asks again may be led on in the instant that its leave is taken back.
-            Note::Live(true)
-                if at_once.any(|it| (it.call, it.note) == (noted.call, Note::Ended)) => {}
+            Note::Live(true) if is_led_on_after_a_hang_up(notes, at) => {}
             note if is_entry(note) && !is_own => {
                 held.retain(|it| it.call != noted.call);
                 held.push(*noted);
@@ -108,6 +105,16 @@ fn held(notes: &[Noted]) -> Vec<Noted> {
         }
     }
     held
+}
+
+/// One who hung up and asks again may be led on in the instant that note `at` takes its leave back.
+fn is_led_on_after_a_hang_up(notes: &[Noted], at: usize) -> bool {
+    let (before, after) = notes.split_at(at);
+    let is_here = |it: &&Noted| it.call == after[0].call;
+    let at_once = after.iter().take_while(|it| it.at == after[0].at);
+    let mut out = before.iter().rev().filter(is_here).take_while(|it| !is_entry(it.note));
+    at_once.filter(is_here).any(|it| it.note == Note::Ended)
+        && out.any(|it| it.note == Note::Leaving)
 }
 
 fn is_entry(note: Note) -> bool {

@@ -53,3 +53,45 @@ fn a_view_that_is_saved_late_excuses_no_gap_after_the_next_has_seated_the_listen
     story.lost.push((0, 2, 4000..5000));
     assert_breaks(story, Promise::Time, "peer 2 missed");
 }
+
+#[test]
+fn a_newcomer_must_come_to_be_heard_by_a_seated_member_whose_disk_is_full() {
+    let mut story = Story::new(3, 14_000);
+    story.deed(2000, Deed::Join(3, 0));
+    story.commit(change(2100, &[0, 1], &[0, 1, 2, 3]));
+    story.deed(2172, Deed::Disk { peer: 2, sync_ms: 0.0, full: true });
+    story.lost.push((3, 2, 0..15_000));
+    assert_breaks(story, Promise::Progress, "peer 3's join");
+}
+
+#[test]
+fn a_bar_excuses_no_gap_of_a_speaker_whose_view_does_not_seat_the_barred() {
+    let mut story = Story::new(3, 5000);
+    story.expel(1900, 2, &[0, 1]);
+    story.commit(Change { barred: vec![2], ..change(2000, &[0, 1], &[0, 1]) });
+    story.lost.push((0, 1, 2100..3000));
+    assert_breaks(story, Promise::Time, "peer 1 missed");
+}
+
+#[test]
+fn a_rekey_waits_for_an_address_only_if_every_member_has_moved() {
+    let is_late = |movers: &[usize]| {
+        let mut story = Story::new(3, 5000);
+        movers.iter().for_each(|&peer| story.deed(1900, Deed::Move(peer)));
+        story.lost.extend([(0, 1), (1, 0), (1, 2), (2, 1)].map(|(a, b)| (a, b, 1800..6000)));
+        story.deed(2000, Deed::Leave(2, 0));
+        let proof = story.commit(Change { untold: vec![1], ..change(2000, &[0, 2], &[0, 1]) });
+        story.install(4500, 1, &story.last(), Some(proof));
+        story.check().violations.iter().any(|it| it.detail.contains("view 3's key for"))
+    };
+    assert!(is_late(&[1, 2]) && !is_late(&[0, 1, 2]));
+}
+
+#[test]
+fn damage_to_where_a_frames_count_began_breaks_integrity() {
+    let mut story = Story::new(2, 2000);
+    let mut frame = story.frame(0, 70);
+    frame.payload[0] ^= 1;
+    story.act(1500, 1, muster_node::Action::Play(CALL, story.log.devices[0], frame));
+    assert_breaks(story, Promise::Integrity, "not what a member said");
+}

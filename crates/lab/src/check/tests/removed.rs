@@ -4,7 +4,7 @@ use muster_node::{Action, Trace};
 
 use super::promises::{assert_breaks, assert_holds};
 use super::story::{CALL, Change, Story, change, ms};
-use crate::record::{Deed, next_sequence};
+use crate::record::{Deed, capture_time, next_sequence};
 use crate::report::Promise;
 
 /// Peer 2 is removed by a view that peer 0 installs at 2,060, and plays what peer 0 said at `said`.
@@ -44,4 +44,20 @@ fn a_speaker_with_no_seat_is_heard_only_within_the_view_whose_key_it_uses() {
     let frame = story.frame(2, next_sequence(&speaker, ms(2500)));
     story.act(2600, 3, Action::Play(CALL, speaker, frame));
     assert_breaks(story, Promise::Secrecy, "under a view that omits it");
+}
+
+#[test]
+fn a_view_of_a_few_milliseconds_forbids_the_frames_that_were_sealed_in_them() {
+    let overheard = |omitted_ms: u64| {
+        let mut story = Story::new(3, 3000);
+        let speaker = story.log.devices[0];
+        let sequence = next_sequence(&speaker, ms(2100));
+        let said = capture_time(&speaker, sequence).as_micros() / 1000;
+        story.commit(Change { dropped: vec![2], ..change(said - 63, &[0, 1], &[0, 1]) });
+        story.commit(change(said - 63 + omitted_ms, &[0, 1], &[0, 1, 2]));
+        story.lost.push((0, 2, said..said + 1));
+        story.act(said + 100, 2, Action::Play(CALL, speaker, story.frame(0, sequence)));
+        story.check().violations.iter().any(|it| it.detail.contains("whose newest view omits it"))
+    };
+    assert!(overheard(5) && !overheard(2));
 }

@@ -1,10 +1,13 @@
 //! New seats on the small side of a split.
 
-use muster_node::{Action, EpochSecret, Event, Phase, Trace};
+use std::sync::Arc;
+
+use muster_membership::Content;
+use muster_node::{Action, Ending, EpochSecret, Event, Phase, Trace, View, ViewNumber};
 
 use super::promises::{assert_breaks, split};
 use super::relatives::{RELATIVE, found_relative};
-use super::story::{CALL, Story};
+use super::story::{CALL, Change, Story, change};
 use crate::record::{Deed, PeerIndex};
 use crate::report::Promise;
 
@@ -67,4 +70,74 @@ fn an_act_that_led_to_one_call_opens_no_other_after_a_hang_up() {
     let key = Trace::Secret(view, EpochSecret([9; 32].into()));
     story.act(3000, 5, Action::Trace(RELATIVE, key));
     assert_breaks(story, Promise::Minority, "opened unasked beside");
+}
+
+fn phase(story: &mut Story, at: u64, peer: PeerIndex, phase: Phase) {
+    story.act(at, peer, Action::Event(CALL, Event::Phase(phase)));
+}
+
+/// Peer 0 regroups alone, and its second view seats `who`, who had first seen that call at `asked`.
+fn seated_later(mut story: Story, who: PeerIndex, asked: u64) -> Story {
+    story.deed(2000, split(&[0, 1, 5], &[2, 3, 4]));
+    story.regroup(2900, 0);
+    let first = found_relative(&mut story, &[0], &[]);
+    let (number, device) = (ViewNumber(2), story.log.devices[who]);
+    let seat = story.draft(&change(3500, &[0], &[who])).seat(&device).unwrap().clone();
+    let seat = Arc::new(muster_node::Seat { since: number, ..(*seat).clone() });
+    story.act(asked, who, Action::Event(CALL, Event::RegroupOffered { successor: RELATIVE }));
+    story.act(asked, who, Action::Trace(RELATIVE, Trace::Incarnation(seat.incarnation)));
+    let seats = first.seats.iter().cloned().chain([seat]).collect();
+    let content = Content { number, seats, previous: first.hash(), ..Content::clone(&first) };
+    let view = Arc::new(View::unchecked(content));
+    story.act(3500, 0, Action::Trace(RELATIVE, Trace::Chosen(view.clone())));
+    let key = Trace::Secret(view, EpochSecret([8; 32].into()));
+    story.act(3500, who, Action::Trace(RELATIVE, key));
+    story
+}
+
+fn is_unasked(story: Story, peer: PeerIndex) -> bool {
+    let words = format!("peer {peer} was seated");
+    story.check().violations.iter().any(|it| it.detail.contains(&words))
+}
+
+#[test]
+fn a_request_is_free_only_if_it_was_made_before_the_device_held_another_call() {
+    let asked = |at| is_unasked(seated_later(Story::new(5, 4000), 1, at), 1);
+    assert!(asked(3100) && !asked(160));
+}
+
+#[test]
+fn a_call_that_is_entered_and_ended_at_once_is_held_unless_its_person_had_hung_up() {
+    let led_on = |has_hung_up: bool, ends_at| {
+        let mut story = Story::new(5, 4000);
+        story.deed(1000, Deed::Join(5, 0));
+        story.commit(Change { untold: vec![5], ..change(1100, &[0, 1, 2], &[0, 1, 2, 3, 4, 5]) });
+        if has_hung_up {
+            phase(&mut story, 1200, 5, Phase::Live);
+            phase(&mut story, 1500, 5, Phase::Leaving);
+        }
+        phase(&mut story, 3050, 5, Phase::Live);
+        story.act(ends_at, 5, Action::Event(CALL, Event::Moved { successor: RELATIVE }));
+        story.act(ends_at, 5, Action::Event(CALL, Event::Ended(Ending::Moved)));
+        is_unasked(seated_later(story, 5, 3100), 5)
+    };
+    assert_eq!([led_on(true, 3050), led_on(true, 3051), led_on(false, 3050)], [false, true, true]);
+}
+
+#[test]
+fn a_move_that_was_seconded_with_no_quorum_is_no_consent() {
+    let seconded = |at| {
+        let mut story = Story::new(5, 4000);
+        story.trace(at, 1, Trace::Seconded(RELATIVE));
+        is_unasked(seated_later(story, 1, 3100), 1)
+    };
+    assert!(seconded(3050) && !seconded(1900));
+}
+
+#[test]
+fn a_device_that_is_barred_later_owed_an_act_before() {
+    let mut story = seated_elsewhere(&[0]);
+    story.expel(3200, 1, &[2, 3, 4]);
+    story.commit(Change { barred: vec![1], ..change(3300, &[2, 3, 4], &[2, 3, 4]) });
+    assert!(is_unasked(story, 1));
 }
