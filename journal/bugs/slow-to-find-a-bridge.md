@@ -18,13 +18,15 @@ Listeners try the next member in a ring, so that among them they try everybody. 
 they try all at once. So does a speaker with no reply, and a hub. A peer follows the other end onto its relay, and one who has just sent is not rationed.
 Two who move together send through whoever has seen the move at once, which takes `co_movers_3` from 480 to 320 ms.
 
-**Tests.** `bridged_turns` and `bridged_large` in `found`, and `a_talk_that_begins_across_a_cut_finds_the_one_bridge` in `link`.
+**Tests.** `a_talk_that_begins_across_a_cut_finds_the_one_bridge` in `link`. `bridged_turns` and `bridged_large` in `found` keep `time` with the
+exception taken out, but the checker still has it, so they demand only `progress`.
 The echoes showed in `no_address_2`, on one seed.
 
 **Cost.** A reply from each unicast listener at each talk. Up to four tries of every member in a row, and then one a second, for each device of a large call.
 Neither is spent on a shared radio, a capped uplink or after a queue, so a bridge is found there as slowly as before.
 
-**What remains.** At 70 to 95 ms each way, or when dozens talk, some gaps are still 0.5 to 1 s, and a listener with one bridge can be dropped first (`bridged_far`).
+**What remains.** At 70 to 95 ms each way, or when dozens talk, some gaps are still 0.5 to 3 s (`bridged_far`): a round trip with one leg through a relay
+passes for a queue, which stops the search. A talk that begins by multicast across a cut still loses its first second or two.
 
 **Failed tries.** Probing every listener with retries at each talk jammed a Wi-Fi without multicast, so that a call of 56 did not form. Now the question rides on
 the audio, and a large call waits 100 ms longer for the reply. Searching whenever a poor network was silent for 120 ms relayed a quarter of its links.
