@@ -17,7 +17,7 @@ camp. Each answer to a question went to every member.
 - For a minute after any sign of a queue, bundles are full, a multicast needs six listeners, and one copy goes to those outside the camp.
 - Only the first answer to a question goes to everybody at once.
 
-**Tests.** `teams_no_multicast`, `teams_slow_multicast` and `radio_relay_search_split` in `found`, and those of `uplink/trips.rs`.
+**Tests.** `teams_no_multicast`, `teams_slow_multicast`, `camp_and_rest` and `radio_relay_search_split` in `found`, and those of `uplink/trips.rs`.
 
 **Cost.** After a queue, or a route that has grown longer, frames wait up to 60 ms longer for a minute. Such a route also slows
 control for up to 2.4 s, and stops searches for a relay for 0.7 s.
@@ -30,7 +30,13 @@ control for up to 2.4 s, and stops searches for a relay for 0.7 s.
 | A pace that recovers only slowly after a queue | Fewer gaps behind a backhaul, but joins stalled, and some calls never formed |
 | This queue in membership's timers too | 47 to 56, against 46 without |
 | Giving bulk every second turn behind a queue | No change that could be measured |
+| Downloads across a backhaul at 250 kbit/s | More gaps, and slower joins |
 | Sending a bundle every 280 ms, however long the backlog seems | No help |
 
 **Bugs of the fix.** Lasting jitter passed for a queue, so a cut was never bridged. A queue must now be three times the usual
 excess. And a longer route stopped every answer to a knock, which cost a merge 3 s. Answers now heed only the other signs.
+
+**What is left.** The queue is seen a round trip after the burst that made it, which is too late for `backhaul_control` and
+`radio_relay_search_move`. In `camp_returns` each returner still fetches its own copy. With no multicast, a large call can still
+fill its radio for seconds: after an expulsion, and when its leader is cut off as it proposes (`leader_cut_no_multicast`). There
+every promise carries the unfinished step, 2.4 KB, to each of several candidates, and each stand-in sends every member a bulletin.
