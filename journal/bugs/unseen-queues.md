@@ -14,7 +14,7 @@ camp. Each answer to a question went to every member.
 
 - Round trips, the answers to knocks and the waits of unicast media show a queue on any path. Behind it control is paced,
   resends wait, and the device knocks at its neighbours about three times a second, for all its calls together.
-- For a minute after any sign of a queue, bundles are full, a multicast needs six listeners, and one copy goes to those outside the camp.
+- For a minute after any sign of a queue, bundles hold three frames, or four if it was long, a multicast needs six listeners, and one copy goes to those outside the camp.
 - Only the first answer to a question goes to everybody at once.
 
 **Tests.** `teams_no_multicast`, `teams_slow_multicast`, `camp_and_rest` and `radio_relay_search_split` in `found`, and those of `uplink/trips.rs`.
@@ -35,6 +35,8 @@ control for up to 2.4 s, and stops searches for a relay for 0.7 s.
 
 **Bugs of the fix.** Lasting jitter passed for a queue, so a cut was never bridged. A queue must now be three times the usual
 excess. And a longer route stopped every answer to a knock, which cost a merge 3 s. Answers now heed only the other signs.
+Full bundles after a wait in our own uplink overflowed a short queue there, and after a slightly longer route they delayed the
+first word past a heal. Such a wait no longer counts, and a short queue leaves bundles at three frames.
 
 **What is left.** The queue is seen a round trip after the burst that made it, which is too late for `backhaul_control` and
 `radio_relay_search_move`. In `camp_returns` each returner still fetches its own copy. With no multicast, a large call can still
