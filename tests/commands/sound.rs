@@ -305,3 +305,11 @@ fn options_that_would_lose_sound_are_refused() {
     assert!(refusal(&["join", "-", "--mic", "-"]).contains("standard input"));
     assert_eq!(WavReader::open(path).unwrap().duration(), 2 * 44_100);
 }
+
+#[test]
+fn a_pipe_is_refused_as_a_file_to_say() {
+    let radio = Device::new("Radio");
+    let mut command = peer(&radio, &["call", "--mic", "/dev/stdin"]);
+    command.stdin(Stdio::piped());
+    assert!(Process::spawn(command).fails(3, "not_possible").contains("--mic -"));
+}
