@@ -71,6 +71,8 @@ pub struct Session {
     stopgap: Option<CallId>,
     /// Whether it goes on with no call, as `up` does.
     stays_up: bool,
+    /// Whether it has hung up every call, in order to end.
+    is_stopping: bool,
     standby: Standby,
     rings: Rings,
     /// How the call that ended last went wrong.
@@ -124,6 +126,7 @@ impl Session {
             fallback: None,
             stopgap: None,
             stays_up: false,
+            is_stopping: false,
             standby,
             rings: Rings::default(),
             failure: None,
@@ -140,6 +143,7 @@ impl Session {
     /// Hangs up every call, after which the session ends.
     pub fn hang_up_all(&mut self, cx: &mut Context) {
         (self.fallback, self.stays_up, self.next_review) = (None, false, Some(cx.now));
+        self.is_stopping = true;
         // It fails only if there is no ring to end.
         let _ = self.dial(cx, Dial::Decline(None), Subscriber::new().0);
         for call in self.calls.keys().copied().collect::<Vec<_>>() {

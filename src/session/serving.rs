@@ -5,7 +5,7 @@ use muster_node::{CallId, CallStatus, Context, Name, Phase, Ticket};
 use super::audience::{Until, Waiter};
 use super::call::{CallStage, ShownCall};
 use super::orders::PATIENCE;
-use super::{ControlRequest, Session, Subscriber};
+use super::{ControlRequest, Dial, Session, Subscriber};
 use crate::failure::{Failure, Reason};
 use crate::names::{self};
 use crate::report::Report;
@@ -26,6 +26,16 @@ impl Session {
     ) -> Result<(), Failure> {
         self.next_review = Some(cx.now);
         let reply = match request {
+            ControlRequest::Call { .. }
+            | ControlRequest::Join(_)
+            | ControlRequest::Channel { .. }
+            | ControlRequest::Dial(Dial::Ring(_) | Dial::Answer(_))
+                if self.is_stopping =>
+            {
+                return Err(
+                    Reason::NoPeer.because("the peer is stopping: start another once it has")
+                );
+            }
             ControlRequest::HandOver(request, _) if self.takes_over(&request) => {
                 return self.serve(cx, *request, sink);
             }

@@ -181,3 +181,14 @@ fn one_answer_is_enough_for_a_newcomer_who_has_tried_again() {
     ann.ask(&["vote", "yes"]);
     bobs.view_of(&["Ann", "Bob"]);
 }
+
+#[test]
+fn a_peer_that_is_hanging_up_takes_no_new_call() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let [anns, mut bobs] = crate::support::call_of(&devices);
+    drop(anns);
+    bobs.signal(Signal::SIGINT);
+    bobs.phase("leaving");
+    assert_eq!(devices[1].run(&["call", "--add"]).exit(), 22);
+    assert_eq!(bobs.exit(), 0);
+}
