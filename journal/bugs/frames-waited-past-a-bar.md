@@ -1,0 +1,13 @@
+# Frames that waited for a key reached a device that was barred meanwhile
+
+**Found by** the fault search, as a break of `secrecy`.
+
+**How it showed.** A member who had missed an expulsion was in a call with the expelled device. Three frames waited for that call's key. The member then learnt of the bar from the original, the key came 30 ms later, and the frames went out.
+
+**Cause.** Media was told who is shut out only as each frame was spoken, and no frame is spoken while a barred device has a seat.
+
+**Fix.** It is also told before each key.
+
+**Test.** `bar_while_frames_wait` in `found`. It costs one look at the seats for each key.
+
+**What remains.** By reading, such frames could still be multicast to the other members, which a barred device that has a seat can open. Media should drop them. No test shows that.
