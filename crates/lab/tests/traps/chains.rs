@@ -175,7 +175,7 @@ fn the_last_keepers_hand_on_the_chain_though_they_all_hang_up_at_once() {
     }
     call.within(500, |call| call.members(4) == [4, 5, 6, 7]);
     call.within(5_000, |call| (0..3).all(|keeper| call.calls(keeper).is_empty()));
-    call.heal().becomes_call_of("3-7", 10_000);
+    call.heal().becomes_call_of("3-7", 3_000);
 }
 
 /// The three who saw the split begin die together, and the rest were handed only the last pages.
@@ -193,7 +193,7 @@ fn on_a_channel_one_regroup_brings_back_somebody_for_whom_nobody_has_a_chain() {
         churn_views(&mut site, 2, 400);
         site.join_channel("5-8", "OPS", WithCompany).becomes_call_of("2-8", 5_000);
         site.make("2-4", "kill").becomes_call_of("5-8", 4_000);
-        site.heal().within(10_000, |site| is_unproven(site, 0));
+        site.heal().within(3_000, |site| is_unproven(site, 0));
         site.advance(1_000).command(0, |peer, now, id| peer.regroup(now, id)).unwrap();
         if apart != "0" {
             site.advance(200).command(1, |peer, now, id| peer.regroup(now, id)).unwrap();
