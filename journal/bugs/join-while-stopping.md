@@ -13,3 +13,6 @@ disk](signal-outran-the-disk.md) had ended.
 **Test.** `a_peer_that_is_hanging_up_takes_no_new_call`.
 
 **Cost.** None.
+
+The next tester found that an incoming ring kept the peer in the same way. It no longer does
+(`a_ring_does_not_keep_a_peer_that_is_hanging_up`).

@@ -181,7 +181,9 @@ impl Session {
 
     /// Whether there is a reason to go on besides the calls.
     fn stays(&self, cx: &Context) -> bool {
-        self.stays_up || self.rings.is_awaited() || cx.peer.current_ring().is_some()
+        self.stays_up
+            || self.rings.is_awaited()
+            || (cx.peer.current_ring().is_some() && !self.is_stopping)
     }
 
     fn restage(&mut self, from: CallStage, to: CallStage) {

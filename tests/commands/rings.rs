@@ -94,3 +94,18 @@ fn stopping_the_callers_peer_stops_the_ring() {
     anas.fails(35, "ring_cancelled");
     ring(&mut bens, "cancelled");
 }
+
+#[test]
+fn a_ring_does_not_keep_a_peer_that_is_hanging_up() {
+    let [ana, ben, ..] = enrolled(ROSTER);
+    let cat = Device::new("Cat");
+    let (cats, ticket) = cat.call(&[]);
+    let (mut bens, address) = ben.up(&[]);
+    ben.ask(&["join", &ticket]);
+    bens.hears(&["Cat"]);
+    drop(cats);
+    bens.signal(Signal::SIGTERM);
+    bens.phase("leaving");
+    let _anas = ana.start(&["ring", "LOG-2", "--via", &address]);
+    assert_eq!(bens.exit(), 0);
+}
