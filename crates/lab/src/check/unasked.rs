@@ -15,6 +15,8 @@ use crate::report::Promise;
 
 /// A call that merges loses its quorum as its people move. One that had it this lately has chosen to.
 const LATELY: Micros = 500 * MS;
+/// How long a member goes on asking for seconds to a move.
+const SECONDING: Micros = 5 * SECOND;
 /// Whoever has been in reach for this long has been found by a search for the channel's calls.
 const IN_REACH: Micros = 2 * SECOND;
 
@@ -150,13 +152,22 @@ pub fn was_agreed<'a>(
     to: CallId,
     at: Micros,
 ) -> bool {
-    let had_quorum =
-        |at: Micros| case.world.time(at - LATELY..at, |it| it.peers[who].home == Some(from)) > 0;
+    let had_quorum = |who: CastIndex, at: Micros| {
+        case.world.time(at - LATELY..at, |it| it.peers[who].home == Some(from)) > 0
+    };
+    // A member may gather its seconds across splits, while its call's quorum makes the same choice.
+    let quorum_chose = |own: &Noted| {
+        case.cast.iter().enumerate().any(|(member, witness)| {
+            let lately = witness.notes_from(own.at - SECONDING).iter();
+            let mut lately = lately.take_while(|it| it.at <= own.at);
+            lately.any(|it| (it.call, it.note) == (from, own.note) && had_quorum(member, it.at))
+        })
+    };
     let ancestors = case.chain.last(to, at).into_iter().flat_map(|it| &it.view.charter.ancestors);
     let ways: Vec<_> = ancestors.map(|it| it.0).chain([to]).map(Note::Seconded).collect();
     let mut seconded = notes.into_iter().filter(|it| it.call == from && ways.contains(&it.note));
-    had_quorum(at)
-        || seconded.any(|it| had_quorum(it.at) || follows_majority(case, who, from, it.at))
+    had_quorum(who, at)
+        || seconded.any(|it| quorum_chose(it) || follows_majority(case, who, from, it.at))
 }
 
 /// Whether some members had left `call` by a move, and were a majority with those whom `who` reached.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use muster_membership::Content;
-use muster_node::{Action, Ending, EpochSecret, Event, Phase, Trace, View, ViewNumber};
+use muster_node::{Action, CallId, Ending, EpochSecret, Event, Phase, Trace, View, ViewNumber};
 
 use super::promises::{assert_breaks, split};
 use super::relatives::{RELATIVE, found_relative};
@@ -140,4 +140,19 @@ fn a_device_that_is_barred_later_owed_an_act_before() {
     story.expel(3200, 1, &[2, 3, 4]);
     story.commit(Change { barred: vec![1], ..change(3300, &[2, 3, 4], &[2, 3, 4]) });
     assert!(is_unasked(story, 1));
+}
+
+#[test]
+fn a_member_that_is_cut_off_may_go_where_its_calls_quorum_has_just_chosen_to() {
+    let follows = |other: PeerIndex, chosen: CallId, seconds: bool| {
+        let mut story = Story::new(5, 4000);
+        story.trace(2800, other, Trace::Seconded(chosen));
+        if seconds {
+            story.trace(3050, 1, Trace::Seconded(RELATIVE));
+        }
+        !is_unasked(seated_later(story, 1, 3100), 1)
+    };
+    assert!(follows(2, RELATIVE, true));
+    assert!(!follows(0, RELATIVE, true), "peer 0 has no quorum either");
+    assert!(!follows(2, CallId([8; 16]), true) && !follows(2, RELATIVE, false));
 }
