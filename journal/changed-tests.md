@@ -385,7 +385,7 @@ outside its newest view (2). Of `scenarios/`, only two comments changed.
 
 ### Changed by the reviewer
 
-Nobody else has judged these yet.
+[The next review](#a-review-of-the-reviewer-and-of-the-last-fixes) judges these.
 
 | Stricter | Test |
 | --- | --- |
@@ -408,3 +408,40 @@ Nobody else has judged these yet.
 | A member whom a closing released has no vote in the closed call | It has forgotten the call | `lab_released_member` |
 | The lab hands over only the ticket that was asked for, and no old ticket for another call | It made people hang up on their own call, and swap for ever | `lab_hangs_up` |
 | A seat is not unasked if it was requested while the device held that call or none, or seconded before it was live in its own | Each gave a false alarm: seed 93005095, 659 s of churn on a channel, and three merges at once | |
+
+## A review of the reviewer, and of the last fixes
+
+Model-reviewed, by a model that wrote none of these. It read every test, scenario, rule and check that was changed from `546b7ba`
+to `5512243`, and ran no check with real processes. `scenarios/` is unchanged. "Sabotage" is a defence that was switched off for one run.
+
+| Made strict again | What was wrong | Now |
+| --- | --- | --- |
+| The last keepers' chain got 10 s after the heal, for 3 (`990cb93`) | No cause: it takes 2.3 s | 3 s |
+| The new test of a channel with no chain allowed 10 s to be told | By 1 it is 3 s. It takes 2.4 s | 3 s |
+| `split_and_restart` missed `merge_ms` with no mark | Nothing allows that miss | Marked, against the bound in its file |
+| A call that is entered and ended in one instant is not held (`bb66ce4`) | It was argued for somebody who had hung up, and granted to all | Only after a hang-up. Seed 74 passes |
+
+| The checker and the lab's people | Verdict | Shown by |
+| --- | --- | --- |
+| A seat that was asked for while free, or seconded before its call was live | **Right:** a request cannot be recalled | Tests in `check/tests/unasked.rs`: a later request, or a second with no quorum, still fails. So does CI's slice if regroups are no acts |
+| Any view of those 100 µs may be the speaker's newest (`6bc4dd3`) | **Right:** the record is no finer | A view of 5 ms still forbids its frame. With seated speakers sending to companions (sabotage), the slice fails on `secrecy` |
+| Nobody waits for a full disk that needs a seat (`9d320ed`) | **Right:** it cannot save the view | A seated member with a full disk must still hear a newcomer |
+| A rekey waits for an address | **Right** | It still fails if one member stayed put |
+| A speaker who knows a seat to be barred is outside `time` | **Looser than promise 5,** and listed as a limit | A bar that has no seat excuses nothing |
+| An eviction counts only for a seat in use, and in its voters' reach | **Stricter** as a rule, since none failed a run before. Looser as a figure | One who believes itself cut off still counts |
+| A pair whose old call seats only one; a member whom a closing released | **Right,** by 2, and since it has forgotten the call | Read |
+| Tickets for sleepers, returners and those put out of their own call; only the ticket that was asked for; Regroup when nobody has a chain | **More help,** each of which a person would give. The last follows from 1. A device with nobody at it gets none | Read |
+| Speakers count from each start (`696a234`) | **Stricter.** Four bytes of a frame now carry that start, and damage to them still breaks `integrity` | With lives ignored (sabotage), the test in `traps/moves.rs` has a gap of 996 ms |
+
+| Tests | Verdict |
+| --- | --- |
+| `teams_adrift` | **Within what 1 allows:** two seconds on each of two bounds, and no more. It passes on seeds 1 to 8. The changelog gives the cost |
+| `mic_pipe_squelch` left CI | **Looser, with cause:** it fails by chance, so it can bear no mark. The pipe and the encoder each have a test, and the encoder's open fault is marked. Nothing in CI plays the two together through `sox` |
+| Junk knocks are measured from a host's second | **As strict.** The last 500 must each cost just that. With no limit on tries (sabotage), it fails |
+| `no_chain` with real processes | As in the last review. It still allows 15 s for the offer, but the simulator now demands 3 s to be told |
+| An offer at a heal may also be one that stands | **Looser in its subject:** it no longer proves that an offer was withdrawn, since that flicker is mended. One that is withdrawn is still taken first, and the limit is the same |
+| Whoever remembers a bar waits for its seat before `talk` | **As strict.** Every assertion stands. A `talk` in the moment before the seat is no longer tried by chance |
+| `only_the_barred_finds_it` lacks one mover of its seed | New, so nothing was lost. But it once had a gap of 560 ms, which no fix was aimed at |
+| Marks that were removed in `found` and `checks/faults` | **Stricter.** No scenario's file changed. `camp_and_rest`, `first_word` and `cap_not_found_channel` pass on their nine seeds, and were seen to fail on about one other in eight |
+
+**Changed by this reviewer, after a seed failed, and judged by nobody else:** [a move that was seconded across two splits](bugs/move-seconded-across-splits.md).
