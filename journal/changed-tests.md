@@ -412,7 +412,7 @@ outside its newest view (2). Of `scenarios/`, only two comments changed.
 ## A review of the reviewer, and of the last fixes
 
 Model-reviewed, by a model that wrote none of these. It read every test, scenario, rule and check that was changed from `546b7ba`
-to `5512243`, and ran no check with real processes. `scenarios/` is unchanged. "Sabotage" is a defence that was switched off for one run.
+to `551e6d9`, and ran no check with real processes. `scenarios/` is unchanged. "Sabotage" is a defence that was switched off for one run.
 
 | Made strict again | What was wrong | Now |
 | --- | --- | --- |
