@@ -80,3 +80,17 @@ fn a_member_who_restarts_again_after_a_closing_is_heard_as_soon_as_it_is_seated(
     call.make("2", "restart").advance(300).listen().advance(4_000);
     assert!(call.longest_gap("0-2") < 500, "{} ms", call.longest_gap("0-2"));
 }
+
+/// The checker leaves such pairs out of `time`, so the gap is measured here. Only peer 23 reaches both sides.
+#[test]
+fn two_sides_that_one_member_bridges_on_slow_links_lose_at_most_500_ms() {
+    let settings = "network = { delay_ms = 70, jitter_ms = 25, loss_percent = 1 }";
+    let mut call = Incident::by_hand_with(24, settings);
+    let ticket = call.start(0, false);
+    call.join("1-23", &ticket).becomes_call_of("0-23", 10_000).advance(2_000);
+    assert!(call.listen().advance(1_000).longest_gap("0-23") <= 500, "before the split");
+    let gap = call.listen().split(&["0-9", "10-22"]).advance(5_000).longest_gap("0-23");
+    muster_known::issue("A bridge is found late", "a gap of", || {
+        assert!(gap <= 500, "a gap of {gap} ms");
+    });
+}
