@@ -16,4 +16,5 @@ all taken.
 
 **What that fix broke,** as the tester who tried to break it found. A title such as `Incident:,INC-2027-014` looked like a code,
 and a row with a space after every comma looked like a name that was cut. Now a row above the header is a person's if it has a
-channel, or a callsign of the shape of one below. A cut name is one after which only the next cell begins with a space.
+channel, or a callsign of the shape of one below. A name is cut if the next cell begins with a space, and two of these hold: there is a cell too many,
+the callsign has no digit, and the cell after that begins with no space.

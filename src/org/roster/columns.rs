@@ -180,11 +180,14 @@ impl Columns {
         let titles = Self::of(self.delimiter, row);
         let is_title = |at| titles.columns[..2].iter().any(|it| it.contains(&at));
         // "Lee, Sam" pushes the other cells along, and the last may be empty or left out.
-        let is_name_cut = (row.cells.len() > width
-            || name + 1 == callsign && !row.cell(callsign).contains(char::is_numeric))
-            && row.cell(name + 1).starts_with(' ')
+        let signs = [
+            row.cells.len() > width,
+            name + 1 == callsign && !row.cell(callsign).contains(char::is_numeric),
+            !row.cell(name + 2).starts_with(' '),
+        ];
+        let is_name_cut = row.cell(name + 1).starts_with(' ')
             && is_filled(&(name + 2))
-            && !row.cell(name + 2).starts_with(' ');
+            && signs.iter().filter(|it| **it).count() > 1;
         let is_joined_by = |mark: &u8| {
             let rest = row.cell(0).split(char::from(*mark)).skip(1);
             *mark != self.delimiter

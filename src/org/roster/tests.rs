@@ -64,6 +64,7 @@ fn a_bad_row_is_named_with_its_cause() {
         ("Bo,B1,Err:502", "a spreadsheet's error"),
         ("Lee, Sam,S1", "more cells than the header"),
         ("Bo; B1; MED,OPS", "parted by another mark"),
+        ("Lee, Sam, S1,", "more cells than the header"),
         ("#NAME?,B1,LOG", "a spreadsheet's error"),
         ("Callsign,Name,Channels", "other columns than row 3"),
         ("Bo,B1,N/A", "a channel or none"),
