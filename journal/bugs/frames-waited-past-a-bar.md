@@ -10,4 +10,5 @@
 
 **Test.** `bar_while_frames_wait` in `found`. It costs one look at the seats for each key.
 
-**What remains.** By reading, such frames could still be multicast to the other members, which a barred device that has a seat can open. Media should drop them. No test shows that.
+**Multicast.** By reading, such frames could still be multicast, which a barred device that has a seat can open. They are now dropped
+at that key. `frames_that_wait_for_a_key_are_not_sent_once_the_microphone_is_withheld` tests the dropping, but no test shows the leak from end to end.
