@@ -16,6 +16,7 @@ const BRISK: Duration = Duration::from_millis(50);
 /// A call that has just seated its second member has no majority until it hears from them. Those who
 /// wait on its channel must not be advised to open another.
 const SETTLING: Duration = Duration::from_secs(1);
+const REFUSED: &str = "its disk refuses the call's record";
 
 impl Session {
     /// Acts on every deadline, and ends the session if nothing is left to stay for.
@@ -42,7 +43,7 @@ impl Session {
         for (call, mut sink) in self.audience.take_leavers() {
             // A leave that the members have not recorded lives only in the call's record.
             match statuses.iter().any(|status| status.call == call && !status.writable) {
-                true => _ = sink.send(unsaved("its disk refuses the call's record")),
+                true => _ = sink.send(Report::Error(unsaved(REFUSED))),
                 false => fail_unless_kept(cx, sink),
             }
         }
@@ -55,6 +56,7 @@ impl Session {
         if done && !cx.peer.is_saving() {
             // A join that failed must not cost the person the calls that were saved.
             if self.failure.is_none() {
+                self.failure = statuses.iter().any(|it| !it.writable).then(|| unsaved(REFUSED));
                 self.hang_up_all(cx);
             }
             let _audience = std::mem::take(&mut self.audience);

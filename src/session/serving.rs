@@ -157,13 +157,13 @@ impl Session {
 pub(super) fn fail_unless_kept(cx: &mut Context, mut sink: Subscriber) {
     cx.once_kept(move |result| {
         if let Err(error) = result {
-            sink.send(unsaved(error));
+            sink.send(Report::Error(unsaved(error)));
         }
     });
 }
 
-pub(super) fn unsaved(cause: impl std::fmt::Display) -> Report {
-    Report::Error(Reason::BadHome.because(format!(
+pub(super) fn unsaved(cause: impl std::fmt::Display) -> Failure {
+    Reason::BadHome.because(format!(
         "the running peer has done that, but cannot save it yet, and a restart would undo it: {cause}"
-    )))
+    ))
 }

@@ -257,3 +257,16 @@ fn a_signal_s_hang_up_waits_for_a_slow_disk_and_fails_on_one_that_has_stalled() 
         }
     }
 }
+
+#[test]
+fn a_signal_s_hang_up_that_neither_the_members_nor_the_disk_have_taken_fails() {
+    let devices = ["Ann", "Bob"].map(Device::new);
+    let processes = crate::support::call_of(&devices);
+    let call = devices[1].ask(&["status"])["calls"][0]["call"].as_str().unwrap().to_owned();
+    drop(processes);
+    fs::create_dir(devices[1].home.join(format!("calls/{call}.call.new"))).unwrap();
+    let mut bobs = devices[1].start(&["join"]);
+    bobs.next("started");
+    bobs.signal(Signal::SIGTERM);
+    assert!(bobs.fails(23, "bad_home").contains("cannot save"));
+}
