@@ -4,7 +4,7 @@ found! {
     stalls_mute_a_call;
     false_hold;
     false_hold_1;
-    false_hold_2: "Talkers are held for no reason", "breaks time";
+    false_hold_2;
     false_cap;
     co_movers_1;
     co_movers_2;
