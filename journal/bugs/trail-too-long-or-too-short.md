@@ -20,4 +20,19 @@ A debug build now panics on a message that is too long. An answer to a fetch cou
 
 **Cost.** A round trip for each further message, and for each 128 views before a call's last 56 kB. Up to 8 MB more of memory and disk.
 
-**Not done.** Only the last 56 kB of a closed call are handed on. The earlier pages go with the last signer.
+## A signer who had joined late handed on too little
+
+**Found by** the tester who tried to break the fixes of stuck calls.
+
+**How it showed.** The majority was replaced, closed, and was replaced again, all in under 20 views. The minority stayed apart for good, and was never told.
+
+**Cause.** A signer made its stretch from its own history, which begins at its join. The steps before were only in the archive, and went with it.
+And a stranger's trail that never came was not reported.
+
+**Fix.** The stretch is filled from the archive, up to its 56 kB. If a stranger with a quorum promises a trail and none leads there, the person is told to get a ticket.
+
+**Tests.** `a_minority_follows_a_closing_though_the_majority_was_replaced_before_and_after_it`, `a_minority_whom_no_trail_reaches_is_told_to_get_a_ticket`.
+
+**Cost.** A stranger's word can make a member that is cut off show that advice. It moves nobody.
+
+**Not done.** Only the last 56 kB of a closed call are handed on, and only as much as that signer held. The earlier pages go with the last signer, and then it takes a ticket.

@@ -201,3 +201,50 @@ fn on_a_channel_one_regroup_brings_back_somebody_for_whom_nobody_has_a_chain() {
         site.becomes_call_of(&all, 3_000);
     }
 }
+
+/// Peers 3 and 4 are cut off. For each `t` in `plan` the most senior of the other three is replaced,
+/// and for each `c` they restart and close. Gives the last three.
+fn apart_through(call: &mut Incident, plan: &str) -> String {
+    call.split(&["0-2,5-14", "3,4"]).becomes_call_of("0-2", 4_000);
+    let (mut members, mut spare) = (vec![0, 1, 2], 5..);
+    for step in plan.chars() {
+        if step == 't' {
+            let (ticket, newcomer) = (call.invite(members[2]), spare.next().unwrap());
+            members.push(newcomer);
+            call.join(&newcomer.to_string(), &ticket).becomes_call_of(&list(&members), 2_000);
+            let senior = members.remove(0);
+            call.advance(2_000).command(senior, |peer, now, id| peer.leave(now, id)).unwrap();
+        } else {
+            call.restart(&list(&members), "intact");
+        }
+        call.becomes_call_of(&list(&members), 3_000).advance(2_000);
+    }
+    list(&members)
+}
+
+#[test]
+fn a_minority_follows_a_closing_though_the_majority_was_replaced_before_and_after_it() {
+    for plan in ["tttcttt", "ttcttt", "tcttt", "tttctttcttt"] {
+        let mut call = call_by_hand(5);
+        let rest = apart_through(&mut call, plan);
+        call.heal().becomes_call_of(&format!("3,4,{rest}"), 10_000);
+    }
+}
+
+/// The steps since the split are more than a trail holds, and the earlier ones went with the signers.
+#[test]
+fn a_minority_whom_no_trail_reaches_is_told_to_get_a_ticket() {
+    let mut call = call_by_hand(5);
+    call.split(&["0-2,5-14", "3,4"]).becomes_call_of("0-2", 4_000);
+    churn_views(&mut call, 0, 400);
+    let rest = apart_through(&mut call, "cttt");
+    let mut untold = vec![3, 4];
+    call.heal().within(15_000, |call| {
+        for (peer, event) in call.take_events() {
+            untold.retain(|it| *it != peer || !matches!(event, Event::Refused(Refusal::Apart)));
+        }
+        untold.is_empty()
+    });
+    let ticket = call.invite(7);
+    call.join("3,4", &ticket).becomes_call_of(&format!("3,4,{rest}"), 5_000);
+}

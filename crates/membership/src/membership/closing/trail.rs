@@ -40,7 +40,7 @@ impl Membership {
     /// Gives `heir` our trail, and the way on from the `closed` view that `deed` makes.
     pub(super) fn leave_trail(&self, heir: &mut Self, closed: &View, deed: SignedClosing) {
         let Some(history) = &self.history else { return };
-        let stretch = Stretch::new(history, closed, deed);
+        let stretch = Stretch::new(history, &self.keeper.archive, closed, deed);
         heir.keeper.archive.inherit(&self.keeper.archive, self.call, stretch.after);
         let mut trail: Trail = self.notes.trail.iter().cloned().chain([stretch]).collect();
         trail.drain(..trail.len().saturating_sub(MAX_ANCESTORS));
