@@ -64,6 +64,12 @@ impl Auditor {
         })
     }
 
+    /// Follows a link that comes after a lost one, for which it brings a `spare`.
+    pub fn bridge(&mut self, version: u32, spare: &[u8], link: &[u8]) -> Option<LinkFacts> {
+        self.last = Some(ChainLink::follow_spare(self.last.as_deref(), spare)?);
+        self.follow(version, link, true).ok()
+    }
+
     fn follow_v1(&mut self, link: &[u8], verify: bool) -> Result<LinkFacts, Flaw> {
         let found = v1::Finding::of(self.last_of_v1.as_ref(), link, verify);
         let v1::Finding { view, voters, fates } = found.map_err(|flaw| match flaw {

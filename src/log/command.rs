@@ -59,6 +59,12 @@ impl LogCommand {
             lines.retain(|line| calls.contains(&line.call));
         }
         let stories = tell(&lines, self.verify);
+        for line in lines.iter_mut().filter(|_| self.export) {
+            // An export has no checks to tell where one would be needed.
+            if let LogEntry::Link { spare, .. } = &mut line.entry {
+                *spare = None;
+            }
+        }
         let flaws = stories.iter().filter_map(|(call, story)| {
             Some(format!("{}: {}", tag(&story.name, call), story.flaw.as_ref()?))
         });

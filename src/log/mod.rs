@@ -37,7 +37,12 @@ struct LogLine {
 #[serde(tag = "entry", rename_all = "snake_case")]
 enum LogEntry {
     /// A [`muster_node::ChainLink`], in base64.
-    Link { link: String },
+    Link {
+        link: String,
+        /// That of the call's link before, so that one damaged line breaks no chain.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        spare: Option<String>,
+    },
     /// A member has shown this, and the device has found it good.
     Card { credential: muster_node::Credential },
     /// The device holds this notice about somebody in the call.

@@ -107,11 +107,17 @@ impl Story {
     pub fn read(&mut self, place: usize, line: &LogLine, verify: bool) {
         self.place = place;
         let row = match &line.entry {
-            LogEntry::Link { link } => {
-                let bytes = BASE64.decode(link.as_bytes()).unwrap_or_default();
+            LogEntry::Link { link, spare } => {
+                let decode = |text: &str| BASE64.decode(text.as_bytes()).unwrap_or_default();
+                let bytes = decode(link);
                 // Only its signatures tell whether a step is the next, or the lost line was.
                 let after_gap = std::mem::replace(&mut self.gaps, line.gaps) != line.gaps;
-                return match self.chain.follow(line.version, &bytes, verify || after_gap) {
+                let found = self.chain.follow(line.version, &bytes, verify || after_gap);
+                let found = found.or_else(|flaw| {
+                    let spare = spare.as_deref().filter(|_| after_gap).ok_or(flaw)?;
+                    self.chain.bridge(line.version, &decode(spare), &bytes).ok_or(flaw)
+                });
+                return match found {
                     Ok(finding) => self.take(line, finding),
                     Err(flaw) => {
                         self.unread += 1;

@@ -19,7 +19,7 @@ use crate::sound::lock;
 const SYNC_WITHIN: Duration = Duration::from_secs(3);
 /// The bytes that may wait for a disk that fails. More is lost.
 const MAX_UNWRITTEN: usize = 4 << 20;
-/// Every so many views one is written whole. Steps cannot be read past a damaged one until then.
+/// Every so many views one is written whole. Steps cannot be read past two damaged ones until then.
 const WHOLE_EVERY: u32 = 16;
 
 pub struct LogNote(pub Timestamp, pub CallId, pub LogNews);
@@ -57,6 +57,8 @@ pub struct LogWriter {
     talking: Option<String>,
     /// The last view of each call that goes on.
     views: BTreeMap<CallId, Arc<View>>,
+    /// That of the link that led there.
+    spares: BTreeMap<CallId, Vec<u8>>,
     papers: BTreeMap<(CallId, DeviceId, Paper), LogEntry>,
     /// Why the last try to save failed.
     trouble: Arc<Mutex<Option<String>>>,
@@ -72,6 +74,7 @@ impl LogWriter {
             sync_failed: false,
             talking: None,
             views: BTreeMap::new(),
+            spares: BTreeMap::new(),
             papers: BTreeMap::new(),
             trouble,
         }
@@ -129,7 +132,7 @@ impl LogWriter {
             if let Some(Err(error)) = self.tail.take().as_ref().map(OpenLog::sync) {
                 *lock(&self.trouble) = Some(error.to_string());
             }
-            let bases = self.views.iter().map(|(of, it)| (*of, link(ChainLink::base(it.clone()))));
+            let bases = self.views.iter().map(|(of, it)| (*of, whole(it)));
             let papers = self.papers.iter().map(|((of, ..), paper)| (*of, paper.clone()));
             self.unwritten = bases.chain(papers).map(|(of, it)| line(time, of, it)).collect();
             self.repeated = self.unwritten.len();
@@ -143,8 +146,9 @@ impl LogWriter {
                 self.papers.retain(|(of, device, _), _| *of != call || is_seated(*device));
                 let last = self.views.insert(call, passage.view.clone());
                 let is_due = passage.view.number.0.is_multiple_of(WHOLE_EVERY);
-                let whole = is_due.then(|| ChainLink::base(passage.view.clone()));
-                passage.links(last.as_deref()).into_iter().chain(whole).map(link).collect()
+                let links = passage.links(last.as_deref()).into_iter();
+                let links = links.map(|it| link(&it, self.spares.insert(call, it.spare())));
+                links.chain(is_due.then(|| whole(&passage.view))).collect()
             }
             LogNews::Paper(device, kind, paper) => {
                 self.papers.insert((call, device, kind), paper.clone());
@@ -152,6 +156,7 @@ impl LogWriter {
             }
             LogNews::Entry(LogEntry::Ended) => {
                 self.papers.retain(|(of, ..), _| *of != call);
+                self.spares.remove(&call);
                 Vec::from_iter(self.views.remove(&call).map(|_| LogEntry::Ended))
             }
             // A join that came to nothing is no part of any call's story.
@@ -201,8 +206,15 @@ fn line(time: Timestamp, call: CallId, entry: LogEntry) -> String {
     files::stored(&LogLine { time, call: call.to_string(), entry, version: VERSION, gaps: 0 })
 }
 
-fn link(link: ChainLink) -> LogEntry {
-    LogEntry::Link { link: BASE64.encode(&link.encode()) }
+fn link(link: &ChainLink, spare: Option<Vec<u8>>) -> LogEntry {
+    LogEntry::Link {
+        link: BASE64.encode(&link.encode()),
+        spare: spare.map(|it| BASE64.encode(&it)),
+    }
+}
+
+fn whole(view: &Arc<View>) -> LogEntry {
+    link(&ChainLink::base(view.clone()), None)
 }
 
 #[cfg(test)]

@@ -260,8 +260,8 @@ fn the_log_names_somebody_who_left_before_it_began_and_was_expelled() {
     assert_eq!(row["name"], "Gus");
 }
 
-#[test]
-fn a_damaged_step_makes_no_row_false_and_hides_only_those_up_to_the_next_whole_view() {
+/// The device of somebody who has logged 18 views. Bob leaves in the fifth.
+fn busy_log() -> Device {
     let devices = ["Ann", "Bob", "Cat", "Dan"].map(Device::new);
     let [mut ann, bob, cat, _dan] = call_of(&devices);
     bob.signal(Signal::SIGINT);
@@ -269,28 +269,57 @@ fn a_damaged_step_makes_no_row_false_and_hides_only_those_up_to_the_next_whole_v
     drop(cat);
     ann.view_of(&["Ann", "Dan"]);
     let ticket = devices[0].invite(&[]);
-    for _ in 0..6 {
-        let guest = Device::new("Guest");
+    for guest in ["Eve", "Fay", "Gus", "Hal", "Ivy", "Jo"].map(Device::new) {
         let mut visit = guest.join(&ticket);
         visit.signal(Signal::SIGINT);
         visit.exit();
     }
     ann.signal(Signal::SIGINT);
     ann.exit();
-    let changes = || {
-        let rows = rows(&devices[0], &[]).into_iter();
-        Vec::from_iter(rows.filter(|row| row["device"].is_string() && row["view"].is_u64()))
-    };
-    let mut expected = changes();
-    let path = devices[0].home.join("log/00000001.jsonl");
+    devices.into_iter().next().unwrap()
+}
+
+/// The rows that tell who came and went.
+fn changes(device: &Device) -> Vec<Value> {
+    let rows = rows(device, &[]).into_iter();
+    rows.filter(|row| row["device"].is_string() && row["view"].is_u64()).collect()
+}
+
+/// The changes that are shown while the lines of these `views` are damaged, and the error.
+fn changes_without(device: &Device, views: &[usize]) -> (Vec<Value>, String) {
+    let path = device.home.join("log/00000001.jsonl");
     let text = fs::read_to_string(&path).unwrap();
-    let bobs_leaving =
-        text.lines().filter(|line| line.contains(r#""entry":"link""#)).nth(4).unwrap();
-    fs::write(&path, text.replace(bobs_leaving, &bobs_leaving.replace("link", "limk"))).unwrap();
+    let links = Vec::from_iter(text.lines().filter(|line| line.contains(r#""entry":"link""#)));
+    let damage = |text: String, view: &usize| {
+        text.replace(links[view - 1], &links[view - 1].replace("link", "limk"))
+    };
+    fs::write(&path, views.iter().fold(text.clone(), damage)).unwrap();
+    let shown = (changes(device), device.run(&["log"]).fails(50, "bad_log").to_owned());
+    device.run(&["log", "--verify"]).fails(50, "bad_log");
+    fs::write(&path, text).unwrap();
+    shown
+}
+
+#[test]
+fn a_damaged_line_hides_no_change_but_its_own() {
+    let ann = busy_log();
+    let all = changes(&ann);
+    for views in [&[1][..], &[2], &[5], &[6], &[5, 7], &[15]] {
+        let is_spared = |row: &&Value| !views.iter().any(|view| row["view"] == *view);
+        let expected = Vec::from_iter(all.iter().filter(is_spared).cloned());
+        assert_eq!(changes_without(&ann, views).0, expected, "{views:?}");
+    }
+}
+
+#[test]
+fn two_damaged_steps_make_no_row_false_and_hide_only_those_up_to_the_next_whole_view() {
+    let ann = busy_log();
+    let mut expected = changes(&ann);
     expected.retain(|row| !(5..=16).contains(&row["view"].as_u64().unwrap()));
-    assert_eq!(changes(), expected);
+    let (shown, error) = changes_without(&ann, &[5, 6]);
+    assert_eq!(shown, expected);
     assert!(expected.len() >= 5);
-    assert!(devices[0].run(&["log"]).fails(50, "bad_log").ends_with("not shown: 11"));
+    assert!(error.ends_with("not shown: 10"), "{error}");
 }
 
 #[test]

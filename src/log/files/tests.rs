@@ -1,7 +1,7 @@
 use super::*;
 
 fn line(number: usize) -> LogLine {
-    let entry = LogEntry::Link { link: "A".repeat(100_000) };
+    let entry = LogEntry::Link { link: "A".repeat(100_000), spare: None };
     LogLine {
         time: jiff::Timestamp::UNIX_EPOCH,
         call: number.to_string(),
