@@ -11,8 +11,13 @@ overtake each other.
 **Fix.** `Talk` notes when its target last changed, and older sound goes to nobody. Sound can also overtake a release, so a stall of over
 0.25 s counts as a change.
 
-**Tests.** `web/tests/stall.test.js`, and the last three in `talking.rs`.
+A pipe's sound goes by its arrival too, because a source that writes whole messages seems for ever behind. What arrives after the change goes to the
+new call, unless a stall of the peer ended less than a second before.
 
-**Cost.** What is said during such a stall is lost, and so are the first few hundredths of a second of a press. A pipe's sound counts as old
-for only 2.5 s after a change, because a source that writes whole messages seems for ever behind. Such a message loses its start if it comes
-that soon, and after a longer stall the rest of a live backlog does go to the new call.
+**Tests.** `web/tests/stall.test.js`, and the last five in `talking.rs`.
+
+**Cost.** What is said during such a stall is lost, and so are the first few hundredths of a second of a press. What a pipe's source itself holds back
+across a change, such as part of a lump, goes to the new call.
+
+**Failed try.** Counting a pipe's sound as old for 2.5 s after a change. The backlog of a longer stall reached the new call, and a short message that
+followed `muster talk` was lost whole, which the tester who tried to break the fixes of the session found.

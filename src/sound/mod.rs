@@ -10,6 +10,7 @@ mod pipes;
 mod recording;
 mod speaking;
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -243,12 +244,17 @@ impl Sound {
 
     /// Takes a block of which nothing is from before `captured`.
     fn capture(&self, captured: Time, block: &Block) {
-        self.captured_at.store(muster_node::now().as_micros(), Ordering::Relaxed);
-        self.encode(captured, block);
+        self.capture_within(captured..muster_node::now(), block);
     }
 
-    fn encode(&self, captured: Time, block: &Block) {
-        let call = self.talk().target_of(captured);
+    /// The same, for one that has waited here since the end of `span`.
+    fn capture_within(&self, span: Range<Time>, block: &Block) {
+        self.captured_at.store(muster_node::now().as_micros(), Ordering::Relaxed);
+        self.encode(span, block);
+    }
+
+    fn encode(&self, Range { start: captured, end: arrived }: Range<Time>, block: &Block) {
+        let call = self.talk().target_of(captured, arrived);
         // Held while posting, so that frames stay in order when the source changes.
         let mut mouth = lock(&self.mouth);
         mouth.cut(Time::from_micros(self.mark.load(Ordering::Relaxed)));

@@ -42,7 +42,7 @@ pub fn fill_in(sound: &Sound) {
     let mut pace = Ticker::new(BLOCK_TIME);
     while lock(&sound.fills_until).take_if(|until| now() >= *until).is_none() {
         if now() >= Time::from_micros(sound.captured_at.load(Ordering::Relaxed)) + PAUSE {
-            sound.encode(now(), &[0.0; BLOCK]);
+            sound.encode(now()..now(), &[0.0; BLOCK]);
         }
         pace.wait();
     }

@@ -156,14 +156,29 @@ fn a_newcomer_hears_nothing_that_waited_in_a_stalled_gateway() {
 
 #[test]
 fn what_waited_in_a_named_pipe_before_the_gateway_started_is_not_sent() {
-    let [radio, log] = ["Radio", "Log"].map(Device::new);
-    let mut recorder = Process::spawn(peer(&log, &["call", "--speaker", "out.wav"]));
-    let path = radio.home.with_file_name("fifo");
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("fifo");
     assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
-    let mut fifo = std::fs::File::options().read(true).write(true).open(&path).unwrap();
-    fifo.write_all(&pcm(tune(8_000).take(3 * 4_000))).unwrap();
+    let fifo = std::fs::File::options().read(true).write(true).open(&path).unwrap();
+    leftovers_are_not_sent(std::fs::File::open(&path).unwrap(), fifo);
+}
+
+#[test]
+fn what_waited_in_a_pipe_that_a_supervisor_keeps_is_not_sent() {
+    let (reader, writer) = std::io::pipe().unwrap();
+    leftovers_are_not_sent(reader, writer);
+}
+
+/// Three notes are said into a pipe before the recorder has its seat, and then a gateway starts on it.
+fn leftovers_are_not_sent(reader: impl Into<Stdio>, mut fifo: impl Write) {
+    let [radio, log] = ["Radio", "Log"].map(Device::new);
+    for block in pcm(tune(8_000).take(3 * 4_000)).chunks(160) {
+        std::thread::sleep(Duration::from_millis(10));
+        fifo.write_all(block).unwrap();
+    }
+    let mut recorder = Process::spawn(peer(&log, &["call", "--speaker", "out.wav"]));
     let mut command = peer(&radio, &["join", &recorder.ticket(), "--mic", "-", "--rate", "8000"]);
-    command.stdin(std::fs::File::open(&path).unwrap());
+    command.stdin(reader);
     let mut gateway = Process::spawn(command);
     gateway.view_of(&["Log", "Radio"]);
 

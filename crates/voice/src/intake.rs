@@ -5,6 +5,7 @@
 //! That holds through a stall at either end, and for what a source kept back while it paused.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use muster_link::{Time, ms};
@@ -24,9 +25,9 @@ const LATENCY: Duration = ms(30);
 
 /// Takes a pipe's blocks as fast as they come, and gives them out with their age.
 pub struct Intake {
-    /// Each with a time before which none of it was captured.
-    waiting: VecDeque<(Time, Block)>,
-    /// That time for the next block to arrive, but for [`LATENCY`].
+    /// Each with a time before which none of it was captured, and that of its arrival.
+    waiting: VecDeque<(Range<Time>, Block)>,
+    /// The first of those for the next block to arrive, but for [`LATENCY`].
     clock: Time,
     /// The arrivals that are not yet known to be on time.
     unsettled: VecDeque<Time>,
@@ -47,13 +48,18 @@ impl Intake {
 
     /// Takes a block that has just been read.
     pub fn push(&mut self, now: Time, block: Block) {
+        self.push_older(now, Duration::ZERO, block);
+    }
+
+    /// The same, for one whose source may have started `by` this much sooner than we were told.
+    pub fn push_older(&mut self, now: Time, by: Duration, block: Block) {
         if self.waiting.len() + HEADROOM >= CAPACITY {
             self.unsettled.clear();
             self.backlog = Backlog::default();
         } else {
             self.note_arrival(now);
         }
-        self.waiting.push_back((earlier(self.clock, LATENCY), block));
+        self.waiting.push_back((earlier(self.clock, by + LATENCY)..now, block));
         self.clock = self.clock + BLOCK_TIME;
     }
 
@@ -69,8 +75,8 @@ impl Intake {
         self.unsettled.push_back(now);
     }
 
-    /// The block whose turn it is, and a time before which none of it was captured.
-    pub fn pop(&mut self) -> Option<(Time, Block)> {
+    /// The block whose turn it is, and the span in which it was captured. That ends with its arrival.
+    pub fn pop(&mut self) -> Option<(Range<Time>, Block)> {
         std::iter::from_fn(|| self.waiting.pop_front()).find(|(_, it)| !self.backlog.drops(it))
     }
 }

@@ -10,6 +10,8 @@ pub const PRESS_LIMIT: Duration = ms(60_000);
 const ASLEEP: Duration = ms(2_500);
 /// A longer time without one means a stall, through which a gesture may be waiting to be read.
 const STALLED: Duration = ms(250);
+/// How soon after a stall all that has waited in a pipe has been read.
+const DRAINED: Duration = ms(1_000);
 
 /// The talk state, which every screen drives. It starts muted, and is never saved.
 #[derive(Debug, Default)]
@@ -26,6 +28,10 @@ pub struct Talk {
     last_target: Option<CallId>,
     /// Older sound may have been meant for another call, or for none.
     settled_at: Time,
+    /// When a pipe had given up all that waited in it through the last stall.
+    drained_at: Time,
+    /// What a pipe brings from then on was written since the target last changed.
+    fresh_from: Time,
 }
 
 /// Whether the microphone is live, and why.
@@ -134,10 +140,15 @@ impl Talk {
         if overdue || now - self.ticked_at > ASLEEP {
             self.mute();
         }
-        if now - self.ticked_at > STALLED && self.microphone != Microphone::Unattended {
+        let has_stalled = now - self.ticked_at > STALLED;
+        if has_stalled && self.ticked_at > Time::default() {
+            self.drained_at = now + DRAINED;
+        }
+        if has_stalled && self.microphone != Microphone::Unattended {
             self.settled_at = now;
         } else if self.last_target != self.target() {
             self.settled_at = self.ticked_at;
+            self.fresh_from = self.ticked_at.max(self.drained_at);
         }
         (self.ticked_at, self.last_target) = (now, self.target());
         self.microphone != before
@@ -148,14 +159,13 @@ impl Talk {
         self.selected.filter(|_| !matches!(self.microphone, Microphone::Muted | Microphone::Stuck))
     }
 
-    /// The call that hears sound which was `captured` no earlier than this. Sound waits in other
-    /// queues than the gestures do, so either can overtake the other.
+    /// The call that hears sound which was `captured` no earlier than this, and has since `arrived`.
+    /// Sound waits in other queues than the gestures do, so either can overtake the other.
     ///
-    /// A pipe's sound counts as old only for a while: a source that writes whole messages seems
-    /// for ever behind.
-    pub fn target_of(&self, captured: Time) -> Option<CallId> {
-        let is_excused =
-            self.microphone == Microphone::Unattended && self.ticked_at > self.settled_at + ASLEEP;
+    /// A source that writes whole messages seems for ever behind. So for a pipe's sound it is enough
+    /// that it came after the change, unless it may have waited in the pipe through a stall.
+    pub fn target_of(&self, captured: Time, arrived: Time) -> Option<CallId> {
+        let is_excused = self.microphone == Microphone::Unattended && arrived >= self.fresh_from;
         self.target().filter(|_| captured >= self.settled_at || is_excused)
     }
 

@@ -16,7 +16,7 @@ fn send(seconds: usize, mut writes: impl FnMut(usize) -> Vec<usize>) -> Vec<(usi
         }
         if let Some((stamp, block)) = (now >= due).then(|| intake.pop()).flatten() {
             let captured = block[0] as usize;
-            assert!(stamp <= at(captured), "sound of {captured} ms passes for {stamp:?}");
+            assert!(stamp.start <= at(captured), "sound of {captured} ms passes for {stamp:?}");
             sent.push((captured - START, (now + START).saturating_sub(captured)));
             due = now + 10;
         }
@@ -77,6 +77,6 @@ fn a_recording_is_sent_whole_and_counts_as_said_when_its_turn_comes() {
             intake.push(at(now), [0.0; BLOCK]);
             left -= 1;
         }
-        assert_eq!(intake.pop().unwrap().0, at(now - 30));
+        assert_eq!(intake.pop().unwrap().0.start, at(now - 30));
     }
 }

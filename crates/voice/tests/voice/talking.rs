@@ -1,5 +1,5 @@
 use muster_link::{CallId, Time};
-use muster_voice::{BLOCK, FRAME, FRAME_BYTES, Microphone, Mouth, Talk};
+use muster_voice::{BLOCK, FRAME, FRAME_BYTES, Intake, Microphone, Mouth, Talk};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -170,15 +170,15 @@ fn sound_that_a_gesture_has_overtaken_goes_to_nobody() {
     talk.tick(at(990));
     talk.press(at(1_000));
     talk.tick(at(1_010));
-    assert_eq!([990, 1_000].map(|ms| talk.target_of(at(ms))), [None, Some(OPS)]);
+    assert_eq!([990, 1_000].map(|ms| talk.target_of(at(ms), at(ms))), [None, Some(OPS)]);
     talk.release();
     talk.select(MEDICS);
     talk.press(at(1_100));
     talk.tick(at(1_110));
-    assert_eq!([1_090, 1_100].map(|ms| talk.target_of(at(ms))), [None, Some(MEDICS)]);
+    assert_eq!([1_090, 1_100].map(|ms| talk.target_of(at(ms), at(ms))), [None, Some(MEDICS)]);
     talk.follow(MEDICS, OPS);
     talk.tick(at(1_120));
-    assert_eq!(talk.target_of(at(1_100)), Some(OPS), "a regroup cuts no word");
+    assert_eq!(talk.target_of(at(1_100), at(1_120)), Some(OPS), "a regroup cuts no word");
 }
 
 #[test]
@@ -187,7 +187,7 @@ fn sound_that_may_have_overtaken_a_gesture_in_a_stall_goes_to_nobody() {
     talk.press(at(0));
     talk.tick(at(10));
     talk.tick(at(1_200));
-    assert_eq!([500, 1_200].map(|ms| talk.target_of(at(ms))), [None, Some(OPS)]);
+    assert_eq!([500, 1_200].map(|ms| talk.target_of(at(ms), at(ms))), [None, Some(OPS)]);
 }
 
 #[test]
@@ -196,10 +196,39 @@ fn a_pipe_s_backlog_stays_out_of_the_next_call_but_a_slow_clock_does_not_mute_it
     talk.set_calls(&[OPS, MEDICS]);
     talk.tick(at(0));
     talk.tick(at(1_000));
-    assert_eq!(talk.target_of(at(500)), Some(OPS));
+    assert_eq!(talk.target_of(at(500), at(1_000)), Some(OPS));
     talk.select(MEDICS);
     talk.tick(at(1_010));
-    assert_eq!(talk.target_of(at(500)), None);
+    assert_eq!(talk.target_of(at(500), at(990)), None);
     talk.tick(at(4_000));
-    assert_eq!(talk.target_of(at(510)), Some(MEDICS));
+    assert_eq!(talk.target_of(at(510), at(4_000)), Some(MEDICS));
+}
+
+#[test]
+fn none_of_the_backlog_of_a_long_stall_goes_to_a_call_that_was_chosen_meanwhile() {
+    let (mut talk, mut intake) = (Talk::unattended(), Intake::new(at(1_000)));
+    talk.set_calls(&[OPS, MEDICS]);
+    talk.tick(at(1_000));
+    talk.tick(at(9_000));
+    talk.select(MEDICS);
+    (0..800).for_each(|_| intake.push(at(9_005), [0.1; BLOCK]));
+    for turn in 0..800 {
+        talk.tick(at(9_010 + 10 * turn));
+        let (span, _) = intake.pop().unwrap();
+        assert_eq!(talk.target_of(span.start, span.end), None, "block {turn}");
+    }
+}
+
+#[test]
+fn a_message_that_is_written_just_after_its_call_is_chosen_goes_there_whole() {
+    let (mut talk, mut intake) = (Talk::unattended(), Intake::new(at(1_000)));
+    talk.set_calls(&[OPS, MEDICS]);
+    (1_000..=9_000).step_by(50).for_each(|ms| _ = talk.tick(at(ms)));
+    talk.select(MEDICS);
+    (0..200).for_each(|_| intake.push(at(9_005), [0.1; BLOCK]));
+    for turn in 0..200 {
+        talk.tick(at(9_010 + 10 * turn));
+        let (span, _) = intake.pop().unwrap();
+        assert_eq!(talk.target_of(span.start, span.end), Some(MEDICS), "block {turn}");
+    }
 }
