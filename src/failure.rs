@@ -78,6 +78,7 @@ impl From<Refusal> for Failure {
             Refusal::Revoked => Reason::Revoked,
             Refusal::Denied => Reason::Denied,
             Refusal::Twin => Reason::Twin,
+            Refusal::FullDisk => Reason::NotPossible,
         };
         reason.because(refusal)
     }

@@ -9,9 +9,10 @@ members showed three yeses of three, and nothing happened.
 so a new leader could lack one that the others held.
 
 **Fix.** At a closing or a move each member signs its answers again. Whoever still holds a majority of yeses when its own answer
-is next due sends them all to the leader.
+is next due sends them all to the leader. And a member keeps its answers to open expulsions in its record, and gives them again after a restart.
 
-**Test.** `a_vote_to_expel_goes_on_after_a_closing`, `a_yes_that_only_its_giver_and_the_leader_have_forgotten_still_counts`.
+**Tests.** `a_vote_to_expel_goes_on_after_a_closing`, `a_yes_that_only_its_giver_and_the_leader_have_forgotten_still_counts`,
+`a_vote_to_expel_goes_on_though_all_who_have_answered_restart`, `a_vote_to_expel_that_has_failed_is_not_asked_again_after_a_restart`.
 
-**Cost.** One new message, which the last release ignores. If everybody who has answered restarts, the question is still lost,
-since answers are not saved.
+**Cost.** One new message, which the last release ignores, and one new item in the record. An answer and the end of its question each take a write,
+which a vote may have to wait behind. A restart gives the question five more minutes, and can bring back one that ended while the device was off.

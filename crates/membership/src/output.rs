@@ -185,6 +185,11 @@ pub enum Refusal {
         "the others are in a call of their own, and the two have expelled too many devices to merge: start a new call"
     )]
     TooManyBars,
+    /// A leave or an expulsion would leave too few who can save a vote. It is never sent.
+    #[error(
+        "a member's disk is full, so nobody else can leave or be expelled until it is freed or somebody joins"
+    )]
+    FullDisk,
 }
 
 /// Why a call ended for this peer.

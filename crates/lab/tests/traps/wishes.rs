@@ -1,6 +1,7 @@
 //! What people have asked for or decided is not forgotten on the way.
 
-use muster_node::Peer;
+use muster_lab::sim::Incident;
+use muster_node::{Event, Peer};
 
 use crate::{bars, call_by_hand, churn_views, move_to_expel};
 
@@ -40,7 +41,7 @@ fn a_yes_that_only_its_giver_and_the_leader_have_forgotten_still_counts() {
         call.becomes_call_of("0-4", 5_000);
     }
     call.advance(2_000);
-    let asked = |call: &mut muster_lab::sim::Incident, peer| call.status(peer).unwrap().polls.len();
+    let asked = |call: &mut Incident, peer| call.status(peer).unwrap().polls.len();
     assert_eq!([2, 3].map(|peer| asked(&mut call, peer)), [1, 1]);
     call.vote("2,3", true).within(5_000, |call| bars(call, 0, 4));
 }
@@ -72,10 +73,8 @@ fn a_cancelled_ticket_stays_so_when_the_record_no_longer_reaches_back_to_it() {
 
 #[test]
 fn whoever_the_people_have_voted_out_hears_nothing_while_a_full_disk_holds_that_up() {
-    let mut call = call_by_hand(3);
-    call.step("do = 'disk', who = '1', full = true");
-    churn_views(&mut call, 0, 1);
-    move_to_expel(call.advance(3_000), 0, 2);
+    let mut call = beside_a_full_disk();
+    move_to_expel(&mut call, 0, 2);
     call.vote("1", true).advance(3_000);
     assert!(call.all_hear("0,1") && !call.hears(2, 0) && !call.hears(2, 1));
     call.step("do = 'disk', who = '1', full = false").within(3_000, |call| bars(call, 0, 2));
@@ -93,4 +92,64 @@ fn a_ticket_outlives_any_number_of_regroups() {
         call.becomes_call_of("0,1", 5_000).advance(20_000);
     }
     call.join("2", &ticket).becomes_call_of("0-2", 3_000);
+}
+
+#[test]
+fn a_vote_to_expel_goes_on_though_all_who_have_answered_restart() {
+    let mut call = call_by_hand(5);
+    move_to_expel(&mut call, 0, 4);
+    call.vote("1", true).advance(500).make("0-4", "kill").restart("0-4", "intact");
+    call.becomes_call_of("0-4", 10_000).advance(2_000);
+    assert_eq!(call.status(2).unwrap().polls.len(), 1, "the question is lost");
+    call.vote("2", true).within(3_000, |call| bars(call, 0, 4));
+}
+
+#[test]
+fn a_vote_to_expel_that_has_failed_is_not_asked_again_after_a_restart() {
+    let mut call = call_by_hand(5);
+    move_to_expel(&mut call, 0, 4);
+    call.vote("1,2", false).advance(500).make("0-4", "kill").restart("0-4", "intact");
+    call.becomes_call_of("0-4", 10_000).advance(2_000);
+    assert!((0..5).all(|peer| call.status(peer).unwrap().polls.is_empty()));
+}
+
+/// A call of three, in which peer 1 has found its disk full.
+fn beside_a_full_disk() -> Incident {
+    let mut call = call_by_hand(3);
+    call.step("do = 'disk', who = '1', full = true");
+    churn_views(&mut call, 0, 1);
+    call.advance(3_000).take_events();
+    call
+}
+
+#[test]
+fn an_expulsion_with_its_majority_waits_for_a_full_disk_longer_than_a_question_lasts() {
+    let mut call = beside_a_full_disk();
+    move_to_expel(&mut call, 0, 2);
+    call.vote("1", true).advance(305_000);
+    assert!(call.all_hear("0,1") && !call.hears(2, 0) && !call.hears(2, 1));
+    call.step("do = 'disk', who = '1', full = false").within(3_000, |call| bars(call, 0, 2));
+}
+
+fn is_told_why(call: &mut Incident, peer: usize) -> bool {
+    call.take_events().iter().any(|it| it.0 == peer && matches!(it.1, Event::Refused(_)))
+}
+
+#[test]
+fn whoever_asks_for_an_expulsion_that_a_full_disk_holds_up_is_told() {
+    let mut call = beside_a_full_disk();
+    move_to_expel(&mut call, 0, 2);
+    call.vote("1", true).advance(5_000);
+    assert!(is_told_why(&mut call, 0), "nobody says why");
+    call.step("do = 'disk', who = '1', full = false").within(3_000, |call| bars(call, 0, 2));
+    assert_eq!(call.advance(500).status(0).unwrap().refusal, None);
+}
+
+#[test]
+fn whoever_hangs_up_and_is_held_up_by_a_full_disk_is_told() {
+    let mut call = beside_a_full_disk();
+    call.command(2, Peer::leave).unwrap();
+    assert!(is_told_why(call.advance(5_000), 2), "nobody says why");
+    call.step("do = 'disk', who = '1', full = false");
+    call.within(3_000, |call| call.calls(2).is_empty());
 }

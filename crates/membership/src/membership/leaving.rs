@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use muster_consensus::{Act, Objection, SignedAct};
-use muster_link::{Time, ms};
+use muster_link::{DeviceId, Time, ms};
 
 use super::Membership;
 use crate::message::Flag;
@@ -145,7 +145,9 @@ impl Membership {
             {
                 self.take_back_leave()
             }
-            (Intent::Rejoining, Some(_)) if self.is_indispensable() => self.take_back_leave(),
+            (Intent::Rejoining, Some(_)) if self.is_indispensable(&self.me.0) => {
+                self.take_back_leave()
+            }
             (_, Some(seat)) => {
                 let act = Act::Leave(seat.since);
                 if !self.notices.iter().any(|notice| notice.act == act) {
@@ -169,9 +171,23 @@ impl Membership {
         }
     }
 
-    /// Whether a full disk would leave the rest without a majority, so that no leave of ours is proposed.
-    fn is_indispensable(&self) -> bool {
-        let rest = self.presence.seats().iter().filter(|seat| seat.device != self.me.0);
+    /// Tells the person for as long as a full disk holds up our leave, or an expulsion.
+    pub(super) fn tell_of_full_disk(&mut self, view: &View) {
+        let is_due_to_go = |member: &DeviceId| match *member == self.me.0 {
+            true => !self.intent.wants_in(),
+            false => self.polls.condemns(view, member),
+        };
+        let mut members = view.seats.iter().map(|seat| &seat.device);
+        if members.any(|member| is_due_to_go(member) && self.is_indispensable(member)) {
+            self.refuse(Refusal::FullDisk);
+        } else {
+            self.refusal.take_if(|it| *it == Refusal::FullDisk);
+        }
+    }
+
+    /// Whether a full disk would leave the rest without a majority, so that `member` must stay.
+    fn is_indispensable(&self, member: &DeviceId) -> bool {
+        let rest = self.presence.seats().iter().filter(|seat| seat.device != *member);
         let full = rest.clone().filter(|seat| seat.in_touch && seat.status.is(Flag::Unwritable));
         let full = full.count();
         self.presence.is_quorate() && full > 0 && 2 * full >= rest.count()
