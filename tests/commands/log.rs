@@ -323,6 +323,16 @@ fn two_damaged_steps_make_no_row_false_and_hide_only_those_up_to_the_next_whole_
 }
 
 #[test]
+fn two_damaged_steps_hide_no_change_but_their_own() {
+    let ann = busy_log();
+    let expected = changes(&ann).len() - 2;
+    let shown = changes_without(&ann, &[5, 6]).0.len();
+    muster_known::issue("Two damaged steps hide more of the log", "changes are shown", || {
+        assert!(shown >= expected, "{shown} of {expected} changes are shown");
+    });
+}
+
+#[test]
 fn somebody_who_is_heard_after_a_regroup_is_shown_and_logged_in_the_call_that_seats_them() {
     let devices = ["Ann", "Bob", "Cat", "Dan"].map(Device::new);
     let [mut ann, _bob, cat, dan] = call_of(&devices);

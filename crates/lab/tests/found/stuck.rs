@@ -11,4 +11,7 @@ found! {
     no_address_2;
     moved_before_a_blackout;
     disk_stays_full;
+    no_seat_after_a_heal: "Calls stay stuck or apart", "breaks progress";
+    invalid_roll: "Calls stay stuck or apart", "breaks progress";
+    left_out_by_a_regroup: "Calls stay stuck or apart", "breaks progress";
 }
