@@ -222,6 +222,10 @@ impl Membership {
             return !self.round.campaign.is_under_way()
                 && (view.number.0 == 1 || waited > ms(150) + 2 * self.presence.round_trip());
         }
+        // Whoever is left alone in a rung call made this view, and hangs up before it could be asked.
+        if view.charter.rung && view.seats.len() == 1 {
+            return true;
+        }
         let seats = self.presence.seats();
         let vouches =
             |seat: &Reach| seat.status.view == view.number && seat.status.is(Flag::Settled);
