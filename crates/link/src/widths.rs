@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use crate::bucket::Bucket;
 use crate::slices::{NARROW, cut};
 use crate::{Hail, Random, Time, Transmit, is_media, ms};
 
@@ -21,7 +22,7 @@ const WIDE_PAUSE: Duration = ms(2_000);
 /// Fewer tests that leave a path narrow may be bad luck.
 const CONVINCING: u8 = 2;
 const MAX_PATHS: usize = 512;
-/// A new path's test takes so many long datagrams of media to earn, and so many tests may be saved up.
+/// A test for media's sake takes so many long datagrams of media to earn, and so many tests may be saved up.
 const PRICE: usize = 8;
 const MAX_SAVED: usize = 2;
 /// Paths that wait for that test are taken to be narrow for this long after another was. It is
@@ -37,9 +38,15 @@ const GONE: u8 = 3;
 pub struct Widths {
     paths: BTreeMap<SocketAddr, Width>,
     ready: VecDeque<Transmit>,
-    /// The new paths whose test has been earned, and the datagrams that count toward the next.
+    /// The paths whose test has been earned, and the datagrams that count toward the next.
     untested: Vec<SocketAddr>,
     credit: usize,
+    /// A mesh has as many paths as listeners, and each talker would test them all. So unless one has
+    /// just been found narrow, few are tested: on a guess, and for a listener who misses something.
+    guesses: Bucket<8, 1>,
+    complaints: Bucket<8, 4>,
+    /// When long media last went to each address, if lately.
+    long_at: BTreeMap<SocketAddr, Time>,
     /// When a path was last found narrow.
     narrow_at: Option<Time>,
 }
@@ -56,8 +63,6 @@ struct Width {
     unanswered: u8,
     /// Whether our multicast takes this path too.
     near: bool,
-    /// When long media last took it.
-    long_at: Option<Time>,
     rests_until: Time,
 }
 
@@ -76,13 +81,13 @@ impl Widths {
 
     /// Takes an address from [`Links::take_missed`](crate::Links::take_missed).
     pub fn handle_missed(&mut self, now: Time, to: SocketAddr) {
-        let was_long = |path: &&mut Width| path.long_at.is_some_and(|at| now - at < LATELY);
-        if let Some(path) = self.paths.get_mut(&to).filter(was_long) {
-            self.ready.extend(path.test(now, to));
+        let was_long = self.long_at.get(&to).is_some_and(|at| now - *at < LATELY);
+        if was_long && self.may_test(now, to) && self.complaints.take(now, 1) {
+            self.order_test(to);
         }
     }
 
-    /// The next address to which long media has begun to go, for [`Self::suspect`].
+    /// The next address whose path long media calls into question, for [`Self::suspect`].
     pub fn poll_untested(&mut self) -> Option<SocketAddr> {
         self.untested.pop()
     }
@@ -93,9 +98,7 @@ impl Widths {
         if bytes.len() <= NARROW {
             return Some(transmit);
         }
-        let seems_narrow = is_media(bytes)
-            && self.await_test(now, to)
-            && self.narrow_at.is_some_and(|at| now - at < ALIKE_FOR);
+        let seems_narrow = is_media(bytes) && self.await_test(now, to) && self.expects_narrow(now);
         let narrow = match to.ip().is_multicast() {
             true => self.paths.iter_mut().find(|(_, path)| path.near && path.narrow > 0),
             false => self.paths.range_mut(to..=to).find(|(_, path)| path.narrow > 0),
@@ -111,15 +114,29 @@ impl Widths {
     /// Counts a long datagram of media. Returns whether its path has yet to answer any test.
     fn await_test(&mut self, now: Time, to: SocketAddr) -> bool {
         self.credit = (self.credit + 1).min(MAX_SAVED * PRICE);
-        self.paths.entry(to).and_modify(|path| path.long_at = Some(now));
-        let path = self.paths.get(&to);
-        let is_new = path.is_none_or(|path| !path.has_answered);
-        let rests = path.is_some_and(|path| now < path.rests_until) || self.untested.contains(&to);
-        if is_new && !rests && self.credit >= PRICE {
-            self.credit -= PRICE;
-            self.untested.push(to);
+        if self.long_at.insert(to, now).is_none() {
+            self.long_at.retain(|_, at| now - *at < LATELY);
+        }
+        let is_new = self.paths.get(&to).is_none_or(|path| !path.has_answered);
+        let is_due = is_new && self.may_test(now, to);
+        if is_due && (self.expects_narrow(now) || self.guesses.take(now, 1)) {
+            self.order_test(to);
         }
         is_new
+    }
+
+    fn may_test(&self, now: Time, to: SocketAddr) -> bool {
+        let rests = self.paths.get(&to).is_some_and(|path| now < path.rests_until);
+        self.credit >= PRICE && !rests && !self.untested.contains(&to)
+    }
+
+    fn order_test(&mut self, to: SocketAddr) {
+        self.credit -= PRICE;
+        self.untested.push(to);
+    }
+
+    fn expects_narrow(&self, now: Time) -> bool {
+        self.narrow_at.is_some_and(|at| now - at < ALIKE_FOR)
     }
 
     /// Takes the reply to any hail.
@@ -147,18 +164,8 @@ impl Widths {
 
 impl Width {
     fn new(random: &mut Random) -> Self {
-        let (test, narrow, has_answered, unanswered, near, long_at, rests_until) =
-            Default::default();
-        Self {
-            secret: random.bytes(),
-            test,
-            narrow,
-            has_answered,
-            unanswered,
-            near,
-            long_at,
-            rests_until,
-        }
+        let (test, narrow, has_answered, unanswered, near, rests_until) = Default::default();
+        Self { secret: random.bytes(), test, narrow, has_answered, unanswered, near, rests_until }
     }
 
     /// The two hails, unless it is too soon. The long one is first, so its reply usually is too.
