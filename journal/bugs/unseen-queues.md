@@ -17,7 +17,7 @@ camp. Each answer to a question went to every member.
 - For a minute after any sign of a queue, bundles hold three frames, or four if it was long, a multicast needs six listeners, and one copy goes to those outside the camp.
 - Only the first answer to a question goes to everybody at once.
 
-**Tests.** `teams_no_multicast`, `teams_slow_multicast`, `camp_and_rest` and `radio_relay_search_split` in `found`, and those of `uplink/trips.rs`.
+**Tests.** `teams_slow_multicast` and `radio_relay_search_split` in `found`, and those of `uplink/trips.rs`.
 
 **Cost.** After a queue, or a route that has grown longer, frames wait up to 60 ms longer for a minute. Such a route also slows
 control for up to 2.4 s, and stops searches for a relay for 0.7 s.
@@ -38,7 +38,11 @@ excess. And a longer route stopped every answer to a knock, which cost a merge 3
 Full bundles after a wait in our own uplink overflowed a short queue there, and after a slightly longer route they delayed the
 first word past a heal. Such a wait no longer counts, and a short queue leaves bundles at three frames.
 
-**What is left.** The queue is seen a round trip after the burst that made it, which is too late for `backhaul_control` and
+The checks of streams that find a bridge early then brought the first overload of `teams_no_multicast` back, for 3 s. They now stop for a
+minute after any sign of a queue. Marks and word of waits, which took a fifth of the air, stop once a queue has stood for 300 ms with no cap found.
+Neither alone was enough, and a pace that slows as the queue stands was no help. Stopping at 200 ms mended all nine seeds, but gave `token_bucket` a gap of 540 ms.
+
+**What is left.** The first overload of `teams_no_multicast` still costs a gap on 3 seeds of 16. The queue is seen a round trip after the burst that made it, which is too late for `backhaul_control` and
 `radio_relay_search_move`. In `camp_returns` each returner still fetches its own copy. With no multicast, a large call can still
 fill its radio for seconds: after an expulsion, and when its leader is cut off as it proposes (`leader_cut_no_multicast`). There
 every promise carries the unfinished step, 2.4 KB, to each of several candidates, and each stand-in sends every member a bulletin.

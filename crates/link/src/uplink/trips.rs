@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use super::strain::Strain;
-use crate::timers::{DETOUR, FULL_QUEUE, SIGNAL_QUEUE};
+use crate::timers::{DETOUR, FULL_QUEUE, PASSING_QUEUE, SIGNAL_QUEUE};
 use crate::{Time, ms};
 
 /// A round trip that is this much longer than the quickest has met a queue. Under a cap, the second
@@ -47,6 +47,11 @@ impl Trips {
     /// The same, unless it has stood for so long that a link which is really cut must be tried again.
     pub fn young_queue(&self, now: Time) -> Duration {
         if self.queue.stood(now) < YOUNG { self.queue(now) } else { Duration::ZERO }
+    }
+
+    /// Whether there has been time to measure the queue. More of that would only keep it full.
+    pub fn is_known(&self, now: Time) -> bool {
+        self.queue.stood(now) > PASSING_QUEUE
     }
 
     /// Takes a round trip, however surprising, on the link whose quickest is `link`.
