@@ -14,7 +14,8 @@ taken to be like one just found narrow. A multicast is sliced while any path in 
 
 **Tests.** `narrow_camps` and `narrow_frames` in `found`; `narrow_multicast` and `long_mdns` in `checks/faults`.
 
-**Cost.** One hail of 1,232 bytes for each path that carries long media, and at most one for every eight such datagrams. One narrow
+**Cost.** One hail of 1,232 bytes for a path that carries long media, and at most one for every eight such datagrams. A large mesh
+tests [only some paths](checks-of-paths-fill-a-radio.md). One narrow
 member doubles the packets of its camp's long multicasts. Earlier releases already join slices, wherever they were addressed.
 
 **Failed try.** Testing on any complaint while anything long had left. Shards are long, so a crowded radio was sent long hails just when it was full.

@@ -29,7 +29,7 @@ Neither is spent on a shared radio, a capped uplink or after a queue, so a bridg
 passes for a queue, which stops the search. A talk that begins by multicast across a cut still loses its first second or two.
 
 **Failed tries.** Probing every listener with retries at each talk jammed a Wi-Fi without multicast, so that a call of 56 did not form. Now the question rides on
-the audio, and a large call waits 100 ms longer for the reply. Searching whenever a poor network was silent for 120 ms relayed a quarter of its links.
+the audio, and a talker [waits 100 ms longer](checks-of-paths-fill-a-radio.md) for the reply. Searching whenever a poor network was silent for 120 ms relayed a quarter of its links.
 
 **Beside it.** A relay now drops the media of others behind 60 ms of its own backlog. Before, it dropped its own voice (`relay_starves_own_voice`).
 And the median round trip of a listed member leaves out guests, who could have made every wait as long as they liked.

@@ -47,7 +47,8 @@ pub struct Widths {
     complaints: Bucket<8, 4>,
     /// When long media last went to each address, if lately.
     long_at: BTreeMap<SocketAddr, Time>,
-    /// When a path was last found narrow.
+    /// When a path was last found narrow, unless one has been found wide since. That may be the same
+    /// one, whose short hail had only overtaken the long.
     narrow_at: Option<Time>,
 }
 
@@ -145,6 +146,7 @@ impl Widths {
         (path.has_answered, path.unanswered) = (true, 0);
         if long == 1 {
             (path.narrow, path.test.1, path.rests_until) = (0, false, now + WIDE_PAUSE);
+            self.narrow_at = None;
         } else if path.test == (test, true) {
             (path.narrow, path.test.1) = (path.narrow.saturating_add(1), false);
             self.narrow_at = (path.narrow >= CONVINCING).then_some(now).or(self.narrow_at);
@@ -181,5 +183,49 @@ impl Width {
         let [a, b, c, d, e, f] = self.secret;
         let hail = |long| Hail([a, b, c, d, e, f, self.test.0, long]);
         vec![hail(1).send_long(to), hail(0).send(to)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::datagram::DatagramKind;
+
+    fn listener(index: u8) -> SocketAddr {
+        SocketAddr::from(([10, 0, 0, index], 4000))
+    }
+
+    fn bundle(to: SocketAddr) -> Transmit {
+        Transmit { to, bytes: vec![DatagramKind::Media as u8; NARROW + 1] }
+    }
+
+    #[test]
+    fn a_large_mesh_tests_few_of_its_paths_however_many_complain() {
+        let (mut widths, mut tests) = (Widths::default(), 0);
+        for now in (0..=10).map(|turn| Time::default() + ms(100 * turn)) {
+            for to in (0..80).map(listener) {
+                widths.fit(now, bundle(to));
+                widths.handle_missed(now, to);
+                tests += std::iter::from_fn(|| widths.poll_untested()).count();
+            }
+        }
+        assert!((8..=21).contains(&tests), "{tests} tests");
+    }
+
+    #[test]
+    fn a_long_hail_that_was_overtaken_leaves_other_paths_unsliced() {
+        let (mut widths, mut random) = (Widths::default(), Random::replayable([0; 32]));
+        let (to, now) = (listener(0), Time::default() + FIRST_PAUSE);
+        let reply = |widths: &mut Widths, at, long| {
+            let Width { secret: [a, b, c, d, e, f], test: (test, _), .. } = widths.paths[&to];
+            widths.handle_reply(at, Hail([a, b, c, d, e, f, test, long]));
+        };
+        for at in [Time::default(), now] {
+            widths.suspect(at, to, false, &mut random);
+            reply(&mut widths, at, 0);
+        }
+        assert!(widths.fit(now, bundle(listener(1))).is_none());
+        reply(&mut widths, now, 1);
+        assert!(widths.fit(now, bundle(listener(1))).is_some());
     }
 }
