@@ -17,10 +17,14 @@ with gaps of up to 5 s. So did most seeds of fourteen calls of five.
 Any wide path ends the guess that all are narrow. The guard knows every queue that the device has seen. A talk of any size waits 100 ms longer
 for its replies, unless a small call has just met a cut, and stops waiting when a queue shows.
 
-**Tests.** `large_no_multicast` and `teams_no_multicast` in `found`, and two in `widths.rs`. Over 30 s, calls of 60 and of 81 each keep every promise on
-ten seeds of ten. The last release does on nine and ten.
+**Tests.** `large_no_multicast` and `teams_no_multicast` in `found`, and two in `widths.rs`. Over 30 s, a call of 60 keeps every promise on
+ten seeds of ten, and one of 81 on nine, with one gap of 580 ms. The last release does on nine and ten.
 
 **Cost.** In a large mesh, one narrow path among wide ones is found only after its listener has complained, and waits its turn among other complaints.
 For a minute after any queue, a bridge is found as slowly as in the last release. A call of 81 still sends about 800 hails in 30 s.
+
+**Beside it.** With the wider guard `move_together` broke `time` on 3 seeds of 24: a round trip with one leg through a relay passed for a queue.
+Such a trip is now left out. Leaving out those that overlap a search's tries too, and not counting lost tries as loss, made a lone bridge
+quicker to find, but `token_bucket_deep`, `unlucky_beats` and `bar_while_frames_wait` then each failed on one seed.
 
 **Wrong guesses.** Seeking a relay to the absent was suspected, and needed no change. Testing on a complaint whenever any long media had left, to anybody, trebled the hails.

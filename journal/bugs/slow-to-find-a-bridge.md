@@ -25,8 +25,8 @@ The echoes showed in `no_address_2`, on one seed.
 **Cost.** A reply from each unicast listener at each talk. Up to four tries of every member in a row, and then one a second, for each device of a large call.
 Neither is spent on a shared radio, a capped uplink or after a queue, so a bridge is found there as slowly as before.
 
-**What remains.** At 70 to 95 ms each way, or when dozens talk, some gaps are still 0.5 to 3 s: a round trip with one leg through a relay
-passes for a queue, which stops the search. A talk that begins by multicast across a cut still loses its first second or two.
+**What remains.** At 70 to 95 ms each way, or when dozens talk, some gaps are still 0.5 to 3 s, as last measured while a round trip with one leg
+through a relay still passed for a queue. A talk that begins by multicast across a cut still loses its first second or two.
 
 **Failed tries.** Probing every listener with retries at each talk jammed a Wi-Fi without multicast, so that a call of 56 did not form. Now the question rides on
 the audio, and a talker [waits 100 ms longer](checks-of-paths-fill-a-radio.md) for the reply. Searching whenever a poor network was silent for 120 ms relayed a quarter of its links.
