@@ -10,7 +10,7 @@ Among fifty neighbours, multicast DNS packets had 1,459 bytes, against the manua
 short beacons that test it always passed. The multicast DNS library fills an Ethernet frame unless it is told otherwise.
 
 **Fix.** A path is tested when long media first takes it, and when a listener misses long media. Paths that wait for their test are
-taken to be like one just found narrow. A multicast is sliced while any path in the camp is narrow. The library is given the limit.
+taken to be narrow once two others have proved so, or one within the camp. A multicast is sliced while any path in the camp is narrow. The library is given the limit.
 
 **Tests.** `narrow_camps` and `narrow_frames` in `found`; `narrow_multicast` and `long_mdns` in `checks/faults`.
 

@@ -25,8 +25,8 @@ const MAX_PATHS: usize = 512;
 /// A test for media's sake takes so many long datagrams of media to earn, and so many tests may be saved up.
 const PRICE: usize = 8;
 const MAX_SAVED: usize = 2;
-/// Paths that wait for that test are taken to be narrow for this long after another was. It is
-/// mostly our own end that is.
+/// Paths that wait for that test are taken to be narrow for this long after another was, if our own end
+/// may be the cause.
 const ALIKE_FOR: Duration = ms(3_000);
 /// A listener's loss may be due to length for this long after long media has left.
 pub(crate) const LATELY: Duration = ms(1_000);
@@ -99,7 +99,10 @@ impl Widths {
         if bytes.len() <= NARROW {
             return Some(transmit);
         }
-        let seems_narrow = is_media(bytes) && self.await_test(now, to) && self.expects_narrow(now);
+        let seems_narrow = is_media(bytes)
+            && self.await_test(now, to)
+            && self.expects_narrow(now)
+            && self.is_own_end_suspect();
         let narrow = match to.ip().is_multicast() {
             true => self.paths.iter_mut().find(|(_, path)| path.near && path.narrow > 0),
             false => self.paths.range_mut(to..=to).find(|(_, path)| path.narrow > 0),
@@ -134,6 +137,12 @@ impl Widths {
     fn order_test(&mut self, to: SocketAddr) {
         self.credit -= PRICE;
         self.untested.push(to);
+    }
+
+    /// One narrow path may be so at its far end, unless it lies within our own camp.
+    fn is_own_end_suspect(&self) -> bool {
+        let narrow = || self.paths.values().filter(|path| path.narrow > 0);
+        narrow().count() > 1 || narrow().any(|path| path.near)
     }
 
     fn expects_narrow(&self, now: Time) -> bool {
@@ -215,17 +224,20 @@ mod tests {
     #[test]
     fn a_long_hail_that_was_overtaken_leaves_other_paths_unsliced() {
         let (mut widths, mut random) = (Widths::default(), Random::replayable([0; 32]));
-        let (to, now) = (listener(0), Time::default() + FIRST_PAUSE);
-        let reply = |widths: &mut Widths, at, long| {
+        let now = Time::default() + FIRST_PAUSE;
+        let reply = |widths: &mut Widths, at, to, long| {
             let Width { secret: [a, b, c, d, e, f], test: (test, _), .. } = widths.paths[&to];
             widths.handle_reply(at, Hail([a, b, c, d, e, f, test, long]));
         };
-        for at in [Time::default(), now] {
-            widths.suspect(at, to, false, &mut random);
-            reply(&mut widths, at, 0);
+        for to in [0, 1].map(listener) {
+            assert!(widths.fit(now, bundle(listener(2))).is_some());
+            for at in [Time::default(), now] {
+                widths.suspect(at, to, false, &mut random);
+                reply(&mut widths, at, to, 0);
+            }
         }
-        assert!(widths.fit(now, bundle(listener(1))).is_none());
-        reply(&mut widths, now, 1);
-        assert!(widths.fit(now, bundle(listener(1))).is_some());
+        assert!(widths.fit(now, bundle(listener(2))).is_none());
+        reply(&mut widths, now, listener(1), 1);
+        assert!(widths.fit(now, bundle(listener(2))).is_some());
     }
 }
