@@ -21,3 +21,8 @@ across a change, such as part of a lump, goes to the new call.
 
 **Failed try.** Counting a pipe's sound as old for 2.5 s after a change. The backlog of a longer stall reached the new call, and a short message that
 followed `muster talk` was lost whole, which the tester who tried to break the fixes of the session found.
+
+**A message that was written at once,** as the last tester found, still went on into a call that was chosen 2 s into it. Its
+blocks are dated forwards, past the change. What had arrived when a call ceased to be the target now goes to no other
+(`the_rest_of_a_message_that_was_written_at_once_stays_out_of_the_next_call`). Taking the earlier of the two times always would
+have silenced a recording that arrives before its first call is chosen.

@@ -32,6 +32,8 @@ pub struct Talk {
     drained_at: Time,
     /// What a pipe brings from then on was written since the target last changed.
     fresh_from: Time,
+    /// When a call last ceased to be the target. What had arrived by then was for that call.
+    parted_at: Time,
 }
 
 /// Whether the microphone is live, and why.
@@ -148,6 +150,7 @@ impl Talk {
             self.settled_at = now;
         } else if self.last_target != self.target() {
             self.settled_at = self.ticked_at;
+            self.parted_at = self.last_target.map_or(self.parted_at, |_| self.ticked_at);
             self.fresh_from = self.ticked_at.max(self.drained_at);
         }
         (self.ticked_at, self.last_target) = (now, self.target());
@@ -166,7 +169,8 @@ impl Talk {
     /// that it came after the change, unless it may have waited in the pipe through a stall.
     pub fn target_of(&self, captured: Time, arrived: Time) -> Option<CallId> {
         let is_excused = self.microphone == Microphone::Unattended && arrived >= self.fresh_from;
-        self.target().filter(|_| captured >= self.settled_at || is_excused)
+        self.target()
+            .filter(|_| arrived >= self.parted_at && (captured >= self.settled_at || is_excused))
     }
 
     /// The call that the button talks on.

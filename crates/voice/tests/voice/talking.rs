@@ -232,3 +232,15 @@ fn a_message_that_is_written_just_after_its_call_is_chosen_goes_there_whole() {
         assert_eq!(talk.target_of(span.start, span.end), Some(MEDICS), "block {turn}");
     }
 }
+
+#[test]
+fn the_rest_of_a_message_that_was_written_at_once_stays_out_of_the_next_call() {
+    let mut talk = Talk::unattended();
+    talk.set_calls(&[OPS, MEDICS]);
+    talk.tick(at(1_000));
+    // Its blocks are dated forwards, as if it were live, and so past their arrival.
+    assert_eq!(talk.target_of(at(1_500), at(900)), Some(OPS));
+    talk.select(MEDICS);
+    talk.tick(at(1_010));
+    assert_eq!(talk.target_of(at(1_600), at(900)), None);
+}
