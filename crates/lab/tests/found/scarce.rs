@@ -5,14 +5,14 @@ found! {
     channel_collapse_wifi;
     channel_collapse_wifi_50: "A radio can fill itself", "breaks progress";
     camp_returns: "A radio can fill itself", "breaks time";
-    camp_and_rest: "A radio can fill itself", "breaks time";
+    camp_and_rest;
     expel_no_multicast: "A radio can fill itself", "breaks time";
-    teams_no_multicast: "A radio can fill itself", "breaks time";
+    teams_no_multicast;
     teams_slow_multicast;
     radio_relay_search_move: "A radio can fill itself", "breaks time";
     radio_relay_search_split;
     radio_unseen_queue_rejoin: "A radio can fill itself", "breaks time";
-    radio_unseen_queue_restart: "A radio can fill itself", "breaks time";
+    radio_unseen_queue_restart;
     backhaul_control: "Thin links have gaps", "breaks time";
     backhaul_control_two_camps: "Thin links have gaps", "breaks time";
     backhaul_voice: "Thin links have gaps", "breaks time";
@@ -28,4 +28,5 @@ found! {
     token_bucket;
     token_bucket_deep;
     leader_cut_no_multicast: "A radio can fill itself", "breaks time";
+    large_no_multicast;
 }

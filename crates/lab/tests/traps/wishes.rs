@@ -153,3 +153,13 @@ fn whoever_hangs_up_and_is_held_up_by_a_full_disk_is_told() {
     call.step("do = 'disk', who = '1', full = false");
     call.within(3_000, |call| call.calls(2).is_empty());
 }
+
+#[test]
+fn whoever_was_voted_out_beside_a_full_disk_hears_nothing_after_both_voters_restart() {
+    muster_known::issue("A full disk can undo an expulsion", "the subject hears", || {
+        let mut call = beside_a_full_disk();
+        move_to_expel(&mut call, 0, 2);
+        call.vote("1", true).advance(3_000).make("0,1", "kill").restart("0,1", "intact");
+        assert!(!call.advance(10_000).hears(2, 0), "the subject hears");
+    });
+}
