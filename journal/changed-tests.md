@@ -444,4 +444,21 @@ to `551e6d9`, and ran no check with real processes. `scenarios/` is unchanged. "
 | `only_the_barred_finds_it` lacks one mover of its seed | New, so nothing was lost. But it once had a gap of 560 ms, which no fix was aimed at |
 | Marks that were removed in `found` and `checks/faults` | **Stricter.** No scenario's file changed. `camp_and_rest`, `first_word` and `cap_not_found_channel` pass on their nine seeds, and were seen to fail on about one other in eight |
 
-**Changed by this reviewer, after a seed failed, and judged by nobody else:** [a move that was seconded across two splits](bugs/move-seconded-across-splits.md).
+**Changed by this reviewer, after a seed failed, and judged below:** [a move that was seconded across two splits](bugs/move-seconded-across-splits.md).
+
+## A review of the pipes, the log and the last marks
+
+Model-reviewed, by a model that wrote none of these. It read every test, scenario, rule and mark that was changed or deleted from
+`551e6d9` to `c6e5d78`, and the rule of `5512243`. It ran nothing. No seed, bound or file in `scenarios/` changed.
+
+| Change | Verdict |
+| --- | --- |
+| A move counts if a member with a quorum seconded it in the 5 s before (`5512243`) | **Looser, with cause,** after a seed failed. The mover's own move must still be carried, and 5 s is how long it asks. `check/bars.rs` shares the rule, so it excuses such a mover too. Neither the bug's entry nor its test covers that |
+| `cap_not_found_channel` and `first_word` are marked again (`0cfb5cb`) | **Looser.** Both passed unmarked at `551e6d9`, and were marked at `546b7ba`. Their files are unchanged |
+| `a_pipe_s_backlog_stays_out_of_the_next_call_...` gives its backlog an arrival before the change of call | **Looser on purpose.** Old sound was kept out for 2.5 s, whenever it came. What a source holds back across the change now goes to the new call |
+| The named pipe's leftovers are written in real time, before the recorder starts | **Slightly looser,** to share a body with the unnamed pipe's test. Leftovers from after the recorder's start are still dropped, but no longer tested here |
+| The damaged step's test damages two, and counts 10 views not shown, for 11 | **As strict:** the same rows are demanded, and one damaged step must now hide only its own. Its guests no longer share a name, so namesakes beside damage go untested |
+| `bridged_far.toml` is deleted | **Stricter.** No list ran it. A marked trap measures the gap on the same network |
+| `false_hold_2`, `radio_unseen_queue_restart` and `relay_starves_own_voice` lose their marks | **Stricter.** `camp_and_rest` and `teams_no_multicast` were marked in between, and are unmarked again |
+| `leader_cut_no_multicast`, three scenarios in `stuck.rs` and six other tests are marked | Each is new, or was in no list. **No scenario that was unmarked at `546b7ba` is marked now** |
+| The other uses of `target_of` and `Intake::pop`; the full disk's set-up; the log's `spare`; a roster's new row | The same demands, or more |
