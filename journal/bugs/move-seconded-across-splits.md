@@ -15,3 +15,5 @@ another call, or if the mover's own move was not carried.
 
 **Cost.** A member that wrongly counts its seconds passes, if it goes where its call's quorum is going. A move that is carried across splits
 with no quorum anywhere still fails the check.
+
+The rule for barred listeners shares `was_agreed`, so it accepts such a move too. No test covers that.
