@@ -9,10 +9,15 @@ members showed three yeses of three, and nothing happened.
 so a new leader could lack one that the others held.
 
 **Fix.** At a closing or a move each member signs its answers again. Whoever still holds a majority of yeses when its own answer
-is next due sends them all to the leader. And a member keeps its answers to open expulsions in its record, and gives them again after a restart.
+is next due sends them all to the leader.
 
-**Tests.** `a_vote_to_expel_goes_on_after_a_closing`, `a_yes_that_only_its_giver_and_the_leader_have_forgotten_still_counts`,
-`a_vote_to_expel_goes_on_though_all_who_have_answered_restart`, `a_vote_to_expel_that_has_failed_is_not_asked_again_after_a_restart`.
+**Tests.** `a_vote_to_expel_goes_on_after_a_closing`, `a_yes_that_only_its_giver_and_the_leader_have_forgotten_still_counts`.
 
-**Cost.** One new message, which the last release ignores, and one new item in the record. An answer and the end of its question each take a write,
-which a vote may have to wait behind. A restart gives the question five more minutes, and can bring back one that ended while the device was off.
+**Cost.** One new message, which the last release ignores.
+
+**Still open.** If everybody who has answered restarts, the question is lost (`a_vote_to_expel_goes_on_though_all_who_have_answered_restart`, marked).
+
+**Undone.** For a while each member kept its answers in its record, and gave them again after a restart. The last tester then had two say yes and
+lose power, and two say no. Five minutes later the yeses came back without the noes, and the subject was expelled for good when the other two hung up.
+A wrong expulsion is worse than a question that must be asked again (`a_vote_to_expel_that_failed_while_its_askers_were_off_does_not_come_back_with_them`).
+A saved answer has no age without a wall clock. To try next: save the noes and the outcome too, until a view that lists all who have answered.

@@ -33,8 +33,7 @@ two yeses of two, and the subject heard again.
 
 **Left.** A yes counts only while its giver has a seat. If the one with the full disk hangs up, the vote is reported as lost, and a call of two expels nobody.
 
-**Still open,** as the last tester found, and worse than the last release: if both voters restart, the full disk has not saved its
-yes, and the closing seats the subject. The last release had a saved vote on the proposal, which a closing heeds. Saving the whole
+**Still open,** as the last tester found, and worse than the last release: if both voters restart, their yeses are lost, and the closing seats the subject. The last release had a saved vote on the proposal, which a closing heeds. Saving the whole
 mandate would mend a restart but not the closing, whose roll knows only votes. Not yet tried: to propose the expulsion though it
 cannot win, so that the healthy member votes. The marked test is
 `whoever_was_voted_out_beside_a_full_disk_hears_nothing_after_both_voters_restart`.

@@ -9,4 +9,5 @@ found! {
     lab_muted_never_presses_1;
     lab_muted_never_presses_2;
     lab_released_member;
+    lab_unsaved_successor: "The checker can raise a false alarm", "had no quorum and was not asked to";
 }

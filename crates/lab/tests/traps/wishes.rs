@@ -96,12 +96,14 @@ fn a_ticket_outlives_any_number_of_regroups() {
 
 #[test]
 fn a_vote_to_expel_goes_on_though_all_who_have_answered_restart() {
-    let mut call = call_by_hand(5);
-    move_to_expel(&mut call, 0, 4);
-    call.vote("1", true).advance(500).make("0-4", "kill").restart("0-4", "intact");
-    call.becomes_call_of("0-4", 10_000).advance(2_000);
-    assert_eq!(call.status(2).unwrap().polls.len(), 1, "the question is lost");
-    call.vote("2", true).within(3_000, |call| bars(call, 0, 4));
+    muster_known::issue("Restarts can lose a vote to expel", "the question is lost", || {
+        let mut call = call_by_hand(5);
+        move_to_expel(&mut call, 0, 4);
+        call.vote("1", true).advance(500).make("0-4", "kill").restart("0-4", "intact");
+        call.becomes_call_of("0-4", 10_000).advance(2_000);
+        assert_eq!(call.status(2).unwrap().polls.len(), 1, "the question is lost");
+        call.vote("2", true).within(3_000, |call| bars(call, 0, 4));
+    });
 }
 
 #[test]
@@ -156,10 +158,19 @@ fn whoever_hangs_up_and_is_held_up_by_a_full_disk_is_told() {
 
 #[test]
 fn whoever_was_voted_out_beside_a_full_disk_hears_nothing_after_both_voters_restart() {
-    muster_known::issue("A full disk can undo an expulsion", "the subject hears", || {
+    muster_known::issue("Restarts can lose a vote to expel", "the subject hears", || {
         let mut call = beside_a_full_disk();
         move_to_expel(&mut call, 0, 2);
         call.vote("1", true).advance(3_000).make("0,1", "kill").restart("0,1", "intact");
         assert!(!call.advance(10_000).hears(2, 0), "the subject hears");
     });
+}
+
+#[test]
+fn a_vote_to_expel_that_failed_while_its_askers_were_off_does_not_come_back_with_them() {
+    let mut call = call_by_hand(5);
+    move_to_expel(&mut call, 0, 4);
+    call.vote("1", true).advance(500).make("0,1", "kill").advance(100).vote("2,3", false);
+    call.advance(320_000).restart("0,1", "intact").becomes_call_of("0-4", 10_000).advance(3_000);
+    assert!((0..5).all(|peer| call.status(peer).unwrap().polls.is_empty()));
 }

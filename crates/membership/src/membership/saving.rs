@@ -38,26 +38,11 @@ impl Membership {
         }
     }
 
-    /// Gives again the answers to expulsions that were open when the record was last written.
-    pub(super) fn recall_answers(&mut self, now: Time) {
-        for (question, yes) in self.notes.answers.clone() {
-            self.polls.open(now, &question);
-            // An error only says that the record has the question twice.
-            _ = self.answer_poll(question.id, yes);
-        }
-    }
-
     pub(super) fn write(&mut self, now: Time) {
         // The saved views show only what this call has lately cancelled.
         if self.notes.cancelled != self.tickets.cancelled() {
             self.notes.cancelled = self.tickets.cancelled().to_vec();
             self.save(RecordItem::Cancelled(self.notes.cancelled.clone()), None);
-        }
-        let answers = self.polls.open_expulsions(&self.me.0).into_iter();
-        let answers = Vec::from_iter(answers.map(|(question, yes)| (question.clone(), yes)));
-        if self.notes.answers != answers {
-            self.notes.answers = answers.clone();
-            self.save(RecordItem::Answers(answers), None);
         }
         let (Some(record), Some(history)) = (&mut self.record, &self.history) else { return };
         let write =
