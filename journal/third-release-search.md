@@ -1,0 +1,29 @@
+# The fault search after the fixes
+
+`muster lab search --from 120000000 --seeds 27500 --max-peers 12` at `c6e5d78`, which played 20,228 fresh seeds: 290,471 views in 103 simulated hours.
+It draws old disks, former members, radios and caps. The one later change of the source takes back
+[the saving of answers](bugs/expulsions-forgotten.md).
+
+| Promise | Seeds that broke it |
+| --- | --- |
+| `one_view`, `secrecy`, `disk`, `integrity` | 0 |
+| `minority` | 1, [which reads as a false alarm](bugs/checker-and-an-unsaved-successor.md) |
+| `time` | 321 |
+| `progress` | 71 |
+| Ended unchecked | 4 |
+| Hung or crashed | 0 |
+| Any | 365, or 1.8% |
+
+At `b31411b`, 2.7% of such seeds failed. The two are not like for like: the checker is now stricter, and the search also draws lasting faults.
+No seed with more than 12 peers was played, and of these failures only the one of `minority` was read.
+
+Places to start:
+
+| Seed | What happened |
+| --- | --- |
+| 120000001, 120000300 | A gap in audio. 272 seeds are like one of these |
+| 120003387, 120000546 | A late key |
+| 120001326, 120003038, 120004354 | A wait of 15 to 22 s for a seat, beside a quorum |
+| 120003510, 120010558 | A pair that is unheard to the end |
+| 120006283, 120022565 | Somebody is left out after the last regroup |
+| 120023883 | A member in reach is dropped |
