@@ -1,12 +1,146 @@
 # The promises, checked from outside
 
 The lab and the protocol grew up together, so they may share a blind spot. `checks/outside` was
-written by models that had read neither: only the five promises, the required features, the README,
-`docs/` and `muster --help`. It drives real processes with `--json --audio synthetic`, records what
+begun by models that had read neither: only the five promises, the required features, the README,
+`docs/` and `muster --help`. It drives real processes with `--json`, records what
 each was given and printed, and judges the record. [Its README](../checks/outside/README.md) says how
-to run it.
+to run it, and [the list of promises](../checks/outside/PROMISES.md) has the rows named here.
 
 ## The latest runs
+
+**Commit checked: `c6e5d78`. One view, secrecy, the disk and the minority held. The promise of time broke in two stories, and three rows of
+the manual broke too (M28, M47, M70).** [None of these](#what-broke) was among the README's known issues at that commit.
+
+`bc71fc4` came afterwards, and was not checked. It stops saving the answers to an open expulsion, so M6 is broken there, as a known issue.
+
+The checker was a model that wrote none of the product. Each part ran once. The build was optimised, without link-time optimisation, and had
+eight cores of a shared 32-core virtual machine. Every peer was its own process. Nothing ran on several machines, or on a radio.
+
+| Part | What ran | Load | Result |
+| --- | --- | --- | --- |
+| Stories | `checks/outside --seed 7301`, all 45 | 6 to 46, and over 35 for about the last 90 s | Status 1: 186 of 527,460 checks failed. The check itself stalled once, for 116 ms |
+| Storms | 24 runs of overlapping random faults, in twelve mixes. Seeds 60000 to 61100 in steps of 100, and each plus one. Four runs had peers of the second release, `8284b24` | 22 to 39 | Two alarms. No stall of the check |
+| Replays | Eleven scripts for the eight faults that [the earlier check](#the-check-at-546b7ba) found | The same | Ten passed |
+
+| The stories' checks | Held |
+| --- | --- |
+| One view | all 36,161 |
+| Secrecy | all 220,096 |
+| Disk | all 14,236 |
+| Minority | all 726 |
+| Time | 200,261 of 200,445 |
+| The manual's promises | 55,718 of 55,720 |
+| The lab's figures agree, and each judge catches its forgery | all 76 |
+
+The storms have 3 to 13 members, delays of 2 to 60 ms and up to 3% loss. They made 1,016 kills, 213 pauses, 1,385 changes of the network and 140 hang-ups,
+and judged 6,595 reports of views, 259 moves, 36,049 seconds of a pair's hearing and 200 logs. Each of 182 bouts had to end in one call: 153 did so unaided,
+28 after one regroup each, and one did not. The storms and replays have their own judges, which are not in this repository.
+
+### What broke
+
+| Where | Rows | What happened |
+| --- | --- | --- |
+| `multicast_fails` | B11, M45 | Ten talk on links of 90 ms. There were two gaps of 504 ms as multicast stopped, and four of 502 to 517 ms as it missed one listener. The known issue covers only camps of over 13 |
+| `split_33_27_on_a_channel` | B11, B17 | 177 gaps of up to 786 ms as the last of the 60 joined, before the split. One of 502 ms came after the heal, at the check's own stall. The machine was overloaded, which may be the cause, but that is not shown. By ticket the longest was 471 ms |
+| `real_sound` | M47 | A `--mic -` speaker was stopped for 1.4 s. A listener got nothing for about 1 s more, and the delay was not back within 100 ms of its usual 101 ms in 10 s. How large it stayed is not recorded. It held at `546b7ba`, so suspect the changes to a pipe's sound since. Not traced |
+| Storm 60301 | M28, M70 | Two who had just left waited by ticket at a frozen call. Its member regrouped, and merged into another regroup 0.1 s later. The two were neither led on nor offered it, `regroup` refused them with 3, and they gave up with 13 after 30 s. A new ticket worked. No peer among the five still ran the release. Not traced |
+
+Three more alarms broke no row, by the checker's reading of the records. No check was changed for them.
+
+- **`tablet_in_a_split`** demands that a revoked tablet still hears both members of a cut-off side. It heard only the one who was given the notice.
+  [The manual](../docs/protocol.md#the-shut-out) sends it no unicast, and lets it open multicast, so the story asks for more than is promised.
+- **The replay of [the flapping](bugs/flapping-after-a-heal.md)** demands an unaided merge, and none came in 25 s. Nothing flapped. The old call was frozen, and both
+  of its members were offered the regroup within 0.2 s, as M68 and M69 ask. The replay does not take the offer.
+- **Storm 61100** called a restarted member stuck. It had a frozen record and an offer, and one `regroup` seated it.
+
+### Each row
+
+*Held* means that the run found no breach. *Now* is this run, at `c6e5d78`. *Earlier* is the check at `546b7ba`, and was not repeated.
+A quoted cause is a line of the README's [known issues](../README.md#known-issues). Where the verdict is *held* beside one, this run did not meet that case, and the row is still owed.
+
+| Rows | Verdict | From |
+| --- | --- | --- |
+| B1, B2, B6, B7, B8, B14 | held | Now |
+| B3, B20 | held. No second MLS implementation was run | Now |
+| B4 | held | Now |
+| B5 | held, with no power loss | Now |
+| B9, B10, B12, B13, B16, B18 | held | Now |
+| B11 | **broken**, [twice](#what-broke). Known besides: "Two who move together", "A large camp is slow", "A radio can fill itself", "Thin links have gaps", "A bridge is found late", "One narrow path" | Now |
+| B15 | held, but for the one gap of 502 ms. Known: "A large channel is slow to hear everybody" | Now |
+| B17 | **broken** by the gaps among 60 on a channel. Held elsewhere | Now |
+| B17, behind a token bucket | **broken**, and [mended since](bugs/token-bucket.md). Known: "Thin links have gaps" | Earlier |
+| B19 | not checked | |
+| M1 to M5, M10 | held | Now |
+| M6, M7 | held, with the replays. Known: a full disk and restarts can undo an expulsion | Now |
+| M8, M9 | held, with the replays. Both had faults earlier | Now |
+| M11 | held. Known: "Calls stay stuck or apart" | Now |
+| M12 | no false `live` in the replay, where there was one earlier. The 1.4 s was not judged | Now |
+| M13 | held | Earlier. Now only its 30 s, in one storm |
+| M14 | held | Now |
+| M15, M16 | held | Earlier |
+| M17 | held for short absences. A turnover of the list was not checked | Now |
+| M18 | **broken**, and [mended since](bugs/no-chain-one-act.md) | Earlier |
+| M19 | no false alarm. A real fork was not checked | Now |
+| M20, M21, M22, M26, M27 | held | Now |
+| M28, M70 | **broken** in [one storm](#what-broke), and held elsewhere. Known for M28: a loser's ticket on a channel, in "Calls stay stuck or apart" | Now |
+| M68, M69, M71 | held | Now |
+| M23, M24, M25, M31 | withdrawn | |
+| M29, M30, M32, M33, M34, M37, M38 | held | Now |
+| M35, M36 | held. A revoked device that has a seat can open multicast, as the manual says | Now |
+| M39, M46, M53, M54 | not checked | |
+| M40, M41, M42 | held | Now |
+| M43 | held. Known: "A bridge is found late" | Now |
+| M44 | calls came whole again. Gaps were not judged. Known: "Two who move together" | Now |
+| M45 | **broken**: unicast takes over, but [up to 17 ms too late](#what-broke) | Now |
+| M47 | **broken**, [cause not known](#what-broke) | Now |
+| M48 | held, also beside the release, where it broke earlier | Now |
+| M49 | held, also for ten talkers on paths of 576 bytes, where it broke earlier. Known: "One narrow path" | Now |
+| M50, M51, M52, M56 | held | Now |
+| M55 | held in the replay of its earlier fault. Not checked otherwise | Now |
+| M57 | held. Known: a full disk loses its audio at a move, in "Calls stay stuck or apart" | Now |
+| M58, M62, M66 | not checked, but for the damaged records in `churn` and `blackouts`, which crashed nobody | Now |
+| M59, M60, M63, M64 | held | Now |
+| M61 | held. Known: "Two damaged steps", "A device's own yes" | Now |
+| M65 | homes of `8284b24` were converted in mid-call. One of the first release, and a crash in the conversion, were not checked | Now |
+| M67 | `up` starts muted. The page and a sleep were not checked | Now |
+
+## The check at `546b7ba`
+
+Another model, which also read the code, checked the same list before the last fixes. It ran `checks/outside` whole with seed 7101 and in part with 7102 to 7105, three times with half
+of the homes on the release. It also ran `checks/faults`, twins, a call of 128, and 372 storms, 69 of them mixed with the release. Those had 16,811 kills,
+107,194 reports of views and 2,774 endings. Nine endings failed: three by faults of the product, and six by the storms' own.
+
+One view, secrecy, the disk and the minority held. B11, B17, M18, M45 and M49 broke by issues that were known then: gaps of 0.5 to 4.4 s where multicast failed or
+a path took 576 bytes, a token bucket, and a missing chain. M61 had one alarm, which was not traced. These were new:
+
+| Rows | Fault |
+| --- | --- |
+| M63, M69 | [A device was told that nobody is on a live channel](bugs/no-call-on-a-live-channel.md) |
+| M8 | [A cancelled ticket admitted again after restarts](bugs/cancelled-tickets-forgotten.md) |
+| M8 | [`invite --cancel` confirmed, and cancelled nothing](bugs/cancel-confirmed-in-vain.md) |
+| M6, M63 | [A vote to expel vanished or stuck](bugs/expulsions-forgotten.md) |
+| B15, M11, M12, M27, M70 | [A call flapped for 15 s after a heal](bugs/flapping-after-a-heal.md) |
+| M11, M55, M63 | [A join during a leave left a deaf seat](bugs/join-during-a-leave.md) |
+| M48 | [A speaker on the release was played twice](bugs/release-played-twice.md) |
+| M9, M11 | [A newcomer who tried again could not be voted on](bugs/two-votes-on-one-newcomer.md) |
+| M27 | [Two live successors stayed apart, untold](bugs/relatives-of-strangers.md). Seen once, and it has no replay |
+
+Other models used the program as its people would, and then tried to break the fixes. A report can hold several faults, and some overlap.
+[The folder of bugs](bugs/README.md) has the causes and fixes.
+
+| Tester of | At | Reports | Among them |
+| --- | --- | --- | --- |
+| The clients | `546b7ba` | 14 | [A channel heard what was meant for a caller](bugs/answer-heard-by-a-channel.md). [A newcomer heard a pipe's old sound](bugs/leftovers-in-a-named-pipe.md), against B4 |
+| The operator's tools | `546b7ba` | 11 | [The wrong person was revoked](bugs/revoke-name-or-callsign.md). [One full disk kept every newcomer out](bugs/full-disk-keeps-newcomers-out.md) |
+| The fixes of the clients | `d7c19ad` | 7 | [`up` hung up a channel that its person had come back to](bugs/leave-undone-on-a-full-disk.md) |
+| The fixes of secrecy | `d7c19ad` | 5 | [Somebody who was voted out heard on beside a full disk](bugs/voted-out-beside-a-full-disk.md) |
+| The fixes of stuck calls and gaps | `99477ca` | 5 | [`--mic FIFO` played a newcomer the past](bugs/live-sound-as-a-file.md), against B4. [One narrow path](bugs/one-narrow-listener.md), which is open |
+| The fixes of the session | `df054db` | 5 | A decided expulsion lapsed after five minutes |
+| The last fixes | `922a07a` | 2 | [A message for one call reached the next](bugs/muted-sound-after-a-stall.md). Restarts beside a full disk undid an expulsion, which is open |
+
+## At `b31411b`
+
+From here on this entry is history. What it calls open was open then, and its side calls are gone.
 
 **Commit checked: `b31411b`, once by each of two checkers. One run failed, by a false alarm about one view. In
 [the other](#the-other-checkers-three-runs) every check held. A fault that breaks the promise of time is still
@@ -286,5 +420,5 @@ call of 20 are killed. The lab plays the same. These are single runs.
 - **A pair's first moments.** Gaps are judged from a `hearing` line 1.25 s or more after either peer
   was started, woken or reconnected.
 
-Not tried: a full call, which takes 129 processes; calls over 25; thin links; real sound and the page;
+Not tried at the first release: a full call, which takes 129 processes; calls over 25; thin links; real sound and the page;
 a peer or home of another version; packages; physical machines, disks and radios.
