@@ -8,29 +8,31 @@ to run it, and [the list of promises](../checks/outside/PROMISES.md) has the row
 
 ## The latest runs
 
-**Commit checked: `c6e5d78`. One view, secrecy, the disk and the minority held. The promise of time broke in two stories, and three rows of
-the manual broke too (M28, M47, M70).** [None of these](#what-broke) was among the README's known issues at that commit.
+**Commit checked: `bc71fc4`. The promise of time broke in four stories. One view, the disk and the minority held. Secrecy had two alarms, which
+[the record shows to be false](#alarms-that-broke-no-row).** Just before, at `c6e5d78`, time broke in two of those stories, and M28, M47 and M70 each broke once.
+Of [what broke](#what-broke), only the late relay was among the README's known issues at those commits.
 
-`bc71fc4` came afterwards, and was not checked. It stops saving the answers to an open expulsion, so M6 is broken there, as a known issue.
+The two programs differ in one thing: `bc71fc4` no longer saves the answers to an open expulsion. The storms and replays were not repeated on it.
 
-The checker was a model that wrote none of the product. Each part ran once. The build was optimised, without link-time optimisation, and had
+The checker was a model that wrote none of the product. Each part ran once. The builds were optimised, without link-time optimisation, and had
 eight cores of a shared 32-core virtual machine. Every peer was its own process. Nothing ran on several machines, or on a radio.
 
-| Part | What ran | Load | Result |
-| --- | --- | --- | --- |
-| Stories | `checks/outside --seed 7301`, all 45 | 6 to 46, and over 35 for about the last 90 s | Status 1: 186 of 527,460 checks failed. The check itself stalled once, for 116 ms |
-| Storms | 24 runs of overlapping random faults, in twelve mixes. Seeds 60000 to 61100 in steps of 100, and each plus one. Four runs had peers of the second release, `8284b24` | 22 to 39 | Two alarms. No stall of the check |
-| Replays | Eleven scripts for the eight faults that [the earlier check](#the-check-at-546b7ba) found | The same | Ten passed |
+| Part | Commit | What ran | Load | Result |
+| --- | --- | --- | --- | --- |
+| Stories | `bc71fc4` | `checks/outside --seed 7302`, all 45 | 4 to 28 | Status 1: 1,129 of 540,542 checks failed. The check itself stalled once, for 102 ms |
+| Stories | `c6e5d78` | `checks/outside --seed 7301`, all 45 | 6 to 46 | Status 1: 186 of 527,460 failed. It stalled once, for 116 ms |
+| Storms | `c6e5d78` | 24 runs of overlapping random faults, in twelve mixes. Seeds 60000 to 61100 in steps of 100, and each plus one. Four runs had peers of the second release, `8284b24` | 22 to 39 | Alarms in two runs. No stall of the check |
+| Replays | `c6e5d78` | Eleven scripts for eight faults that [the earlier check](#the-check-at-546b7ba) found | The same | Ten passed |
 
-| The stories' checks | Held |
-| --- | --- |
-| One view | all 36,161 |
-| Secrecy | all 220,096 |
-| Disk | all 14,236 |
-| Minority | all 726 |
-| Time | 200,261 of 200,445 |
-| The manual's promises | 55,718 of 55,720 |
-| The lab's figures agree, and each judge catches its forgery | all 76 |
+| The stories' checks | `bc71fc4` | `c6e5d78` |
+| --- | --- | --- |
+| One view | held: 35,542 | held: 36,161 |
+| Secrecy | 2 of 227,001 failed, falsely | held: 220,096 |
+| Disk | held: 14,265 | held: 14,236 |
+| Minority | held: 726 | held: 726 |
+| Time | **broken:** 1,127 of 207,690 | **broken:** 184 of 200,445 |
+| The manual's promises | held: 55,242 | **broken:** 2 of 55,720, one of them falsely |
+| The lab's figures agree, and each judge catches its forgery | held: 76 | held: 76 |
 
 The storms have 3 to 13 members, delays of 2 to 60 ms and up to 3% loss. They made 1,016 kills, 213 pauses, 1,385 changes of the network and 140 hang-ups,
 and judged 6,595 reports of views, 259 moves, 36,049 seconds of a pair's hearing and 200 logs. Each of 182 bouts had to end in one call: 153 did so unaided,
@@ -40,14 +42,21 @@ and judged 6,595 reports of views, 259 moves, 36,049 seconds of a pair's hearing
 
 | Where | Rows | What happened |
 | --- | --- | --- |
-| `multicast_fails` | B11, M45 | Ten talk on links of 90 ms. There were two gaps of 504 ms as multicast stopped, and four of 502 to 517 ms as it missed one listener. The known issue covers only camps of over 13 |
-| `split_33_27_on_a_channel` | B11, B17 | 177 gaps of up to 786 ms as the last of the 60 joined, before the split. One of 502 ms came after the heal, at the check's own stall. The machine was overloaded, which may be the cause, but that is not shown. By ticket the longest was 471 ms |
-| `real_sound` | M47 | A `--mic -` speaker was stopped for 1.4 s. A listener got nothing for about 1 s more, and the delay was not back within 100 ms of its usual 101 ms in 10 s. How large it stayed is not recorded. It held at `546b7ba`, so suspect the changes to a pipe's sound since. Not traced |
-| Storm 60301 | M28, M70 | Two who had just left waited by ticket at a frozen call. Its member regrouped, and merged into another regroup 0.1 s later. The two were neither led on nor offered it, `regroup` refused them with 3, and they gave up with 13 after 30 s. A new ticket worked. No peer among the five still ran the release. Not traced |
+| `split_33_27_on_a_channel`, both runs | B11, B15, B17 | At `bc71fc4`, 1,029 gaps of up to 1,319 ms: 963 as the last of the 60 joined, and 66 after the heal. At `c6e5d78`, 177 and one, of up to 786 ms. The peers used up to 6.8 of the eight cores at the heal, where both stalls of the check fell. So a lack of CPU may be the cause, but that is not shown. By ticket the longest gap was 471 ms |
+| `storm_of_50_on_a_channel`, at `bc71fc4` | B11, B13 | 89 gaps of up to 578 ms, of two speakers, after the third death of a leader. The check did not stall. At `c6e5d78` the longest was 241 ms. Not traced |
+| `multicast_fails`, both runs | B11, M45 | Ten talk on links of 90 ms. Eight gaps at `bc71fc4` and six at `c6e5d78`, of 501 to 522 ms, as multicast stopped or missed one listener. The known issue covers only camps of over 13 |
+| `ticket_rounds_unicast`, at `bc71fc4` | B11 | One gap of 519 ms, as a pair lost its direct path. It fits the known issue "A bridge is found late" |
+| `real_sound`, at `c6e5d78` | M47 | A `--mic -` speaker was stopped for 1.4 s. A listener got nothing for about 1 s more, and the delay was not back within 100 ms of its usual 101 ms in 10 s. How large it stayed is not recorded. Seen once, and not traced. It held at `bc71fc4`, against a usual 171 ms. Another model then played it nine times at `c6e5d78` and eight at `546b7ba`, and all held |
+| Storm 60301, at `c6e5d78` | M28, M70 | Two who had just left waited by ticket at a frozen call. Its member regrouped, and merged into another regroup 0.1 s later. The two were neither led on nor offered it, `regroup` refused them with 3, and they gave up with 13 after 30 s. A new ticket worked. No peer among the five still ran the release. Not traced |
 
-Three more alarms broke no row, by the checker's reading of the records. No check was changed for them.
+### Alarms that broke no row
 
-- **`tablet_in_a_split`** demands that a revoked tablet still hears both members of a cut-off side. It heard only the one who was given the notice.
+That is the checker's reading of the records. No check was changed for them.
+
+- **Secrecy, in `split_33_27_on_a_channel` at `bc71fc4`.** A listener played 81 and 86 frames of two newcomers in one report, where the judge allowed 66. It had a seat in every
+  view, had fallen over a second behind, and had played none of theirs before. Each can have spoken 89 since the view that seated all three. The judge excuses a backlog only of a speaker
+  who was seated throughout the span.
+- **`tablet_in_a_split` at `c6e5d78`** demands that a revoked tablet still hears both members of a cut-off side. It heard only the one who was given the notice.
   [The manual](../docs/protocol.md#the-shut-out) sends it no unicast, and lets it open multicast, so the story asks for more than is promised.
 - **The replay of [the flapping](bugs/flapping-after-a-heal.md)** demands an unaided merge, and none came in 25 s. Nothing flapped. The old call was frozen, and both
   of its members were offered the regroup within 0.2 s, as M68 and M69 ask. The replay does not take the offer.
@@ -55,23 +64,23 @@ Three more alarms broke no row, by the checker's reading of the records. No chec
 
 ### Each row
 
-*Held* means that the run found no breach. *Now* is this run, at `c6e5d78`. *Earlier* is the check at `546b7ba`, and was not repeated.
-A quoted cause is a line of the README's [known issues](../README.md#known-issues). Where the verdict is *held* beside one, this run did not meet that case, and the row is still owed.
+*Held* means that the runs found no breach. *Now* is the stories at both commits, with the storms and replays at `c6e5d78` alone. *Earlier* is the check at `546b7ba`, and was not repeated.
+A quoted cause is a line of the README's [known issues](../README.md#known-issues). Where the verdict is *held* beside one, these runs did not meet that case, and the row is still owed.
 
 | Rows | Verdict | From |
 | --- | --- | --- |
 | B1, B2, B6, B7, B8, B14 | held | Now |
-| B3, B20 | held. No second MLS implementation was run | Now |
-| B4 | held | Now |
+| B3, B4, B20 | held, with [two false alarms](#alarms-that-broke-no-row). No second MLS implementation was run | Now |
 | B5 | held, with no power loss | Now |
-| B9, B10, B12, B13, B16, B18 | held | Now |
-| B11 | **broken**, [twice](#what-broke). Known besides: "Two who move together", "A large camp is slow", "A radio can fill itself", "Thin links have gaps", "A bridge is found late", "One narrow path" | Now |
-| B15 | held, but for the one gap of 502 ms. Known: "A large channel is slow to hear everybody" | Now |
+| B9, B10, B12, B16, B18 | held | Now |
+| B11 | **broken** in [four stories](#what-broke). Known: "Two who move together", "A large camp is slow", "A radio can fill itself", "Thin links have gaps", "A bridge is found late", "One narrow path" | Now |
+| B13 | **broken** once, by gaps of up to 578 ms among 50 on a channel. The call stayed one, and B1 and B10 held | Now |
+| B15 | the sides merged unaided, and by ticket it held. On a channel there were gaps after the heal, so it counts as **broken**. Known: "A large channel is slow to hear everybody" | Now |
 | B17 | **broken** by the gaps among 60 on a channel. Held elsewhere | Now |
 | B17, behind a token bucket | **broken**, and [mended since](bugs/token-bucket.md). Known: "Thin links have gaps" | Earlier |
 | B19 | not checked | |
 | M1 to M5, M10 | held | Now |
-| M6, M7 | held, with the replays. Known: a full disk and restarts can undo an expulsion | Now |
+| M6, M7 | held in the stories. The replays passed at `c6e5d78`, which still saved the answers. Known at `bc71fc4`: "Restarts can lose a vote to expel" | Now |
 | M8, M9 | held, with the replays. Both had faults earlier | Now |
 | M11 | held. Known: "Calls stay stuck or apart" | Now |
 | M12 | no false `live` in the replay, where there was one earlier. The 1.4 s was not judged | Now |
@@ -89,10 +98,10 @@ A quoted cause is a line of the README's [known issues](../README.md#known-issue
 | M35, M36 | held. A revoked device that has a seat can open multicast, as the manual says | Now |
 | M39, M46, M53, M54 | not checked | |
 | M40, M41, M42 | held | Now |
-| M43 | held. Known: "A bridge is found late" | Now |
+| M43 | held, with one gap of 519 ms. Known: "A bridge is found late" | Now |
 | M44 | calls came whole again. Gaps were not judged. Known: "Two who move together" | Now |
-| M45 | **broken**: unicast takes over, but [up to 17 ms too late](#what-broke) | Now |
-| M47 | **broken**, [cause not known](#what-broke) | Now |
+| M45 | **broken**: unicast takes over, but [up to 22 ms too late](#what-broke) | Now |
+| M47 | **broken** once at `c6e5d78`, and [not seen again](#what-broke). The cause is not known | Now |
 | M48 | held, also beside the release, where it broke earlier | Now |
 | M49 | held, also for ten talkers on paths of 576 bytes, where it broke earlier. Known: "One narrow path" | Now |
 | M50, M51, M52, M56 | held | Now |
