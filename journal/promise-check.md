@@ -49,6 +49,9 @@ and judged 6,595 reports of views, 259 moves, 36,049 seconds of a pair's hearing
 | `real_sound`, at `c6e5d78` | M47 | A `--mic -` speaker was stopped for 1.4 s. A listener got nothing for about 1 s more, and the delay was not back within 100 ms of its usual 101 ms in 10 s. How large it stayed is not recorded. Seen once, and not traced. It held at `bc71fc4`, against a usual 171 ms. Another model then played it nine times at `c6e5d78` and eight at `546b7ba`, and all held |
 | Storm 60301, at `c6e5d78` | M28, M70 | Two who had just left waited by ticket at a frozen call. Its member regrouped, and merged into another regroup 0.1 s later. The two were neither led on nor offered it, `regroup` refused them with 3, and they gave up with 13 after 30 s. A new ticket worked. No peer among the five still ran the release. Not traced |
 
+Afterwards another model played the two large channels once more at `bc71fc4`, with the same seed, on all 32 cores of the idle machine. Both held, with longest
+gaps of 120 and 108 ms (123 and 97 at `546b7ba`). That points to a lack of CPU, and does not show whether the program now needs more.
+
 ### Alarms that broke no row
 
 That is the checker's reading of the records. No check was changed for them.
