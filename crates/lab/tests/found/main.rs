@@ -24,8 +24,9 @@ macro_rules! found {
 mod apart;
 mod gaps;
 mod lab;
-mod scarce;
+mod radios;
 mod stuck;
+mod thin;
 
 fn holds_on_nine_seeds(name: &str) {
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/found/{name}.toml"));
