@@ -8,14 +8,14 @@ none of the call's later changes.
 **Cause.** A view is logged as a step from the last. The next step was applied to the wrong view, and a whole view came only with a restart
 or a new file.
 
-**Fix.** After a damaged line, each call's next step has its signatures checked. Each step's line also has a spare of the link before it,
-without its votes, which takes the reader past one lost line. Every 16th view is also written whole, and the error counts the views that are not shown.
+**Fix.** Each step's line has the view before it, whole, as a spare. After a damaged line, each call's next step has its signatures checked,
+and is followed from its spare if it is not the next.
 
-**Tests.** `a_damaged_line_hides_no_change_but_its_own`, `two_damaged_steps_make_no_row_false_and_hide_only_those_up_to_the_next_whole_view`.
+**Test.** `damaged_lines_hide_no_change_but_their_own`, with up to five in a row.
 
-**Cost.** The spares and the whole views take room, so the log reaches less far back. That was not measured. An export has no spares, and does not
-show where the damage was, so read it with `--verify`.
+**Cost.** Disk. By its fields, a list of 60 is about three times the size of its step. Up to 3 MB of spares do not count towards filling a file, so the log reaches
+about as far back and can take 64 MB instead of 16. A file is closed sooner at a restart. An export has no spares, and does not show where the
+damage was, so read it with `--verify`.
 
-**Still open.** Two steps in a row that are damaged hide the joins and leaves of up to 15 more views, as one does in a log of the last release.
-
-**Not taken.** Writing every view whole, since a list of 60 is several times the size of its step.
+**First try.** The spare was only the step before, and every 16th view was written whole. Two damaged lines in a row, which is what one bad sector
+gives, then hid up to 15 more views. The whole spare replaced both mechanisms.

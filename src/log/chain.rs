@@ -64,9 +64,9 @@ impl Auditor {
         })
     }
 
-    /// Follows a link that comes after a lost one, for which it brings a `spare`.
+    /// Follows a step that comes after lost lines, from the `spare` that it brings of the view before.
     pub fn bridge(&mut self, version: u32, spare: &[u8], link: &[u8]) -> Option<LinkFacts> {
-        self.last = Some(ChainLink::follow_spare(self.last.as_deref(), spare)?);
+        self.last = Some(ChainLink::follow(None, spare, false).ok()?.view);
         self.follow(version, link, true).ok()
     }
 

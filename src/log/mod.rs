@@ -39,7 +39,7 @@ enum LogEntry {
     /// A [`muster_node::ChainLink`], in base64.
     Link {
         link: String,
-        /// That of the call's link before, so that one damaged line breaks no chain.
+        /// The view before a step, whole, so that damaged lines break no chain.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         spare: Option<String>,
     },

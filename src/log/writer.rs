@@ -19,8 +19,8 @@ use crate::sound::lock;
 const SYNC_WITHIN: Duration = Duration::from_secs(3);
 /// The bytes that may wait for a disk that fails. More is lost.
 const MAX_UNWRITTEN: usize = 4 << 20;
-/// Every so many views one is written whole. Steps cannot be read past two damaged ones until then.
-const WHOLE_EVERY: u32 = 16;
+/// So many bytes of spare views do not count towards filling a file.
+const MAX_SPARED: usize = 3 << 20;
 
 pub struct LogNote(pub Timestamp, pub CallId, pub LogNews);
 
@@ -51,14 +51,14 @@ pub struct LogWriter {
     unwritten: String,
     /// How much of the file repeats earlier ones. It does not count towards filling it.
     repeated: usize,
-    /// Whether the last sync did.
+    /// Nor do its spare views.
+    spared: usize,
+    /// Whether the last sync failed.
     sync_failed: bool,
     /// The talk that has not ended, if the disk has yet to take it.
     talking: Option<String>,
     /// The last view of each call that goes on.
     views: BTreeMap<CallId, Arc<View>>,
-    /// That of the link that led there.
-    spares: BTreeMap<CallId, Vec<u8>>,
     papers: BTreeMap<(CallId, DeviceId, Paper), LogEntry>,
     /// Why the last try to save failed.
     trouble: Arc<Mutex<Option<String>>>,
@@ -71,10 +71,10 @@ impl LogWriter {
             tail: None,
             unwritten: String::new(),
             repeated: 0,
+            spared: 0,
             sync_failed: false,
             talking: None,
             views: BTreeMap::new(),
-            spares: BTreeMap::new(),
             papers: BTreeMap::new(),
             trouble,
         }
@@ -127,7 +127,7 @@ impl LogWriter {
         if self.unwritten.len() > self.repeated + MAX_UNWRITTEN {
             (self.tail, self.unwritten) = (None, String::new());
         }
-        let is_spent = |tail: &OpenLog| tail.is_spent(self.repeated);
+        let is_spent = |tail: &OpenLog| tail.is_spent(self.repeated + self.spared.min(MAX_SPARED));
         if self.unwritten.is_empty() && self.tail.as_ref().is_none_or(is_spent) {
             if let Some(Err(error)) = self.tail.take().as_ref().map(OpenLog::sync) {
                 *lock(&self.trouble) = Some(error.to_string());
@@ -135,7 +135,7 @@ impl LogWriter {
             let bases = self.views.iter().map(|(of, it)| (*of, whole(it)));
             let papers = self.papers.iter().map(|((of, ..), paper)| (*of, paper.clone()));
             self.unwritten = bases.chain(papers).map(|(of, it)| line(time, of, it)).collect();
-            self.repeated = self.unwritten.len();
+            (self.repeated, self.spared) = (self.unwritten.len(), 0);
         }
     }
 
@@ -145,10 +145,12 @@ impl LogWriter {
                 let is_seated = |device| passage.view.seat(&device).is_some();
                 self.papers.retain(|(of, device, _), _| *of != call || is_seated(*device));
                 let last = self.views.insert(call, passage.view.clone());
-                let is_due = passage.view.number.0.is_multiple_of(WHOLE_EVERY);
-                let links = passage.links(last.as_deref()).into_iter();
-                let links = links.map(|it| link(&it, self.spares.insert(call, it.spare())));
-                links.chain(is_due.then(|| whole(&passage.view))).collect()
+                let mut entries = Vec::from_iter(passage.links(last.as_deref()).iter().map(link));
+                if let Some(LogEntry::Link { spare, .. }) = entries.last_mut() {
+                    *spare = passage.previous().map(|it| text(&ChainLink::base(it.clone())));
+                    self.spared += spare.as_ref().map_or(0, String::len);
+                }
+                entries
             }
             LogNews::Paper(device, kind, paper) => {
                 self.papers.insert((call, device, kind), paper.clone());
@@ -156,7 +158,6 @@ impl LogWriter {
             }
             LogNews::Entry(LogEntry::Ended) => {
                 self.papers.retain(|(of, ..), _| *of != call);
-                self.spares.remove(&call);
                 Vec::from_iter(self.views.remove(&call).map(|_| LogEntry::Ended))
             }
             // A join that came to nothing is no part of any call's story.
@@ -206,15 +207,16 @@ fn line(time: Timestamp, call: CallId, entry: LogEntry) -> String {
     files::stored(&LogLine { time, call: call.to_string(), entry, version: VERSION, gaps: 0 })
 }
 
-fn link(link: &ChainLink, spare: Option<Vec<u8>>) -> LogEntry {
-    LogEntry::Link {
-        link: BASE64.encode(&link.encode()),
-        spare: spare.map(|it| BASE64.encode(&it)),
-    }
+fn text(link: &ChainLink) -> String {
+    BASE64.encode(&link.encode())
+}
+
+fn link(link: &ChainLink) -> LogEntry {
+    LogEntry::Link { link: text(link), spare: None }
 }
 
 fn whole(view: &Arc<View>) -> LogEntry {
-    link(&ChainLink::base(view.clone()), None)
+    link(&ChainLink::base(view.clone()))
 }
 
 #[cfg(test)]

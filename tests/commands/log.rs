@@ -301,35 +301,15 @@ fn changes_without(device: &Device, views: &[usize]) -> (Vec<Value>, String) {
 }
 
 #[test]
-fn a_damaged_line_hides_no_change_but_its_own() {
+fn damaged_lines_hide_no_change_but_their_own() {
     let ann = busy_log();
     let all = changes(&ann);
-    for views in [&[1][..], &[2], &[5], &[6], &[5, 7], &[15]] {
+    for views in [&[1][..], &[2], &[5], &[6], &[5, 7], &[15], &[5, 6], &[1, 2, 3], &[4, 5, 6, 7, 8]]
+    {
         let is_spared = |row: &&Value| !views.iter().any(|view| row["view"] == *view);
         let expected = Vec::from_iter(all.iter().filter(is_spared).cloned());
         assert_eq!(changes_without(&ann, views).0, expected, "{views:?}");
     }
-}
-
-#[test]
-fn two_damaged_steps_make_no_row_false_and_hide_only_those_up_to_the_next_whole_view() {
-    let ann = busy_log();
-    let mut expected = changes(&ann);
-    expected.retain(|row| !(5..=16).contains(&row["view"].as_u64().unwrap()));
-    let (shown, error) = changes_without(&ann, &[5, 6]);
-    assert_eq!(shown, expected);
-    assert!(expected.len() >= 5);
-    assert!(error.ends_with("not shown: 10"), "{error}");
-}
-
-#[test]
-fn two_damaged_steps_hide_no_change_but_their_own() {
-    let ann = busy_log();
-    let expected = changes(&ann).len() - 2;
-    let shown = changes_without(&ann, &[5, 6]).0.len();
-    muster_known::issue("Two damaged steps hide more of the log", "changes are shown", || {
-        assert!(shown >= expected, "{shown} of {expected} changes are shown");
-    });
 }
 
 #[test]

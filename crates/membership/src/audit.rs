@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_consensus::{Act, Change, SignedAct, Step};
+use muster_consensus::{Act, Change, SignedAct};
 use muster_link::{DeviceId, wire};
 use serde::{Deserialize, Serialize};
 
@@ -29,13 +29,6 @@ pub struct ChainLink(Piece);
 enum Piece {
     Base(Arc<View>),
     Step(Arc<Certified>),
-}
-
-/// A link without its votes.
-#[derive(Serialize, Deserialize)]
-enum Spare {
-    Base(Arc<View>),
-    Step(Arc<Step>),
 }
 
 /// What a link of the chain shows.
@@ -83,6 +76,11 @@ impl Passage {
         Self { view, age: Duration::ZERO, made_by }
     }
 
+    /// The view that this one was made from, if the vote is known.
+    pub fn previous(&self) -> Option<&Arc<View>> {
+        self.made_by.as_ref().map(|(previous, _)| previous)
+    }
+
     /// The links that lead here, for a chain that ends at `last`.
     pub fn links(&self, last: Option<&View>) -> Vec<ChainLink> {
         let Some((previous, certified)) = &self.made_by else {
@@ -103,22 +101,6 @@ impl ChainLink {
     /// As bytes.
     pub fn encode(&self) -> Vec<u8> {
         wire::encode(self)
-    }
-
-    /// As little as it takes to get past this link, should it be lost.
-    pub fn spare(&self) -> Vec<u8> {
-        wire::encode(&match &self.0 {
-            Piece::Base(view) => Spare::Base(view.clone()),
-            Piece::Step(certified) => Spare::Step(certified.step.clone()),
-        })
-    }
-
-    /// The view that a [`Self::spare`] leads to after `last`. It has to be taken on trust.
-    pub fn follow_spare(last: Option<&View>, bytes: &[u8]) -> Option<Arc<View>> {
-        match wire::decode(bytes)? {
-            Spare::Base(view) => Some(view),
-            Spare::Step(step) => step.apply(last?).map(Arc::new),
-        }
     }
 
     /// What the link in `bytes` shows after `last`. With `verify`, it checks every signature that
