@@ -1,12 +1,19 @@
-# Open: a pipe's whole message is lost if somebody joined in the pause before it
+# A pipe's whole message was lost if somebody joined in the pause before it
 
 **Found by** the tester of the clients.
 
-**How it shows.** A source writes a message of 3 s at once, five seconds after a join. Nobody hears it, and the gateway is not told. The next one is whole.
+**How it showed.** A source wrote a message of 3 s at once, five seconds after a join. Nobody heard it. The next one was whole.
 
-**Cause.** A lump is dated from the one before the pause, so it counts as said before the join. The old key serves for only 1.5 s.
+**Cause.** A lump is dated from the one before the pause, so it counts as said before the join. Such sound went under the old key, which serves for only 1.5 s.
 
-**Test.** `a_message_that_is_written_long_after_a_join_does_not_count_as_said_before_it`, marked. It shows the date, not the loss.
+**Fix.** Sound that is too late for the old key goes under a drawn one, which is handed only to those who were there and still are. That also ends
+the loss of a long lump at a join together with a departure. No key is drawn in the first 300 ms of a view, or every sound card's last three frames would
+cost a hand-over to each listener.
 
-**Why it is open.** The same bytes at the same times come from a source that [held sound back](../the-past-and-pipes.md#how-old-is-a-pipes-sound) through its pause,
-and a newcomer must not hear that. A fix needs the source's word that it holds nothing back, or a limit on how much it may.
+**Test.** `sound_that_comes_long_after_a_join_reaches_those_alone_who_were_there_and_stay`.
+
+**Cost.** One request and one key for each listener of such a message. The wire is unchanged.
+
+**Still open: the newcomer misses it.** `a_message_that_is_written_long_after_a_join_does_not_count_as_said_before_it` is marked. No fix is possible without
+the source's word. A source that [held sound back](../the-past-and-pipes.md#how-old-is-a-pipes-sound) through its pause writes the same bytes at the same times,
+and a newcomer must not hear that. A limit on what may be held back would lose that much of each message all the same, and leak what a source held beyond it.

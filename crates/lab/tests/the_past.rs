@@ -55,3 +55,36 @@ fn a_microphone_that_moves_takes_no_old_sound_along() {
     call.heal().becomes_call_of("0-4", 20_000);
     assert!((0..5).all(|speaker| !takes(&mut call, speaker, began)));
 }
+
+/// Has peer 0 say three seconds of sound from `began`, and gives the longest gap of each `listener`.
+fn gaps_in_old_sound<const N: usize>(
+    call: &mut Incident,
+    began: Time,
+    listeners: [usize; N],
+) -> [u128; N] {
+    call.fall_silent().advance(400).listen();
+    for _ in 0..150 {
+        call.command(0, |peer, now, id| {
+            let frame = Frame { sequence: (now.as_micros() / 20_000) as u32, payload: vec![0; 80] };
+            assert!(matches!(peer.speak(now, id, &frame, began), Err(SpeakError::Stale(_))));
+        });
+        call.advance(20);
+    }
+    listeners.map(|listener| call.gap(listener, 0))
+}
+
+#[test]
+fn sound_that_comes_long_after_a_join_reaches_those_alone_who_were_there_and_stay() {
+    for (wait, leaves) in [(0, false), (5_000, false), (0, true)] {
+        let mut call = call_of("0-3");
+        let (began, ticket) = (now(&mut call), call.invite(0));
+        call.join("4", &ticket).becomes_call_of("0-4", 3_000).advance(wait);
+        if leaves {
+            call.command(3, |peer, now, id| peer.leave(now, id)).unwrap();
+            call.becomes_call_of("0-2,4", 3_000);
+        }
+        let [one, three, newcomer] = gaps_in_old_sound(&mut call, began, [1, 3, 4]);
+        assert!(one < 150 && newcomer >= 2_900, "{wait} {leaves}: {one} {newcomer}");
+        assert!(if leaves { three >= 2_900 } else { three < 150 }, "{wait} {leaves}: {three}");
+    }
+}

@@ -6,6 +6,7 @@
 //!
 //! There is one exception. Sound that was captured before a seat was given is not for that seat, but
 //! the others must not lose it. So while certificates only add seats, a view's own lane lingers.
+//! Sound that is later still gets a drawn key of its own.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +40,8 @@ pub struct Lane {
     pub secret: EpochSecret,
     /// Those who may have the secret: all for whom a frame was sealed under it.
     pub listeners: Seats,
+    /// It is only for sound that no seat given after this view may hear.
+    late: Option<ViewNumber>,
     state: LaneState,
 }
 
@@ -79,30 +82,52 @@ impl Lanes {
         if view.number > self.opened {
             self.opened = view.number;
             self.close(now, true);
-            self.push(view, me, 0, secret);
+            self.push(view, me, 0, secret, None);
         }
     }
 
     /// The open lane of `view`.
     pub fn of(&self, view: ViewNumber) -> Option<KeyId> {
-        self.lanes.iter().rfind(|lane| lane.is_open() && lane.id.view == view).map(|lane| lane.id)
+        self.for_sound(view, None)
     }
 
     /// The same, with a key drawn now if there is none.
     pub fn draw(&mut self, view: &Arc<View>, me: &Incarnation) -> Option<KeyId> {
-        if self.of(view.number).is_none() {
-            self.draws = self.draws % u16::MAX + 1;
-            let secret = EpochSecret(self.random.bytes().into());
-            self.push(view.clone(), me, self.draws, secret);
-        }
-        self.of(view.number)
+        self.draw_late(view, me, None)
     }
 
-    fn push(&mut self, view: Arc<View>, me: &Incarnation, draw: u16, secret: EpochSecret) {
+    /// The same, for sound that is too `late` for the seats given after that view.
+    pub fn draw_late(
+        &mut self,
+        view: &Arc<View>,
+        me: &Incarnation,
+        late: Option<ViewNumber>,
+    ) -> Option<KeyId> {
+        if self.for_sound(view.number, late).is_none() {
+            self.draws = self.draws % u16::MAX + 1;
+            let secret = EpochSecret(self.random.bytes().into());
+            self.push(view.clone(), me, self.draws, secret, late);
+        }
+        self.for_sound(view.number, late)
+    }
+
+    fn for_sound(&self, view: ViewNumber, late: Option<ViewNumber>) -> Option<KeyId> {
+        let serves = |lane: &&Lane| lane.is_open() && lane.id.view == view && lane.late == late;
+        self.lanes.iter().rfind(serves).map(|lane| lane.id)
+    }
+
+    fn push(
+        &mut self,
+        view: Arc<View>,
+        me: &Incarnation,
+        draw: u16,
+        secret: EpochSecret,
+        late: Option<ViewNumber>,
+    ) {
         let Some(seat) = Seats::index_of(&view, me) else { return };
         let id = KeyId { view: view.number, seat, draw };
         let state = LaneState::Open(Box::new(id.sealer(&base_key(view.hash(), &secret))));
-        self.lanes.push(Lane { id, view, secret, listeners: Seats::default(), state });
+        self.lanes.push(Lane { id, view, secret, listeners: Seats::default(), late, state });
     }
 
     pub fn get_mut(&mut self, id: KeyId) -> Option<&mut Lane> {

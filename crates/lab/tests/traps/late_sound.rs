@@ -65,6 +65,11 @@ fn an_old_key_is_out_of_use_within_two_seconds() {
     let (mut call, began) = call_of_four();
     join(&mut call, 4);
     assert!(say(&mut call, began, 1_000) && call.speaks(1));
-    say(&mut call, began, 800);
-    assert!(!call.speaks(1));
+    assert_eq!(call.sealed_in(1), Some(call.view_number(1) - 1));
+    say(&mut call, began, 600);
+    for _ in 0..50 {
+        say(&mut call, began, 20);
+        assert_eq!(call.sealed_in(1), Some(call.view_number(1)));
+        assert!(!call.hears(4, 1));
+    }
 }

@@ -81,10 +81,10 @@ fn a_recording_is_sent_whole_and_counts_as_said_when_its_turn_comes() {
     }
 }
 
-/// A peer sends nothing that is dated before a join of more than 1.5 s ago.
+/// A peer sends a newcomer nothing that is dated before its join.
 #[test]
 fn a_message_that_is_written_long_after_a_join_does_not_count_as_said_before_it() {
-    muster_known::issue("A pipe's message after a join is lost", "is dated", || {
+    muster_known::issue("A newcomer can miss a pipe's next message", "is dated", || {
         let (mut intake, joined) = (Intake::new(at(START)), START + 5_000);
         (0..300).for_each(|_| intake.push(at(joined + 5_000), [0.1; BLOCK]));
         let dated = intake.pop().unwrap().0.start;

@@ -35,6 +35,11 @@ impl Incident {
         calls.filter(|(_, spoke)| now - **spoke < LATELY).map(|(call, _)| *call).collect()
     }
 
+    /// The number of the view under whose key, or a drawn one, it sealed its last frame.
+    pub fn sealed_in(&mut self, peer: PeerIndex) -> Option<u32> {
+        self.witness().sealed_in.get(&peer).map(|view| view.0)
+    }
+
     /// Whether each of these peers hears every other.
     pub fn all_hear(&mut self, peers: &str) -> bool {
         pairs(peers, peers).into_iter().all(|(a, b)| self.hears(a, b))

@@ -18,6 +18,8 @@ pub(in crate::sim) struct Onlooker {
     pub(super) listening_since: Time,
     /// When each peer last sealed a frame in each call.
     pub(super) spoke: BTreeMap<PeerIndex, BTreeMap<CallId, Time>>,
+    /// The view that each peer's last frame named.
+    pub(super) sealed_in: BTreeMap<PeerIndex, ViewNumber>,
     pub(super) events: Vec<(PeerIndex, Event)>,
     pub(super) traces: Vec<(PeerIndex, Trace)>,
     pub(super) drops: Option<Filter>,
@@ -59,7 +61,10 @@ impl Onlooker {
                 bundles[0] += 1;
                 *hearing = PairHearing { last: now, longest_gap, bundles };
             }
-            Action::Sealed(call, _) => _ = self.spoke.entry(peer).or_default().insert(*call, now),
+            Action::Sealed(call, sealed) => {
+                self.spoke.entry(peer).or_default().insert(*call, now);
+                self.sealed_in.insert(peer, sealed.view);
+            }
             Action::Event(_, event) => self.events.push((peer, event.clone())),
             Action::Trace(call, trace) => {
                 // The checker says this too, but not of calls that a test runs by hand.
