@@ -15,9 +15,33 @@ is next due sends them all to the leader.
 
 **Cost.** One new message, which the last release ignores.
 
-**Still open.** If everybody who has answered restarts, the question is lost (`a_vote_to_expel_goes_on_though_all_who_have_answered_restart`, marked).
+## Everybody who had answered restarted
 
-**Undone.** For a while each member kept its answers in its record, and gave them again after a restart. The last tester then had two say yes and
+**Found by** the same tester. After a blackout, or restarts in turn, the question was gone.
+
+**A failed try.** Each member kept its answers in its record, and gave them again after a restart. The last tester then had two say yes and
 lose power, and two say no. Five minutes later the yeses came back without the noes, and the subject was expelled for good when the other two hung up.
-A wrong expulsion is worse than a question that must be asked again (`a_vote_to_expel_that_failed_while_its_askers_were_off_does_not_come_back_with_them`).
-A saved answer has no age without a wall clock. To try next: save the noes and the outcome too, until a view that lists all who have answered.
+A saved answer has no age without a wall clock.
+
+**Fix.** The record has the open questions, answered or not, and a restarted member asks the leader about each. It answers again only
+if the leader still counts that very answer, or if every member but the subject recalls the question as open. So whoever has seen a vote
+end, has lost its disk, has hung up or runs an earlier release stops it by saying nothing.
+
+**Not taken.** To save the noes and the outcome, and let them answer the yeses. That is safe only if they arrive, and a newcomer sees the yeses first.
+
+**Tests.** `a_vote_to_expel_goes_on_though_all_who_have_answered_restart`, `a_vote_to_expel_goes_on_while_everybody_restarts_in_turn`,
+`a_no_outlasts_a_blackout_as_a_yes_does`. Against a revival: `the_yeses_of_a_lost_vote_expel_nobody_however_their_givers_come_back`.
+
+**Cost.** Two messages, which the last release ignores, and a write when a question opens, is answered or ends. The home's format is 4. A
+blackout's length is unknown, so its questions get five fresh minutes, with their answers.
+
+## A newcomer was shown the yeses of a lost vote
+
+**Found by** the fault search, as gaps of up to 4.3 s (seeds 131000402, 131000573 and 131001136).
+
+**Cause.** For 5 s after a vote was lost, everybody repeated their answers, so that the last no would arrive. A newcomer saw an open
+question, added its own yes, and sent the subject no more audio, while the leader knew better.
+
+**Fix.** Only the noes are repeated then.
+
+**Test.** `a_newcomer_is_not_asked_about_an_expulsion_that_has_just_failed`.

@@ -31,9 +31,29 @@ two yeses of two, and the subject heard again.
 
 **Cost.** One more refusal, which never goes on the wire.
 
-**Left.** A yes counts only while its giver has a seat. If the one with the full disk hangs up, the vote is reported as lost, and a call of two expels nobody.
+## A restart, a hang-up or a newcomer undid the decision
 
-**Still open,** as the last tester found, and worse than the last release: if both voters restart, their yeses are lost, and the closing seats the subject. The last release had a saved vote on the proposal, which a closing heeds. Saving the whole
-mandate would mend a restart but not the closing, whose roll knows only votes. Not yet tried: to propose the expulsion though it
-cannot win, so that the healthy member votes. The marked test is
-`whoever_was_voted_out_beside_a_full_disk_hears_nothing_after_both_voters_restart`.
+**Found by** the last tester, for the restart, which was worse than the last release. The hang-up was left over, and its test showed the newcomer.
+
+**How it showed.** Both voters restarted, the closing seated the subject, and it heard again. So it did if the voter with the full disk
+hung up, or if somebody joined.
+
+**Cause.** The decision was only a count of yeses in memory, made afresh for each list. The last release had a saved vote on the proposal, which a closing heeds.
+
+**Fix.** A majority's yes that the call has no quorum to act on is a *verdict*, which stands though the list changes.
+
+- The device keeps it as a bar, for which a full disk has room set aside. If the question ends for want of members, that bar closes the
+  microphone while the subject has a seat, and is put to whoever comes. The people's noes lift it, like any other.
+- Its yeses go into the record, and a small call shows them to all, so a voter that could save nothing learns them again.
+- A signer of a closing names the expulsion as its unfinished vote, if it has no other. The closing then bars the subject, whoever founds it,
+  by a rule that the last release has too. To name a vote too many is safe: it only adds conditions to the roll, and its step needs the yeses.
+
+**A wrong first try** kept the microphone open beside any bar whose subject was voted out, even one from an earlier call. `bar_known_to_one` in `found` caught it.
+
+**Not taken.** To propose the expulsion though it cannot win. Every later ballot would have to finish it first, so nobody could join or leave.
+To let any majority stand, held up or not: a member of a large call sees only some answers, and could keep a bar for a vote that was lost.
+
+**Tests.** `whoever_was_voted_out_beside_a_full_disk_hears_nothing_after_both_voters_restart`, `a_closing_bars_whoever_was_voted_out_…`,
+`whoever_was_voted_out_stays_shut_out_when_the_voter_with_the_full_disk_hangs_up`, `a_newcomer_does_not_undo_an_expulsion_…`.
+
+**Cost.** Whoever is left alone with the subject is not heard, nor is a voter that restarts while the subject has its seat. A newcomer is heard by the subject until it answers.

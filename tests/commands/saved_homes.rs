@@ -14,8 +14,10 @@ use crate::support::{Device, Process, eventually};
 const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/1");
 /// The same, of format 2.
 const SECOND: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2");
+/// The same, of format 3.
+const THIRD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/3");
 /// The same, of today's format.
-const TODAYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/3");
+const TODAYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/4");
 
 /// Of format 2: Bob has a notice, saw Dan expelled from MED, and left it. With a backup.
 const BARRED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/2-barred");
@@ -105,6 +107,11 @@ fn the_homes_of_format_2_open_whole() {
 
 #[test]
 fn the_homes_of_format_3_open_whole() {
+    open_whole(THIRD, has_successor);
+}
+
+#[test]
+fn the_homes_of_format_4_open_whole() {
     open_whole(TODAYS, has_successor);
 }
 
@@ -134,7 +141,7 @@ fn open_whole(format: &str, are_back: fn(&str) -> bool) {
     assert_eq!(status["channels"][0]["place"], "out");
     assert_eq!(status["calls"].as_array().map(Vec::len), Some(1));
     assert_eq!(bob.ask(&["status"])["name"], "Bob");
-    assert_eq!(fs::read_to_string(bob.home.join("format")).unwrap(), "muster-home 3\n");
+    assert_eq!(fs::read_to_string(bob.home.join("format")).unwrap(), "muster-home 4\n");
 
     // The old links and the new verify side by side, at home and in an export.
     eventually(|| are_back(&ann.words(&["log", "--json"])).then_some(()));
@@ -222,7 +229,7 @@ fn a_file_of_a_later_version_is_refused_and_left_as_it_is() {
     for (name, file, label, command, status) in cases {
         let device = saved(name);
         let ours = fs::read_to_string(device.home.join(file)).unwrap();
-        let later = ours.replacen(&format!("{label}1"), &format!("{label}4"), 1);
+        let later = ours.replacen(&format!("{label}1"), &format!("{label}5"), 1);
         assert_ne!(later, ours, "{file}");
         fs::write(device.home.join(file), later).unwrap();
         let before = files(&device.home);

@@ -96,14 +96,12 @@ fn a_ticket_outlives_any_number_of_regroups() {
 
 #[test]
 fn a_vote_to_expel_goes_on_though_all_who_have_answered_restart() {
-    muster_known::issue("Restarts can lose a vote to expel", "the question is lost", || {
-        let mut call = call_by_hand(5);
-        move_to_expel(&mut call, 0, 4);
-        call.vote("1", true).advance(500).make("0-4", "kill").restart("0-4", "intact");
-        call.becomes_call_of("0-4", 10_000).advance(2_000);
-        assert_eq!(call.status(2).unwrap().polls.len(), 1, "the question is lost");
-        call.vote("2", true).within(3_000, |call| bars(call, 0, 4));
-    });
+    let mut call = call_by_hand(5);
+    move_to_expel(&mut call, 0, 4);
+    call.vote("1", true).advance(500).make("0-4", "kill").restart("0-4", "intact");
+    call.becomes_call_of("0-4", 10_000).advance(2_000);
+    assert_eq!(call.status(2).unwrap().polls.len(), 1, "the question is lost");
+    call.vote("2", true).within(3_000, |call| bars(call, 0, 4));
 }
 
 #[test]
@@ -158,12 +156,10 @@ fn whoever_hangs_up_and_is_held_up_by_a_full_disk_is_told() {
 
 #[test]
 fn whoever_was_voted_out_beside_a_full_disk_hears_nothing_after_both_voters_restart() {
-    muster_known::issue("Restarts can lose a vote to expel", "the subject hears", || {
-        let mut call = beside_a_full_disk();
-        move_to_expel(&mut call, 0, 2);
-        call.vote("1", true).advance(3_000).make("0,1", "kill").restart("0,1", "intact");
-        assert!(!call.advance(10_000).hears(2, 0), "the subject hears");
-    });
+    let mut call = beside_a_full_disk();
+    move_to_expel(&mut call, 0, 2);
+    call.vote("1", true).advance(3_000).make("0,1", "kill").restart("0,1", "intact");
+    assert!(!call.advance(10_000).hears(2, 0), "the subject hears");
 }
 
 #[test]
@@ -173,4 +169,130 @@ fn a_vote_to_expel_that_failed_while_its_askers_were_off_does_not_come_back_with
     call.vote("1", true).advance(500).make("0,1", "kill").advance(100).vote("2,3", false);
     call.advance(320_000).restart("0,1", "intact").becomes_call_of("0-4", 10_000).advance(3_000);
     assert!((0..5).all(|peer| call.status(peer).unwrap().polls.is_empty()));
+}
+
+/// Peer 0 leads, and so founds the closing's successor if it may.
+#[test]
+fn a_closing_bars_whoever_was_voted_out_beside_a_full_disk_whichever_of_the_three_leads() {
+    for (asker, full, subject) in [(0, 1, 2), (1, 0, 2), (1, 2, 0)] {
+        let mut call = call_by_hand(3);
+        call.step(&format!("do = 'disk', who = '{full}', full = true"));
+        churn_views(&mut call, asker, 1);
+        move_to_expel(call.advance(3_000), asker, subject);
+        let voters = format!("{asker},{full}");
+        call.vote(&full.to_string(), true).advance(3_000);
+        call.make(&voters, "kill").restart(&voters, "intact");
+        for _ in 0..100 {
+            call.advance(100);
+            assert!(!call.hears(subject, asker) && !call.hears(subject, full), "{subject} hears");
+        }
+        assert!(bars(&mut call, asker, subject) && call.all_hear(&voters), "{subject} stays");
+    }
+}
+
+#[test]
+fn whoever_was_voted_out_hears_no_voter_that_restarts_with_a_full_disk() {
+    let mut call = call_by_hand(5);
+    churn_views(call.step("do = 'disk', who = '1,2', full = true"), 0, 1);
+    move_to_expel(call.advance(3_000), 0, 4);
+    call.vote("1,2", true).advance(3_000).make("1", "kill").restart("1", "intact");
+    assert!(call.advance(5_000).all_hear("0-3"));
+    assert!((0..4).all(|speaker| !call.hears(4, speaker)));
+}
+
+#[test]
+fn whoever_was_voted_out_stays_shut_out_when_the_voter_with_the_full_disk_hangs_up() {
+    for after_ms in [0, 3_000] {
+        let mut call = beside_a_full_disk();
+        move_to_expel(&mut call, 0, 2);
+        call.vote("1", true).advance(after_ms).command(1, Peer::leave).unwrap();
+        assert_eq!(call.advance(5_000).members(0), [0, 2]);
+        assert!(!call.hears(2, 0), "the subject hears");
+        // A call of two expels nobody. The next who comes is asked.
+        let ticket = call.invite(0);
+        assert!(!call.join("3", &ticket).advance(3_000).hears(2, 0));
+        call.vote("3", true).becomes_call_of("0,3", 3_000);
+        assert!(bars(&mut call, 0, 2));
+    }
+}
+
+#[test]
+fn a_newcomer_does_not_undo_an_expulsion_that_a_full_disk_holds_up_unless_it_says_no() {
+    for yes in [true, false] {
+        let mut call = beside_a_full_disk();
+        move_to_expel(&mut call, 0, 2);
+        let ticket = call.vote("1", true).advance(3_000).invite(0);
+        assert!(call.join("3", &ticket).advance(3_000).all_hear("0,1,3"));
+        assert!(!call.hears(2, 0) && !call.hears(2, 1), "the subject hears");
+        call.vote("3", yes).step("do = 'disk', who = '1', full = false");
+        call.becomes_call_of(if yes { "0,1,3" } else { "0-3" }, 5_000);
+    }
+}
+
+#[test]
+fn a_vote_to_expel_goes_on_while_everybody_restarts_in_turn() {
+    let mut call = call_by_hand(5);
+    move_to_expel(&mut call, 0, 4);
+    call.vote("1", true);
+    for forgetful in ["1", "0", "2", "3", "4"] {
+        call.advance(2_000).make(forgetful, "kill").restart(forgetful, "intact");
+        call.becomes_call_of("0-4", 5_000);
+    }
+    call.advance(2_000).vote("2", true).within(3_000, |call| bars(call, 0, 4));
+}
+
+#[test]
+fn a_no_outlasts_a_blackout_as_a_yes_does() {
+    let mut call = call_by_hand(5);
+    move_to_expel(&mut call, 0, 4);
+    call.vote("1", true).vote("2", false).advance(500);
+    for _ in 0..2 {
+        call.make("0-4", "kill").restart("0-4", "intact").becomes_call_of("0-4", 10_000);
+        let polls = call.advance(2_000).status(3).unwrap().polls;
+        assert_eq!(Vec::from_iter(polls.iter().map(|it| (it.yes, it.no))), [(2, 1)]);
+    }
+}
+
+/// Two of a call of five say yes and lose power. The vote is lost, by noes or by lapse, in a call that
+/// goes on or is frozen. Then they return, and the other two hang up, which would make them a majority.
+#[test]
+fn the_yeses_of_a_lost_vote_expel_nobody_however_their_givers_come_back() {
+    for (off, noes, off_ms, then_off) in [
+        ("0,1", "2,3", 1_000, None),
+        ("0,1", "2,3", 320_000, None),
+        ("0,1", "2,3", 320_000, Some("2-4")),
+        ("0,1", "", 620_000, None),
+        ("0,1,4", "2,3", 1_000, None),
+        ("0,1,4", "2,3", 1_000, Some("2,3")),
+        ("0,1,4", "2,3", 320_000, None),
+        ("0,1,4", "", 320_000, Some("2,3")),
+        ("0,1,3,4", "", 620_000, None),
+    ] {
+        let mut call = call_by_hand(5);
+        move_to_expel(&mut call, 0, 4);
+        call.vote("1", true).advance(500).fall_silent().make(off, "kill").advance(100);
+        if !noes.is_empty() {
+            call.vote(noes, false);
+        }
+        call.advance(off_ms);
+        then_off.inspect(|rest| _ = call.make(rest, "kill").restart(rest, "intact"));
+        call.restart(off, "intact").within(10_000, |call| call.members(0).len() == 5);
+        call.advance(3_000);
+        let story = format!("{off} off for {off_ms} ms, noes from {noes:?}, then {then_off:?}");
+        assert!((0..5).all(|peer| call.status(peer).unwrap().polls.is_empty()), "{story}");
+        for peer in [2, 3] {
+            call.command(peer, Peer::leave).unwrap();
+        }
+        assert_eq!(call.advance(20_000).members(0), [0, 1, 4], "{story}");
+    }
+}
+
+#[test]
+fn a_newcomer_is_not_asked_about_an_expulsion_that_has_just_failed() {
+    let mut call = call_by_hand(3);
+    move_to_expel(&mut call, 0, 2);
+    call.command(1, Peer::leave).unwrap();
+    let ticket = call.becomes_call_of("0,2", 1_000).invite(0);
+    call.join("3", &ticket).advance(3_000);
+    assert!(call.is_call_of("0,2,3") && call.status(3).unwrap().polls.is_empty());
 }

@@ -9,7 +9,7 @@ use muster_link::{DeviceId, Signature, Time, wire};
 
 use super::Membership;
 use crate::message::{Flag, Message};
-use crate::presence::Reach;
+use crate::presence::{Reach, has_quorum};
 use crate::ticket::TicketSecret;
 use crate::tuning::{BUSY_TICK, FEW, PROBE_EVERY};
 use crate::{CommandError, Event, Motion, Name, PollId, Ticket, View};
@@ -128,29 +128,25 @@ impl Membership {
         }
     }
 
-    /// Gives again the answers to expulsions that are still open in the call that we come from.
-    pub fn answer_again(&mut self, now: Time, earlier: &Self) {
-        for (question, yes) in earlier.polls.open_expulsions(&self.me.0) {
-            let is_done = self.view().is_some_and(|view| view.barred.contains(&question.subject));
-            if !is_done && self.polls.open(now, question) {
-                // An error only says that we have answered here before.
-                _ = self.answer_poll(question.id, yes);
-            }
-        }
-    }
-
-    /// Members repeat only their own answers, and a restart forgets those. So the leader may lack some.
+    /// Members repeat only their own answers, and a restart can forget those. So some may lack one.
     fn show_mandate(&mut self, now: Time, view: &View, question: &Question) {
         let mandate = self.polls.mandates(view).into_iter().find(|it| it.question == *question);
+        let Some(message) = mandate.map(|it| Message::Mandate(view.number, it)) else { return };
         let leader = view.seat(&view.leader).filter(|it| it.device != self.me.0);
-        if let (Some(mandate), Some(leader)) = (mandate, leader)
-            && self.random.below(view.seats.len()) < FEW
-        {
-            self.send(now, leader.incarnation, Message::Mandate(view.number, mandate));
+        if view.seats.len() <= FEW {
+            self.send_to_members(now, &message);
+        } else if let Some(leader) = leader.filter(|_| self.random.below(view.seats.len()) < FEW) {
+            self.send(now, leader.incarnation, message);
         }
     }
 
     pub(super) fn update_polls(&mut self, now: Time, view: &View) {
+        let seats = self.presence.seats();
+        // A few yeses may be a majority of a past view.
+        let level = seats.iter().filter(|it| it.in_touch && it.status.view <= view.number);
+        self.polls.note_verdicts(view, |subject| {
+            !has_quorum(seats, &[subject], |_| true) && level.clone().count() >= view.majority()
+        });
         let (changed, repeats) = self.polls.update(now, view, &self.me.0);
         changed.into_iter().for_each(|poll| self.emit(Event::Poll(poll)));
         for (question, answer, first) in repeats {

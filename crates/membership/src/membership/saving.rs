@@ -44,6 +44,7 @@ impl Membership {
             self.notes.cancelled = self.tickets.cancelled().to_vec();
             self.save(RecordItem::Cancelled(self.notes.cancelled.clone()), None);
         }
+        self.save_expulsions();
         let (Some(record), Some(history)) = (&mut self.record, &self.history) else { return };
         let write =
             record.poll_write(now, || Restored::items(history, self.voter.acceptor(), &self.notes));

@@ -21,6 +21,8 @@ pub(in crate::membership) struct Barring {
     all: ChannelBars,
     /// Whom the people of this call have been asked about.
     asked: BTreeSet<DeviceId>,
+    /// The bars that we have only from their vote.
+    voted_here: BTreeSet<DeviceId>,
 }
 
 impl Membership {
@@ -38,14 +40,32 @@ impl Membership {
     /// The members whom the channel has barred, and this call has not.
     pub fn barred_listeners(&self) -> impl Iterator<Item = DeviceId> {
         let seated = |device: &DeviceId| self.view().is_some_and(|it| it.seat(device).is_some());
-        self.lasting_bars().iter().copied().filter(seated)
+        self.lasting_bars().iter().copied().filter(seated).filter(|it| !self.is_under_way(it))
+    }
+
+    /// Whom the people have voted out, where the call cannot yet act on that. The device is to keep
+    /// each as a bar, since neither the yeses nor this call need last until it can.
+    pub fn poll_voted_out(&mut self) -> Vec<DeviceId> {
+        let mut voted_out = self.polls.poll_voted_out();
+        voted_out.retain(|device| !self.lasting_bars().contains(device));
+        self.barring.voted_here.extend(&voted_out);
+        voted_out
+    }
+
+    /// Whether the bar on `device` is only that of a question that is still open here.
+    fn is_under_way(&self, device: &DeviceId) -> bool {
+        self.barring.voted_here.contains(device) && self.is_voted_out(device)
+    }
+
+    fn is_voted_out(&self, device: &DeviceId) -> bool {
+        self.view().is_some_and(|view| self.polls.condemns(view, device))
     }
 
     /// Whether `device` is to be kept from hearing us: it is barred here or in a relative, or is
     /// revoked, or the people have voted it out, or our last vote would expel it and may have won.
     pub fn shuts_out(&self, device: &DeviceId) -> bool {
-        self.view()
-            .is_some_and(|view| view.barred.contains(device) || self.polls.condemns(view, device))
+        self.view().is_some_and(|view| view.barred.contains(device))
+            || self.is_voted_out(device)
             || self.lasting_bars().contains(device)
             || self.revoked(device)
             || self.doubts(device)
@@ -79,6 +99,7 @@ impl Membership {
         let lacking = self.lasting_bars().iter().filter(|device| !view.barred.contains(device));
         for device in lacking.rev().copied().collect::<Vec<_>>() {
             let due = match view.seat(&device) {
+                _ if self.is_under_way(&device) => false,
                 // A call of two cannot expel.
                 Some(_) => {
                     view.seats.len() > 2

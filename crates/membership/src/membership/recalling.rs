@@ -1,0 +1,163 @@
+//! Votes to expel that outlive a restart or a closing.
+//!
+//! A majority's yes that was held up is final, and is taken up again at once. Any other saved answer has no age, and
+//! its vote may have been lost while the device was off. So it is given again only on the leader's
+//! word: that it still counts that very answer, or that every member recalls the question as open.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use muster_consensus::{Change, Mandate, Question, Step};
+use muster_keys::Holder;
+use muster_link::{DeviceId, Digest, Time};
+
+use super::Membership;
+use crate::message::Message;
+use crate::record::{Expulsions, RecordItem};
+use crate::tuning::{POLL_REPEAT, REPEAT_EVERY};
+use crate::{PollId, View};
+
+/// How often a peer that has its seat asks about the votes that it recalls, before it forgets them.
+const TRIES: u32 = 10;
+
+/// The votes that were open before this life in the call began.
+#[derive(Default)]
+pub(super) struct Recall {
+    asked: Vec<(Question, Option<bool>)>,
+    /// The members then. Any of them may have said no, or have seen a vote end.
+    members: Vec<DeviceId>,
+    /// Who recalls each, as far as they have told us.
+    recalled_by: BTreeMap<PollId, BTreeSet<DeviceId>>,
+    tries: u32,
+    due: Time,
+}
+
+impl Recall {
+    fn new(asked: Vec<(Question, Option<bool>)>, view: &View) -> Self {
+        Self { asked, members: view.seats.iter().map(|it| it.device).collect(), ..Self::default() }
+    }
+
+    fn find(&self, id: PollId) -> Option<&(Question, Option<bool>)> {
+        self.asked.iter().find(|(question, _)| question.id == id)
+    }
+}
+
+impl Membership {
+    /// Takes up what the record says of `view`, its newest.
+    pub(super) fn recall_expulsions(&mut self, now: Time, view: &View) {
+        let Expulsions { asked, decided } = self.notes.expulsions.clone();
+        decided.iter().for_each(|mandate| self.handle_mandate(now, view, mandate));
+        self.polls.note_verdicts(view, |_| true);
+        self.recall = Recall::new(asked, view);
+    }
+
+    /// Gives again the answers to expulsions that are still open in the call that we come from.
+    pub fn answer_again(&mut self, now: Time, earlier: &Self) {
+        let Some(view) = earlier.view() else { return };
+        self.recall = Recall::new(earlier.open_expulsions(view), view);
+        for (question, answer) in earlier.polls.open_expulsions(&self.me.0) {
+            if answer.is_some() {
+                self.take_up(now, &question, answer);
+            }
+        }
+    }
+
+    pub(super) fn pursue_recall(&mut self, now: Time, view: &View) {
+        let recall = &mut self.recall;
+        recall.asked.retain(|(question, _)| {
+            !self.polls.has_failed(question.id) && !view.barred.contains(&question.subject)
+        });
+        if recall.asked.is_empty() || view.seat_of(self.me).is_none() || now < recall.due {
+            return;
+        } else if recall.tries == TRIES {
+            return *recall = Recall::default();
+        }
+        recall.tries += 1;
+        // The leader may not have entered a successor yet.
+        recall.due = now + if recall.tries == 1 { REPEAT_EVERY } else { POLL_REPEAT };
+        let leader = view.seat(&view.leader).expect("a leader is listed").incarnation;
+        for id in Vec::from_iter(recall.asked.iter().map(|(question, _)| question.id)) {
+            self.send(now, leader, Message::Recall(id));
+        }
+    }
+
+    pub(super) fn handle_recall(&mut self, now: Time, view: &View, member: Holder, id: PollId) {
+        if view.seat_of(member).is_none() {
+            return;
+        } else if self.polls.has_answer(id, &member.0) {
+            self.send(now, member.1, Message::StillOpen(id));
+        }
+        let Some(subject) = self.recall.find(id).map(|(question, _)| question.subject) else {
+            return;
+        };
+        let Recall { members, recalled_by, .. } = &mut self.recall;
+        let recalled_by = recalled_by.entry(id).or_default();
+        let is_news = member.0 != subject && recalled_by.insert(member.0);
+        let mut all = members.iter().chain(view.seats.iter().map(|seat| &seat.device));
+        if is_news && all.all(|it| *it == subject || recalled_by.contains(it)) {
+            self.send_to_members(now, &Message::StillOpen(id));
+            self.handle_still_open(now, id);
+        }
+    }
+
+    pub(super) fn handle_still_open(&mut self, now: Time, id: PollId) {
+        if let Some((question, answer)) = self.recall.find(id).cloned() {
+            self.take_up(now, &question, answer);
+        }
+    }
+
+    fn take_up(&mut self, now: Time, question: &Question, answer: Option<bool>) {
+        let is_done = self.view().is_some_and(|view| view.barred.contains(&question.subject));
+        if !is_done && self.polls.open(now, question) {
+            // An error only says that we have answered here before.
+            _ = answer.map(|yes| self.answer_poll(question.id, yes));
+        }
+    }
+
+    pub(super) fn save_expulsions(&mut self) {
+        let Some(view) = self.view() else { return };
+        let (asked, decided) = (self.open_expulsions(view), self.decided(view).collect());
+        let expulsions = Expulsions { asked, decided };
+        if self.notes.expulsions != expulsions {
+            self.notes.expulsions = expulsions.clone();
+            self.save(RecordItem::Expulsions(expulsions), None);
+        }
+    }
+
+    /// The next view and its step, had an expulsion that has its majority been put to the vote. A
+    /// signer names it as its unfinished vote, so that the closing bars the subject.
+    pub(super) fn held_up_expulsion(&self, view: &View) -> Option<(Digest, Arc<Step>)> {
+        let mandate = self.decided(view).find(|it| view.seat(&it.question.subject).is_some())?;
+        let leader = view.seats.iter().find(|it| it.device != mandate.question.subject)?.device;
+        // A closing takes only the bar from it.
+        let (changes, ticket) = (vec![Change::Expel(mandate)], view.tickets.last().copied());
+        let step = Step { changes, leader, ticket, keying: Digest([0; 32]) };
+        Some((step.apply(view)?.hash(), Arc::new(step)))
+    }
+
+    /// The votes about devices that `view` lists, as we follow them or else as we recall them. An old
+    /// bar is put to the people again anyway.
+    fn open_expulsions(&self, view: &View) -> Vec<(Question, Option<bool>)> {
+        let mut open = self.polls.open_expulsions(&self.me.0);
+        // Whoever has gone meanwhile can no longer say that it recalls them.
+        let are_all_here = || self.recall.members.iter().all(|it| view.seat(it).is_some());
+        for (question, answer) in self.recall.asked.iter().filter(|_| are_all_here()) {
+            match open.iter_mut().find(|(open, _)| open == question) {
+                Some((_, ours)) => *ours = ours.or(*answer),
+                None => open.push((question.clone(), *answer)),
+            }
+        }
+        open.retain(|(question, _)| is_listed(view, question));
+        open
+    }
+
+    fn decided(&self, view: &View) -> impl Iterator<Item = Mandate> {
+        let mandates = self.polls.mandates(view).into_iter();
+        mandates
+            .filter(|it| self.polls.has_verdict(it.question.id) && is_listed(view, &it.question))
+    }
+}
+
+fn is_listed(view: &View, Question { subject, .. }: &Question) -> bool {
+    view.seat(subject).is_some() || view.absentee(subject).is_some()
+}
