@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Cursor, Read, Write};
+use std::io::{self, BufReader, BufWriter, Cursor, Read, Take, Write};
 use std::ops::RangeInclusive;
 use std::path::Path;
 
@@ -21,8 +21,11 @@ const BLOCKS_PER_HEADER: u32 = 25;
 
 /// Reads sound, and converts it to mono at [`RATE`].
 pub struct Reader {
-    /// None after the end.
-    input: Option<Box<dyn Read + Send>>,
+    /// Up to the end of the sound.
+    input: Take<Box<dyn Read + Send>>,
+    is_at_end: bool,
+    /// Whether another WAV may follow.
+    may_go_on: bool,
     format: Format,
     resampler: Resampler,
     ready: VecDeque<f32>,
@@ -34,7 +37,7 @@ impl Reader {
         Self::new(BufReader::new(File::open(path)?), None)
     }
 
-    /// Reads raw PCM at `rate`, or a WAV if `pipe` starts like one. Waits for the first bytes.
+    /// Reads raw PCM at `rate`, or WAVs if `pipe` starts like one. Waits for the first bytes.
     pub fn pipe(pipe: impl Read + Send + 'static, rate: u32) -> io::Result<Self> {
         Self::new(pipe, Some(rate))
     }
@@ -42,28 +45,35 @@ impl Reader {
     fn new(mut bytes: impl Read + Send + 'static, raw: Option<u32>) -> io::Result<Self> {
         let mut magic = Vec::new();
         bytes.by_ref().take(4).read_to_end(&mut magic)?;
-        let (format, input): (_, Box<dyn Read + Send>) = match (&magic[..], raw) {
-            (b"RIFF" | b"RF64", _) => {
-                let (format, length) = Format::read(&mut bytes)?;
-                (format, Box::new(bytes.take(length)))
+        let ((format, length), input): (_, Box<dyn Read + Send>) = match (&magic[..], raw) {
+            (b"RIFF" | b"RF64", _) => (Format::read(&mut bytes)?, Box::new(bytes)),
+            (_, Some(rate)) => {
+                ((Format::raw(rate), u64::MAX), Box::new(Cursor::new(magic).chain(bytes)))
             }
-            (_, Some(rate)) => (Format::raw(rate), Box::new(Cursor::new(magic).chain(bytes))),
             (b"RIFX", None) => return Err(io::Error::other("it is big-endian: save it as usual")),
             (_, None) => return Err(io::Error::other("it is not a WAV file")),
         };
         let resampler = Resampler::new(checked(format.rate)?, RATE);
-        Ok(Self { input: Some(input), format, resampler, ready: VecDeque::new() })
+        let (input, may_go_on) = (input.take(length), raw.is_some());
+        Ok(Self { input, is_at_end: false, may_go_on, format, resampler, ready: VecDeque::new() })
     }
 
     /// The next block, or none after the end. A file that was cut short ends where it was cut.
     pub fn read(&mut self) -> io::Result<Option<Block>> {
-        let block_length = (self.format.rate as usize * BLOCK).div_ceil(RATE as usize);
-        while self.ready.len() < BLOCK
-            && let Some(input) = &mut self.input
+        let is_between = self.is_at_end && self.ready.is_empty() && self.input.limit() == 0;
+        if is_between
+            && self.may_go_on
+            && let Some((format, length)) = Format::read_next(self.input.get_mut())?
         {
-            let mut samples = self.format.read_mono(input, block_length)?;
+            self.resampler = Resampler::new(checked(format.rate)?, RATE);
+            self.input.set_limit(length);
+            (self.format, self.is_at_end) = (format, false);
+        }
+        let block_length = (self.format.rate as usize * BLOCK).div_ceil(RATE as usize);
+        while self.ready.len() < BLOCK && !self.is_at_end {
+            let mut samples = self.format.read_mono(&mut self.input, block_length)?;
             if samples.is_empty() {
-                self.input = None;
+                self.is_at_end = true;
                 // Pushes the last samples through the resampler.
                 samples = vec![0.0; 2 * block_length];
             }

@@ -22,6 +22,8 @@ const SETTLE: Duration = ms(50);
 const LUMP: Duration = ms(5);
 /// What is allowed for a block that came on time: its own length, the resampler and the writer.
 const LATENCY: Duration = ms(30);
+/// A source that gets so far ahead of real time is a recording, or a message written at once.
+const AHEAD: Duration = ms(500);
 
 /// Takes a pipe's blocks as fast as they come, and gives them out with their age.
 pub struct Intake {
@@ -32,13 +34,15 @@ pub struct Intake {
     /// The arrivals that are not yet known to be on time.
     unsettled: VecDeque<Time>,
     backlog: Backlog,
+    /// So many of the first blocks are no delay, however long they wait.
+    recorded: usize,
 }
 
 impl Intake {
     /// For a source that started at `now`.
     pub fn new(now: Time) -> Self {
         let (waiting, unsettled, backlog) = Default::default();
-        Self { waiting, clock: now, unsettled, backlog }
+        Self { waiting, clock: now, unsettled, backlog, recorded: 0 }
     }
 
     /// Whether to read on.
@@ -61,6 +65,9 @@ impl Intake {
         }
         self.waiting.push_back((earlier(self.clock, by + LATENCY)..now, block));
         self.clock = self.clock + BLOCK_TIME;
+        if self.clock > now + AHEAD {
+            self.recorded = self.waiting.len();
+        }
     }
 
     fn note_arrival(&mut self, now: Time) {
@@ -77,6 +84,10 @@ impl Intake {
 
     /// The block whose turn it is, and the span in which it was captured. That ends with its arrival.
     pub fn pop(&mut self) -> Option<(Range<Time>, Block)> {
+        if self.recorded > 0 {
+            self.recorded -= 1;
+            return self.waiting.pop_front();
+        }
         std::iter::from_fn(|| self.waiting.pop_front()).find(|(_, it)| !self.backlog.drops(it))
     }
 }

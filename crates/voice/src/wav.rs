@@ -8,6 +8,8 @@ use crate::from_pcm;
 /// The tag of a format whose real tag follows in an extension.
 const EXTENSIBLE: u16 = 0xfffe;
 const MAX_CHANNELS: u16 = 64;
+/// The bytes of tags that may follow a WAV's sound.
+const MAX_TRAILER: usize = 1 << 20;
 
 /// How a stream's samples are laid out.
 pub struct Format {
@@ -30,6 +32,22 @@ impl Format {
             ErrorKind::UnexpectedEof => damaged(),
             _ => error,
         })
+    }
+
+    /// The same for the next WAV, from the end of the last one's sound. None if the stream ends.
+    pub fn read_next(stream: &mut impl Read) -> io::Result<Option<(Self, u64)>> {
+        let mut word = [0; 4];
+        for _ in 0..MAX_TRAILER {
+            word.rotate_left(1);
+            match stream.read_exact(&mut word[3..]) {
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
+                read => read?,
+            }
+            if matches!(&word, b"RIFF" | b"RF64") {
+                return Self::read(stream).map(Some);
+            }
+        }
+        Err(io::Error::other("what follows a WAV must be another"))
     }
 
     fn find_sound(stream: &mut impl Read) -> io::Result<(Self, u64)> {

@@ -141,3 +141,13 @@ fn a_recording_is_a_whole_wav_even_if_it_is_never_closed() {
     assert_eq!((format.sample_rate, format.bits_per_sample, format.channels), (44_100, 16, 1));
     assert_is_the_note(&drain(Reader::open(&path).unwrap()).unwrap());
 }
+
+#[test]
+fn wavs_that_follow_each_other_in_a_pipe_are_all_read() {
+    let one = |rate| wav(1, 16, 1, rate, &pcm(&note(440.0, rate)));
+    let pipe = [one(8_000), b"LIST\x04\0\0\0INFO".to_vec(), one(44_100), one(16_000)].concat();
+    let mut reader = Reader::pipe(Cursor::new(pipe), 48_000).unwrap();
+    let blocks = std::iter::from_fn(|| reader.read().unwrap());
+    let loud = blocks.filter(|block| level(block) > 0.2).count();
+    assert!((297..=303).contains(&loud), "{loud}");
+}

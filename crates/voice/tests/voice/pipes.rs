@@ -81,6 +81,20 @@ fn a_recording_is_sent_whole_and_counts_as_said_when_its_turn_comes() {
     }
 }
 
+#[test]
+fn a_message_that_is_written_at_once_between_silences_is_sent_whole_and_leaves_no_delay() {
+    let (mut intake, mut sent) = (Intake::new(at(START)), 0);
+    for turn in 0..2_000 {
+        let now = at(START + turn * 10);
+        (0..if turn == 300 { 800 } else { 0 }).for_each(|_| intake.push(now, [0.1; BLOCK]));
+        intake.push(now, [0.0; BLOCK]);
+        let (span, block) = intake.pop().unwrap();
+        sent += usize::from(block[0] > 0.0);
+        assert!(turn < 1_300 || (now - span.end).as_millis() <= 70, "{turn}");
+    }
+    assert_eq!(sent, 800);
+}
+
 /// A peer sends a newcomer nothing that is dated before its join.
 #[test]
 fn a_message_that_is_written_long_after_a_join_does_not_count_as_said_before_it() {
