@@ -241,7 +241,7 @@ fn standing(phase: PhaseReport) -> &'static str {
         PhaseReport::Returning => "Going back into the call.",
         PhaseReport::Live => "On the air.",
         PhaseReport::CutOff => {
-            "Cut off from the majority. You can talk; nobody can join or be removed. If the others \
+            "Cut off from the majority. Only those in reach hear you, and nobody can join or be removed. If the others \
              are gone for good, `muster regroup` starts afresh."
         }
         PhaseReport::Leaving => "Hanging up.",
@@ -260,7 +260,10 @@ fn question(poll: &PollReport) -> String {
         Some(false) => format!("The vote to {verb} {subject} has failed."),
         None if poll.about_me || poll.mine.is_some() => tally,
         // The id, unlike the name, is safe to paste into a shell.
-        None => format!("{tally} To answer: muster vote yes|no {:.8}", poll.device),
+        None => format!(
+            "{tally} To answer: muster vote yes|no {:.8} --call {:.8}",
+            poll.device, poll.call
+        ),
     }
 }
 

@@ -30,11 +30,11 @@ export function drawPeople(section, call, send) {
   });
 }
 
-/** Without letter case or accents. @param {string} text */
+/** Without letter case, accents or apostrophes. @param {string} text */
 function plain(text) {
   return text
     .normalize("NFKD")
-    .replace(/[\u0300-\u036f]/g, "")
+    .replace(/[\u0300-\u036f'‘’ʼ]/g, "")
     .toLowerCase();
 }
 

@@ -55,7 +55,7 @@ export function wireUrgent(send) {
     if (call !== (own?.id ?? "")) arm(false);
     call = own?.id ?? "";
     urgent = button.urgent;
-    control.disabled = !own?.seated || ["unattended", "missing", "useless"].includes(button.state);
+    control.disabled = !own?.seated || ["unattended", "useless"].includes(button.state);
     draw();
   };
 }

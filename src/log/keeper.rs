@@ -29,6 +29,8 @@ pub struct LogKeeper {
     /// Whether the writer was last told that there is any.
     told_of_talk: bool,
     cut_off: BTreeSet<CallId>,
+    /// The calls whose views it learns of as they are made.
+    live: BTreeSet<CallId>,
     /// The papers that the writer has been given, and need not be given again.
     vetted: BTreeSet<(CallId, DeviceId, Paper)>,
     /// Calls whose end found the queue full. The writer would repeat them in every file.
@@ -59,6 +61,7 @@ impl LogKeeper {
             talking: BTreeMap::new(),
             told_of_talk: false,
             cut_off: BTreeSet::new(),
+            live: BTreeSet::new(),
             vetted: BTreeSet::new(),
             unended: Vec::new(),
             overflowed: false,
@@ -69,6 +72,12 @@ impl LogKeeper {
     }
 
     pub fn handle_event(&mut self, peer: &Peer, call: CallId, event: &Event) {
+        match event {
+            Event::Phase(Phase::Live) => _ = self.live.insert(call),
+            Event::Phase(Phase::Leaving) => {}
+            Event::Phase(_) => _ = self.live.remove(&call),
+            _ => {}
+        }
         let news = match event {
             Event::Committed(passage) => {
                 let view = &passage.view;
@@ -81,7 +90,9 @@ impl LogKeeper {
                 });
                 let now = Timestamp::now();
                 let time = now.checked_sub(passage.age).unwrap_or(now);
-                self.note(time, call, LogNews::View(passage.clone()));
+                let seats_us = view.seat(&peer.device()).is_some_and(|it| it.since == view.number);
+                let late = !seats_us && !self.live.contains(&call);
+                self.note(time, call, LogNews::View { passage: passage.clone(), late });
                 return;
             }
             Event::Phase(Phase::CutOff) if self.cut_off.insert(call) => {
@@ -129,6 +140,7 @@ impl LogKeeper {
     /// The call is over for this device, whether or not the others have recorded that.
     pub fn end(&mut self, call: CallId) {
         self.cut_off.remove(&call);
+        self.live.remove(&call);
         self.vetted.retain(|(of, ..)| *of != call);
         self.end_talk(|(of, _), _| of == call);
         if !self.note(Timestamp::now(), call, LogNews::Entry(LogEntry::Ended)) {

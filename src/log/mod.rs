@@ -42,6 +42,9 @@ enum LogEntry {
         /// The view before a step, whole, so that damaged lines break no chain.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         spare: Option<String>,
+        /// The device was not there when the view was made, so the line's time may be long after that.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        late: bool,
     },
     /// A member has shown this, and the device has found it good.
     Card { credential: muster_node::Credential },

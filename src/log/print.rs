@@ -8,7 +8,7 @@ use super::papers::{quoted, title};
 use super::story::{Happening, Row, Somebody, Story};
 use crate::names::tag;
 
-const COLUMNS: [&str; 13] = [
+const COLUMNS: [&str; 14] = [
     "time",
     "call",
     "view",
@@ -22,6 +22,7 @@ const COLUMNS: [&str; 13] = [
     "mark",
     "callsign",
     "upheld_by",
+    "late",
 ];
 
 /// One line. With `votes`, it says who voted.
@@ -51,6 +52,9 @@ pub fn words(row: &Row, zone: &TimeZone, votes: bool) -> String {
         }
         Happening::Ended => "The call ended for this device".to_owned(),
     };
+    if row.late {
+        what = format!("(earlier) {what}");
+    }
     if let Some(view) = row.view.filter(|_| votes) {
         what = format!("view {view}: {what}");
     }
@@ -100,6 +104,7 @@ pub fn csv(rows: &[&Row], zone: &TimeZone, out: &mut dyn Write) -> io::Result<()
             row.mark.unwrap_or_default().to_owned(),
             row.callsign.clone().unwrap_or_default(),
             list(&row.upheld_by),
+            if row.late { "late" } else { "" }.to_owned(),
         ];
         table.write_record(cells.map(|cell| defused(&cell)))?;
     }

@@ -18,6 +18,9 @@ use crate::session::safety_code;
 pub struct Row {
     pub event: Happening,
     pub time: Timestamp,
+    /// The device learnt of it at that time, and it may have happened long before.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub late: bool,
     pub call: String,
     pub call_name: String,
     /// None for talk, which may span many views.
@@ -107,7 +110,7 @@ impl Story {
     pub fn read(&mut self, place: usize, line: &LogLine, verify: bool) {
         self.place = place;
         let row = match &line.entry {
-            LogEntry::Link { link, spare } => {
+            LogEntry::Link { link, spare, .. } => {
                 let decode = |text: &str| BASE64.decode(text.as_bytes()).unwrap_or_default();
                 let bytes = decode(link);
                 // Only its signatures tell whether a step is the next, or the lost line was.
@@ -219,6 +222,7 @@ impl Story {
         Row {
             event,
             time: line.time,
+            late: matches!(line.entry, LogEntry::Link { late: true, .. }),
             call: line.call.clone(),
             call_name: self.name.clone(),
             view: self.chain.number(),

@@ -27,7 +27,10 @@ pub struct LogNote(pub Timestamp, pub CallId, pub LogNews);
 pub enum LogNews {
     Entry(LogEntry),
     /// The papers of those whom it does not seat are no longer repeated.
-    View(Passage),
+    View {
+        passage: Passage,
+        late: bool,
+    },
     Paper(DeviceId, Paper, LogEntry),
 }
 
@@ -141,16 +144,16 @@ impl LogWriter {
 
     fn entries(&mut self, call: CallId, news: LogNews) -> Vec<LogEntry> {
         match news {
-            LogNews::View(passage) => {
+            LogNews::View { passage, late } => {
                 let is_seated = |device| passage.view.seat(&device).is_some();
                 self.papers.retain(|(of, device, _), _| *of != call || is_seated(*device));
                 let last = self.views.insert(call, passage.view.clone());
-                let mut entries = Vec::from_iter(passage.links(last.as_deref()).iter().map(link));
-                if let Some(LogEntry::Link { spare, .. }) = entries.last_mut() {
-                    *spare = passage.previous().map(|it| text(&ChainLink::base(it.clone())));
-                    self.spared += spare.as_ref().map_or(0, String::len);
-                }
-                entries
+                let links = passage.links(last.as_deref());
+                let (newest, earlier) = links.split_last().expect("a passage has a link");
+                let spare = passage.previous().map(|it| text(&ChainLink::base(it.clone())));
+                self.spared += spare.as_ref().map_or(0, String::len);
+                let earlier = earlier.iter().map(|it| link(it, None, true));
+                earlier.chain([link(newest, spare, late)]).collect()
             }
             LogNews::Paper(device, kind, paper) => {
                 self.papers.insert((call, device, kind), paper.clone());
@@ -211,12 +214,12 @@ fn text(link: &ChainLink) -> String {
     BASE64.encode(&link.encode())
 }
 
-fn link(link: &ChainLink) -> LogEntry {
-    LogEntry::Link { link: text(link), spare: None }
+fn link(link: &ChainLink, spare: Option<String>, late: bool) -> LogEntry {
+    LogEntry::Link { link: text(link), spare, late }
 }
 
 fn whole(view: &Arc<View>) -> LogEntry {
-    link(&ChainLink::base(view.clone()))
+    link(&ChainLink::base(view.clone()), None, false)
 }
 
 #[cfg(test)]

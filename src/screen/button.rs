@@ -78,9 +78,13 @@ impl Button {
         Self::useless("No voice", "Muster was started without sound")
     }
 
-    pub fn without_microphone() -> Self {
-        let banner = Banner::new(Mood::Doubtful, "No microphone", "Nobody can hear you");
-        Self { state: Switch::Missing, urgent: false, banner }
+    /// One that was left open is on the air as soon as it works, so that must show, and it can be muted.
+    pub fn without_microphone(microphone: Microphone, urgent: bool) -> Self {
+        let (state, mood, detail) = match microphone {
+            Microphone::Open => (Switch::Open, Mood::Bad, "Not muted: you are heard once it works"),
+            _ => (Switch::Missing, Mood::Doubtful, "Nobody can hear you"),
+        };
+        Self { state, urgent, banner: Banner::new(mood, "No microphone", detail) }
     }
 
     pub fn without_call() -> Self {

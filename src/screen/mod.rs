@@ -140,7 +140,7 @@ impl Screens {
         let button = match call {
             None if chosen.is_some() && glance.ring.is_none() => Button::on_a_silent_channel(),
             None => Button::without_call(),
-            Some(_) if !sound.has_microphone() => Button { urgent, ..Button::without_microphone() },
+            Some(_) if !sound.has_microphone() => Button::without_microphone(microphone, urgent),
             Some(call) => Button::new(microphone, heard, call, urgent, glance.calls.len() > 1),
         };
         let speaking: Vec<_> = sound.speaking().iter().map(ToString::to_string).collect();

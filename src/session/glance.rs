@@ -57,7 +57,8 @@ impl Session {
     }
 
     pub(super) fn status(&self, cx: &mut Context, name: Option<String>) -> Result<Report, Failure> {
-        let calls = if name.is_some() { vec![self.pick(cx, name)?] } else { self.open_calls(cx) };
+        let calls =
+            if name.is_some() { vec![self.pick(cx, name, None)?] } else { self.open_calls(cx) };
         Ok(Report::Status {
             name: self.name.to_string(),
             device: self.device.to_string(),

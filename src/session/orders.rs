@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use muster_node::{CallId, CallStatus, CommandError, Context, Poll};
+use muster_node::{CallId, CallStatus, CommandError, Context, Phase, Poll, Refusal};
 
 use super::audience::Until;
 use super::call::CallStage;
@@ -13,7 +13,7 @@ use super::{CallRequest, Session, Subscriber};
 use crate::failure::{Failure, Reason};
 use crate::names::{find, tag};
 use crate::org::Vetting;
-use crate::report::Report;
+use crate::report::{Report, SoundPart};
 
 /// How long a command waits for a new ticket or for its vote to be counted.
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
@@ -54,12 +54,7 @@ impl Session {
                 ControlReply::Later(call, Until::Counted(device, now + PATIENCE))
             }
             CallRequest::ListPolls => {
-                let polls = status
-                    .polls
-                    .iter()
-                    .map(|poll| self.calls[&call].question(cx, call, poll, self.device))
-                    .collect();
-                ControlReply::Now(Report::Polls { polls })
+                ControlReply::Now(self.polls(cx, std::slice::from_ref(status)))
             }
             CallRequest::Vote { yes, about } => {
                 let poll = pick_poll(status, about)?;
@@ -86,6 +81,10 @@ impl Session {
                     self.audience.announce(open);
                 } else {
                     sink.send(Report::Withheld { barred, call: call.to_string() });
+                }
+                let faults = self.sound.iter().flat_map(|sound| sound.faults());
+                for fault in faults.filter(|fault| fault.part == SoundPart::Microphone) {
+                    sink.send(Report::Sound(fault));
                 }
                 if matches!(order, CallRequest::Urgent) {
                     self.press_urgent(cx, call);
@@ -117,11 +116,18 @@ impl Session {
         })
     }
 
-    /// The call that `--call` names, or else the only one.
+    pub(super) fn polls(&mut self, cx: &mut Context, calls: &[CallStatus]) -> Report {
+        let polls = calls.iter().flat_map(|status| status.polls.iter().map(|it| (status.call, it)));
+        let polls = polls.map(|(id, poll)| self.calls[&id].question(cx, id, poll, self.device));
+        Report::Polls { polls: polls.collect() }
+    }
+
+    /// The call that `--call` names, or else the only one in which `order` makes sense.
     pub(super) fn pick(
         &self,
         cx: &mut Context,
         name: Option<String>,
+        order: Option<&CallRequest>,
     ) -> Result<CallStatus, Failure> {
         let mut calls = self.open_calls(cx);
         let title = |status: &CallStatus| (self.calls[&status.call].title(), status.call);
@@ -136,9 +142,13 @@ impl Session {
                     let call = &self.calls[&status.call];
                     (call.rung, self.stays_up && call.channel.is_none(), !call.is_waiting())
                 };
+                let fits = |status: &CallStatus| order.is_some_and(|it| is_awaited(status, it));
                 calls.retain(|status| self.calls[&status.call].is_shown());
                 let best = calls.iter().map(rank).max();
-                calls.retain(|status| Some(rank(status)) == best);
+                match calls.iter().any(fits) {
+                    true => calls.retain(fits),
+                    false => calls.retain(|status| Some(rank(status)) == best),
+                }
             }
         }
         if calls.len() > 1 {
@@ -153,6 +163,20 @@ impl Session {
 pub(super) fn ticket(cx: &mut Context, call: CallId) -> Result<Report, CommandError> {
     let ticket = cx.peer.invite(cx.now, call)?.to_string();
     Ok(Report::Ticket { ticket, call: call.to_string() })
+}
+
+/// Whether the call has asked the person for such an order.
+fn is_awaited(status: &CallStatus, order: &CallRequest) -> bool {
+    match order {
+        CallRequest::Vote { about: None, .. } => status.polls.iter().any(|it| it.mine.is_none()),
+        CallRequest::Vote { about, .. } => pick_poll(status, about.clone()).is_ok(),
+        CallRequest::Regroup => {
+            status.regroup_offer.is_some()
+                || matches!(status.phase, Phase::CutOff | Phase::Returning)
+                || status.refusal == Some(Refusal::CutOff)
+        }
+        _ => false,
+    }
 }
 
 fn unanswered(poll: &Poll) -> Result<(), Failure> {

@@ -133,7 +133,7 @@ impl Session {
 
     fn review_fallback(&mut self, cx: &mut Context, statuses: &[CallStatus]) {
         let open =
-            |status: &&CallStatus| self.calls.get(&status.call).is_some_and(ShownCall::is_open);
+            |status: &&CallStatus| self.calls.get(&status.call).is_some_and(ShownCall::is_shown);
         let saved: Vec<_> = statuses.iter().filter(open).collect();
         let answered = |status: &&CallStatus| {
             status.view.is_some()

@@ -5,7 +5,7 @@ use muster_node::{CallId, CallStatus, Context, Name, Phase, Ticket};
 use super::audience::{Until, Waiter};
 use super::call::{CallStage, ShownCall};
 use super::orders::PATIENCE;
-use super::{ControlRequest, Dial, Session, Subscriber};
+use super::{CallRequest, ControlRequest, Dial, Session, Subscriber};
 use crate::failure::{Failure, Reason};
 use crate::names::{self};
 use crate::report::Report;
@@ -84,8 +84,12 @@ impl Session {
             }
             ControlRequest::Page => return Ok(()),
             ControlRequest::Status { call } => ControlReply::Now(self.status(cx, call)?),
+            ControlRequest::Order { call: None, order: CallRequest::ListPolls } => {
+                let calls = self.open_calls(cx);
+                ControlReply::Now(self.polls(cx, &calls))
+            }
             ControlRequest::Order { call, order } => {
-                let status = self.pick(cx, call)?;
+                let status = self.pick(cx, call, Some(&order))?;
                 let reply = self.obey(cx, &status, order, &mut sink)?;
                 self.standby.save(cx);
                 reply

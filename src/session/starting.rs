@@ -50,8 +50,14 @@ impl Session {
             ControlRequest::Call { title, ask, new: false }
                 if self.calls.values().any(ShownCall::is_open) =>
             {
-                self.fallback = Some((cx.now + RESUME, title, ask));
-                true
+                // The tickets of a call that does not ask must not pass for those of one that does.
+                let fits = self.calls.iter_mut().filter(|(id, _)| !ask || cx.peer.asks(**id));
+                let saved = fits.filter(|(_, call)| call.is_open());
+                match saved.map(|(_, call)| call.stage = CallStage::Wanted).count() {
+                    0 => _ = self.start_call(cx, title, ask),
+                    _ => self.fallback = Some((cx.now + RESUME, title, ask)),
+                }
+                false
             }
             ControlRequest::Call { title, ask, .. } => {
                 for (id, call) in &mut self.calls {
@@ -77,9 +83,17 @@ impl Session {
         };
         if resumes {
             self.restage(CallStage::Spare, CallStage::Wanted);
-        } else if self.is_gateway() {
-            let spare = self.calls.values_mut().filter(|call| call.stage == CallStage::Spare);
-            spare.for_each(|call| call.muted = true);
+        }
+        if self.is_gateway() {
+            // Which of several saved calls had the sound is not saved.
+            let is_unsure = self.calls.values().filter(|call| call.is_shown()).count() > 1;
+            for (id, call) in self.calls.iter_mut().filter(|(_, call)| call.is_open()) {
+                call.muted |= is_unsure || !call.is_shown();
+                if is_unsure {
+                    self.audience
+                        .announce(Report::Microphone { open: false, call: id.to_string() });
+                }
+            }
         }
         if !self.stays(cx) && !self.calls.values().any(ShownCall::is_open) {
             let problem = "no call is saved: give a channel or a ticket";

@@ -31,8 +31,10 @@ use crate::session::Session;
 const BACKLOG: usize = 3_000;
 /// A page that exchanges no sound for this long gives the devices back.
 const LEASE: Duration = Duration::from_millis(500);
-/// How long an urgent press is sure of frames after its first: enough to outlast a lossy link.
+/// How long an urgent press is sure of frames after each review: enough to outlast a lossy link.
 const FILL: Duration = Duration::from_secs(2);
+/// An output that has taken nothing for this long has hung.
+const HUNG: Duration = Duration::from_millis(1_500);
 /// How often a missing device is looked for again.
 const RETRY: Duration = Duration::from_secs(2);
 
@@ -47,6 +49,8 @@ pub struct Sound {
     captured_at: AtomicU64,
     /// Set while a thread stands in for the microphone.
     fills_until: Mutex<Option<Time>>,
+    /// Since when the output has been waited for.
+    blocked_since: Mutex<Option<Time>>,
     ears: Mutex<(Ears, Receiver<ToPlay>)>,
     inbox: SyncSender<ToPlay>,
     /// Only while the system's microphone is open.
@@ -82,6 +86,7 @@ impl Sound {
             mouth: Mutex::default(),
             mark: AtomicU64::new(0),
             fills_until: Mutex::default(),
+            blocked_since: Mutex::default(),
             captured_at: AtomicU64::new(0),
             ears: Mutex::new((Ears::default(), heard)),
             inbox,
@@ -211,6 +216,12 @@ impl Sound {
 
     /// False if what is played is known to reach no page, loudspeaker or file.
     pub fn has_speaker(&self) -> bool {
+        // The lock is kept, so that this report cannot overtake that of the output's return.
+        let mut blocked_since = lock(&self.blocked_since);
+        if blocked_since.take_if(|since| muster_node::now() > *since + HUNG).is_some() {
+            let message = "The loudspeaker or recording takes no sound. The call goes on.";
+            self.report(SoundPart::Speaker, Condition::Failed, message);
+        }
         self.faults().iter().all(|fault| fault.part != SoundPart::Speaker)
     }
 
@@ -265,6 +276,16 @@ impl Sound {
                 session.post(move |session, cx| session.speak(cx, call, &frame, began));
             }
         }
+    }
+
+    /// Waits for the output, which [`Self::has_speaker`] reports if it hangs.
+    fn watched<T>(&self, wait: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        *lock(&self.blocked_since) = Some(muster_node::now());
+        let result = wait();
+        if lock(&self.blocked_since).take().is_none() && result.is_ok() {
+            self.report(SoundPart::Speaker, Condition::Working, "Sound is played again.");
+        }
+        result
     }
 
     fn play(&self) -> Block {

@@ -336,3 +336,24 @@ fn somebody_who_is_heard_after_a_regroup_is_shown_and_logged_in_the_call_that_se
     assert!(rows.iter().any(|row| row["event"] == "urgent"));
     assert!(rows.iter().all(|row| row["name"] == "Bob" && row["call"] == old), "{rows:?}");
 }
+
+#[test]
+fn what_a_device_learns_late_is_not_dated_as_if_it_had_just_happened() {
+    let devices = ["Ann", "Bob", "Cat"].map(Device::new);
+    let [mut ann, bob, _cat] = call_of(&devices);
+    drop(bob);
+    ann.view_of(&["Ann", "Cat"]);
+    let _bob = devices[1].start(&["join"]);
+    for (device, is_late) in [(&devices[0], false), (&devices[1], true)] {
+        let is_whole = |rows: &Vec<Value>| told(rows).contains(&"Bob returned".into());
+        let rows = eventually(|| Some(rows(device, &[])).filter(is_whole));
+        for (row, told) in rows.iter().zip(told(&rows)) {
+            match told.as_str() {
+                "- started" | "Bob dropped" => assert_eq!(row["late"] == true, is_late, "{row}"),
+                "Bob joined" | "Bob returned" => assert!(row["late"].is_null(), "{row}"),
+                _ => {}
+            }
+        }
+        assert_eq!(device.words(&["log"]).contains("(earlier) Ann started the call"), is_late);
+    }
+}

@@ -141,3 +141,55 @@ fn an_urgent_press_with_no_sound_follows_a_regroup() {
     let _press = devices[1].run(&["talk", "--urgent"]);
     assert_eq!(anns.next("urgent")["name"], "Radio");
 }
+
+#[test]
+fn an_urgent_press_with_no_sound_reaches_somebody_who_comes_later() {
+    let [ann, radio, bob] = ["Ann", "Radio", "Bob"].map(Device::new);
+    let (mut anns, ticket) = ann.call(&[]);
+    let mut gateway = silent_gateway(&radio, &[&ticket]);
+    gateway.view_of(&["Ann", "Radio"]);
+    let _press = radio.run(&["talk", "--urgent"]);
+    anns.next("urgent");
+    (0..4).for_each(|_| drop(anns.next("hearing")));
+    let mut bobs = bob.start(&["join", &ticket]);
+    assert_eq!(bobs.next("urgent")["name"], "Radio");
+}
+
+#[test]
+fn a_missing_microphone_that_is_open_shows_as_open_and_talk_says_that_it_is_missing() {
+    let ann = Device::new("Ann");
+    let mut call = ann.command(&["call", "--name", "Ann", "--listen", "127.0.0.1:0"]);
+    call.env("ALSA_CONFIG_PATH", "/dev/null");
+    let mut anns = Process::spawn(call);
+    anns.next("view");
+    let page = Page::of(&ann);
+    shown(&page, |scene| scene["button"]["state"] == "missing");
+    let mut talk = ann.run(&["talk"]);
+    assert_eq!(talk.next("sound")["part"], "microphone");
+    let open = shown(&page, |scene| scene["button"]["state"] == "open");
+    assert_eq!(open["button"]["headline"], "No microphone");
+}
+
+#[test]
+fn a_gateway_that_goes_back_into_two_calls_sends_to_neither_until_one_is_chosen() {
+    let [ann, bob, radio] = ["Ann", "Bob", "Radio"].map(Device::new);
+    let [(anns, first), (bobs, second)] = [&ann, &bob].map(|device| device.call(&[]));
+    let mut crashing = radio.join(&first);
+    assert_eq!(radio.run(&["join", "--add", &second]).exit(), 0);
+    crashing.view_of(&["Bob", "Radio"]);
+    drop(crashing);
+    let mut gateway = silent_gateway(&radio, &[]);
+    let mut source = gateway.child.stdin.take().unwrap();
+    std::thread::spawn(move || std::io::copy(&mut std::io::repeat(7), &mut source));
+    assert_eq!(gateway.next("microphone")["open"], false);
+    ["Ann", "Bob"].iter().for_each(|name| gateway.hears(&[name]));
+    let mut calls = [anns, bobs];
+    let speakers = |device: &Device| device.ask(&["status"])["calls"][0]["speakers"].clone();
+    let before = speakers(&ann)[0]["frames"].clone();
+    let _talk = radio.run(&["talk", "--call", "Bob's call"]);
+    let heard = |device| speakers(device)[0]["frames"].as_u64().unwrap_or(0);
+    let from = heard(&bob);
+    eventually(|| (heard(&bob) > from + 100).then_some(()));
+    calls[0].next("hearing");
+    assert_eq!(speakers(&ann)[0]["frames"], before);
+}

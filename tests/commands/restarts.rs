@@ -137,3 +137,14 @@ fn a_call_that_was_started_for_want_of_an_answer_goes_when_the_others_are_back()
     let calls = devices[0].ask(&["status"])["calls"].take();
     assert_eq!((calls.as_array().unwrap().len(), &calls[0]["call"]), (1, &call));
 }
+
+#[test]
+fn a_call_that_is_to_ask_does_not_go_back_into_a_saved_one_that_does_not() {
+    let ann = Device::new("Ann");
+    drop(ann.call(&[]));
+    for guest in ["Eve", "Mal"].map(Device::new) {
+        let (mut anns, ticket) = ann.call(&["--ask"]);
+        let _knocking = guest.start(&["join", &ticket]);
+        anns.until("poll", |poll| poll["name"] == guest.name);
+    }
+}

@@ -328,3 +328,26 @@ fn a_pipe_is_refused_as_a_file_to_say() {
     command.stdin(Stdio::piped());
     assert!(Process::spawn(command).fails(3, "not_possible").contains("--mic -"));
 }
+
+#[test]
+fn a_loudspeaker_that_has_hung_does_not_count_as_hearing() {
+    let [ann, bob] = ["Ann", "Bob"].map(Device::new);
+    let (_anns, ticket) = ann.call(&[]);
+    let [fifo, config] = ["fifo", "alsa.conf"].map(|name| bob.home.with_file_name(name));
+    assert!(Command::new("mkfifo").arg(&fifo).status().unwrap().success());
+    let card = format!("type file\nslave.pcm {{ type null }}\nfile {fifo:?}\nformat raw");
+    let card = format!("pcm.default {{ type asym\nplayback.pcm {{ {card} }} }}");
+    std::fs::write(&config, card).unwrap();
+    let mut command = peer(&bob, &["join", &ticket]);
+    command.env("ALSA_CONFIG_PATH", config);
+    let _bobs = Process::spawn(command);
+    let is_told = |text| eventually(|| ann.words(&["status"]).contains(text).then_some(()));
+    eventually(|| bob.words(&["status"]).contains("takes no sound").then_some(()));
+    is_told("Heard by 0 of 1.");
+    let mut sound = std::fs::File::open(&fifo).unwrap();
+    std::thread::spawn(move || std::io::copy(&mut sound, &mut std::io::sink()));
+    is_told("Heard by 1 of 1.");
+    let log = Device::new("Log");
+    let refused = peer(&log, &["call", "--speaker", fifo.to_str().unwrap()]);
+    assert!(Process::spawn(refused).fails(3, "not_possible").contains("use --speaker -"));
+}

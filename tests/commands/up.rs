@@ -147,3 +147,22 @@ fn a_join_that_overtakes_a_leave_takes_it_back() {
         });
     }
 }
+
+#[test]
+fn a_vote_goes_to_the_call_that_asks_it() {
+    let [ann, ben, cy] =
+        enrolled([("Ann", "A1", "MED"), ("Ben", "B1", "MED"), ("Cy", "C1", "MED")]);
+    let mut bens = ben.start(&["join", "MED", "--open"]);
+    let address = bens.next("started")["listen"].as_str().unwrap().to_owned();
+    bens.view_of(&["Ben"]);
+    let (mut anns, _) = ann.up(&["--via", &address]);
+    bens.view_of(&["Ben", "Ann"]);
+    let _cys = cy.up(&["--via", &address]);
+    bens.view_of(&["Ben", "Ann", "Cy"]);
+    ann.ask(&["call"]);
+    ben.ask(&["expel", "Cy"]);
+    let call = anns.next("poll")["call"].as_str().unwrap().to_owned();
+    assert!(ann.words(&["vote"]).contains(&format!("--call {call:.8}")));
+    ann.ask(&["vote", "yes"]);
+    bens.view_of(&["Ben", "Ann"]);
+}

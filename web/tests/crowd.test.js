@@ -45,7 +45,7 @@ test("one of 60 is quick to find, and the state, a vote and the speaker stay in 
   await page.getByRole("searchbox").tap();
   await page.keyboard.type("nunez jo");
   assert.deepEqual(await names(), ["José Núñez"]);
-  for (const [typed, name] of Object.entries(others)) {
+  for (const [typed, name] of Object.entries({ ...others, "o'neil": others.oneil })) {
     await page.getByRole("searchbox").fill(typed);
     assert.deepEqual(await names(), [name]);
   }

@@ -163,5 +163,11 @@ for (const [microphone, words] of /** @type {const} */ ([
     assert(await button(bens, /No microphone/).isDisabled());
     await sees(bens, "Listening only");
     await shoot(bens, microphone);
+    await button(bens, /^Urgent$/).tap();
+    await bens.waitForTimeout(400);
+    await button(bens, "Tap again").tap();
+    await sees(anas, "URGENT: Ben");
+    await button(bens, /^Mute$/).tap();
+    await sees(bens, "Keep microphone open");
   });
 }

@@ -83,6 +83,12 @@ test("holding Space talks, and letting go stops", async (t) => {
   await terminal.shows(/Make an urgent press on Ana's call\?/);
   terminal.type("y");
   await terminal.shows(/Urgent\. Heard by 1 of 1[\s\S]*u: end the urgent press/);
+  await sleep(1100);
+  terminal.type("u");
+  await terminal.shows(/Hold to talk\. Muted/);
+  terminal.type("u", "y", "u", "y");
+  await sleep(1500);
+  await terminal.shows(/u: end the urgent press/);
   terminal.type("u");
   await terminal.shows(/Hold to talk\. Muted/);
   const press = spawn(MUSTER, ["talk", "--urgent", `--home=${ben.home}`]);

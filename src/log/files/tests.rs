@@ -1,7 +1,7 @@
 use super::*;
 
 fn line(number: usize) -> LogLine {
-    let entry = LogEntry::Link { link: "A".repeat(100_000), spare: None };
+    let entry = LogEntry::Link { link: "A".repeat(100_000), spare: None, late: false };
     LogLine {
         time: jiff::Timestamp::UNIX_EPOCH,
         call: number.to_string(),

@@ -58,7 +58,9 @@ pub fn frame(view: &TerminalView, (width, height): (u16, u16)) -> String {
 impl Rows {
     fn body(&mut self, view: &TerminalView, scene: &Scene, height: usize) {
         if let Some(alarm) = &scene.alarm {
-            self.rows.push(fit(alarm, self.width).bold().white().on_dark_red().to_string());
+            for line in textwrap::wrap(alarm, self.width) {
+                self.rows.push(fit(&line, self.width).bold().white().on_dark_red().to_string());
+            }
         }
         if let Some(ring) = &scene.ring {
             self.banner(&ring.banner);
@@ -273,12 +275,14 @@ fn person(person: &MemberRow, picked: bool, width: usize) -> StyledContent<Strin
     if person.speaking { text.bold().reverse() } else { text.stylize() }
 }
 
-/// `text`, cut or padded to `width` columns.
+/// `text`, visibly cut or padded to `width` columns.
 fn fit(text: &str, width: usize) -> String {
+    let mark = if display_width(text) > width && width > 0 { "…" } else { "" };
     let mut text = text.to_owned();
-    while display_width(&text) > width {
+    while display_width(&text) + display_width(mark) > width {
         text.pop();
     }
+    text += mark;
     let padding = " ".repeat(width - display_width(&text));
     text + &padding
 }

@@ -21,6 +21,8 @@ const FIRST_REPEAT: Duration = Duration::from_millis(750);
 const NEXT_REPEAT: Duration = Duration::from_millis(250);
 /// A question that has just come up takes no answer: the key was meant for the one before.
 const READING: Duration = Duration::from_millis(700);
+/// Somebody in a panic types `u` and `y` on and on. They mean nothing until a rest this long.
+const PANIC: Duration = Duration::from_secs(1);
 /// More than any name, and less than a screen.
 const MAX_TYPED: usize = 200;
 
@@ -35,6 +37,8 @@ pub struct TerminalView {
     /// The invitation to a call that has nobody else in it yet.
     pub first_invitation: Option<(String, Invitation)>,
     held_until: Option<Instant>,
+    /// When an urgent press was made, or its keys last typed in a run since.
+    panicked_at: Option<Instant>,
     /// The ring or else the question that waits for an answer, and since when.
     asked: Option<(String, Instant)>,
 }
@@ -62,6 +66,7 @@ impl TerminalView {
             message: String::new(),
             first_invitation: None,
             held_until: None,
+            panicked_at: None,
             asked: None,
         }
     }
@@ -77,6 +82,13 @@ impl TerminalView {
         self.first_invitation.take_if(|(_, it)| is_cancelled(it));
         if matches!(&self.sheet, Sheet::Invitation(it) if is_cancelled(it)) {
             self.sheet = Sheet::None;
+        }
+        let mut tiles = self.scene.iter().flat_map(|it| &it.desk).flat_map(|it| &it.channels);
+        if let Sheet::Channel(name, _) = &self.sheet
+            && tiles.any(|tile| tile.name == *name && tile.place == ChannelPlace::In)
+        {
+            // Its keys must not fall through to a vote.
+            (self.sheet, self.asked) = (Sheet::None, None);
         }
         let ring = self.ring().map(|ring| format!("{:?}", ring.id));
         let question = ring.or(self.question().map(|(_, ask)| ask.question.clone()));
@@ -113,6 +125,12 @@ impl TerminalView {
             self.held_until = Some(now + wait);
             return self.act(Gesture::Press);
         }
+        if matches!(key, KeyCode::Char('u' | 'y'))
+            && self.panicked_at.is_some_and(|at| now < at + PANIC)
+        {
+            self.panicked_at = Some(now);
+            return;
+        }
         self.message.clear();
         match std::mem::replace(&mut self.sheet, Sheet::None) {
             Sheet::None => self.handle_desk_key(now, key),
@@ -121,7 +139,11 @@ impl TerminalView {
                 KeyCode::Char('h') => self.act(Gesture::Order(call, CallRequest::Leave)),
                 _ => {}
             },
-            Sheet::Confirm(_, act) if key == KeyCode::Char('y') => self.act(act),
+            Sheet::Confirm(_, act) if key == KeyCode::Char('y') => {
+                let is_urgent = matches!(act, Gesture::Order(_, CallRequest::Urgent));
+                self.panicked_at = is_urgent.then_some(now);
+                self.act(act)
+            }
             _ => {}
         }
     }

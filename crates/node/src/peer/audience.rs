@@ -39,6 +39,12 @@ pub(super) struct Audience {
 const MAX_GAINS: usize = 32;
 
 impl Peer {
+    /// Whether the call puts each newcomer to a vote. That is known before it has given a seat back.
+    pub fn asks(&self, call: CallId) -> bool {
+        let view = self.position(call).and_then(|at| self.calls[at].membership.view());
+        view.is_some_and(|view| view.charter.ask)
+    }
+
     /// Says whether anybody or anything here can hear the call. At first they can.
     pub fn set_listening(&mut self, call: CallId, listening: bool) {
         let playing = self.calls.iter_mut().filter(|held| held.heard_as() == Some(call));

@@ -1,12 +1,17 @@
 //! One set of [`Notices`] for all calls: what one call learns, the others and the disk are told.
 
 use super::{Action, Kept, Peer};
-use crate::{CallId, Card, Credential, Notice, Notices};
+use crate::{CallId, Card, Credential, DeviceId, Notice, Notices};
 
 impl Peer {
     /// What the device's organisation gave it, if it has one.
     pub fn card(&self) -> Option<&Card> {
         self.who.card.as_ref()
+    }
+
+    /// The device that it runs on.
+    pub fn device(&self) -> DeviceId {
+        self.who.identity.device()
     }
 
     /// Which devices its organisation is known to have revoked.
