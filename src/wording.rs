@@ -261,8 +261,8 @@ fn question(poll: &PollReport) -> String {
         None if poll.about_me || poll.mine.is_some() => tally,
         // The id, unlike the name, is safe to paste into a shell.
         None => format!(
-            "{tally} To answer: muster vote yes|no {:.8} --call {:.8}",
-            poll.device, poll.call
+            "{tally} To answer: muster vote --call {:.8} yes|no {:.8}",
+            poll.call, poll.device
         ),
     }
 }

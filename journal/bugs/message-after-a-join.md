@@ -3,6 +3,7 @@
 **Found by** the tester of the clients.
 
 **How it showed.** A source wrote a message of 3 s at once, five seconds after a join. Nobody heard it. The next one was whole.
+The second tester of the clients met it too: a join cut off the last 12.5 s of a message that had been written in ten lumps.
 
 **Cause.** A lump is dated from the one before the pause, so it counts as said before the join. Such sound went under the old key, which serves for only 1.5 s.
 

@@ -1,0 +1,15 @@
+# `call --ask` printed a ticket that let anybody in
+
+**Found by** the second tester of the clients.
+
+**How it showed.** After a crash in an ordinary call, `muster call --ask` went back into it and printed its ticket. A guest was
+seated with no vote.
+
+**Cause.** The option was kept only for the new call that is started if nobody answers.
+
+**Fix.** With `--ask`, only saved calls that ask are gone back into. If there is none, a new call starts at once, and the others
+are treated as beside a `join` of another call.
+
+**Test.** `a_call_that_is_to_ask_does_not_go_back_into_a_saved_one_that_does_not`.
+
+**Cost.** None.
