@@ -5,6 +5,7 @@
 
 mod chain;
 mod command;
+mod ends;
 mod files;
 mod keeper;
 mod papers;

@@ -17,7 +17,7 @@ fn the_log_stays_bounded_and_keeps_the_newest() {
     for number in 0..300 {
         OpenLog::open(home.path()).unwrap().add(&stored(&line(number))).unwrap();
     }
-    let files = numbered(&home.path().join(FOLDER)).unwrap();
+    let files = numbered(&home.path().join(FOLDER), KIND).unwrap();
     let bytes: u64 = files.iter().map(|(_, file)| file.metadata().unwrap().len()).sum();
     assert!(files.len() == FILES && bytes < 18 << 20, "{bytes}");
     let kept = Reading::of_home(home.path()).unwrap().lines;
@@ -30,7 +30,7 @@ fn a_flipped_byte_is_noticed_or_harmless() {
     let home = tempfile::tempdir().unwrap();
     let spoke = LogLine { entry: LogEntry::Spoke { device: "ab".into(), ms: 1_234 }, ..line(1) };
     OpenLog::open(home.path()).unwrap().add(&stored(&spoke)).unwrap();
-    let (_, path) = numbered(&home.path().join(FOLDER)).unwrap().remove(0);
+    let (_, path) = numbered(&home.path().join(FOLDER), KIND).unwrap().remove(0);
     let whole = fs::read(&path).unwrap();
     for bit in 0..8 * whole.len() {
         let mut flipped = whole.clone();
@@ -41,7 +41,7 @@ fn a_flipped_byte_is_noticed_or_harmless() {
     }
 }
 
-/// A cut between two lines looks like a power loss, which takes the last lines too. So does any cut
+/// Where nothing was synced, a cut between two lines looks like a power loss, which takes the last lines too. So does any cut
 /// in the newest file.
 #[test]
 fn a_cut_leaves_the_lines_before_it_and_a_line_that_it_tears_is_noticed() {
@@ -49,7 +49,7 @@ fn a_cut_leaves_the_lines_before_it_and_a_line_that_it_tears_is_noticed() {
     let spoke = |ms| LogLine { entry: LogEntry::Spoke { device: format!("{ms}"), ms }, ..line(1) };
     let lines = [1_234, 5_678].map(spoke);
     lines.iter().for_each(|line| OpenLog::open(home.path()).unwrap().add(&stored(line)).unwrap());
-    let (_, path) = numbered(&home.path().join(FOLDER)).unwrap().remove(0);
+    let (_, path) = numbered(&home.path().join(FOLDER), KIND).unwrap().remove(0);
     let whole = fs::read(&path).unwrap();
     for length in header(VERSION).len()..whole.len() {
         fs::write(&path, &whole[..length]).unwrap();
@@ -101,4 +101,28 @@ fn files_that_go_bad_one_after_another_push_nothing_out() {
         OpenLog::open(home.path()).unwrap();
     }
     assert_eq!(Reading::of_home(home.path()).unwrap().lines.len(), 1);
+}
+
+#[test]
+fn what_was_synced_is_missed_when_it_is_lost_and_still_after_more_is_logged() {
+    let harms: [fn(&Path); 4] = [
+        |path| fs::write(path, "").unwrap(),
+        |path| fs::write(path, vec![0; path.metadata().unwrap().len() as usize]).unwrap(),
+        |path| File::options().write(true).open(path).unwrap().set_len(50_000).unwrap(),
+        |path| fs::remove_file(path).unwrap(),
+    ];
+    for harm in harms {
+        let home = tempfile::tempdir().unwrap();
+        let add = |number| {
+            let mut tail = OpenLog::open(home.path()).unwrap();
+            tail.add(&stored(&line(number))).and_then(|()| tail.sync()).unwrap();
+            Reading::of_home(home.path()).unwrap()
+        };
+        assert!((0..12).all(|number| add(number).damaged.is_empty()));
+        harm(&home.path().join("log/00000002.jsonl"));
+        for (read, lines) in [(Reading::of_home(home.path()).unwrap(), 11), (add(12), 12)] {
+            assert_eq!(read.lines.len(), lines);
+            assert!(read.damaged.last().unwrap().contains("00000002.jsonl"));
+        }
+    }
 }

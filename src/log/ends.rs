@@ -1,0 +1,30 @@
+//! How far each file of the log has been synced. Without that, a lost end would pass for a power cut's.
+//!
+//! A note is written after the sync that it tells of, and is not synced itself. So it may be old or
+//! missing, but never claims too much.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+/// The extension of a note, which stands beside its file.
+pub const KIND: &str = "end";
+
+pub fn note(file: &Path, length: u64) -> io::Result<()> {
+    let mut options = File::options();
+    let note = options.write(true).create(true).mode(0o600).open(file.with_extension(KIND))?;
+    note.write_all_at(text(length).as_bytes(), 0)
+}
+
+/// Zero if it is not known.
+pub fn read(file: &Path) -> u64 {
+    let note = fs::read_to_string(file.with_extension(KIND)).unwrap_or_default();
+    let length = note.split_once(' ').and_then(|(length, _)| length.parse().ok());
+    length.filter(|length| note == text(*length)).unwrap_or(0)
+}
+
+/// It is always as long, and has a check.
+fn text(length: u64) -> String {
+    format!("{length:020} {:08x}\n", crc32fast::hash(&length.to_le_bytes()))
+}
