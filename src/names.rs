@@ -7,6 +7,7 @@ use std::fmt::Display;
 use muster_node::{DeviceId, Name, View};
 
 use self::looks::Looks;
+pub use self::looks::as_seen;
 use crate::failure::{Failure, Reason};
 use crate::report::ViewReport;
 

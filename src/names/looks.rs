@@ -32,13 +32,7 @@ impl Looks {
     }
 
     fn new(name: &str) -> Self {
-        const BLANK_BRAILLE: char = '\u{2800}';
-        let is_unseen = |c: &char| {
-            c.identifier_type() == Some(IdentifierType::Default_Ignorable)
-                || c.is_whitespace()
-                || *c == BLANK_BRAILLE
-        };
-        let seen: String = name.chars().filter(|c| !is_unseen(c)).nfkc().collect();
+        let seen = as_seen(name);
         let shape = |text: &str| String::from_iter(skeleton(text)).to_lowercase();
         let shapes = [shape(&seen), shape(&seen.to_lowercase())];
         Self {
@@ -50,6 +44,17 @@ impl Looks {
     pub fn resembles(self, other: Self) -> bool {
         self.shapes.iter().any(|shape| other.shapes.contains(shape))
     }
+}
+
+/// Without what shows nothing, and with wide letters and the like made plain.
+pub fn as_seen(name: &str) -> String {
+    const BLANK_BRAILLE: char = '\u{2800}';
+    let is_unseen = |c: &char| {
+        c.identifier_type() == Some(IdentifierType::Default_Ignorable)
+            || c.is_whitespace()
+            || *c == BLANK_BRAILLE
+    };
+    name.chars().filter(|c| !is_unseen(c)).nfkc().collect()
 }
 
 #[cfg(test)]

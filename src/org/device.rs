@@ -40,6 +40,8 @@ pub fn init(path: &Path, words: &[String], replace: bool) -> Result<OrgReport, F
         Err(error) => return Err(error.into()),
     }
     Home::enrol(path, &card)?;
+    // A peer cannot start without it, and the disk may be full by then.
+    muster_node::Folder::open(path.join(crate::control::FOLDER))?;
     Ok(OrgReport::Initialised(Cardholder::of(&card)))
 }
 

@@ -28,22 +28,32 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     }
     ours_to_replace(&out.join(SHEET), sheet::HEAD.as_bytes())?;
     let register = &office.register;
+    let mut given = BTreeMap::<_, Vec<Entry>>::new();
+    register
+        .issued()
+        .for_each(|it| given.entry(it.callsign.folded()).or_default().push(it.clone()));
+    let given_to = |card: &Card| given.get(&card.credential().callsign.folded());
+    // A card's file may be gone, as the folder should be once the cards are given out.
+    let is_outdated = |card: &Card| {
+        let new = card.credential();
+        let gives_all = |old: &Entry| new.channels.iter().all(|it| old.channels.contains(it));
+        given_to(card)
+            .is_some_and(|all| !all.iter().any(|it| it.device == new.device && gives_all(it)))
+    };
     let cards = in_parallel(&people, |person| {
         let card = register.card(person);
-        Ok((earlier_card(out, &card)?, card))
+        Ok((earlier_card(out, &card, given_to(&card).is_some())?, card))
     })?;
 
     // The folder may know of cards that a restored register does not.
     let earlier = cards.iter().filter_map(|(earlier, _)| earlier.as_ref());
     earlier.for_each(|credential| office.register.record(credential));
     let still_valid = leftovers(&office.register, cards.iter().map(|(_, card)| card));
-    let count = |wanted: fn(Option<&Credential>, &Credential) -> bool| {
-        cards.iter().filter(|(earlier, card)| wanted(earlier.as_ref(), card.credential())).count()
-    };
-    let new = count(|earlier, _| earlier.is_none());
+    let new =
+        cards.iter().filter(|(earlier, card)| earlier.is_none() && !is_outdated(card)).count();
     let changed: Vec<_> = cards
         .iter()
-        .filter(|(earlier, card)| earlier.as_ref().is_some_and(|old| old != card.credential()))
+        .filter(|(old, card)| old.as_ref().map_or(is_outdated(card), |it| it != card.credential()))
         .map(|(_, card)| CardHolder::of(card.credential()))
         .collect();
     let cards: Vec<_> = cards.into_iter().map(|(_, card)| card).collect();
@@ -80,12 +90,15 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
         changed,
         still_valid,
         strays: roster::strays(&people),
+        without_channel: Vec::from_iter(
+            people.iter().filter(|it| it.channels.is_empty()).map(|it| it.callsign.to_string()),
+        ),
         sheet: out.join(SHEET).display().to_string(),
     }))
 }
 
 /// What the file of that callsign holds now. Another organisation's card is never overwritten.
-fn earlier_card(out: &Path, card: &Card) -> Result<Option<Credential>, Failure> {
+fn earlier_card(out: &Path, card: &Card, had_one: bool) -> Result<Option<Credential>, Failure> {
     let path = out.join(sheet::file_name(card, "card"));
     let text = fs::read_to_string(&path).unwrap_or_default();
     if text == sheet::card_file(card) {
@@ -99,7 +112,8 @@ fn earlier_card(out: &Path, card: &Card) -> Result<Option<Credential>, Failure> 
         Err(_) => {
             ours_to_replace(&path, card.text().as_bytes())?;
             let image = out.join(sheet::file_name(card, "png"));
-            if !path.exists() && image.exists() {
+            let is_earlier = || had_one && fs::read(&image).is_ok_and(|it| sheet::is_qr_code(&it));
+            if !path.exists() && image.exists() && !is_earlier() {
                 ours_to_replace(&image, &sheet::qr_code(card)?)?;
             }
             Ok(None)

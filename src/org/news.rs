@@ -64,6 +64,8 @@ pub struct EnrolReport {
     pub still_valid: Vec<Leftover>,
     /// Channels that may be slips of the pen.
     pub strays: Vec<super::roster::NearMiss>,
+    /// The callsigns of those who have no channel, as in a row that was cut short.
+    pub without_channel: Vec<String>,
     pub sheet: String,
 }
 
@@ -213,6 +215,9 @@ impl Display for EnrolReport {
         }
         for super::roster::NearMiss { channel, callsign, resembles } in &self.strays {
             write!(f, "\nOnly {callsign} is on {channel}. Is {resembles} meant?")?;
+        }
+        if !self.without_channel.is_empty() {
+            write!(f, "\nOn no channel: {}.", crate::wording::list(&self.without_channel))?;
         }
         write!(f, "\nTo print them, open {sheet:?}. Each card is a secret.")
     }

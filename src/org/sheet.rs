@@ -71,6 +71,13 @@ pub fn qr_code(card: &Card) -> Result<Vec<u8>, Failure> {
     Ok(image)
 }
 
+/// Whether `image` has the form of what [`qr_code`] makes, which no photograph has.
+pub fn is_qr_code(image: &[u8]) -> bool {
+    let mut decoder = png::Decoder::new(std::io::Cursor::new(image));
+    let header = decoder.read_header_info();
+    header.is_ok_and(|it| it.width == it.height && it.bit_depth == png::BitDepth::One)
+}
+
 /// Six cards to a page, in order of callsign, to cut apart.
 pub fn page(cards: &[Card]) -> String {
     let mut cards: Vec<_> = cards.iter().collect();

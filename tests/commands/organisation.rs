@@ -123,6 +123,20 @@ fn a_rerun_writes_only_what_changed_and_names_the_cards_that_still_work() {
 }
 
 #[test]
+fn who_needs_a_new_card_is_known_without_the_old_files() {
+    let office = Office::new(ROSTER);
+    assert!(office.member("A1").home.join("run").is_dir());
+    fs::remove_file(office.card("A1")).unwrap();
+    let gained = office.enrol(ROSTER.replace("A1,MED-1", "A1,MED-1;LOG"));
+    assert_eq!(each(&gained["changed"], "callsign"), ["A1"]);
+    assert_eq!(gained["without_channel"], json!(["Z1"]));
+    fs::remove_dir_all(&office.out).unwrap();
+    let again = office.enrol(ROSTER.replace("Z1,", "Z1,LOG"));
+    assert_eq!(each(&again["changed"], "callsign"), ["Z1"]);
+    assert_eq!(again["new"], 3);
+}
+
+#[test]
 fn a_bad_roster_writes_nothing_and_names_its_rows() {
     let office = Office::empty();
     let roster =

@@ -6,6 +6,7 @@ use muster_node::{Channel, MAX_CHANNELS, Person};
 use serde::{Deserialize, Serialize};
 
 use super::{is_placeholder, tidy};
+use crate::names::as_seen;
 
 const ONE_WORD: &str = "a channel's name is one word, such as MED-1, and commas part several";
 /// With the commas and semicolons of Chinese, Japanese and Arabic keyboards.
@@ -47,7 +48,7 @@ impl Known {
             && (self.has(&next) || words.any(|word| are_siblings(word, &next)))
     }
 
-    fn has(&self, word: &str) -> bool {
+    pub fn has(&self, word: &str) -> bool {
         self.0.contains(&word.to_uppercase())
     }
 
@@ -72,6 +73,13 @@ impl Known {
         if let Some(word) = words.find(|word| word.starts_with(OPENERS) || word.ends_with(CLOSERS))
         {
             return Err(format!("{word:.40?} has a mark beside the channel's name: take it away"));
+        }
+        let mut words = parts.iter().flat_map(|part| part.split(' '));
+        if let Some(word) = words.find(|word| *word != as_seen(word) && self.has(&as_seen(word))) {
+            let plain = as_seen(word);
+            return Err(format!(
+                "{plain:.40?} is spelt with unseen or wide characters here, which makes it another channel: type it again"
+            ));
         }
         if let Some(part) = shorthand(&parts).iter().find(|it| is_number(it) && !self.has(it)) {
             return Err(format!(
@@ -160,6 +168,17 @@ pub fn strays(people: &[Person]) -> Vec<NearMiss> {
                 resembles: other.to_string(),
             }));
         }
+    }
+    // As in MED-1(lead) and MED-1-3.
+    for (channel, people) in members.iter().filter(|(_, people)| people.len() == 1) {
+        let cuts = channel.match_indices(|c: char| !c.is_alphanumeric());
+        let mut stems = cuts.map(|(at, _)| &channel[..at]);
+        let stem = stems.rfind(|stem| is_numbered(stem) && members.contains_key(*stem));
+        strays.extend(stem.map(|stem| NearMiss {
+            channel: channel.clone(),
+            callsign: people[0].callsign.to_string(),
+            resembles: stem.to_owned(),
+        }));
     }
     strays
 }

@@ -150,10 +150,18 @@ impl Columns {
                 "another column has a part of the name that the name lacks: {fix}"
             ));
         }
-        let note = self.notes.map(|at| tidy(row.cell(at))).unwrap_or_default();
+        // Channels that spill into any column make the row too long, if only by an empty cell.
+        let spill = (row.cells.len() > self.titled.len()).then_some(self.columns[2][0] + 1);
+        let note = self.notes.or(spill).map(|at| tidy(row.cell(at))).unwrap_or_default();
         if known.may_follow(channels, &note) {
             return Err(format!(
                 "{note:?} could be a note or a channel: put quotes around the channels, or reword the note"
+            ));
+        }
+        if row.cells.len() <= self.columns[2][0] && known.has(&tidy(callsign)) {
+            return Err(format!(
+                "{:?} is a channel, so a cell seems to be missing",
+                tidy(callsign)
             ));
         }
         if callsign.contains(is_text) && is_placeholder(callsign) {

@@ -69,6 +69,9 @@ fn a_bad_row_is_named_with_its_cause() {
         ("Callsign,Name,Channels", "other columns than row 3"),
         ("Bo,B1,N/A", "a channel or none"),
         ("Bo,B1,-", "a channel or none"),
+        ("Bo,B1,\u{200e}LOG", "unseen or wide"),
+        ("Bo,B1,MED;ＬＯＧ", "unseen or wide"),
+        ("Bo,LOG", "a cell seems to be missing"),
         ("Bo,TBD,LOG", "is no callsign"),
         ("B\u{fffd},B1,LOG", "older encoding"),
         ("B\x1b[2J,B1,LOG", "the name cannot contain the control character"),
@@ -92,6 +95,7 @@ fn no_cell_or_row_that_may_matter_is_dropped_in_silence() {
         ("name,callsign,channels,notes\nAnn,A1,MED,LOG\nBo,B1,LOG,log", "a note or a channel"),
         ("name,callsign,channels,notes\nAnn,A1,MED-10,MED-1", "a note or a channel"),
         ("name,callsign,channels,phone\nAnn,A1,MED,LOG\nBo,B1,LOG,555", "a note or a channel"),
+        ("name,callsign,channels,role\nAnn,A1,MED,LOG,\nBo,B1,LOG", "a note or a channel"),
         ("Name,Surname,Callsign,Channels\nAshlee,Lee,A1,MED-1", "that the name lacks"),
         ("Name,Surname,Callsign,Channels\nAnn,Lee,A1,MED-1", "that the name lacks"),
         ("Name,First name,Callsign,Channels\nLee,Ann,A1,MED-1", "that the name lacks"),
@@ -154,6 +158,14 @@ fn a_channel_of_one_that_is_nearly_another_is_pointed_out() {
     let strays = strays(&parse(&format!("name,callsign,channels\n{rows}")).unwrap());
     let found = strays.iter().map(|it| [&it.channel, &it.callsign, &it.resembles]);
     assert_eq!(Vec::from_iter(found), [["LOGISITCS", "C1", "LOGISTICS"], ["MED1", "C1", "MED-1"]]);
+}
+
+#[test]
+fn a_channel_of_one_that_only_adds_to_another_is_pointed_out() {
+    let rows = "A,A1,MED-1;MED\nB,B1,MED-1-3\nC,C1,MED-1(lead)\nD,D1,MED-1:LOG-2\nE,E1,MED-10";
+    let strays = strays(&parse(&format!("name,callsign,channels\n{rows}")).unwrap());
+    let found = strays.iter().map(|it| [&it.callsign, &it.resembles]);
+    assert_eq!(Vec::from_iter(found), [["C1", "MED-1"], ["B1", "MED-1"], ["D1", "MED-1"]]);
 }
 
 #[test]
