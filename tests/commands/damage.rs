@@ -270,3 +270,17 @@ fn a_signal_s_hang_up_that_neither_the_members_nor_the_disk_have_taken_fails() {
     bobs.signal(Signal::SIGTERM);
     assert!(bobs.fails(23, "bad_home").contains("cannot save"));
 }
+
+#[test]
+fn a_home_that_could_not_be_converted_at_the_start_is_converted_while_the_peer_runs() {
+    let ann = Device::new("Ann");
+    drop(ann.call(&[]));
+    let format = ann.home.join("format");
+    let today = std::fs::read_to_string(&format).unwrap();
+    // Nothing can take the place of a folder.
+    std::fs::remove_file(&format).and_then(|()| std::fs::create_dir(&format)).unwrap();
+    let mut anns = ann.start(&["up"]);
+    anns.next("unsaved");
+    std::fs::remove_dir(&format).unwrap();
+    eventually(|| std::fs::read_to_string(&format).ok().filter(|it| *it == today));
+}
