@@ -362,6 +362,9 @@ fn a_device_that_never_learned_of_its_first_seat_is_blank_after_a_restart() {
         [1, 2].into_iter().for_each(|peer| story.deed(1000, Deed::Join(peer, 0)));
         story.commit(Change { untold, ..change(1000, &[0], &[0, 1, 2]) });
         [1, 2].into_iter().for_each(|peer| story.restart(1500, peer));
+        // The restarted are told if they are left out.
+        let told = || Action::Event(CALL, Event::Refused(muster_node::Refusal::CutOff));
+        [1, 2].into_iter().for_each(|peer| story.act(2500, peer, told()));
         story.check().broke(Promise::Progress)
     };
     assert!(restarted(vec![1]), "one blank of three leaves a quorum");
