@@ -2,7 +2,7 @@
 
 use opus_pure::{Application, OpusDecoder, OpusEncoder, RateControl, Signal, packet};
 
-use crate::{FRAME, RATE};
+use crate::{FRAME, RATE, power};
 
 /// The size of every frame, silent or not: sizes that vary give away what is said.
 pub const FRAME_BYTES: usize = 80;
@@ -10,8 +10,17 @@ pub const FRAME_BYTES: usize = 80;
 const EXPECTED_LOSS_PERCENT: i32 = 10;
 /// Lower levels often fail to fit a sudden loud sound into its frames, and then drop or overshoot it.
 const COMPLEXITY: i32 = 3;
+/// A frame begins a sudden sound if it has this power, and so many times that of one of the last two.
+const SUDDEN: (f32, f32) = (0.001, 30.0);
+/// So many of that sound's frames get noise of this peak, as a share of their level.
+const ROUGHENING: (u8, f32) = (2, 0.15);
 
-pub struct Encoder(Box<OpusEncoder>);
+pub struct Encoder {
+    opus: Box<OpusEncoder>,
+    /// That of the last two frames, since a sound can begin at the very end of one.
+    powers: [f32; 2],
+    to_roughen: u8,
+}
 
 impl Encoder {
     pub fn new() -> Self {
@@ -24,13 +33,30 @@ impl Encoder {
         opus.complexity = COMPLEXITY;
         // Only the speech mode carries the copy.
         opus.signal_type = Some(Signal::Voice);
-        Self(Box::new(opus))
+        Self { opus: Box::new(opus), powers: [0.0; 2], to_roughen: 0 }
     }
 
     /// None if Opus cannot fill the frame exactly. Listeners then treat it as lost.
     pub fn encode(&mut self, samples: &[f32]) -> Option<Vec<u8>> {
         let mut payload = vec![0; FRAME_BYTES];
-        (self.0.encode(samples, FRAME, &mut payload).ok()? == FRAME_BYTES).then_some(payload)
+        let samples = self.roughened(samples);
+        (self.opus.encode(&samples, FRAME, &mut payload).ok()? == FRAME_BYTES).then_some(payload)
+    }
+
+    /// Opus takes a pure tone for so easy to predict that it picks steps too fine for its start,
+    /// and then drops the frame that does not fit. A little noise makes it pick coarser ones.
+    fn roughened(&mut self, samples: &[f32]) -> Vec<f32> {
+        let power = power(samples);
+        let [older, last] = self.powers;
+        self.powers = [last, power];
+        if power > SUDDEN.0.max(SUDDEN.1 * older.min(last)) {
+            self.to_roughen = ROUGHENING.0;
+        }
+        let peak = if self.to_roughen > 0 { ROUGHENING.1 * power.sqrt() } else { 0.0 };
+        self.to_roughen = self.to_roughen.saturating_sub(1);
+        let noise =
+            |at: u32| (at + 1).pow(3).wrapping_mul(0x9e37_79b9) as i32 as f32 / i32::MAX as f32;
+        samples.iter().zip(0..).map(|(sample, at)| sample + peak * noise(at)).collect()
     }
 }
 

@@ -74,9 +74,7 @@ fn a_sudden_low_tone_from_a_radio_is_heard_with_no_hole() {
 
 #[test]
 fn a_sudden_high_tone_from_a_radio_is_heard_with_no_hole() {
-    muster_known::issue("A sudden tone can lose its start", "a hole in", || {
-        sudden_tone_is_whole(1_000.0)
-    });
+    [700.0, 1_000.0, 1_500.0, 1_750.0].into_iter().for_each(sudden_tone_is_whole);
 }
 
 #[test]
@@ -118,7 +116,10 @@ fn a_speaker_whose_clock_is_fast_or_slow_is_followed() {
     for period_us in [19_900, 20_100] {
         let heard = hear(&frames, |n| Some(n * period_us / 1_000));
         assert_eq!((heard.reception.played, heard.reception.concealed), (1_500, 0));
-        assert_eq!(holes(&heard.samples), 0);
+        // The fade after the last frame can pass the threshold of silence more than once.
+        let end = 1_499 * period_us / 1_000 + heard.last_wait + 20;
+        assert_eq!(holes(&heard.samples[..end * FRAME / 20]), 0);
+        assert!(level(&heard.samples[(end - 10) * FRAME / 20..end * FRAME / 20]) > 0.01);
         assert!(heard.last_wait <= 50, "{}", heard.last_wait);
     }
 }
