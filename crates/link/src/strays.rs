@@ -9,6 +9,7 @@ use crate::{Time, ms};
 
 const LIFETIME: Duration = ms(300);
 const MAX_BYTES: usize = 96 * 1024;
+const MAX_SENDERS: usize = 16;
 
 /// A short queue that drops its oldest.
 #[derive(Default)]
@@ -17,6 +18,7 @@ pub(crate) struct Strays {
     bytes: usize,
     /// When and from where the last one came, sealed or not.
     source: Option<(Time, SocketAddr)>,
+    senders: Vec<(Time, SocketAddr)>,
 }
 
 pub(crate) struct Stray {
@@ -27,13 +29,24 @@ pub(crate) struct Stray {
 }
 
 impl Strays {
-    pub fn keep(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
+    /// Returns whether `from` has become one of the senders.
+    pub fn keep(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> bool {
         self.source = Some((now, from));
-        let Some(SealedDatagram { tag, .. }) = SealedDatagram::parse(datagram) else { return };
+        let Some(SealedDatagram { tag, .. }) = SealedDatagram::parse(datagram) else {
+            return false;
+        };
         let stray = Stray { tag, at: now, from, datagram: datagram.to_vec() };
         self.bytes += stray.size();
         self.queue.push_back(stray);
         self.expire(now);
+        let is_new = self.senders.len() < MAX_SENDERS && self.senders().all(|it| it != from);
+        self.senders.extend(is_new.then_some((now, from)));
+        is_new
+    }
+
+    /// The first few addresses from which sealed ones have lately come.
+    pub fn senders(&self) -> impl Iterator<Item = SocketAddr> {
+        self.senders.iter().map(|(_, from)| *from)
     }
 
     /// Removes and returns those that bear `tag`, oldest first.
@@ -55,6 +68,7 @@ impl Strays {
         {
             self.bytes -= stray.size();
         }
+        self.senders.retain(|(at, _)| now - *at <= LIFETIME);
         if self.queue.is_empty() {
             self.queue.shrink_to_fit();
         }
