@@ -36,6 +36,11 @@ impl Membership {
         ticket: Ticket,
         first_hand: bool,
     ) {
+        // Another member's lead must not take the place of the ticket that our person has given.
+        let given = self.scout.given.as_ref().filter(|it| it.call() == ticket.call());
+        let given = given.filter(|_| !first_hand).zip(ticket.addresses().next());
+        let given = given.map(|(given, address)| given.via(address));
+        let ticket = given.unwrap_or(ticket);
         // All who go first say the same, and must not make us start over.
         let lasts = 3 * REPEAT_EVERY + 4 * self.presence.round_trip();
         match self
