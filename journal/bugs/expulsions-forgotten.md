@@ -45,3 +45,21 @@ question, added its own yes, and sent the subject no more audio, while the leade
 **Fix.** Only the noes are repeated then.
 
 **Test.** `a_newcomer_is_not_asked_about_an_expulsion_that_has_just_failed`.
+
+## A drop of three seconds ended the vote
+
+**Found by** the tester of the core.
+
+**Cause.** A list of two can never expel, so the question failed with no noes. It did the same in the first list of a regroup.
+
+**Fix.** While nobody has said no, it waits for the dropped.
+
+**Test.** `a_vote_to_expel_waits_for_a_voter_who_is_out_of_range_for_a_moment`.
+
+## The subject regrouped first
+
+**Found by** the same tester. The last yes came in a frozen call, the voters followed the subject's regroup, and it heard them again.
+
+**Fix.** Such a majority is [a verdict](voted-out-beside-a-full-disk.md#a-restart-a-hang-up-or-a-newcomer-undid-the-decision) too.
+
+**Test.** `whoever_was_voted_out_of_a_frozen_call_gains_nothing_by_regrouping_first`.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use muster_consensus::MAX_TICKETS;
-use muster_link::{DeviceId, Identity, Random, Retry, Time};
+use muster_link::{DeviceId, Identity, Incarnation, Random, Retry, Time};
 
 use crate::View;
 use crate::ticket::TicketSecret;
@@ -22,6 +22,8 @@ pub(crate) struct TicketBook {
     listed: Vec<DeviceId>,
     /// The same of those that this call, or a relative that we come from, has cancelled.
     cancelled: Vec<DeviceId>,
+    /// Those who have been given a seat since, and have yet to be told of them.
+    entrants: Vec<Incarnation>,
     /// When to ask a member for a secret, and how often we have.
     asking: Option<(Time, usize)>,
 }
@@ -52,6 +54,10 @@ impl TicketBook {
     }
 
     pub fn handle_view(&mut self, view: &View) {
+        let seats = view.seats.iter().filter(|_| !self.cancelled.is_empty());
+        let unbriefed =
+            seats.filter(|it| it.since == view.number || self.entrants.contains(&it.incarnation));
+        self.entrants = unbriefed.map(|seat| seat.incarnation).collect();
         let before = std::mem::replace(&mut self.listed, view.tickets.clone());
         if !before.iter().any(|ticket| view.tickets.contains(ticket)) {
             self.note_cancelled(&before);
@@ -63,6 +69,11 @@ impl TicketBook {
 
     pub fn cancelled(&self) -> &[DeviceId] {
         &self.cancelled
+    }
+
+    /// The entrants who are now to be told of the cancelled tickets, each once.
+    pub fn take_entrants(&mut self, has_come: impl Fn(&Incarnation) -> bool) -> Vec<Incarnation> {
+        self.entrants.extract_if(.., |it| has_come(it)).collect()
     }
 
     pub fn note_cancelled(&mut self, tickets: &[DeviceId]) {

@@ -296,3 +296,44 @@ fn a_newcomer_is_not_asked_about_an_expulsion_that_has_just_failed() {
     call.join("3", &ticket).advance(3_000);
     assert!(call.is_call_of("0,2,3") && call.status(3).unwrap().polls.is_empty());
 }
+
+#[test]
+fn a_vote_to_expel_waits_for_a_voter_who_is_out_of_range_for_a_moment() {
+    let mut call = call_by_hand(3);
+    move_to_expel(&mut call, 0, 2);
+    call.split(&["0,2", "1"]).becomes_call_of("0,2", 5_000).heal().becomes_call_of("0-2", 5_000);
+    call.vote("1", true).within(1_000, |call| bars(call, 0, 2));
+}
+
+#[test]
+fn whoever_was_voted_out_of_a_frozen_call_gains_nothing_by_regrouping_first() {
+    let mut call = call_by_hand(6);
+    move_to_expel(&mut call, 0, 5);
+    call.vote("2,3", true).advance(300).split(&["0,1,5", "2-4"]).advance(3_000);
+    call.vote("1", true).advance(2_000);
+    for person in [5, 0, 1] {
+        call.command(person, Peer::regroup).unwrap();
+        for _ in 0..20 {
+            assert!(!call.advance(100).hears(5, 0) && !call.hears(5, 1), "the subject hears");
+        }
+    }
+    assert!(bars(call.becomes_call_of("0,1", 3_000), 0, 5));
+}
+
+#[test]
+fn a_cancelled_ticket_stays_so_through_a_merge_after_all_who_saw_the_cancel_have_gone() {
+    let mut call = call_by_hand(5);
+    let leaked = call.invite(4);
+    call.split(&["0-2", "3,4,6,7"]).advance(3_000).command(4, Peer::regroup).unwrap();
+    churn_views(call.advance(500), 4, 1);
+    call.command(3, Peer::regroup).unwrap();
+    // Each hands on to the next, of whom only the first was ever in the original.
+    for (goes, stays, comes) in [(4, 3, "6"), (3, 6, "7")] {
+        call.advance(2_000).command(goes, Peer::leave).unwrap();
+        let ticket = call.advance(2_000).invite(stays);
+        call.join(comes, &ticket);
+    }
+    let ticket = call.advance(2_000).invite(0);
+    call.heal().join("6", &ticket).becomes_call_of("0-2,6,7", 15_000).advance(5_000);
+    assert!(!call.join("5", &leaked).advance(3_000).hears(5, 6));
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use muster_consensus::{Act, MAX_BARRED, Mandate, Question, SignedAct};
 use muster_keys::Holder;
-use muster_link::{DeviceId, Signature, Time, wire};
+use muster_link::{DeviceId, Incarnation, Signature, Time, wire};
 
 use super::Membership;
 use crate::message::{Flag, Message};
@@ -13,6 +13,9 @@ use crate::presence::{Reach, has_quorum};
 use crate::ticket::TicketSecret;
 use crate::tuning::{BUSY_TICK, FEW, PROBE_EVERY};
 use crate::{CommandError, Event, Motion, Name, PollId, Ticket, View};
+
+/// How many members tell an entrant of the cancelled tickets.
+const BRIEFERS: usize = 2;
 
 impl Membership {
     /// A ticket that leads to the leader, to us at `addresses`, and to other members if they fit.
@@ -142,11 +145,10 @@ impl Membership {
 
     pub(super) fn update_polls(&mut self, now: Time, view: &View) {
         let seats = self.presence.seats();
-        // A few yeses may be a majority of a past view.
+        // A few yeses may be a majority of a past view. Those of a later one reach nobody who is stranded.
         let level = seats.iter().filter(|it| it.in_touch && it.status.view <= view.number);
-        self.polls.note_verdicts(view, |subject| {
-            !has_quorum(seats, &[subject], |_| true) && level.clone().count() >= view.majority()
-        });
+        let is_newest = self.is_stranded(now) || level.count() >= view.majority();
+        self.polls.note_verdicts(view, |it| is_newest && !has_quorum(seats, &[it], |_| true));
         let (changed, repeats) = self.polls.update(now, view, &self.me.0);
         changed.into_iter().for_each(|poll| self.emit(Event::Poll(poll)));
         for (question, answer, first) in repeats {
@@ -197,6 +199,22 @@ impl Membership {
     pub(super) fn give_ticket(&mut self, now: Time, view: &View, asker: Holder) {
         if let Some(secret) = self.tickets.open(view).filter(|_| view.seat_of(asker).is_some()) {
             self.send(now, asker.1, Message::Ticket(secret.clone()));
+        }
+    }
+
+    /// No view says which tickets were cancelled, and an entrant may be the one who leads a merge. So
+    /// the most senior members tell it.
+    pub(super) fn brief_entrants(&mut self, now: Time) {
+        let seats = self.presence.seats();
+        let has_come = |entrant: &Incarnation| {
+            seats.iter().any(|it| it.voice == *entrant && it.in_touch && it.has_taken_seat)
+        };
+        let come = self.tickets.take_entrants(has_come);
+        let mut seniors = seats.iter().filter(|it| it.in_touch).take(BRIEFERS);
+        if !come.is_empty() && seniors.any(|it| it.device == self.me.0) {
+            for entrant in come {
+                self.send(now, entrant, Message::Cancelled(self.tickets.cancelled().to_vec()));
+            }
         }
     }
 
