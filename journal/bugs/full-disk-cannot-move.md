@@ -1,11 +1,20 @@
-# A member with a full disk loses its audio when its call moves (open)
+# A member with a full disk lost its audio when its call moved
 
 **Found by** a tester, with real processes on a full `tmpfs`.
 
-**How it shows.** It talks on through any number of views. But after a closing, a merge or the others' regroup it is off the air until its disk has room.
+**How it showed.** It talked on through any number of views. But after a closing, a merge, the others' regroup or its own restart it was off
+the air until its disk had room. For the regroup that was worse than the last release.
 
-**Cause.** A call is shown, and spoken in, only once a view that seats this life is saved. `regroup` refuses such a device, since its seat could freeze a small successor.
+**Cause.** A call was shown, and spoken in, only once a view that seated this life was saved. And `regroup` refused such a device even to follow.
 
-**Not tried.** To go on the air with an unsaved seat. The wait for a press and the bars would then not survive a restart, which needs its own argument.
+**Fix.** Once a write has failed, whoever was a member of the call or of a relative is on the air in the newest view that seats it.
+It may follow a regroup, but still founds none. A newcomer still waits for its disk.
 
-**Test.** `a_member_with_a_full_disk_talks_on_after_its_call_is_closed` in `traps`, marked as expected to fail.
+**Why the disk promise holds.** No `view` event tells of such a view: `CallStatus::saved_view` is the one way to a report. The device casts no vote, and
+its keys are those of a new incarnation. The old call's record is deleted as after any move, so no restart falls back to it. Bars have room set aside, and
+a wait for a press is carried in memory, and written with the first record.
+
+**Tests.** `full_disks` in `traps`: a closing, a restart, two regroups and a merge. Each also requires that no view is reported before the disk has room.
+
+**Cost.** If it restarts before it has saved the new call, it needs a ticket or its channel. To delete the old record often frees room for the new.
+If it follows a regrouper who is still alone, that call is frozen again, and the next newcomer needs another regroup.

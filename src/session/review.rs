@@ -81,6 +81,10 @@ impl Session {
         let id = status.call;
         let Some(call) = self.calls.get_mut(&id) else { return };
         call.channel.clone_from(&status.channel);
+        // No event tells of a view that the disk has refused.
+        if let Some(view) = status.view.as_ref().filter(|_| !status.saved && call.is_open()) {
+            call.install(view.clone());
+        }
         call.view
             .iter()
             .filter(|_| call.is_open())

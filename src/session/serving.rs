@@ -61,8 +61,8 @@ impl Session {
                 self.once_seated(cx, call)
             }
             ControlRequest::Events => {
-                for view in self.open_calls(cx).into_iter().filter_map(|status| status.view) {
-                    sink.send(Report::View(names::members(&view)));
+                for view in self.open_calls(cx).iter().filter_map(CallStatus::saved_view) {
+                    sink.send(Report::View(names::members(view)));
                 }
                 self.audience.follow(sink);
                 return Ok(());
@@ -113,7 +113,9 @@ impl Session {
         self.attend(cx, call);
         match self.open_calls(cx).into_iter().find(|status| status.call == call) {
             // Whoever has just hung up may still hold a seat that is about to go.
-            Some(CallStatus { view: Some(view), phase, .. }) if phase != Phase::Joining => {
+            Some(CallStatus { view: Some(view), saved: true, phase, .. })
+                if phase != Phase::Joining =>
+            {
                 ControlReply::Now(Report::View(names::members(&view)))
             }
             _ => ControlReply::Later(call, Until::Seated),

@@ -250,8 +250,11 @@ pub struct CallStatus {
     pub channel: Option<muster_org::Channel>,
     /// This peer's place in it.
     pub phase: Phase,
-    /// The newest saved view that seats this incarnation, unless a later one has dropped it.
+    /// The view that the peer is on the air in: the newest saved one that seats this incarnation,
+    /// unless a later one has dropped it. A member whose disk has refused them all has the newest.
     pub view: Option<Arc<View>>,
+    /// Whether that view is on disk.
+    pub saved: bool,
     /// The members that this peer is in touch with, itself included.
     pub in_touch: Vec<DeviceId>,
     /// The open questions.
@@ -264,6 +267,13 @@ pub struct CallStatus {
     pub writable: bool,
     /// While this peer talks, how many listeners report that they play it. Media fills it in.
     pub heard_by: Option<usize>,
+}
+
+impl CallStatus {
+    /// The view that [`Event::View`] may report.
+    pub fn saved_view(&self) -> Option<&Arc<View>> {
+        self.view.as_ref().filter(|_| self.saved)
+    }
 }
 
 /// Why a person's command cannot be carried out.

@@ -71,6 +71,7 @@ impl Peer {
     pub(super) fn take_over(&mut self, heir: usize, own: usize) {
         if let Ok([heir, own]) = self.calls.get_disjoint_mut([heir, own]) {
             heir.membership.inherit(&own.membership);
+            heir.membership.follow_on(&own.membership);
             heir.inherit_wait(own);
         }
     }

@@ -1,0 +1,76 @@
+//! A member whose disk is full goes wherever its call goes, and reports no view as saved meanwhile.
+
+use muster_lab::sim::Incident;
+use muster_node::{Event, Peer, Phase};
+
+use crate::{PROMISED_GAP, call_by_hand, churn_views};
+
+/// Fills the disk of peer 1, and makes it notice.
+fn fill(call: &mut Incident) -> &mut Incident {
+    churn_views(call.step("do = 'disk', who = '1', full = true"), 0, 1);
+    call.advance(1_000).take_events();
+    call
+}
+
+/// Requires that peer 1 is on the air among `all` for good, and that it reports a view only once it can save.
+#[track_caller]
+fn talks_on_unsaved(call: &mut Incident, all: &str) {
+    call.becomes_call_of(all, 10_000).listen().advance(20_000);
+    assert!(call.is_call_of(all) && call.longest_gap(all) <= PROMISED_GAP);
+    assert_eq!(call.phase(1), Some(Phase::Live));
+    let reports = |call: &mut Incident| {
+        call.take_events().iter().any(|it| it.0 == 1 && matches!(it.1, Event::View(_)))
+    };
+    assert!(!reports(call) && call.status(1).unwrap().saved_view().is_none());
+    call.step("do = 'disk', who = '1', full = false").within(2_000, reports);
+    let own = call.advance(1_000).calls(1);
+    call.restart("1", "intact");
+    assert_eq!(call.advance(100).calls(1), own);
+    call.becomes_call_of(all, 5_000);
+}
+
+fn regroup(call: &mut Incident, people: &[usize]) {
+    for &person in people {
+        call.advance(500).command(person, Peer::regroup).unwrap();
+    }
+}
+
+#[test]
+fn it_talks_on_after_a_closing() {
+    let mut call = call_by_hand(3);
+    talks_on_unsaved(fill(&mut call).restart("0,2", "intact").advance(500), "0-2");
+}
+
+#[test]
+fn it_talks_on_after_its_own_restart() {
+    for restarted in ["1", "0-2"] {
+        let mut call = call_by_hand(3);
+        talks_on_unsaved(fill(&mut call).restart(restarted, "intact").advance(500), "0-2");
+    }
+}
+
+#[test]
+fn it_follows_a_regroup() {
+    let mut call = call_by_hand(7);
+    regroup(fill(&mut call).make("3-6", "kill").advance(3_000), &[0, 2, 1]);
+    talks_on_unsaved(&mut call, "0-2");
+}
+
+#[test]
+fn it_follows_the_regroup_of_its_only_partner() {
+    let mut call = call_by_hand(2);
+    let ticket = call.invite(0);
+    call.step("do = 'disk', who = '1', full = true").join("2", &ticket).advance(5_000);
+    regroup(&mut call, &[0]);
+    call.advance(3_000).take_events();
+    regroup(&mut call, &[1]);
+    talks_on_unsaved(&mut call, "0-2");
+}
+
+#[test]
+fn it_moves_with_a_merge() {
+    let mut call = call_by_hand(7);
+    regroup(call.split(&["0-2", "3-6"]).advance(3_000), &[0, 1, 2]);
+    call.becomes_call_of("0-2", 3_000).advance(16_000);
+    talks_on_unsaved(fill(&mut call).heal(), "0-6");
+}
