@@ -10,5 +10,8 @@
 
 **Test.** `bar_while_frames_wait` in `found`. It costs one look at the seats for each key.
 
-**Multicast.** By reading, such frames could still be multicast, which a barred device that has a seat can open. They are now dropped
-at that key. `frames_that_wait_for_a_key_are_not_sent_once_the_microphone_is_withheld` tests the dropping, but no test shows the leak from end to end.
+**Multicast.** Such frames could still be multicast, which a barred device that has a seat can open. They are now dropped
+at that key. `frames_that_wait_for_a_key_are_not_multicast_to_somebody_who_is_barred_meanwhile` in `traps` shows it from end to end.
+
+**What still goes out.** The rest of a bundle that was sealed before the bar was known, under the key that the two then shared.
+That test first counted those two frames as a leak. They were spoken to a listener in good standing, as the checker's rule has it.

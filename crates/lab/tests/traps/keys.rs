@@ -4,9 +4,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use muster_lab::sim::Incident;
-use muster_node::Trace;
+use muster_node::{Peer, Trace};
 
-use crate::{PROMISED_GAP, UNNOTICED, churn_views, took_path};
+use crate::{PROMISED_GAP, UNNOTICED, bars, churn_views, move_to_expel, took_path};
 
 #[test]
 fn everybody_hears_everybody_though_one_member_misses_each_of_ten_joins() {
@@ -172,4 +172,52 @@ fn a_member_that_cannot_propose_renews_its_leaf_by_a_new_seat() {
         assert!(call.longest_gap("0-4") <= UNNOTICED);
         assert_eq!(call.advance(5_000).view_number(0), view.number.0);
     }
+}
+
+/// Peers 11 to 20 share a radio, and have regrouped. The rest have expelled peer 20 meanwhile, and only
+/// peer 11 comes into their reach.
+#[test]
+fn frames_that_wait_for_a_key_are_not_multicast_to_somebody_who_is_barred_meanwhile() {
+    const CONTROL: u8 = 0x21;
+    const SPEAKER: usize = 11;
+    /// A datagram of this length holds a step, but not its commit.
+    const STEP: usize = 500;
+    let radio = "radio = [{ name = 'r', members = '11-20', kbit = 24000, multicast_kbit = 6000 }]";
+    let mut call = Incident::by_hand_with(21, &format!("network.delay_ms = 10\n{radio}"));
+    let ticket = call.start(0, false);
+    call.join("1-20", &ticket).becomes_call_of("0-20", 10_000);
+    move_to_expel(call.split(&["0-10", "11-20"]).advance(4_000), 0, 20);
+    call.vote("1-5", true).within(1_000, |call| bars(call, 0, 20));
+    for person in (11..=20).rev().cycle().skip(1).take(10) {
+        call.advance(300).command(person, Peer::regroup).unwrap();
+    }
+    call.becomes_call_of("11-20", 5_000).advance(4_000);
+
+    // It may knock, but is shown no view as yet.
+    let apart = |from: usize, to: usize| (from < SPEAKER) != (to < SPEAKER);
+    let unreached = move |from, to| apart(from, to) && from != SPEAKER && to != SPEAKER;
+    let unshown = move |from, to, it: &[u8]| apart(from, to) && to == SPEAKER && it[0] == CONTROL;
+    let keyless = move |from, to, it: &[u8]| !apart(from, to) && to == SPEAKER && it.len() > STEP;
+    call.heal().drop_datagrams(move |from, to, it| unreached(from, to) || unshown(from, to, it));
+    let seconded = |it: &(usize, Trace)| matches!(it, (SPEAKER, Trace::Seconded(_)));
+    call.within(30_000, |call| call.take_traces().iter().any(seconded));
+
+    // It learns of its call's next view, then of the bar, and last of that view's key.
+    call.drop_datagrams(move |from, to, it| {
+        unreached(from, to) || unshown(from, to, it) || keyless(from, to, it)
+    });
+    let before = call.view_number(SPEAKER);
+    call.command(19, Peer::cancel_tickets).unwrap();
+    call.within(2_000, |call| call.view_number(SPEAKER) > before);
+    call.advance(40)
+        .drop_datagrams(move |from, to, it| unreached(from, to) || keyless(from, to, it));
+    call.within(200, |call| !call.command(SPEAKER, |it, _, id| it.barred_listeners(id)).is_empty());
+    let own = call.calls(SPEAKER)[0];
+    let is_key =
+        |it: &(usize, Trace)| matches!(it, (SPEAKER, Trace::Secret(view, _)) if view.call() == own);
+    assert!(!call.take_traces().iter().any(is_key), "the key came too soon");
+    let sealed = call.last_sealed(SPEAKER);
+    call.drop_datagrams(move |from, to, _| apart(from, to));
+    call.within(1_000, |call| call.take_traces().iter().any(is_key));
+    assert!(call.advance(300).last_played(20, SPEAKER) <= sealed, "it played a frame that waited");
 }

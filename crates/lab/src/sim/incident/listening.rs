@@ -40,6 +40,17 @@ impl Incident {
         self.witness().sealed_in.get(&peer).map(|view| view.0)
     }
 
+    /// The number of the last frame that `speaker` has sealed.
+    pub fn last_sealed(&mut self, speaker: PeerIndex) -> u32 {
+        self.witness().sealed[&speaker]
+    }
+
+    /// The number of the last frame of `speaker` that `listener` has played.
+    pub fn last_played(&mut self, listener: PeerIndex, speaker: PeerIndex) -> u32 {
+        let pair = (listener, self.device(speaker));
+        self.witness().heard[&pair].sequence
+    }
+
     /// Whether each of these peers hears every other.
     pub fn all_hear(&mut self, peers: &str) -> bool {
         pairs(peers, peers).into_iter().all(|(a, b)| self.hears(a, b))

@@ -20,6 +20,8 @@ pub(in crate::sim) struct Onlooker {
     pub(super) spoke: BTreeMap<PeerIndex, BTreeMap<CallId, Time>>,
     /// The view that each peer's last frame named.
     pub(super) sealed_in: BTreeMap<PeerIndex, ViewNumber>,
+    /// The number of that frame.
+    pub(super) sealed: BTreeMap<PeerIndex, u32>,
     pub(super) events: Vec<(PeerIndex, Event)>,
     pub(super) traces: Vec<(PeerIndex, Trace)>,
     pub(super) drops: Option<Filter>,
@@ -32,6 +34,8 @@ pub(in crate::sim) struct Onlooker {
 pub(super) struct PairHearing {
     pub last: Time,
     pub longest_gap: Duration,
+    /// The number of the last frame.
+    pub sequence: u32,
     /// How many frames came together each of the last few times, newest first.
     bundles: [u32; 4],
 }
@@ -50,7 +54,7 @@ impl Onlooker {
                 let ends = self.drops.as_mut().zip(peer_at(transmit.to));
                 return !ends.is_some_and(|(drops, to)| drops(peer, to, &transmit.bytes));
             }
-            Action::Play(_, speaker, _) => {
+            Action::Play(_, speaker, frame) => {
                 let hearing = self.heard.entry((peer, *speaker)).or_default();
                 let longest_gap = hearing.gap(now, self.listening_since);
                 let mut bundles = hearing.bundles;
@@ -59,11 +63,13 @@ impl Onlooker {
                     bundles[0] = 0;
                 }
                 bundles[0] += 1;
-                *hearing = PairHearing { last: now, longest_gap, bundles };
+                *hearing =
+                    PairHearing { last: now, longest_gap, sequence: frame.sequence, bundles };
             }
             Action::Sealed(call, sealed) => {
                 self.spoke.entry(peer).or_default().insert(*call, now);
                 self.sealed_in.insert(peer, sealed.view);
+                self.sealed.insert(peer, sealed.sequence);
             }
             Action::Event(_, event) => self.events.push((peer, event.clone())),
             Action::Trace(call, trace) => {
