@@ -30,7 +30,7 @@ pub struct Commits {
 pub struct ListVote {
     pub at: Micros,
     pub voter: CastIndex,
-    pub list: Vec<CastIndex>,
+    pub list: Vec<(CastIndex, Incarnation)>,
 }
 
 /// A view that some peer took as committed.
@@ -168,7 +168,9 @@ impl Commits {
             let (Note::Voted(id, _) | Note::Proposed(id)) = noted.note else { continue };
             let Some(view) = contents.get(&id.hash) else { continue };
             let before = contents.get(&view.previous).filter(|_| noted.note != Note::Proposed(id));
-            let list = view.seats.iter().filter_map(|seat| cast.who(&seat.device)).collect();
+            let seats = view.seats.iter();
+            let list =
+                seats.filter_map(|it| Some((cast.who(&it.device)?, it.incarnation))).collect();
             let intent = ListVote { at: noted.at, voter: *voter, list };
             self.intents.entry(view.previous).or_default().push(intent);
             let seated =

@@ -283,14 +283,21 @@ impl Director {
         }
     }
 
-    /// The members without a quorum, each with those that it cannot reach.
+    /// Each member with those that it cannot reach, if it has no quorum or they are in a relative.
     fn stranded(&self, call: CallIndex) -> Vec<(PeerIndex, Vec<PeerIndex>)> {
         let members = self.cast.present(call, Member::belongs);
         let mut stranded = Vec::new();
         for &peer in &members {
             let mut lost = members.clone();
             lost.retain(|&other| !self.cast.reaches(call, peer, other));
-            if !lost.is_empty() && !self.cast.reaches_quorum(call, peer) {
+            if !lost.is_empty() && self.cast.reaches_quorum(call, peer) {
+                let home = |who: &PeerIndex| {
+                    let member = &self.cast.calls[call].members[who];
+                    member.id.filter(|_| member.has_key())
+                };
+                lost.retain(|other| home(&peer).zip(home(other)).is_some_and(|(a, b)| a != b));
+            }
+            if !lost.is_empty() {
                 stranded.push((peer, lost));
             }
         }

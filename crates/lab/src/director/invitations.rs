@@ -148,8 +148,12 @@ impl Director {
         // A successor can vanish with the disks that held it.
         let is_held = |call| members.values().any(|m| m.id == Some(call) && m.asking.is_none());
         // Nobody hangs up on the call that they hold in order to try an old ticket for another.
-        let own = members.get(&guest).filter(|it| it.holds_a_call()).and_then(|it| it.id);
-        let named = own.or(id.filter(|id| is_held(*id)));
+        let has_ticket = |call| tickets.iter().any(|it| it.call() == call);
+        let is_bound = |it: &&Member| {
+            it.holds_a_call() && (it.phase != Some(Phase::Leaving) || it.id.is_some_and(has_ticket))
+        };
+        let own = members.get(&guest).filter(is_bound).and_then(|it| it.id);
+        let named = own.or(id.filter(|id| is_held(*id) && has_ticket(*id)));
         let mut tickets: Vec<_> = tickets.iter().collect();
         tickets.retain(|ticket| named.is_none_or(|id| ticket.call() == id));
         let Some(member) = members.get_mut(&guest).filter(|_| is_up) else { return };

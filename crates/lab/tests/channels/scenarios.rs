@@ -46,11 +46,5 @@ fn a_card_holds_only_so_many_channels() {
 fn a_split_of_33_and_27_with_a_restart_meets_the_bounds_in_its_file() {
     let text = include_str!("../../../../scenarios/split_and_restart.toml");
     let report = Sim::new(Scenario::parse(text, None).unwrap(), Options::default()).run().check();
-    muster_known::issue(
-        "A large channel is slow to hear everybody after a split",
-        "merge_ms",
-        || {
-            assert!(report.missed.is_empty(), "{:?}", report.missed);
-        },
-    );
+    assert!(report.missed.is_empty(), "{:?}", report.missed);
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use muster_node::CallId;
+use muster_node::{CallId, Incarnation};
 
 use super::{Fault, PeerState, Period};
 use crate::check::certificate::{Standing, VoteCount};
@@ -344,8 +344,11 @@ impl<'a> Builder<'a> {
             |it: &&ListVote| restarts(it.voter, it.at).all(|(_, disk)| *disk != DiskState::Empty);
         last.into_values().filter(kept).all(|ListVote { at: voted, list, .. }| {
             let (mut count, mut unheard) = (VoteCount::default(), false);
-            for &who in list {
+            for &(who, listed) in list {
                 let ended = self.ended.get(&(who, view.call)).is_some_and(|ended| ended > voted);
+                // A request can outlive its sender, who then cannot tell that it never took the seat.
+                let life = self.now.peers[who].life as usize;
+                let ended = ended || is_another(&self.cast[who], view.call, life, listed);
                 let missing = near.binary_search(&who).is_err() || !self.now.peers[who].wanted;
                 unheard |= missing && !view.seats.contains_key(&who);
                 let standing = match view.seats.contains_key(&who) {
@@ -357,7 +360,7 @@ impl<'a> Builder<'a> {
                 };
                 standing.inspect(|standing| count.add(*standing, false));
             }
-            let newcomers = list.iter().filter(|who| !view.seats.contains_key(who)).count();
+            let newcomers = list.iter().filter(|(who, _)| !view.seats.contains_key(who)).count();
             let old_disks_needed = (list.len() / 2 + 1).saturating_sub(newcomers);
             let is_covered = 2 * old_disks_needed > view.seats.len() && 2 * newcomers < list.len();
             count.can_close(list.len()) && (is_covered || !unheard)
@@ -442,6 +445,13 @@ fn standing(witness: &Witness, view: &Commit, who: CastIndex, life: usize) -> St
         false if since_seated.any(lost_record) => Standing::Blank,
         false => Standing::Restarted,
     }
+}
+
+/// Whether that `life` of the peer has named its incarnations in `call`, and `listed` is none of them.
+fn is_another(witness: &Witness, call: CallId, life: usize, listed: Incarnation) -> bool {
+    let notes = witness.notes.iter().filter(|noted| (noted.life, noted.call) == (life, call));
+    let mut named = notes.filter(|noted| matches!(noted.note, Note::Incarnation(_))).peekable();
+    named.peek().is_some() && named.all(|noted| noted.note != Note::Incarnation(listed))
 }
 
 /// Whether the peer had saved no view of the call by `view`, since its disk was last emptied.

@@ -1,0 +1,13 @@
+# Three faults of the lab that looked like stuck calls
+
+**Found by** tracing the search's failures, and `split_and_restart`.
+
+| Showed in | Cause | Change |
+| --- | --- | --- |
+| `invalid_roll`, seed 50028417 | A newcomer lost its disk while its request was on its way. The checker counted it as sure, since the restart came before the vote | It is blank if its incarnations in this life are known, and the list names none of them |
+| Seeds 97002479 and 97000431 | The lab's people tried only old tickets for a call of which there were none | They then try the others |
+| `split_and_restart` | After a heal between two relatives the checker waited for all sixty to be heard, and the director had only one side talk. The other 27 first spoke in the roll call at the end, which gave 5.4 s | Both sides talk, as the report's page says. It takes 1.1 s against the same bound of 3 s |
+
+**Why no design closes in the first.** A and B vote for a list with newcomer N, and B and N come back empty. N cannot tell whether it lost its disk before the vote or after.
+If after, B and N were a majority of the new list, and may have expelled A or admitted others who go on. All three disks are the same in both histories. The checker already
+excused the second, and still demands that a regroup brings everybody together.
