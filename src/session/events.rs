@@ -21,8 +21,10 @@ impl Session {
             self.sound.iter().for_each(|sound| sound.sound(Tone::OffAir));
             self.end(id, how, None);
         }
-        if matches!(event, Event::Unverified) {
-            self.mute(id);
+        match &event {
+            Event::Unverified => self.mute(id),
+            Event::View(view) => self.come_back(id, view),
+            _ => {}
         }
         let entry = self.calls.get_mut(&id).expect("it was just entered");
         let report = match event {
@@ -101,12 +103,15 @@ impl Session {
         for earlier in self.calls.values_mut().filter(|call| call.successor == Some(id)) {
             earlier.successor = Some(successor);
         }
+        // The person may have joined it beside the old one, and have set its microphone.
+        let muted = self.calls.get(&successor).filter(|it| it.is_shown() && it.view.is_some());
+        let muted = muted.map_or(old.muted, |it| it.muted);
         let new = self.calls.entry(successor).or_insert_with(|| ShownCall::new(old.stage));
         if !old.is_open() {
             new.stage = old.stage;
             let _ = cx.peer.leave(cx.now, successor);
         }
-        (new.hearing, new.muted, new.urgent_until) = (old.hearing, old.muted, old.urgent_until);
+        (new.hearing, new.muted, new.urgent_until) = (old.hearing, muted, old.urgent_until);
         (new.owes_cancel, new.cancelling) = (!old.cancelling.is_empty(), old.cancelling);
         new.is_urgent_unsent = old.is_urgent_unsent;
         // To the person, finding a channel's call is no move.

@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use muster_node::{
-    Channel, Context, DamagedSetting, Home, Opening, Time, read_setting, reserve_setting,
-    save_setting,
+    CallId, Channel, Context, DamagedSetting, Home, Opening, Time, View, read_setting,
+    reserve_setting, save_setting,
 };
 
 use super::Session;
-use super::call::ShownCall;
+use super::call::{CallStage, ShownCall};
 use crate::failure::Failure;
 use crate::report::{ChannelPlace, ChannelState, Report};
 
@@ -83,9 +83,19 @@ impl Session {
     pub(super) fn stay_out(&mut self, channel: &Channel, out: bool) -> Option<Report> {
         let left = &mut self.standby.left;
         let changed =
-            self.stays_up && if out { left.insert(channel.clone()) } else { left.remove(channel) };
+            if out { self.stays_up && left.insert(channel.clone()) } else { left.remove(channel) };
         self.standby.changed |= changed;
         changed.then(|| Report::StayingOut { channel: channel.to_string() })
+    }
+
+    /// Notes that the person is back on a channel that they had left, if a ticket has led to `view`.
+    pub(super) fn come_back(&mut self, id: CallId, view: &View) {
+        let Some((_, channel)) = &view.charter.channel else { return };
+        let asked = self.calls.get_mut(&id).filter(|it| matches!(it.stage, CallStage::Joining(_)));
+        if let Some(call) = asked.filter(|_| self.standby.left.contains(channel)) {
+            call.channel = Some(channel.clone());
+            self.stay_out(channel, false);
+        }
     }
 
     /// A call that ends with no refusal is no reason to rest before asking again.

@@ -229,6 +229,26 @@ fn up_goes_back_to_a_channel_that_was_left_and_then_joined_by_itself() {
 }
 
 #[test]
+fn a_channel_that_is_joined_again_by_ticket_or_beside_no_up_no_longer_counts_as_left() {
+    let [ann, bob] = enrolled([("Ann", "A1", "MED"), ("Bob", "B1", "MED")]);
+    let mut bobs = bob.start(&["join", "MED", "--open"]);
+    bobs.next("view");
+    let ticket = bob.invite(&[]);
+    let is_left = || read_setting(&ann.home, "left-channels").unwrap().unwrap() == "MED\n";
+
+    muster_node::save_setting(&ann.home, "left-channels", "MED\n").unwrap();
+    let (mut anns, _) = ann.up(&[]);
+    ann.ask(&["join", &ticket]);
+    eventually(|| (!is_left()).then_some(()));
+    ann.ask(&["leave", "MED"]);
+    anns.signal(Signal::SIGTERM);
+    assert!(anns.exit() == 0 && is_left());
+
+    let _anns = ann.start(&["join", "MED"]);
+    eventually(|| (!is_left()).then_some(()));
+}
+
+#[test]
 fn a_signal_s_hang_up_waits_for_a_slow_disk_and_fails_on_one_that_has_stalled() {
     for recovers in [true, false] {
         let (ann, bob) = (Device::enrolled("Ann", "A1", "MED"), Device::new("Bob"));
