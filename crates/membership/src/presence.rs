@@ -93,6 +93,8 @@ pub(crate) struct Reach {
     /// The incarnation that speaks for the device now: the seated one, unless it has restarted.
     pub voice: Incarnation,
     pub standing: Standing,
+    /// Since when it has been known to have restarted, under however many incarnations.
+    restarted_at: Option<Time>,
     pub status: Status,
     /// When we last heard it ourselves.
     pub heard_at: Option<Time>,
@@ -340,6 +342,13 @@ impl Presence {
     pub fn silent_for(&self, now: Time, seat: &Reach) -> Duration {
         let since = self.quorate_since.filter(|_| !seat.stirring);
         seat.silence.min(now - since.unwrap_or(now))
+    }
+
+    /// Whether `seat` has restarted, and has long had a quorum to ask for a new one. That it is heard
+    /// is then no reason to keep the old: whoever has a copy of its disk can be heard.
+    pub fn has_overstayed(&self, now: Time, seat: &Reach) -> bool {
+        let waited = seat.restarted_at.map(|at| self.quorate_for(now).min(now - at));
+        waited.is_some_and(|waited| waited > 2 * DROP_AFTER + 8 * self.round_trip())
     }
 
     fn beat(&self) -> Duration {

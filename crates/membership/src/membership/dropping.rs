@@ -4,7 +4,7 @@ use muster_consensus::{Query, Silence, SilenceAnswers, Testimony};
 use muster_link::{DeviceId, Incarnation, Time, ms};
 
 use super::Membership;
-use crate::message::Message;
+use crate::message::{Flag, Message};
 use crate::presence::Reach;
 use crate::tuning::{BUSY_TICK, DROP_AFTER, DROP_TOGETHER, PROBE_EVERY};
 use crate::{Standing, Trace, View};
@@ -18,9 +18,16 @@ pub(super) struct Inquiry {
 impl Membership {
     pub(super) fn inquire(&mut self, now: Time, view: &View) {
         let (trip, found) = (self.presence.round_trip(), self.finding(view).is_some());
+        // One who has moved on is heard for a while yet, but votes no more.
+        let is_held = self.round.held_since.is_some_and(|since| now - since > DROP_AFTER);
+        let overstays = |seat: &Reach| {
+            self.presence.has_overstayed(now, seat) && self.agenda.applied_at(seat.device).is_none()
+                || is_held && seat.status.is(Flag::Retired)
+        };
         let still_silent = |device: &DeviceId| {
             let reach = view.index(device).map(|seat| self.presence.reach(seat));
-            reach.is_some_and(|it| !it.stirring && self.presence.misses(now, it, 0))
+            reach
+                .is_some_and(|it| !it.stirring && self.presence.misses(now, it, 0) || overstays(it))
         };
         let answers = |seat: &&Reach| {
             seat.in_touch && seat.standing == Standing::Sure && !still_silent(&seat.device)
@@ -44,6 +51,7 @@ impl Membership {
         let silent_for = |seat: &Reach| self.presence.silent_for(now, seat);
         let longest = self.presence.seats().iter().map(silent_for).max().unwrap_or_default();
         let is_suspect = |seat: &&Reach| match self.round.held_since.is_some() {
+            _ if overstays(seat) => true,
             true => self.presence.misses(now, seat, 2),
             false => longest >= first && silent_for(seat) >= rest,
         };
@@ -66,8 +74,12 @@ impl Membership {
         self.presence.look_for(now, &mut self.links, suspected);
         // The asker may have had its quorum back for longer than we.
         let is_silent = |suspect: &DeviceId| {
-            view.index(suspect)
-                .is_some_and(|it| self.presence.misses(now, self.presence.reach(it), 1))
+            let seat = view.index(suspect).map(|it| self.presence.reach(it));
+            seat.is_some_and(|it| {
+                self.presence.misses(now, it, 1)
+                    || self.presence.has_overstayed(now, it)
+                    || it.status.is(Flag::Retired)
+            })
         };
         let bits = query.suspects.iter().zip(0..u128::BITS).filter(|(it, _)| is_silent(it));
         let silent = bits.fold(0, |silent, (_, bit)| silent | 1 << bit);
