@@ -11,7 +11,11 @@ found! {
     no_address_2;
     moved_before_a_blackout;
     disk_stays_full;
-    no_seat_after_a_heal: "Calls stay stuck or apart", "breaks progress";
-    invalid_roll: "Calls stay stuck or apart", "breaks progress";
-    left_out_by_a_regroup: "Calls stay stuck or apart", "breaks progress";
+    no_seat_after_a_heal;
+    invalid_roll;
+    left_out_by_a_regroup;
+    thief_keeps_a_seat;
+    all_move_twice;
+    newcomers_have_no_view;
+    only_an_early_leaver_stays_put;
 }

@@ -1,0 +1,14 @@
+# A laggard asked only newcomers for the view that seated it
+
+**Found by** the fault search: seed 97011566.
+
+**How it showed.** A call of two stayed frozen, though one held its seat and the other could break the tie.
+
+**Cause.** Newcomers' tickets named the newest view, so they ranked as sources, above the restarted member who had it. Only a retry goes to the next source, and each answer of
+the frozen call set the count of tries back to nought.
+
+**Fix.** An answer without a quorum ends the back-off, but not the turn round the sources.
+
+**Test.** `newcomers_have_no_view` in `found`: the seed without its two expulsions, one of which now runs into a gap in audio.
+
+**Cost.** None.
