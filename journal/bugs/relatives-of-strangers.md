@@ -10,3 +10,7 @@ Such an answer must not move anybody, and it was dropped. A ticket from the othe
 **Test.** `a_successor_is_told_of_a_relative_of_strangers_and_merges_by_one_ticket` in `traps`.
 
 **Cost.** It takes a person. A former member can make that message appear, once in 30 s, as it could by posing as the original.
+
+**At first it missed total strangers,** as the tester of the core found. After a blackout and a change of shift, nobody in the other call was known, and nobody was told.
+Any answer from a relative now counts, and so it does for a peer with no quorum. The tests are `a_regrouper_is_told_that_strangers_carry_the_call_on` and
+`somebody_who_is_cut_off_is_told_that_strangers_have_regrouped`. Whoever has had a ticket can now make the message appear too.

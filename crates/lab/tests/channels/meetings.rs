@@ -157,8 +157,6 @@ fn a_ticket_from_the_loser_of_a_merge_leads_to_the_winner() {
     site.command(3, |peer, now, id| peer.regroup(now, id)).unwrap();
     follow(site.advance(500), 4);
     let ticket = site.becomes_call_of("3,4", 3_000).invite(3);
-    site.heal().becomes_call_of("0-4", 10_000).advance(20_000).join("5", &ticket).advance(5_000);
-    muster_known::issue("Calls stay stuck or apart", "nobody answers", || {
-        assert_ne!(refusal(&mut site, 5), Some(Refusal::Unreachable), "nobody answers");
-    });
+    site.heal().becomes_call_of("0-4", 10_000).advance(20_000).join("5", &ticket);
+    site.becomes_call_of("0-5", 5_000);
 }

@@ -182,3 +182,71 @@ fn a_call_that_needs_a_regroupers_vote_does_not_flap_after_the_heal() {
         [10, 20, 40].into_iter().flat_map(|delay| [0, 400, 800, 1_200].map(|it| (delay, it)));
     assert_eq!(Vec::from_iter(cases.filter(flaps)), []);
 }
+
+/// The `away` are cut off from peers 0 and 1, who have a blackout and hand over to peers 5 and 6.
+/// Those have never held a ticket that the others know.
+fn hand_over_to_strangers(away: &[usize], regroups: bool) -> Incident {
+    let mut call = call_by_hand(3);
+    let first = away[0].to_string();
+    let side = Vec::from_iter(away.iter().map(usize::to_string)).join(",");
+    call.split(&["0,1,5,6", &side]).advance(4_000);
+    if regroups {
+        regroup(&mut call, &away[..1]);
+        let ticket = call.becomes_call_of(&first, 1_000).invite(away[0]);
+        away[1..].iter().for_each(|peer| _ = call.join(&peer.to_string(), &ticket));
+    }
+    let ticket = call.restart("0,1", "intact").becomes_call_of("0,1", 5_000).invite(0);
+    call.join("5,6", &ticket).becomes_call_of("0,1,5,6", 2_000).advance(1_000);
+    for leaver in [0, 1] {
+        call.command(leaver, |peer, now, id| peer.leave(now, id)).unwrap();
+        call.within(3_000, |call| call.calls(leaver).is_empty());
+    }
+    call.advance(17_000);
+    call
+}
+
+fn is_told_apart(call: &mut Incident, person: usize) -> bool {
+    let mut events = call.take_events().into_iter();
+    events.any(|(who, event)| who == person && matches!(event, Event::Refused(Refusal::Apart)))
+}
+
+#[test]
+fn a_regrouper_is_told_that_strangers_carry_the_call_on() {
+    let mut call = hand_over_to_strangers(&[2], true);
+    call.heal().within(10_000, |call| is_told_apart(call, 2));
+    let ticket = call.invite(5);
+    call.join("2", &ticket).becomes_call_of("2,5,6", 3_000);
+}
+
+#[test]
+fn somebody_who_is_cut_off_is_told_that_strangers_have_regrouped() {
+    let mut call = hand_over_to_strangers(&[2], false);
+    regroup(call.make("6", "kill").advance(3_000), &[5]);
+    call.heal().within(10_000, |call| is_told_apart(call, 2));
+    let ticket = call.invite(5);
+    call.join("2", &ticket).becomes_call_of("2,5", 3_000);
+}
+
+#[test]
+fn a_ticket_for_an_unknown_relative_leaves_one_call_which_a_restart_keeps() {
+    for (away, all) in [(&[2][..], "2,5,6"), (&[2, 3], "2,3,5,6")] {
+        let mut call = hand_over_to_strangers(away, true);
+        let ticket = call.heal().invite(5);
+        call.join("2", &ticket).advance(2_000);
+        assert_eq!(call.calls(2), [ticket.call()]);
+        call.becomes_call_of(all, 1_000).restart("2", "intact").advance(8_000);
+        assert!(call.is_call_of(all));
+    }
+}
+
+/// The winner parted from the original, and never knew the call that the ticket names.
+#[test]
+fn a_ticket_still_admits_after_its_call_has_regrouped_and_then_merged() {
+    let mut call = call_by_hand(5);
+    call.split(&["0-2", "3,4"]).advance(3_000);
+    regroup(&mut call, &[3, 4]);
+    let ticket = call.becomes_call_of("3,4", 1_000).invite(3);
+    regroup(call.make("4", "kill").advance(3_000), &[3]);
+    call.heal().becomes_call_of("0-3", 5_000).advance(5_000);
+    call.join("5", &ticket).becomes_call_of("0-3,5", 5_000);
+}

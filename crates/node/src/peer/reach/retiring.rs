@@ -9,7 +9,7 @@ use muster_link::{CallId, Time, ms};
 use muster_membership::{Ending, Event};
 
 use super::{Cause, PATIENCE, Part, Since};
-use crate::peer::{Action, Peer};
+use crate::peer::{Action, Call, Peer};
 
 /// How long the old call is kept at least. While somebody stays behind there, it is [`PATIENCE`].
 const OVERLAP: Duration = ms(3_000);
@@ -20,6 +20,9 @@ impl Peer {
             return debug_assert!(false, "the successor is entered before the old call is left");
         };
         self.take_over(next, at);
+        if let Ok([next, old]) = self.calls.get_disjoint_mut([next, at]) {
+            next.membership.take_over_gates(now, &old.membership);
+        }
         self.calls[at].membership.retire();
         let view = self.calls[next].membership.view().map(|view| view.number).unwrap_or_default();
         self.calls[at].part = Part::Retired { successor, since: (now, view) };
@@ -57,7 +60,7 @@ impl Peer {
         let shut_out = seats.map(|seat| seat.device).filter(|it| old.membership.shuts_out(it));
         let shut_out: Vec<_> = shut_out.collect();
         // Its notice may have come only after the move.
-        if there.view.as_ref().is_some_and(|view| old.membership.endangers(view)) {
+        if next.membership.view().is_some_and(|view| old.membership.endangers(view)) {
             _ = next.membership.cancel_tickets();
         }
         let gone = there.view.iter().flat_map(|view| &view.absent);
@@ -85,6 +88,34 @@ impl Peer {
             return false;
         }
         true
+    }
+
+    /// Starts to make one call of the live one at `at`, and any relative that the person is in too. A
+    /// ticket does not say whose relative its call is, and a restart keeps only one of a family.
+    pub(in crate::peer) fn draw_in_relatives(&mut self, now: Time, at: usize) {
+        // The calls of a channel merge by its pass.
+        let is_own = |it: &Call| {
+            let is_free = matches!(it.part, Part::Own { .. }) && !it.is_over();
+            is_free && it.membership.is_off_hook() && it.membership.channel().is_none()
+        };
+        let has_company = |it: &Call| {
+            it.membership.has_quorum() && it.membership.view().is_some_and(|it| it.seats.len() > 1)
+        };
+        for other in 0..self.calls.len() {
+            let Ok([live, other]) = self.calls.get_disjoint_mut([at, other]) else { continue };
+            if !(is_own(live) && is_own(other) && has_company(live) && live.root() == other.root())
+            {
+                continue;
+            }
+            if has_company(other) {
+                // Neither's people may be left behind, so it is an ordinary merge.
+                other.membership.meet_relative(now, &live.membership, &self.addresses);
+                live.membership.meet_relative(now, &other.membership, &self.addresses);
+            } else {
+                let (into, until) = (live.id(), now + PATIENCE);
+                other.part = Part::Merging { into, until, cause: Cause::Person };
+            }
+        }
     }
 
     /// Hanging up ends a move that is under way, too.
