@@ -23,6 +23,20 @@ fn one_person_is_told_that_there_is_no_call_and_a_second_opens_it() {
     site.join_channel("1", MED, WithCompany).becomes_call_of("0,1", 1_000);
 }
 
+/// For some of these delays, peer 2 is shown a list and gets no seat.
+#[test]
+fn a_channel_opens_again_after_somebody_came_just_as_its_last_members_hung_up() {
+    for millis in (0..120).step_by(10) {
+        let mut site = site(3, 1);
+        gather(&mut site, "0,1");
+        site.join_channel("2", MED, WithCompany).advance(millis);
+        for leaver in [0, 1] {
+            site.command(leaver, |peer, now, call| peer.leave(now, call)).unwrap();
+        }
+        site.advance(5_000).join_channel("1", MED, WithCompany).becomes_call_of("1,2", 5_000);
+    }
+}
+
 #[test]
 fn a_person_who_stops_looking_is_not_drawn_in() {
     let mut site = site(2, 1);
