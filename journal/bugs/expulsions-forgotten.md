@@ -27,6 +27,11 @@ A saved answer has no age without a wall clock.
 if the leader still counts that very answer, or if every member but the subject recalls the question as open. So whoever has seen a vote
 end, has lost its disk, has hung up or runs an earlier release stops it by saying nothing.
 
+**What that fix broke,** as the tester who tried to break it found. A question's id is only its subject and a count that a restart forgets. So the
+yeses of a lost vote were counted in a later one, after a blackout. A recall now names the view in which the question was open, and counts only
+among those who name the same (`the_yeses_of_a_lost_vote_do_not_count_in_a_later_one_that_a_blackout_cuts_short`). A blackout in the middle of a change
+of view can therefore still end a vote, which is then asked again by hand.
+
 **Not taken.** To save the noes and the outcome, and let them answer the yeses. That is safe only if they arrive, and a newcomer sees the yeses first.
 
 **Tests.** `a_vote_to_expel_goes_on_though_all_who_have_answered_restart`, `a_vote_to_expel_goes_on_while_everybody_restarts_in_turn`,
@@ -42,9 +47,9 @@ blackout's length is unknown, so its questions get five fresh minutes, with thei
 **Cause.** For 5 s after a vote was lost, everybody repeated their answers, so that the last no would arrive. A newcomer saw an open
 question, added its own yes, and sent the subject no more audio, while the leader knew better.
 
-**Fix.** Only the noes are repeated then.
+**Fix.** Only the noes are repeated then. The search next found newcomers who answered those (seed 131009250), so a no opens no question.
 
-**Test.** `a_newcomer_is_not_asked_about_an_expulsion_that_has_just_failed`.
+**Tests.** `a_newcomer_is_not_asked_about_an_expulsion_that_has_just_failed`, `the_last_no_of_a_lost_vote_opens_no_question_for_a_newcomer`.
 
 ## A drop of three seconds ended the vote
 

@@ -43,12 +43,15 @@ hung up, or if somebody joined.
 **Fix.** A majority's yes that the call has no quorum to act on is a *verdict*, which stands though the list changes.
 
 - The device keeps it as a bar, for which a full disk has room set aside. If the question ends for want of members, that bar closes the
-  microphone while the subject has a seat, and is put to whoever comes. The people's noes lift it, like any other.
-- Its yeses go into the record, and a small call shows them to all, so a voter that could save nothing learns them again.
+  microphone while the subject has a seat, and is put to whoever comes. Only newcomers' noes end the question, and lift the bar.
+- A small call shows its yeses to all, so a voter that could save nothing learns them again. They also go into the record, for the closing of that view.
 - A signer of a closing names the expulsion as its unfinished vote, if it has no other. The closing then bars the subject, whoever founds it,
   by a rule that the last release has too. To name a vote too many is safe: it only adds conditions to the roll, and its step needs the yeses.
 
 **A wrong first try** kept the microphone open beside any bar whose subject was voted out, even one from an earlier call. `bar_known_to_one` in `found` caught it.
+
+**What that fix broke,** as the tester who tried to break it found. A no that had been outvoted ended the question once a voter hung up
+(`a_no_that_was_outvoted_…`). And saved yeses were counted in later views, after the people had undone the verdict (`a_voter_that_was_off_…`).
 
 **Not taken.** To propose the expulsion though it cannot win. Every later ballot would have to finish it first, so nobody could join or leave.
 To let any majority stand, held up or not: a member of a large call sees only some answers, and could keep a bar for a vote that was lost.

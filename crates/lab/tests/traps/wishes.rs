@@ -337,3 +337,55 @@ fn a_cancelled_ticket_stays_so_through_a_merge_after_all_who_saw_the_cancel_have
     call.heal().join("6", &ticket).becomes_call_of("0-2,6,7", 15_000).advance(5_000);
     assert!(!call.join("5", &leaked).advance(3_000).hears(5, 6));
 }
+
+/// Whoever restarts forgets that a question was lost, so the next may have the same id.
+#[test]
+fn the_yeses_of_a_lost_vote_do_not_count_in_a_later_one_that_a_blackout_cuts_short() {
+    for askers_are_back in [false, true] {
+        let mut call = call_by_hand(5);
+        move_to_expel(&mut call, 0, 4);
+        call.vote("1", true).advance(500).make("0,1", "kill").vote("2", false).advance(6_000);
+        for forgetful in ["2", "3", "4"] {
+            call.restart(forgetful, "intact").advance(100).becomes_call_of("2-4", 5_000);
+        }
+        if askers_are_back {
+            call.restart("0,1", "intact").becomes_call_of("0-4", 5_000);
+        }
+        move_to_expel(call.advance(500), 2, 4);
+        call.advance(500).make("0-4", "kill").restart("0-4", "intact").advance(20_000);
+        assert!(call.is_call_of("0-4"), "peer 4 is out");
+        assert!(call.status(3).unwrap().polls.iter().all(|poll| poll.yes == 1));
+    }
+}
+
+#[test]
+fn a_no_that_was_outvoted_does_not_undo_a_held_up_expulsion_when_a_voter_hangs_up() {
+    let mut call = call_by_hand(5);
+    churn_views(call.step("do = 'disk', who = '2,3', full = true"), 0, 1);
+    move_to_expel(call.advance(3_000), 0, 4);
+    call.vote("3", false).vote("1,2", true).advance(3_000).command(2, Peer::leave).unwrap();
+    assert_eq!(call.advance(20_000).members(0), [0, 1, 3, 4]);
+    assert!(call.all_hear("0,1,3") && [0, 1, 3].iter().all(|it| !call.hears(4, *it)));
+}
+
+#[test]
+fn a_voter_that_was_off_does_not_carry_out_an_expulsion_that_the_people_have_undone() {
+    let mut call = beside_a_full_disk();
+    move_to_expel(&mut call, 0, 2);
+    call.vote("1", true).advance(3_000).make("0", "kill");
+    call.step("do = 'disk', who = '1', full = false").advance(6_000);
+    let ticket = call.invite(1);
+    call.join("3", &ticket).advance(4_000).vote("3", false).advance(2_000);
+    call.command(3, Peer::leave).unwrap();
+    call.advance(305_000).restart("0", "intact").advance(8_000);
+    assert_eq!(call.members(1), [0, 1, 2]);
+}
+
+#[test]
+fn the_last_no_of_a_lost_vote_opens_no_question_for_a_newcomer() {
+    let mut call = call_by_hand(3);
+    move_to_expel(&mut call, 0, 2);
+    let ticket = call.vote("1", false).invite(0);
+    call.join("3,4", &ticket).advance(4_000);
+    assert!(call.is_call_of("0-4") && call.status(3).unwrap().polls.is_empty());
+}

@@ -105,7 +105,10 @@ impl Membership {
             return;
         } else if self.polls.is_long_lost(now, question.id) && answer.is_some_and(|it| it.0) {
             return self.send(now, voice, Message::Poll(question.clone(), None));
-        } else if !self.polls.open(now, question) {
+        }
+        // The noes of a lost vote are repeated, and must not put it to whoever has come since.
+        let is_no = question.motion == Motion::Expel && answer.is_some_and(|it| !it.0);
+        if (is_no && !self.polls.knows(question.id)) || !self.polls.open(now, question) {
             return;
         }
         match answer {

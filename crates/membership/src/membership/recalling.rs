@@ -1,8 +1,8 @@
 //! Votes to expel that outlive a restart or a closing.
 //!
-//! A majority's yes that was held up is final, and is taken up again at once. Any other saved answer has no age, and
-//! its vote may have been lost while the device was off. So it is given again only on the leader's
-//! word: that it still counts that very answer, or that every member recalls the question as open.
+//! A saved answer has no age. Its vote may have been lost while the device was off, and a later one
+//! may have the same id. So it is given again only on the leader's word: that it still counts that
+//! very answer, or that every member of one view recalls the question as open there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,7 +24,11 @@ const TRIES: u32 = 10;
 #[derive(Default)]
 pub(super) struct Recall {
     asked: Vec<(Question, Option<bool>)>,
-    /// The members then. Any of them may have said no, or have seen a vote end.
+    /// Their majorities, which count only for the closing of that very view.
+    decided: Vec<Mandate>,
+    /// The hash of the view in which they were open.
+    basis: Option<Digest>,
+    /// Its members. Any of them may have said no, or have seen a vote end.
     members: Vec<DeviceId>,
     /// Who recalls each, as far as they have told us.
     recalled_by: BTreeMap<PollId, BTreeSet<DeviceId>>,
@@ -34,7 +38,8 @@ pub(super) struct Recall {
 
 impl Recall {
     fn new(asked: Vec<(Question, Option<bool>)>, view: &View) -> Self {
-        Self { asked, members: view.seats.iter().map(|it| it.device).collect(), ..Self::default() }
+        let members = view.seats.iter().map(|it| it.device).collect();
+        Self { asked, basis: Some(view.hash()), members, ..Self::default() }
     }
 
     fn find(&self, id: PollId) -> Option<&(Question, Option<bool>)> {
@@ -44,11 +49,9 @@ impl Recall {
 
 impl Membership {
     /// Takes up what the record says of `view`, its newest.
-    pub(super) fn recall_expulsions(&mut self, now: Time, view: &View) {
+    pub(super) fn recall_expulsions(&mut self, view: &View) {
         let Expulsions { asked, decided } = self.notes.expulsions.clone();
-        decided.iter().for_each(|mandate| self.handle_mandate(now, view, mandate));
-        self.polls.note_verdicts(view, |_| true);
-        self.recall = Recall::new(asked, view);
+        self.recall = Recall { decided, ..Recall::new(asked, view) };
     }
 
     /// Gives again the answers to expulsions that are still open in the call that we come from.
@@ -67,6 +70,7 @@ impl Membership {
         recall.asked.retain(|(question, _)| {
             !self.polls.has_failed(question.id) && !view.barred.contains(&question.subject)
         });
+        let Some(basis) = recall.basis else { return };
         if recall.asked.is_empty() || view.seat_of(self.me).is_none() || now < recall.due {
             return;
         } else if recall.tries == TRIES {
@@ -76,27 +80,33 @@ impl Membership {
         // The leader may not have entered a successor yet.
         recall.due = now + if recall.tries == 1 { REPEAT_EVERY } else { POLL_REPEAT };
         let leader = view.seat(&view.leader).expect("a leader is listed").incarnation;
-        for id in Vec::from_iter(recall.asked.iter().map(|(question, _)| question.id)) {
-            self.send(now, leader, Message::Recall(id));
+        for (question, answer) in recall.asked.clone() {
+            self.send(now, leader, Message::Recall(question.id, basis, answer));
         }
     }
 
-    pub(super) fn handle_recall(&mut self, now: Time, view: &View, member: Holder, id: PollId) {
+    pub(super) fn handle_recall(
+        &mut self,
+        now: Time,
+        view: &View,
+        member: Holder,
+        (id, basis, answer): (PollId, Digest, Option<bool>),
+    ) {
         if view.seat_of(member).is_none() {
             return;
-        } else if self.polls.has_answer(id, &member.0) {
+        } else if answer.is_some() && self.polls.answer_of(id, &member.0) == answer {
             self.send(now, member.1, Message::StillOpen(id));
         }
-        let Some(subject) = self.recall.find(id).map(|(question, _)| question.subject) else {
-            return;
-        };
+        let ours = self.recall.find(id).filter(|_| self.recall.basis == Some(basis));
+        let Some(subject) = ours.map(|(question, _)| question.subject) else { return };
         let Recall { members, recalled_by, .. } = &mut self.recall;
         let recalled_by = recalled_by.entry(id).or_default();
         let is_news = member.0 != subject && recalled_by.insert(member.0);
-        let mut all = members.iter().chain(view.seats.iter().map(|seat| &seat.device));
-        if is_news && all.all(|it| *it == subject || recalled_by.contains(it)) {
-            self.send_to_members(now, &Message::StillOpen(id));
-            self.handle_still_open(now, id);
+        if is_news && members.iter().all(|it| *it == subject || recalled_by.contains(it)) {
+            let told = view.seats.iter().filter(|seat| recalled_by.contains(&seat.device));
+            for seat in Vec::from_iter(told) {
+                self.send(now, seat.incarnation, Message::StillOpen(id));
+            }
         }
     }
 
@@ -139,9 +149,11 @@ impl Membership {
     /// bar is put to the people again anyway.
     fn open_expulsions(&self, view: &View) -> Vec<(Question, Option<bool>)> {
         let mut open = self.polls.open_expulsions(&self.me.0);
-        // Whoever has gone meanwhile can no longer say that it recalls them.
-        let are_all_here = || self.recall.members.iter().all(|it| view.seat(it).is_some());
-        for (question, answer) in self.recall.asked.iter().filter(|_| are_all_here()) {
+        // Only a closing that seats all the members leaves no time in which a vote could have ended.
+        let follows_at_once =
+            || view.number.0 == 1 && self.recall.members.iter().all(|it| view.seat(it).is_some());
+        let are_current = || self.recall.basis == Some(view.hash()) || follows_at_once();
+        for (question, answer) in self.recall.asked.iter().filter(|_| are_current()) {
             match open.iter_mut().find(|(open, _)| open == question) {
                 Some((_, ours)) => *ours = ours.or(*answer),
                 None => open.push((question.clone(), *answer)),
@@ -152,9 +164,11 @@ impl Membership {
     }
 
     fn decided(&self, view: &View) -> impl Iterator<Item = Mandate> {
+        let recalled =
+            self.recall.decided.iter().filter(|_| self.recall.basis == Some(view.hash()));
         let mandates = self.polls.mandates(view).into_iter();
-        mandates
-            .filter(|it| self.polls.has_verdict(it.question.id) && is_listed(view, &it.question))
+        let standing = mandates.filter(|it| self.polls.has_verdict(it.question.id));
+        recalled.cloned().chain(standing).filter(|it| is_listed(view, &it.question))
     }
 }
 
