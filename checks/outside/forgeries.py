@@ -10,12 +10,14 @@ from history import History
 from judges import Judge
 from record import Entry, Json, in_order
 
+Forgery = Callable[[History], None]
 
-def is_caught(judge: Judge, history: History) -> bool:
+
+def is_caught(judge: Judge, forgery: Forgery, history: History) -> bool:
     """Whether the forgery gives the judge more to object to."""
     forged = History(copy.deepcopy(history.entries))
     try:
-        FORGERIES[judge](forged)
+        forgery(forged)
     except (IndexError, StopIteration):
         return False
     forged = History(in_order(forged.entries))
@@ -42,6 +44,21 @@ def expelled_and_heard(history: History) -> None:
     device = history.all("started", gone)[0].data["device"]
     heard = {"name": gone, "device": device, "frames": 1, "recent": 1, "gap_ms": 20}
     history.all("hearing")[-1].data["speakers"].append(heard)
+
+
+def backlog_from_before_the_seat(history: History) -> None:
+    """A listener whose seat is just older than its second plays 5 frames too many, all at once."""
+    for began, hearing in history.seconds_heard():
+        for heard in hearing.data["speakers"]:
+            speaker = history.homes.get(heard["device"], "a stranger")
+            for span in history.seatings(speaker, hearing.who, hearing.data["call"]):
+                if 0.3 < began - span.voted < 0.8 and span.end > hearing.at + 1:
+                    heard["recent"] = round(50 * (hearing.at + judges.SLACK_S - span.voted)) + 5
+                    for earlier in history.all("hearing", hearing.who):
+                        for same in earlier.data["speakers"]:
+                            if earlier.at < hearing.at and same["device"] == heard["device"]:
+                                same["recent"] = 0
+                    return
 
 
 def barred_and_hearing(history: History) -> None:
@@ -152,27 +169,28 @@ def eager_ring(history: History) -> None:
         hearing.at -= 2.5
 
 
-FORGERIES: dict[Judge, Callable[[History], None]] = {
-    judges.same_list: two_lists,
-    judges.majority_was_there: view_from_the_dead,
-    judges.only_the_seated_hear: expelled_and_heard,
-    judges.no_false_alarm: fork_alarm,
-    judges.the_barred_hear_nothing: barred_and_hearing,
-    judges.minority_starts_nothing: new_call_on_the_small_side,
-    judges.the_seated_are_heard: deaf_member,
-    judges.nothing_from_before: earlier_frames,
-    judges.never_back: older_view,
-    judges.never_live_in_the_past: no_view_after_restart,
-    judges.minority_changes_nothing: leave_on_the_small_side,
-    judges.rekey_in_time: late_views,
-    judges.no_long_gap: long_gap,
-    judges.no_crash: panic,
-    logbook.rows_are_true: expelled_unasked,
-    logbook.a_majority_signed: one_voter,
-    logbook.no_change_is_missing: lost_rows,
-    logbook.talk_adds_up: long_speech,
-    joint.the_settled_hear_each_other: deaf_member,
-    joint.seated_in_time: never_seated,
-    joint.the_revoked_stay_out: tablet_hears,
-    joint.rings_connect: eager_ring,
-}
+FORGERIES: list[tuple[Judge, Forgery]] = [
+    (judges.same_list, two_lists),
+    (judges.majority_was_there, view_from_the_dead),
+    (judges.only_the_seated_hear, expelled_and_heard),
+    (judges.only_the_seated_hear, backlog_from_before_the_seat),
+    (judges.no_false_alarm, fork_alarm),
+    (judges.the_barred_hear_nothing, barred_and_hearing),
+    (judges.minority_starts_nothing, new_call_on_the_small_side),
+    (judges.the_seated_are_heard, deaf_member),
+    (judges.nothing_from_before, earlier_frames),
+    (judges.never_back, older_view),
+    (judges.never_live_in_the_past, no_view_after_restart),
+    (judges.minority_changes_nothing, leave_on_the_small_side),
+    (judges.rekey_in_time, late_views),
+    (judges.no_long_gap, long_gap),
+    (judges.no_crash, panic),
+    (logbook.rows_are_true, expelled_unasked),
+    (logbook.a_majority_signed, one_voter),
+    (logbook.no_change_is_missing, lost_rows),
+    (logbook.talk_adds_up, long_speech),
+    (joint.the_settled_hear_each_other, deaf_member),
+    (joint.seated_in_time, never_seated),
+    (joint.the_revoked_stay_out, tablet_hears),
+    (joint.rings_connect, eager_ring),
+]

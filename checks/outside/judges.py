@@ -54,7 +54,7 @@ def only_the_seated_hear(history: History) -> Iterator[Finding]:
             began = min(began, history.latest(hearing.who, {"stop"}, hearing.at))
         since, until = began - SLACK_S, hearing.at + SLACK_S
         for heard in hearing.data["speakers"]:
-            late = max(50 - second_before.get((hearing.who, heard["device"]), 50), 0)
+            played_before = second_before.get((hearing.who, heard["device"]), 0)
             second_before[hearing.who, heard["device"]] = heard["recent"]
             if not heard["recent"]:
                 continue
@@ -76,9 +76,11 @@ def only_the_seated_hear(history: History) -> Iterator[Finding]:
                         spoken, listed = max(spoken, 50 * seconds), True
             # A speaker that has no seat yet may talk to those who were dropped with it.
             listed = listed or are_companions(history, hearing, speaker)
-            # A listener that is short of CPU, and seated all along, plays a second's frames late.
+            # A listener that is short of CPU plays a second's frames late, if it had a seat then.
             if spoken > 50 * (until - since) - 1:
-                spoken += late
+                earlier = ((call, since - 1, min(since, end)) for call, _, end in spans)
+                seconds = sum(history.seconds_seating(speaker, hearing.who, *s) for s in earlier)
+                spoken += max(50 * min(seconds, 1) - played_before, 0)
             # The frame that is being captured at either end of a seat may count or not.
             held = listed and spoken > 0 and heard["recent"] <= spoken + 2
             yield Finding(held, hearing, f"{heard['recent']} frames of {speaker}'s {spoken:.0f}")

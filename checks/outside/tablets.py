@@ -1,9 +1,10 @@
 """Stories in which a tablet is lost, and whoever finds it keeps it running."""
 
+import math
 import time
 from functools import partial
 
-from network import Network
+from network import Datagram, Network
 from office import CHANNEL, Office, on_channel
 from peer import Peer
 from scene import Scene, wait
@@ -77,7 +78,9 @@ def tablet_in_a_split(scene: Scene) -> None:
             text = "a cut-off side is told that the tablet still hears"
             scene.soon(TOPIC, text, partial(is_warned, member, first))
         since = time.monotonic()
-        scene.soon(TOPIC, "and so it does", lambda: first.hears(far, since))
+        text = "a cut-off side talks on beside a revoked tablet"
+        scene.soon("minority", text, lambda: all(member.hears(far, since) for member in far))
+        hears_only_multicast(scene, list(network.datagrams), since + 0.25, first, far)
         network.heal()
         for tablet in (first, second):
             is_put_out(scene, "after the heal both tablets are out", tablet, near + far)
@@ -124,6 +127,23 @@ def tablet_in_the_other_call(scene: Scene) -> None:
             finder.kill()
         scene.whole(TOPIC, "the merged call is still whole", near + far)
         check_wire(scene, list(network.datagrams))
+
+
+def hears_only_multicast(
+    scene: Scene, datagrams: list[Datagram], since: float, tablet: Peer, members: list[Peer]
+) -> None:
+    """A revoked tablet that has a seat may open a group's audio, but none is addressed to it."""
+    names = {member.name for member in members}
+
+    def leaks(tapped: list[Datagram]) -> int:
+        sent = media(tapped, since, math.inf)
+        return sum(d.sender in names and d.receiver == tablet.name for d in sent)
+
+    text = "whoever holds its notice sends a seated tablet no unicast audio"
+    scene.claim("secrecy", text, not leaks(datagrams), leaks(datagrams))
+    real = media(datagrams, 0, math.inf)[0]
+    forged = real._replace(at=since + 0.1, sender=members[0].name, receiver=tablet.name)
+    scene.claim("forged records", "audio for the tablet is seen", leaks([forged]) == 1)
 
 
 def give(scene: Scene, notice: str, member: Peer, tablet: Peer) -> float:

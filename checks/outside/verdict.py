@@ -5,7 +5,7 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import repeat
 from pathlib import Path
 
-from forgeries import is_caught
+from forgeries import FORGERIES, is_caught
 from history import History
 from judges import JUDGES, Judge, gaps
 from logbook import LOG_JUDGES
@@ -40,9 +40,13 @@ def verdict(histories: dict[str, History], rules: dict[Judge, str], proven: set[
 
     shortest_first = sorted(histories.values(), key=lambda history: len(history.entries))
     for rule in proven:
-        checked["forged records"] += 1
-        if not any(is_caught(rule, history) for history in shortest_first):
-            broken["forged records", rule.__name__] = [f"{rule.__name__} missed its forgery"]
+        forgeries = [forgery for of, forgery in FORGERIES if of is rule]
+        assert forgeries, f"{rule.__name__} has no forgery"
+        for forgery in forgeries:
+            checked["forged records"] += 1
+            if not any(is_caught(rule, forgery, history) for history in shortest_first):
+                text = f"{rule.__name__} missed the forgery {forgery.__name__}"
+                broken["forged records", text] = [text]
 
     print()
     for topic, total in checked.items():
