@@ -1,16 +1,17 @@
-# The checker took a successor's move for a minority's
+# The checker took three kinds of rightful move for a minority's
 
-**Found by** the fault search, at seed 120005492.
+**Found by** the fault search. Each reported a break of `minority`: a peer had a seat in another call, though the one that it held had no
+quorum and nobody had asked. A model read each timeline.
 
-**How it showed.** It reported a break of `minority`: a peer had a seat in the original, though the call that it held had no
-quorum.
+| Seeds | What happened | Why the checker missed it | Now |
+| --- | --- | --- | --- |
+| 120005492, 130013774 | A call closed, and every member of its successor seconded a move. The mover's disk was slow or full, so it was not yet live there | It asked only about the quorum of the closed call | It also asks about each successor that a closing has led the mover to |
+| 130000764 | Both members of a call of two seconded a move, and one had a full disk | A full disk has no vote, so the call counted as frozen | A full disk counts toward a move's quorum, since a second is never saved |
+| 131005778 | A newcomer chose Regroup to follow an offer, and 0.2 s later went live with the seat that it had in the frozen call | An act from before a seat counted as spent on that seat | A Regroup covers the call that it follows, until the device gets there or hangs up |
 
-**Cause.** From the timeline, the peer had closed that call, was the only member of the successor, and moved by its own vote. Its
-syncs took 800 ms, so it had not yet reported the successor's first view. That the checker therefore missed the successor is a
-guess.
+In none did a minority move anybody. In the second the call could not have changed its list, so a stricter design would wait for a person there too.
 
-**Fix.** None yet.
+**Tests.** `lab_unsaved_successor`, `lab_seconds_before_it_is_live`, `lab_full_disk_seconds` and `lab_follows_before_its_seat` in `found`. Three
+tests in `check/tests/unasked.rs` show that each nearest wrong move still fails.
 
-**Test.** `lab_unsaved_successor`, marked.
-
-**Cost.** None.
+**Cost.** None to the product. The rule is looser by those three cases.

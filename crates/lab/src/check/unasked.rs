@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use muster_node::CallId;
 
+use super::certificate::{Standing, VoteCount};
 use super::chain::Commit;
 use super::findings::Findings;
 use super::witness::{CastIndex, Noted};
@@ -50,7 +51,8 @@ fn flaw(case: &Case, who: CastIndex, notes: &[Noted], view: &Commit) -> Option<S
     let entered =
         held.last().or(notes.iter().rfind(|it| is_entry(it.note) && it.call != view.call));
     let since = stay.last().or(entered).map_or(0, |first| first.at);
-    let acted = notes.iter().any(|it| it.note == Note::Acted && it.at >= since);
+    let acted = notes.iter().any(|it| it.note == Note::Acted && it.at >= since)
+        || is_following(notes, view.call);
     if acted || case.chain.follows_closing(view.call) || held.iter().any(|it| it.call == view.call)
     {
         return None;
@@ -82,8 +84,28 @@ fn flaw(case: &Case, who: CastIndex, notes: &[Noted], view: &Commit) -> Option<S
         }
         note => note == Note::Pressed && it.call != own.call && !has_voice,
     });
-    (!pressed && !was_agreed(case, who, seconded, own.call, view.call, view.at))
+    // A closing may have taken it to a successor, where it can agree before it is live.
+    let closed_to = notes.iter().scan(own.call, |from, it| match it.note {
+        Note::Moved(to) if it.call == *from && case.chain.follows_closing(to) => {
+            *from = to;
+            Some(Some(to))
+        }
+        _ => Some(None),
+    });
+    let mut calls = [own.call].into_iter().chain(closed_to.flatten());
+    (!pressed && !calls.any(|from| was_agreed(case, who, seconded, from, view.call, view.at)))
         .then(|| format!("though it held {:.4}, had no quorum and was not asked to", own.call))
+}
+
+/// Whether the person has chosen Regroup to follow to `call`, and has neither got there nor hung up.
+/// The seat in its own call may come only after that.
+fn is_following(notes: &[Noted], call: CallId) -> bool {
+    let spends = |it: &Noted| it.note == Note::Leaving || it.call == call && is_entry(it.note);
+    let unspent = notes.rsplit(spends).next().unwrap_or_default();
+    unspent.windows(2).any(|two| {
+        (two[0].note, two[1].note, two[1].call) == (Note::Acted, Note::Pressed, call)
+            && two[0].at == two[1].at
+    })
 }
 
 /// The note with which each call that the life holds last became its own, in that order. A move
@@ -167,7 +189,28 @@ pub fn was_agreed<'a>(
     let ways: Vec<_> = ancestors.map(|it| it.0).chain([to]).map(Note::Seconded).collect();
     let mut seconded = notes.into_iter().filter(|it| it.call == from && ways.contains(&it.note));
     had_quorum(who, at)
-        || seconded.any(|it| quorum_chose(it) || follows_majority(case, who, from, it.at))
+        || seconded.any(|it| {
+            quorum_chose(it)
+                || follows_majority(case, who, from, it.at)
+                || lacks_only_disks(case, who, from, it.at)
+        })
+}
+
+/// Whether those whom `who` reached were a quorum of `call`, once their full disks are counted. A
+/// second is never saved, so such a member can give one.
+fn lacks_only_disks(case: &Case, who: CastIndex, call: CallId, at: Micros) -> bool {
+    let Some(view) = case.chain.last(call, at) else { return false };
+    let (epoch, mut count, mut full) = (case.world.at(at), VoteCount::default(), false);
+    for (&member, seat) in view.seats.iter().filter(|(member, _)| epoch.reach(who, **member)) {
+        let (state, mut notes) = (epoch.peers[member], case.cast[member].notes_until(at).to_vec());
+        notes.retain(|it| it.life == state.life as usize);
+        if held(&notes).last().is_some_and(|own| own.call == call) {
+            let is_sure = seat.life == state.life as usize;
+            count.add(if is_sure { Standing::Sure } else { Standing::Restarted }, false);
+            full |= state.full;
+        }
+    }
+    full && count.is_quorum(view.seats.len())
 }
 
 /// Whether some members had left `call` by a move, and were a majority with those whom `who` reached.

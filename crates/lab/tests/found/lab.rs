@@ -9,5 +9,8 @@ found! {
     lab_muted_never_presses_1;
     lab_muted_never_presses_2;
     lab_released_member;
-    lab_unsaved_successor: "The checker can raise a false alarm", "had no quorum and was not asked to";
+    lab_unsaved_successor;
+    lab_full_disk_seconds;
+    lab_follows_before_its_seat;
+    lab_seconds_before_it_is_live;
 }

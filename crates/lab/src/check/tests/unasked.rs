@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use muster_membership::Content;
-use muster_node::{Action, CallId, Ending, EpochSecret, Event, Phase, Trace, View, ViewNumber};
+use muster_membership::{Charter, Content};
+use muster_node::{
+    Action, CallId, Digest, Ending, EpochSecret, Event, Phase, Trace, View, ViewNumber,
+};
 
 use super::promises::{assert_breaks, split};
-use super::relatives::{RELATIVE, found_relative};
+use super::relatives::{RELATIVE, as_first, found_relative};
 use super::story::{CALL, Change, Story, change};
 use crate::record::{Deed, PeerIndex};
 use crate::report::Promise;
@@ -155,4 +157,62 @@ fn a_member_that_is_cut_off_may_go_where_its_calls_quorum_has_just_chosen_to() {
     assert!(follows(2, RELATIVE, true));
     assert!(!follows(0, RELATIVE, true), "peer 0 has no quorum either");
     assert!(!follows(2, CallId([8; 16]), true) && !follows(2, RELATIVE, false));
+}
+
+#[test]
+fn a_full_disk_may_second_a_move_but_makes_no_minority_a_quorum() {
+    let moves = |full: &[PeerIndex], parted: bool| {
+        let mut story = Story::new(5, 4000);
+        for &peer in full {
+            story.deed(1500, Deed::Disk { peer, sync_ms: 0.0, full: true });
+        }
+        story.trace(3050, 1, Trace::Seconded(RELATIVE));
+        let mut story = seated_later(story, 1, 3100);
+        if !parted {
+            story.deed(2100, Deed::Heal);
+        }
+        !is_unasked(story, 1)
+    };
+    assert!(moves(&[2, 3, 4], false));
+    assert!(!moves(&[2, 3, 4], true) && !moves(&[0], true));
+}
+
+#[test]
+fn the_members_of_a_closings_successor_may_agree_to_a_move_before_they_are_live() {
+    const CLOSED_TO: CallId = CallId([8; 16]);
+    let moves = |step: u8, members: &[PeerIndex]| {
+        let mut story = Story::new(5, 4000);
+        let draft = story.draft(&change(2500, &[1], members));
+        let ancestors = vec![(CALL, story.last().number.into())];
+        let charter =
+            Arc::new(Charter { call: CLOSED_TO, ancestors, ..Charter::clone(&draft.charter) });
+        let first =
+            as_first(Content { charter, step: Digest([step; 32]), ..Content::clone(&draft) });
+        story.act(2500, 1, Action::Event(CALL, Event::Moved { successor: CLOSED_TO }));
+        story.act(2500, 1, Action::Trace(CLOSED_TO, Trace::Installed(first, None)));
+        story.act(3050, 1, Action::Trace(CLOSED_TO, Trace::Seconded(RELATIVE)));
+        !is_unasked(seated_later(story, 1, 3100), 1)
+    };
+    assert!(moves(1, &[1]));
+    assert!(!moves(0, &[1]), "no closing led there");
+    assert!(!moves(1, &[1, 2, 3]), "the successor has no quorum");
+}
+
+#[test]
+fn a_regroup_that_was_chosen_just_before_a_first_seat_covers_only_the_call_that_it_follows() {
+    let follows = |chosen: CallId, hangs_up: bool| {
+        let mut story = Story::new(5, 4000);
+        story.deed(1000, Deed::Join(5, 0));
+        story.commit(Change { untold: vec![5], ..change(1100, &[0, 1, 2], &[0, 1, 2, 3, 4, 5]) });
+        story.act(3010, 5, Action::Event(CALL, Event::RegroupOffered { successor: chosen }));
+        story.regroup(3020, 5);
+        story.press(3020, 5, chosen);
+        if hangs_up {
+            phase(&mut story, 3030, 5, Phase::Leaving);
+        }
+        phase(&mut story, 3050, 5, Phase::Live);
+        !is_unasked(seated_later(story, 5, 3100), 5)
+    };
+    assert!(follows(RELATIVE, false));
+    assert!(!follows(CallId([8; 16]), false) && !follows(RELATIVE, true));
 }
