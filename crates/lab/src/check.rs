@@ -20,6 +20,7 @@ mod findings;
 mod holds;
 mod keyless;
 mod keys;
+mod left_out;
 mod mute;
 mod removed;
 mod script;
@@ -85,6 +86,7 @@ fn check_call(script: &Script, lives: &[Vec<Life>], call: CallIndex) -> Findings
     alarms::check(case, &mut findings);
     bars::check(case, &mut findings);
     unasked::check(case, &mut findings);
+    left_out::check(case, &mut findings);
     mute::check(case, &mut findings);
     disk::check(case, &mut findings);
     secrecy::check(case, &mut findings);

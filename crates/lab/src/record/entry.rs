@@ -101,6 +101,8 @@ pub(crate) enum Note {
     Forked,
     /// The peer warns that another device has its identity.
     Twin,
+    /// The peer offers its person to follow a regroup.
+    Offered,
 }
 
 /// The entries of a record, up to its end or its first damage.

@@ -294,7 +294,10 @@ impl<S: Sink> Recorder<S> {
             Event::Ended(_) => self.note(now, slot, Note::Ended),
             Event::Forked { .. } => self.note(now, slot, Note::Forked),
             Event::Twin => self.note(now, slot, Note::Twin),
-            Event::RegroupOffered { successor } => self.bind_successor(slot, *successor),
+            Event::RegroupOffered { successor } => {
+                self.bind_successor(slot, *successor);
+                self.note(now, slot, Note::Offered);
+            }
             Event::Moved { successor } => {
                 self.bind_successor(slot, *successor);
                 self.note(now, slot, Note::Moved(*successor));
