@@ -462,3 +462,28 @@ Model-reviewed, by a model that wrote none of these. It read every test, scenari
 | `false_hold_2`, `radio_unseen_queue_restart` and `relay_starves_own_voice` lose their marks | **Stricter.** `camp_and_rest` and `teams_no_multicast` were marked in between, and are unmarked again |
 | `leader_cut_no_multicast`, three scenarios in `stuck.rs` and six other tests are marked | Each is new, or was in no list. **No scenario that was unmarked at `546b7ba` is marked now** |
 | The other uses of `target_of` and `Intake::pop`; the full disk's set-up; the log's `spare`; a roster's new row | The same demands, or more |
+
+## The tests of `bc71fc4`
+
+Model-reviewed, by a model that wrote none of them. It read the commit, and ran the lab's tests at a later one.
+
+| Change | Verdict |
+| --- | --- |
+| `a_vote_to_expel_goes_on_though_all_who_have_answered_restart` was marked | **The product got worse,** on purpose, and the README said so. The body and limits were unchanged, and the reason named the one assertion that failed. It has [been mended](bugs/expulsions-forgotten.md) and unmarked since |
+| The full disk's test was marked under another title | **As strict.** The body and reason were the same, and the README's line covered both |
+| `a_vote_to_expel_that_failed_while_its_askers_were_off_does_not_come_back_with_them` | **Stricter:** it is new. It looked only for open questions after 3 s, so it also needs its `becomes_call_of("0-4")`, which shows that nobody was expelled. It could not fail while nothing was saved, but guards the mending |
+| `lab_unsaved_successor` was added with a mark | **New, and rightly marked,** though its cause was then a guess. The mark's reason would also have hidden a true unasked move on that scenario. [The alarm was false](bugs/checker-and-an-unsaved-successor.md), and the mark is gone |
+
+## Changed with the last review of the checks
+
+The model that wrote these has not judged them.
+
+| Change | Direction |
+| --- | --- |
+| From outside, a backlog is excused by the seat of the second before | Looser for a speaker's first report, and stricter at a reseating. [A forgery shows both](bugs/two-false-alarms-from-outside.md) |
+| `tablet_in_a_split` demands no unicast audio to the tablet, and that the others talk on, where it demanded that the tablet hears | The requirement changed |
+| A move in `checks/networks` may cost 500 ms and the time without an address, and still under 1 s | Stricter |
+| Three [rightful moves](bugs/checker-and-an-unsaved-successor.md) no longer break `minority`. `check/bars.rs` shares the one of the full disk | Looser, each after a seed failed |
+| The left out must be told in 3 s | New. It was [narrowed](bugs/told-late.md#what-the-rule-leaves-out) after seeds and two tests failed. One made-up history in `promises.rs` now has its telling |
+| The slice excuses `time` on two seeds, not `time` and `progress` on all with a radio or cap | Stricter |
+| CI simulates `scenarios/hard` and `scenarios/radio` | Stricter |

@@ -115,7 +115,7 @@ def calling_out(scene: Scene) -> None:
 
 
 def lose_little(scene: Scene, text: str, members: list[Peer], change: Callable[[], None]) -> None:
-    """Claims that no listener misses a second of any speaker, though all talk through `change`."""
+    """Claims that no listener has a long gap, though all talk through `change`."""
     since = scene.record.add("", "split", {"side": [members[-1].name]}).at
     change()
     took = scene.record.add("", "heal").at - since
@@ -128,7 +128,9 @@ def judge_gaps(scene: Scene, text: str, members: list[Peer], since: float, took:
     heard = [e for m in members for e in m.events if e.what == "hearing" and e.at > since]
     gap = max(speaker["gap_ms"] for entry in heard for speaker in entry.data["speakers"])
     whole = all(speaker["recent"] for entry in heard for speaker in entry.data["speakers"])
-    scene.claim("moves", f"{text}: under 1 s is lost", whole and gap < 1000, f"{gap} ms")
+    # While the change is being made, the host has no address that works.
+    held = whole and gap <= min(500 + took * 1000, 999)
+    scene.claim("moves", f"{text}: the change and 500 ms are lost at most", held, f"{gap} ms")
     scene.figure(f"{text}, ms", f"longest gap {gap}, of which the change itself {took * 1000:.0f}")
 
 

@@ -122,18 +122,23 @@ fn two_people_meets_its_bounds() {
     assert_eq!(report.exit_status(), 0, "{report}");
 }
 
+/// The seeds of the slice that may break `time`, by the known issues of radios and caps.
+const SLOW_SEEDS: [u64; 2] = [85, 127];
+
 #[test]
 fn a_slice_of_the_fault_search_finds_nothing() {
     let search = Search { seeds: 0..160, max_peers: 10, threads: 2, max_failures: 5 };
     let play = |seed| {
-        let scenario = Scenario::parse(&search::invent(seed), None).unwrap();
-        if !is_scarce(&scenario) {
+        if !SLOW_SEEDS.contains(&seed) {
             return search::play(seed, Options::default());
         }
-        // Only `muster lab search` holds these to the promises of time and progress as well.
+        let scenario = Scenario::parse(&search::invent(seed), None).unwrap();
+        assert!(is_scarce(&scenario), "seed {seed} has no radio or cap to excuse it");
         let report = Sim::new(scenario, Options::default()).run().check();
-        let is_slow = |promise| matches!(promise, Promise::Time | Promise::Progress);
-        assert!(report.violations.iter().all(|it| is_slow(it.promise)), "seed {seed}: {report}");
+        assert!(
+            report.violations.iter().all(|it| it.promise == Promise::Time),
+            "seed {seed}: {report}"
+        );
         assert!(report.failures.is_empty(), "seed {seed}: {report}");
         Default::default()
     };
