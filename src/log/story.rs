@@ -188,14 +188,14 @@ impl Story {
                 Fate::Returned => Happening::Returned,
                 Fate::Left => Happening::Left,
                 Fate::Dropped => Happening::Dropped,
-                Fate::Expelled => Happening::Expelled,
+                Fate::Expelled | Fate::Upheld => Happening::Expelled,
             };
             let (members, approved_by) = (self.names_of(&voters), self.names_of(&yeses));
             let mut row =
                 Row { members, approved_by, ..self.about(line, event, device.to_string()) };
-            // No person can ask to expel a device that the call does not list.
+            // An earlier release marks no question. No person can ask about a device that is not listed.
             let unasked = row.mark == Some("revoked") || !listed.contains(&device);
-            if event == Happening::Expelled && unasked {
+            if fate == Fate::Upheld || (fate == Fate::Expelled && unasked) {
                 row.upheld_by = std::mem::take(&mut row.approved_by);
             }
             self.rows.push(row);

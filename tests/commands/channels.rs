@@ -278,9 +278,7 @@ fn whoever_remembers_a_bar_is_told_that_the_microphone_is_closed_and_when_it_wor
     };
     assert!(!approvals(0, 2).contains("Ann"));
     let in_dis_log = approvals(3, 1);
-    muster_known::issue("A device's own yes can be logged as its person's", "never asked", || {
-        assert!(!in_dis_log.contains("Ann"), "{in_dis_log} has somebody who was never asked");
-    });
+    assert!(!in_dis_log.contains("Ann"), "{in_dis_log} has somebody who was never asked");
 }
 
 fn seats(count: usize) -> impl Fn(&Value) -> bool {

@@ -214,6 +214,18 @@ impl Question {
         Self::new(Motion::Expel, subject, name, &failed_before)
     }
 
+    /// The same, for a device that says yes without asking its person. Such an id is below 2^32, so a
+    /// chain shows it, and an earlier release answers it first.
+    pub fn uphold(subject: DeviceId, name: Name, failed_before: usize) -> Self {
+        let question = Self::expel(subject, name, failed_before);
+        Self { id: PollId(question.id.0 >> 32), ..question }
+    }
+
+    /// Whether it is one of [`Self::uphold`].
+    pub fn upholds(&self) -> bool {
+        self.motion == Motion::Expel && self.id.0 >> 32 == 0
+    }
+
     fn new(motion: Motion, subject: DeviceId, name: Name, occasion: &impl Serialize) -> Self {
         let hash = Digest::of("muster question", &(motion, subject, &name, occasion));
         let id = PollId(u64::from_le_bytes(*hash.0.first_chunk().expect("a digest is longer")));

@@ -55,6 +55,8 @@ pub enum Fate {
     Dropped,
     /// A majority's people barred it.
     Expelled,
+    /// A majority barred it, of which some devices did not ask their people.
+    Upheld,
 }
 
 /// Why a link does not continue a chain.
@@ -134,6 +136,7 @@ fn fates(view: &View, change: &Change) -> Vec<(DeviceId, Fate, Vec<DeviceId>)> {
         Change::Notice(SignedAct { act: Act::Leave(_), .. }) => (Fate::Left, None),
         Change::Notice(_) => return Vec::new(),
         Change::Drop(_) => (Fate::Dropped, None),
+        Change::Expel(mandate) if mandate.question.upholds() => (Fate::Upheld, Some(mandate)),
         Change::Expel(mandate) => (Fate::Expelled, Some(mandate)),
     };
     let yeses = mandate.iter().flat_map(|mandate| &mandate.yeses);

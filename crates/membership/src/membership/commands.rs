@@ -62,7 +62,8 @@ impl Membership {
         } else if seat.is_some() && view.seats.len() == 2 {
             return Err(CommandError::TooSmallToExpel);
         }
-        self.move_to_expel(now, subject, name.clone()).inspect(|id| self.polls.insist(*id))
+        let moved = self.move_to_expel(now, subject, name.clone(), self.revoked(&subject));
+        moved.inspect(|id| self.polls.insist(*id))
     }
 
     pub(super) fn move_to_expel(
@@ -70,11 +71,13 @@ impl Membership {
         now: Time,
         subject: DeviceId,
         name: Name,
+        upholds: bool,
     ) -> Result<PollId, CommandError> {
         if self.view().is_some_and(|view| view.barred.len() >= MAX_BARRED) {
             return Err(CommandError::TooManyBars);
         }
-        let id = self.polls.ask_to_expel(now, subject, name).ok_or(CommandError::TooManyPolls)?;
+        let id = self.polls.ask_to_expel(now, subject, name, upholds);
+        let id = id.ok_or(CommandError::TooManyPolls)?;
         // An error only says that we have answered this question before.
         _ = self.answer_poll(id, true);
         Ok(id)
@@ -110,6 +113,12 @@ impl Membership {
         let is_no = question.motion == Motion::Expel && answer.is_some_and(|it| !it.0);
         if (is_no && !self.polls.knows(question.id)) || !self.polls.open(now, question) {
             return;
+        }
+        // Our person is not asked twice.
+        if let Some(yes) =
+            self.polls.opinion(&question.subject, &self.me.0).filter(|_| question.upholds())
+        {
+            _ = self.answer_poll(question.id, yes);
         }
         match answer {
             Some(answer) => self.count_answer(question, member, answer),

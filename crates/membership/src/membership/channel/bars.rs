@@ -129,6 +129,6 @@ impl Membership {
         }
         let name = seat.or(view.absentee(&device).map(|gone| &gone.name)).cloned();
         let name = name.unwrap_or_else(|| format!("{device:.8}").parse().expect("hex is a name"));
-        self.move_to_expel(now, device, name).is_ok()
+        self.move_to_expel(now, device, name, true).is_ok()
     }
 }
