@@ -53,6 +53,9 @@ hung up, or if somebody joined.
 **What that fix broke,** as the tester who tried to break it found. A no that had been outvoted ended the question once a voter hung up
 (`a_no_that_was_outvoted_…`). And saved yeses were counted in later views, after the people had undone the verdict (`a_voter_that_was_off_…`).
 
+The fault search found two who voted each other out (seed 130028791). One was expelled, and its yes kept the other unheard for good. A verdict that needs
+the yes of somebody who has been barred is now void (`of_two_who_vote_each_other_out_…`).
+
 **Not taken.** To propose the expulsion though it cannot win. Every later ballot would have to finish it first, so nobody could join or leave.
 To let any majority stand, held up or not: a member of a large call sees only some answers, and could keep a bar for a vote that was lost.
 

@@ -389,3 +389,17 @@ fn the_last_no_of_a_lost_vote_opens_no_question_for_a_newcomer() {
     call.join("3,4", &ticket).advance(4_000);
     assert!(call.is_call_of("0-4") && call.status(3).unwrap().polls.is_empty());
 }
+
+#[test]
+fn of_two_who_vote_each_other_out_beside_a_full_disk_the_one_who_stays_hears_again() {
+    let mut call = beside_a_full_disk();
+    for (asker, subject) in [(0, 2), (2, 0)] {
+        move_to_expel(&mut call, asker, subject);
+    }
+    for poll in call.status(1).unwrap().polls {
+        call.command(1, |peer, now, id| peer.vote(now, id, poll.id, true)).unwrap();
+    }
+    call.advance(3_000).step("do = 'disk', who = '1', full = false").advance(5_000);
+    let stays = if bars(&mut call, 1, 2) { "0,1" } else { "1,2" };
+    assert!(call.is_call_of(stays));
+}

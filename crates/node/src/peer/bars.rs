@@ -52,8 +52,9 @@ impl Peer {
             if let Some(barred) = self.calls[at].new_bars.take() {
                 self.keep_bars(self.calls[at].id(), &barred, false);
             }
-            let voted_out = self.calls[at].membership.poll_voted_out();
-            self.keep_bars(self.calls[at].id(), &voted_out, false);
+            while let Some((subject, stands)) = self.calls[at].membership.poll_verdict() {
+                self.keep_bars(self.calls[at].id(), &[subject], !stands);
+            }
             // The people have said yes, and whoever goes may never learn how the vote ended.
             let call = &self.calls[at];
             if !(call.is_shown() && call.membership.is_off_hook()) {

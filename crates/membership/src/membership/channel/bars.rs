@@ -43,13 +43,21 @@ impl Membership {
         self.lasting_bars().iter().copied().filter(seated).filter(|it| !self.is_under_way(it))
     }
 
-    /// Whom the people have voted out, where the call cannot yet act on that. The device is to keep
-    /// each as a bar, since neither the yeses nor this call need last until it can.
-    pub fn poll_voted_out(&mut self) -> Vec<DeviceId> {
-        let mut voted_out = self.polls.poll_voted_out();
-        voted_out.retain(|device| !self.lasting_bars().contains(device));
-        self.barring.voted_here.extend(&voted_out);
-        voted_out
+    /// Somebody whom the people have voted out, where the call cannot yet act on that. The device is to
+    /// keep it as a bar, since neither the yeses nor this call need last until it can. With `false`, it
+    /// is to lift such a bar.
+    pub fn poll_verdict(&mut self) -> Option<(DeviceId, bool)> {
+        loop {
+            let (device, stands) = self.polls.poll_verdict()?;
+            let is_ours = match stands {
+                true => !self.lasting_bars().contains(&device),
+                false => self.barring.voted_here.remove(&device),
+            };
+            if is_ours {
+                self.barring.voted_here.extend(stands.then_some(device));
+                return Some((device, stands));
+            }
+        }
     }
 
     /// Whether the bar on `device` is only that of a question that is still open here.
