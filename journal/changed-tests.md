@@ -483,7 +483,7 @@ The model that wrote these has not judged them.
 | From outside, a backlog is excused by the seat of the second before | Looser for a speaker's first report, and stricter at a reseating. [A forgery shows both](bugs/two-false-alarms-from-outside.md) |
 | `tablet_in_a_split` demands no unicast audio to the tablet, and that the others talk on, where it demanded that the tablet hears | The requirement changed |
 | A move in `checks/networks` may cost 500 ms and the time without an address, and still under 1 s | Stricter |
-| Three [rightful moves](bugs/checker-and-an-unsaved-successor.md) no longer break `minority`. `check/bars.rs` shares the one of the full disk | Looser, each after a seed failed |
+| Four [rightful moves](bugs/checker-and-an-unsaved-successor.md) no longer break `minority`. `check/bars.rs` shares the one of the full disk | Looser, each after a seed failed |
 | The left out must be told in 3 s | New. It was [narrowed](bugs/told-late.md#what-the-rule-leaves-out) after seeds and two tests failed. One made-up history in `promises.rs` now has its telling |
 | The slice excuses `time` on two seeds, not `time` and `progress` on all with a radio or cap | Stricter |
 | CI simulates `scenarios/hard` and `scenarios/radio` | Stricter |

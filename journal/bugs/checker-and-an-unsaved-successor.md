@@ -1,4 +1,4 @@
-# The checker took three kinds of rightful move for a minority's
+# The checker took four kinds of rightful move for a minority's
 
 **Found by** the fault search. Each reported a break of `minority`: a peer had a seat in another call, though the one that it held had no
 quorum and nobody had asked. A model read each timeline.
@@ -8,10 +8,11 @@ quorum and nobody had asked. A model read each timeline.
 | 120005492, 130013774 | A call closed, and every member of its successor seconded a move. The mover's disk was slow or full, so it was not yet live there | It asked only about the quorum of the closed call | It also asks about each successor that a closing has led the mover to |
 | 130000764 | Both members of a call of two seconded a move, and one had a full disk | A full disk has no vote, so the call counted as frozen | A full disk counts toward a move's quorum, since a second is never saved |
 | 131005778 | A newcomer chose Regroup to follow an offer, and 0.2 s later went live with the seat that it had in the frozen call | An act from before a seat counted as spent on that seat | A Regroup covers the call that it follows, until the device gets there or hangs up |
+| 140001261 | A device restarted with two records, went on in one, hung up, and came back to the channel as a newcomer | The record that it had given up still counted as held | A hang-up of its own call ends that one too |
 
 In none did a minority move anybody. In the second the call could not have changed its list, so a stricter design would wait for a person there too.
 
-**Tests.** `lab_unsaved_successor`, `lab_seconds_before_it_is_live`, `lab_full_disk_seconds` and `lab_follows_before_its_seat` in `found`. Three
+**Tests.** `lab_unsaved_successor`, `lab_seconds_before_it_is_live`, `lab_full_disk_seconds`, `lab_second_record` and `lab_follows_before_its_seat` in `found`. Four
 tests in `check/tests/unasked.rs` show that each nearest wrong move still fails.
 
-**Cost.** None to the product. The rule is looser by those three cases.
+**Cost.** None to the product. The rule is looser by those four cases.

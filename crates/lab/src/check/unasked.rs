@@ -124,6 +124,10 @@ fn held(notes: &[Noted]) -> Vec<Noted> {
             Note::Moved(_) => _ = moved.insert(noted.call),
             Note::Leaving | Note::Ended if !moved.contains(&noted.call) => {
                 held.retain(|it| it.call != noted.call && !moved.contains(&it.call));
+                // A hang-up also ends any second record that a restart had found.
+                if is_own && noted.note == Note::Leaving {
+                    held.retain(|it| !matches!(it.note, Note::Restored(_)));
+                }
             }
             _ => {}
         }

@@ -11,6 +11,7 @@ found! {
     lab_released_member;
     lab_unsaved_successor;
     lab_full_disk_seconds;
+    lab_second_record;
     lab_follows_before_its_seat;
     lab_seconds_before_it_is_live;
 }

@@ -216,3 +216,18 @@ fn a_regroup_that_was_chosen_just_before_a_first_seat_covers_only_the_call_that_
     assert!(follows(RELATIVE, false));
     assert!(!follows(CallId([8; 16]), false) && !follows(RELATIVE, true));
 }
+
+#[test]
+fn a_hang_up_frees_a_device_of_a_second_record_that_it_restarted_with() {
+    const OTHER: CallId = CallId([8; 16]);
+    let is_free = |hangs_up: bool| {
+        let mut story = Story::new(5, 4000);
+        story.restart(2200, 1);
+        story.act(2200, 1, Action::Event(CALL, Event::RegroupOffered { successor: OTHER }));
+        story.act(2300, 1, Action::Event(OTHER, Event::Phase(Phase::Live)));
+        let end = if hangs_up { Event::Phase(Phase::Leaving) } else { Event::Ended(Ending::Left) };
+        story.act(2400, 1, Action::Event(OTHER, end));
+        !is_unasked(seated_later(story, 1, 3100), 1)
+    };
+    assert!(is_free(true) && !is_free(false));
+}
