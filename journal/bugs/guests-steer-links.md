@@ -11,6 +11,7 @@
 | Late beats that claim our camp | A queue of 1.8 s. A lost leader was dropped after 4.8 s, not 1.7 | `an_expelled_members_late_beats_do_not_make_the_radio_seem_full` |
 | A challenge that says we have moved | We left our camp and probed everybody | `a_guest_cannot_make_a_member_think_that_it_has_moved` |
 | Skipping counters | The whole network seemed lossy | `a_guest_that_skips_counters_does_not_make_the_network_seem_poor` |
+| Slow acks | Its round trip counted in the median. A call of two learnt that it was cut off after 3.2 s, not 1.2 | `an_expelled_members_slow_answers_lengthen_no_wait` |
 | Bundles that open with no key | Its stream stayed alive, and talkers started from its cap of 8 kbit/s | `a_removed_members_word_of_its_uplink_caps_nobody_elses` |
 
 The move and the counters were found by reading every use that a link makes of state that is not its own.
