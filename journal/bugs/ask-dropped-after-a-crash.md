@@ -13,3 +13,6 @@ are treated as beside a `join` of another call.
 **Test.** `a_call_that_is_to_ask_does_not_go_back_into_a_saved_one_that_does_not`.
 
 **Cost.** None.
+
+**What that missed,** as the tester who tried to break it found. A saved call that still had people was gone back into all the same, and its ticket was printed last. After
+`call --ask`, such a ticket is now printed only on request (`a_call_that_is_to_ask_prints_no_ticket_…`).

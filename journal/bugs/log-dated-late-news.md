@@ -14,3 +14,6 @@ step, is marked `late`, and printed with *(earlier)*. The tester's script compar
 **Test.** `what_a_device_learns_late_is_not_dated_as_if_it_had_just_happened`.
 
 **Cost.** The CSV has one more column, at the end. Older lines have no mark.
+
+**What that missed,** as the tester who tried to break it found. A peer that was stopped reads its waiting datagrams while it still thinks itself in touch. Views in the 3 s
+after a sleep are now marked too (`what_happened_while_a_device_slept_…`).

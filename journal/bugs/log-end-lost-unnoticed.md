@@ -14,5 +14,7 @@ only claim too little. A file that is shorter than its note is reported, and is 
 **Test.** `what_was_synced_is_missed_when_it_is_lost_…`, which was not run without the fix. The tester's script failed before it,
 and passes.
 
-**Cost.** One small write for each sync. Files of earlier releases have no note, and the loss of the oldest files cannot be told
-from their deletion.
+**Cost.** One small write for each sync. Files of earlier releases have no note.
+
+**What that missed,** as the tester who tried to break it found. A note below the oldest file was ignored, so a log whose only file was gone passed. Every note now counts,
+and is deleted before its file.

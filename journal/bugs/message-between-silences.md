@@ -8,11 +8,17 @@ heard. Of two WAVs in one pipe only the first was sent, with the words *Sent all
 **Cause.** The silence that went on arriving kept the queue level, so the message passed for a standing delay and was dropped. A
 WAV's length ended the input.
 
-**Fix.** Sound that gets over 500 ms ahead of real time is a recording, and nothing up to its end is dropped. A stall's backlog is
-behind real time, never ahead. The silence behind the message is what goes. After a WAV, a pipe is read on for the next. Dropping
-silence first was not enough: the message alone is a standing queue.
+**Fix.** While the source is mostly silent, no speech is dropped, nor the last 100 ms of a pause before it: dropping the rest of the silence catches up.
+After a WAV, a pipe is read on for the next.
 
-**Test.** `a_message_that_is_written_at_once_between_silences_…` and `wavs_that_follow_each_other_…`. Neither was run without the
-fix; the tester's two scripts failed before it and pass.
+**Tests.** `a_message_that_is_written_at_once_between_silences_…`, `speech_that_is_followed_by_silence_…` and `wavs_that_follow_each_other_…`. They were not run
+without the fix; the testers' scripts failed before it and pass.
 
-**Cost.** A piped WAV no longer ends the input while the pipe is open.
+**Cost.** Speech that waited through a stall is aired late instead of never, if the source has fallen silent. Its pauses are cut short. A piped WAV no longer ends the input
+while the pipe is open.
+
+**A first fix broke secrecy.** It took sound that got 500 ms ahead of real time for a recording, and dropped none of it. The tester who tried to break it showed that
+a live source seems so too, if it catches up in two writes or has a backlog at the start. Its sound is then dated too late, which used to end with the drop after a second.
+A newcomer heard 3.7 s from before his join. And it missed messages that were written in lumps, after a pause, or were short. Now a backlog that stands is dated
+back by its length, unless its source had kept to real time for 500 ms before it (`a_live_source_s_backlog_does_not_pass_for_new_once_it_stands`). In the second before it
+stands, it cannot be told from a recording.

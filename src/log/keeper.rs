@@ -20,6 +20,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// Longer talk is written in parts.
 const LONGEST_TALK: Duration = Duration::from_secs(60);
 const FRAME: Duration = Duration::from_millis(20);
+/// So long without a review means that the peer slept. It is then given as long to catch up.
+const SLEEP: Duration = Duration::from_secs(3);
 /// What may wait for a stalled disk. More is lost.
 const QUEUE: usize = 4_096;
 
@@ -31,6 +33,9 @@ pub struct LogKeeper {
     cut_off: BTreeSet<CallId>,
     /// The calls whose views it learns of as they are made.
     live: BTreeSet<CallId>,
+    /// The last review, and the last that ended a sleep.
+    reviewed_at: Time,
+    woke_at: Option<Time>,
     /// The papers that the writer has been given, and need not be given again.
     vetted: BTreeSet<(CallId, DeviceId, Paper)>,
     /// Calls whose end found the queue full. The writer would repeat them in every file.
@@ -62,6 +67,8 @@ impl LogKeeper {
             told_of_talk: false,
             cut_off: BTreeSet::new(),
             live: BTreeSet::new(),
+            reviewed_at: muster_node::now(),
+            woke_at: None,
             vetted: BTreeSet::new(),
             unended: Vec::new(),
             overflowed: false,
@@ -91,7 +98,8 @@ impl LogKeeper {
                 let now = Timestamp::now();
                 let time = now.checked_sub(passage.age).unwrap_or(now);
                 let seats_us = view.seat(&peer.device()).is_some_and(|it| it.since == view.number);
-                let late = !seats_us && !self.live.contains(&call);
+                let late =
+                    !seats_us && (!self.live.contains(&call) || self.has_slept(muster_node::now()));
                 self.note(time, call, LogNews::View { passage: passage.clone(), late });
                 return;
             }
@@ -167,12 +175,19 @@ impl LogKeeper {
     /// Writes the talk that has ended, and how far the rest has got. Call it about once a second.
     /// It says when the log stops being written, and why, and when it is written again.
     pub fn review(&mut self, now: Time) -> Option<Result<(), String>> {
+        if now > std::mem::replace(&mut self.reviewed_at, now) + SLEEP {
+            self.woke_at = Some(now);
+        }
         std::mem::take(&mut self.unended).into_iter().for_each(|call| self.end(call));
         self.end_talk(|_, stretch| stretch.is_over(now));
         self.tell_of_talk();
         let stalled = std::mem::take(&mut self.overflowed).then(|| "the disk is too slow".into());
         let state = lock(&self.trouble).clone().or(stalled).map_or(Ok(()), Err);
         (std::mem::replace(&mut self.was_writable, state.is_ok()) != state.is_ok()).then_some(state)
+    }
+
+    fn has_slept(&self, now: Time) -> bool {
+        now > self.reviewed_at + SLEEP || self.woke_at.is_some_and(|at| now < at + SLEEP)
     }
 
     fn tell_of_talk(&mut self) {

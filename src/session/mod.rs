@@ -71,6 +71,8 @@ pub struct Session {
     stopgap: Option<CallId>,
     /// Whether it goes on with no call, as `up` does.
     stays_up: bool,
+    /// Whether the command was `call --ask`, whose user takes each ticket for one that asks.
+    must_ask: bool,
     /// Whether it has hung up every call, in order to end.
     is_stopping: bool,
     standby: Standby,
@@ -126,6 +128,7 @@ impl Session {
             fallback: None,
             stopgap: None,
             stays_up: false,
+            must_ask: false,
             is_stopping: false,
             standby,
             rings: Rings::default(),

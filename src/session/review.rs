@@ -99,6 +99,7 @@ impl Session {
                 (call.cancelling, call.owes_cancel, call.owes_ticket) = (Vec::new(), false, true);
             }
         }
+        call.owes_ticket &= !self.must_ask || cx.peer.asks(id) || self.audience.awaits_ticket(id);
         if call.owes_ticket
             && call.cancelling.is_empty()
             && call.is_shown()

@@ -41,6 +41,7 @@ impl Session {
             self.calls
                 .insert(saved.call, ShownCall { channel: saved.channel, ..ShownCall::new(stage) });
         }
+        self.must_ask = matches!(request, ControlRequest::Call { ask: true, .. });
         let resumes = match request {
             ControlRequest::Up => {
                 self.stays_up = true;

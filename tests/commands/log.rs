@@ -357,3 +357,21 @@ fn what_a_device_learns_late_is_not_dated_as_if_it_had_just_happened() {
         assert_eq!(device.words(&["log"]).contains("(earlier) Ann started the call"), is_late);
     }
 }
+
+#[test]
+fn what_happened_while_a_device_slept_is_marked_as_learnt_late() {
+    let devices = ["Ann", "Bob", "Cat", "Dan", "Max"].map(Device::new);
+    let [mut ann, bob, _cat, _dan, max] = call_of(&devices);
+    ann.next("hearing");
+    bob.signal(Signal::SIGSTOP);
+    max.signal(Signal::SIGINT);
+    ann.view_of(&["Ann", "Cat", "Dan"]);
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    bob.signal(Signal::SIGCONT);
+    let is_back = |rows: &Vec<Value>| told(rows).contains(&"Bob returned".into());
+    let rows = eventually(|| Some(rows(&devices[1], &[])).filter(is_back));
+    let missed =
+        rows.iter().filter(|row| row["view"].as_u64() > Some(5) && row["members"] != json!([]));
+    let missed = Vec::from_iter(missed.filter(|row| row["event"] != "returned"));
+    assert!(!missed.is_empty() && missed.iter().all(|row| row["late"] == true), "{missed:#?}");
+}

@@ -148,3 +148,16 @@ fn a_call_that_is_to_ask_does_not_go_back_into_a_saved_one_that_does_not() {
         anns.until("poll", |poll| poll["name"] == guest.name);
     }
 }
+
+#[test]
+fn a_call_that_is_to_ask_prints_no_ticket_of_a_saved_one_that_goes_on() {
+    let devices = ["Ann", "Bob", "Cat"].map(Device::new);
+    let [ann, _bob, _cat] = call_of(&devices);
+    drop(ann);
+    let mut ann = devices[0].start(&["call", "--ask", "--call", "Private"]);
+    let old = ann.until("view", |view| view["call_name"] == "Ann's call")["call"].clone();
+    (0..4).for_each(|_| drop(ann.next("hearing")));
+    assert!(ann.printed("ticket"));
+    assert!(!ann.has_seen(|it| it["event"] == "ticket" && it["call"] == old));
+    assert!(devices[0].invite(&["--cancel", "--call", "Ann's call"]).starts_with("muster"));
+}

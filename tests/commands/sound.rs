@@ -351,3 +351,23 @@ fn a_loudspeaker_that_has_hung_does_not_count_as_hearing() {
     let refused = peer(&log, &["call", "--speaker", fifo.to_str().unwrap()]);
     assert!(Process::spawn(refused).fails(3, "not_possible").contains("use --speaker -"));
 }
+
+#[test]
+fn a_gateway_s_first_message_is_heard_though_somebody_has_joined_before_it() {
+    let [ann, radio, bob] = ["Ann", "Radio", "Bob"].map(Device::new);
+    let (_anns, ticket) = ann.call(&[]);
+    let mut command = peer(&radio, &["join", &ticket, "--mic", "-", "--rate", "8000"]);
+    command.stdin(Stdio::piped());
+    let mut gateway = Process::spawn(command);
+    gateway.view_of(&["Ann", "Radio"]);
+    std::thread::sleep(Duration::from_secs(4));
+    let _bobs = bob.join(&ticket);
+    gateway.view_of(&["Ann", "Radio", "Bob"]);
+    std::thread::sleep(Duration::from_secs(2));
+    gateway.child.stdin.as_ref().unwrap().write_all(&pcm(tune(8_000).chain(tune(8_000)))).unwrap();
+    let frames = || {
+        let speakers = ann.ask(&["status"])["calls"][0]["speakers"].as_array()?.clone();
+        speakers.iter().find(|it| it["name"] == "Radio")?["frames"].as_u64()
+    };
+    eventually(|| frames().filter(|frames| *frames >= 50));
+}

@@ -88,3 +88,18 @@ fn sound_that_comes_long_after_a_join_reaches_those_alone_who_were_there_and_sta
         assert!(if leaves { three >= 2_900 } else { three < 150 }, "{wait} {leaves}: {three}");
     }
 }
+
+#[test]
+fn old_sound_reaches_those_who_stay_after_many_joins_and_after_its_speaker_s_return() {
+    let mut call = call_of("0-3");
+    let (began, ticket) = (now(&mut call), call.invite(1));
+    for _ in 0..40 {
+        call.join("4", &ticket).becomes_call_of("0-4", 3_000);
+        call.command(4, |peer, now, id| peer.leave(now, id)).unwrap();
+        call.becomes_call_of("0-3", 3_000);
+    }
+    call.join("4", &ticket).becomes_call_of("0-4", 3_000);
+    call.split(&["0", "1-4"]).advance(4_000).heal().becomes_call_of("0-4", 5_000);
+    let [stayer, newcomer] = gaps_in_old_sound(&mut call, began, [1, 4]);
+    assert!(stayer < 150 && newcomer >= 2_900, "{stayer} {newcomer}");
+}

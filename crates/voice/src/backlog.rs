@@ -43,13 +43,22 @@ impl Backlog {
         self.standing = least.filter(|_| shown).unwrap_or(0);
     }
 
+    /// Whether there is any to give up.
+    pub fn stands(&self) -> bool {
+        self.standing > SLACK
+    }
+
     /// Whether to drop `block`, whose turn has come.
     pub fn drops(&mut self, block: &Block) -> bool {
-        let drops = self.standing > if power(block) > AUDIBLE { TOLERATED } else { SLACK };
+        let drops = self.standing > if is_audible(block) { TOLERATED } else { SLACK };
         if drops {
             self.standing -= 1;
             self.looks.iter_mut().for_each(|(_, waiting)| *waiting -= 1);
         }
         drops
     }
+}
+
+pub fn is_audible(block: &Block) -> bool {
+    power(block) > AUDIBLE
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use muster_link::{Time, ms};
 
+use crate::backlog::is_audible;
 use crate::{BLOCK_TIME, Backlog, Block};
 
 /// How far a recording is read ahead, in blocks: a minute. A live source is never held back.
@@ -22,27 +23,40 @@ const SETTLE: Duration = ms(50);
 const LUMP: Duration = ms(5);
 /// What is allowed for a block that came on time: its own length, the resampler and the writer.
 const LATENCY: Duration = ms(30);
-/// A source that gets so far ahead of real time is a recording, or a message written at once.
-const AHEAD: Duration = ms(500);
+/// The clock is trusted once it has needed no correction of over the first for as long as the second.
+const STEADY: (Duration, Duration) = (ms(100), ms(500));
+/// So many blocks of a pause are kept before speech that is spared.
+const BREATH: usize = 10;
+/// About how long it takes to notice that a source has begun or ceased to talk.
+const TALK_SHOWS: Duration = ms(500);
 
 /// Takes a pipe's blocks as fast as they come, and gives them out with their age.
 pub struct Intake {
-    /// Each with a time before which none of it was captured, and that of its arrival.
-    waiting: VecDeque<(Range<Time>, Block)>,
-    /// The first of those for the next block to arrive, but for [`LATENCY`].
+    waiting: VecDeque<Waiting>,
+    /// The start of the next block's span, but for [`LATENCY`].
     clock: Time,
     /// The arrivals that are not yet known to be on time.
     unsettled: VecDeque<Time>,
     backlog: Backlog,
-    /// So many of the first blocks are no delay, however long they wait.
-    recorded: usize,
+    /// From when to when the source has lately kept to real time.
+    steady: Option<Range<Time>>,
+    /// The share of the latest time in which the source gave sound, and when that was noted.
+    talk: (f32, Time),
+}
+
+struct Waiting {
+    /// From a time before which none of it was captured, to its arrival.
+    span: Range<Time>,
+    block: Block,
+    /// Whether its source had shown that it was not behind.
+    is_sure: bool,
 }
 
 impl Intake {
     /// For a source that started at `now`.
     pub fn new(now: Time) -> Self {
         let (waiting, unsettled, backlog) = Default::default();
-        Self { waiting, clock: now, unsettled, backlog, recorded: 0 }
+        Self { waiting, clock: now, unsettled, backlog, steady: None, talk: (0.0, now) }
     }
 
     /// Whether to read on.
@@ -63,11 +77,12 @@ impl Intake {
         } else {
             self.note_arrival(now);
         }
-        self.waiting.push_back((earlier(self.clock, by + LATENCY)..now, block));
+        let weight = (now - self.talk.1).div_duration_f32(TALK_SHOWS).min(0.5);
+        self.talk = (self.talk.0 + weight * (f32::from(is_audible(&block)) - self.talk.0), now);
+        let span = earlier(self.clock, by + LATENCY)..now;
+        let is_sure = self.steady.as_ref().is_some_and(|it| it.end - it.start >= STEADY.1);
+        self.waiting.push_back(Waiting { span, block, is_sure });
         self.clock = self.clock + BLOCK_TIME;
-        if self.clock > now + AHEAD {
-            self.recorded = self.waiting.len();
-        }
     }
 
     fn note_arrival(&mut self, now: Time) {
@@ -77,18 +92,33 @@ impl Intake {
         let settled = std::iter::from_fn(|| self.unsettled.pop_front_if(|at| now - *at >= SETTLE));
         let (settled, since) = (settled.last(), BLOCK_TIME * self.unsettled.len() as u32);
         if let Some(at) = settled.filter(|_| since <= 2 * SETTLE) {
-            self.clock = now.min(at + since);
+            let clock = now.min(at + since);
+            let kept_time = clock.max(self.clock) - clock.min(self.clock) <= STEADY.0;
+            let steady = self.steady.take().filter(|_| kept_time);
+            (self.clock, self.steady) = (clock, Some(steady.map_or(now, |it| it.start)..now));
         }
         self.unsettled.push_back(now);
     }
 
     /// The block whose turn it is, and the span in which it was captured. That ends with its arrival.
     pub fn pop(&mut self) -> Option<(Range<Time>, Block)> {
-        if self.recorded > 0 {
-            self.recorded -= 1;
-            return self.waiting.pop_front();
+        loop {
+            let Waiting { mut span, block, is_sure } = self.waiting.pop_front()?;
+            if !self.backlog.stands() {
+                return Some((span, block));
+            }
+            // A live source's backlog is as old as it is long, whatever its first block suggested.
+            if !is_sure {
+                let behind = BLOCK_TIME * (self.waiting.len() as u32 + 1) + LATENCY;
+                span.start = span.start.min(earlier(self.clock, behind));
+            }
+            // While the source is mostly silent, dropping that silence is enough to catch up.
+            let mut soon = [&block].into_iter().chain(self.waiting.iter().map(|it| &it.block));
+            let is_spared = self.talk.0 < 0.5 && soon.by_ref().take(BREATH).any(is_audible);
+            if is_spared || !self.backlog.drops(&block) {
+                return Some((span, block));
+            }
         }
-        std::iter::from_fn(|| self.waiting.pop_front()).find(|(_, it)| !self.backlog.drops(it))
     }
 }
 

@@ -124,5 +124,7 @@ fn what_was_synced_is_missed_when_it_is_lost_and_still_after_more_is_logged() {
             assert_eq!(read.lines.len(), lines);
             assert!(read.damaged.last().unwrap().contains("00000002.jsonl"));
         }
+        harm(&home.path().join("log/00000001.jsonl"));
+        assert!(Reading::of_home(home.path()).unwrap().damaged[0].contains("00000001.jsonl"));
     }
 }

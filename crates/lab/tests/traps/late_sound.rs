@@ -57,7 +57,8 @@ fn nothing_is_sealed_under_an_old_key_once_somebody_has_gone() {
     assert!(say(&mut call, began, 100) && call.speaks(1));
     call.make("2", "leave").within(500, |call| !call.members(1).contains(&2));
     say(&mut call, began, 220);
-    assert!(!call.speaks(1));
+    assert!(!call.speaks(1) || call.sealed_in(1) == Some(call.view_number(1)));
+    assert!(!call.hears(2, 1) && !call.hears(4, 1));
 }
 
 #[test]
@@ -72,4 +73,18 @@ fn an_old_key_is_out_of_use_within_two_seconds() {
         assert_eq!(call.sealed_in(1), Some(call.view_number(1)));
         assert!(!call.hears(4, 1));
     }
+}
+
+#[test]
+fn joins_in_quick_succession_do_not_interrupt_old_sound() {
+    let (mut call, began) = call_of_four();
+    join(&mut call, 4);
+    say(&mut call, began, 2_000);
+    call.listen();
+    for order in ["leave", "join"].repeat(4) {
+        call.make("4", order);
+        say(&mut call, began, 240);
+        assert!(!call.hears(4, 1));
+    }
+    assert!(call.gap(0, 1) < 200, "{}", call.gap(0, 1));
 }

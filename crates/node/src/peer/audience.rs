@@ -19,6 +19,8 @@ use super::{Call, Peer};
 pub struct Stale {
     /// Start a new encoder for the sound that is captured from this time on.
     pub mark: Time,
+    /// The first of the gains since the sound began. A new encoder from then on reaches that listener too.
+    pub first: Time,
 }
 
 /// Who may hear what this peer says in one call, and since when.
@@ -29,14 +31,11 @@ pub(super) struct Audience {
     /// The call whose microphone it hears.
     hears: Option<CallId>,
     mark: Time,
-    /// When it lately gained listeners, and the last view before each time. Oldest first.
+    /// When it gained the listeners that it has, and the last view before each time. Oldest first.
     gains: VecDeque<(Time, ViewNumber)>,
     /// The last view that the person was shown, if they have gone on to another call.
     left: Option<Arc<View>>,
 }
-
-/// So many gains are remembered. Sound from before them all is sent to nobody.
-const MAX_GAINS: usize = 32;
 
 impl Peer {
     /// Whether the call puts each newcomer to a vote. That is known before it has given a seat back.
@@ -119,10 +118,13 @@ impl Audience {
         if !view.seats.iter().all(is_known) {
             self.mark = now;
             self.gains.push_back((now, known.map(|known| known.number).unwrap_or_default()));
-            if self.gains.len() > MAX_GAINS {
-                self.gains.pop_front();
-                self.gains[0].1 = ViewNumber::default();
-            }
+            // A gain whose seats have all gone keeps nobody from anything.
+            let ends = Vec::from_iter(self.gains.iter().skip(1).map(|(_, before)| *before));
+            let mut ends = ends.into_iter();
+            self.gains.retain(|(_, before)| {
+                let gave = |end| view.seats.iter().any(|it| *before < it.since && it.since <= end);
+                ends.next().is_none_or(gave)
+            });
         }
         self.view = Some(view.clone());
     }
@@ -150,6 +152,8 @@ impl Audience {
     }
 
     pub fn admits(&self, began: Time) -> Result<(), Stale> {
-        if began >= self.mark { Ok(()) } else { Err(Stale { mark: self.mark }) }
+        let first =
+            self.gains.iter().map(|(at, _)| *at).find(|at| began < *at).unwrap_or(self.mark);
+        if began >= self.mark { Ok(()) } else { Err(Stale { mark: self.mark, first }) }
     }
 }

@@ -95,6 +95,51 @@ fn a_message_that_is_written_at_once_between_silences_is_sent_whole_and_leaves_n
     assert_eq!(sent, 800);
 }
 
+#[test]
+fn speech_that_is_followed_by_silence_is_sent_whole_however_it_was_written() {
+    let in_lumps = |turn| if turn < 200 && turn % 10 == 0 { 30 } else { 0 };
+    let after_a_pause = |turn| if turn == 800 { 600 } else { 0 };
+    let short_ones = |turn| {
+        [(0, 480), (150, 40), (300, 40), (450, 40)]
+            .iter()
+            .find(|it| it.0 == turn)
+            .map_or(0, |it| it.1)
+    };
+    let sources: [(&dyn Fn(_) -> _, _); 3] =
+        [(&in_lumps, 200), (&after_a_pause, 800), (&short_ones, 0)];
+    for (speech, silent_from) in sources {
+        let (mut intake, mut sent) = (Intake::new(at(START)), 0);
+        for turn in 0..2_000 {
+            let now = at(START + turn * 10);
+            (0..speech(turn)).for_each(|_| intake.push(now, [0.1; BLOCK]));
+            (turn >= silent_from).then(|| intake.push(now, [0.0; BLOCK]));
+            sent += usize::from(intake.pop().is_some_and(|(_, block)| block[0] > 0.0));
+        }
+        assert_eq!(sent, 600, "{silent_from}");
+    }
+}
+
+#[test]
+fn a_live_source_s_backlog_does_not_pass_for_new_once_it_stands() {
+    // It catches up in two writes, or had a backlog at the start. It falls silent at `end`.
+    for (stall, step, end) in
+        [(3_000..9_080, 9_000, 9_080), (3_000..9_080, 9_000, 20_000), (0..6_000, 0, 6_000)]
+    {
+        let begins = if stall.start == 0 { stall.end } else { 0 };
+        let (mut intake, mut held) = (Intake::new(at(START + begins)), Vec::new());
+        for now in (10..20_000).step_by(10) {
+            held.push(if now <= end { (START + now - 10) as f32 } else { 0.0 });
+            let count = if !stall.contains(&now) { held.len() } else { usize::from(now == step) };
+            held.drain(..count).for_each(|it| intake.push(at(START + now), [it; BLOCK]));
+            let sent = intake.pop().filter(|it| it.1[0] > 0.0 && now > stall.end + 1_200);
+            if let Some((span, block)) = sent {
+                assert!(span.start <= at(block[0] as usize), "{} passes for {span:?}", block[0]);
+                assert!(end < 20_000 || START + now - (block[0] as usize) < 100, "{now}");
+            }
+        }
+    }
+}
+
 /// A peer sends a newcomer nothing that is dated before its join.
 #[test]
 fn a_message_that_is_written_long_after_a_join_does_not_count_as_said_before_it() {
