@@ -16,6 +16,7 @@ found! {
     left_out_by_a_regroup;
     thief_keeps_a_seat;
     all_move_twice;
+    takeover_that_nobody_joins;
     newcomers_have_no_view;
     only_an_early_leaver_stays_put;
 }

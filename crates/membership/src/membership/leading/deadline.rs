@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use muster_link::{DeviceId, Incarnation, Time, ms};
 
-use crate::Ballot;
 use crate::campaign::Campaign;
 use crate::membership::Membership;
 use crate::message::{Flag, Message, Paxos};
 use crate::tuning::{REPEAT_EVERY, SLOWEST_BALLOT};
+use crate::{Ballot, View};
 
 impl Membership {
     /// How long a ballot should take. It grows with each round, so that slow disks and
@@ -61,6 +61,23 @@ impl Membership {
             let overdue = Paxos::Overdue(ballot, applicant.map(|it| it.1));
             let message = muster_link::wire::encode(&Message::Paxos(self.number(), overdue));
             self.links.post(now, &proposer, &message);
+        }
+    }
+
+    /// Tells the leader of a takeover of ours that nobody joins. We send our wishes elsewhere for as
+    /// long as that is open, and the leader, who has not promised, does not know that it is outbid.
+    pub(in crate::membership) fn appeal_to_leader(&mut self, now: Time, view: &View) {
+        let Campaign::Preparing(effort, _) = &self.round.campaign else { return };
+        let ballot = effort.ballot;
+        let leader = *self.presence.reach(view.index(&view.leader).expect("listed"));
+        let waited = self.open_for(now).min(self.presence.quorate_for(now));
+        if leader.in_touch
+            && leader.device != self.me.0
+            && waited > 2 * self.deadline()
+            && self.round.complaint.poll(now, REPEAT_EVERY, 4 * REPEAT_EVERY, &mut self.random)
+        {
+            let overdue = Message::Paxos(view.number, Paxos::Overdue(Some(ballot), None));
+            self.links.post(now, &leader.voice, &muster_link::wire::encode(&overdue));
         }
     }
 
