@@ -20,4 +20,5 @@ found! {
     regroup_towards_a_thief;
     press_opens_a_call;
     bar_while_frames_wait;
+    stale_regroup;
 }

@@ -250,3 +250,20 @@ fn a_ticket_still_admits_after_its_call_has_regrouped_and_then_merged() {
     call.heal().becomes_call_of("0-3", 5_000).advance(5_000);
     call.join("5", &ticket).becomes_call_of("0-3,5", 5_000);
 }
+
+/// Peer 5 knows only the loser, and the winner has cancelled its ticket.
+#[test]
+fn a_regroup_that_the_call_on_offer_turns_away_starts_a_call_and_asks_for_a_ticket() {
+    let mut call = call_by_hand(5);
+    call.split(&["0-2", "3-5"]).advance(3_000);
+    regroup(&mut call, &[3, 4]);
+    let ticket = call.becomes_call_of("3,4", 1_000).invite(3);
+    call.join("5", &ticket).becomes_call_of("3-5", 2_000).make("5", "kill");
+    churn_views(&mut call, 0, 1);
+    call.heal().becomes_call_of("0-4", 5_000).advance(17_000).restart("5", "intact");
+    call.within(5_000, |call| call.status(5).is_some_and(|it| it.regroup_offer.is_some()));
+    regroup(&mut call, &[5]);
+    call.becomes_call_of("5", 1_000).within(3_000, |call| is_told_apart(call, 5));
+    let ticket = call.invite(0);
+    call.join("5", &ticket).becomes_call_of("0-5", 3_000);
+}
