@@ -149,6 +149,23 @@ fn somebody_with_last_nights_call_is_not_told_that_nobody_is_on_a_live_channel()
 }
 
 #[test]
+fn guests_who_have_regrouped_by_themselves_come_back_to_the_card_holders() {
+    for (guests, all) in [("3", "0-3"), ("3,4", "0-4")] {
+        let mut site = Incident::by_hand(5);
+        site.issue_cards("0-2", &[MED]).show_lan("0-2", 0);
+        gather(&mut site, "0-2");
+        let ticket = site.invite(0);
+        site.join(guests, &ticket).becomes_call_of(all, 2_000);
+        site.split(&["0-2", guests]).advance(4_000);
+        site.command(3, |peer, now, id| peer.regroup(now, id)).unwrap();
+        if guests != "3" {
+            follow(&mut site, 4);
+        }
+        site.becomes_call_of(guests, 3_000).advance(20_000).heal().becomes_call_of(all, 5_000);
+    }
+}
+
+#[test]
 fn a_ticket_from_the_loser_of_a_merge_leads_to_the_winner() {
     let mut site = Incident::by_hand(6);
     site.issue_cards("0-4", &[MED]).show_lan("0-4", 0);
