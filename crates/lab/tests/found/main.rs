@@ -27,6 +27,7 @@ mod lab;
 mod radios;
 mod stuck;
 mod thin;
+mod told;
 
 fn holds_on_nine_seeds(name: &str) {
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/found/{name}.toml"));
