@@ -486,4 +486,4 @@ The model that wrote these has not judged them.
 | Four [rightful moves](bugs/checker-and-an-unsaved-successor.md) no longer break `minority`. `check/bars.rs` shares the one of the full disk | Looser, each after a seed failed |
 | The left out must be told in 3 s | New. It was [narrowed](bugs/told-late.md#what-the-rule-leaves-out) after seeds and two tests failed. One made-up history in `promises.rs` now has its telling |
 | The slice excuses `time` on two seeds, not `time` and `progress` on all with a radio or cap | Stricter |
-| CI simulates `scenarios/hard` and `scenarios/radio` | Stricter |
+| CI simulates `scenarios/hard` and `scenarios/radio` | Stricter. [`no_multicast`](bugs/no-multicast-fills-its-radio.md) failed at once, and is a marked test |
