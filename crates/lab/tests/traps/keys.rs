@@ -185,8 +185,10 @@ fn frames_that_wait_for_a_key_are_not_multicast_to_somebody_who_is_barred_meanwh
     let radio = "radio = [{ name = 'r', members = '11-20', kbit = 24000, multicast_kbit = 6000 }]";
     let mut call = Incident::by_hand_with(21, &format!("network.delay_ms = 10\n{radio}"));
     let ticket = call.start(0, false);
-    call.join("1-20", &ticket).becomes_call_of("0-20", 10_000);
-    move_to_expel(call.split(&["0-10", "11-20"]).advance(4_000), 0, 20);
+    // They all talk, which is more than the radio carries until they are split.
+    call.join("1-20", &ticket)
+        .within(10_000, |call| (0..21).all(|it| call.members(it).len() == 21));
+    move_to_expel(call.advance(1_000).split(&["0-10", "11-20"]).advance(4_000), 0, 20);
     call.vote("1-5", true).within(1_000, |call| bars(call, 0, 20));
     for person in (11..=20).rev().cycle().skip(1).take(10) {
         call.advance(300).command(person, Peer::regroup).unwrap();
