@@ -22,3 +22,7 @@ a live source seems so too, if it catches up in two writes or has a backlog at t
 A newcomer heard 3.7 s from before his join. And it missed messages that were written in lumps, after a pause, or were short. Now a backlog that stands is dated
 back by its length, unless its source had kept to real time for 500 ms before it (`a_live_source_s_backlog_does_not_pass_for_new_once_it_stands`). In the second before it
 stands, it cannot be told from a recording.
+
+**So did the second,** as the next tester found. A source that caught up gradually had kept to real time for 500 ms, and a newcomer heard 3 s. A source that has ever lagged is
+now not trusted, and no block of a standing backlog is dated after its arrival (`nor_does_that_of_one_which_keeps_to_real_time_…`). So a newcomer misses a message between
+silences that was written before its join, and some of one written soon after, if the source has ever paused.

@@ -40,6 +40,8 @@ pub struct Intake {
     backlog: Backlog,
     /// From when to when the source has lately kept to real time.
     steady: Option<Range<Time>>,
+    /// Whether it has ever fallen behind. It may then be catching up, however steady it seems.
+    has_lagged: bool,
     /// The share of the latest time in which the source gave sound, and when that was noted.
     talk: (f32, Time),
 }
@@ -56,7 +58,15 @@ impl Intake {
     /// For a source that started at `now`.
     pub fn new(now: Time) -> Self {
         let (waiting, unsettled, backlog) = Default::default();
-        Self { waiting, clock: now, unsettled, backlog, steady: None, talk: (0.0, now) }
+        Self {
+            waiting,
+            clock: now,
+            unsettled,
+            backlog,
+            steady: None,
+            has_lagged: false,
+            talk: (0.0, now),
+        }
     }
 
     /// Whether to read on.
@@ -81,7 +91,7 @@ impl Intake {
         self.talk = (self.talk.0 + weight * (f32::from(is_audible(&block)) - self.talk.0), now);
         let span = earlier(self.clock, by + LATENCY)..now;
         let is_sure = self.steady.as_ref().is_some_and(|it| it.end - it.start >= STEADY.1);
-        self.waiting.push_back(Waiting { span, block, is_sure });
+        self.waiting.push_back(Waiting { span, block, is_sure: is_sure && !self.has_lagged });
         self.clock = self.clock + BLOCK_TIME;
     }
 
@@ -94,6 +104,7 @@ impl Intake {
         if let Some(at) = settled.filter(|_| since <= 2 * SETTLE) {
             let clock = now.min(at + since);
             let kept_time = clock.max(self.clock) - clock.min(self.clock) <= STEADY.0;
+            self.has_lagged |= self.steady.is_some() && clock > self.clock + STEADY.0;
             let steady = self.steady.take().filter(|_| kept_time);
             (self.clock, self.steady) = (clock, Some(steady.map_or(now, |it| it.start)..now));
         }
@@ -108,6 +119,7 @@ impl Intake {
                 return Some((span, block));
             }
             // A live source's backlog is as old as it is long, whatever its first block suggested.
+            span.start = span.start.min(earlier(span.end, LATENCY));
             if !is_sure {
                 let behind = BLOCK_TIME * (self.waiting.len() as u32 + 1) + LATENCY;
                 span.start = span.start.min(earlier(self.clock, behind));

@@ -140,6 +140,25 @@ fn a_live_source_s_backlog_does_not_pass_for_new_once_it_stands() {
     }
 }
 
+#[test]
+fn nor_does_that_of_one_which_keeps_to_real_time_for_a_while_before_it_catches_up() {
+    let (mut intake, mut held, mut checked) = (Intake::new(at(START)), Vec::new(), 0);
+    for now in (10..20_000).step_by(10) {
+        held.push(if now <= 10_000 { (START + now - 10) as f32 } else { 0.0 });
+        let count = match now {
+            3_000..9_000 => 0,
+            9_000..9_800 => 1,
+            _ => held.len(),
+        };
+        held.drain(..count).for_each(|it| intake.push(at(START + now), [it; BLOCK]));
+        if let Some((span, block)) = intake.pop().filter(|it| it.1[0] > 0.0 && now > 11_000) {
+            assert!(span.start <= at(block[0] as usize), "{} passes for {span:?}", block[0]);
+            checked += 1;
+        }
+    }
+    assert!(checked > 100, "{checked}");
+}
+
 /// A peer sends a newcomer nothing that is dated before its join.
 #[test]
 fn a_message_that_is_written_long_after_a_join_does_not_count_as_said_before_it() {
