@@ -1,5 +1,7 @@
 //! When the product held a speaker back, and whether the scenario allowed that.
 
+mod swamped;
+
 use std::ops::Range;
 
 use super::findings::Findings;
@@ -14,6 +16,7 @@ use crate::record::entry::Note;
 const LEAST: Micros = SECOND;
 
 /// For each peer, when it was rightly held: it then owes no frames, and counts as not talking.
+/// Nor does it owe any that a [`swamped`] link could not carry.
 /// Also counts the frames that were held, rightly or not.
 pub fn excused(script: &Script, cast: &Cast, world: &World, findings: &mut Findings) -> Vec<Spans> {
     let holds: Vec<_> = cast.iter().map(holds).collect();
@@ -39,7 +42,12 @@ pub fn excused(script: &Script, cast: &Cast, world: &World, findings: &mut Findi
         });
         allowed.collect()
     };
-    (0..cast.len()).map(excuse).collect()
+    let swamped = swamped::spans(script, cast, world, &carried);
+    (0..cast.len())
+        .map(excuse)
+        .zip(swamped)
+        .map(|(held, swamped)| held.iter().chain(swamped).collect())
+        .collect()
 }
 
 struct Hold {
