@@ -12,6 +12,9 @@ use crate::{Time, ms};
 /// A shorter payload holds no audio.
 pub(super) const LEAST_PAYLOAD: usize = 24;
 
+/// With no cap these places in a burst are watched too, so that the first burst to meet one shows it.
+const SEEKING: [usize; 6] = [6, 10, 12, 20, 24, 28];
+
 /// By how much a round trip may exceed the least with no queue on its way.
 const JITTER: Duration = ms(20);
 
@@ -20,7 +23,9 @@ impl Links {
     /// most closely, since a full queue passes nothing else.
     pub(super) fn watch(&mut self, now: Time, slot: Slot, path: Path, payload: usize) -> u8 {
         let link = &self.table[slot];
-        let watched = (self.ready.len() + 1).is_power_of_two()
+        let place = self.ready.len() + 1;
+        let watched = (place.is_power_of_two()
+            || (SEEKING.contains(&place) && self.uplink().is_none()))
             && payload >= LEAST_PAYLOAD
             && link.is_member()
             && link.paths.address().map(Path::Direct) == Some(path)

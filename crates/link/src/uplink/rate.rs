@@ -10,7 +10,6 @@
 
 use std::time::Duration;
 
-use super::LEAST_BURST;
 use super::trains::{Train, Trains};
 use crate::{Time, ms};
 
@@ -19,6 +18,8 @@ const WIDE: f32 = 25e6;
 const SLOWEST: f32 = 32e3;
 /// A burst that leaves in fewer milliseconds shows no cap. A radio spreads every burst a little.
 pub(super) const LEAST_SPREAD: f32 = 30.0;
+/// Nor does one of fewer bytes, by itself.
+pub(super) const LEAST_TELLING: usize = 700;
 /// The standard errors by which a slope must differ to overturn what we believe, and more for few
 /// trains, which may be the first of rough weather.
 const SURE: f32 = 4.5;
@@ -72,7 +73,7 @@ pub(super) fn judge(trains: &Trains, cap: Option<u32>, sending: u32) -> Option<C
             let matters = cap.is_some() || fit.slope() * fit.longest >= LEAST_SPREAD || explains;
             let sure = surprise > SURE + HASTY / fit.witnesses.powi(2);
             let steady = fit.freedom >= MANY && fit.slope() * SLOWEST < 8_000.0;
-            let tells = cap.is_some() || fit.longest >= LEAST_BURST as f32 || steady;
+            let tells = cap.is_some() || fit.longest >= LEAST_TELLING as f32 || steady;
             if sure && matters && tells && boldest.is_none_or(|(most, _)| surprise > most) {
                 boldest = Some((surprise, fit));
             }
@@ -84,7 +85,12 @@ pub(super) fn judge(trains: &Trains, cap: Option<u32>, sending: u32) -> Option<C
         .or(Some(fit).filter(|it| cap.is_some() && clear(it, 2.0 * SURE)))?;
     let rate = Some(8_000.0 / fit.slope()).filter(|rate| clear(&fit, LIKELY) && *rate < WIDE);
     let found = rate.map(|rate| rate.max(SLOWEST) as u32);
-    found.or(cap).map(|_| CapEstimate { cap: found, since: fit.since })
+    // The spacing of shuffled marks is too short as often as not, and would lift a cap that stands.
+    let is_lower = found.is_some_and(|found| found / 5 * 4 < cap.unwrap_or(u32::MAX));
+    found
+        .or(cap)
+        .filter(|_| is_lower || !trains.is_shuffled())
+        .map(|_| CapEstimate { cap: found, since: fit.since })
 }
 
 /// The bytes that a token bucket passes at once, if the trains before one that met a queue `at` some

@@ -11,6 +11,8 @@ const MAX_TRAINS: usize = 40;
 const OVERFLOWS: usize = 2;
 /// The weather is rough if, in so many trains, a mark overtakes another by so many milliseconds.
 const ROUGH: (usize, f32) = (24, 25.0);
+/// A burst was shuffled if its last mark overtakes its head by so many, and their replies differ by fewer.
+const SHUFFLED: (f32, f32) = (12.0, 4.0);
 /// The jitter of one datagram, as a deviation: at first, and at least.
 const USUAL_NOISE: f32 = 4.0;
 const LEAST_NOISE: f32 = 2.5;
@@ -86,6 +88,11 @@ impl Train {
         Some(self.marks.last()?.1?.delays.out - self.head()?.delays.out)
     }
 
+    fn spread_of_replies(&self) -> f32 {
+        let delays = self.marks.iter().filter_map(|(_, sample)| Some(sample.as_ref()?.delays.back));
+        delays.clone().fold(f32::MIN, f32::max) - delays.fold(f32::MAX, f32::min)
+    }
+
     /// How much longer than foreseen the head waited.
     pub fn excess(&self) -> Option<f32> {
         Some(self.head()?.waits.out - self.foreseen)
@@ -120,9 +127,11 @@ impl Trains {
         // No queue of ours explains a mark that overtakes another, or the spacing of the replies.
         let later =
             (sample.delays.out - other.delays.out) * if place > other_place { 1.0 } else { -1.0 };
+        let of_replies = (sample.delays.back - other.delays.back).powi(2) / 2.0;
         let square = match sample.loaded || other.loaded {
-            true => later.min(0.0).powi(2),
-            false => (sample.delays.back - other.delays.back).powi(2) / 2.0,
+            // Weather would have unsettled the replies too.
+            true => later.min(0.0).powi(2).min(9.0 * of_replies),
+            false => of_replies,
         };
         // Quick to rise, so that a change of weather is seen here before it is misread.
         let memory = if square > 9.0 * self.variance { 3.0 } else { 12.0 };
@@ -171,13 +180,25 @@ impl Trains {
         ends.filter(|(_, sample)| sample.is_none()).count() == OVERFLOWS
     }
 
-    /// Whether a mark has lately overtaken another by far, which no queue explains.
+    /// Whether a mark has lately overtaken another by far, and the replies are unsteady too. If they
+    /// are not, a little jitter has shuffled the burst on its way to a queue.
     pub fn is_rough(&self) -> bool {
-        self.all.iter().rev().take(ROUGH.0).any(|train| {
-            let delays =
-                train.marks.iter().filter_map(|(_, sample)| Some(sample.as_ref()?.delays.out));
-            delays.clone().zip(delays.skip(1)).any(|(first, second)| first - second > ROUGH.1)
-        })
+        let mut recent = self.all.iter().rev().take(ROUGH.0);
+        recent.clone().any(|train| train.spread_of_replies() > ROUGH.1 / 2.0)
+            && recent.any(|train| {
+                let delays =
+                    train.marks.iter().filter_map(|(_, sample)| Some(sample.as_ref()?.delays.out));
+                delays.clone().zip(delays.skip(1)).any(|(first, second)| first - second > ROUGH.1)
+            })
+    }
+
+    /// Whether a queue further on has lately turned a little jitter into a mark far ahead of its head.
+    pub fn is_shuffled(&self) -> bool {
+        let shows = |train: &Train| {
+            train.spread().is_some_and(|it| -it > SHUFFLED.0)
+                && train.spread_of_replies() < SHUFFLED.1
+        };
+        self.all.iter().any(shows) && !self.is_rough()
     }
 
     /// That of any mark from `time` on.
