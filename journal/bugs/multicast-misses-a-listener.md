@@ -24,8 +24,7 @@ port taken, a listener lost 0.7 to 1.8 s of press after press. When multicast st
 
 **Cost.** Two small packets for each listener and talk in a small camp, and about one more beacon in two seconds. The wire is as it was.
 
-**Left,** with a marked test. In a camp of over 13, a press in the first 6 s after one listener has gone deaf can still lose its start for that listener.
-So can each talker's first, if a listener hears some members and not others and its address lies between theirs.
+A camp of over 13, and one listener on slow links, were [mended later](one-narrow-listener.md).
 
 **Failed tries.**
 

@@ -1,12 +1,26 @@
-# Open: one listener on a narrow path misses seconds of long multicasts
+# One listener among many missed multicast for seconds
 
-**Found by** the tester who tried to break the fixes of stuck calls and gaps. It is what is left of [audio that was too long for its path](audio-too-long-for-its-path.md).
+**Found by** the tester who tried to break the fixes of stuck calls and gaps, and by `multicast_fails` in the check from outside.
+It is what was left of [audio that was too long for its path](audio-too-long-for-its-path.md) and of [listeners whom multicast misses](multicast-misses-a-listener.md).
 
-**How it shows.** Twelve talk on one radio, and the path to one of them stops carrying more than 576 bytes. It misses 3.5 s of seven talkers, and 0.3 s of the
-other four. One who joins on such a path misses the first 1.1 to 2.5 s. The last release does the same.
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| Twelve talk, and one's path narrows to 576 bytes. It misses up to 3.5 s of seven of them | Only four listeners complain of a stall, unless they hear no multicast at all. This one still heard bulletins and slices. Its repairs were too long for it as well | Every listener reports a stall once. That one report gets it unicast, which is short, while its path is tested |
+| The same among twenty who all talk | A listener in such a chorus had three complaints to spend | That holds only while more than eight multicast streams still come |
+| Ten talk on links of 90 ms, and multicast stops: silences of 501 to 522 ms | Most listeners left 170 ms to the four, which on top of two bundles and a round trip makes 510 | Half of that in a call of up to 16, or over a round trip of 110 ms |
+| In a camp of over 13, one who has just lost multicast misses a second or two of a press | The roll asked only two | It asks the rest too, in a frame that is answered only by a no |
 
-**Cause.** By reading, not traced: a talker tests one camp mate's path, once. Any other is tested only after its complaint, and one who gets nothing of a talker complains late.
+**Tests.** `a_listener_whose_path_narrows_keeps_hearing_a_camp_that_all_talk` in `traps`. In `crates/media/tests/media/multicast.rs`, those of a large camp's
+press and of ten who all talk. The last counts silence, as the check from outside does: the frames that are missed came to only 360 ms.
 
-**Test.** `a_listener_whose_path_narrows_keeps_hearing_a_camp_that_all_talk`, marked. The join has no test of its own.
+**Cost.** Up to 60 small packets a second in a large camp, and one report from each listener when one of several talkers dies. The wire has a new
+frame, which earlier releases ignore.
 
-**Not tried.** Testing each new mate's path while multicasts are long, and having a listener that finds its own end narrow tell every talker.
+**Left,** with a marked test. In a camp of over 13, a listener who lost multicast in the last 6 s can still miss the start of a press, if that is
+the fifth within about a second, or its talker has met a queue in the last minute. After such a queue, one narrow path is also found as slowly as before.
+
+**Failed tries.**
+
+- All of this whatever the air. `shared_radio` collapsed on two seeds of four, so a device that has met a queue keeps the old thrift.
+- A quiet roll for every talk. Each of `shared_radio`'s seven arrivals a second begins one, and it took 59% of the air instead of 51%.
+- Unicast for all who complain. Members who lack the newest key then made a talker give multicast up.

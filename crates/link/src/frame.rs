@@ -74,6 +74,8 @@ pub(crate) enum LinkFrame<'a> {
         #[serde(with = "serde_bytes")]
         datagram: &'a [u8],
     },
+    /// [`Self::HasMulticast`], with no answer unless it is no.
+    LacksMulticast(u64, u32),
 }
 
 /// The reply to a mark. Times are in microseconds.

@@ -14,7 +14,8 @@ const SAME_STALL: Duration = ms(110);
 /// Or within this, if repairs come between.
 const MENDED_STALL: Duration = ms(300);
 /// So many stalls, of one listener in a row or of several at once, cast doubt on our multicast.
-/// It takes one more if there was another this long before, since the radio then loses some anyway.
+/// It takes one more if there was another this long before, since the radio then loses some anyway,
+/// and one fewer where bundles are repeated, since a stall is then two losses.
 const TELLING_STALLS: usize = 2;
 const LOSSY: std::ops::Range<Duration> = MENDED_STALL..ms(3_000);
 /// How long a listener that cannot follow counts as such. It says so again sooner.
@@ -29,6 +30,8 @@ const HELLO_GAPS: [Duration; 2] = [ms(80), ms(2_560)];
 #[derive(Default)]
 pub struct Listeners {
     all: LiteMap<Incarnation, Listener>,
+    /// Whether our last multicast repeated the one before, on a radio with room.
+    pub repeats: bool,
 }
 
 /// One listener.
@@ -68,7 +71,8 @@ impl Listeners {
         let together = |it: &&Listener| it.stalled_at.is_some_and(|at| now - at < SAME_STALL / 3);
         let others = self.all.values().filter(together).count();
         let earlier = |it: &Listener| it.stalled_at.is_some_and(|at| LOSSY.contains(&(now - at)));
-        let telling = TELLING_STALLS + usize::from(self.all.values().any(earlier));
+        let is_lossy = self.all.values().any(earlier);
+        let telling = TELLING_STALLS + usize::from(is_lossy) - usize::from(self.repeats);
         let listener = self.entry(peer);
         let again = listener.stalled_at.replace(now).is_some_and(|at| now - at < MENDED_STALL);
         listener.stalls = if again { listener.stalls.saturating_add(1) } else { 1 };

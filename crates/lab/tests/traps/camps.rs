@@ -62,28 +62,29 @@ fn half_of_a_large_call_who_stop_getting_multicast_keep_hearing() {
 
 #[test]
 fn a_pair_that_lost_its_path_in_a_silence_misses_little_of_the_next_press() {
-    muster_known::issue("A bridge is found late", "the gaps are", || {
-        let gaps = [(2, 3), (4, 5), (5, 1)].map(|(talker, listener)| {
-            let radio = "{ name = 'r', members = '0-5', multicast_kbit = 6000 }";
-            let mut call = call_on(6, radio);
-            call.advance(3_000).split(&[&talker.to_string(), &listener.to_string()]).advance(5_000);
-            call.talk(&talker.to_string(), true);
-            call.within(5_000, |call| call.hears(listener, talker)).as_millis()
-        });
-        assert!(gaps.iter().all(|gap| *gap <= PROMISED_GAP), "the gaps are {gaps:?} ms");
+    let gaps = [(2, 3), (4, 5), (5, 1)].map(|(talker, listener)| {
+        let radio = "{ name = 'r', members = '0-5', multicast_kbit = 6000 }";
+        let mut call = call_on(6, radio);
+        call.advance(3_000).split(&[&talker.to_string(), &listener.to_string()]).advance(5_000);
+        call.talk(&talker.to_string(), true);
+        call.within(5_000, |call| call.hears(listener, talker)).as_millis()
     });
+    assert!(gaps.iter().all(|gap| *gap <= PROMISED_GAP), "the gaps are {gaps:?} ms");
 }
 
 #[test]
 fn a_listener_whose_path_narrows_keeps_hearing_a_camp_that_all_talk() {
-    muster_known::issue("One narrow path loses a camp's audio for a while", "the gaps are", || {
-        let mut call = Incident::from_scenario(
-            "peers = 12\nnetwork.delay_ms = 40\ncall = [{ name = 'c', members = '0-11' }]\n\
-             radio = [{ name = 'r', members = '0-11', multicast_kbit = 24000 }]",
-        );
+    for (members, seed) in [12, 20].into_iter().flat_map(|members| [(members, 1), (members, 5)]) {
+        let last = members - 1;
+        let mut call = Incident::from_scenario(&format!(
+            "seed = {seed}\npeers = {members}\nnetwork.delay_ms = 40\n\
+             call = [{{ name = 'c', members = '0-{last}' }}]\n\
+             radio = [{{ name = 'r', members = '0-{last}', multicast_kbit = 24000 }}]",
+        ));
         call.advance(8_000).listen();
-        call.drop_datagrams(|_, to, bytes| to == 11 && bytes.len() + 28 > 576).advance(8_000);
-        let gaps = Vec::from_iter((0..11).map(|talker| call.gap(11, talker)));
+        call.drop_datagrams(move |_, to, bytes| to == last && bytes.len() + 28 > 576)
+            .advance(8_000);
+        let gaps = Vec::from_iter((0..last).map(|talker| call.gap(last, talker)));
         assert!(gaps.iter().all(|gap| *gap <= PROMISED_GAP), "the gaps are {gaps:?} ms");
-    });
+    }
 }

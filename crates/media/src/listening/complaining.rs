@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use muster_link::{Incarnation, ms};
+use muster_link::{Incarnation, Time, ms};
 use muster_membership::{SeatIndex, View};
 
 use super::Listening;
@@ -13,11 +13,16 @@ use crate::frame::{KeyId, PERIOD};
 use crate::media::MediaContext;
 use crate::packet::{Item, ListenerReport};
 use crate::seats::Seats;
+use crate::stream::Stream;
 
 /// When a multicast stalls, only the members in so many seats after its speaker's complain at once.
 /// The others wait this long, and up to half as long again.
 const SENTINELS: usize = 4;
 pub(super) const LEAVE_TO_SENTINELS: Duration = ms(170);
+/// That wait is halved to leave time for the answer, unless a call has more seats and quicker round trips.
+const HURRIED: (usize, Duration) = (16, ms(110));
+/// A stream that flows brings a bundle within this time.
+const FLOWING: Duration = ms(100);
 /// Each bundle earns this share of a complaint, and so many may be saved up. When the radio is
 /// full, everybody misses everything, and must not make it fuller.
 const COMPLAINT_SHARE: f32 = 0.15;
@@ -54,10 +59,17 @@ impl Listening {
         let futile = cx.is_overloaded() || cx.links.crowding(cx.now) > PERIOD * 2;
         if !self.on_hook && self.complaints < MAX_COMPLAINTS && !futile {
             // Whatever has hit one of many talkers has hit their other listeners too.
-            let chorus = self.is_crowded() && cx.links.hears_multicast(cx.now);
+            let chorus = self.is_crowded() && self.hears_many_multicast(cx.now);
             self.complaints += if chorus { MAX_COMPLAINTS / 3.0 } else { 1.0 };
             cx.send(to, &Item::Report(report));
         }
+    }
+
+    /// Whether the multicast of many talkers still comes. On a path that passes only short datagrams,
+    /// it comes from the few who have been told of that.
+    fn hears_many_multicast(&self, now: Time) -> bool {
+        let flows = |it: &&Stream| it.multicast_by.is_some() && now - it.heard_at < FLOWING;
+        self.streams.values().filter(flows).count() > 2 * SENTINELS
     }
 
     /// Reports the streams that have stalled, and the talkers whom we do not hear at all.
@@ -72,10 +84,8 @@ impl Listening {
         let now = cx.now;
         let stalled = self.streams.iter_mut().filter_map(|(speaker, stream)| {
             let before = stream.poll_stall(now)?;
-            let (answered, way) = (
-                stream.heard_at > stream.reported_at,
-                (stream.multicast_by, stream.first_hand, stream.talk.repeats),
-            );
+            let answered = stream.heard_at > stream.reported_at;
+            let way = (stream.multicast_by, stream.first_hand, stream.talk.repeats);
             Some((*speaker, way, before, answered, stream.report(now, true)))
         });
         for (speaker, (envoy, first_hand, repeats), before, answered, report) in
@@ -95,13 +105,16 @@ impl Listening {
             // The path itself may have broken. Two tries are made, once no lost packet explains it.
             let first = u32::from(envoy.is_none() || is_sentinel(cx, &speaker));
             let unexplained = (first..first + 2).contains(&before) && (before == 0 || !answered);
-            if unexplained && !self.on_hook && !locked_out && first_hand {
+            // Anybody can forge a multicast that we cannot open, and none explains a stall of unicast.
+            if unexplained && !self.on_hook && !(locked_out && envoy.is_some()) && first_hand {
                 cx.links.handle_stall(now, &speaker);
             }
             // A talker that has died would get every report from every listener, four times over.
-            // So most speak up only while it lives, or if they may be deaf to all multicast.
+            // So most speak up once if there is room, and else only while it lives, or if they may be
+            // deaf to all multicast.
             let deaf = matches!(before, 0 | 2) && !cx.links.hears_multicast(now);
-            let lives = locked_out || if before == 0 { !repeats } else { answered };
+            let is_cheap = !repeats || !cx.links.has_queued(now);
+            let lives = locked_out || if before == 0 { is_cheap } else { answered };
             if envoy.is_some() && !(lives || deaf || is_sentinel(cx, &speaker)) {
                 continue;
             }
@@ -141,9 +154,15 @@ impl Listening {
 
 /// How long we leave it to others to complain of a multicast from the seat that `id` names.
 pub(super) fn patience(cx: &MediaContext, id: KeyId) -> Duration {
-    match cx.keys.view(id.view).and_then(|view| place(cx, view, id.seat)).unwrap_or(0) {
+    let Some(view) = cx.keys.view(id.view) else { return Duration::ZERO };
+    let link = || cx.links.health(&view.seats.get(usize::from(id.seat))?.incarnation);
+    match place(cx, view, id.seat).unwrap_or(0) {
         ..=SENTINELS => Duration::ZERO,
-        place => LEAVE_TO_SENTINELS + LEAVE_TO_SENTINELS * place as u32 / 128,
+        place => {
+            let hurries = view.seats.len() <= HURRIED.0
+                || link().is_some_and(|link| link.round_trip > HURRIED.1);
+            LEAVE_TO_SENTINELS / (1 + u32::from(hurries)) + LEAVE_TO_SENTINELS * place as u32 / 128
+        }
     }
 }
 

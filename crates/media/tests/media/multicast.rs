@@ -183,13 +183,46 @@ fn multicast_that_stops_on_a_slow_path_is_given_up_at_the_first_complaints() {
 
 #[test]
 fn a_listener_in_a_large_camp_who_has_just_lost_multicast_misses_little_of_a_press() {
+    let gaps = [(20, 5), (20, 10), (20, 15), (60, 30)].map(|(members, deaf)| {
+        let mut call = Call::camped(members);
+        call.network.ports[deaf].gets_no_multicast = true;
+        presses(&mut call, [1])[0]
+    });
+    assert!(gaps.iter().all(|gap| *gap <= 500), "the gaps are {gaps:?} ms");
+}
+
+#[test]
+fn ten_who_all_talk_on_slow_paths_are_not_long_silent_when_multicast_stops_for_one_or_for_all() {
+    let silences = [(0..1, 0), (4..5, 30), (0..MEMBERS, 0)].map(|(deaf, phase)| {
+        let mut call = Call::camped(MEMBERS);
+        call.network.ports.iter_mut().for_each(|port| port.delay_ms = 90);
+        call.talk(0..MEMBERS);
+        let before = call.run(3_000 + phase);
+        call.network.ports[deaf].iter_mut().for_each(|port| port.gets_no_multicast = true);
+        let frames = before.end - 20..call.listen(2_000).end;
+        let silence = |speaker, listener| {
+            let delays = (0..).zip(call.delays(speaker, listener, &frames));
+            let mut came = Vec::from_iter(delays.filter_map(|(at, delay)| Some(20 * at + delay?)));
+            came.sort_unstable();
+            came.windows(2).map(|two| two[1] - two[0]).max().unwrap_or(u32::MAX)
+        };
+        let pairs = (0..MEMBERS).flat_map(|a| (0..a).flat_map(move |b| [(a, b), (b, a)]));
+        pairs.map(|(speaker, listener)| silence(speaker, listener)).max().unwrap()
+    });
+    assert!(silences.iter().all(|silence| *silence <= 460), "{silences:?} ms");
+}
+
+#[test]
+fn a_listener_in_a_large_camp_who_has_just_lost_multicast_misses_little_of_six_quick_presses() {
     let title = "A large camp is slow to notice a listener without multicast";
-    muster_known::issue(title, "the gaps are", || {
-        let gaps = [5, 10, 15].map(|deaf| {
-            let mut call = Call::camped(20);
-            call.network.ports[deaf].gets_no_multicast = true;
-            presses(&mut call, [1])[0]
-        });
-        assert!(gaps.iter().all(|gap| *gap <= 500), "the gaps are {gaps:?} ms");
+    muster_known::issue(title, "the gap is", || {
+        let mut call = Call::camped(20);
+        call.network.ports[15].gets_no_multicast = true;
+        for talker in 1..6 {
+            call.talk([talker]);
+            call.run(200);
+        }
+        let gap = presses(&mut call, [6])[0];
+        assert!(gap <= 500, "the gap is {gap} ms");
     });
 }
