@@ -18,3 +18,10 @@ A cap beyond a shuffling queue is not seen to lift for 40 trains.
 **Failed tries.** Taking the queue to be 150 ms deeper than the longest wait: behind one of 200 ms frames were dropped for too long, and
 `relay_starves_own_voice` failed 18 seeds of 24, against 6. Pairs around media too: that scenario and a heal were both worse. Pairs of marks before any
 queue, or around 350 bytes: no better.
+
+**Left,** with marked tests.
+
+- `deep_queue_40`. The backlog is counted in full only once a wait has passed 275 ms. By then the talker may have gone on, at the cap's rate, behind the queue.
+- `backhaul_control` and `backhaul_control_two_camps`. The shards of one view cross at once, 2.9 Mbit/s for a tenth of a second, since they never wait for the
+  backhaul's pace, and nothing is paced to a member in no camp. Making both wait, at 300 kbit/s, took the two from 22 failures in 60 to 12. But of 190 seeds of the search with a backhaul
+  8 then failed, against 7, so it was not kept. Five copies of a voice take over half of that backhaul, and a pace that counts them was not tried.
