@@ -25,9 +25,12 @@ The whole list is now saved whenever it changes (`a_cancelled_ticket_stays_so_wh
 
 **Cause.** A cancel is seen only as a step between two views, and no view records it.
 
-**Fix.** In a successor, the two most senior members send each entrant the cancelled tickets. An original never gives way.
+**Fix.** The two most senior members send each entrant the cancelled tickets.
+
+**A wrong guess.** For a while only successors did, since an original never gives way. But its members follow a regroup, as the next tester showed
+(`a_later_entrant_of_the_original_does_not_follow_a_regroup_to_a_cancelled_ticket`).
 
 **Test.** `a_cancelled_ticket_stays_so_through_a_merge_after_all_who_saw_the_cancel_have_gone`. It also showed that a mover cancelled twice, because it
 judged by its saved view. The second cancel voided the vouchers that it had just handed out, and left the others outside. It now judges by the newest.
 
-**Cost.** In a successor that has cancelled any, two messages of up to 2 KB for each entrant, which the last release ignores.
+**Cost.** In a call that has cancelled any, two messages of up to 2 KB for each entrant, which the last release ignores.

@@ -56,6 +56,10 @@ hung up, or if somebody joined.
 The fault search found two who voted each other out (seed 130028791). One was expelled, and its yes kept the other unheard for good. A verdict that needs
 the yes of somebody who has been barred is now void (`of_two_who_vote_each_other_out_…`).
 
+The tester then had a dropped member say yes to a vote that had been lost meanwhile. Its verdict never ended, and five minutes later expelled the subject.
+Whoever finds that it was dropped now forgets the others' answers, and a verdict that it reached while stranded. A verdict also falls if one of its
+own voters says that the vote was lost (`a_yes_given_out_of_range_…`).
+
 **Not taken.** To propose the expulsion though it cannot win. Every later ballot would have to finish it first, so nobody could join or leave.
 To let any majority stand, held up or not: a member of a large call sees only some answers, and could keep a bar for a vote that was lost.
 

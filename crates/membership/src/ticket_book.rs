@@ -54,9 +54,7 @@ impl TicketBook {
     }
 
     pub fn handle_view(&mut self, view: &View) {
-        // An original gives way to nobody, and its successors go before all that parted earlier.
-        let may_merge = !(self.cancelled.is_empty() || view.charter.ancestors.is_empty());
-        let seats = view.seats.iter().filter(|_| may_merge);
+        let seats = view.seats.iter().filter(|_| !self.cancelled.is_empty());
         let unbriefed =
             seats.filter(|it| it.since == view.number || self.entrants.contains(&it.incarnation));
         self.entrants = unbriefed.map(|seat| seat.incarnation).collect();

@@ -403,3 +403,30 @@ fn of_two_who_vote_each_other_out_beside_a_full_disk_the_one_who_stays_hears_aga
     let stays = if bars(&mut call, 1, 2) { "0,1" } else { "1,2" };
     assert!(call.is_call_of(stays));
 }
+
+#[test]
+fn a_yes_given_out_of_range_does_not_carry_a_vote_that_was_lost_meanwhile() {
+    for away_ms in [3_000, 320_000] {
+        let mut call = call_by_hand(5);
+        move_to_expel(&mut call, 0, 4);
+        call.vote("1", true).advance(1_000).split(&["0,1,3,4", "2"]).advance(4_000);
+        call.vote("3", false).advance(7_000).vote("2", true).advance(away_ms).heal();
+        assert!(call.advance(10_000).is_call_of("0-4"), "after {away_ms} ms");
+        assert!(call.advance(310_000).is_call_of("0-4"), "it is expelled after {away_ms} ms");
+    }
+}
+
+#[test]
+fn a_later_entrant_of_the_original_does_not_follow_a_regroup_to_a_cancelled_ticket() {
+    let mut call = call_by_hand(3);
+    let leaked = call.invite(0);
+    call.split(&["0,1,3", "2"]).advance(4_000).command(2, Peer::regroup).unwrap();
+    call.command(1, Peer::leave).unwrap();
+    churn_views(call.advance(2_000), 0, 1);
+    let ticket = call.advance(500).invite(0);
+    call.join("1", &ticket).advance(3_000).make("0", "kill").advance(4_000).heal();
+    call.within(10_000, |call| call.status(1).unwrap().regroup_offer.is_some());
+    call.command(1, Peer::regroup).unwrap();
+    call.becomes_call_of("1,2", 5_000).advance(5_000);
+    assert!(!call.join("3", &leaked).advance(3_000).hears(3, 1));
+}

@@ -102,7 +102,7 @@ impl Membership {
         // Whoever came after an expulsion had failed asks again under the same id. It is sent the
         // question back with no answer, and takes the next id.
         if question.motion == Motion::Expel && answer.is_none() {
-            if self.polls.close_as_lost(now, question.id) {
+            if self.polls.close_as_lost(now, question.id, &member) {
                 _ = self.expel(now, question.subject);
             }
             return;
@@ -157,10 +157,13 @@ impl Membership {
 
     pub(super) fn update_polls(&mut self, now: Time, view: &View) {
         let seats = self.presence.seats();
-        // A few yeses may be a majority of a past view. Those of a later one reach nobody who is stranded.
+        self.polls.follow_seat(view, &self.me.0);
+        // A few yeses may be a majority of a past view. Whoever is stranded cannot tell, and may regroup.
         let level = seats.iter().filter(|it| it.in_touch && it.status.view <= view.number);
-        let is_newest = self.is_stranded(now) || level.count() >= view.majority();
-        self.polls.note_verdicts(view, |it| is_newest && !has_quorum(seats, &[it], |_| true));
+        let is_newest = level.count() >= view.majority();
+        if is_newest || self.is_stranded(now) {
+            self.polls.note_verdicts(view, !is_newest, |it| !has_quorum(seats, &[it], |_| true));
+        }
         let (changed, repeats) = self.polls.update(now, view, &self.me.0);
         changed.into_iter().for_each(|poll| self.emit(Event::Poll(poll)));
         for (question, answer, first) in repeats {
