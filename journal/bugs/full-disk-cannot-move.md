@@ -11,10 +11,12 @@ the air until its disk had room. For the regroup that was worse than the last re
 It may follow a regroup, but still founds none. A newcomer still waits for its disk.
 
 **Why the disk promise holds.** No `view` event tells of such a view: `CallStatus::saved_view` is the one way to a report. The device casts no vote, and
-its keys are those of a new incarnation. The old call's record is deleted as after any move, so no restart falls back to it. Bars have room set aside, and
+its keys are those of a new incarnation. A restart returns to the newest record that it did save, which stays until the successor has one. Bars have room set aside, and
 a wait for a press is carried in memory, and written with the first record.
 
 **Tests.** `full_disks` in `traps`: a closing, a restart, two regroups and a merge. Each also requires that no view is reported before the disk has room.
 
-**Cost.** If it restarts before it has saved the new call, it needs a ticket or its channel. To delete the old record often frees room for the new.
-If it follows a regrouper who is still alone, that call is frozen again, and the next newcomer needs another regroup.
+**What that fix broke,** as the tester who tried to break it found. The old record was deleted at the move, so a crash left no call saved
+(`it_comes_back_from_a_crash_…`). And a follower whose own seat took the successor's quorum never moved there (`it_follows_a_regrouper_who_is_still_alone`).
+
+**Cost.** If it follows a regrouper who is still alone, that call is frozen again, and the next newcomer needs another regroup.

@@ -74,3 +74,29 @@ fn it_moves_with_a_merge() {
     call.becomes_call_of("0-2", 3_000).advance(16_000);
     talks_on_unsaved(fill(&mut call).heal(), "0-6");
 }
+
+#[test]
+fn it_comes_back_from_a_crash_though_it_could_save_neither_of_two_successors() {
+    let mut call = call_by_hand(3);
+    fill(&mut call);
+    for _ in 0..2 {
+        call.restart("0,2", "intact").advance(500).becomes_call_of("0-2", 5_000).advance(20_000);
+    }
+    call.make("1", "kill").step("do = 'disk', who = '1', full = false").restart("1", "intact");
+    call.advance(500).becomes_call_of("0-2", 10_000);
+}
+
+#[test]
+fn it_does_not_come_back_to_an_earlier_call_once_it_has_hung_up() {
+    let mut call = call_by_hand(3);
+    fill(&mut call).restart("0,2", "intact").advance(20_000).command(1, Peer::leave).unwrap();
+    call.within(3_000, |call| call.calls(1).is_empty());
+    assert_eq!(call.advance(1_000).restart("1", "intact").advance(100).calls(1), []);
+}
+
+#[test]
+fn it_follows_a_regrouper_who_is_still_alone() {
+    let mut call = call_by_hand(4);
+    regroup(fill(&mut call).make("2,3", "kill").advance(3_000), &[0, 1]);
+    assert!(call.advance(20_000).is_call_of("0,1"));
+}

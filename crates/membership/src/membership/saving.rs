@@ -13,6 +13,11 @@ impl Membership {
         Some(Restored::read(entries)?.history.view().clone())
     }
 
+    /// Whether any view of this call is on disk.
+    pub fn has_saved(&self) -> bool {
+        self.saved.is_some()
+    }
+
     /// Writes `item`, and lets `held` happen only once it is on disk.
     pub(super) fn save(&mut self, item: RecordItem, held: impl IntoIterator<Item = AfterWrite>) {
         if let Some(record) = &mut self.record {

@@ -4,7 +4,7 @@ use muster_link::{CallId, Time};
 use muster_membership::{Estate, Membership};
 
 use super::Part;
-use crate::peer::{Call, Peer};
+use crate::peer::{Action, Call, Peer};
 
 impl Peer {
     /// Founds the successor of a call that an older format saved, unless this device no longer
@@ -64,6 +64,29 @@ impl Peer {
             {
                 heir.membership.inherit(&relative.membership);
             }
+        }
+    }
+
+    /// Keeps the record of a call that has `ended` for as long as its successor has none, so that a
+    /// restart still finds the way. Those that were kept for it go on with it, or go.
+    pub(in crate::peer) fn bequeath_record(&mut self, ended: &Call) {
+        let is_unsaved = |call: &CallId| {
+            let held = self.position(*call).map(|at| &self.calls[at]);
+            held.is_some_and(|it| it.is_shown() && !it.membership.has_saved())
+        };
+        let Some(successor) = ended.heard_as().filter(is_unsaved) else {
+            return self.forget_superseded(ended.id());
+        };
+        self.actions.retain(|it| !matches!(it, Action::Forget(call) if *call == ended.id()));
+        let earlier = self.superseded.iter_mut().filter(|(_, by)| *by == ended.id());
+        earlier.for_each(|(_, by)| *by = successor);
+        self.superseded.push((ended.id(), successor));
+    }
+
+    /// Deletes the records that stood in for that of `call`, but for any that the peer is back in.
+    pub(in crate::peer) fn forget_superseded(&mut self, call: CallId) {
+        for (old, _) in Vec::from_iter(self.superseded.extract_if(.., |(_, by)| *by == call)) {
+            self.actions.extend(self.position(old).is_none().then_some(Action::Forget(old)));
         }
     }
 
