@@ -95,11 +95,13 @@ fn too_many_who_begin_at_once_are_excused_for_two_queues_unless_any_way_would_ca
         let (packet, queue) = (Duration::ZERO, Duration::from_millis(700));
         let rates = Rates { kbit, multicast_kbit, packet, queue, ..Rates::default() };
         story.log.steady_radios.push(Radio { name: "r".into(), members: (0..4).collect(), rates });
-        // The four talk from the start.
+        // The four talk from the start, so they must be there by then.
+        story.log.steps.iter_mut().for_each(|step| step.at = Default::default());
         story.lost.push((0, 1, 1000..2000));
         story.check().timed.gap_ms.max.unwrap()
     };
-    assert_eq!(gap(Some(2), 560.0, 0.0), 600.0);
+    // The 1,400 ms run from the first frame of the last to begin.
+    assert_eq!(gap(Some(2), 560.0, 0.0), 580.0);
     assert_eq!(
         [gap(None, 560.0, 0.0), gap(Some(2), 580.0, 0.0), gap(Some(2), 560.0, 200.0)],
         [1000.0; 3]
