@@ -19,5 +19,9 @@ often each is asked again. Sweeps also wait [behind a queue](unseen-queues.md).
 **Tried in vain.** Leaving the members out only once a queue was seen came too late. Always leaving them out kept a lone
 restarter off the air for a second longer, since its sweep is what tells a frozen call that somebody is left out.
 
-**What is left.** Fifty on Wi-Fi still have gaps, and on some seeds take over 10 s. Fourteen on HaLow do not recover: the
-closing is not done before people regroup, and each rival call adds its own control.
+**On HaLow** the closing was not done before people regrouped, and each rival call added its own control. [The budget](tries-without-a-budget.md)
+leaves the closing room. People were also told that they were left out while it was under way, since on a full radio somebody always seems late. Now the
+notice waits two round trips longer, and is withdrawn once all have been in touch or the device has signed.
+
+**What is left.** On about half the seeds of `channel_collapse_halow`, the first talk after the closing has a gap of 0.5 to 1 s. Every new link is proven
+then, and the ticket fetched.

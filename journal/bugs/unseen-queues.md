@@ -43,6 +43,4 @@ minute after any sign of a queue. Marks and word of waits, which took a fifth of
 Neither alone was enough, and a pace that slows as the queue stands was no help. Stopping at 200 ms mended all nine seeds, but gave `token_bucket` a gap of 540 ms.
 
 **What is left.** The first overload of `teams_no_multicast` still costs a gap on 3 seeds of 16. The queue is seen a round trip after the burst that made it, which is too late for `backhaul_control` and
-`radio_relay_search_move`. In `camp_returns` each returner still fetches its own copy. With no multicast, a large call can still
-fill its radio for seconds: after an expulsion, and when its leader is cut off as it proposes (`leader_cut_no_multicast`). There
-every promise carries the unfinished step, 2.4 KB, to each of several candidates, and each stand-in sends every member a bulletin.
+`radio_relay_search_move`. [The budget](tries-without-a-budget.md) has since replaced the rest between knocks.

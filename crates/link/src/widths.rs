@@ -21,6 +21,8 @@ const MAX_DOUBLINGS: u8 = 8;
 const WIDE_PAUSE: Duration = ms(2_000);
 /// Fewer tests that leave a path narrow may be bad luck.
 const CONVINCING: u8 = 2;
+/// Jitter lets the reply to a short hail come this much before the reply to a long one.
+const OVERTAKEN: Duration = ms(20);
 const MAX_PATHS: usize = 512;
 /// A test for media's sake takes so many long datagrams of media to earn, and so many tests may be saved up.
 const PRICE: usize = 8;
@@ -59,6 +61,8 @@ struct Width {
     test: (u8, bool),
     /// How many tests in a row have had only their short hail answered.
     narrow: u8,
+    /// Until then the long hail of the first of those may only have been overtaken.
+    doubted_until: Time,
     /// Whether any was ever answered, and how many in a row have not been.
     has_answered: bool,
     unanswered: u8,
@@ -104,8 +108,8 @@ impl Widths {
             && self.expects_narrow(now)
             && self.is_own_end_suspect();
         let narrow = match to.ip().is_multicast() {
-            true => self.paths.iter_mut().find(|(_, path)| path.near && path.narrow > 0),
-            false => self.paths.range_mut(to..=to).find(|(_, path)| path.narrow > 0),
+            true => self.paths.iter_mut().find(|(_, path)| path.near && path.is_sliced(now)),
+            false => self.paths.range_mut(to..=to).find(|(_, path)| path.is_sliced(now)),
         };
         if narrow.is_none() && !seems_narrow {
             return Some(transmit);
@@ -157,6 +161,7 @@ impl Widths {
             (path.narrow, path.test.1, path.rests_until) = (0, false, now + WIDE_PAUSE);
             self.narrow_at = None;
         } else if path.test == (test, true) {
+            path.doubted_until = if path.narrow == 0 { now + OVERTAKEN } else { now };
             (path.narrow, path.test.1) = (path.narrow.saturating_add(1), false);
             self.narrow_at = (path.narrow >= CONVINCING).then_some(now).or(self.narrow_at);
         }
@@ -176,7 +181,12 @@ impl Widths {
 impl Width {
     fn new(random: &mut Random) -> Self {
         let (test, narrow, has_answered, unanswered, near, rests_until) = Default::default();
-        Self { secret: random.bytes(), test, narrow, has_answered, unanswered, near, rests_until }
+        let (secret, doubted_until) = (random.bytes(), Time::default());
+        Self { secret, test, narrow, doubted_until, has_answered, unanswered, near, rests_until }
+    }
+
+    fn is_sliced(&self, now: Time) -> bool {
+        self.narrow > 0 && now >= self.doubted_until
     }
 
     /// The two hails, unless it is too soon. The long one is first, so its reply usually is too.

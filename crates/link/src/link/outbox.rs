@@ -107,6 +107,11 @@ impl Outbox {
         self.messages.iter().any(|message| message.is_due(bulk))
     }
 
+    /// Whether a small message is due that has yet to go unanswered.
+    pub fn has_news(&self) -> bool {
+        self.messages.iter().any(|message| message.is_due(false) && message.blind_rounds == 0)
+    }
+
     /// Appends what fits: one fragment of each small message, so that copies are lost separately.
     pub fn append_small(&mut self, now: Time, frames: &mut Vec<u8>, limit: usize) {
         for message in self.messages.iter_mut().filter(|message| message.is_due(false)) {

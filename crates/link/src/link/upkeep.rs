@@ -1,11 +1,13 @@
 //! All that a link sends unasked. Most links send nothing.
 //!
 //! It beats if its owner says so. And it keeps its path open where that would close by itself:
-//! through a NAT, which forgets, or a relay, which may have gone.
+//! through a NAT, which forgets, or a relay, which may have gone. Its questions, challenges and blind
+//! resends are *tries*, which wait for the device's budget.
 
 use std::time::Duration;
 
-use super::{Common, Link};
+use super::{Common, Link, Path};
+use crate::frame::Pulse;
 use crate::{Time, ms};
 
 /// A NAT commonly keeps a hole open for 30 s.
@@ -62,6 +64,32 @@ impl Link {
         if beats || keeps {
             self.handle_pulsed(now, common);
         }
+    }
+
+    /// Whether it has a signal that is more than a try. A beating link keeps a seat alive, so all of
+    /// its signals are.
+    pub fn has_debt(&self, now: Time) -> bool {
+        let is_asked = self.vitals.flags & Pulse::ASK != 0
+            && self.vitals.pulse_heard_at() > Some(self.pulsed_at);
+        // A doubt counts from its first question, so that must not wait.
+        let is_first = self.doubt.as_ref().is_some_and(|doubt| self.asked_at == Some(doubt.since));
+        let routed = self.pulse.is_some_and(|asks| !asks || is_asked || is_first)
+            || self.inbox.has_acks()
+            || (self.has_fragment(now, false) && self.outbox.has_news());
+        (self.beats() && self.has_signal(now))
+            || (routed && self.paths.route().is_some())
+            || self.errands.iter().any(|(_, echo)| echo.is_some())
+    }
+
+    /// Like [`Self::compose_signal`], but tries along other paths than the route stay behind.
+    pub fn compose_debt(&mut self, now: Time, common: &mut Common) -> Option<(Path, Vec<u8>)> {
+        let (route, beats) = (self.paths.route(), self.beats());
+        let is_try =
+            |(path, echo): &mut (Path, Option<_>)| !beats && echo.is_none() && Some(*path) != route;
+        let tries: Vec<_> = self.errands.extract_if(.., is_try).collect();
+        let composed = self.compose_signal(now, common);
+        self.errands.extend(tries);
+        composed
     }
 
     pub fn beats(&self) -> bool {

@@ -83,7 +83,10 @@ impl Membership {
         let expelled = self.being_expelled(view);
         // Whoever has missed a beat and its probes may have died with the leader.
         // With no fresh bulletin all would seem to have, and each would take itself for the best.
-        let (hub, informed) = (self.presence.hub(), self.presence.is_informed(now));
+        // So they would with that of a stand-in who has yet to hear most.
+        let informed = self.presence.is_informed(now)
+            && self.presence.has_quorum(|seat| self.presence.is_prompt(seat));
+        let hub = self.presence.hub();
         let present = |seat: &SeatIndex| {
             let reach = self.presence.reach(*seat);
             let heard = !(reach.deposed || (replaced && informed))

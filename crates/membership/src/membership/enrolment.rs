@@ -14,19 +14,24 @@ use super::Membership;
 use crate::message::Message;
 use crate::papers::{Acquaintances, Papers};
 use crate::tuning::{MOVE_AGAIN, SHOW_AFTER};
-use crate::{Ending, Motion, Output, Refusal, View};
+use crate::{Ending, Motion, Output, Refusal, Standing, View};
+
+/// A paper is often the first word on its link, and with the proof of that counts as so many tries.
+const PAPER_TRIES: u8 = 4;
 
 pub(super) struct Enrolment {
     notices: Notices,
     acquaintances: Acquaintances,
     twin: Twin,
     due: Time,
+    /// Until then the device's budget allows no paper.
+    rests_until: Time,
 }
 
 impl Enrolment {
     pub fn new(me: Incarnation) -> Self {
         let (notices, twin, due) = Default::default();
-        Self { notices, acquaintances: Acquaintances::new(me), twin, due }
+        Self { notices, acquaintances: Acquaintances::new(me), twin, due, rests_until: due }
     }
 }
 
@@ -74,7 +79,8 @@ impl Membership {
             if now >= self.enrolment.due {
                 self.enrolment.due = now + SHOW_AFTER;
                 self.expel_revoked(now, view);
-                if !self.links.is_congested(now) {
+                let is_rested = now >= self.enrolment.rests_until;
+                if is_rested && self.has_voice() && !self.links.is_congested(now) {
                     self.exchange_papers(now, view);
                 }
             }
@@ -111,6 +117,8 @@ impl Membership {
         let Enrolment { notices, acquaintances, due, .. } = &mut self.enrolment;
         let Some(card) = &self.who.card else { return };
         let others = self.presence.seats().iter().filter(|seat| seat.device != self.me.0);
+        // One who has restarted is shown them once it has a seat again.
+        let others = others.filter(|seat| seat.standing == Standing::Sure);
         let others: Vec<_> = others.filter(|seat| !notices.revokes(&seat.device)).collect();
         acquaintances.update(now, &others);
         // A member may have shown its credential before we had the view that seats it.
@@ -123,6 +131,9 @@ impl Membership {
         let show = showing.map(|(to, showing)| (to, Papers::Show(Box::new(showing))));
         for (to, papers) in want.into_iter().chain(show) {
             self.send(now, to, Message::Papers(papers));
+            let until = self.links.spend(now, PAPER_TRIES);
+            let Enrolment { due, rests_until, .. } = &mut self.enrolment;
+            (*due, *rests_until) = (until.max(*due), until);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Getting each view's key: staging it early, following commits late, or giving up.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use muster_consensus::Step;
 use muster_keys::{EpochSecret, Keying, Welcome};
@@ -13,6 +14,10 @@ use crate::message::Proposed;
 use crate::presence::Reach;
 use crate::tuning::BUSY_TICK;
 use crate::{KeyEvent, Output, Trace, View};
+
+/// How long a keying may take beyond its round trips. Where the air is short it is the second: a new
+/// seat costs everybody a commit, and so makes others fall behind.
+const KEY_PATIENCE: [Duration; 2] = [ms(150), ms(3_000)];
 
 impl Membership {
     pub(super) fn shelve_keying(&mut self, now: Time, number: ViewNumber, proposed: &Proposed) {
@@ -103,7 +108,8 @@ impl Membership {
     /// come in after the commit that we lack.
     fn key_is_lost(&self, now: Time, wanted_since: Time) -> bool {
         let since = wanted_since.max(self.downloading_at().unwrap_or_default());
-        now - since > ms(150) + 4 * self.fetch_trip(now)
+        let patience = KEY_PATIENCE[usize::from(self.links.is_short(now))];
+        now - since > patience + 4 * self.fetch_trip(now)
     }
 
     /// Whether a keying that we wait for has had time to arrive.

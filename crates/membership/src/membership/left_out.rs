@@ -8,17 +8,20 @@ use std::time::Duration;
 use muster_link::{Time, ms};
 
 use super::Membership;
-use crate::Refusal;
 use crate::message::{Answer, Flag};
 use crate::presence::Reach;
 use crate::tuning::{FEW, GUEST_LIFE};
+use crate::{Refusal, ViewNumber};
 
 /// A quorum that is missing for less than this is nothing to tell a person.
 const TELL_AFTER: Duration = ms(1_000);
 /// How long a closing gets, once everybody that it needs is in touch.
 const CLOSING_TAKES: Duration = ms(3_000);
-/// How long the next to restart may take to come in touch, for each seat.
+/// How long the next to restart may take to come in touch, for each seat. A knock and a bulletin
+/// add two round trips.
 const GATHERS_ONE: Duration = ms(25);
+/// No longer round trip keeps a person waiting.
+const LONGEST_TRIP: Duration = ms(500);
 
 /// What has happened since the peer last reached a quorum.
 #[derive(Default)]
@@ -27,6 +30,9 @@ pub(super) struct LeftOut {
     met_at: Option<Time>,
     /// The most members who have been in touch, and when that last grew.
     gathered: (usize, Time),
+    /// The view whose members have all been in touch, with us or with a founder, and since when. On a
+    /// full radio some are always late.
+    whole: Option<(ViewNumber, Time)>,
 }
 
 impl Membership {
@@ -64,11 +70,16 @@ impl Membership {
         } else if !self.is_kept_apart(now) {
             let has_voice = self.has_voice();
             self.refusal.take_if(|refusal| has_voice && *refusal == Refusal::CutOff);
-        } else if matches!(self.refusal, None | Some(Refusal::Unreachable | Refusal::NoCall)) {
+        } else {
             let closes_by = self.may_close_by(now);
+            let untold =
+                matches!(self.refusal, None | Some(Refusal::Unreachable | Refusal::NoCall));
             if now < closes_by {
                 self.wake_by(closes_by);
-            } else if self.is_stranded(now) && self.seeker.unsponsored_for(now) >= TELL_AFTER {
+            } else if untold
+                && self.is_stranded(now)
+                && self.seeker.unsponsored_for(now) >= TELL_AFTER
+            {
                 self.refuse(Refusal::CutOff);
             }
         }
@@ -84,14 +95,25 @@ impl Membership {
         if here > self.left_out.gathered.0 {
             self.left_out.gathered = (here, now);
         }
-        let (grew_at, gathering) = (self.left_out.gathered.1, GATHERS_ONE * all as u32);
-        if here == all && self.may_close() {
-            grew_at + 2 * gathering + CLOSING_TAKES
+        if (here == all || self.has_closed()) && self.whole_since().is_none() {
+            self.left_out.whole = Some((self.number(), now));
+            // Whoever was told while some were missing has no more cause to regroup.
+            let is_closing = self.may_close() && self.offer.is_none();
+            self.refusal.take_if(|refusal| is_closing && *refusal == Refusal::CutOff);
+        }
+        let trip = self.presence.round_trip().max(self.seeker.round_trip()).min(LONGEST_TRIP);
+        let (grew_at, gathering) = (self.left_out.gathered.1, GATHERS_ONE * all as u32 + 2 * trip);
+        if let Some(since) = self.whole_since().filter(|_| self.may_close()) {
+            since + 2 * gathering + CLOSING_TAKES
         } else if all > FEW && 2 * voiced < here {
             grew_at + gathering
         } else {
             now
         }
+    }
+
+    fn whole_since(&self) -> Option<Time> {
+        self.left_out.whole.filter(|(number, _)| *number == self.number()).map(|(_, since)| since)
     }
 
     fn is_voiced(&self, seat: &Reach) -> bool {

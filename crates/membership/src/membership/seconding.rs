@@ -103,7 +103,9 @@ impl Membership {
         let others = seats.iter().cycle().skip(me).take(seats.len());
         let others = others.filter(|seat| seat.in_touch && !agrees(seat)).map(|seat| seat.voice);
         let asked: Vec<_> = others.take((lacking + 1) << it.asking.tries().min(8)).collect();
-        let first = PROBE_EVERY + self.presence.round_trip();
+        // All ask all at once, so on a radio the first answers are late.
+        let least = if self.links.is_short(now) { 2 * REPEAT_EVERY } else { PROBE_EVERY };
+        let first = least + self.presence.round_trip();
         if it.asking.poll(now, first, GUEST_LIFE, &mut self.random) {
             let question = wire::encode(&Message::MayFollow(it.guide, it.nonce));
             asked.iter().for_each(|voice| self.links.post(now, voice, &question));

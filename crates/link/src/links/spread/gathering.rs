@@ -62,6 +62,8 @@ struct Whole {
     message: Arc<[u8]>,
     at: Time,
     served: Vec<(Incarnation, Time)>,
+    /// How many of its shards we have multicast, and when we did so a second time.
+    aired: (usize, Option<Time>),
 }
 
 impl Reassembly {
@@ -79,7 +81,19 @@ impl Reassembly {
         self.partial.retain(|partial| partial.cut.broadcast() != cut.broadcast());
         self.whole.retain(|it| now - it.at < LIFETIME && it.cut.broadcast() != cut.broadcast());
         make_room(&mut self.whole, MAX_WHOLE, |whole| whole.from);
-        self.whole.push_back(Whole { cut, from, message, at: now, served: Vec::new() });
+        self.whole.push_back(Whole {
+            cut,
+            from,
+            message,
+            at: now,
+            served: Vec::new(),
+            aired: (0, None),
+        });
+    }
+
+    /// Notes that we have multicast the first so many `shards` of our own message.
+    pub fn note_aired(&mut self, cut: Cut, shards: usize) {
+        self.whole.iter_mut().filter(|it| it.cut == cut).for_each(|it| it.aired.0 = shards);
     }
 
     /// Takes a shard that fits its cut, and returns the message that it completes. One shard of a
@@ -225,9 +239,34 @@ impl Links {
         }
     }
 
+    /// What a full queue has dropped of a multicast, every listener lacks. So the first to lack several
+    /// shards has new ones multicast. Returns whether those will do for this asker.
+    fn air_again(&mut self, now: Time, slot: Slot, cut: Cut, held: u128) -> bool {
+        let lacking = u32::from(cut.count).saturating_sub(held.count_ones()) as usize;
+        let trip = self.common.round_trip().mean.max(2 * self.crowding(now));
+        let listens = held.count_ones() > 1 || self.in_earshot(now, &self.table[slot].peer);
+        let may = listens && self.is_camp_mate(slot) && self.is_short(now);
+        let mut whole = self.spreading.gathering.whole.iter_mut();
+        let Some(whole) = whole.find(|it| may && it.cut == cut && it.aired.0 > 0) else {
+            return false;
+        };
+        let (first, None) = whole.aired else {
+            return whole.aired.1.is_some_and(|at| now - at < trip);
+        };
+        let Some(body) = cut.body(&whole.message).filter(|_| lacking > 1) else { return false };
+        whole.aired.1 = Some(now);
+        for (index, left) in (first..).zip((0..=lacking).rev()) {
+            self.queue_multicast(now, cut.shard(&body, index % body.shape.total, left));
+        }
+        true
+    }
+
     /// Sends what the asker lacks of a message that we have, and one spare.
     pub(in crate::links) fn serve_shards(&mut self, now: Time, slot: Slot, cut: Cut, held: u128) {
         let (peer, trip) = (self.table[slot].peer, self.common.round_trip().mean);
+        if self.air_again(now, slot, cut, held) {
+            return;
+        }
         // What a backhaul has lost, the whole camp lacks. One who asks from there passes it on.
         let mut camp = self.camp_abroad(slot);
         let askers: Vec<_> = camp.iter().map(|&slot| self.table[slot].peer).chain([peer]).collect();

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use super::carrying::FEW;
 use super::{CARRIED_SHARD, MAX_SHARD, MIN_LISTENERS, id_of};
-use crate::coding::Shape;
+use crate::coding::{RISK_ON_RADIO, Shape};
 use crate::frame::Cut;
 use crate::table::Slot;
 use crate::{Incarnation, Links, Time, ms};
@@ -215,20 +215,24 @@ impl Links {
         let Some(body) = cut.body(message) else { return };
         let loss = self.group.as_ref().map_or(0.0, |group| group.loss.share()).max(LEAST_LOSS[1]);
         let shards = enough(body.shape, loss, listeners, listeners);
+        self.spreading.gathering.note_aired(cut, shards);
         for index in 0..shards {
             self.queue_multicast(now, cut.shard(&body, index, shards - 1 - index));
         }
     }
 
-    /// Everybody has the message itself before anybody has a spare.
+    /// Everybody has the message itself before anybody has a spare. Where the air has been short, a
+    /// clean link gets none.
     fn unicast_shards(&mut self, now: Time, cut: Cut, message: &[u8], to: &[Slot]) {
         let Some(body) = cut.body(message) else { return };
         let (count, usual) = (body.shape.count, self.usual_loss(to));
+        let is_short = self.is_short(now);
         for spares in [false, true] {
             for &slot in to {
                 // One link's short history is believed only where it stands out.
                 let loss = usual.max(self.table[slot].health(&self.common).loss - 0.05);
-                let shards = enough(body.shape, loss, to.len(), 1);
+                let is_bare = is_short && loss < RISK_ON_RADIO;
+                let shards = if is_bare { count } else { enough(body.shape, loss, to.len(), 1) };
                 for index in if spares { count..shards } else { 0..count } {
                     self.queue_shard(now, slot, cut.shard(&body, index, shards - 1 - index), &[]);
                 }

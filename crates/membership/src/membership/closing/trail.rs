@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use muster_consensus::{MAX_ANCESTORS, Request, SignedClosing};
 use muster_keys::Holder;
-use muster_link::{CallId, DeviceId, Incarnation, Time, ms, wire};
+use muster_link::{CallId, DeviceId, Haste, Incarnation, Time, ms, wire};
 
 use super::{Close, Membership};
 use crate::history::Leg;
@@ -124,7 +124,8 @@ impl Membership {
     ) -> bool {
         if !answer.has_trail {
             // A knock at a channel's gate names nobody, and so is shown none. One at ours may be.
-            if answer.bearer.is_some() && self.closings.tracking.is_none() {
+            let is_rested = self.links.rests_until(now, Haste::Pressing) <= now;
+            if answer.bearer.is_some() && self.closings.tracking.is_none() && is_rested {
                 self.links.knock(now, self.call, from, &wire::encode(&self.seeker.application()));
             }
             return false;

@@ -1,0 +1,41 @@
+# Knocks, probes and resends had no common limit
+
+**Found by** the review of failures on radios, and the fault search on HaLow. Traced by naming every packet on the simulated air.
+
+**How it showed.** Fourteen on HaLow who restarted together offered the radio 150 to 300% for as long as the run lasted. Of 100 fresh
+HaLow seeds of the search, 41 failed, and 18 of those broke `progress`.
+
+**Cause.** Each knocker, link and call had a back-off of its own, and only their sum was too much. They were paced only behind an estimate
+of the queue, which takes a standing queue for a longer route within 2.4 s. No kind of packet took over a third of the air. Beside the knocks:
+
+- Every member showed its credential to every other at 50 a second, even to those who had restarted and had no seat.
+- Every member with a request waiting probed the hub ten times a second, and the hub beat to two of them 25 times a second.
+- Requests were passed to members who had restarted, and so could not propose.
+- Every short message, and every lone shard, went twice.
+- A signer stopped knocking, as it should, and then took the lack of answers for a reason to knock at everybody.
+- What a full queue had dropped of a multicast went again to each listener separately.
+
+**Fix.** One budget for the device, in `uplink/budget.rs`. A round trip earns one try where the air has been short, three where it is shared or
+nothing is known, and eight elsewhere. Whoever decides on a try makes it, and then rests until the debt is paid. Shards, and downloads that compete,
+have a window of bytes for each round trip. The rest for knocks that went by the estimated queue is deleted. Each point above is mended at its source.
+
+**Tests.** `channel_collapse_wifi_50`, `expel_no_multicast` and `radio_unseen_queue_rejoin` in `found`, and those of `uplink/budget.rs`.
+
+**Cost.** For a minute after a long queue, or any on a shared radio, a busy leader's death takes a beat to notice, and a lost short message
+a round trip to mend. A lone credential waits its turn, so on HaLow members show as guests for longer. A guest who delays its replies can
+make the air seem short, as it could make a queue seem to stand.
+
+**Tried in vain.**
+
+| Try | Result |
+| --- | --- |
+| Strict priority, with a reserve for each kind of try | A seeker's own knocks starved its sweep, and it never found the call that had a quorum |
+| All control paced by the round trip, or at a fixed pace after a queue | Closings took so long that people regrouped: 9 and 12 of 12 blackouts failed, against 5 |
+| The tightest terms after any sign of a queue | A route that grew by 70 ms made a heal take over 500 ms |
+| The window for a lone download too | 256 KB did not cross a slow, lossy path in 20 s |
+| A doubt's first question waits like its repeats | The link counted as failing before it had been asked, and held its messages back |
+| No brisk beats at all behind a queue | A watcher that had met no queue probed, was answered late, and took over |
+
+**What is left.** Replies, bulletins, pleas for a relay and the first round of each message are not in the budget, nor is a sweep of the neighbours
+until a queue has shown: it keeps its own fixed pace. When five of eleven move on a Wi-Fi with no multicast, voice to their old addresses
+and the pleas fill the queue in 200 ms, and searches then stop until it has drained (`radio_relay_search_move`).
