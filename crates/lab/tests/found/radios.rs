@@ -1,21 +1,21 @@
 //! Shared radios that the talkers fit.
 
 found! {
-    channel_collapse_halow: "A radio can fill itself", "breaks progress";
+    channel_collapse_halow: "A radio can fill itself", "breaks time";
     channel_collapse_wifi;
     channel_collapse_wifi_50: "A radio can fill itself", "breaks progress";
     camp_returns: "A radio can fill itself", "breaks time";
     camp_and_rest;
-    expel_no_multicast: "A radio can fill itself", "breaks time";
+    expel_no_multicast;
     teams_no_multicast;
     teams_slow_multicast;
     radio_relay_search_move: "A radio can fill itself", "breaks time";
     radio_relay_search_split;
-    radio_unseen_queue_rejoin: "A radio can fill itself", "breaks time";
+    radio_unseen_queue_rejoin;
     radio_unseen_queue_restart;
     forged_camp;
     late_view_locks_out;
     relay_starves_own_voice;
-    leader_cut_no_multicast: "A radio can fill itself", "breaks time";
+    leader_cut_no_multicast;
     large_no_multicast;
 }
