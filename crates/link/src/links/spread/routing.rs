@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | in earshot | Multicast |
 //! | in another camp | Each shard goes to one of them, who multicasts it |
-//! | too many for our uplink | Each shard goes down a tree of its own, so every uplink carries about one copy |
+//! | too many for our uplink, or outside a camp that has met a queue | Each shard goes down a tree of its own, so every uplink carries about one copy |
 //! | a handful in all | A reliable message |
 //! | the rest | Shards, straight to each |
 
@@ -125,7 +125,13 @@ impl Links {
             }
         }
         let bytes = (message.len() + 100) * rest.len() * if plain.count == 1 { 2 } else { 1 };
-        let short = cut(CARRIED_SHARD, rest.len()).filter(|_| self.needs_trees(bytes, rest.len()));
+        // Copies for many outside our camp cost its air and its backhaul. Some of them can make those.
+        let are_outside = reliance.multicast
+            && rest.len() > FEW
+            && self.has_queued(now)
+            && rest.iter().all(|&slot| !self.is_camp_mate(slot));
+        let short = cut(CARRIED_SHARD, rest.len())
+            .filter(|_| are_outside || self.needs_trees(bytes, rest.len()));
         if short.is_some_and(|cut| {
             self.hand_out(now, cut, message, &rest, 1 + (rest.len() - 1).isqrt())
         }) {
