@@ -19,7 +19,15 @@ of the queue, which takes a standing queue for a longer route within 2.4 s. No k
 nothing is known, and eight elsewhere. Whoever decides on a try makes it, and then rests until the debt is paid. Shards, and downloads that compete,
 have a window of bytes for each round trip. The rest for knocks that went by the estimated queue is deleted. Each point above is mended at its source.
 
-**Tests.** `channel_collapse_wifi_50`, `expel_no_multicast` and `radio_unseen_queue_rejoin` in `found`, and those of `uplink/budget.rs`.
+**Tests.** `expel_no_multicast` and `radio_unseen_queue_rejoin` in `found`, and those of `uplink/budget.rs`. `channel_collapse_halow` is no longer marked for `progress`.
+
+**Met on the way**, as the new timing dealt new luck. Each is mended.
+
+| Test | Cause |
+| --- | --- |
+| `camp_and_rest` | A leader in a camp sent each member outside it a copy of a proposal. After a queue, carriers now make those |
+| `a_split_that_lasts_an_hour_merges` | A seeker that was told where the call is knocked elsewhere, if it had lately followed a stray. And the leader waited for a returner's side only if its history reached back to their seats |
+| `channel_collapse_wifi_50` | A bug of the fix: the notice to the left out was withdrawn and given again without end. It is now withdrawn once |
 
 **Cost.** For a minute after a long queue, or any on a shared radio, a busy leader's death takes a beat to notice, and a lost short message
 a round trip to mend. A lone credential waits its turn, so on HaLow members show as guests for longer. A guest who delays its replies can
@@ -38,4 +46,5 @@ make the air seem short, as it could make a queue seem to stand.
 
 **What is left.** Replies, bulletins, pleas for a relay and the first round of each message are not in the budget, nor is a sweep of the neighbours
 until a queue has shown: it keeps its own fixed pace. When five of eleven move on a Wi-Fi with no multicast, voice to their old addresses
-and the pleas fill the queue in 200 ms, and searches then stop until it has drained (`radio_relay_search_move`).
+and the pleas fill the queue in 200 ms, and searches then stop until it has drained (`radio_relay_search_move`). Twenty-one who all talk, half of them
+on one Wi-Fi, overload it for good: those outside see no queue, are never held, and take relays on that very radio.

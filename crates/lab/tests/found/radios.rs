@@ -14,8 +14,8 @@ found! {
     radio_unseen_queue_rejoin;
     radio_unseen_queue_restart;
     forged_camp;
-    late_view_locks_out;
-    relay_starves_own_voice;
-    leader_cut_no_multicast;
+    late_view_locks_out: "Thin links have gaps", "breaks time";
+    relay_starves_own_voice: "Thin links have gaps", "breaks time";
+    leader_cut_no_multicast: "A radio can fill itself", "breaks time";
     large_no_multicast;
 }
