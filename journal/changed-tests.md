@@ -487,3 +487,48 @@ The model that wrote these has not judged them.
 | The left out must be told in 3 s | New. It was [narrowed](bugs/told-late.md#what-the-rule-leaves-out) after seeds and two tests failed. One made-up history in `promises.rs` now has its telling |
 | The slice excuses `time` on two seeds, not `time` and `progress` on all with a radio or cap | Stricter |
 | CI simulates `scenarios/hard` and `scenarios/radio` | Stricter. [`no_multicast`](bugs/no-multicast-fills-its-radio.md) failed at once, and is a marked test |
+
+## A review of the changes since `74c799a`
+
+Model-reviewed, by a model that wrote none of them. It read the diff of every test, scenario, rule and mark up to `cd80e70`, the table above included.
+It built nothing and ran no test suite. Where a row says *ran*, it simulated with the programs of `bc71fc4` and `12916b4`. All else was only read.
+No seed, step or bound changed in a file of `scenarios/` or `found`.
+
+### Looser, and not justified
+
+| Change | Why a design could comply | Smallest mend |
+| --- | --- | --- |
+| A full disk counts toward a move's quorum, in `minority` and in `check/bars.rs` | *Ran* `lab_full_disk_seconds` at `bc71fc4`. The mover had reported its full disk 43 ms before, and its only partner had restarted. So it knew that its call was frozen, and [entered another unasked](../docs/protocol.md#without-a-majority). The alarm was true | A disk that is known to fail gives no second |
+| Too many who begin at once owe no frames for a round trip and two queues. `first_word` and `too_many_talkers` lose their marks by that alone | `first_word` passed without it at `551e6d9`. *Ran* both at `12916b4`: 420 to 480 ms on eight seeds and 520 on one, and 700 to 820 ms. Their queues drain in 200 ms, yet the limit is now over 900 | Delete the rule, and mark both again |
+| A talker whose cap falls owes no frames until its backlog has drained | The usual 500 ms come on top, so a backlog of 502 ms allows 1,002. The rule counts this design's mesh, and a tree would escape. No test passes by it | Delete it, or excuse only what exceeds 500 ms |
+| `late_view_locks_out` and `relay_starves_own_voice` are marked | Both passed unmarked at `74c799a`. So did `radio/no_multicast` at `89ecd28`, though no test played it | Mend or undo what turned them |
+| `nothing_is_sealed_under_an_old_key_once_somebody_has_gone` allows a drawn key | That is right, but it looks only at the last frame, so 200 ms under the old key would pass | Look at each frame |
+| `it_talks_on_after_a_closing` replaces the marked test of a full disk | It demands more, but allows 10.5 s where the old one allowed 5 | The old limit |
+| The two tests of two damaged steps are merged into that of one | Stricter on the rows. But nothing now tests the count of views that are not shown | Keep that test, on a log that still gets there |
+| The new rule of 3 s starts again at each ticket, and leaves out a ticket's holder | It is stricter than no rule. But both were taken out after failures, and a device that is not told for 107 s passes. A peer could keep its search when a ticket comes | Name both in the known issue |
+
+### Looser, and justified
+
+| Change | Why |
+| --- | --- |
+| A move may be agreed in a closing's successor | That call has the quorum, and two such calls merge with nobody's act |
+| A Regroup covers the call that it follows, through a first seat | The person asked for that very call, and a request cannot be recalled. *Ran* `stale_regroup` at `bc71fc4`: its wrong move is to another call, which by reading is still caught. The excuse has no limit in time, though the product's wish lapses |
+| A hang-up ends a second record | A person who has hung up holds no call |
+| No closing is due if a listed newcomer's incarnation was lost with its disk | [Two histories leave the same disks](bugs/lab-demanded-too-much.md), and in one the list has gone on. A regroup is still demanded |
+| The rule of 3 s leaves out a closing that is under way, and a full disk | The protocol tells nobody while a closing may come, and the disk has its own warning. Neither was demanded before |
+| The lab's people try any old ticket, if the call has none | Nobody can enter without one. It is more help, which a device with no person lacks |
+| From outside, a first report may hold a backlog | Only of frames that were spoken under a seat. It is stricter at a reseating |
+| The drifting clock's holes are counted up to its last frame | Nothing was said after it, and the end must now be loud |
+
+### As strict, or stricter
+
+| Change | Verdict |
+| --- | --- |
+| Both sides talk after a heal between relatives, and `split_and_restart` loses its mark | **As strict: the lab was wrong.** *Ran* it. At `bc71fc4` the last mover was live 0.7 s after the heal, and yet `merge_ms` was 5,466, since nobody had it talk. At `12916b4` it is 1,160 to 1,683 on four seeds, with more talkers and the same bound |
+| `tablet_in_a_split` | **Stricter.** It demanded that a revoked tablet hears, and now that it is sent no unicast |
+| The slice, CI's hard links and radios, a move's gap in `checks/networks`, several forgeries for a judge | **Stricter** |
+| `an_old_key_is_out_of_use_within_two_seconds` | **As strict.** Every frame from 1.6 s on must name the newest view, and the newcomer hears none |
+| The trap of waiting frames waits for seats, not for all to be heard | **As strict.** It is new, and only its set-up changed |
+| The terminal's test waits 1.1 s before `u`; a made-up history has its telling; homes of format 4; the pipe's mark has a new title | **As strict.** Each follows a change of the product or a new rule, and keeps its assertions |
+| The other marks that were removed | **Stricter.** The bodies are the same or demand more |
+| `channel_collapse_halow` is marked for `time`, not `progress` | **No stricter:** "breaks time" is also part of the message when both break. The reason of `told_late` would likewise match a run that is unsafe too |
