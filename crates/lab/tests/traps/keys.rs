@@ -211,8 +211,11 @@ fn frames_that_wait_for_a_key_are_not_multicast_to_somebody_who_is_barred_meanwh
     let before = call.view_number(SPEAKER);
     call.command(19, Peer::cancel_tickets).unwrap();
     call.within(2_000, |call| call.view_number(SPEAKER) > before);
-    call.advance(40)
-        .drop_datagrams(move |from, to, it| unreached(from, to) || keyless(from, to, it));
+    // A borrowed key is short, and could outrun the resend that brings the bar.
+    let unlent = move |from, to, it: &[u8]| !apart(from, to) && to == SPEAKER && it[0] == CONTROL;
+    call.advance(40).drop_datagrams(move |from, to, it| {
+        unreached(from, to) || keyless(from, to, it) || unlent(from, to, it)
+    });
     call.within(200, |call| !call.command(SPEAKER, |it, _, id| it.barred_listeners(id)).is_empty());
     let own = call.calls(SPEAKER)[0];
     let is_key =
