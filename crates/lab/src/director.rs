@@ -127,24 +127,11 @@ impl Director {
             channel: call.channel,
             late_ms: deeds::millis(call.media.late),
             muted_arrivals: call.media.arrivals == scenario::Arrivals::Listen,
-            frame_bytes: call.media.frame_bytes,
             must_carry: call.media.must_carry,
         };
-        let (mut steady_radios, mut queue) = (scenario.radios.clone(), scenario.network.queue);
-        for step in &scenario.steps {
-            match &step.deed {
-                scenario::StepAction::Radio(name, _) => steady_radios.retain(|it| it.name != *name),
-                scenario::StepAction::Network(patch) => {
-                    queue = queue.min(patch.queue.unwrap_or(queue))
-                }
-                _ => {}
-            }
-        }
         let log = Log {
             devices: cast.peers.iter().map(|peer| peer.device).collect(),
             calls: scenario.calls.iter().map(plan).collect(),
-            steady_radios,
-            queue_ms: deeds::millis(queue),
             expect: scenario.expect.clone(),
             ..Log::default()
         };

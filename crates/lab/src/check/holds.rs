@@ -1,7 +1,5 @@
 //! When the product held a speaker back, and whether the scenario allowed that.
 
-mod swamped;
-
 use std::ops::Range;
 
 use super::findings::Findings;
@@ -16,7 +14,6 @@ use crate::record::entry::Note;
 const LEAST: Micros = SECOND;
 
 /// For each peer, when it was rightly held: it then owes no frames, and counts as not talking.
-/// Nor does it owe any that a [`swamped`] link could not carry.
 /// Also counts the frames that were held, rightly or not.
 pub fn excused(script: &Script, cast: &Cast, world: &World, findings: &mut Findings) -> Vec<Spans> {
     let holds: Vec<_> = cast.iter().map(holds).collect();
@@ -42,12 +39,7 @@ pub fn excused(script: &Script, cast: &Cast, world: &World, findings: &mut Findi
         });
         allowed.collect()
     };
-    let swamped = swamped::spans(script, cast, world, &carried);
-    (0..cast.len())
-        .map(excuse)
-        .zip(swamped)
-        .map(|(held, swamped)| held.iter().chain(swamped).collect())
-        .collect()
+    (0..cast.len()).map(excuse).collect()
 }
 
 struct Hold {

@@ -6,7 +6,6 @@ use muster_node::{DeviceId, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{CallIndex, PeerIndex};
-use crate::network::Radio;
 use crate::report::RadioUse;
 
 /// What the director did. All peers run from time zero, with perfect links and disks.
@@ -16,12 +15,6 @@ pub struct Log {
     pub devices: Vec<DeviceId>,
     /// The calls.
     pub calls: Vec<CallPlan>,
-    /// The radios that no step changes.
-    #[serde(default)]
-    pub steady_radios: Vec<Radio>,
-    /// The shortest queue that any capped uplink ever has.
-    #[serde(default)]
-    pub queue_ms: f64,
     /// The steps in the order applied, those that formed the calls included.
     pub steps: Vec<Applied>,
     /// When every call had formed and the scenario's clock started.
@@ -55,9 +48,6 @@ pub struct CallPlan {
     pub late_ms: f64,
     /// Whether newcomers and returners come in muted.
     pub muted_arrivals: bool,
-    /// The scenario's `frame_bytes`.
-    #[serde(default)]
-    pub frame_bytes: usize,
     /// The scenario's `must_carry`.
     pub must_carry: Option<usize>,
 }

@@ -5,11 +5,11 @@ found! {
     backhaul_control_two_camps: "Thin links have gaps", "breaks time";
     backhaul_voice;
     cap_not_found: "Thin links have gaps", "breaks time";
-    cap_not_found_channel: "Thin links have gaps", "breaks time";
-    deep_queue_12: "Thin links have gaps", "breaks time";
+    cap_not_found_channel;
+    deep_queue_12;
     deep_queue_40: "Thin links have gaps", "breaks time";
-    first_word;
-    too_many_talkers;
+    first_word: "Thin links have gaps", "breaks time";
+    too_many_talkers: "Thin links have gaps", "breaks time";
     token_bucket;
     token_bucket_deep;
 }

@@ -1,14 +1,12 @@
-//! Which frames are due of one who is held, or whose link is swamped.
+//! Which held frames are due.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use muster_node::{Action, Event};
 
 use super::promises::assert_holds;
 use super::story::{CALL, Story};
-use crate::network::{Radio, Rates};
-use crate::record::{Deed, LinkSetting};
+use crate::record::Deed;
 use crate::report::{Promise, RunReport};
 
 /// In a call of four, from 1 to 7 s, each of these speakers is held for that time.
@@ -68,42 +66,4 @@ fn a_hold_does_not_end_a_run_of_missed_frames() {
     let mut story = with_holds(Some(3), &[(0, 2000..5000)]);
     story.lost.extend([(0, 1, 1800..2000), (0, 1, 5000..5200)]);
     assert_eq!(assert_holds(story).timed.gap_ms.max, Some(400.0));
-}
-
-#[test]
-fn a_cap_that_falls_excuses_only_the_backlog_that_nobody_could_foresee_and_only_a_long_one() {
-    // With no delay one bundle leaves unwarned: 3,960 bits for three listeners.
-    let gap = |uplink_kbit, queue_ms| {
-        let mut story = Story::new(4, 7000);
-        story.log.queue_ms = queue_ms;
-        story.deed(
-            2000,
-            Deed::Network(vec![0, 1], LinkSetting { uplink_kbit, ..LinkSetting::default() }),
-        );
-        story.lost.extend([(0, 1, 2000..3000), (2, 1, 2000..2100)]);
-        story.check().timed.gap_ms.max.unwrap()
-    };
-    assert_eq!([gap(4.95, 2000.0), gap(4.95, 600.0)], [200.0, 400.0]);
-    assert_eq!([gap(8.0, 2000.0), gap(4.95, 500.0)], [1000.0, 1000.0]);
-}
-
-#[test]
-fn too_many_who_begin_at_once_are_excused_for_two_queues_unless_any_way_would_carry_them() {
-    // Each of four sends 3,792 bits to three others in 80 ms, which takes 569 kbit/s in all.
-    let gap = |must_carry, kbit, multicast_kbit| {
-        let mut story = with_holds(must_carry, &[]);
-        let (packet, queue) = (Duration::ZERO, Duration::from_millis(700));
-        let rates = Rates { kbit, multicast_kbit, packet, queue, ..Rates::default() };
-        story.log.steady_radios.push(Radio { name: "r".into(), members: (0..4).collect(), rates });
-        // The four talk from the start, so they must be there by then.
-        story.log.steps.iter_mut().for_each(|step| step.at = Default::default());
-        story.lost.push((0, 1, 1000..2000));
-        story.check().timed.gap_ms.max.unwrap()
-    };
-    // The 1,400 ms run from the first frame of the last to begin.
-    assert_eq!(gap(Some(2), 560.0, 0.0), 580.0);
-    assert_eq!(
-        [gap(None, 560.0, 0.0), gap(Some(2), 580.0, 0.0), gap(Some(2), 560.0, 200.0)],
-        [1000.0; 3]
-    );
 }

@@ -88,7 +88,6 @@ impl Story {
                 channel: false,
                 late_ms: 150.0,
                 muted_arrivals: false,
-                frame_bytes: 80,
                 must_carry: None,
             }],
             started: ms(1000),
