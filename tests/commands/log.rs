@@ -375,3 +375,22 @@ fn what_happened_while_a_device_slept_is_marked_as_learnt_late() {
     let missed = Vec::from_iter(missed.filter(|row| row["event"] != "returned"));
     assert!(!missed.is_empty() && missed.iter().all(|row| row["late"] == true), "{missed:#?}");
 }
+
+#[test]
+fn with_no_spares_a_damaged_step_makes_no_row_false_and_the_hidden_views_are_counted() {
+    let ann = busy_log();
+    let path = ann.home.join("log/00000001.jsonl");
+    let without_spare = |line: &str| match line.split_once(r#","spare":""#) {
+        Some((start, _)) => {
+            format!("{start},\"check\":\"{:08x}\"}}\n", crc32fast::hash(start.as_bytes()))
+        }
+        None => format!("{line}\n"),
+    };
+    let old: String = fs::read_to_string(&path).unwrap().lines().map(without_spare).collect();
+    fs::write(&path, old).and_then(|()| fs::remove_file(path.with_extension("end"))).unwrap();
+    let mut expected = changes(&ann);
+    let later = expected.extract_if(.., |row| row["view"].as_u64() >= Some(5)).count();
+    let (shown, error) = changes_without(&ann, &[5]);
+    assert_eq!(shown, expected);
+    assert!(later >= 13 && error.ends_with(&format!("not shown: {}", later - 1)), "{error}");
+}

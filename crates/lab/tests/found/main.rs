@@ -38,10 +38,14 @@ fn holds_on_nine_seeds(name: &str) {
         // The worst comes first, so that no mark for a lesser fault hides it.
         let is_slow = |promise| matches!(promise, Promise::Time | Promise::Progress);
         let is_safe = report.violations.iter().all(|it| is_slow(it.promise));
-        assert!(is_safe, "seed {seed} is unsafe: {report}");
+        if !is_safe {
+            // A mark could find its words in the report.
+            eprintln!("{report}");
+            panic!("seed {seed} is unsafe");
+        }
         let faults = [
             (report.broke(Promise::Progress), "breaks progress"),
-            (report.broke(Promise::Time), "breaks time"),
+            (report.broke(Promise::Time) && !report.broke(Promise::Progress), "breaks time"),
             (!report.failures.is_empty(), "ends unchecked"),
             (!report.missed.is_empty(), "misses a bound"),
         ];

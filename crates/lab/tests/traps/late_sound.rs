@@ -57,7 +57,8 @@ fn nothing_is_sealed_under_an_old_key_once_somebody_has_gone() {
     assert!(say(&mut call, began, 100) && call.speaks(1));
     call.make("2", "leave").within(500, |call| !call.members(1).contains(&2));
     say(&mut call, began, 220);
-    assert!(!call.speaks(1) || call.sealed_in(1) == Some(call.view_number(1)));
+    let newest = call.view_number(1);
+    assert!(call.sealed_in(1).iter().all(|view| *view == newest));
     assert!(!call.hears(2, 1) && !call.hears(4, 1));
 }
 
@@ -66,11 +67,11 @@ fn an_old_key_is_out_of_use_within_two_seconds() {
     let (mut call, began) = call_of_four();
     join(&mut call, 4);
     assert!(say(&mut call, began, 1_000) && call.speaks(1));
-    assert_eq!(call.sealed_in(1), Some(call.view_number(1) - 1));
-    say(&mut call, began, 600);
+    assert_eq!(call.sealed_in(1), [call.view_number(1) - 1]);
+    say(&mut call, began, 780);
     for _ in 0..50 {
         say(&mut call, began, 20);
-        assert_eq!(call.sealed_in(1), Some(call.view_number(1)));
+        assert_eq!(call.sealed_in(1), [call.view_number(1)]);
         assert!(!call.hears(4, 1));
     }
 }

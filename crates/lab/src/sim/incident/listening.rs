@@ -35,9 +35,11 @@ impl Incident {
         calls.filter(|(_, spoke)| now - **spoke < LATELY).map(|(call, _)| *call).collect()
     }
 
-    /// The number of the view under whose key, or a drawn one, it sealed its last frame.
-    pub fn sealed_in(&mut self, peer: PeerIndex) -> Option<u32> {
-        self.witness().sealed_in.get(&peer).map(|view| view.0)
+    /// The numbers of the views under whose keys, or drawn ones, it has done so.
+    pub fn sealed_in(&mut self, peer: PeerIndex) -> Vec<u32> {
+        let now = self.sim.now;
+        let views = self.witness().sealed_in.get(&peer).into_iter().flatten();
+        views.filter(|(_, at)| now - **at < LATELY).map(|(view, _)| view.0).collect()
     }
 
     /// The number of the last frame that `speaker` has sealed.

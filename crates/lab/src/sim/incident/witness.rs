@@ -18,8 +18,8 @@ pub(in crate::sim) struct Onlooker {
     pub(super) listening_since: Time,
     /// When each peer last sealed a frame in each call.
     pub(super) spoke: BTreeMap<PeerIndex, BTreeMap<CallId, Time>>,
-    /// The view that each peer's last frame named.
-    pub(super) sealed_in: BTreeMap<PeerIndex, ViewNumber>,
+    /// When each peer last sealed a frame that named each view.
+    pub(super) sealed_in: BTreeMap<PeerIndex, BTreeMap<ViewNumber, Time>>,
     /// The number of that frame.
     pub(super) sealed: BTreeMap<PeerIndex, u32>,
     pub(super) events: Vec<(PeerIndex, Event)>,
@@ -68,7 +68,7 @@ impl Onlooker {
             }
             Action::Sealed(call, sealed) => {
                 self.spoke.entry(peer).or_default().insert(*call, now);
-                self.sealed_in.insert(peer, sealed.view);
+                self.sealed_in.entry(peer).or_default().insert(sealed.view, now);
                 self.sealed.insert(peer, sealed.sequence);
             }
             Action::Event(_, event) => self.events.push((peer, event.clone())),
