@@ -14,6 +14,6 @@ device), or was expelled from a call of that name earlier in the same log. Nothi
 devices, but they take any id for a question. So a device now says yes unasked only to a question whose id is below 2^32, and asks one even if a
 person's is open. A person's answer to theirs is given to that one too, so nobody is asked twice.
 
-**Tests.** `the_log_tells_a_card_holder_from_a_guest…`, `whoever_remembers_a_bar…`, and `a_device_that_remembers_a_bar_gives_no_yes_to_a_persons_question`.
+**Tests.** `the_log_tells_a_card_holder_from_a_guest…`, `whoever_remembers_a_bar…`, and the two that end in `…gives_no_yes_to_a_persons_question`.
 
 **Cost.** The CSV has one more column, at the end. A script that reads `approved_by` of a revocation must read `upheld_by`.

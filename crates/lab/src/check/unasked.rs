@@ -200,15 +200,19 @@ pub fn was_agreed<'a>(
         })
 }
 
-/// Whether those whom `who` reached were a quorum of `call`, once their full disks are counted. A
-/// second is never saved, so such a member can give one.
+/// Whether those whom `who` reached were a quorum of `call`, once the full disks are counted that it
+/// could not know of. A second is never saved, so it shows none to be full.
 fn lacks_only_disks(case: &Case, who: CastIndex, call: CallId, at: Micros) -> bool {
     let Some(view) = case.chain.last(call, at) else { return false };
     let (epoch, mut count, mut full) = (case.world.at(at), VoteCount::default(), false);
     for (&member, seat) in view.seats.iter().filter(|(member, _)| epoch.reach(who, **member)) {
         let (state, mut notes) = (epoch.peers[member], case.cast[member].notes_until(at).to_vec());
         notes.retain(|it| it.life == state.life as usize);
-        if held(&notes).last().is_some_and(|own| own.call == call) {
+        let known_until = if member == who { at } else { at.saturating_sub(LATELY) };
+        let mut known = notes.iter().filter(|it| it.call == call && it.at < known_until);
+        let last_write = known.rfind(|it| matches!(it.note, Note::WriteDone { .. }));
+        let has_failed = last_write.is_some_and(|it| it.note == Note::WriteDone { synced: false });
+        if !has_failed && held(&notes).last().is_some_and(|own| own.call == call) {
             let is_sure = seat.life == state.life as usize;
             count.add(if is_sure { Standing::Sure } else { Standing::Restarted }, false);
             full |= state.full;

@@ -1,7 +1,7 @@
 //! A member whose disk is full goes wherever its call goes, and reports no view as saved meanwhile.
 
 use muster_lab::sim::Incident;
-use muster_node::{Event, Peer, Phase};
+use muster_node::{Event, Peer, Phase, Trace};
 
 use crate::{PROMISED_GAP, call_by_hand, churn_views};
 
@@ -38,7 +38,8 @@ fn regroup(call: &mut Incident, people: &[usize]) {
 #[test]
 fn it_talks_on_after_a_closing() {
     let mut call = call_by_hand(3);
-    talks_on_unsaved(fill(&mut call).restart("0,2", "intact").advance(500), "0-2");
+    fill(&mut call).restart("0,2", "intact").advance(500).becomes_call_of("0-2", 4_500);
+    talks_on_unsaved(&mut call, "0-2");
 }
 
 #[test]
@@ -99,4 +100,23 @@ fn it_follows_a_regrouper_who_is_still_alone() {
     let mut call = call_by_hand(4);
     regroup(fill(&mut call).make("2,3", "kill").advance(3_000), &[0, 1]);
     assert!(call.advance(20_000).is_call_of("0,1"));
+}
+
+/// Its partner restarts while their call asks whether to merge.
+#[test]
+fn it_makes_no_quorum_for_a_move_that_nobody_has_asked_for() {
+    let moves = |after_ms: &u64| {
+        let mut call = call_by_hand(5);
+        regroup(call.split(&["0,1", "2-4"]).advance(3_000), &[0, 1]);
+        let own = call.becomes_call_of("0,1", 3_000).advance(16_000).calls(1);
+        // It finds its disk full only when it tries to save its partner's new seat.
+        call.step("do = 'disk', who = '1', full = true").make("0", "kill").heal();
+        call.advance(*after_ms).restart("0", "intact").take_traces();
+        (0..3_000).any(|_| {
+            let was_full = call.status(1).is_some_and(|it| it.call == own[0] && !it.writable);
+            let traces = call.advance(1).take_traces();
+            was_full && traces.iter().any(|it| matches!(it, (1, Trace::Seconded(_))))
+        })
+    };
+    assert_eq!(Vec::from_iter((300..1_000).step_by(100).filter(moves)), [0; 0]);
 }

@@ -246,3 +246,14 @@ fn a_revoked_member_that_cannot_be_put_out_is_sent_nothing() {
     give(gather(&mut call, 2), 0, [notice_about(1)]);
     assert!(!call.advance(1_000).hears(1, 0) && overheard(&mut call, 0));
 }
+
+#[test]
+fn a_device_that_learns_of_a_notice_gives_no_yes_to_a_persons_question() {
+    let mut call = people(3);
+    let subject = gather(&mut call, 5).device(2);
+    let asked = call.command(3, |peer, now, id| peer.expel(now, id, subject)).unwrap();
+    give(call.advance(100), 0, [notice_about(2)]);
+    call.within(5_000, |call| bars(call, 3, 2));
+    let answers_it = |(peer, event): &(usize, Event)| matches!(event, Event::Poll(it) if *peer < 2 && it.id == asked && it.mine.is_some());
+    assert!(!call.take_events().iter().any(answers_it));
+}

@@ -98,8 +98,14 @@ impl Membership {
     fn expel_revoked(&mut self, now: Time, view: &View) {
         let polls = self.polls.list().into_iter().filter(|poll| poll.mine.is_none());
         for poll in polls.filter(|poll| self.revoked(&poll.subject)).collect::<Vec<_>>() {
-            // An error says that the question is about us.
-            _ = self.answer_poll(poll.id, poll.motion == Motion::Expel);
+            let defended_at = self.polls.last_defended(&poll.subject);
+            let is_spared = defended_at.is_some_and(|at| now - at < MOVE_AGAIN);
+            // An error says that the question is about us, or finds no room.
+            if poll.motion == Motion::Admit || self.polls.upholds(poll.id) {
+                _ = self.answer_poll(poll.id, poll.motion == Motion::Expel);
+            } else if poll.subject != self.me.0 && !is_spared {
+                _ = self.move_to_expel(now, poll.subject, poll.name, true);
+            }
         }
         let gone = view.absent.iter().map(|gone| gone.device);
         for device in view.seats.iter().map(|seat| seat.device).chain(gone) {

@@ -9,7 +9,7 @@ use muster_keys::Holder;
 use muster_link::{DeviceId, Retry, Time, wire};
 
 use super::Membership;
-use crate::message::Message;
+use crate::message::{Flag, Message};
 use crate::presence::Reach;
 use crate::tuning::{GUEST_LIFE, PROBE_EVERY, REPEAT_EVERY};
 use crate::{Say, Standing, Ticket, Trace, View, is_quorum};
@@ -81,6 +81,10 @@ impl Membership {
 
     fn canvass_move(&mut self, now: Time, view: &View, it: &mut Move) {
         let second = |seat: &Reach| {
+            // A disk that has failed counts toward no quorum, though its member may follow one.
+            if seat.status.is(Flag::Unwritable) {
+                return None;
+            }
             let lives = it.seconds.iter().filter(|life| life.0 == seat.device);
             let is_sure = lives.map(|life| view.seat_of(*life).is_some()).max()?;
             Some(if is_sure { Standing::Sure } else { Standing::Restarted })
