@@ -72,7 +72,7 @@ impl Membership {
         match self.intent {
             Intent::Leaving { .. } => {
                 self.set_intent(Intent::Rejoining);
-                self.seeker.start_over();
+                self.seeker.ask_afresh();
             }
             Intent::Withdrawing { .. } => self.set_intent(Intent::In),
             Intent::In | Intent::Rejoining => {}
@@ -140,7 +140,7 @@ impl Membership {
             // A minority refuses both the leave and the join, so they stay the member that they were.
             (Intent::Rejoining, Some(_))
                 if self.is_stranded(now)
-                    && self.seeker.unsponsored_for(now) > TAKE_BACK_AFTER
+                    && self.seeker.wanting_for(now) > TAKE_BACK_AFTER
                     && self.has_leave_lapsed(now) =>
             {
                 self.take_back_leave()
