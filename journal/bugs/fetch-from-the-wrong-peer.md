@@ -9,6 +9,8 @@ the frozen call set the count of tries back to nought.
 
 **Fix.** An answer without a quorum ends the back-off, but not the turn round the sources.
 
-**Test.** `newcomers_have_no_view` in `found`: the seed without its two expulsions, one of which now runs into a gap in audio.
+**Test.** `newcomers_have_no_view` in `found`.
 
 **Cost.** None.
+
+**It was not enough.** In seed 130022649 there were five newcomers, and a new ticket twice a second started the turn afresh. A source whose link has never worked now ranks last. The test is `many_newcomers_have_no_view`.

@@ -9,6 +9,7 @@
 
 **Fix.** Only a device that has a record of the call, or is on its list, says that it misses anybody.
 
-**Test.** `a_channel_opens_again_after_somebody_came_just_as_its_last_members_hung_up` in `channels`.
+**Test.** `a_channel_opens_again_after_somebody_came_just_as_its_last_members_hung_up` in `channels`. Without the fix 11 of its 64 seeds fail. Its first form passed regardless: the member came back
+after 5 s, when the newcomer had forgotten who was at that address.
 
 **Cost.** None.

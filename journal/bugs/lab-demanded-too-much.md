@@ -1,4 +1,4 @@
-# Three faults of the lab that looked like stuck calls
+# Faults of the lab that looked like stuck calls
 
 **Found by** tracing the search's failures, and `split_and_restart`.
 
@@ -11,3 +11,11 @@
 **Why no design closes in the first.** A and B vote for a list with newcomer N, and B and N come back empty. N cannot tell whether it lost its disk before the vote or after.
 If after, B and N were a majority of the new list, and may have expelled A or admitted others who go on. All three disks are the same in both histories. The checker already
 excused the second, and still demands that a regroup brings everybody together.
+
+**More help from the lab's people,** each for a case in which no peer could do anything:
+
+| Showed in | Cause | Change |
+| --- | --- | --- |
+| `invited_back`, seed 130029387 | Somebody hung up for a relative's ticket, and that relative ended. Nobody of their old call was asked to invite them | Anybody is |
+| `regrouper_and_all_move` | Both calls were live, and no address worked. Only the cut-off were given a ticket | So is a successor's member, if all in it and in the original have moved |
+| Seed 140001539, on another build | Members who had restarted and asked again were not thought to hold a call, and never chose Regroup | They are |

@@ -92,6 +92,19 @@ impl Director {
         moved(&peer) && members[&peer].knew.iter().all(lost)
     }
 
+    /// Whether `peer` is in a successor, and all there and in the original have moved since they parted.
+    fn has_lost_the_original(&self, call: CallIndex, peer: PeerIndex) -> bool {
+        let CallCast { members, ids, .. } = &self.cast.calls[call];
+        let (own, original) = (&members[&peer], ids.first().copied());
+        let within = |id| self.cast.present(call, |it| it.has_key() && it.id == id);
+        let moved = |who: &PeerIndex| {
+            self.cast.peers[*who].moved_at.is_some_and(|at| at + NOTICES_A_CUT > own.lost_at)
+        };
+        let there = within(original);
+        let has_parted = own.id != original && own.lost_at > Time::default();
+        has_parted && !there.is_empty() && there.iter().chain(&within(own.id)).all(moved)
+    }
+
     /// One who is cut off, or whose ticket names only old addresses, gets no refusal to tell of that.
     pub(super) fn help_strays(&mut self) {
         for call in 0..self.cast.calls.len() {
@@ -99,6 +112,11 @@ impl Director {
             for peer in self.cast.present(call, is_out) {
                 if self.has_lost_the_way(call, peer) {
                     self.ask_again(call, peer);
+                }
+            }
+            for peer in self.cast.present(call, |it| it.belongs() && it.has_key()) {
+                if self.has_lost_the_original(call, peer) {
+                    self.ask_outside(call, peer, false);
                 }
             }
         }

@@ -43,6 +43,7 @@ impl Director {
             self.brief(call, peer);
             let member = self.cast.member(call, peer);
             let has_record = member.id.is_some_and(|id| held.contains(&id));
+            member.restored = member.id.filter(|_| has_record);
             if !member.wanted {
                 self.order(call, peer, Chore::Leave);
             } else if !has_record || member.asking.is_some() {
@@ -88,6 +89,7 @@ impl Director {
             News::Ended(ending) => {
                 let member = self.cast.member(call, peer);
                 (member.phase, member.seated, member.held) = (None, false, false);
+                member.restored = None;
                 member.barred |= ending == Ending::Expelled;
                 member.asking.iter_mut().for_each(|asking| asking.stranded_in = None);
                 if member.wanted && self.uses_card(call, peer) {
@@ -118,6 +120,8 @@ impl Director {
             return;
         }
         (member.id, member.phase) = (Some(id), Some(phase));
+        // Whoever has hung up for another call's ticket may be invited back to their own.
+        member.asking.iter_mut().for_each(|it| _ = it.stranded_in.take_if(|own| *own != id));
         match phase {
             Phase::Live | Phase::CutOff => (member.seated, member.asking) = (true, None),
             // What was heard before the drop took effect does not put a returner on the air.

@@ -3,7 +3,7 @@
 use muster_node::Opening::{Alone, WithCompany};
 use muster_node::{Authority, CommandError, Ending, Event, Person, Phase, Refusal};
 
-use crate::{MED, bars, expel, gather, open, refusal, site, site_with};
+use crate::{MED, bars, expel, for_seeds, gather, open, refusal, site, site_with};
 
 #[test]
 fn a_live_call_is_found_and_entered_by_the_vote() {
@@ -26,15 +26,17 @@ fn one_person_is_told_that_there_is_no_call_and_a_second_opens_it() {
 /// For some of these delays, peer 2 is shown a list and gets no seat.
 #[test]
 fn a_channel_opens_again_after_somebody_came_just_as_its_last_members_hung_up() {
-    for millis in (0..120).step_by(10) {
-        let mut site = site(3, 1);
+    for_seeds(0..64, |seed| {
+        let (mut site, returner) = (site(3, seed), seed % 2);
         gather(&mut site, "0,1");
-        site.join_channel("2", MED, WithCompany).advance(millis);
-        for leaver in [0, 1] {
+        site.advance(1_000).join_channel("2", MED, WithCompany).advance(seed / 4 * 4);
+        for leaver in if seed % 4 < 2 { [0, 1] } else { [1, 0] } {
             site.command(leaver, |peer, now, call| peer.leave(now, call)).unwrap();
+            site.advance(seed % 3 * 5);
         }
-        site.advance(5_000).join_channel("1", MED, WithCompany).becomes_call_of("1,2", 5_000);
-    }
+        site.advance(2_000).join_channel(&returner.to_string(), MED, WithCompany);
+        site.becomes_call_of(&format!("{returner},2"), 5_000);
+    });
 }
 
 #[test]

@@ -18,5 +18,12 @@ found! {
     all_move_twice;
     takeover_that_nobody_joins;
     newcomers_have_no_view;
+    many_newcomers_have_no_view;
     only_an_early_leaver_stays_put;
+    rejoins_with_ticket_after_ticket;
+    invited_back;
+    regrouper_and_all_move;
+    blank_beside_a_thief: "Calls stay stuck or apart", "breaks progress";
+    no_chain_beside_a_thief: "Calls stay stuck or apart", "breaks progress";
+    strangers_beside_a_thief: "Calls stay stuck or apart", "breaks progress";
 }
