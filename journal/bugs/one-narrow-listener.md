@@ -22,5 +22,5 @@ the fifth within about a second, or its talker has met a queue in the last minut
 **Failed tries.**
 
 - All of this whatever the air. `shared_radio` collapsed on two seeds of four, so a device that has met a queue keeps the old thrift.
-- A quiet roll for every talk. Each of `shared_radio`'s seven arrivals a second begins one, and it took 59% of the air instead of 51%.
+- A quiet roll for every talk. Each of `shared_radio`'s seven arrivals a second begins one, and it took 59% of the air instead of 51%. A newcomer therefore starts with none saved.
 - Unicast for all who complain. Members who lack the newest key then made a talker give multicast up.
