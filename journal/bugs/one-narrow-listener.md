@@ -17,7 +17,7 @@ press and of ten who all talk. The last counts silence, as the check from outsid
 frame, which earlier releases ignore.
 
 **Left,** with a marked test. In a camp of over 13, a listener who lost multicast in the last 6 s can still miss the start of a press, if that is
-the fifth within about a second, or its talker has met a queue in the last minute. After such a queue, one narrow path is also found as slowly as before.
+the fifth within about a second, or its talker has only just joined or has met a queue in the last minute. After such a queue, one narrow path is also found as slowly as before.
 
 **Failed tries.**
 

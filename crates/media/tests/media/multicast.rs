@@ -216,13 +216,16 @@ fn ten_who_all_talk_on_slow_paths_are_not_long_silent_when_multicast_stops_for_o
 fn a_listener_in_a_large_camp_who_has_just_lost_multicast_misses_little_of_six_quick_presses() {
     let title = "A large camp is slow to notice a listener without multicast";
     muster_known::issue(title, "the gap is", || {
-        let mut call = Call::camped(20);
-        call.network.ports[15].gets_no_multicast = true;
-        for talker in 1..6 {
-            call.talk([talker]);
-            call.run(200);
-        }
-        let gap = presses(&mut call, [6])[0];
+        let gap_of = |last| {
+            let mut call = Call::camped(20);
+            call.network.ports[15].gets_no_multicast = true;
+            for talker in 1..last {
+                call.talk([talker]);
+                call.run(200);
+            }
+            presses(&mut call, [last])[0]
+        };
+        let gap = (2..=6).map(gap_of).max().unwrap();
         assert!(gap <= 500, "the gap is {gap} ms");
     });
 }
