@@ -21,6 +21,7 @@ queue, or around 350 bytes: no better.
   takes 200 ms of the air. Two rules in the checker excused the first half second of these and of `deep_queue_40`. A review had them undone: the usual 500 ms
   came on top, and `first_word` shows that a design can comply.
 - `deep_queue_40`, with gaps of 0.8 to 1.8 s. The backlog is counted in full only once a wait has passed 275 ms. By then the talker may have gone on, at the cap's rate, behind the queue.
+- `cap_not_found`, on about one seed in eight since the budget for tries. That was not traced.
 - `backhaul_control` and `backhaul_control_two_camps`. The shards of one view cross at once, 2.9 Mbit/s for a tenth of a second, since they never wait for the
   backhaul's pace, and nothing is paced to a member in no camp. Making both wait, at 300 kbit/s, took the two from 22 failures in 60 to 12. But of 190 seeds of the search with a backhaul
   8 then failed, against 7, so it was not kept. Five copies of a voice take over half of that backhaul, and a pace that counts them was not tried.
