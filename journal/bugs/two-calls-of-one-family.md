@@ -12,4 +12,7 @@
 
 **Cost.** None.
 
+**The fix caused a bug,** which a tester found: the merged call kept the successor's mute, so a gateway that was restarted with a relative's ticket fell silent.
+It is now muted only if both were (`two_calls_that_merge_are_muted_only_if_both_were`).
+
 **What remains.** If the winner's people refuse a bar of the other call, the person stays in both, and a restart keeps one.

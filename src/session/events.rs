@@ -103,9 +103,9 @@ impl Session {
         for earlier in self.calls.values_mut().filter(|call| call.successor == Some(id)) {
             earlier.successor = Some(successor);
         }
-        // The person may have joined it beside the old one, and have set its microphone.
-        let muted = self.calls.get(&successor).filter(|it| it.is_shown() && it.view.is_some());
-        let muted = muted.map_or(old.muted, |it| it.muted);
+        // The person may be in both. Sound that went into either goes on.
+        let beside = self.calls.get(&successor).filter(|it| it.is_shown() && it.view.is_some());
+        let muted = old.muted && beside.is_none_or(|it| it.muted);
         let new = self.calls.entry(successor).or_insert_with(|| ShownCall::new(old.stage));
         if !old.is_open() {
             new.stage = old.stage;

@@ -37,6 +37,28 @@ fn a_fork_is_reported_and_closes_the_microphone_until_the_person_opens_it() {
     assert!(reports.try_iter().any(|it| matches!(*it, Report::Forked { view: 7, .. })));
 }
 
+/// As when a gateway is restarted with the ticket of its saved call's relative.
+#[test]
+fn two_calls_that_merge_are_muted_only_if_both_were() {
+    for before in [[false, true], [true, false], [true, true]] {
+        let folder = tempfile::tempdir().unwrap();
+        let node = start(Home::open(folder.path()).unwrap());
+        let handle = node.handle();
+        let calls = [(); 2].map(|()| handle.call(|it, cx| it.start_call(cx, None, false)).unwrap());
+        while handle.call(|it, _| it.calls.values().any(|call| call.view.is_none())).unwrap() {
+            std::thread::yield_now();
+        }
+        let muted = handle.call(move |session, cx| {
+            for (call, muted) in calls.into_iter().zip(before) {
+                session.calls.get_mut(&call).unwrap().muted = muted;
+            }
+            session.handle_event(cx, calls[0], Event::Moved { successor: calls[1] });
+            session.calls[&calls[1]].muted
+        });
+        assert_eq!(muted, Ok(before == [true, true]), "{before:?}");
+    }
+}
+
 /// As when the others record a hang-up from before a restart.
 #[test]
 fn a_channel_is_asked_for_again_at_once_when_its_call_ends_with_no_refusal() {
