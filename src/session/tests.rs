@@ -45,12 +45,15 @@ fn two_calls_that_merge_are_muted_only_if_both_were() {
         let node = start(Home::open(folder.path()).unwrap());
         let handle = node.handle();
         let calls = [(); 2].map(|()| handle.call(|it, cx| it.start_call(cx, None, false)).unwrap());
-        while handle.call(|it, _| it.calls.values().any(|call| call.view.is_none())).unwrap() {
-            std::thread::yield_now();
-        }
+        let view = (0..1_000).find_map(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+            handle.call(|_, cx| cx.peer.status(cx.now).pop()?.view).unwrap()
+        });
+        assert!(view.is_some(), "the successor's first view is saved");
         let muted = handle.call(move |session, cx| {
             for (call, muted) in calls.into_iter().zip(before) {
-                session.calls.get_mut(&call).unwrap().muted = muted;
+                let call = session.calls.get_mut(&call).unwrap();
+                (call.muted, call.view) = (muted, view.clone());
             }
             session.handle_event(cx, calls[0], Event::Moved { successor: calls[1] });
             session.calls[&calls[1]].muted
