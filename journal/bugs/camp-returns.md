@@ -11,7 +11,7 @@ for a commit gave up and asked for a new seat, which cost everybody another.
 **Fix.** Downloads that compete share [a window](tries-without-a-budget.md), and a member whose window is full refers. One who has referred us no longer counts as
 near. Where the air is short the leader is spared as a source, a crowd of returners is seated only as each has fetched, and a commit is awaited for 3 s.
 
-**Test.** `camp_returns` in `found`. It is still marked, but no longer for `progress`.
+**Test.** `camp_returns` in `found`. It is still marked: every seed breaks `time`, and one of eight still takes over 10 s.
 
 **Cost.** Where the air is short, a returner that cannot fetch waits 5 s for its seat, and a key that is really lost takes 3 s longer to replace.
 

@@ -19,7 +19,7 @@ of the queue, which takes a standing queue for a longer route within 2.4 s. No k
 nothing is known, and eight elsewhere. Whoever decides on a try makes it, and then rests until the debt is paid. Shards, and downloads that compete,
 have a window of bytes for each round trip. The rest for knocks that went by the estimated queue is deleted. Each point above is mended at its source.
 
-**Tests.** `expel_no_multicast` and `radio_unseen_queue_rejoin` in `found`, and those of `uplink/budget.rs`. `channel_collapse_halow` is no longer marked for `progress`.
+**Tests.** `expel_no_multicast` and `radio_unseen_queue_rejoin` in `found`, and those of `uplink/budget.rs`. `fourteen_on_halow_all_get_back_after_a_blackout` holds the blackout to `progress`.
 
 **Met on the way**, as the new timing dealt new luck. Each is mended.
 
@@ -28,6 +28,14 @@ have a window of bytes for each round trip. The rest for knocks that went by the
 | `camp_and_rest` | A leader in a camp sent each member outside it a copy of a proposal. After a queue, carriers now make those |
 | `a_split_that_lasts_an_hour_merges` | A seeker that was told where the call is knocked elsewhere, if it had lately followed a stray. And the leader waited for a returner's side only if its history reached back to their seats |
 | `channel_collapse_wifi_50` | A bug of the fix: the notice to the left out was withdrawn and given again without end. It is now withdrawn once |
+
+**Measured** in the simulator, with other fixes landing in between. Of the 100 HaLow seeds, which the terms were chosen on, 37 failed at `402adaf` and 26 after,
+and those that broke `progress` went from 20 to 8. `long_range` broke a promise on one seed of eight before, and on none after. `shared_radio` keeps every promise on seeds 1
+and 2, but is worse: it takes 58% of the air, against 52% at `402adaf` and 49.6% at `8284b24`. It now misses its bounds on `on_air_ms.p99` (673 ms, where the release
+took at most 449) and `remove_ms.p99` (615 ms) too. Frames take 122 ms at p99, against 96.
+
+`late_view_locks_out` passed at `74c799a`, failed two seeds of eight at `402adaf`, before the budget, and fails one now. That is a step back, and is not traced.
+`relay_starves_own_voice` failed three of sixteen at `402adaf`, and passes again since marks seek a cap at the first sign of a queue.
 
 **Cost.** For a minute after a long queue, or any on a shared radio, a busy leader's death takes a beat to notice, and a lost short message
 a round trip to mend. A lone credential waits its turn, so on HaLow members show as guests for longer. A guest who delays its replies can
@@ -42,6 +50,7 @@ make the air seem short, as it could make a queue seem to stand.
 | The tightest terms after any sign of a queue | A route that grew by 70 ms made a heal take over 500 ms |
 | The window for a lone download too | 256 KB did not cross a slow, lossy path in 20 s |
 | A doubt's first question waits like its repeats | The link counted as failing before it had been asked, and held its messages back |
+| Marks that seek a cap, outside the budget | They took a sixth of HaLow, and three blackouts of eight broke `progress` again |
 | No brisk beats at all behind a queue | A watcher that had met no queue probed, was answered late, and took over |
 
 **What is left.** Replies, bulletins, pleas for a relay and the first round of each message are not in the budget, nor is a sweep of the neighbours

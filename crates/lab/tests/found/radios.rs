@@ -1,5 +1,9 @@
 //! Shared radios that the talkers fit.
 
+use muster_lab::report::Promise;
+use muster_lab::scenario::Scenario;
+use muster_lab::sim::{Options, Sim};
+
 found! {
     channel_collapse_halow: "A radio can fill itself", "breaks time";
     channel_collapse_wifi;
@@ -15,7 +19,17 @@ found! {
     radio_unseen_queue_restart;
     forged_camp;
     late_view_locks_out: "Thin links have gaps", "breaks time";
-    relay_starves_own_voice: "Thin links have gaps", "breaks time";
+    relay_starves_own_voice;
     leader_cut_no_multicast: "A radio can fill itself", "breaks time";
     large_no_multicast;
+}
+
+/// The mark on that scenario excuses its gaps, and must not hide a radio that stays full.
+#[test]
+fn fourteen_on_halow_all_get_back_after_a_blackout() {
+    for seed in 1..=8 {
+        let scenario = Scenario::parse(include_str!("channel_collapse_halow.toml"), Some(seed));
+        let report = Sim::new(scenario.unwrap(), Options::default()).run().check();
+        assert!(!report.broke(Promise::Progress), "seed {seed}: {report}");
+    }
 }
