@@ -19,7 +19,7 @@ of the queue, which takes a standing queue for a longer route within 2.4 s. No k
 nothing is known, and eight elsewhere. Whoever decides on a try makes it, and then rests until the debt is paid. Shards, and downloads that compete,
 have a window of bytes for each round trip. The rest for knocks that went by the estimated queue is deleted. Each point above is mended at its source.
 
-**Tests.** `expel_no_multicast` and `radio_unseen_queue_rejoin` in `found`, and those of `uplink/budget.rs`. `fourteen_on_halow_all_get_back_after_a_blackout` holds the blackout to `progress`.
+**Tests.** `expel_no_multicast` in `found`, and those of `uplink/budget.rs`. `fourteen_on_halow_all_get_back_after_a_blackout` holds the blackout to `progress`.
 
 **Met on the way**, as the new timing dealt new luck. Each is mended.
 
@@ -55,5 +55,5 @@ make the air seem short, as it could make a queue seem to stand.
 
 **What is left.** Replies, bulletins, pleas for a relay and the first round of each message are not in the budget, nor is a sweep of the neighbours
 until a queue has shown: it keeps its own fixed pace. When five of eleven move on a Wi-Fi with no multicast, voice to their old addresses
-and the pleas fill the queue in 200 ms, and searches then stop until it has drained (`radio_relay_search_move`). Twenty-one who all talk, half of them
+and the pleas fill the queue in 200 ms, and searches then stop until it has drained (`radio_relay_search_move`). `radio_unseen_queue_rejoin` went from four seeds of eight to one, and has little margin on the rest. Twenty-one who all talk, half of them
 on one Wi-Fi, overload it for good: those outside see no queue, are never held, and take relays on that very radio.

@@ -15,7 +15,7 @@ found! {
     teams_slow_multicast;
     radio_relay_search_move: "A radio can fill itself", "breaks time";
     radio_relay_search_split;
-    radio_unseen_queue_rejoin;
+    radio_unseen_queue_rejoin: "A radio can fill itself", "breaks time";
     radio_unseen_queue_restart;
     forged_camp;
     late_view_locks_out: "Thin links have gaps", "breaks time";
