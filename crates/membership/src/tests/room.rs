@@ -214,6 +214,11 @@ impl Room {
         }
     }
 
+    /// Loses those of the datagrams under way that pass `lost`.
+    pub fn lose(&mut self, mut lost: impl FnMut(&Transmit) -> bool) {
+        self.datagrams.retain(|(_, transmit)| !lost(transmit));
+    }
+
     fn add(&mut self, peer: usize, membership: Membership) {
         let (disk, archive, votes, secrets, forks, certificate, key) = Default::default();
         self.peers.insert(

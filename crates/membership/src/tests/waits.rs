@@ -1,0 +1,77 @@
+//! Waits that others must not be able to draw out.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use muster_link::{Links, Role, Time, ms, wire};
+
+use super::dice;
+use super::room::{Room, address, identity};
+use crate::message::{Message, Status};
+use crate::presence::Presence;
+
+/// The round trip that `device` reckons with beside a call of 0 and 1, when it is in touch only with
+/// three guests who take 400 ms to answer.
+fn round_trip_among_slow_guests(device: usize) -> Duration {
+    let (view, mut dice, mut now) = (Room::of(2).newest(), dice(2), Time::default());
+    let mut all = Vec::from_iter((0..4).map(|_| Links::new(dice.fork())));
+    let (mut presence, me) =
+        (Presence::default(), (identity(device).device(), all[0].incarnation()));
+    for guest in 1..4 {
+        let holder = (identity(10 + guest).device(), all[guest].incarnation());
+        assert!(presence.meet(now, &mut all[0], holder, Some(address(guest))));
+        all[guest].open(now, me.1, Role::Guest, Some(address(0)));
+    }
+    let mut under_way = VecDeque::new();
+    for tick in 0..400 {
+        now = now + ms(10);
+        for guest in Vec::from_iter(all[0].peers().filter(|_| tick % 20 == 0)) {
+            all[0].ask(now, &guest);
+        }
+        for (from, links) in all.iter_mut().enumerate() {
+            links.handle_timeout(now);
+            let sent = std::iter::from_fn(|| links.poll_transmit(now));
+            under_way.extend(sent.map(|transmit| (now + ms(200), from, transmit)));
+        }
+        while let Some((_, from, mut sent)) = under_way.pop_front_if(|(at, ..)| now >= *at) {
+            all[usize::from(sent.to.port())].handle_datagram(now, address(from), &mut sent.bytes);
+        }
+    }
+    presence.survey(now, &mut all[0], &view, (me, Status::default()), &mut BTreeMap::new());
+    presence.round_trip()
+}
+
+#[test]
+fn slow_guests_lengthen_no_wait_of_a_member_but_are_all_that_a_newcomer_can_go_by() {
+    let [member, newcomer] = [0, 9].map(round_trip_among_slow_guests);
+    assert!(member < ms(100) && newcomer >= ms(400), "{member:?} and {newcomer:?}");
+}
+
+#[test]
+fn a_laggard_fetches_though_parts_of_broadcasts_keep_coming() {
+    let mut room = Room::of(12);
+    let (fetched, laggard) = (Rc::new(Cell::new(false)), room.incarnation(2));
+    let seen = fetched.clone();
+    room.meddler = Some(Box::new(move |_, letter| {
+        let is_fetch = matches!(wire::decode(&letter.1), Some(Message::Fetch(_)));
+        seen.set(seen.get() || (is_fetch && letter.0 == laggard));
+        vec![letter]
+    }));
+    let (all, ahead) =
+        (Vec::from_iter((2..12).map(|it| room.incarnation(it))), room.incarnation(0));
+    let (next, mut dice) = (room.newest().number.next(), dice(3));
+    for tick in 0..60 {
+        let (now, junk) = (room.now, [dice.bytes::<32>(); 200].concat());
+        room.at(1).links().broadcast(now, &all, &junk);
+        let mut shards = 0..;
+        room.lose(|it| it.to == address(2) && it.bytes.len() > 500 && shards.next() > Some(0));
+        if tick >= 10 {
+            assert!(room.at(2).links().is_gathering(), "nothing is half there at tick {tick}");
+            room.at(2).handle_sign(ahead, next);
+        }
+        room.advance(5);
+    }
+    assert!(fetched.get(), "no fetch in 250 ms");
+}
