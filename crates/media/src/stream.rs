@@ -190,6 +190,13 @@ impl Stream {
         self.stall.map(|(at, _)| at)
     }
 
+    /// Whether a bundle that the speaker itself sends us alone has just become overdue.
+    pub fn is_lapsing(&self, now: Time) -> bool {
+        self.stall.is_some_and(|(at, reports)| now >= at && reports == 0)
+            && self.first_hand
+            && self.multicast_by.is_none()
+    }
+
     /// How often this stall has been reported before, if a report is due.
     pub fn poll_stall(&mut self, now: Time) -> Option<u32> {
         let (_, reports) = self.stall.take_if(|(at, _)| now >= *at)?;

@@ -9,7 +9,7 @@ found! {
     co_movers_1;
     co_movers_2;
     co_movers_3;
-    co_movers_unseated_third_1: "Two who move together lose each other", "breaks time";
+    co_movers_unseated_third_1;
     co_movers_unseated_third_2: "Two who move together lose each other", "breaks time";
     move_together;
     dropped_in_two_views;
@@ -24,4 +24,9 @@ found! {
     narrow_frames;
     bridged_turns;
     bridged_large;
+    back_as_the_leave_is_voted;
+    offered_dead_relay;
+    one_way_at_a_press;
+    cut_in_a_breath;
+    bridged_after_a_queue;
 }

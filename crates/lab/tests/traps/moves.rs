@@ -90,7 +90,5 @@ fn two_sides_that_one_member_bridges_on_slow_links_lose_at_most_500_ms() {
     call.join("1-23", &ticket).becomes_call_of("0-23", 10_000).advance(2_000);
     assert!(call.listen().advance(1_000).longest_gap("0-23") <= 500, "before the split");
     let gap = call.listen().split(&["0-9", "10-22"]).advance(5_000).longest_gap("0-23");
-    muster_known::issue("A bridge is found late", "a gap of", || {
-        assert!(gap <= 500, "a gap of {gap} ms");
-    });
+    assert!(gap <= 500, "a gap of {gap} ms");
 }
