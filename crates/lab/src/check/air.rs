@@ -113,6 +113,25 @@ impl Air {
         spans.intersect(&self.stays[a]).intersect(&self.stays[b])
     }
 
+    /// When that third had been on the air in their call since before the two were parted, so that
+    /// both knew it, and had a link that could carry their audio in time.
+    pub fn bridged_pair(&self, case: &Case, a: CastIndex, b: CastIndex) -> Spans {
+        let mut bridged = Vec::new();
+        for parted in self.relayed_pair(case, a, b).iter() {
+            for third in (0..case.cast.len()).filter(|third| ![a, b].contains(third)) {
+                let Some(stay) = self.stays[third].around(parted.start - 1) else { continue };
+                let span = parted.start..stay.end.min(parted.end);
+                let between = case.world.when(span, |epoch| {
+                    let homes = [a, b, third].map(|it| case.cast[it].home(epoch.span.start));
+                    epoch.peers[third].zone.is_none() && homes == [homes[0]; 3]
+                });
+                let third = &case.cast[third];
+                bridged.extend(between.without(&third.rough).without(&third.part.capped()));
+            }
+        }
+        bridged.into_iter().collect()
+    }
+
     /// What the waiter still needs of each member who stayed when it began, and until when.
     /// Only frames captured at or after `seated` count.
     fn needs(

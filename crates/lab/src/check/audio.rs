@@ -25,8 +25,10 @@ struct Pair<'a> {
     case: &'a Case<'a>,
     speaker: CastIndex,
     listener: CastIndex,
-    /// False where only a relay joins the two: that is held to progress, and is in no figure.
+    /// False where only a relay joins the two: that is held to the promises, and is in no figure.
     stays: bool,
+    /// When the promise of time then covers them.
+    bridged: Option<&'a Spans>,
     /// Whether any frame was due within the scenario's duration.
     measured: bool,
     /// The frames now being missed, and the longest such run.
@@ -54,9 +56,11 @@ pub fn check(case: &Case, air: &Air, findings: &mut Findings) {
         check_integrity(case, a, findings);
         for b in 0..a {
             let (stays, relayed) = (air.pair(case, a, b), air.relayed_pair(case, a, b));
+            let bridged = air.bridged_pair(case, a, b);
             for (speaker, listener) in [(a, b), (b, a)] {
                 Pair::new(case, speaker, listener, true).follow(&stays, findings).sample(findings);
-                Pair::new(case, speaker, listener, false).follow(&relayed, findings);
+                let pair = Pair::new(case, speaker, listener, false);
+                Pair { bridged: Some(&bridged), ..pair }.follow(&relayed, findings);
             }
         }
     }
@@ -92,6 +96,7 @@ impl<'a> Pair<'a> {
             speaker,
             listener,
             stays,
+            bridged: None,
             measured,
             run,
             longest,
@@ -116,6 +121,10 @@ impl<'a> Pair<'a> {
             }
             self.end_run(findings);
         }
+        if self.longest_smooth.length() > LONGEST_GAP {
+            let relayed = if self.stays { "" } else { ", whom a member could relay" };
+            findings.violate(Promise::Time, self.describe(&self.longest_smooth) + relayed);
+        }
         self
     }
 
@@ -128,9 +137,6 @@ impl<'a> Pair<'a> {
             let (at, micros) = (self.silence.start, self.silence.end - self.silence.start);
             let detail = format!("waiting for peer {}", self.case.cast[self.speaker].peer);
             findings.samples.push(Timing { field: Measure::Silence, micros, peer, at, detail });
-        }
-        if self.longest_smooth.length() > LONGEST_GAP {
-            findings.violate(Promise::Time, self.describe(&self.longest_smooth));
         }
     }
 
@@ -177,7 +183,8 @@ impl<'a> Pair<'a> {
     fn miss(&mut self, flight: Range<Micros>) {
         self.run.extend(flight.start, &mut self.longest);
         let keyless = || without_common_key(self.case, self.speaker, self.listener);
-        if self.is_rough(flight.clone()) {
+        let unbridged = self.bridged.is_some_and(|it| it.around(flight.start).is_none());
+        if unbridged || self.is_rough(flight.clone()) {
             self.smooth_run = MissedRun::default();
         } else if self.keyless.get_or_init(keyless).around(flight.start).is_none() {
             self.smooth_run.extend(flight.start, &mut self.longest_smooth);

@@ -133,6 +133,11 @@ impl<'a> Treatment<'a> {
         })
     }
 
+    /// When its uplink has a cap.
+    pub fn capped(&self) -> Spans {
+        self.when(|link, _| link.uplink_kbit > 0.0)
+    }
+
     /// When it can be neither relied on nor given up.
     pub fn doubtful(&self) -> Spans {
         self.when(|link, sync_ms| {

@@ -24,6 +24,7 @@ found! {
     narrow_frames;
     bridged_turns;
     bridged_large;
+    bridged_camp: "A bridge is found late", "breaks time";
     back_as_the_leave_is_voted;
     offered_dead_relay;
     one_way_at_a_press;

@@ -345,7 +345,7 @@ fn a_pair_that_a_member_could_relay_between_must_come_to_hear_each_other() {
     let mut story = Story::new(3, 13_000);
     story.deed(2000, split(&[0], &[1]));
     let report = story.check();
-    assert!(report.broke(Promise::Progress) && !report.broke(Promise::Time), "{report}");
+    assert!(report.broke(Promise::Progress) && report.broke(Promise::Time), "{report}");
 }
 
 #[test]
