@@ -19,4 +19,12 @@ is taken. In a small call that shares no radio, a stall also sends a pulse to th
 
 **Cost.** Up to eleven pulses for a stall, which is why a shared radio gets none.
 
-**What remains.** A third who has no seat relays nothing (`co_movers_unseated_third_*`).
+**A third who has just restarted** met only the mover at whom it happened to knock, and followed a stray datagram once in 300 ms. It now knocks
+at once at each new address from which sealed strays come, eight in a bout at most, since they can be forged. That takes
+`co_movers_unseated_third_1` from 900 ms to 100 at most, on nine seeds.
+
+**What remains.** If the only device that stayed put is a newcomer, has left, or has an empty disk, the gap lasts 0.5 to 2.7 s (`co_movers_unseated_third_2`, marked).
+That is now the commonest gap in [the search](../gaps-on-wide-links.md). Mostly the movers send it nothing, so it cannot know where they are.
+
+**Not tried.** The movers could knock at late leavers and knockers as soon as all fall silent, and whoever has met both could give each the other's address.
+That lets a guest's word steer a member, and takes six trips, which is too many at 70 ms.

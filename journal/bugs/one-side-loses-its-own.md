@@ -19,7 +19,7 @@ hears one, it asks the leader, and listens if no answer comes. The 10 s count fr
 A speaker with a seat still sends companions nothing. The wider set only gets frames from one that has none, and holds nobody who has gone or is shut out.
 
 **Tests.** `dropped_in_two_views` and `unheard_group` in `found`; in `media`, `a_returner_that_has_a_seat_and_no_key_…` and
-`a_member_that_the_leader_does_not_answer_…`. The fetch's limit has no test of its own.
+`a_member_that_the_leader_does_not_answer_…`. In `membership`, `a_laggard_fetches_though_parts_of_broadcasts_keep_coming`.
 
 **Cost.** A dropped talker sends Hellos to the whole of its last view, at doubling gaps. A member that hears a dropped one probes the leader up to five times a second, for 3 s.
 

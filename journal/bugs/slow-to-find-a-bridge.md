@@ -18,18 +18,17 @@ Listeners try the next member in a ring, so that among them they try everybody. 
 they try all at once. So does a speaker with no reply, and a hub. A peer follows the other end onto its relay, and one who has just sent is not rationed.
 Two who move together send through whoever has seen the move at once, which takes `co_movers_3` from 480 to 320 ms.
 
-**Tests.** `a_talk_that_begins_across_a_cut_finds_the_one_bridge` in `link`. `bridged_turns` and `bridged_large` in `found` keep `time` with the
-exception taken out, but the checker still has it, so they demand only `progress`.
+**Tests.** `a_talk_that_begins_across_a_cut_finds_the_one_bridge` in `link`, and `bridged_turns` and `bridged_large` in `found`.
 The echoes showed in `no_address_2`, on one seed.
 
 **Cost.** A reply from each unicast listener at each talk. Up to four tries of every member in a row, and then one a second, for each device of a large call.
 Neither is spent on a shared radio, a capped uplink or after a queue, so a bridge is found there as slowly as before.
 
-**What remains.** At 70 to 95 ms each way, or when dozens talk, some gaps are still 0.5 to 3 s, as last measured while a round trip with one leg
-through a relay still passed for a queue. A talk that begins by multicast across a cut still loses its first second or two.
+**What remained** is in [the second part](bridge-hidden-by-its-own-search.md).
 
 **Failed tries.** Probing every listener with retries at each talk jammed a Wi-Fi without multicast, so that a call of 56 did not form. Now the question rides on
 the audio, and a talker [waits 100 ms longer](checks-of-paths-fill-a-radio.md) for the reply. Searching whenever a poor network was silent for 120 ms relayed a quarter of its links.
 
 **Beside it.** A relay now drops the media of others behind 60 ms of its own backlog. Before, it dropped its own voice (`relay_starves_own_voice`).
-And the median round trip of a listed member leaves out guests, who could have made every wait as long as they liked.
+And the median round trip of a listed member leaves out guests, who could have made every wait as long as they liked
+(`slow_guests_lengthen_no_wait_of_a_member_…` in `membership`).
