@@ -10,13 +10,13 @@ Of 2,361 small seeds on wide links, 9 failed so.
 
 | Cause | Fix |
 | --- | --- |
-| A try through a relay carried a pulse. Its report came back directly, passed for a queue of 90 ms, and stopped all wide searches for a minute | A try carries no pulse, except on a shared radio |
-| What went down the broken path counted as the network's loss, and a poor network puts a search off | A datagram that took a relay counts no loss |
+| A try through a relay carried a pulse. Its report came back directly, passed for a queue of 90 ms, and stopped all wide searches for a minute | A try carries no pulse, except on a shared radio or in a large call that has met a queue |
+| What went down the broken path counted as the network's loss, and a poor network puts a search off | A datagram that took a relay counts no loss, with the same exception |
 | Frames from before the relay was found were lost, though they could still be played | On a slow path they are sent again through it |
 | A listener pleaded with one talker at a time, and all listeners with the same | One datagram to each member holds pleas for all lost talkers. On a slow path it leaves as soon as a quarter are late |
 | Across a one-way cut, a listener's report vouched for what it had heard through a relay, or before the talk began | While either may be so, a report vouches only for the pulse that it names |
 | A talk that resumed within 250 ms asked for no reply, and its listeners expected nothing | It asks |
-| For a minute after a queue or a pause, no talk asked | A small call still does, and so does any that knows of a bridge |
+| For a minute after a queue or a pause, no talk asked | A small call still does |
 | Guests and past lives made a call of seven search like a large one | Only members count, except on a shared radio |
 | Spare copies drew a peer onto the relay, which made it send spare copies | They no longer do, and only a link that is silent shows a cut |
 | An offered relay that did not work took all the audio | Until it is proven, audio goes the direct way too |
@@ -32,6 +32,6 @@ Of 2,361 small seeds on wide links, 9 failed so.
 **What remains.** At 70 ms each way, a talk that begins just after the cut can lose 540 to 640 ms, since the question and the search take six trips.
 A large call that has met a queue in the last minute searches slowly. In a camp of over 13, [a cut in a silence](path-that-fails-in-a-silence.md) costs up to 3.5 s.
 
-**Failed tries.** Forgetting a queue after 2 s, and not 60, broke `no_multicast` and `large_no_multicast`. Sending frames again on quick paths too made a capped bridge
+**Failed tries.** Forgetting a queue after 2 s, and not 60, broke `no_multicast` and `large_no_multicast`. So did lifting those brakes, and checking streams, in a large call that has met a queue: its false alarms were what held the searches back. Sending frames again on quick paths too made a capped bridge
 drop its own voice (`relay_starves_own_voice`). Changing what a shared radio sends turned `late_view_locks_out` and `radio_unseen_queue_restart` red on a seed or two,
 through slow fetches that have nothing to do with relays. The first also fails on one seed of 24 without any of this.
