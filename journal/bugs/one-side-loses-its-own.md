@@ -23,6 +23,9 @@ A speaker with a seat still sends companions nothing. The wider set only gets fr
 
 **Cost.** A dropped talker sends Hellos to the whole of its last view, at doubling gaps. A member that hears a dropped one probes the leader up to five times a second, for 3 s.
 
+**Found later** by `dropped_in_two_views`, after a change of timing: a dropped talker stopped sending to a companion as soon as that had a seat again,
+if presence had lost track of it. Whoever has been out too now stays in its audience.
+
 **Not taken.** Letting the majority hear the dropped for 3 s is simpler, but after a quick heal every dropped talker would hand a key to all.
 
 **Wrong guess.** `parted_relatives_2` was filed here. Its speaker had regrouped, and may not go back unasked, so the checker was wrong.

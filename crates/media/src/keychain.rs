@@ -187,10 +187,10 @@ impl Keychain {
 
     /// The companions who may get our frames, each with a view that seats us both.
     pub fn companion_audiences(&self, now: Time, links: &Links) -> Vec<(Arc<View>, Seats)> {
-        if self.seated_in().is_some() {
+        let Some(newest) = self.certified.as_ref().filter(|_| self.seated_in().is_none()) else {
             return Vec::new();
-        }
-        let mut all = self.companions.audiences(now, links, |peer| self.is_member(peer));
+        };
+        let mut all = self.companions.audiences(now, links, newest);
         for (view, seats) in &mut all {
             *seats = seats.filter(view, |seat| !self.shut_out.contains(&seat.device));
         }
