@@ -10,7 +10,7 @@ Of 2,361 small seeds on wide links, 9 failed so.
 
 | Cause | Fix |
 | --- | --- |
-| A try through a relay carried a pulse. Its report came back directly, passed for a queue of 90 ms, and stopped all wide searches for a minute | A try carries no pulse, except on a shared radio or in a large call that has met a queue |
+| A try through a relay carried a pulse. Its report came back directly, passed for a queue of 90 ms, and stopped all wide searches for a minute | A try carries no pulse, except in a large call that has met a queue and hears no multicast |
 | What went down the broken path counted as the network's loss, and a poor network puts a search off | A datagram that took a relay counts no loss, with the same exception |
 | Frames from before the relay was found were lost, though they could still be played | On a slow path they are sent again through it |
 | A listener pleaded with one talker at a time, and all listeners with the same | One datagram to each member holds pleas for all lost talkers. On a slow path it leaves as soon as a quarter are late |
@@ -24,14 +24,13 @@ Of 2,361 small seeds on wide links, 9 failed so.
 
 **Tests.** The checker now holds a bridged pair to `time`: see [its exceptions](../../crates/lab/src/check/exceptions.md). In the traps,
 `two_sides_that_one_member_bridges_on_slow_links_lose_at_most_500_ms`. In `found`, `bridged_turns`, `bridged_large`, `one_way_at_a_press`,
-`cut_in_a_breath`, `bridged_after_a_queue` and `offered_dead_relay`. The last row of the table has none of its own.
+`cut_in_a_breath` and `bridged_after_a_queue`. The last two rows of the table have none of their own. The first of them showed on seed 131031275 of the search.
 
 **Cost.** On a path of over 110 ms, a reply for each bundle of a talk's first round trip, and at most one for each talk otherwise. One more packet of up to
 1,150 bytes, and double audio for a round trip, whenever a link takes a relay. The wire is unchanged.
 
 **What remains.** At 70 ms each way, a talk that begins just after the cut can lose 540 to 640 ms, since the question and the search take six trips.
-A large call that has met a queue in the last minute searches slowly. In a camp of over 13, [a cut in a silence](path-that-fails-in-a-silence.md) costs up to 3.5 s.
+When one split turns into another that is bridged, a pair can miss 840 ms (marked in `a_leave_is_not_taken_back_…`). A large call that has met a queue in the last minute searches slowly. In a camp of over 13, [a cut in a silence](path-that-fails-in-a-silence.md) costs up to 3.5 s.
 
 **Failed tries.** Forgetting a queue after 2 s, and not 60, broke `no_multicast` and `large_no_multicast`. So did lifting those brakes, and checking streams, in a large call that has met a queue: its false alarms were what held the searches back. Sending frames again on quick paths too made a capped bridge
-drop its own voice (`relay_starves_own_voice`). Changing what a shared radio sends turned `late_view_locks_out` and `radio_unseen_queue_restart` red on a seed or two,
-through slow fetches that have nothing to do with relays. The first also fails on one seed of 24 without any of this.
+drop its own voice (`relay_starves_own_voice`).

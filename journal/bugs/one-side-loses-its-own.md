@@ -25,6 +25,7 @@ A speaker with a seat still sends companions nothing. The wider set only gets fr
 
 **Found later** by `dropped_in_two_views`, after a change of timing: a dropped talker stopped sending to a companion as soon as that had a seat again,
 if presence had lost track of it. Whoever has been out too now stays in its audience.
+In a call of up to eight it asks every member, since one who has just woken has no side by presence (seed 78 of the search).
 
 **Not taken.** Letting the majority hear the dropped for 3 s is simpler, but after a quick heal every dropped talker would hand a key to all.
 

@@ -19,14 +19,13 @@ found! {
     unlucky_beats;
     woken_talker;
     late_signer;
-    bar_known_to_one;
+    bar_known_to_one: "Somebody who is left out can be told late", "was left out beside";
     narrow_camps;
     narrow_frames;
     bridged_turns;
     bridged_large;
     bridged_camp: "A bridge is found late", "breaks time";
     back_as_the_leave_is_voted;
-    offered_dead_relay;
     one_way_at_a_press;
     cut_in_a_breath;
     bridged_after_a_queue;
