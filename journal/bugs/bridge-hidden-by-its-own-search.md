@@ -35,4 +35,6 @@ When one split turns into another that is bridged, a pair can miss 840 ms (marke
 **Failed tries.** Forgetting a queue after 2 s, and not 60, broke `no_multicast` and `large_no_multicast`. So did lifting those brakes, and checking streams, in a large call that has met a queue: its false alarms were what held the searches back. Sending frames again on quick paths too made a capped bridge
 drop its own voice (`relay_starves_own_voice`).
 
-**Not traced.** With these fixes, seed 2 of `radio/shared_radio` stopped giving seats from 14 s to the end. Seeds 1 and 3 keep every promise, and so did seed 2 just before them.
+**Not traced.** With these fixes, before the last changes of others, seed 2 of `radio/shared_radio` filled its radio and gave no seats from 14 s to the end. Seeds 1 and 3 keep every promise, and so did seed 2 just before them.
+
+On the source that has both, seeds 2, 4 and 6 keep every promise, and seed 5 had not finished when it was stopped after 110 s of computing, which may be the same collapse.
