@@ -38,8 +38,13 @@ took at most 449) and `remove_ms.p99` (615 ms) too. Frames take 122 ms at p99, a
 `relay_starves_own_voice` failed three of sixteen at `402adaf`, and passes again since marks seek a cap at the first sign of a queue.
 
 **Cost.** For a minute after a long queue, or any on a shared radio, a busy leader's death takes a beat to notice, and a lost short message
-a round trip to mend. A lone credential waits its turn, so on HaLow members show as guests for longer. A guest who delays its replies can
+a round trip to mend. On a shared radio a credential waits its turn, so members show as guests for longer, and a notice reaches only those who have shown theirs. A guest who delays its replies can
 make the air seem short, as it could make a queue seem to stand.
+
+**Two bugs of the fix**, found by a tester with real processes on paths of 150 ms. For a minute after any queue, the sweep of the neighbours rested after
+each turn, and those who had answered took every turn. A channel then took up to 50 s to open. It now rests only while a queue stands, and the addresses
+that a pass owes go first. And a notice waited behind credentials, so a revoked device heard for up to 11 s. Papers now wait only on a shared radio,
+and not while a revoked device has a seat. Both were checked with the tester's scripts, and have no test here yet.
 
 **Tried in vain.**
 
@@ -54,6 +59,6 @@ make the air seem short, as it could make a queue seem to stand.
 | No brisk beats at all behind a queue | A watcher that had met no queue probed, was answered late, and took over |
 
 **What is left.** Replies, bulletins, pleas for a relay and the first round of each message are not in the budget, nor is a sweep of the neighbours
-until a queue has shown: it keeps its own fixed pace. When five of eleven move on a Wi-Fi with no multicast, voice to their old addresses
+unless a queue stands: it keeps its own fixed pace. When five of eleven move on a Wi-Fi with no multicast, voice to their old addresses
 and the pleas fill the queue in 200 ms, and searches then stop until it has drained (`radio_relay_search_move`). `radio_unseen_queue_rejoin` went from four seeds of eight to one, and has little margin on the rest. Twenty-one who all talk, half of them
 on one Wi-Fi, overload it for good: those outside see no queue, are never held, and take relays on that very radio.

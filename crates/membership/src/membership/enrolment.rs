@@ -79,7 +79,8 @@ impl Membership {
             if now >= self.enrolment.due {
                 self.enrolment.due = now + SHOW_AFTER;
                 self.expel_revoked(now, view);
-                let is_rested = now >= self.enrolment.rests_until;
+                let is_rested =
+                    now >= self.enrolment.rests_until || !self.papers_can_wait(now, view);
                 if is_rested && self.has_voice() && !self.links.is_congested(now) {
                     self.exchange_papers(now, view);
                 }
@@ -119,6 +120,12 @@ impl Membership {
         }
     }
 
+    /// Whether papers wait for the device's budget. All show them to all, which fills a shared radio.
+    /// But a revoked member listens until most hold its notice.
+    fn papers_can_wait(&self, now: Time, view: &View) -> bool {
+        self.links.shares_air(now) && !view.seats.iter().any(|seat| self.revoked(&seat.device))
+    }
+
     fn exchange_papers(&mut self, now: Time, view: &View) {
         let Enrolment { notices, acquaintances, due, .. } = &mut self.enrolment;
         let Some(card) = &self.who.card else { return };
@@ -137,7 +144,8 @@ impl Membership {
         let show = showing.map(|(to, showing)| (to, Papers::Show(Box::new(showing))));
         for (to, papers) in want.into_iter().chain(show) {
             self.send(now, to, Message::Papers(papers));
-            let until = self.links.spend(now, PAPER_TRIES);
+            let can_wait = self.papers_can_wait(now, view);
+            let until = if can_wait { self.links.spend(now, PAPER_TRIES) } else { now };
             let Enrolment { due, rests_until, .. } = &mut self.enrolment;
             (*due, *rests_until) = (until.max(*due), until);
         }
