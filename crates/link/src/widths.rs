@@ -27,8 +27,8 @@ const MAX_PATHS: usize = 512;
 /// A test for media's sake takes so many long datagrams of media to earn, and so many tests may be saved up.
 const PRICE: usize = 8;
 const MAX_SAVED: usize = 2;
-/// Paths that wait for that test are taken to be narrow for this long after another was, if our own end
-/// may be the cause.
+/// For this long after a path was found narrow, every new one is tested. Until one is found wide, those
+/// that wait for their test are taken to be narrow, if our own end may be the cause.
 const ALIKE_FOR: Duration = ms(3_000);
 /// A listener's loss may be due to length for this long after long media has left.
 pub(crate) const LATELY: Duration = ms(1_000);
@@ -105,7 +105,7 @@ impl Widths {
         }
         let seems_narrow = is_media(bytes)
             && self.await_test(now, to)
-            && self.expects_narrow(now)
+            && self.narrow_at.is_some()
             && self.is_own_end_suspect();
         let narrow = match to.ip().is_multicast() {
             true => self.paths.iter_mut().find(|(_, path)| path.near && path.is_sliced(now)),

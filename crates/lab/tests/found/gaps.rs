@@ -29,4 +29,5 @@ found! {
     one_way_at_a_press;
     cut_in_a_breath;
     bridged_after_a_queue;
+    offered_dead_relay;
 }

@@ -1,6 +1,7 @@
 //! Runs in which the lab demanded what no design can do.
 
 found! {
+    lab_voted_out_is_owed_audio: "The checker can raise a false alarm", "breaks progress";
     lab_barred_listener_1;
     lab_barred_listener_2;
     lab_everybody_moved_2;

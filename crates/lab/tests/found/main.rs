@@ -31,9 +31,11 @@ mod told;
 
 fn holds_on_nine_seeds(name: &str) {
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/found/{name}.toml"));
+    // A mark must not hide a worse fault on a later seed, but large calls take too long for that.
+    let mut failures = Vec::new();
     for seed in [None].into_iter().chain((1..=8).map(Some)) {
         let scenario = Scenario::load(&file, seed).unwrap();
-        let seed = scenario.seed;
+        let (seed, is_large) = (scenario.seed, scenario.peers > 12);
         let report = Sim::new(scenario, Options::default()).run().check();
         // The worst comes first, so that no mark for a lesser fault hides it.
         let is_slow = |promise| matches!(promise, Promise::Time | Promise::Progress);
@@ -49,7 +51,14 @@ fn holds_on_nine_seeds(name: &str) {
             (!report.failures.is_empty(), "ends unchecked"),
             (!report.missed.is_empty(), "misses a bound"),
         ];
+        let Some(rank) = faults.iter().position(|it| it.0) else { continue };
         let faults: Vec<_> = faults.iter().filter(|it| it.0).map(|it| it.1).collect();
-        assert!(faults.is_empty(), "seed {seed} {}: {report}", faults.join(" and "));
+        failures.push((rank, format!("seed {seed} {}: {report}", faults.join(" and "))));
+        if is_large {
+            break;
+        }
+    }
+    if let Some((_, worst)) = failures.iter().min_by_key(|(rank, _)| *rank) {
+        panic!("{worst}");
     }
 }
