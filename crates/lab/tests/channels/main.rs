@@ -9,6 +9,7 @@ mod left_out;
 mod meetings;
 mod outcasts;
 mod scenarios;
+mod slow_links;
 mod sweep;
 
 use std::ops::Range;
