@@ -496,6 +496,8 @@ No seed, step or bound changed in a file of `scenarios/` or `found`.
 
 ### Looser, and not justified
 
+Most have [since been mended](#what-followed-up-to-e731f00).
+
 | Change | Why a design could comply | Smallest mend |
 | --- | --- | --- |
 | A full disk counts toward a move's quorum, in `minority` and in `check/bars.rs` | *Ran* `lab_full_disk_seconds` at `bc71fc4`. The mover had reported its full disk 43 ms before, and its only partner had restarted. So it knew that its call was frozen, and [entered another unasked](../docs/protocol.md#without-a-majority). The alarm was true | A disk that is known to fail gives no second |
@@ -532,3 +534,30 @@ No seed, step or bound changed in a file of `scenarios/` or `found`.
 | The terminal's test waits 1.1 s before `u`; a made-up history has its telling; homes of format 4; the pipe's mark has a new title | **As strict.** Each follows a change of the product or a new rule, and keeps its assertions |
 | The other marks that were removed | **Stricter.** The bodies are the same or demand more |
 | `channel_collapse_halow` is marked for `time`, not `progress` | **No stricter:** "breaks time" is also part of the message when both break. The reason of `told_late` would likewise match a run that is unsafe too |
+
+### What followed, up to `e731f00`
+
+The same model read these, and ran none.
+
+| Finding above | Now |
+| --- | --- |
+| The full disk | **Mended.** A failed disk counts toward no move. The checker still counts one that the mover cannot know of: its own before a write fails, another's for 500 ms more. That is **looser, and justified** |
+| The two excuses for a swamped link | **Deleted,** and both marks are back |
+| The tests of the old key, the closing and the log | **As strict** as those that they replaced |
+| The reasons of marks in `found` | **Stricter.** None matches an unsafe run, and one for `time` fails on `progress`. With up to 12 peers the worst of all nine seeds counts. A mark for `progress` still hides any gap |
+| The rule of 3 s | Unchanged, so **still narrower than a design could meet.** The README now names both cases |
+| The three that were marked | `relay_starves_own_voice` has lost its mark. **`late_view_locks_out` and `radio/no_multicast` keep theirs: not justified** |
+
+| Later change | Verdict |
+| --- | --- |
+| `bar_known_to_one` is marked | **Looser, and not justified.** It passed until a change of timing, and now tells 122 ms late on one seed. The mark also hides the gaps that it was written to catch. Mend the telling, or demand all else outside the mark |
+| A bridged pair is held to `time` | **Stricter.** `a_leave_is_not_taken_back_while_a_proposer_still_holds_it` is marked for that alone and still demands all else, so it is **as strict** |
+| `time` leaves out a speaker whose leave is in the listener's view, and a listener who was seated after the speaker had moved on | **Looser, and justified:** the first does not stay, and the second shares no key with the speaker. `progress` still covers both. No test shows that the nearest wrong case fails |
+| A successor gets a ticket if all on both sides have moved; a restarted member may regroup; whoever hung up may be invited back | **More help, and justified:** nobody has an address in the first, and the others are a person's to do. A device with no person gets none |
+| The trap of waiting frames also holds back its own side's control | Its assertions stand. **Nobody has seen it fail without its fix since its set-up changed** |
+| The test of a channel that never opened has 64 seeds; the marked one of six presses judges five of them | **Stricter** |
+| `radio_unseen_queue_rejoin` lost its mark and has it again | As at `74c799a` |
+| `newcomers_have_no_view` lacked two steps of its seed, and `offered_dead_relay` was withdrawn, each after a failure | Both are now listed whole and unmarked. Neither failure was traced |
+| Five new scenarios are marked; four more marks are removed | Nothing was lost. The mark of `lab_voted_out_is_owed_audio` would hide a true break of `progress` there too |
+
+`scenarios/radio/shared_radio.toml` stalled while the search for bridges was being changed, on a seed that no test plays. That is not traced, and bears no mark.
