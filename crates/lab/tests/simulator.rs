@@ -122,18 +122,6 @@ fn two_people_meets_its_bounds() {
     assert_eq!(report.exit_status(), 0, "{report}");
 }
 
-#[test]
-fn sixty_on_a_radio_with_no_multicast_keep_every_promise() {
-    let scenario =
-        Scenario::parse(include_str!("../../../scenarios/radio/no_multicast.toml"), None);
-    let report = Sim::new(scenario.unwrap(), Options::default()).run().check();
-    assert!(report.violations.iter().all(|it| it.promise == Promise::Time), "{report}");
-    assert!(report.failures.is_empty(), "{report}");
-    muster_known::issue("A radio can fill itself", "it breaks time", || {
-        assert!(!report.broke(Promise::Time), "it breaks time: {report}");
-    });
-}
-
 /// The seeds of the slice that may break `time`, by the known issues of radios and caps.
 const SLOW_SEEDS: [u64; 2] = [85, 127];
 

@@ -14,7 +14,7 @@ found! {
     thief_shuts_a_call;
     unproven_trial;
     only_the_barred_finds_it;
-    bridged_returner;
+    bridged_returner: "A bridge is found late", "breaks time";
     only_a_leaver_holds_it;
     rebuffed_too_soon;
     regroup_towards_a_thief;

@@ -19,7 +19,7 @@ found! {
     unlucky_beats;
     woken_talker;
     late_signer;
-    bar_known_to_one: "Somebody who is left out can be told late", "was left out beside";
+    bar_known_to_one;
     narrow_camps;
     narrow_frames;
     bridged_turns;

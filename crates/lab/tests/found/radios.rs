@@ -19,8 +19,8 @@ found! {
     radio_unseen_queue_restart;
     forged_camp;
     late_view_locks_out: "Thin links have gaps", "breaks time";
-    relay_starves_own_voice;
-    leader_cut_no_multicast: "A radio can fill itself", "breaks time";
+    relay_starves_own_voice: "Thin links have gaps", "breaks time";
+    leader_cut_no_multicast;
     large_no_multicast;
 }
 

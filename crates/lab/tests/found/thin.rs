@@ -8,7 +8,7 @@ found! {
     cap_not_found_channel;
     deep_queue_12;
     deep_queue_40: "Thin links have gaps", "breaks time";
-    first_word: "Thin links have gaps", "breaks time";
+    first_word;
     too_many_talkers: "Thin links have gaps", "breaks time";
     token_bucket;
     token_bucket_deep;
