@@ -561,3 +561,6 @@ The same model read these, and ran none.
 | Five new scenarios are marked; four more marks are removed | Nothing was lost. The mark of `lab_voted_out_is_owed_audio` would hide a true break of `progress` there too |
 
 `scenarios/radio/shared_radio.toml` stalled while the search for bridges was being changed, on a seed that no test plays. That is not traced, and bears no mark.
+
+**After that review,** and not yet judged by anybody else: the `found` tests of up to 12 peers play all nine seeds and report the worst. `bar_known_to_one`, `leader_cut_no_multicast`, `first_word` and
+`radio/no_multicast` pass, and have no mark. `bridged_returner` (520 ms on one seed, since bridged pairs are held to time) and `relay_starves_own_voice` (740 ms on one) are newly marked.

@@ -35,7 +35,7 @@ and 2, but is worse: it takes 58% of the air, against 52% at `402adaf` and 49.6%
 took at most 449) and `remove_ms.p99` (615 ms) too. Frames take 122 ms at p99, against 96.
 
 `late_view_locks_out` passed at `74c799a`, failed two seeds of eight at `402adaf`, before the budget, and fails one now. That is a step back, and is not traced.
-`relay_starves_own_voice` failed three of sixteen at `402adaf`, and passes again since marks seek a cap at the first sign of a queue.
+`relay_starves_own_voice` failed three of sixteen at `402adaf`, and now has a gap of 740 ms on one seed of 24, where `74c799a` had none over 480. It is marked.
 
 **Cost.** For a minute after a long queue, or any on a shared radio, a busy leader's death takes a beat to notice, and a lost short message
 a round trip to mend. On a shared radio a credential waits its turn, so members show as guests for longer, and a notice reaches only those who have shown theirs. A guest who delays its replies can
@@ -44,7 +44,15 @@ make the air seem short, as it could make a queue seem to stand.
 **Two bugs of the fix**, found by a tester with real processes on paths of 150 ms. For a minute after any queue, the sweep of the neighbours rested after
 each turn, and those who had answered took every turn. A channel then took up to 50 s to open. It now rests only while a queue stands, and the addresses
 that a pass owes go first. And a notice waited behind credentials, so a revoked device heard for up to 11 s. Papers now wait only on a shared radio,
-and not while a revoked device has a seat. Both were checked with the tester's scripts, and have no test here yet.
+and not while a revoked device has a seat. The tests are in `channels/slow_links.rs`, and both fail without the mend.
+
+**A third,** found by simulating `scenarios/hard`. Sixty who all talk on 4 Mbit/s had gaps of 540 to 1,040 ms on seven seeds of eight, and none before the budget. Bisection
+led to it, and switching off the rests of the links' tries mended all five seeds that were tried. Which try waited was not traced. Behind a wide cap of the device's own they no longer rest.
+Exempting every cap broke `overload`, `overload_lifts` and an urgent press at 500 kbit/s. `.ci/run` simulates the scenario.
+
+**Two more are open,** from the same tester. After a heal on paths of 150 ms, returners come back one by one, and some are told for a moment that the call is cut off or not there
+(`returners_are_not_told_that_the_live_call_is_cut_off`, marked: four seeds of eight). And in a multicasting call of 16, a bridge was found 1.2 to 2.4 times as late, before the last fixes of
+bridges. The budget stays, because a radio that never recovered was worse.
 
 **Tried in vain.**
 
