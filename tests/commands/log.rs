@@ -394,3 +394,27 @@ fn with_no_spares_a_damaged_step_makes_no_row_false_and_the_hidden_views_are_cou
     assert_eq!(shown, expected);
     assert!(later >= 13 && error.ends_with(&format!("not shown: {}", later - 1)), "{error}");
 }
+
+#[test]
+fn a_later_revocation_leaves_the_people_s_vote_in_the_log() {
+    let [ann, bo, lou, cat] =
+        enrolled([("Ann", "A1", ""), ("Bo", "B1", ""), ("Lou", "L1", ""), ("Cat", "C1", "")]);
+    let (mut anns, ticket) = ann.call(&[]);
+    let (_bos, lous) = (bo.join(&ticket), lou.join(&ticket));
+    anns.view_of(&["Ann", "Bo", "Lou"]);
+    drop(lous);
+    anns.view_of(&["Ann", "Bo"]);
+    let _cats = cat.join(&ticket);
+    cat.ask(&["expel", "Lou"]);
+    anns.next("poll");
+    ann.ask(&["vote", "yes"]);
+    let row = || rows(&cat, &[]).into_iter().find(|row| row["event"] == "expelled");
+    assert_eq!(eventually(row)["approved_by"], json!(["Ann", "Cat"]));
+    let card = Home::peek_card(&lou.home).unwrap().unwrap();
+    cat.ask(&["notice", &authority().revoke(card.credential()).text()]);
+    let log = cat.home.join("log/00000001.jsonl");
+    eventually(|| fs::read_to_string(&log).unwrap().contains(r#""entry":"revoked""#).then_some(()));
+    muster_known::issue("A later revocation rewrites the log", "the yeses are gone", || {
+        assert_eq!(row().unwrap()["approved_by"], json!(["Ann", "Cat"]), "the yeses are gone");
+    });
+}

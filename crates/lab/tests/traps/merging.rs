@@ -267,3 +267,47 @@ fn a_regroup_that_the_call_on_offer_turns_away_starts_a_call_and_asks_for_a_tick
     let ticket = call.invite(0);
     call.join("5", &ticket).becomes_call_of("0-5", 3_000);
 }
+
+#[test]
+fn whoever_was_told_to_get_a_ticket_gets_in_with_one_whose_issuer_has_hung_up() {
+    let mut call = hand_over_to_strangers(&[2], true);
+    let ticket = call.invite(5);
+    call.command(5, |peer, now, id| peer.leave(now, id)).unwrap();
+    call.advance(2_000).heal().within(10_000, |call| is_told_apart(call, 2));
+    call.join("2", &ticket).advance(10_000);
+    muster_known::issue("Calls stay stuck or apart", "the ticket does nothing", || {
+        assert!(call.is_call_of("2,6"), "the ticket does nothing");
+    });
+}
+
+#[test]
+fn a_cancel_by_a_member_who_is_one_cancel_behind_closes_the_ticket_in_between() {
+    let mut call = call_by_hand(3);
+    call.split(&["0,2", "1"]).command(0, |peer, now, id| peer.cancel_tickets(now, id)).unwrap();
+    let ticket = call.advance(300).invite(0);
+    call.command(1, |peer, now, id| peer.cancel_tickets(now, id)).unwrap();
+    call.advance(300).heal().advance(3_000).join("3", &ticket).advance(3_000);
+    muster_known::issue("A cancel can be lost", "the ticket admits", || {
+        assert!(!call.members(0).contains(&3), "the ticket admits");
+    });
+}
+
+#[test]
+fn all_of_a_large_frozen_call_are_offered_its_successor_and_the_offer_stands() {
+    let mut call = Incident::by_hand(42);
+    let ticket = call.fall_silent().start(0, false);
+    call.join("1-41", &ticket)
+        .within(20_000, |call| (0..42).all(|it| call.members(it).len() == 42));
+    call.advance(1_000).make("0-41", "kill").split(&["40", "0-39,41"]).advance(1_000);
+    call.restart("0-41", "intact").advance(5_000);
+    regroup(&mut call, &[40]);
+    call.advance(1_000).heal().advance(5_000);
+    let mut lacking = || {
+        call.advance(500);
+        (0..40).filter(|it| call.status(*it).is_none_or(|it| it.regroup_offer.is_none())).count()
+    };
+    let most = (0..20).map(|_| lacking()).max();
+    muster_known::issue("Somebody who is left out can be told late", "have no offer", || {
+        assert!(most == Some(0), "{most:?} have no offer");
+    });
+}
