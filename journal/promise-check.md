@@ -11,7 +11,7 @@ to run it, and [the list of promises](../checks/outside/PROMISES.md) has the row
 **Commit checked: `e731f00f`. The promise of time broke in two stories, and six of 31 replays still show their fault. One view, secrecy and the minority held.
 The judge of the disk failed twice, though [the record shows no breach](#alarms-at-e731f00f).**
 
-`7b471f0e` came afterwards, and changes how a device behind a cap paces its tries. It was not checked.
+One change of the source came afterwards: behind a cap of 2 Mbit/s or more, a device's tries no longer wait for its budget. It was not checked from outside.
 [The two false alarms](bugs/two-false-alarms-from-outside.md) of the check at `bc71fc4` are mended, and neither came back.
 
 The checker was a model that wrote none of the product. Each part ran once, and no check was changed. A release build had eight cores of a shared

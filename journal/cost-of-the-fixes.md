@@ -1,0 +1,17 @@
+# What the fixes have cost a busy call
+
+`muster lab run scenarios/busy_call.toml` with real processes: sixty members, a link each, and seven changes a second. The second release and `d9e90357` took turns, three runs each,
+on an idle virtual machine of 32 AMD EPYC cores. Cells are the median and range.
+
+| | `8284b24` | `d9e90357` |
+| --- | --- | --- |
+| On the air, p50, ms | 227 (221-229) | 299 (285-319) |
+| On the air, p99, ms | 421 (363-445) | 704 (656-854) |
+| Slowest rekey, ms | 181 (121-201) | 390 (371-427) |
+| Longest gap in each run, ms | 80, 100, 80 | **800**, 80, 120 |
+| Packets for each frame played | 1.81 (1.80-1.82) | 2.02 (2.01-2.04) |
+| CPU for each frame played, µs | 634 (609-643) | 641 (624-653) |
+
+The gap of 800 ms broke promise 5, for one pair. It is not traced. The release had one of 740 ms in an earlier run, so these six runs do not show whether such gaps are now more common.
+
+Which fix costs what was not measured. [The budget for tries](bugs/tries-without-a-budget.md) is the likeliest cause of the slower joins, since it paces downloads and shards.
