@@ -1,5 +1,13 @@
 # The fault search after the fixes
 
+## At `d9e90357`
+
+`muster lab search --from 160000000 --seeds 11000 --max-peers 12` played 8,103 fresh seeds: 116,400 views in 41 simulated hours. None broke `one_view`, `secrecy`, `disk`, `minority` or `integrity`,
+ended unchecked or hung. 112 broke `time` and 27 `progress`, 133 in all. The checker now also holds bridged pairs to time (23 seeds) and demands that the left out are told within 3 s (17), so this is
+not like for like with the run below. None of the failures was traced. Places to start: 160000546 (a gap of 1.9 s), 160003924 (a late key), 160000518 and 160003469 (slow heals), 160000127 (told late).
+
+## At `c6e5d78`
+
 `muster lab search --from 120000000 --seeds 27500 --max-peers 12` at `c6e5d78`, which played 20,228 fresh seeds: 290,471 views in 103 simulated hours.
 It draws old disks, former members, radios and caps. The one later change of the source takes back
 [the saving of answers](bugs/expulsions-forgotten.md).

@@ -12,6 +12,8 @@ Of those from 151000000 to 151001499 with up to 12, one was.
 | 150000010, 150002375 | A newcomer to a channel | It is first told that nobody is on the air |
 | 150002416 | One of eight, restarted | 3.2 s. Not traced |
 
+With real processes, two members of one crew of `small_calls` were told after 3.5 s. That is not traced.
+
 **Fix.** None yet.
 
 **Test.** `told_late` in `found`, marked. `check/tests/left_out.rs` shows that the rule can fail. With every telling dropped before the
