@@ -1,15 +1,17 @@
-# Open: a later revocation rewrites the log of a vote
+# A later revocation rewrote the log of a vote
 
 **Found by** the second tester of the operator's tools.
 
-**How it showed.** People vote out a lost tablet, and its card is revoked afterwards. In the log of somebody who never met it, the
-row then says *because the card was revoked*, and `approved_by` is empty.
+**How it showed.** People voted out a lost tablet, and its card was revoked afterwards. In the log of somebody who never met it,
+the row then said *because the card was revoked*, and `approved_by` was empty.
 
-**Cause.** A log that lacks the subject's card applies the notice to all earlier rows. That came with [the fix of
-`approved_by`](approved-unasked.md).
+**Cause.** A log that lacked the subject's card applied the notice to all earlier rows. [The fix of
+`approved_by`](approved-unasked.md) then took the mark for a cause.
 
-**Fix.** None yet. A notice should count from its place in the log when the cause of an expulsion is judged.
+**Fix.** A notice counts from its place in the log, card or no card. A device already writes the notices that it holds before each
+view, so nothing needed the exception. A new file now starts with its papers. A window of time was considered, and a flag on the
+line: neither is needed.
 
-**Test.** `a_later_revocation_leaves_the_people_s_vote_in_the_log`, marked.
+**Test.** `a_later_revocation_leaves_the_people_s_vote_in_the_log`.
 
-**Cost.** None.
+**Cost.** If the view outruns the notice, a log without the subject's card gives no cause. The yeses are still in `upheld_by`.

@@ -56,7 +56,7 @@ impl LoggedPapers {
         let mut shown = shown.filter(|it| Some(&it.name) == name);
         let credential = shown.clone().find(|it| it.organisation == ours);
         let revoked = self.revoked.get(&(ours, device.to_owned()));
-        let revoked = revoked.filter(|it| it.1 <= place || credential.is_none());
+        let revoked = revoked.filter(|it| it.1 <= place);
         let (mark, callsign) = match (revoked, credential, shown.next()) {
             (Some((callsign, _)), ..) => ("revoked", Some(callsign)),
             (None, Some(credential), _) => ("verified", Some(&credential.callsign)),

@@ -137,7 +137,7 @@ impl LogWriter {
             }
             let bases = self.views.iter().map(|(of, it)| (*of, whole(it)));
             let papers = self.papers.iter().map(|((of, ..), paper)| (*of, paper.clone()));
-            self.unwritten = bases.chain(papers).map(|(of, it)| line(time, of, it)).collect();
+            self.unwritten = papers.chain(bases).map(|(of, it)| line(time, of, it)).collect();
             (self.repeated, self.spared) = (self.unwritten.len(), 0);
         }
     }

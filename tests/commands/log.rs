@@ -414,7 +414,6 @@ fn a_later_revocation_leaves_the_people_s_vote_in_the_log() {
     cat.ask(&["notice", &authority().revoke(card.credential()).text()]);
     let log = cat.home.join("log/00000001.jsonl");
     eventually(|| fs::read_to_string(&log).unwrap().contains(r#""entry":"revoked""#).then_some(()));
-    muster_known::issue("A later revocation rewrites the log", "the yeses are gone", || {
-        assert_eq!(row().unwrap()["approved_by"], json!(["Ann", "Cat"]), "the yeses are gone");
-    });
+    let row = row().unwrap();
+    assert_eq!(json!([row["mark"], row["approved_by"]]), json!(["guest", ["Ann", "Cat"]]));
 }
