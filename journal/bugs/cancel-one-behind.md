@@ -1,15 +1,15 @@
-# Open: a cancel by a member who is one cancel behind is lost
+# A cancel by a member who was one cancel behind was lost
 
 **Found by** the second tester of the core.
 
-**How it showed.** Ben's link drops for 0.7 s. Ana cancels, which prints a new ticket. Ben cancels 0.2 s later, with status 0.
-Ana's ticket still admits.
+**How it showed.** Ben's link dropped for 0.7 s. Ana cancelled, which printed a new ticket. Ben cancelled 0.2 s later, with status
+0. Ana's ticket still admitted.
 
-**Cause.** By reading: his act names the last ticket of his stale view, and Ana's view closes that one, which passes for his own
-cancel.
+**Cause.** His act named the last ticket of his stale view. Ana's view closed that one, which passed for his own cancel.
 
-**Fix.** None yet. The command should ask again unless a step has held its own act.
+**Fix.** A person's cancel is signed again for each view until a step holds that member's own act, through a drop too. The command
+waits for that view. The cancels that a merge asks for are as they were: a second one would void the vouchers.
 
-**Test.** `a_cancel_by_a_member_who_is_one_cancel_behind_…`, marked.
+**Test.** `traps/cancels.rs`.
 
-**Cost.** None.
+**Cost.** Two who cancel at once can make two views, and the ticket that the first is given is then cancelled.

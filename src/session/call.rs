@@ -44,8 +44,8 @@ pub struct ShownCall {
     pub invites: bool,
     /// Whether a ticket is to be printed as soon as there is one.
     pub owes_ticket: bool,
-    /// The tickets that the person has asked to cancel, until a view has none of them open.
-    pub cancelling: Vec<DeviceId>,
+    /// Whether the person has asked to cancel the tickets, and no view shown here has done so.
+    pub cancelling: bool,
     /// Whether that has yet to be asked of this call: the request stays behind at a move.
     pub owes_cancel: bool,
     /// How often the tickets have changed.
@@ -93,7 +93,7 @@ impl ShownCall {
             subjects: BTreeMap::new(),
             invites: false,
             owes_ticket: false,
-            cancelling: Vec::new(),
+            cancelling: false,
             owes_cancel: false,
             ticket_round: 0,
             muted: false,

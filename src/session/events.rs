@@ -112,7 +112,7 @@ impl Session {
             let _ = cx.peer.leave(cx.now, successor);
         }
         (new.hearing, new.muted, new.urgent_until) = (old.hearing, muted, old.urgent_until);
-        (new.owes_cancel, new.cancelling) = (!old.cancelling.is_empty(), old.cancelling);
+        (new.owes_cancel, new.cancelling) = (old.cancelling, old.cancelling);
         new.is_urgent_unsent = old.is_urgent_unsent;
         // To the person, finding a channel's call is no move.
         let found = old.channel.is_some() && old.view.is_none();

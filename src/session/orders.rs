@@ -35,8 +35,7 @@ impl Session {
             }
             CallRequest::CancelTickets => {
                 cx.peer.cancel_tickets(now, call)?;
-                let open = status.view.iter().flat_map(|view| view.tickets.clone()).collect();
-                self.calls.entry(call).and_modify(|it| (it.invites, it.cancelling) = (true, open));
+                self.calls.entry(call).and_modify(|it| (it.invites, it.cancelling) = (true, true));
                 ControlReply::Later(call, Until::Ticket(now + PATIENCE))
             }
             CallRequest::Expel(name) => {

@@ -92,16 +92,15 @@ impl Session {
         let synthetic = self.metronome.is_some();
         cx.peer.set_listening(id, self.sound.as_ref().map_or(synthetic, |it| it.has_speaker()));
         call.rung |= cx.peer.is_rung(id);
-        if let Some(view) = call.view.as_ref().filter(|_| !call.cancelling.is_empty()) {
-            if view.tickets.iter().any(|open| call.cancelling.contains(open)) {
-                call.owes_cancel = call.owes_cancel && cx.peer.cancel_tickets(cx.now, id).is_err();
-            } else {
-                (call.cancelling, call.owes_cancel, call.owes_ticket) = (Vec::new(), false, true);
+        if let Some(view) = call.view.as_ref().filter(|_| call.cancelling) {
+            call.owes_cancel = call.owes_cancel && cx.peer.cancel_tickets(cx.now, id).is_err();
+            if !call.owes_cancel && cx.peer.cancelled_in(id).is_some_and(|it| it <= view.number) {
+                (call.cancelling, call.owes_ticket) = (false, true);
             }
         }
         call.owes_ticket &= !self.must_ask || cx.peer.asks(id) || self.audience.awaits_ticket(id);
         if call.owes_ticket
-            && call.cancelling.is_empty()
+            && !call.cancelling
             && call.is_shown()
             && let Ok(report) = ticket(cx, id)
         {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use muster_consensus::{Act, MAX_BARRED, Mandate, Question, SignedAct};
+use muster_consensus::{Act, Change, MAX_BARRED, Mandate, Question, SignedAct, ViewNumber};
 use muster_keys::Holder;
 use muster_link::{DeviceId, Incarnation, Signature, Time, wire};
 
@@ -16,6 +16,15 @@ use crate::{CommandError, Event, Motion, Name, PollId, Ticket, View};
 
 /// How many members tell an entrant of the cancelled tickets.
 const BRIEFERS: usize = 2;
+
+/// How far our person's last cancel has got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cancel {
+    Unasked,
+    /// Our view may be stale, so another member's cancel does not stand for it.
+    Asked,
+    DoneIn(ViewNumber),
+}
 
 impl Membership {
     /// A ticket that leads to the leader, to us at `addresses`, and to other members if they fit.
@@ -40,14 +49,41 @@ impl Membership {
         ticket
     }
 
-    /// Asks for a view that cancels every open ticket.
+    /// Asks, until a step holds our own act, for a view that cancels every open ticket.
     pub fn cancel_tickets(&mut self) -> Result<(), CommandError> {
+        self.cancel_known_tickets()?;
+        self.cancel = Cancel::Asked;
+        Ok(())
+    }
+
+    /// The view that did what [`Self::cancel_tickets`] last asked for.
+    pub fn cancelled_in(&self) -> Option<ViewNumber> {
+        if let Cancel::DoneIn(number) = self.cancel { Some(number) } else { None }
+    }
+
+    /// Asks for a view without the tickets that are open in ours. Anybody's cancel will do.
+    pub fn cancel_known_tickets(&mut self) -> Result<(), CommandError> {
         let view = self.changeable_view()?;
-        let act = Act::CancelTickets(*view.tickets.last().ok_or(CommandError::NotSeated)?);
-        self.notices.retain(|notice| notice.act != act);
-        self.notices.push(SignedAct::new(self.call, act, &self.who.identity));
+        self.sign_cancel(&view).ok_or(CommandError::NotSeated)?;
         self.stirred = true;
         Ok(())
+    }
+
+    pub(super) fn sign_cancel(&mut self, view: &View) -> Option<()> {
+        view.seat(&self.me.0)?;
+        let act = Act::CancelTickets(*view.tickets.last()?);
+        if self.notices.iter().all(|notice| notice.act != act) {
+            self.notices.push(SignedAct::new(self.call, act, &self.who.identity));
+        }
+        Some(())
+    }
+
+    /// Looks for our cancel among the `changes` that made view `number`.
+    pub(super) fn follow_cancel(&mut self, changes: &[Change], number: ViewNumber) {
+        let is_ours = |change: &Change| matches!(change, Change::Notice(it) if change.cancels_tickets() && it.device == self.me.0);
+        if self.cancel == Cancel::Asked && changes.iter().any(is_ours) {
+            self.cancel = Cancel::DoneIn(number);
+        }
     }
 
     /// Asks the people to expel `subject`, and says yes.

@@ -61,7 +61,7 @@ impl Peer {
         let shut_out: Vec<_> = shut_out.collect();
         // Its notice may have come only after the move.
         if next.membership.view().is_some_and(|view| old.membership.endangers(view)) {
-            _ = next.membership.cancel_tickets();
+            _ = next.membership.cancel_known_tickets();
         }
         let gone = there.view.iter().flat_map(|view| &view.absent);
         let left = gone.filter(|it| !it.dropped && it.since > from_view).map(|it| it.device);
