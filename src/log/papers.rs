@@ -53,7 +53,8 @@ impl LoggedPapers {
     pub fn standing(&self, device: &str, name: Option<&Name>, place: usize) -> Marks {
         let Some(ours) = self.organisation else { return Marks::default() };
         let shown = self.credentials.get(device).into_iter().flat_map(BTreeMap::values);
-        let mut shown = shown.filter(|it| Some(&it.name) == name);
+        // A device keeps its key when only the capitals of its name change.
+        let mut shown = shown.filter(|it| Some(it.name.folded()) == name.map(Name::folded));
         let credential = shown.clone().find(|it| it.organisation == ours);
         let revoked = self.revoked.get(&(ours, device.to_owned()));
         let revoked = revoked.filter(|it| it.1 <= place);

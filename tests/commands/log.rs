@@ -417,3 +417,20 @@ fn a_later_revocation_leaves_the_people_s_vote_in_the_log() {
     let row = row().unwrap();
     assert_eq!(json!([row["mark"], row["approved_by"]]), json!(["guest", ["Ann", "Cat"]]));
 }
+
+#[test]
+fn a_new_card_with_other_capitals_leaves_the_earlier_rows_verified() {
+    let [ann, cat] = enrolled([("Ann", "A1", ""), ("cat lee", "C1", "")]);
+    let (_anns, ticket) = ann.call(&[]);
+    let log = || ann.words(&["log"]);
+    let mut cats = cat.join(&ticket);
+    eventually(|| log().contains("[verified] cat lee (C1) joined").then_some(()));
+    cats.signal(Signal::SIGINT);
+    assert_eq!(cats.exit(), 0);
+    let (name, callsign) = ("Cat Lee".parse().unwrap(), "C1".parse().unwrap());
+    let card = authority().card(&Person { name, callsign, channels: Vec::new() }, 0);
+    Home::enrol(&cat.home, &card).unwrap();
+    let _cats = cat.join(&ticket);
+    eventually(|| log().contains("[verified] Cat Lee (C1)").then_some(()));
+    assert!(!log().contains("[guest]"), "{}", log());
+}

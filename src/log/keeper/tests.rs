@@ -182,3 +182,13 @@ fn a_disk_that_fails_for_a_while_is_reported_and_loses_nothing() {
     eventually(|| desk.log.review(at(2_000)) == Some(Ok(())));
     assert_eq!((cards(home.path()), talk(home.path())), (1, vec![500]));
 }
+
+#[test]
+fn a_folder_that_is_deleted_during_talk_leaves_no_lost_file() {
+    let mut desk = Desk::new();
+    eventually(|| !entries(desk.home.path()).is_empty());
+    eventually(|| fs::remove_dir_all(desk.home.path().join("log")).is_ok());
+    fs::create_dir_all(desk.home.path().join("log")).unwrap();
+    desk.hear(0..500);
+    assert_eq!(talk(desk.stop().path()), [500]);
+}
