@@ -568,3 +568,9 @@ The same model read these, and ran none.
 **Looser, and not yet judged either:** with real processes `small_calls` broke the new rule of 3 s, by half a second, in its first run under that rule. It is the open bug of
 [the late telling](bugs/told-late.md), which shows by chance in real time. `.ci/run` now reports a real run whose only violations are such tellings, of under 10 s, as that known issue,
 and goes on. The rule and the scenario are unchanged. Take this out with the fix.
+
+## Changes since then
+
+| Change | Why | Verdict |
+| --- | --- | --- |
+| `who_needs_a_new_card_is_known_without_the_old_files` expects A1 too | A1 loses a channel in that run, and was [wrongly left out](bugs/enrol-forgot-who-was-owed.md) | |

@@ -166,7 +166,14 @@ fn save(path: &Path, notices: &[Notice]) -> Result<(), Failure> {
             notices
                 .chunks(AT_ONCE)
                 .try_for_each(|some| ask(ControlRequest::Notices(some.to_vec())))?;
-            ask(ControlRequest::Sync)
+            ask(ControlRequest::Sync).map_err(|failure| match failure.reason {
+                Reason::Other => failure.reason.because(format!(
+                    "the notices were handed over, but are not known to be on disk: {}. Restart \
+                     it, and give them again",
+                    failure.message
+                )),
+                _ => failure,
+            })
         }
         Err(error) => Err(error.into()),
     }

@@ -8,6 +8,7 @@ use std::thread;
 
 use muster_node::{Card, Credential, Entry, Folder, PaperError, Register};
 
+use super::handed::Handed;
 use super::news::{CardHolder, EnrolReport, Leftover, OrgReport, Organisation, Why};
 use super::office::Office;
 use super::{files, roster, sheet};
@@ -33,8 +34,8 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
         .issued()
         .for_each(|it| given.entry(it.callsign.folded()).or_default().push(it.clone()));
     let given_to = |card: &Card| given.get(&card.credential().callsign.folded());
-    // A card's file may be gone, as the folder should be once the cards are given out.
-    let is_outdated = |card: &Card| {
+    let mut handed = Handed::read(office.folder());
+    let lacks_a_channel = |card: &Card| {
         let new = card.credential();
         let gives_all = |old: &Entry| new.channels.iter().all(|it| old.channels.contains(it));
         given_to(card)
@@ -49,13 +50,18 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     let earlier = cards.iter().filter_map(|(earlier, _)| earlier.as_ref());
     earlier.for_each(|credential| office.register.record(credential));
     let still_valid = leftovers(&office.register, cards.iter().map(|(_, card)| card));
-    let new =
-        cards.iter().filter(|(earlier, card)| earlier.is_none() && !is_outdated(card)).count();
-    let changed: Vec<_> = cards
-        .iter()
-        .filter(|(old, card)| old.as_ref().map_or(is_outdated(card), |it| it != card.credential()))
-        .map(|(_, card)| CardHolder::of(card.credential()))
-        .collect();
+    // A card's file may be gone, as the folder should be once the cards are given out.
+    let is_changed = |(earlier, card): &&(Option<Credential>, Card)| {
+        let was_other = handed.differs(card);
+        match earlier {
+            Some(earlier) => earlier != card.credential() || was_other == Some(true),
+            None => was_other.unwrap_or_else(|| lacks_a_channel(card)),
+        }
+    };
+    let new = cards.iter().filter(|it| it.0.is_none() && !is_changed(it)).count();
+    let owed = Vec::from_iter(cards.iter().filter(is_changed).map(|(_, card)| card));
+    let changed = Vec::from_iter(owed.iter().map(|card| CardHolder::of(card.credential())));
+    handed.owe(owed.into_iter()).map_err(|error| office.unusable(error))?;
     let cards: Vec<_> = cards.into_iter().map(|(_, card)| card).collect();
     // A card is on record before it exists, so that every card can be revoked.
     cards.iter().for_each(|card| office.register.record(card.credential()));
@@ -80,6 +86,7 @@ pub fn enrol(office: &mut Office, roster: &Path, out: &Path) -> Result<OrgReport
     })?;
     files::sync(&out.join(SHEET))?;
     files::sync(out)?;
+    handed.give(&cards).map_err(|error| office.unusable(error))?;
     let channels: BTreeSet<_> = cards.iter().flat_map(Card::channels).collect();
     Ok(OrgReport::Enrolled(EnrolReport {
         organisation: Organisation::of(&office.register),

@@ -3,6 +3,7 @@
 mod device;
 mod enrol;
 mod files;
+mod handed;
 mod lookup;
 mod news;
 mod office;

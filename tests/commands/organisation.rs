@@ -132,8 +132,8 @@ fn who_needs_a_new_card_is_known_without_the_old_files() {
     assert_eq!(gained["without_channel"], json!(["Z1"]));
     fs::remove_dir_all(&office.out).unwrap();
     let again = office.enrol(ROSTER.replace("Z1,", "Z1,LOG"));
-    assert_eq!(each(&again["changed"], "callsign"), ["Z1"]);
-    assert_eq!(again["new"], 3);
+    assert_eq!(each(&again["changed"], "callsign"), ["A1", "Z1"]);
+    assert_eq!(again["new"], 2);
 }
 
 #[test]
@@ -343,4 +343,26 @@ fn a_notice_that_is_damaged_or_a_strangers_is_refused() {
             .fails(3, "not_possible")
             .contains("more than one")
     );
+}
+
+#[test]
+fn a_lost_or_regained_channel_is_a_change_though_the_old_files_are_gone() {
+    let office = Office::new(ROSTER);
+    for roster in [&ROSTER.replace("MED-1;LOG", "MED-1"), ROSTER] {
+        fs::remove_dir_all(&office.out).unwrap();
+        assert_eq!(each(&office.enrol(roster)["changed"], "callsign"), ["S1"]);
+    }
+    assert_eq!(office.enrol(ROSTER)["changed"], json!([]));
+}
+
+#[test]
+fn who_is_owed_a_card_is_still_named_after_a_run_that_failed() {
+    let (office, gained) = (Office::new(ROSTER), ROSTER.replace("A1,MED-1", "A1,MED-1;LOG"));
+    fs::remove_dir_all(&office.out).unwrap();
+    fs::create_dir_all(office.out.join("cards.html")).unwrap();
+    let roster = office.file("roster.csv", &gained);
+    let enrol = ["org", "enrol", "--roster", &roster, "--out", &office.path("cards")];
+    assert_ne!(office.device.run(&enrol).exit(), 0);
+    fs::remove_dir(office.out.join("cards.html")).unwrap();
+    assert_eq!(each(&office.enrol(gained)["changed"], "callsign"), ["A1"]);
 }

@@ -1,0 +1,55 @@
+//! Which card each person was last given, so that `enrol` needs no old files to say who is owed a new one.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use muster_node::{Card, Digest, read_setting, save_setting};
+
+/// A setting in the organisation's folder. Each line has a card's digest, a space and its callsign.
+const HANDED: &str = "handed";
+/// In the place of a digest: a card is owed, and no run has lived to say so.
+const OWED: &str = "owed";
+
+pub struct Handed {
+    folder: PathBuf,
+    digests: BTreeMap<String, String>,
+}
+
+impl Handed {
+    /// A damaged list knows nobody, as none does after a restore.
+    pub fn read(folder: &Path) -> Self {
+        let text = read_setting(folder, HANDED).ok().flatten().unwrap_or_default();
+        let lines = text.lines().filter_map(|line| line.split_once(' '));
+        let digests = lines.map(|(digest, callsign)| (callsign.to_owned(), digest.to_owned()));
+        Self { folder: folder.to_owned(), digests: digests.collect() }
+    }
+
+    /// Whether its holder was last given another card, if that is known.
+    pub fn differs(&self, card: &Card) -> Option<bool> {
+        self.digests.get(&callsign(card)).map(|last| *last != digest(card))
+    }
+
+    pub fn owe<'a>(&mut self, cards: impl Iterator<Item = &'a Card>) -> io::Result<()> {
+        self.digests.extend(cards.map(|card| (callsign(card), OWED.to_owned())));
+        self.save()
+    }
+
+    pub fn give(&mut self, cards: &[Card]) -> io::Result<()> {
+        self.digests.extend(cards.iter().map(|card| (callsign(card), digest(card))));
+        self.save()
+    }
+
+    fn save(&self) -> io::Result<()> {
+        let lines = self.digests.iter().map(|(callsign, digest)| format!("{digest} {callsign}\n"));
+        save_setting(&self.folder, HANDED, &String::from_iter(lines))
+    }
+}
+
+fn callsign(card: &Card) -> String {
+    card.credential().callsign.folded()
+}
+
+fn digest(card: &Card) -> String {
+    Digest::of("muster handed card", card.credential()).to_string()
+}
