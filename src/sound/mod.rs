@@ -60,6 +60,8 @@ pub struct Sound {
     lease: Mutex<Option<(u64, Time)>>,
     /// Whether that page has a microphone.
     page_microphone: AtomicBool,
+    /// When any page last offered to exchange sound.
+    page_heard_at: Mutex<Option<Time>>,
     headsets: AtomicU64,
     /// Whether somebody is there to hear the call that is talked on.
     company: AtomicBool,
@@ -94,6 +96,7 @@ impl Sound {
             recording: Mutex::default(),
             lease: Mutex::default(),
             page_microphone: AtomicBool::new(false),
+            page_heard_at: Mutex::default(),
             headsets: AtomicU64::new(0),
             company: AtomicBool::new(false),
             need: Need::default(),

@@ -90,6 +90,7 @@ fn send_device(sound: &Sound) -> io::Result<()> {
     let mut before = captured;
     sound.report(SoundPart::Microphone, Condition::Working, "The microphone works.");
     while sound.wants_devices() {
+        sound.end_press_of_hung_page(now());
         let clean = lock(&sound.echo).as_mut().map_or(block, |echo| echo.cancel(&block));
         sound.capture(std::mem::replace(&mut before, captured), &clean);
         pace.wait();

@@ -1,0 +1,14 @@
+# A page that hung kept the system's microphone on the air
+
+**Found by** the third tester of the clients.
+
+**How it showed.** The browser stalled with the button down. The person let go, and 8 s of the room went out through the sound
+card.
+
+**Cause.** After half a second the sound card takes the page's place. Only a page that closed muted.
+
+**Fix.** The sound card does not carry on a press that began before its page fell silent.
+
+**Test.** `a_press_ends_when_its_page_hangs_and_a_later_one_does_not`, and the tester's script in a real browser.
+
+**Cost.** After such a stall the button must be pressed again.
