@@ -12,4 +12,4 @@ worthless once the tickets are cancelled. More bytes would leave a text message 
 
 **Test.** `a_key_that_begins_like_the_issuers_is_not_the_issuer`.
 
-**Cost.** The layout is the same. The issuer of a ticket from an earlier release is treated like any other member.
+**Cost.** The layout is the same. An earlier release treats the issuer of a new ticket like any other member: [see what that broke](upgrade-in-between.md).

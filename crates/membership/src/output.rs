@@ -246,12 +246,13 @@ pub struct Poll {
 pub struct CallStatus {
     /// The call's id.
     pub call: CallId,
-    /// The channel that it is a call of, or stands in for.
+    /// The channel that it is a call of, or stands in for. None for another organisation's than the
+    /// card's, which may have the name of one of ours.
     pub channel: Option<muster_org::Channel>,
     /// This peer's place in it.
     pub phase: Phase,
     /// The view that the peer is on the air in: the newest saved one that seats this incarnation,
-    /// unless a later one has dropped it. A member whose disk has refused them all has the newest.
+    /// unless a later one has dropped it. A member whose disk has failed has the newest.
     pub view: Option<Arc<View>>,
     /// Whether that view is on disk.
     pub saved: bool,

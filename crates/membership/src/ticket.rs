@@ -189,8 +189,9 @@ impl Ticket {
         incarnation.0.starts_with(&self.incarnation)
     }
 
+    /// A ticket of an earlier release has the start of the key. That makes no mark easier to match.
     pub(crate) fn is_by(&self, device: &DeviceId) -> bool {
-        mark(&self.secret, device) == self.device
+        [mark(&self.secret, device), start(&device.0)].contains(&self.device)
     }
 
     pub(crate) fn leads_to(&self, address: SocketAddr) -> bool {
@@ -278,5 +279,20 @@ impl Drop for TicketSecret {
 impl fmt::Debug for TicketSecret {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("TicketSecret")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ticket_of_an_earlier_release_names_its_issuer() {
+        let (issuer, other) = (DeviceId([7; 32]), DeviceId([8; 32]));
+        let secret = TicketSecret::new(&mut muster_link::Random::from_seed([1; 32]));
+        let (holder, issued) = ((issuer, Incarnation([9; 32])), (ViewNumber(1), Print::default()));
+        let ticket = Ticket::new(CallId([1; 16]), secret, holder, issued, []);
+        let earlier = Ticket { device: start(&issuer.0), ..ticket };
+        assert!(earlier.is_by(&issuer) && !earlier.is_by(&other));
     }
 }

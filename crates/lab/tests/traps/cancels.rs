@@ -34,3 +34,13 @@ fn two_cancels_at_once_come_to_an_end() {
     let ticket = call.invite(1);
     call.join("3", &ticket).becomes_call_of("0-3", 1_000);
 }
+
+#[test]
+fn a_member_whose_disk_has_filled_up_shows_the_view_that_did_its_cancel() {
+    let mut call = call_by_hand(5);
+    call.step("do = 'disk', who = '1', full = true");
+    let before = call.view_number(1);
+    call.command(1, |peer, now, id| peer.cancel_tickets(now, id)).unwrap();
+    let status = call.advance(1_000).status(1).unwrap();
+    assert_eq!((status.view.unwrap().number.0, status.saved), (before + 1, false));
+}

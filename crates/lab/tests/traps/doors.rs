@@ -174,3 +174,21 @@ fn newcomers_who_die_while_they_join_do_not_freeze_the_call() {
         call.finish();
     }
 }
+
+#[test]
+fn the_question_about_a_newcomer_who_has_gone_stays_closed() {
+    let mut call = Incident::by_hand(6);
+    let ticket = call.start(0, true);
+    for peer in 1..5 {
+        call.join(&peer.to_string(), &ticket).advance(200).vote(&format!("0-{}", peer / 2), true);
+        call.becomes_call_of(&format!("0-{peer}"), 1_000);
+    }
+    call.join("5", &ticket).advance(500).make("5", "kill").vote("0,1", true).advance(3_000);
+    call.restart("4", "intact").advance(4_000);
+    if !call.status(4).unwrap().polls.is_empty() {
+        call.vote("4", true);
+    }
+    call.advance(30_000).take_events();
+    let events = call.advance(30_000).take_events();
+    assert!(!events.iter().any(|(_, event)| matches!(event, muster_node::Event::Poll(_))));
+}

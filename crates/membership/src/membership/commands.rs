@@ -145,9 +145,10 @@ impl Membership {
         } else if self.polls.is_long_lost(now, question.id) && answer.is_some_and(|it| it.0) {
             return self.send(now, voice, Message::Poll(question.clone(), None));
         }
-        // The noes of a lost vote are repeated, and must not put it to whoever has come since.
-        let is_no = question.motion == Motion::Expel && answer.is_some_and(|it| !it.0);
-        if (is_no && !self.polls.knows(question.id)) || !self.polls.open(now, question) {
+        // The noes of a lost vote are repeated, and must not put it to whoever has come since. And only
+        // a knock says that a newcomer is still there.
+        let is_echo = answer.is_some_and(|it| !it.0 || question.motion == Motion::Admit);
+        if (is_echo && !self.polls.knows(question.id)) || !self.polls.open(now, question) {
             return;
         }
         // Our person is not asked twice.
@@ -163,7 +164,12 @@ impl Membership {
     }
 
     pub(super) fn handle_mandate(&mut self, now: Time, view: &View, mandate: &Mandate) {
-        if mandate.yeses.len() == view.majority() && self.polls.open(now, &mandate.question) {
+        let may_open =
+            mandate.question.motion == Motion::Expel || self.polls.knows(mandate.question.id);
+        if may_open
+            && mandate.yeses.len() == view.majority()
+            && self.polls.open(now, &mandate.question)
+        {
             for (seat, yes) in &mandate.yeses {
                 let Some(seat) = view.at(*seat) else { return };
                 self.count_answer(&mandate.question, seat.device, (true, *yes));
